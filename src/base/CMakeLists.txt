@@ -1,0 +1,3 @@
+add_module(base absl::btree absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::node_hash_map
+           Boost::headers cereal::cereal fmt::fmt PkgConfig::xxhash spdlog::spdlog tl::expected)
+target_include_directories(mendfs_base PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)

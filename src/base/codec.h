@@ -1,0 +1,155 @@
+// The binary encoding of messages and stored values: a cereal archive over memory that bounds every length.
+// An aggregate is encoded as its fields in declaration order, so changing a field changes a format version.
+#pragma once
+
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <cereal/cereal.hpp>
+#include <cereal/types/array.hpp>
+#include <cereal/types/optional.hpp>
+#include <cereal/types/string.hpp>
+#include <cereal/types/variant.hpp>
+#include <cereal/types/vector.hpp>
+#include <cstring>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace mendfs {
+
+static_assert(std::endian::native == std::endian::little, "integers are encoded in little-endian order");
+
+// A Buffer field is encoded as its size. Its bytes are a payload, which travels uncopied after the fields.
+class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
+ public:
+  Encoder() : OutputArchive(this) { fields.reserve(256); }
+
+  std::string fields;
+  std::vector<Buffer> payloads;
+};
+
+class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
+ public:
+  explicit Decoder(std::string_view fields, Buffer payloads = {})
+      : InputArchive(this), fields_(fields), payloads_(std::move(payloads)) {}
+
+  // Fails with EBADMSG if the input is truncated or invalid.
+  template <typename T>
+  Result<T> DecodeNext() {
+    try {
+      Result<T> value;
+      (*this)(*value);
+      return value;
+    } catch (const cereal::Exception& exception) {
+      return MakeError(EBADMSG, "malformed encoding: {}", exception.what());
+    }
+  }
+
+  void RequireBytes(size_t size) const {
+    if (size > fields_.size()) throw cereal::Exception("a length exceeds the input");
+  }
+
+  void ReadBytes(void* output, size_t size) {
+    RequireBytes(size);
+    fields_.remove_prefix(fields_.copy(static_cast<char*>(output), size));
+  }
+
+  Buffer ReadPayload(size_t size) {
+    if (size > payloads_.GetSize()) throw cereal::Exception("a payload size exceeds the input");
+    return std::exchange(payloads_, payloads_.Slice(size)).Slice(0, size);
+  }
+
+ private:
+  std::string_view fields_;
+  Buffer payloads_;
+};
+
+// REQUIRES: T has no Buffer field.
+template <typename T>
+std::string Encode(const T& value) {
+  Encoder encoder;
+  encoder(value);
+  return std::move(encoder.fields);
+}
+
+template <typename T>
+Result<T> Decode(std::string_view bytes) {
+  return Decoder(bytes).DecodeNext<T>();
+}
+
+// For bytes that this program encoded and a checksum protected.
+template <typename T>
+T DecodeTrusted(std::string_view bytes) {
+  Result<T> value = Decode<T>(bytes);
+  MENDFS_CHECK(value);
+  return std::move(*value);
+}
+
+// NOLINTBEGIN(readability-identifier-naming): cereal finds these functions by name.
+template <typename T>
+  requires std::is_arithmetic_v<T>
+void save(Encoder& encoder, const T& value) {
+  encoder.fields.append(reinterpret_cast<const char*>(&value), sizeof(value));
+}
+
+template <typename T>
+  requires std::is_arithmetic_v<T>
+void load(Decoder& decoder, T& value) {
+  std::conditional_t<std::is_same_v<T, bool>, uint8_t, T> encoded{};
+  decoder.ReadBytes(&encoded, sizeof(encoded));
+  value = static_cast<T>(encoded);
+}
+
+template <typename T>
+void save(Encoder& encoder, const cereal::BinaryData<T>& bytes) {
+  encoder.fields.append(reinterpret_cast<const char*>(bytes.data), bytes.size);
+}
+
+template <typename T>
+void load(Decoder& decoder, cereal::BinaryData<T>& bytes) {
+  decoder.ReadBytes(bytes.data, bytes.size);
+}
+
+template <typename T>
+void save(Encoder& encoder, const cereal::SizeTag<T>& tag) {
+  encoder(static_cast<uint32_t>(tag.size));
+}
+
+template <typename T>
+void load(Decoder& decoder, cereal::SizeTag<T>& tag) {
+  uint32_t size = 0;
+  decoder(size);
+  decoder.RequireBytes(size);
+  tag.size = size;
+}
+
+inline void save(Encoder& encoder, const Buffer& buffer) {
+  encoder(static_cast<uint32_t>(buffer.GetSize()));
+  encoder.payloads.push_back(buffer);
+}
+
+inline void load(Decoder& decoder, Buffer& buffer) {
+  uint32_t size = 0;
+  decoder(size);
+  buffer = decoder.ReadPayload(size);
+}
+
+template <typename Archive, typename T>
+void serialize(Archive& archive, cereal::NameValuePair<T>& pair) {
+  archive(pair.value);
+}
+
+template <typename Archive, typename T>
+  requires(std::is_aggregate_v<T> && !std::ranges::range<T> && !std::is_same_v<T, std::monostate>)
+void serialize(Archive& archive, T& aggregate) {
+  boost::pfr::for_each_field(aggregate, [&archive](auto& field) { archive(field); });
+}
+// NOLINTEND(readability-identifier-naming)
+
+}  // namespace mendfs
+
+CEREAL_SETUP_ARCHIVE_TRAITS(mendfs::Decoder, mendfs::Encoder)

@@ -1,0 +1,62 @@
+// Authenticated, ordered message connections. TCP and the simulator both implement this interface.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace mendfs {
+
+inline constexpr size_t kMaxMessageBytes = size_t{24} << 20U;
+
+// Which key the remote end proved. Servers and administrators hold the admin key; render nodes do not.
+enum class Role : uint8_t { kClient, kAdmin };
+
+// Callbacks run on the scheduler's thread, never inside a call to Network or Connection. A callback may
+// destroy the Connection.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+  // `message` may share a larger receive buffer, so copy the bytes that are kept for long.
+  virtual void HandleMessage(Buffer message) = 0;
+  // The last callback. EACCES means that authentication failed; EPROTO, another protocol version.
+  virtual void HandleClose(const Error& error) = 0;
+};
+
+// Destruction closes the connection, discards queued messages and ends the callbacks.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+  // Queues one message, the concatenation of `fragments`. The messages of one turn are sent together.
+  // Messages queued during connection setup are sent after it. REQUIRES: at most kMaxMessageBytes.
+  virtual void Send(std::span<const Buffer> fragments) = 0;
+  virtual size_t GetQueuedBytes() const = 0;
+  virtual Role GetRemoteRole() const = 0;
+  // For an accepted connection. Must be called in the accept callback.
+  virtual void SetHandler(ConnectionHandler& handler) = 0;
+};
+
+// Destruction stops listening.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+class Network {
+ public:
+  using AcceptCallback = std::function<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+  // `address` is HOST:PORT. Returns at once; a failure arrives through HandleClose.
+  virtual std::unique_ptr<Connection> Connect(const std::string& address, ConnectionHandler& handler) = 0;
+  // `callback` receives authenticated connections only.
+  virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address, AcceptCallback callback) = 0;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,101 @@
+// Time, randomness and the run queue of one thread. The event loop and the simulator both derive from it.
+#pragma once
+
+#include <boost/intrusive/set.hpp>
+#include <chrono>
+#include <coroutine>
+#include <cstdint>
+#include <optional>
+
+#include "base/task.h"
+#include "mendfs/types.h"
+
+namespace mendfs {
+
+using Duration = std::chrono::nanoseconds;
+using TimePoint = std::chrono::steady_clock::time_point;
+using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace): literals only.
+
+inline constexpr TimePoint kNoDeadline = TimePoint::max();
+
+class Scheduler;
+
+// A suspended coroutine that resumes at its deadline or when notified. co_await yields true if notified.
+class [[nodiscard]] Waiter
+    : public AutoUnlinkHook,
+      public boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  Waiter(Scheduler& scheduler, IntrusiveList<Waiter>* wait_list, TimePoint deadline)
+      : scheduler_(scheduler), wait_list_(wait_list), deadline_(deadline) {}
+
+  // NOLINTBEGIN(readability-identifier-naming,readability-convert-member-functions-to-static)
+  bool await_ready() const { return false; }
+  void await_suspend(std::coroutine_handle<> handle);
+  bool await_resume() const { return is_notified_; }
+  // NOLINTEND(readability-identifier-naming,readability-convert-member-functions-to-static)
+
+  bool operator<(const Waiter& other) const { return deadline_ < other.deadline_; }
+
+ private:
+  friend class Scheduler;
+
+  Scheduler& scheduler_;
+  IntrusiveList<Waiter>* wait_list_;
+  TimePoint deadline_;
+  std::coroutine_handle<> handle_;
+  bool is_notified_ = false;
+};
+
+class Scheduler {
+ public:
+  virtual ~Scheduler() = default;
+
+  // Monotonic, and advancing while the process is paused. Leases rely on its rate.
+  virtual TimePoint GetTime() const = 0;
+  // May be skewed and may jump. It affects file times and progress, never safety.
+  virtual WallTime GetWallTime() const = 0;
+  virtual uint64_t DrawRandom() = 0;
+
+  // Returns a uniformly distributed duration in [0, limit].
+  Duration DrawDuration(Duration limit) { return Duration(DrawRandom() % (limit.count() + 1)); }
+
+  Waiter SleepUntil(TimePoint deadline) { return {*this, nullptr, deadline}; }
+  Waiter Sleep(Duration duration) { return SleepUntil(GetTime() + duration); }
+  // Resumes in the next turn, after the driver has polled for I/O.
+  Waiter Yield() { return Sleep(Duration::zero()); }
+
+  // One turn: resumes the expired timers, and then every task that is or becomes ready.
+  void RunReadyTasks();
+  // When the driver must call RunReadyTasks next: a past time if a task is ready, kNoDeadline if idle.
+  TimePoint GetNextDeadline() const;
+
+ private:
+  friend class Signal;
+  friend class Waiter;
+
+  void MakeReady(Waiter& waiter, bool is_notified);
+
+  IntrusiveList<Waiter> ready_waiters_;
+  boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
+};
+
+// A condition variable for coroutines. Notification queues the waiters and never resumes one inline.
+class Signal {
+ public:
+  explicit Signal(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  Waiter Wait(TimePoint deadline = kNoDeadline) { return {scheduler_, &waiters_, deadline}; }
+
+  void NotifyOne() {
+    if (!waiters_.empty()) scheduler_.MakeReady(waiters_.front(), true);
+  }
+  void NotifyAll() {
+    while (!waiters_.empty()) NotifyOne();
+  }
+
+ private:
+  Scheduler& scheduler_;
+  IntrusiveList<Waiter> waiters_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,46 @@
+// Observation and mutation points for the simulator. Without installed hooks each costs one branch.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace mendfs {
+
+// Rules that the simulator disables one at a time, to show that its checkers detect the consequence.
+enum class SafetyRule : uint8_t {
+  kAcknowledgeAfterSync,
+  kCeilingAfterRestart,
+  kFloorAfterEviction,
+  kContinueFromHigherVersion,
+  kReadNeedsAgreement,
+  kRetryChecksAuthors,
+  kRepairCarriesBlobs,
+  kLearnNeedsChosen,
+  kDropNeedsAllReplicas,
+  kFreeNeedsChosen,
+  kCommitChecksFence,
+  kReaderFollowsIntent,
+  kReaderRereadsSource,
+  kGuardRefusesAccepts,
+  kMoveChecksAncestors,
+  kAcceptWaitsForLeases,
+  kLearnerCopiesBothPeers,
+};
+
+class TestHooks {
+ public:
+  virtual ~TestHooks() = default;
+  virtual bool IsDisabled(SafetyRule rule) const = 0;
+  virtual void CountBranch(std::string_view name) = 0;
+};
+
+inline thread_local TestHooks* test_hooks = nullptr;
+
+inline bool IsEnabled(SafetyRule rule) { return test_hooks == nullptr || !test_hooks->IsDisabled(rule); }
+
+// Records that a rare branch was reached. `name` is a string literal.
+inline void CountBranch(std::string_view name) {
+  if (test_hooks != nullptr) test_hooks->CountBranch(name);
+}
+
+}  // namespace mendfs

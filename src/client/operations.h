@@ -1,0 +1,98 @@
+// The file system operations by file id. Each is linearizable, and durable when it returns.
+// Besides the POSIX errors: EROFS (no quorum, not applied), EIO (outcome unknown, or data unreadable) and
+// ESTALE (the file id names a file that was unlinked and, with no open handle, has been deleted).
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "client/credentials.h"
+#include "client/session.h"
+#include "mendfs/types.h"
+
+namespace mendfs {
+
+// A name in a directory.
+struct Location {
+  FileId directory_id = 0;
+  std::string name;
+};
+
+enum class LookupPurpose : uint8_t {
+  kRead,
+  // The caller will probably create the name if it is absent, so the lookup doubles as the prepare round.
+  kCreate,
+};
+
+// Returns the file id and type only, in one round, or none under a lease. The name may be "." or "..".
+Task<Result<DirectoryEntry>> LookUpEntry(Session& session, const Credentials& credentials,
+                                         const Location& location, LookupPurpose purpose = {});
+// Also returns the attributes. Those of a directory omit the times and link count of its shards.
+Task<Result<Attributes>> LookUp(Session& session, const Credentials& credentials, const Location& location,
+                                LookupPurpose purpose = {});
+Task<Result<Attributes>> GetAttributes(Session& session, FileId file_id);
+// `access_mask` combines R_OK, W_OK and X_OK. Fails with EACCES.
+Task<Result<Attributes>> CheckAccess(Session& session, const Credentials& credentials, FileId file_id,
+                                     int access_mask);
+// `is_open_for_writing` waives the write permission that a size change needs, as for ftruncate.
+Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& credentials, FileId file_id,
+                                       AttributeChanges changes, bool is_open_for_writing = false);
+
+struct NewFile {
+  uint32_t mode = 0;  // File type and permission bits, with the umask applied.
+  uint64_t device = 0;
+  std::string symlink_target;
+  // For a directory: a power of two up to 128, or 0 to inherit the parent's.
+  uint32_t shard_count = 0;
+};
+
+// Creates a file of any type, directories included. Fails with EEXIST if the name exists.
+Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
+                                const NewFile& file);
+Task<Result<std::string>> ReadSymlink(Session& session, FileId file_id);
+
+// Read and Write check no permission: call CheckAccess at open, and hold a Session::KeepOpen handle.
+// Returns fewer than `length` bytes only at the end of the file. REQUIRES: length <= kMaxAtomicBytes.
+Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uint32_t length);
+// Appends if `offset` is empty. Returns the offset written at. REQUIRES: at most kMaxAtomicBytes.
+Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, FileId file_id,
+                             std::optional<uint64_t> offset, Buffer bytes);
+
+Task<Result<Attributes>> CreateHardLink(Session& session, const Credentials& credentials, FileId file_id,
+                                        const Location& location);
+Task<Result<>> Unlink(Session& session, const Credentials& credentials, const Location& location);
+Task<Result<>> RemoveDirectory(Session& session, const Credentials& credentials, const Location& location);
+Task<Result<>> Rename(Session& session, const Credentials& credentials, const Location& source,
+                      const Location& destination, RenameMode mode);
+
+// Yields the next bytes of a file, of any size. An empty buffer ends the file.
+using ContentSource = std::function<Task<Result<Buffer>>()>;
+
+// Atomically makes `location` a new regular file with the given content, of any size.
+Task<Result<Attributes>> PublishFile(Session& session, const Credentials& credentials,
+                                     const Location& location, uint32_t permissions, RenameMode mode,
+                                     const ContentSource& read_content);
+
+// The position of a listing. The default is the start.
+struct DirectoryCursor {
+  uint32_t shard_index = 0;
+  std::string next_name;
+};
+
+// Returns the next entries, without "." and "..", and advances `cursor`. An empty result ends the listing.
+// A name that exists during the whole listing appears exactly once. Checks no permission.
+Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(Session& session, FileId directory_id,
+                                                        DirectoryCursor& cursor);
+
+// Resolves all but the last component of `path` from the root, following symbolic links. With
+// `follows_last`, a last component that is a symbolic link is followed too. The root is (root, ".").
+Task<Result<Location>> ResolvePath(Session& session, const Credentials& credentials, std::string_view path,
+                                   bool follows_last = false);
+
+}  // namespace mendfs

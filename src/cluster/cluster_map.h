@@ -1,0 +1,26 @@
+// The replica sets of a cluster and the assignment of slots to them.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace mendfs {
+
+inline constexpr size_t kReplicaCount = 3;
+inline constexpr size_t kQuorumSize = 2;
+inline constexpr uint32_t kSlotCount = 16384;
+
+using Slot = uint16_t;
+
+// Servers 3k..3k+2 form set k. The set count is fixed when the cluster is formatted.
+struct ClusterMap {
+  std::string cluster_id;
+  std::vector<std::array<std::string, kReplicaCount>> set_addresses;
+
+  size_t GetSetIndex(Slot slot) const { return slot % set_addresses.size(); }
+};
+
+}  // namespace mendfs

@@ -1,0 +1,35 @@
+// Protocol intervals. Only the lease duration affects safety; the simulator varies all of them.
+#pragma once
+
+#include "base/scheduler.h"
+
+namespace mendfs {
+
+struct Timing {
+  // An operation fails after a replica set has had no quorum for this long.
+  Duration quorum_timeout = 5s;
+  // An operation fails after this long in total, whatever delays it.
+  Duration operation_timeout = 20s;
+  // A read also asks the third replica after this long.
+  Duration hedge_delay = 10ms;
+  // A round is retried after this long. Must exceed lease_duration, for which an accept may be withheld.
+  Duration round_timeout = 2s;
+  // Must be equal on all servers. A grant tells the client its duration.
+  Duration lease_duration = 1s;
+  // The FIFO lock on a contended key passes to the next waiter after this long.
+  Duration lock_duration = 50ms;
+  // An unused promise stays in server memory for this long.
+  Duration promise_lifetime = 4s;
+  // A client settles its receipts after this long, so that later changes can carry the work.
+  Duration client_settle_delay = 20ms;
+  // Servers finish an abandoned change after this long.
+  Duration server_settle_delay = 3s;
+  // Peers compare their pending keys at this interval.
+  Duration digest_interval = 200ms;
+  // A file without links stays readable for this long after its last change or renewal.
+  Duration orphan_lifetime = 10s;
+  // Tombstones, and the authors of a value, are kept for this long. Must exceed operation_timeout.
+  Duration history_lifetime = 30s;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,33 @@
+// One server process: it opens the store, serves a replica from it, and replaces a store that is unusable.
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "base/network.h"
+#include "base/result.h"
+#include "base/scheduler.h"
+#include "base/task.h"
+#include "cluster/cluster_map.h"
+#include "cluster/timing.h"
+#include "storage/store.h"
+
+namespace mendfs {
+
+struct NodeOptions {
+  ClusterMap cluster_map;
+  size_t server_index = 0;
+  // Empty means the server's address in `cluster_map`.
+  std::string listen_address;
+  Timing timing;
+  StoreOptions store;
+};
+
+// Makes `disk` a voting member of a new cluster. Fails with EEXIST if it already holds a replica.
+Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options);
+
+// Serves until cancelled, which is equivalent to a crash. An empty, corrupt or restored disk is rebuilt from
+// the peers. Returns only on an error that needs an operator. `network` must hold the admin key.
+Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options);
+
+}  // namespace mendfs

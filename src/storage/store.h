@@ -1,0 +1,142 @@
+// One replica's durable state: ordered tables, counters and blobs behind one append-only log.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/scheduler.h"
+#include "base/task.h"
+
+namespace mendfs {
+
+class Disk;
+
+// The numeric values are part of the disk format.
+enum class Table : uint8_t {
+  kMetadata,         // A few rows that describe the replica.
+  kRecords,          // Register key -> version and value.
+  kShards,           // Guard key -> summary of the directory shard.
+  kPendingNext,      // Register keys that replica (index + 1) % 3 is not known to hold.
+  kPendingPrevious,  // Register keys that replica (index + 2) % 3 is not known to hold.
+  kAudits,           // Inode keys whose local blobs may be incomplete or garbage.
+  kUnsettled,        // Register keys with an intent, a receipt or an unlinked inode.
+  kTombstones,       // Queue of tombstones that all replicas hold.
+};
+inline constexpr size_t kTableCount = 8;
+inline constexpr size_t kCounterCount = 8;
+
+// Numbers the batches of the log from 1, across restarts.
+using LogPosition = uint64_t;
+
+struct Row {
+  std::string key;
+  std::string value;
+};
+
+// The keys in [begin, end). An empty `end` means no upper bound.
+struct KeyRange {
+  std::string begin;
+  std::string end;
+};
+
+enum class SpaceLevel : uint8_t {
+  kAvailable,
+  kFull,       // New data must be refused. Renames, unlinks and repairs use the reserve.
+  kExhausted,  // Blob repair must wait too. Table rows and deletions still work.
+};
+
+struct StoreStatistics {
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t blob_count = 0;
+  uint64_t blob_bytes = 0;
+  uint64_t log_bytes = 0;  // Disk space of the log, garbage included.
+  uint64_t sync_count = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t damaged_blob_count = 0;
+};
+
+// All calls come from the scheduler's thread. A mutation is visible at once and durable later. Mutations
+// become durable in order, and those made without an intervening suspension become durable atomically.
+// Destruction is equivalent to a process crash. REQUIRES at destruction: the callers' tasks are cancelled.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  virtual std::optional<std::string> Get(Table table, std::string_view key) = 0;
+  // The caller states whether the row exists. That keeps row counts exact without a lookup, and lets a
+  // short-lived row disappear before it reaches the index.
+  virtual void Insert(Table table, std::string_view key, std::string_view value) = 0;   // REQUIRES: absent.
+  virtual void Replace(Table table, std::string_view key, std::string_view value) = 0;  // REQUIRES: present.
+  virtual void Erase(Table table, std::string_view key) = 0;                            // REQUIRES: present.
+  virtual uint64_t GetRowCount(Table table) const = 0;
+
+  // Returns the first `row_limit` rows of `range` in key order; fewer only at the end of the range. Each
+  // row, and each absence, was current at some time during the call.
+  virtual Task<std::vector<Row>> Scan(Table table, KeyRange range, size_t row_limit) = 0;
+
+  // Durable sums with the atomicity of rows. REQUIRES: index < kCounterCount.
+  virtual void AddToCounter(size_t index, int64_t delta) = 0;
+  virtual int64_t GetCounter(size_t index) const = 0;
+
+  // A key always names the same bytes. REQUIRES: 1 byte to 1 MiB. An existing blob is written again.
+  virtual void PutBlob(std::string_view key, Buffer bytes) = 0;
+  virtual bool HasBlob(std::string_view key) = 0;
+  // Does nothing if the blob is absent. The disk space returns in the background.
+  virtual void EraseBlob(std::string_view key) = 0;
+  // Returns verified bytes, fewer than `length` only at the end of the blob; an unsynced blob is readable.
+  // Fails with ENOENT if the blob is absent, or was damaged and has therefore been erased.
+  virtual Task<Result<Buffer>> ReadBlob(std::string key, uint32_t offset, uint32_t length) = 0;
+  // Like Scan, for blob keys.
+  virtual Task<std::vector<std::string>> ListBlobs(KeyRange range, size_t key_limit) = 0;
+
+  // The position that covers every mutation so far.
+  virtual LogPosition GetPosition() const = 0;
+  virtual LogPosition GetDurablePosition() const = 0;
+  // After a failure of the store this never completes, for any position. Whatever was read from the store
+  // may leave the process only after this call, because a failed Get or Scan looks like absence.
+  virtual Task<> WaitUntilDurable(LogPosition position) = 0;
+
+  virtual SpaceLevel GetSpaceLevel() const = 0;
+  virtual StoreStatistics GetStatistics() const = 0;
+};
+
+struct StoreCallbacks {
+  // A read or the scrub found the blob damaged. Called right after the erasure, in the same batch.
+  std::function<void(std::string_view key)> handle_lost_blob;
+  // Called once. EUCLEAN: metadata is corrupt. Any other code: an I/O error, after which the store may be
+  // opened again. Must not destroy the store inline.
+  std::function<void(const Error& error)> handle_failure;
+};
+
+struct StoreOptions {
+  uint64_t segment_bytes = uint64_t{64} << 20U;
+  // Bounds the rows and the index cache that are held in memory.
+  uint64_t memory_bytes = uint64_t{512} << 20U;
+  // Limits the disk space of the store. 0 means the size of the underlying file system.
+  uint64_t capacity_bytes = 0;
+  uint64_t scrub_bytes_per_second = uint64_t{32} << 20U;
+  // Takes a directory that was copied or moved to another file system as the original.
+  bool adopts_copy = false;
+};
+
+// Recovers the store on `disk`, or creates an empty one. Everything that it shows afterwards is durable.
+// Fails with EUCLEAN if metadata is corrupt or a needed file is missing, and with ESTALE if the directory
+// is a copy; both call for a rebuild from the peers. Any other error calls for an operator.
+Task<Result<std::unique_ptr<Store>>> OpenStore(Scheduler& scheduler, Disk& disk, StoreOptions options,
+                                               StoreCallbacks callbacks);
+
+// Atomically moves the closed store out of the way, so that OpenStore creates an empty one.
+Task<Result<>> SetStoreAside(Disk& disk);
+// Deletes what SetStoreAside kept, if anything. The current store may be open.
+Task<Result<>> DeleteSetAsideStores(Disk& disk);
+
+}  // namespace mendfs
