@@ -1,0 +1,13 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(unit_tests ${sources})
+target_include_directories(unit_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(unit_tests PRIVATE GTest::gmock GTest::gtest_main)
+foreach(build_file ${build_files})
+  cmake_path(GET build_file PARENT_PATH directory)
+  cmake_path(GET directory FILENAME module)
+  target_link_libraries(unit_tests PRIVATE $<TARGET_NAME_IF_EXISTS:mendfs_${module}>)
+endforeach()
+gtest_discover_tests(unit_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)

@@ -1,0 +1,155 @@
+// Tasks, their cancellation, the scheduler and task groups.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "base/scheduler.h"
+#include "base/task.h"
+#include "base/task_group.h"
+
+namespace mendfs {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class TaskTest : public ::testing::Test, public Scheduler {
+ public:
+  TimePoint GetTime() const override { return now; }
+  WallTime GetWallTime() const override { return 0; }
+  uint64_t DrawRandom() override { return 0; }
+
+  void RunUntilIdle() {
+    while (GetNextDeadline() != kNoDeadline) {
+      now = std::max(now, GetNextDeadline());
+      RunReadyTasks();
+    }
+  }
+
+  Task<Result<>> RecordAfterSleep(Duration delay, int event, int error_code = 0) {
+    co_await Sleep(delay);
+    events.push_back(event);
+    co_return MakeResult(error_code);
+  }
+
+  // Records `event` if notified and its negation on timeout.
+  Task<> RecordAfterSignal(int event, TimePoint deadline = kNoDeadline) {
+    const bool is_notified = co_await signal.Wait(deadline);
+    events.push_back(is_notified ? event : -event);
+  }
+
+  TimePoint now;
+  std::vector<int> events;
+  Signal signal{*this};
+  TaskScope scope;
+};
+
+Task<int> CountDown(int depth) { co_return depth == 0 ? 0 : 1 + co_await CountDown(depth - 1); }
+
+TEST_F(TaskTest, ReturnsValuesThroughNestedTasks) {
+  const auto run = [this]() -> Task<> { events.push_back(co_await CountDown(1000)); };
+  scope.Spawn(run());
+  EXPECT_THAT(events, ElementsAre(1000));
+  EXPECT_TRUE(scope.IsEmpty());
+}
+
+TEST_F(TaskTest, DoesNotStartUntilAwaited) {
+  const Task<Result<>> task = RecordAfterSleep(0s, 1);
+  RunUntilIdle();
+  EXPECT_THAT(events, IsEmpty());
+}
+
+TEST_F(TaskTest, CancellationDestroysNestedFramesAndTimers) {
+  const auto resource = std::make_shared<int>();
+  const auto run = [&]() -> Task<> {
+    const std::vector references = {resource};
+    EXPECT_TRUE(co_await RecordAfterSleep(1s, 1));
+  };
+  scope.Spawn(run());
+  EXPECT_EQ(resource.use_count(), 2);
+  scope.CancelAll();
+  EXPECT_EQ(resource.use_count(), 1);
+  EXPECT_EQ(GetNextDeadline(), kNoDeadline);
+}
+
+TEST_F(TaskTest, CancellationRemovesATaskThatIsAlreadyReady) {
+  scope.Spawn(RecordAfterSignal(1));
+  signal.NotifyAll();
+  scope.CancelAll();
+  RunUntilIdle();
+  EXPECT_THAT(events, IsEmpty());
+}
+
+TEST_F(TaskTest, TimersExpireByDeadlineAndThenByInsertionOrder) {
+  scope.Spawn(RecordAfterSleep(2s, 3));
+  scope.Spawn(RecordAfterSleep(1s, 1));
+  scope.Spawn(RecordAfterSleep(1s, 2));
+  EXPECT_EQ(GetNextDeadline(), now + 1s);
+  RunUntilIdle();
+  EXPECT_THAT(events, ElementsAre(1, 2, 3));
+}
+
+TEST_F(TaskTest, YieldResumesInTheNextTurn) {
+  const auto run = [this]() -> Task<> {
+    for (int turn = 0; turn < 3; ++turn) {
+      co_await Yield();
+      events.push_back(turn);
+    }
+  };
+  scope.Spawn(run());
+  RunReadyTasks();
+  EXPECT_THAT(events, ElementsAre(0));
+  scope.CancelAll();
+}
+
+TEST_F(TaskTest, SignalQueuesWaitersInOrderAndReportsTimeouts) {
+  scope.Spawn(RecordAfterSignal(1, now + 1s));
+  scope.Spawn(RecordAfterSignal(2, now + 1s));
+  signal.NotifyOne();
+  EXPECT_THAT(events, IsEmpty());
+  RunUntilIdle();
+  EXPECT_THAT(events, ElementsAre(1, -2));
+}
+
+TEST_F(TaskTest, GroupJoinsAllChildrenAndReturnsTheFirstErrorOnce) {
+  const auto run = [this]() -> Task<> {
+    TaskGroup group(*this);
+    group.Spawn(RecordAfterSleep(2s, 2, EIO));
+    group.Spawn(RecordAfterSleep(1s, 1, ENOENT));
+    group.Spawn(RecordAfterSleep(3s, 3));
+    EXPECT_TRUE(HasErrorCode(co_await group.Join(), ENOENT));
+    events.push_back(4);
+    EXPECT_TRUE(co_await group.Join());
+  };
+  scope.Spawn(run());
+  RunUntilIdle();
+  EXPECT_THAT(events, ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(TaskTest, GroupBoundsConcurrency) {
+  const auto run = [this]() -> Task<> {
+    TaskGroup group(*this);
+    for (int index = 0; index < 6; ++index) {
+      co_await group.WaitUntilBelow(2);
+      group.Spawn(RecordAfterSleep(1s, index));
+    }
+    EXPECT_TRUE(co_await group.Join());
+  };
+  scope.Spawn(run());
+  RunUntilIdle();
+  EXPECT_EQ(events.size(), 6);
+  EXPECT_EQ(now, TimePoint(3s));
+}
+
+TEST_F(TaskTest, GroupDestructionCancelsChildren) {
+  TaskGroup(*this).Spawn(RecordAfterSleep(1s, 1));
+  RunUntilIdle();
+  EXPECT_THAT(events, IsEmpty());
+}
+
+}  // namespace
+}  // namespace mendfs
