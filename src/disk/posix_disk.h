@@ -1,0 +1,34 @@
+// A Disk on a directory of a local file system.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "storage/disk.h"
+
+namespace mendfs {
+
+class EventLoop;
+
+// Creates `directory` on first use, and locks it from then until destruction. Entries of `directory` whose
+// names do not start with "mendfs-" are never touched. `loop` must outlive the disk, and the disk its stores.
+class PosixDisk final : public Disk {
+ public:
+  PosixDisk(EventLoop& loop, std::filesystem::path directory);
+  ~PosixDisk() override;
+
+  Task<Result<std::unique_ptr<Volume>>> OpenVolume() override;
+  Task<Result<>> SetVolumeAside() override;
+  Task<Result<>> DeleteSetAsideVolumes() override;
+
+ private:
+  struct State;
+
+  Result<> LockDirectory();
+
+  EventLoop& loop_;
+  std::filesystem::path directory_;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace mendfs

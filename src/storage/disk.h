@@ -1,0 +1,142 @@
+// What the store needs from a machine: a superblock, segment files, an ordered index and worker threads.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "storage/store.h"
+
+namespace mendfs {
+
+// Segment I/O is aligned to this size in offset, length and address.
+inline constexpr size_t kBlockBytes = 4096;
+
+using SegmentNumber = uint64_t;
+
+// Differs between a file and its copy.
+struct FileIdentity {
+  uint64_t inode_number = 0;
+  int64_t birth_time_ns = 0;
+
+  bool operator==(const FileIdentity&) const = default;
+};
+
+struct SuperblockFile {
+  std::string bytes;
+  FileIdentity identity;
+};
+
+struct DiskSpace {
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+
+// Jobs of different queues never wait for each other.
+enum class WorkQueue : uint8_t { kLog, kForeground, kBackground };
+
+enum class CacheMode : uint8_t { kCached, kUncached };
+
+// A segment that is open for appending. One job at a time may use it.
+class SegmentFile {
+ public:
+  virtual ~SegmentFile() = default;
+  // Extends the file if necessary. May overwrite what follows the written range with zeros.
+  virtual Result<> Write(uint64_t offset, std::string_view bytes) = 0;
+  // The writes are durable once the job that called this has completed.
+  virtual Result<> Sync() = 0;
+};
+
+// An index key is one byte that names the table, followed by the key within the table.
+struct IndexChange {
+  char table = 0;
+  std::string_view key;
+  std::optional<std::string_view> value;  // Absent for an erasure.
+};
+
+struct IndexPage {
+  std::vector<Row> rows;
+  bool is_last = false;  // No further row is in the range.
+};
+
+enum class ScanMode : uint8_t {
+  kBounded,  // Returns early, possibly without a row, instead of skipping many erased rows.
+  kComplete,
+  kUncached,  // Like kComplete, and leaves the cache alone.
+};
+
+// An ordered map. Thread-safe. Corruption fails with EUCLEAN and never reads as absence.
+class Index {
+ public:
+  virtual ~Index() = default;
+  virtual Result<std::optional<std::string>> Get(char table, std::string_view key) = 0;
+  virtual Result<IndexPage> Scan(char table, const KeyRange& range, size_t row_limit, ScanMode mode) = 0;
+  // Atomic, and durable on return. REQUIRES: not empty, strictly ascending by table and key; one caller.
+  virtual Result<> Commit(std::span<const IndexChange> changes) = 0;
+  // Whether Commit should wait for the index's own compaction.
+  virtual bool IsBacklogged() = 0;
+  virtual uint64_t GetDiskBytes() = 0;
+  // Fails with EUCLEAN if a file of the index is missing.
+  virtual Result<> CheckFiles() = 0;
+};
+
+// The files of one store. All methods but RunJob block, so they belong in a job. They are thread-safe.
+// Destruction discards the jobs that have not started and waits for the others.
+class Volume {
+ public:
+  virtual ~Volume() = default;
+
+  // Runs `job` off the scheduler's thread. It may outlive a cancelled caller, so it must own what it uses,
+  // apart from this volume and its index.
+  template <typename Job>
+  Task<std::invoke_result_t<Job>> RunJob(WorkQueue queue, Job job) {
+    auto output = std::make_shared<std::optional<std::invoke_result_t<Job>>>();
+    co_await Execute(queue, [output, job = std::move(job)]() mutable { output->emplace(job()); });
+    co_return std::move(**output);
+  }
+  virtual Task<> Execute(WorkQueue queue, std::function<void()> job) = 0;
+
+  // Fails with ENOENT if there is no superblock.
+  virtual Result<SuperblockFile> ReadSuperblock() = 0;
+  // Atomically and durably replaces the superblock with a new file that holds encode(its identity).
+  virtual Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>& encode) = 0;
+
+  // In ascending order.
+  virtual Result<std::vector<SegmentNumber>> ListSegments() = 0;
+  // Durably creates the segment if it is missing, and extends it with zeros to at least `size` bytes.
+  virtual Result<std::shared_ptr<SegmentFile>> OpenSegment(SegmentNumber number, uint64_t size) = 0;
+  // Returns the byte count, which is short only at the end of the file. Fails with ENOENT if it is missing.
+  virtual Result<size_t> ReadSegment(SegmentNumber number, uint64_t offset, std::span<char> output,
+                                     CacheMode mode) = 0;
+  // Succeeds if the segment is missing. The deletion need not be durable.
+  virtual Result<> DeleteSegment(SegmentNumber number) = 0;
+
+  // The index lives as long as the volume. `is_new` discards any existing index and creates an empty one.
+  virtual Result<Index*> OpenIndex(bool is_new, uint64_t cache_bytes) = 0;
+
+  virtual Result<DiskSpace> GetSpace() = 0;
+};
+
+// One server's directory. It outlives the stores that are opened on it.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  // Creates an empty volume if there is none. Fails with EBUSY if another process uses the directory.
+  // REQUIRES: no other volume of this disk is open.
+  virtual Task<Result<std::unique_ptr<Volume>>> OpenVolume() = 0;
+  // See SetStoreAside and DeleteSetAsideStores.
+  virtual Task<Result<>> SetVolumeAside() = 0;
+  virtual Task<Result<>> DeleteSetAsideVolumes() = 0;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,111 @@
+// An in-memory Disk with seeded latencies and faults, on which the production store runs deterministically.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "storage/disk.h"
+
+namespace mendfs {
+
+struct SimulatedDiskOptions {
+  uint64_t capacity_bytes = uint64_t{1} << 30U;
+  // Each job takes a uniformly distributed time up to this.
+  Duration max_latency = 400us;
+};
+
+// Store options that make segment rotation, checkpoints and compaction frequent and cheap.
+inline StoreOptions MakeSimulatedStoreOptions() {
+  return {.segment_bytes = 64U << 10U, .memory_bytes = 128U << 10U, .scrub_bytes_per_second = 1U << 20U};
+}
+
+// Outlives the Store and the Scheduler of a crashed process.
+class SimulatedDisk final : public Disk {
+ public:
+  struct Segment {
+    uint64_t size = 0;
+    std::string bytes;  // What reads see. Zeros follow up to `size`.
+    // Sector offset -> durable content, for the sectors that were written since the last sync.
+    std::map<uint64_t, std::string> unsynced_sectors;
+    // The same for the sectors of a failed sync, which no later sync covers unless they are written again.
+    std::map<uint64_t, std::string> abandoned_sectors;
+  };
+
+  // The content of the disk, as a value.
+  struct Image {
+    std::optional<SuperblockFile> superblock;
+    std::map<SegmentNumber, Segment> segments;
+    std::optional<std::map<std::string, std::string, std::less<>>> index;
+    std::optional<std::string> corrupt_index_key;
+  };
+
+  enum class RestoreMode : uint8_t {
+    kFileCopy,    // The files get new identities, so OpenStore fails with ESTALE.
+    kBlockLevel,  // The store cannot notice.
+  };
+
+  explicit SimulatedDisk(uint64_t seed, SimulatedDiskOptions options = {})
+      : options_(options), random_(seed) {}
+
+  // Binds the disk to the scheduler of a new process. Must precede OpenStore.
+  void Attach(Scheduler& scheduler) { scheduler_ = &scheduler; }
+
+  // REQUIRES for these four: the store is destroyed.
+  // Unsynced writes stay readable and stay unsynced.
+  void CrashProcess();
+  // Keeps, drops or tears the unsynced writes of each segment, by 512-byte sector.
+  void CutPower();
+  void Wipe();
+  void RestoreSnapshot(const Image& snapshot, RestoreMode mode);
+
+  Image TakeSnapshot() const { return image_; }
+
+  // The faults below may be injected at any time. Those that return bool return false without a target.
+  // Flips one bit of a random blob, live or garbage, in a batch that a later synced batch follows.
+  bool CorruptBlob();
+  // Flips one bit in the header or the records of such a batch.
+  bool CorruptLog();
+  // Makes one random row of the index unreadable.
+  bool CorruptIndex();
+  // Deletes a random segment, the index or the superblock.
+  bool DeleteFile();
+  void FailNextSync() { fails_next_sync_ = true; }
+  // Writes fail with ENOSPC beyond the capacity.
+  void SetCapacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
+  void SetMaxLatency(Duration max_latency) { options_.max_latency = max_latency; }
+
+  uint64_t GetUsedBytes() const;
+  bool HasSetAsideVolume() const { return has_set_aside_volume_; }
+  // For faults at an exact location.
+  Image& GetImage() { return image_; }
+
+  Task<Result<std::unique_ptr<Volume>>> OpenVolume() override;
+  Task<Result<>> SetVolumeAside() override;
+  Task<Result<>> DeleteSetAsideVolumes() override;
+
+ private:
+  class SimulatedIndex;
+  class SimulatedSegmentFile;
+  class SimulatedVolume;
+
+  Waiter WaitForLatency();
+  FileIdentity DrawIdentity() { return {.inode_number = random_(), .birth_time_ns = 1}; }
+  bool CorruptBatch(bool targets_blobs);
+
+  SimulatedDiskOptions options_;
+  std::mt19937_64 random_;
+  Scheduler* scheduler_ = nullptr;
+  Image image_;
+  bool is_open_ = false;
+  bool fails_next_sync_ = false;
+  bool has_set_aside_volume_ = false;
+};
+
+}  // namespace mendfs
