@@ -28,7 +28,7 @@ function(add_module name)
 endfunction()
 
 enable_testing()
-file(GLOB build_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt)
+file(GLOB build_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
 foreach(build_file ${build_files})
   cmake_path(GET build_file PARENT_PATH directory)
   add_subdirectory(${directory})

@@ -1,0 +1,34 @@
+// Self-describing frame content: the header determines every payload word, so a reader needs no state.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace frame_load {
+
+using Frame = std::vector<uint64_t>;
+
+// The writers that may have produced a frame's content: [first_writer, first_writer + writer_count).
+struct FrameIdentity {
+  uint64_t frame_id = 0;
+  size_t first_writer = 0;
+  size_t writer_count = 0;
+};
+
+// Maps `key` to a deterministic value in [0, 1).
+double HashToUnitInterval(uint64_t key);
+
+void FillFrame(Frame& frame, uint64_t frame_id, uint64_t writer_index);
+
+// Returns false and sets errno on failure.
+bool WriteFrame(int descriptor, const Frame& frame);
+
+// Reads `path`. Returns the reason why it is not the expected frame, or an empty string.
+std::string FindFrameError(const std::string& path, size_t frame_size, const FrameIdentity& expected);
+
+// Returns "operation:ERRNO" for the current errno.
+std::string FormatErrno(const char* operation);
+
+}  // namespace frame_load
