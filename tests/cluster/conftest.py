@@ -1,0 +1,45 @@
+"""Fixtures for the tests on real processes."""
+
+import shutil
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from local_cluster import Cluster
+
+
+@pytest.fixture
+def work_directory():
+    """Unlike tmp_path, it is deleted after the test and other users can traverse it."""
+    directory = Path(tempfile.mkdtemp(prefix="mendfs-test-"))
+    directory.chmod(0o755)
+    yield directory
+    shutil.rmtree(directory)
+
+
+def check_logs(cluster):
+    """Prints the end of each log, which pytest shows for a failed test, and fails on a crash."""
+    crashes = cluster.find_crashes()
+    for name, text in cluster.read_logs().items():
+        print(f"--- {name}\n{text[-20000 if name in crashes else -1500:]}")
+    assert not crashes
+
+
+@pytest.fixture
+def start_cluster(work_directory):
+    """Returns a function that starts a cluster, which is stopped and checked for crashes after the test."""
+    with ExitStack() as stack:
+        def start(set_count=1, mount_count=2, name="cluster"):
+            cluster = Cluster(work_directory / name, set_count, mount_count)
+            stack.callback(check_logs, cluster)
+            return stack.enter_context(cluster)
+
+        yield start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """One replica set with two mounts."""
+    return start_cluster()

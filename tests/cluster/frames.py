@@ -1,0 +1,78 @@
+"""A publish workload that remembers every acknowledged frame, so that a test can verify them later."""
+
+import random
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from local_cluster import wait_until
+
+
+def generate_content(name: str) -> bytes:
+    """Derives the size and the bytes from the name. About one frame in 50 spans several blobs."""
+    generator = random.Random(name)
+    return generator.randbytes(generator.randint(1, 3 << 20 if generator.random() < 0.02 else 16 << 10))
+
+
+def publish_frame(mount: Path, name: str) -> None:
+    temporary_path = mount / f"{name}.tmp"
+    temporary_path.write_bytes(generate_content(name))
+    temporary_path.rename(mount / name)
+
+
+def publish_frames(mount: Path, prefix: str, count: int) -> list[str]:
+    names = [f"{prefix}{index}.exr" for index in range(count)]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda name: publish_frame(mount, name), names))
+    return names
+
+
+def find_damaged_frames(mount: Path, names: list[str]) -> list[str]:
+    """Returns the names with wrong content or a remaining temporary name. A missing frame raises an error."""
+    def is_intact(name: str) -> bool:
+        return (mount / name).read_bytes() == generate_content(name) and not (mount / f"{name}.tmp").exists()
+
+    with ThreadPoolExecutor(8) as executor:
+        return [name for name, intact in zip(names, executor.map(is_intact, names)) if not intact]
+
+
+class PublishLoad:
+    """Publishes unique frames from several threads. A thread ends at its first error."""
+
+    def __init__(self) -> None:
+        self.acknowledged_names: list[str] = []
+        self.errors: list[OSError] = []
+
+    @contextmanager
+    def run_threads(self, mounts: list[Path], prefix: str, thread_count: int = 8) -> Iterator[None]:
+        stop_event = threading.Event()
+        with ThreadPoolExecutor(thread_count) as executor:
+            futures = [executor.submit(self._publish_until, stop_event, mounts[index % len(mounts)],
+                                       f"{prefix}{index}") for index in range(thread_count)]
+            try:
+                yield
+            finally:
+                stop_event.set()
+        for future in futures:
+            future.result()
+
+    def wait_for_frames(self, count: int) -> None:
+        """Waits for count more acknowledgments. Raises the first error, if there is one."""
+        expected_count = len(self.acknowledged_names) + count
+        wait_until(lambda: self.errors or len(self.acknowledged_names) >= expected_count, f"{count} frames")
+        if self.errors:
+            raise self.errors[0]
+
+    def _publish_until(self, stop_event: threading.Event, mount: Path, prefix: str) -> None:
+        sequence = 0
+        while not stop_event.is_set():
+            sequence += 1
+            name = f"{prefix}-{sequence}.exr"
+            try:
+                publish_frame(mount, name)
+            except OSError as error:
+                self.errors.append(error)
+                return
+            self.acknowledged_names.append(name)

@@ -1,0 +1,143 @@
+"""Controls a cluster of real processes through the mendfs command. Used by tests and benchmarks."""
+
+import json
+import os
+import re
+import select
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, Literal
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+MENDFS_BINARY = Path(os.environ.get("MENDFS_BINARY", REPOSITORY / "build/mendfs")).resolve()
+COMMAND_TIMEOUT_SECONDS = 120
+CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|invariant violated|terminate called")
+
+ServerAction = Literal["kill", "start", "pause", "resume", "wipe"]
+
+
+def run_command(*arguments: object, check: bool = True,
+                timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> subprocess.CompletedProcess[str]:
+    """Captures the output. With check, a nonzero exit status raises an error that includes the output."""
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True,
+                            timeout=timeout_seconds)
+    if check and result.returncode != 0:
+        raise RuntimeError(f"{command} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+    return result
+
+
+def run_mendfs(*arguments: object, check: bool = True,
+               timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> subprocess.CompletedProcess[str]:
+    return run_command(MENDFS_BINARY, *arguments, check=check, timeout_seconds=timeout_seconds)
+
+
+def parse_report(result: subprocess.CompletedProcess[str]) -> dict[str, Any]:
+    """Parses the JSON object on the last line of the output."""
+    report: dict[str, Any] = json.loads(result.stdout.splitlines()[-1])
+    return report
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float = 60) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"not reached within {timeout_seconds} s: {description}")
+        time.sleep(0.05)
+
+
+def kill_processes(process_ids: list[int]) -> None:
+    """Sends SIGKILL to all processes and then waits until each has exited."""
+    descriptors = [os.pidfd_open(process_id) for process_id in process_ids]
+    for descriptor in descriptors:
+        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+    for descriptor in descriptors:
+        poller = select.poll()
+        poller.register(descriptor, select.POLLIN)
+        has_exited = poller.poll(COMMAND_TIMEOUT_SECONDS * 1000)
+        os.close(descriptor)
+        if not has_exited:
+            raise TimeoutError(f"one of the processes {process_ids} did not exit after SIGKILL")
+
+
+class Cluster:
+    """A context manager around `mendfs cluster up` and `down`. It does not delete the directory."""
+
+    def __init__(self, directory: Path, set_count: int = 1, mount_count: int = 1) -> None:
+        self.directory = directory
+        self.set_count = set_count
+        self.server_count = 3 * set_count
+        self.config = directory / "cluster.toml"
+        self.mounts = [directory / "mounts" / str(index) for index in range(mount_count)]
+
+    def __enter__(self) -> "Cluster":
+        try:
+            self.start()
+        except BaseException:
+            run_mendfs("cluster", "down", self.directory, check=False)
+            raise
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.stop()
+
+    def start(self) -> None:
+        run_mendfs("cluster", "up", self.directory, "--sets", self.set_count, "--mounts", len(self.mounts))
+
+    def stop(self) -> None:
+        run_mendfs("cluster", "down", self.directory)
+
+    def control_server(self, action: ServerAction, *server_indexes: int) -> None:
+        for server_index in server_indexes:
+            run_mendfs("cluster", action, self.directory, server_index)
+
+    @contextmanager
+    def kill_temporarily(self, *server_indexes: int) -> Iterator[None]:
+        self.control_server("kill", *server_indexes)
+        yield
+        self.control_server("start", *server_indexes)
+
+    def get_process_id(self, kind: Literal["server", "mount"], index: int) -> int:
+        """Requires that the process is running."""
+        return int((self.directory / "run" / f"{kind}-{index}.pid").read_text())
+
+    def list_process_ids(self) -> list[int]:
+        """Requires that every server and mount is running."""
+        return ([self.get_process_id("server", index) for index in range(self.server_count)]
+                + [self.get_process_id("mount", index) for index in range(len(self.mounts))])
+
+    def get_server_directory(self, server_index: int) -> Path:
+        return self.directory / "servers" / str(server_index)
+
+    def get_server_address(self, server_index: int) -> tuple[str, int]:
+        host, port = re.findall(r"(127\.[\d.]+):(\d+)", self.config.read_text())[server_index]
+        return host, int(port)
+
+    def wait_for_heal(self, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> None:
+        run_mendfs("heal", "wait", "--config", self.config, timeout_seconds=timeout_seconds)
+
+    def get_heal_status(self) -> dict[str, Any]:
+        return parse_report(run_mendfs("heal", "status", "--config", self.config, "--json"))
+
+    def run_frame_load(self, duration_seconds: float, *options: object) -> dict[str, Any]:
+        """Runs frame_load on all mounts. A verification failure or a blocked thread raises an error."""
+        return parse_report(run_command(
+            MENDFS_BINARY.with_name("frame_load"), "--duration", duration_seconds, *options, *self.mounts,
+            timeout_seconds=duration_seconds + COMMAND_TIMEOUT_SECONDS))
+
+    def run_publish_benchmark(self, client_count: int, size: int, duration_seconds: float) -> dict[str, Any]:
+        return parse_report(run_mendfs(
+            "bench", "publish", "--config", self.config, "--clients", client_count, "--size", size,
+            "--duration", duration_seconds, "--json",
+            timeout_seconds=duration_seconds + COMMAND_TIMEOUT_SECONDS))
+
+    def read_logs(self) -> dict[str, str]:
+        return {path.name: path.read_text(errors="replace") for path in sorted(self.directory.glob("logs/*"))}
+
+    def find_crashes(self) -> list[str]:
+        """Returns the names of the logs that hold a sanitizer report or a violated invariant."""
+        return [name for name, text in self.read_logs().items() if CRASH_PATTERN.search(text)]
