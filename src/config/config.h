@@ -1,0 +1,58 @@
+// The cluster configuration file and its key files. docs/configuration.md describes the format.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/network.h"
+#include "base/result.h"
+#include "cluster/cluster_map.h"
+#include "runtime/network_options.h"
+#include "storage/store.h"
+
+namespace mendfs {
+
+// A free port on loopback.
+inline constexpr const char* kDefaultMetricsAddress = "127.0.0.1:0";
+
+struct ServerConfig {
+  std::string failure_domain;       // Optional.
+  std::filesystem::path directory;  // Optional.
+  std::string metrics_address = kDefaultMetricsAddress;
+};
+
+// LoadConfig makes every path absolute. In the file, a relative path starts at the file's directory.
+struct Config {
+  ClusterMap cluster_map;
+  // By server index. REQUIRES: kReplicaCount elements for each set of `cluster_map`.
+  std::vector<ServerConfig> servers;
+  std::filesystem::path client_key_file = "client.key";
+  std::filesystem::path admin_key_file = "admin.key";
+  bool encryption = false;
+  // The file holds memory_bytes, capacity_bytes and scrub_bytes_per_second.
+  StoreOptions store;
+
+  const std::string& GetServerAddress(size_t server_index) const {
+    return cluster_map.set_addresses[server_index / kReplicaCount][server_index % kReplicaCount];
+  }
+
+  // Reads the client key, and for Role::kAdmin (servers and administrative commands) the admin key too.
+  Result<NetworkOptions> MakeNetworkOptions(Role role) const;
+};
+
+// An error names the file, the line and the cause. Does not read the key files.
+Result<Config> LoadConfig(const std::filesystem::path& path);
+
+// Validates `config` as LoadConfig would, then replaces `path` atomically and durably. An absolute path
+// below the file's directory is written as a relative one, so that the directory can be moved.
+Result<> SaveConfig(const Config& config, const std::filesystem::path& path);
+
+// Creates the missing key files of a loaded `config`, with mode 0600. Never replaces a key.
+Result<> GenerateKeys(const Config& config);
+
+// Returns a new random cluster id.
+std::string GenerateClusterId();
+
+}  // namespace mendfs
