@@ -1,0 +1,1 @@
+add_module(simulation mendfs_support)

@@ -1,0 +1,48 @@
+#include "simulation/file_model.h"
+
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <string_view>
+
+namespace mendfs {
+namespace {
+
+bool IsObserved(const Operation& operation, const FileModel::State& state) {
+  if (operation.attributes) {
+    return operation.attributes->size == state.bytes.size() &&
+           operation.attributes->mode == (S_IFREG | state.permissions);
+  }
+  const size_t offset = std::min(operation.offset, state.bytes.size());
+  return std::string_view(state.bytes).substr(offset, operation.length) == operation.bytes;
+}
+
+}  // namespace
+
+uint64_t FileModel::State::GetHash() const {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), permissions);
+}
+
+bool FileModel::Apply(const Step& step, State& state) {
+  const Operation& operation = *step.operation;
+  if (!step.is_mutation) return IsObserved(operation, state);
+  switch (operation.type) {
+    case OperationType::kSetPermissions:
+      state.permissions = operation.permissions;
+      return true;
+    case OperationType::kTruncate:
+      state.bytes.resize(operation.offset);
+      return true;
+    case OperationType::kAppend:
+      if (operation.error_code == 0 && operation.offset != state.bytes.size()) return false;
+      state.bytes += operation.bytes;
+      return true;
+    default:
+      state.bytes.resize(std::max(state.bytes.size(), operation.offset + operation.bytes.size()));
+      state.bytes.replace(operation.offset, operation.bytes.size(), operation.bytes);
+      return true;
+  }
+}
+
+}  // namespace mendfs

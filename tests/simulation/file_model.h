@@ -1,0 +1,28 @@
+// The reference model of one regular file: its bytes and permission bits.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "simulation/history.h"
+
+namespace mendfs {
+
+struct FileModel {
+  struct State {
+    uint64_t GetHash() const;
+
+    std::string bytes;
+    uint32_t permissions = 0;
+  };
+
+  // A step that is no mutation checks the operation's attributes, or else the bytes that it read.
+  struct Step {
+    const Operation* operation = nullptr;
+    bool is_mutation = false;
+  };
+
+  static bool Apply(const Step& step, State& state);
+};
+
+}  // namespace mendfs

@@ -1,0 +1,97 @@
+#include "simulation/history.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cstring>
+#include <string_view>
+
+namespace mendfs {
+namespace {
+
+constexpr std::array<std::string_view, kOperationTypeCount> kOperationNames = {
+    "create",       "mkdir", "publish", "link",  "unlink",   "rmdir", "rename", "lookup",
+    "lookup_entry", "list",  "getattr", "chmod", "truncate", "read",  "write",  "append"};
+
+std::string FormatLocation(const Location& location) {
+  return fmt::format("{:x}/{}", location.directory_id, location.name);
+}
+
+// The workload writes runs of equal bytes, so a run-length encoding is short.
+std::string FormatBytes(std::string_view bytes) {
+  std::string text;
+  while (!bytes.empty()) {
+    const size_t run_length = std::min(bytes.find_first_not_of(bytes.front()), bytes.size());
+    text += fmt::format("{}{}x{}", text.empty() ? "" : " ", run_length, static_cast<uint8_t>(bytes.front()));
+    bytes.remove_prefix(run_length);
+  }
+  return fmt::format("[{}]", text);
+}
+
+std::string FormatArguments(const Operation& operation) {
+  const std::string location = FormatLocation(operation.location);
+  const std::string_view mode = operation.mode == RenameMode::kNoReplace ? " noreplace" : "";
+  switch (operation.type) {
+    case OperationType::kMakeDirectory:
+      return fmt::format("{} shards {}", location, operation.length);
+    case OperationType::kPublish:
+      return fmt::format("{} {}{}", location, FormatBytes(operation.bytes), mode);
+    case OperationType::kLink:
+      return fmt::format("{:x} as {}", operation.file_id, location);
+    case OperationType::kRename:
+      return fmt::format("{} to {}{}", location, FormatLocation(operation.destination), mode);
+    case OperationType::kGetAttributes:
+      return fmt::format("{:x}", operation.file_id);
+    case OperationType::kSetPermissions:
+      return fmt::format("{:x} {:o}", operation.file_id, operation.permissions);
+    case OperationType::kTruncate:
+      return fmt::format("{:x} {}", operation.file_id, operation.offset);
+    case OperationType::kRead:
+      return fmt::format("{:x} at {} length {}", operation.file_id, operation.offset, operation.length);
+    case OperationType::kWrite:
+      return fmt::format("{:x} at {} {}", operation.file_id, operation.offset, FormatBytes(operation.bytes));
+    case OperationType::kAppend:
+      return fmt::format("{:x} {}", operation.file_id, FormatBytes(operation.bytes));
+    default:
+      return location;
+  }
+}
+
+}  // namespace
+
+bool IsMutation(OperationType type) {
+  using enum OperationType;
+  return type != kLookUp && type != kLookUpEntry && type != kList && type != kGetAttributes && type != kRead;
+}
+
+bool IsAvailabilityError(int error_code) {
+  return error_code == EIO || error_code == EROFS || error_code == ENOSPC;
+}
+
+bool HasUnknownOutcome(const Operation& operation) {
+  return IsMutation(operation.type) && operation.error_code == EIO;
+}
+
+std::string FormatCall(const Operation& operation) {
+  return fmt::format("#{} {} {}", operation.number, kOperationNames.at(static_cast<size_t>(operation.type)),
+                     FormatArguments(operation));
+}
+
+std::string FormatOutcome(const Operation& operation) {
+  if (operation.return_index == kNoEvent) return "no return";
+  if (operation.error_code != 0) return strerrorname_np(operation.error_code);
+  std::string text = "ok";
+  if (const std::optional<Attributes>& attributes = operation.attributes) {
+    text += fmt::format(" id {:x} of #{} mode {:o} size {}", attributes->file_id, attributes->group_id,
+                        attributes->mode, attributes->size);
+  }
+  if (operation.type == OperationType::kLookUpEntry) text += fmt::format(" id {:x}", operation.file_id);
+  if (operation.type == OperationType::kRead) text += " " + FormatBytes(operation.bytes);
+  if (operation.type == OperationType::kAppend) text += fmt::format(" at {}", operation.offset);
+  for (const DirectoryEntry& entry : operation.entries) {
+    text += fmt::format(" {}={:x}", entry.name, entry.file_id);
+  }
+  return text;
+}
+
+}  // namespace mendfs

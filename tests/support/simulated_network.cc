@@ -1,0 +1,243 @@
+#include "support/simulated_network.h"
+
+#include <algorithm>
+#include <deque>
+
+namespace mendfs {
+
+// One end of a connection. It queues what is in flight towards its own host.
+class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
+ public:
+  Endpoint(NetworkFabric& fabric, SimulatedHost& host, SimulatedHost& remote_host, Role remote_role)
+      : remote_role(remote_role), fabric_(fabric), host_(host), remote_host_(remote_host) {}
+
+  static std::shared_ptr<Endpoint> Connect(NetworkFabric& fabric, SimulatedHost& host, Role role,
+                                           const std::string& address) {
+    const ListeningSocket& socket = fabric.sockets_[address];
+    SimulatedHost& remote_host = socket.host == nullptr ? host : *socket.host;
+    auto initiator = std::make_shared<Endpoint>(fabric, host, remote_host, Role::kAdmin);
+    auto acceptor = std::make_shared<Endpoint>(fabric, remote_host, host, role);
+    initiator->peer_ = acceptor;
+    acceptor->peer_ = initiator;
+    acceptor->socket_ = &socket;
+    acceptor->Enqueue({.type = PacketType::kOpen}, fabric.DrawDelay() + fabric.DrawDelay());
+    std::erase_if(fabric.endpoints_, [](const auto& endpoint) { return endpoint.expired(); });
+    fabric.endpoints_.push_back(initiator);
+    return initiator;
+  }
+
+  void Send(std::span<const Buffer> fragments) {
+    const std::shared_ptr<Endpoint> peer = peer_.lock();
+    if (peer == nullptr) return;
+    std::string bytes;
+    for (const Buffer& fragment : fragments) bytes += fragment.GetView();
+    MENDFS_CHECK(bytes.size() <= kMaxMessageBytes);
+    fabric_.simulation_.AddToHash(bytes);
+    peer->Enqueue({.message = Buffer::Adopt(std::move(bytes))}, fabric_.DrawDelay());
+    if (GetRandom().DrawChance(fabric_.conditions.reset_probability)) Reset(ECONNRESET);
+  }
+
+  size_t GetSentBytesInFlight() const {
+    const std::shared_ptr<Endpoint> peer = peer_.lock();
+    return peer == nullptr ? 0 : peer->queued_bytes_;
+  }
+
+  // Ends the callbacks here, and tells the peer.
+  void Close(int error_code) {
+    is_closed_ = true;
+    const std::shared_ptr<Endpoint> peer = peer_.lock();
+    if (peer == nullptr) return;
+    const bool is_silent = fabric_.unpowered_hosts_.contains(&host_);
+    peer->EndInput(error_code, is_silent ? DrawKeepaliveDelay() : fabric_.DrawDelay());
+  }
+
+  void Reset(int error_code) {
+    fabric_.simulation_.Trace("reset {} - {}", host_.GetName(), remote_host_.GetName());
+    EndInput(error_code, fabric_.DrawDelay());
+    if (const std::shared_ptr<Endpoint> peer = peer_.lock()) peer->EndInput(error_code, fabric_.DrawDelay());
+  }
+
+  bool Involves(const SimulatedHost& host) const { return &host == &host_ || &host == &remote_host_; }
+
+  const Role remote_role;
+  ConnectionHandler* handler = nullptr;
+
+ private:
+  enum class PacketType : uint8_t { kMessage, kOpen, kClose };
+
+  struct Packet {
+    PacketType type = PacketType::kMessage;
+    Buffer message;
+    int error_code = 0;
+    Duration arrival_time{};
+  };
+
+  Random& GetRandom() { return fabric_.simulation_.GetRandom(); }
+
+  Duration DrawKeepaliveDelay() {
+    return GetRandom().DrawDuration(fabric_.conditions.delay, fabric_.conditions.keepalive_timeout);
+  }
+
+  void Enqueue(Packet packet, Duration delay) {
+    if (is_closed_ || is_input_ended_) return;
+    packet.arrival_time = fabric_.simulation_.GetTrueTime() + delay;
+    queued_bytes_ += packet.message.GetSize();
+    packets_.push_back(std::move(packet));
+    ScheduleDelivery(packets_.front().arrival_time);
+  }
+
+  // Loses a suffix of the packets in flight, and queues the close.
+  void EndInput(int error_code, Duration delay) {
+    if (is_input_ended_) return;
+    packets_.resize(GetRandom().DrawBelow(packets_.size() + 1));
+    Enqueue({.type = PacketType::kClose, .error_code = error_code}, delay);
+    is_input_ended_ = true;
+  }
+
+  void ScheduleDelivery(Duration true_time) {
+    if (std::exchange(is_delivery_scheduled_, true)) return;
+    host_.Post(true_time, [self = shared_from_this()] { self->DeliverPackets(); });
+  }
+
+  bool IsHeldBack(const Packet& packet) const {
+    if (packet.error_code == ETIMEDOUT) return false;
+    return fabric_.IsBlocked(remote_host_, host_) ||
+           (packet.type == PacketType::kOpen && fabric_.IsBlocked(host_, remote_host_));
+  }
+
+  void DeliverPackets() {
+    const Duration now = fabric_.simulation_.GetTrueTime();
+    while (!is_closed_ && !packets_.empty() && packets_.front().arrival_time <= now) {
+      if (IsHeldBack(packets_.front())) {
+        RetransmitOrTimeOut(now);
+        break;
+      }
+      held_back_since_ = Duration::max();
+      const Packet packet = std::move(packets_.front());
+      packets_.pop_front();
+      queued_bytes_ -= packet.message.GetSize();
+      DeliverPacket(packet);
+    }
+    is_delivery_scheduled_ = false;
+    if (!is_closed_ && !packets_.empty()) ScheduleDelivery(packets_.front().arrival_time);
+  }
+
+  void RetransmitOrTimeOut(Duration now) {
+    const Duration timeout = fabric_.conditions.keepalive_timeout;
+    held_back_since_ = std::min(held_back_since_, now);
+    packets_.front().arrival_time = now + GetRandom().DrawDuration(timeout / 100, timeout / 10);
+    if (now - held_back_since_ < timeout) return;
+    packets_.clear();
+    is_input_ended_ = false;
+    Reset(ETIMEDOUT);
+  }
+
+  void DeliverPacket(const Packet& packet);
+
+  NetworkFabric& fabric_;
+  SimulatedHost& host_;
+  SimulatedHost& remote_host_;
+  std::weak_ptr<Endpoint> peer_;
+  const ListeningSocket* socket_ = nullptr;  // Null at the initiating end.
+  std::deque<Packet> packets_;
+  size_t queued_bytes_ = 0;
+  Duration held_back_since_ = Duration::max();
+  bool is_delivery_scheduled_ = false;
+  bool is_input_ended_ = false;
+  bool is_closed_ = false;
+};
+
+class NetworkFabric::EndpointHandle final : public Connection {
+ public:
+  explicit EndpointHandle(std::shared_ptr<Endpoint> endpoint) : endpoint_(std::move(endpoint)) {}
+  ~EndpointHandle() override { endpoint_->Close(ECONNRESET); }
+
+  void Send(std::span<const Buffer> fragments) override { endpoint_->Send(fragments); }
+  size_t GetQueuedBytes() const override { return endpoint_->GetSentBytesInFlight(); }
+  Role GetRemoteRole() const override { return endpoint_->remote_role; }
+  void SetHandler(ConnectionHandler& handler) override { endpoint_->handler = &handler; }
+
+ private:
+  std::shared_ptr<Endpoint> endpoint_;
+};
+
+class NetworkFabric::ListenerHandle final : public Listener {
+ public:
+  explicit ListenerHandle(ListeningSocket& socket) : socket_(socket) {}
+  ~ListenerHandle() override { socket_.callback = nullptr; }
+
+ private:
+  ListeningSocket& socket_;
+};
+
+void NetworkFabric::Endpoint::DeliverPacket(const Packet& packet) {
+  const Simulation& simulation = fabric_.simulation_;
+  if (packet.type == PacketType::kMessage) {
+    if (simulation.IsTracing() && fabric_.format_message) {
+      simulation.Trace("<- {} {}", remote_host_.GetName(),
+                       fabric_.format_message(packet.message, socket_ != nullptr));
+    }
+    handler->HandleMessage(packet.message);
+  } else if (packet.type == PacketType::kOpen && socket_->callback) {
+    socket_->callback(std::make_unique<EndpointHandle>(shared_from_this()));
+  } else if (packet.type == PacketType::kOpen) {
+    Close(ECONNREFUSED);
+  } else {
+    simulation.Trace("<- {} closed, errno {}", remote_host_.GetName(), packet.error_code);
+    is_closed_ = true;
+    if (handler != nullptr) handler->HandleClose({packet.error_code, {}});
+  }
+}
+
+void NetworkFabric::Block(const SimulatedHost& source, const SimulatedHost& destination) {
+  blocked_links_.emplace(&source, &destination);
+}
+
+void NetworkFabric::Unblock(const SimulatedHost& source, const SimulatedHost& destination) {
+  blocked_links_.erase(blocked_links_.find({&source, &destination}));
+}
+
+bool NetworkFabric::IsBlocked(const SimulatedHost& source, const SimulatedHost& destination) const {
+  return blocked_links_.contains({&source, &destination});
+}
+
+void NetworkFabric::ResetConnections(const SimulatedHost& host) {
+  for (const std::weak_ptr<Endpoint>& weak_endpoint : endpoints_) {
+    const std::shared_ptr<Endpoint> endpoint = weak_endpoint.lock();
+    if (endpoint != nullptr && endpoint->Involves(host)) endpoint->Reset(ECONNRESET);
+  }
+}
+
+void NetworkFabric::SetPowered(const SimulatedHost& host, bool is_powered) {
+  if (is_powered) {
+    unpowered_hosts_.erase(&host);
+  } else {
+    unpowered_hosts_.insert(&host);
+  }
+}
+
+Duration NetworkFabric::DrawDelay() {
+  Random& random = simulation_.GetRandom();
+  if (random.DrawChance(conditions.slow_probability)) {
+    return random.DrawDuration(conditions.delay, conditions.max_delay);
+  }
+  return Duration(random.DrawBetween(conditions.delay.count() / 2, conditions.delay.count()));
+}
+
+std::unique_ptr<Connection> SimulatedNetwork::Connect(const std::string& address,
+                                                      ConnectionHandler& handler) {
+  auto connection = std::make_unique<NetworkFabric::EndpointHandle>(
+      NetworkFabric::Endpoint::Connect(fabric_, host_, role_, address));
+  connection->SetHandler(handler);
+  return connection;
+}
+
+Result<std::unique_ptr<Listener>> SimulatedNetwork::Listen(const std::string& address,
+                                                           AcceptCallback callback) {
+  NetworkFabric::ListeningSocket& socket = fabric_.sockets_[address];
+  if (socket.callback) return MakeError(EADDRINUSE, "address {} has a listener", address);
+  socket = {&host_, std::move(callback)};
+  return std::make_unique<NetworkFabric::ListenerHandle>(socket);
+}
+
+}  // namespace mendfs

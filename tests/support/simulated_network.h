@@ -1,0 +1,83 @@
+// Ordered connections between simulated hosts, with delays, resets, refusals and partitions.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/network.h"
+#include "support/simulation.h"
+
+namespace mendfs {
+
+struct NetworkConditions {
+  // A message takes between half of this and all of it.
+  Duration delay = 100us;
+  // With this probability it takes up to `max_delay` instead, and delays the later ones of its connection.
+  double slow_probability = 0;
+  Duration max_delay = 10ms;
+  // A message resets its connection with this probability.
+  double reset_probability = 0;
+  // A connection whose peer has lost power or is partitioned away closes after up to this long.
+  Duration keepalive_timeout = 1s;
+};
+
+// Connects the SimulatedNetwork objects of one simulation, and must outlive them.
+class NetworkFabric {
+ public:
+  explicit NetworkFabric(Simulation& simulation) : simulation_(simulation) {}
+
+  // Holds back everything that `source` sends to `destination`. Calls nest.
+  void Block(const SimulatedHost& source, const SimulatedHost& destination);
+  void Unblock(const SimulatedHost& source, const SimulatedHost& destination);
+  // Resets every connection of `host`. Each direction loses a suffix of its messages in flight.
+  void ResetConnections(const SimulatedHost& host);
+  // The connections of a host without power end silently, and attempts to connect to it time out.
+  void SetPowered(const SimulatedHost& host, bool is_powered);
+
+  NetworkConditions conditions;
+  // Optional. Renders a message for the trace.
+  std::function<std::string(const Buffer& message, bool is_from_initiator)> format_message;
+
+ private:
+  friend class SimulatedNetwork;
+  class Endpoint;
+  class EndpointHandle;
+  class ListenerHandle;
+
+  struct ListeningSocket {
+    SimulatedHost* host = nullptr;
+    Network::AcceptCallback callback;  // Empty while nothing listens.
+  };
+
+  Duration DrawDelay();
+  bool IsBlocked(const SimulatedHost& source, const SimulatedHost& destination) const;
+
+  Simulation& simulation_;
+  std::map<std::string, ListeningSocket> sockets_;
+  std::multiset<std::pair<const SimulatedHost*, const SimulatedHost*>> blocked_links_;
+  std::set<const SimulatedHost*> unpowered_hosts_;
+  std::vector<std::weak_ptr<Endpoint>> endpoints_;
+};
+
+// The network interface of one host.
+class SimulatedNetwork final : public Network {
+ public:
+  SimulatedNetwork(NetworkFabric& fabric, SimulatedHost& host, Role role)
+      : fabric_(fabric), host_(host), role_(role) {}
+
+  std::unique_ptr<Connection> Connect(const std::string& address, ConnectionHandler& handler) override;
+  Result<std::unique_ptr<Listener>> Listen(const std::string& address, AcceptCallback callback) override;
+
+ private:
+  NetworkFabric& fabric_;
+  SimulatedHost& host_;
+  Role role_;
+};
+
+}  // namespace mendfs

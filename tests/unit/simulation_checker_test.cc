@@ -1,0 +1,170 @@
+// Shows on handwritten histories that the checker accepts what is allowed and rejects each kind of violation.
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <string>
+#include <utility>
+
+#include "simulation/history_checker.h"
+
+namespace mendfs {
+namespace {
+
+using enum OperationType;
+
+constexpr FileId kRoot = 1000;
+
+class HistoryCheckerTest : public testing::Test {
+ protected:
+  // Appends an operation that starts after all earlier ones have returned.
+  Operation& Add(Operation operation, int error_code = 0) {
+    operation.number = history_.size() + 1;
+    operation.call_index = EventIndex{10} * operation.number;
+    operation.return_index = operation.call_index + 1;
+    operation.error_code = error_code;
+    return history_.emplace_back(std::move(operation));
+  }
+
+  // The id of a new file is the number of its operation.
+  FileId AddFile(const Location& location, OperationType type = kCreate) {
+    Operation& operation = Add({.type = type, .location = location});
+    operation.attributes = {.file_id = operation.number, .mode = S_IFREG, .group_id = operation.number};
+    return operation.number;
+  }
+
+  Operation& AddLookUp(const std::string& name, FileId file_id) {
+    return Add({.type = kLookUpEntry, .location = {kRoot, name}, .file_id = file_id},
+               file_id == 0 ? ENOENT : 0);
+  }
+
+  Operation& AddRename(const std::string& source, const std::string& destination, int error_code = 0) {
+    return Add({.type = kRename, .location = {kRoot, source}, .destination = {kRoot, destination}},
+               error_code);
+  }
+
+  Operation& AddWrite(FileId file_id, std::string bytes, int error_code = 0) {
+    return Add({.type = kWrite, .file_id = file_id, .bytes = std::move(bytes)}, error_code);
+  }
+
+  Operation& AddRead(FileId file_id, std::string bytes) {
+    return Add({.type = kRead, .file_id = file_id, .length = 100, .bytes = std::move(bytes)});
+  }
+
+  testing::AssertionResult IsAccepted() const {
+    const Result<> result = CheckHistory(history_, kRoot);
+    if (result) return testing::AssertionSuccess();
+    EXPECT_EQ(result.error().code, EILSEQ);
+    return testing::AssertionFailure() << result.error().message;
+  }
+
+ private:
+  History history_;
+};
+
+TEST_F(HistoryCheckerTest, RejectsStaleRead) {
+  const FileId file_id = AddFile({kRoot, "a"});
+  AddWrite(file_id, "old");
+  AddWrite(file_id, "new");
+  AddRead(file_id, "new");
+  EXPECT_TRUE(IsAccepted());
+  AddRead(file_id, "old");
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, RejectsUnwrittenZeros) {
+  const FileId file_id = AddFile({kRoot, "a"});
+  AddWrite(file_id, "ab");
+  Add({.type = kTruncate, .file_id = file_id, .offset = 3});
+  Operation& read = AddRead(file_id, std::string("ab\0", 3));
+  EXPECT_TRUE(IsAccepted());
+  read.bytes = std::string(3, '\0');
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, AppliesUnknownOutcomeLateButOnlyOnce) {
+  const FileId file_id = AddFile({kRoot, "a"});
+  Add({.type = kAppend, .file_id = file_id, .bytes = "x"}, EIO);
+  AddRead(file_id, "");
+  AddRead(file_id, "x");
+  EXPECT_TRUE(IsAccepted());
+  AddRead(file_id, "xx");
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, RejectsEffectOfRefusedWrite) {
+  const FileId file_id = AddFile({kRoot, "a"});
+  AddWrite(file_id, "x", EROFS);
+  AddRead(file_id, "x");
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, AcceptsEitherWinnerOfConcurrentRenamesButNoChangeOfWinner) {
+  const FileId first = AddFile({kRoot, "a"});
+  const FileId second = AddFile({kRoot, "b"});
+  AddRename("a", "hot").return_index += 11;
+  AddRename("b", "hot");
+  AddLookUp("hot", first);
+  EXPECT_TRUE(IsAccepted());
+  AddLookUp("hot", second);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, RejectsRenameThatIsNotAtomic) {
+  const FileId file_id = AddFile({kRoot, "a"});
+  AddRename("a", "b").return_index += 100;
+  AddLookUp("b", file_id);
+  EXPECT_TRUE(IsAccepted());
+  AddLookUp("a", file_id);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, RejectsDirectoryCycle) {
+  const FileId first = AddFile({kRoot, "a"}, kMakeDirectory);
+  const FileId second = AddFile({kRoot, "b"}, kMakeDirectory);
+  Add({.type = kRename, .location = {kRoot, "a"}, .destination = {second, "a"}});
+  Operation& cycle = Add({.type = kRename, .location = {kRoot, "b"}, .destination = {first, "b"}}, EINVAL);
+  EXPECT_TRUE(IsAccepted());
+  cycle.error_code = 0;
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, RejectsRemovalOfNonEmptyDirectory) {
+  AddFile({AddFile({kRoot, "a"}, kMakeDirectory), "b"});
+  Operation& removal = Add({.type = kRemoveDirectory, .location = {kRoot, "a"}}, ENOTEMPTY);
+  EXPECT_TRUE(IsAccepted());
+  removal.error_code = 0;
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, RejectsShortAndRepetitiveListings) {
+  const FileId file_id = AddFile({kRoot, "a"});
+  Operation& listing = Add({.type = kList, .location = {kRoot, ""}});
+  EXPECT_FALSE(IsAccepted());
+  listing.entries.push_back({"a", file_id});
+  EXPECT_TRUE(IsAccepted());
+  listing.entries.push_back({"a", file_id});
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, AcceptsStaleHandleOnlyByIdOfUnlinkedFile) {
+  const FileId file_id = AddFile({kRoot, "a"});
+  Operation& unlink = Add({.type = kUnlink, .location = {kRoot, "a"}});
+  Add({.type = kRead, .file_id = file_id}, ESTALE);
+  EXPECT_TRUE(IsAccepted());
+  unlink.error_code = EROFS;
+  EXPECT_FALSE(IsAccepted());
+  unlink.error_code = 0;
+  Add({.type = kLookUp, .location = {kRoot, "a"}}, ESTALE);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, AttributesUnknownFileIdOnlyToCreationOfUnknownOutcome) {
+  Operation& creation = Add({.type = kCreate, .location = {kRoot, "a"}}, EIO);
+  AddLookUp("a", 77);
+  EXPECT_TRUE(IsAccepted());
+  creation.error_code = EROFS;
+  EXPECT_FALSE(IsAccepted());
+}
+
+}  // namespace
+}  // namespace mendfs
