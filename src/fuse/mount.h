@@ -15,7 +15,7 @@ struct MountOptions {
   std::filesystem::path mount_point;
   // The values of "-o", each one option or a comma-separated list, such as "ro" or "noexec,nodev".
   std::vector<std::string> fuse_options;
-  // Optional. Called once, when the mount point serves requests.
+  // Optional. Called once, when the mount point serves requests. It must not access the mount point.
   std::function<void()> on_mounted;
 };
 

@@ -1,0 +1,62 @@
+// The state of one mount, shared by its request handlers.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <utility>
+
+#include "base/task_group.h"
+#include "client/operations.h"
+#include "client/session.h"
+
+namespace mendfs::fuse {
+
+struct OpenFile {
+  std::shared_ptr<void> keep_open;
+};
+
+// A directory offset is the index of an entry in the listing, in which "." is 0 and ".." is 1.
+struct OpenDirectory {
+  std::shared_ptr<void> keep_open;
+  // The most recently listed entries. `cursor` continues after the last of them.
+  std::deque<DirectoryEntry> window;
+  uint64_t window_offset = 0;
+  DirectoryCursor cursor;
+  bool is_complete = false;
+};
+
+// Maps the file handles that the kernel holds to their state. References stay valid until Remove.
+template <typename State>
+class HandleTable {
+ public:
+  uint64_t Add(State state) {
+    states_.emplace(++last_handle_, std::move(state));
+    return last_handle_;
+  }
+  State& Get(uint64_t handle) { return states_.at(handle); }
+  void Remove(uint64_t handle) { states_.erase(handle); }
+
+ private:
+  uint64_t last_handle_ = 0;
+  absl::node_hash_map<uint64_t, State> states_;
+};
+
+struct Adapter {
+  Adapter(Scheduler& scheduler, Session& session)
+      : scheduler(scheduler), session(session), requests(scheduler) {}
+
+  Scheduler& scheduler;
+  Session& session;
+  HandleTable<OpenFile> open_files;
+  HandleTable<OpenDirectory> open_directories;
+  // Set once the kernel's INIT request has been answered.
+  bool is_initialized = false;
+  TimePoint next_error_log_time;
+  // The kernel bounds their number: one for each blocked thread, and max_background.
+  TaskGroup requests;
+};
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,21 @@
+// Conversions between the types of the client operations and those of libfuse.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "client/session.h"
+#include "mendfs/types.h"
+
+namespace mendfs::fuse {
+
+// The node id is the file id, except that FUSE fixes the node id of the root.
+inline FileId ConvertToFileId(fuse_ino_t node_id) { return node_id == FUSE_ROOT_ID ? kRootId : node_id; }
+inline fuse_ino_t ConvertToNodeId(FileId file_id) { return file_id == kRootId ? FUSE_ROOT_ID : file_id; }
+
+struct stat ConvertToStat(const Attributes& attributes);
+// The timeouts are zero, so the kernel caches neither the name nor the attributes.
+fuse_entry_param ConvertToEntry(const Attributes& attributes);
+// `field_mask` combines the FUSE_SET_ATTR flags. Times saturate at the limits of WallTime.
+AttributeChanges ConvertToChanges(const struct stat& status, unsigned field_mask);
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,146 @@
+// Requests that open, read and write regular files.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "client/operations.h"
+#include "fuse/conversions.h"
+#include "fuse/handlers.h"
+#include "fuse/request.h"
+
+namespace mendfs::fuse {
+namespace {
+
+// The kernel's __FMODE_EXEC: the open flag of execve.
+constexpr unsigned kExecuteFlag = 0x20;
+// A create is repeated only if another client both created and removed the name in the meantime.
+constexpr int kMaxCreateAttempts = 16;
+
+bool HasFlag(const fuse_file_info& info, unsigned flag) {
+  return (static_cast<unsigned>(info.flags) & flag) != 0;
+}
+
+int GetAccessMask(const fuse_file_info& info) {
+  if (HasFlag(info, kExecuteFlag)) return X_OK;
+  if (HasFlag(info, O_RDWR)) return R_OK | W_OK;
+  if (HasFlag(info, O_WRONLY)) return W_OK;
+  return R_OK;
+}
+
+bool IsReadOnlyOpen(const fuse_file_info& info) { return !HasFlag(info, O_ACCMODE | O_TRUNC); }
+
+// Checks the permissions and applies O_TRUNC.
+Task<Result<Attributes>> OpenExistingFile(Request& request, FileId file_id, fuse_file_info info) {
+  auto attributes = co_await CheckAccess(request.session, request.credentials, file_id, GetAccessMask(info));
+  if (!attributes || !HasFlag(info, O_TRUNC)) co_return attributes;
+  co_return co_await SetAttributes(request.session, request.credentials, file_id, {.size = 0});
+}
+
+Task<Result<Attributes>> CreateOrOpenFile(Request& request, const Location& location, mode_t mode,
+                                          fuse_file_info info) {
+  const NewFile file{.mode = mode};
+  for (int attempt = 0; attempt < kMaxCreateAttempts; ++attempt) {
+    auto created = co_await Create(request.session, request.credentials, location, file);
+    if (!HasErrorCode(created, EEXIST) || HasFlag(info, O_EXCL)) co_return created;
+    const auto entry = co_await LookUpEntry(request.session, request.credentials, location);
+    if (HasErrorCode(entry, ENOENT)) continue;
+    CO_RETURN_IF_ERROR(entry);
+    if (S_ISDIR(entry->type)) co_return MakeError(EISDIR);
+    // Only the kernel can follow a symbolic link or open a special file. It retries the path after ESTALE.
+    if (!S_ISREG(entry->type)) co_return MakeError(ESTALE);
+    co_return co_await OpenExistingFile(request, entry->file_id, info);
+  }
+  co_return MakeError(EAGAIN);
+}
+
+// send_reply(const fuse_file_info*) returns the status of the reply. No release follows a failed one.
+template <typename SendReply>
+void ReplyOpenFile(const Request& request, FileId file_id, const SendReply& send_reply) {
+  fuse_file_info info = {};
+  info.fh = request.adapter.open_files.Add({.keep_open = request.session.KeepOpen(file_id)});
+  info.direct_io = 1;
+  info.noflush = 1;
+  if (send_reply(&info) != 0) request.adapter.open_files.Remove(info.fh);
+}
+
+Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
+  const FileId file_id = ConvertToFileId(node_id);
+  CO_RETURN_IF_ERROR(co_await OpenExistingFile(request, file_id, *info));
+  ReplyOpenFile(request, file_id, [&](const auto* reply) { return fuse_reply_open(request.handle, reply); });
+  co_return {};
+}
+
+void DispatchOpen(fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* info) {
+  if (IsReadOnlyOpen(*info)) {
+    DispatchRequest<HandleOpen, RequestKind::kRead>(handle, node_id, info);
+  } else {
+    DispatchRequest<HandleOpen, RequestKind::kChange>(handle, node_id, info);
+  }
+}
+
+Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
+                            FileInfo info) {
+  const Location location{ConvertToFileId(parent), std::move(name)};
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await CreateOrOpenFile(request, location, mode, *info));
+  const fuse_entry_param entry = ConvertToEntry(attributes);
+  ReplyOpenFile(request, attributes.file_id,
+                [&](const auto* reply) { return fuse_reply_create(request.handle, &entry, reply); });
+  co_return {};
+}
+
+Task<Result<>> HandleRelease(Request& request, fuse_ino_t /*node_id*/, FileInfo info) {
+  request.adapter.open_files.Remove(info->fh);
+  co_return request.ReplyEmpty({});
+}
+
+Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset,
+                          FileInfo /*info*/) {
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await Read(request.session, ConvertToFileId(node_id), offset, length));
+  fuse_reply_buf(request.handle, bytes.GetView().data(), bytes.GetSize());
+  co_return {};
+}
+
+Task<Result<>> WriteAndReply(Request& request, fuse_ino_t node_id, std::optional<uint64_t> offset,
+                             Buffer bytes) {
+  const size_t length = bytes.GetSize();
+  CO_RETURN_IF_ERROR(co_await Write(request.session, request.credentials, ConvertToFileId(node_id), offset,
+                                    std::move(bytes)));
+  fuse_reply_write(request.handle, length);
+  co_return {};
+}
+
+Task<Result<>> HandleWrite(Request& request, fuse_ino_t node_id, const char* bytes, size_t length,
+                           off_t offset, FileInfo info) {
+  // For an append, `offset` is the size that the kernel saw last. A mapped page is written where it belongs.
+  const bool is_append = HasFlag(*info, O_APPEND) && info->writepage == 0;
+  return WriteAndReply(request, node_id, is_append ? std::nullopt : std::optional<uint64_t>(offset),
+                       Buffer::Copy({bytes, length}));
+}
+
+// Without this handler the kernel would copy from its page cache, which may be out of date.
+Task<Result<>> HandleCopyFileRange(Request& request, fuse_ino_t source_node_id, off_t source_offset,
+                                   FileInfo /*source_info*/, fuse_ino_t node_id, off_t offset,
+                                   FileInfo /*info*/, size_t length, int /*flags*/) {
+  CO_ASSIGN_OR_RETURN(Buffer bytes, co_await Read(request.session, ConvertToFileId(source_node_id),
+                                                  source_offset, std::min<size_t>(length, kMaxAtomicBytes)));
+  if (bytes.GetSize() > 0) co_return co_await WriteAndReply(request, node_id, offset, std::move(bytes));
+  fuse_reply_write(request.handle, 0);
+  co_return {};
+}
+
+}  // namespace
+
+void AddFileHandlers(fuse_lowlevel_ops& operations) {
+  operations.open = DispatchOpen;
+  operations.create = DispatchRequest<HandleCreate, RequestKind::kChange>;
+  operations.release = DispatchRequest<HandleRelease, RequestKind::kRead>;
+  operations.read = DispatchRequest<HandleRead, RequestKind::kRead>;
+  operations.write = DispatchRequest<HandleWrite, RequestKind::kChange>;
+  operations.copy_file_range = DispatchRequest<HandleCopyFileRange, RequestKind::kChange>;
+}
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,14 @@
+// The request handlers, by topic. A request without a handler gets ENOSYS, after which the kernel stops
+// sending it. That is the intent for flush, fsync and fsyncdir: every change is durable when it returns.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+namespace mendfs::fuse {
+
+void AddNameHandlers(fuse_lowlevel_ops& operations);
+void AddAttributeHandlers(fuse_lowlevel_ops& operations);
+void AddFileHandlers(fuse_lowlevel_ops& operations);
+void AddDirectoryHandlers(fuse_lowlevel_ops& operations, bool uses_readdirplus);
+
+}  // namespace mendfs::fuse

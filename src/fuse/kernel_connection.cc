@@ -1,0 +1,89 @@
+// A mounted libfuse session.
+#include "fuse/kernel_connection.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+#include <string>
+#include <vector>
+
+#include "fuse/handlers.h"
+#include "fuse/negotiation.h"
+
+namespace mendfs::fuse {
+namespace {
+
+std::vector<std::string> BuildArguments(const MountOptions& options) {
+  std::vector<std::string> arguments = {
+      "mendfs", fmt::format("-ofsname=mendfs,subtype=mendfs,noatime,max_read={}", kMaxAtomicBytes)};
+  if (geteuid() == 0) arguments.emplace_back("-oallow_other");
+  for (const std::string& option : options.fuse_options) arguments.push_back("-o" + option);
+  return arguments;
+}
+
+// Returns null after libfuse has printed the option that it rejects.
+fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
+  fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
+  for (const std::string& argument : BuildArguments(options)) fuse_opt_add_arg(&arguments, argument.c_str());
+
+  // "-o readdirplus" sends attributes with each listing, which saves the lookups of `ls -l` if the kernel
+  // caches entries. It is off because the kernel discards them at a zero timeout; turn it on together with
+  // nonzero timeouts. See journal/fuse-adapter.md.
+  int uses_readdirplus = 0;
+  const std::array<fuse_opt, 2> own_options = {{{"readdirplus", 0, 1}, FUSE_OPT_END}};
+  fuse_opt_parse(&arguments, &uses_readdirplus, own_options.data(), nullptr);
+
+  fuse_lowlevel_ops operations = {.init = NegotiateCapabilities};
+  AddNameHandlers(operations);
+  AddAttributeHandlers(operations);
+  AddFileHandlers(operations);
+  AddDirectoryHandlers(operations, uses_readdirplus != 0);
+  fuse_session* session = fuse_session_new(&arguments, &operations, sizeof(operations), &adapter);
+  fuse_opt_free_args(&arguments);
+  return session;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<KernelConnection>> KernelConnection::Mount(Adapter& adapter,
+                                                                  const MountOptions& options) {
+  std::error_code error;
+  const std::filesystem::path mount_point = std::filesystem::canonical(options.mount_point, error);
+  if (error) return MakeError(error.value(), "cannot use the mount point {}", options.mount_point.string());
+  if (!std::filesystem::is_directory(mount_point, error)) {
+    return MakeError(ENOTDIR, "cannot use the mount point {}", mount_point.string());
+  }
+  fuse_session* session = CreateSession(adapter, options);
+  if (session == nullptr) {
+    return MakeError(EINVAL, "libfuse rejected the mount options {}", fmt::join(options.fuse_options, ","));
+  }
+  std::unique_ptr<KernelConnection> connection(new KernelConnection(session));
+  RaiseRequestPageLimit();
+  if (fuse_session_mount(session, mount_point.c_str()) != 0) {
+    return MakeError(EIO, "libfuse cannot mount at {}", mount_point.string());
+  }
+  const int descriptor = connection->GetDescriptor();
+  MENDFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
+  MENDFS_CHECK(fuse_session_custom_io(session, &GetDeviceIo(), descriptor) == 0);
+  return connection;
+}
+
+KernelConnection::~KernelConnection() {
+  fuse_session_unmount(session_);
+  fuse_session_destroy(session_);
+  std::free(buffer_.mem);
+}
+
+Result<ReceiveOutcome> KernelConnection::ReceiveRequest() {
+  const int status = fuse_session_receive_buf(session_, &buffer_);
+  if (status == -EAGAIN || status == -EINTR) return ReceiveOutcome::kNoRequest;
+  if (status == 0) return ReceiveOutcome::kUnmounted;
+  if (status < 0) return MakeError(-status, "cannot read from the FUSE device");
+  fuse_session_process_buf(session_, &buffer_);
+  return ReceiveOutcome::kStartedRequest;
+}
+
+}  // namespace mendfs::fuse

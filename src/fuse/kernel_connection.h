@@ -1,0 +1,36 @@
+// A mounted libfuse session.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <memory>
+
+#include "base/result.h"
+#include "fuse/adapter.h"
+#include "fuse/mount.h"
+
+namespace mendfs::fuse {
+
+enum class ReceiveOutcome : uint8_t { kStartedRequest, kNoRequest, kUnmounted };
+
+class KernelConnection {
+ public:
+  static Result<std::unique_ptr<KernelConnection>> Mount(Adapter& adapter, const MountOptions& options);
+  KernelConnection(const KernelConnection&) = delete;
+  KernelConnection& operator=(const KernelConnection&) = delete;
+  // Unmounts. REQUIRES: the adapter's requests are finished or will never resume.
+  ~KernelConnection();
+
+  // Readable when the kernel has a request or has unmounted.
+  int GetDescriptor() const { return fuse_session_fd(session_); }
+  // Never blocks. A started request runs in the adapter's task group.
+  Result<ReceiveOutcome> ReceiveRequest();
+
+ private:
+  explicit KernelConnection(fuse_session* session) : session_(session) {}
+
+  fuse_session* session_;
+  fuse_buf buffer_ = {};
+};
+
+}  // namespace mendfs::fuse

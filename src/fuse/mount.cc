@@ -1,0 +1,62 @@
+// Serves the kernel's requests and the cluster's replies on one event loop.
+#include "fuse/mount.h"
+
+#include <memory>
+
+#include "client/session.h"
+#include "config/config.h"
+#include "fuse/adapter.h"
+#include "fuse/kernel_connection.h"
+#include "runtime/event_loop.h"
+#include "runtime/tcp_network.h"
+
+namespace mendfs {
+namespace {
+
+// Bounds how long a busy mount keeps the loop from its connections.
+constexpr int kMaxRequestsPerTurn = 32;
+
+// Returns after an unmount, a termination signal or a device error.
+Result<> ServeRequests(EventLoop& loop, fuse::Adapter& adapter, fuse::KernelConnection& connection,
+                       std::function<void()> on_mounted) {
+  Result<fuse::ReceiveOutcome> outcome = fuse::ReceiveOutcome::kNoRequest;
+  const auto watch = loop.WatchReadable(connection.GetDescriptor(), [&] {
+    for (int count = 0; count < kMaxRequestsPerTurn; ++count) {
+      outcome = connection.ReceiveRequest();
+      if (outcome != fuse::ReceiveOutcome::kStartedRequest) break;
+    }
+    if (!outcome || outcome == fuse::ReceiveOutcome::kUnmounted) {
+      loop.Stop();
+    } else if (adapter.is_initialized && on_mounted) {
+      std::exchange(on_mounted, nullptr)();
+    }
+  });
+  loop.Run();
+  RETURN_IF_ERROR(outcome);
+  return {};
+}
+
+// Operations time out, so the requests in flight finish and their callers learn the outcome.
+Result<> MountAndServe(EventLoop& loop, Session& session, const MountOptions& options) {
+  fuse::Adapter adapter(loop, session);
+  ASSIGN_OR_RETURN(const auto connection, fuse::KernelConnection::Mount(adapter, options));
+  Result<> result = ServeRequests(loop, adapter, *connection, options.on_mounted);
+  loop.RunUntilComplete(adapter.requests.WaitUntilBelow(1));
+  return result;
+}
+
+}  // namespace
+
+Result<> RunMount(const MountOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadConfig(options.config_path));
+  ASSIGN_OR_RETURN(NetworkOptions network_options, config.MakeNetworkOptions(Role::kClient));
+  EventLoop loop;
+  loop.StopOnTerminationSignals();
+  TcpNetwork network(loop, std::move(network_options));
+  Session session(loop, network, config.cluster_map);
+  Result<> result = MountAndServe(loop, session, options);
+  loop.RunUntilComplete(session.Drain());
+  return result;
+}
+
+}  // namespace mendfs

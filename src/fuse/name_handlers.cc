@@ -1,0 +1,80 @@
+// Requests that look up, add, remove or move a name.
+#include <cstdio>
+#include <string>
+#include <utility>
+
+#include "client/operations.h"
+#include "fuse/conversions.h"
+#include "fuse/handlers.h"
+#include "fuse/request.h"
+
+namespace mendfs::fuse {
+namespace {
+
+Result<> ReplyEntry(const Request& request, const Result<Attributes>& attributes) {
+  return attributes.map([&request](const Attributes& value) {
+    const fuse_entry_param entry = ConvertToEntry(value);
+    fuse_reply_entry(request.handle, &entry);
+  });
+}
+
+Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string name) {
+  // The kernel looks a name up before it creates it, and does not say so.
+  const Location location{ConvertToFileId(parent), std::move(name)};
+  co_return ReplyEntry(
+      request, co_await LookUp(request.session, request.credentials, location, LookupPurpose::kCreate));
+}
+
+Task<Result<>> CreateAndReply(Request& request, fuse_ino_t parent, std::string name, NewFile file) {
+  const Location location{ConvertToFileId(parent), std::move(name)};
+  co_return ReplyEntry(request, co_await Create(request.session, request.credentials, location, file));
+}
+
+Task<Result<>> HandleMknod(Request& request, fuse_ino_t parent, const char* name, mode_t mode, dev_t device) {
+  return CreateAndReply(request, parent, name, {.mode = mode, .device = device});
+}
+
+Task<Result<>> HandleMkdir(Request& request, fuse_ino_t parent, const char* name, mode_t mode) {
+  return CreateAndReply(request, parent, name, {.mode = S_IFDIR | mode});
+}
+
+Task<Result<>> HandleSymlink(Request& request, const char* target, fuse_ino_t parent, const char* name) {
+  return CreateAndReply(request, parent, name, {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target});
+}
+
+Task<Result<>> HandleLink(Request& request, fuse_ino_t node_id, fuse_ino_t parent, std::string name) {
+  const Location location{ConvertToFileId(parent), std::move(name)};
+  co_return ReplyEntry(request, co_await CreateHardLink(request.session, request.credentials,
+                                                        ConvertToFileId(node_id), location));
+}
+
+template <auto Remove>
+Task<Result<>> HandleRemove(Request& request, fuse_ino_t parent, std::string name) {
+  const Location location{ConvertToFileId(parent), std::move(name)};
+  co_return request.ReplyEmpty(co_await Remove(request.session, request.credentials, location));
+}
+
+Task<Result<>> HandleRename(Request& request, fuse_ino_t source_parent, std::string source_name,
+                            fuse_ino_t destination_parent, std::string destination_name, unsigned flags) {
+  if (flags != 0 && flags != RENAME_NOREPLACE) co_return MakeError(EINVAL);
+  const Location source{ConvertToFileId(source_parent), std::move(source_name)};
+  const Location destination{ConvertToFileId(destination_parent), std::move(destination_name)};
+  const RenameMode mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
+  co_return request.ReplyEmpty(
+      co_await Rename(request.session, request.credentials, source, destination, mode));
+}
+
+}  // namespace
+
+void AddNameHandlers(fuse_lowlevel_ops& operations) {
+  operations.lookup = DispatchRequest<HandleLookup, RequestKind::kName>;
+  operations.mknod = DispatchRequest<HandleMknod, RequestKind::kName>;
+  operations.mkdir = DispatchRequest<HandleMkdir, RequestKind::kName>;
+  operations.symlink = DispatchRequest<HandleSymlink, RequestKind::kName>;
+  operations.link = DispatchRequest<HandleLink, RequestKind::kName>;
+  operations.unlink = DispatchRequest<HandleRemove<Unlink>, RequestKind::kName>;
+  operations.rmdir = DispatchRequest<HandleRemove<RemoveDirectory>, RequestKind::kName>;
+  operations.rename = DispatchRequest<HandleRename, RequestKind::kName>;
+}
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,71 @@
+// The FUSE features and request sizes that a mount agrees on with the kernel.
+#include "fuse/negotiation.h"
+
+#include <linux/fuse.h>
+#include <spdlog/spdlog.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <climits>
+#include <fstream>
+#include <utility>
+
+#include "fuse/adapter.h"
+
+namespace mendfs::fuse {
+namespace {
+
+constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
+// The kernel splits a read or write whose buffers touch more pages than a request holds. Each of the
+// IOV_MAX buffers of a call may start and end with a partial page.
+constexpr uint16_t kMaxRequestPages = (kMaxAtomicBytes / 4096) + (2 * IOV_MAX);
+// Page faults and asynchronous I/O in flight. The kernel's default is 12.
+constexpr unsigned kMaxBackgroundRequests = 256;
+// FUSE_DIRECT_IO_ALLOW_MMAP in flags2, which Debian 12's headers lack.
+constexpr uint32_t kDirectIoAllowsMmap = 1U << (36U - 32U);
+
+ssize_t ReadDevice(int descriptor, void* buffer, size_t size, void* /*adapter*/) {
+  return read(descriptor, buffer, size);
+}
+
+// A kernel ignores the flags that it does not know, and lowers max_pages to its limit.
+void AmendInitReply(fuse_init_out& reply) {
+  reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_HANDLE_KILLPRIV_V2;
+  reply.flags2 |= kDirectIoAllowsMmap;
+  reply.max_pages = kMaxRequestPages;
+}
+
+ssize_t WriteDevice(int descriptor, iovec* parts, int part_count, void* adapter) {
+  const bool is_first_reply = !std::exchange(static_cast<Adapter*>(adapter)->is_initialized, true);
+  if (is_first_reply && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
+    AmendInitReply(*static_cast<fuse_init_out*>(parts[1].iov_base));
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+}  // namespace
+
+void RaiseRequestPageLimit() {
+  unsigned page_limit = 0;
+  std::ifstream(kPageLimitPath) >> page_limit;
+  if (page_limit >= kMaxRequestPages) return;
+  if (std::ofstream(kPageLimitPath) << kMaxRequestPages << std::flush) {
+    spdlog::info("raised {} from {} to {}", kPageLimitPath, page_limit, kMaxRequestPages);
+    return;
+  }
+  spdlog::warn("cannot raise {} to {}: a read or write whose buffers span over 256 pages is not atomic",
+               kPageLimitPath, kMaxRequestPages);
+}
+
+void NegotiateCapabilities(void* /*adapter*/, fuse_conn_info* connection) {
+  connection->max_read = kMaxAtomicBytes;
+  connection->max_write = kMaxAtomicBytes;
+  connection->max_background = kMaxBackgroundRequests;
+}
+
+const fuse_custom_io& GetDeviceIo() {
+  static constexpr fuse_custom_io kDeviceIo = {.writev = WriteDevice, .read = ReadDevice};
+  return kDeviceIo;
+}
+
+}  // namespace mendfs::fuse

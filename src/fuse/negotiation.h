@@ -1,0 +1,18 @@
+// The FUSE features and request sizes that a mount agrees on with the kernel.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+namespace mendfs::fuse {
+
+// Raises the kernel's limit on the pages of one request, so that every buffer of kMaxAtomicBytes fits.
+// Logs a warning if it cannot. Call it before mounting.
+void RaiseRequestPageLimit();
+
+// The init callback.
+void NegotiateCapabilities(void* adapter, fuse_conn_info* connection);
+
+// Reads and writes the FUSE device, and adds to the INIT reply the features that libfuse 3.14 cannot request.
+const fuse_custom_io& GetDeviceIo();
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,78 @@
+// Runs each libfuse callback as a coroutine.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "client/credentials.h"
+#include "fuse/adapter.h"
+
+namespace mendfs::fuse {
+
+// Decides how the errors of client operations are reported to the kernel.
+enum class RequestKind : uint8_t {
+  // Changes a file by id. ESTALE makes the kernel resolve the path again.
+  kChange,
+  // Changes nothing, so a missing quorum is EIO.
+  kRead,
+  // Uses a name in a directory, so a deleted directory is ENOENT. A lookup keeps EROFS, because it may be
+  // the first step of a create.
+  kName,
+};
+
+class Request {
+ public:
+  Request(Adapter& adapter, fuse_req_t handle);
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+
+  void ReplyError(const Error& error, RequestKind kind) const;
+  // Passes on an error. Otherwise replies with success and no data.
+  Result<> ReplyEmpty(const Result<>& result) const;
+
+  Adapter& adapter;
+  Session& session;
+  // Freed by the reply.
+  fuse_req_t handle;
+  Credentials credentials;
+
+ private:
+  bool HasSupplementaryGroup(uint32_t group_id);
+
+  std::optional<std::vector<gid_t>> supplementary_groups_;
+};
+
+// A handler's copy of the fuse_file_info. Empty only for getattr and setattr on a path.
+using FileInfo = std::optional<fuse_file_info>;
+
+namespace detail {
+
+inline FileInfo CopyArgument(fuse_file_info* info) { return info == nullptr ? FileInfo() : *info; }
+inline struct stat CopyArgument(struct stat* status) { return *status; }
+template <typename T>
+T CopyArgument(T argument) {
+  return argument;
+}
+
+template <auto Handler, typename... Arguments>
+Task<> ServeRequest(Adapter& adapter, fuse_req_t handle, RequestKind kind, Arguments... arguments) {
+  Request request(adapter, handle);
+  const Result<> result = co_await Handler(request, CopyArgument(arguments)...);
+  if (!result) request.ReplyError(result.error(), kind);
+}
+
+}  // namespace detail
+
+// The libfuse callback for `Task<Result<>> Handler(Request&, arguments...)`. The handler either replies or
+// returns an error. A `const char*` argument is valid only until the handler first suspends.
+template <auto Handler, RequestKind Kind, typename... Arguments>
+void DispatchRequest(fuse_req_t handle, Arguments... arguments) {
+  Adapter& adapter = *static_cast<Adapter*>(fuse_req_userdata(handle));
+  adapter.requests.Spawn(detail::ServeRequest<Handler>(adapter, handle, Kind, arguments...));
+}
+
+}  // namespace mendfs::fuse
