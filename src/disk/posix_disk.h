@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "storage/disk.h"
@@ -24,10 +25,11 @@ class PosixDisk final : public Disk {
  private:
   struct State;
 
-  Result<> LockDirectory();
+  // Runs `job` off the loop's thread, with the directory locked.
+  Task<Result<>> RunLocked(std::function<Result<>()> job);
 
   EventLoop& loop_;
-  std::filesystem::path directory_;
+  const std::filesystem::path directory_;
   std::unique_ptr<State> state_;
 };
 

@@ -59,7 +59,7 @@ class SimulatedDisk final : public Disk {
 
   // REQUIRES for these four: the store is destroyed.
   // Unsynced writes stay readable and stay unsynced.
-  void CrashProcess();
+  void CrashProcess() const;
   // Keeps, drops or tears the unsynced writes of each segment, by 512-byte sector.
   void CutPower();
   void Wipe();

@@ -1,0 +1,60 @@
+// Blocking file operations whose errors name the path.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string_view>
+#include <system_error>
+#include <utility>
+
+#include "storage/disk.h"
+
+namespace mendfs {
+
+tl::unexpected<Error> MakeFileError(std::string_view operation, const std::filesystem::path& path, int code);
+Result<> MakeFileResult(std::string_view operation, const std::filesystem::path& path, std::error_code error);
+
+class File {
+ public:
+  static Result<File> Open(std::filesystem::path path, int flags);
+
+  File(File&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
+  File& operator=(File&&) = delete;
+  ~File();
+
+  // Returns the byte count, which is short only at the end of the file.
+  Result<size_t> Read(uint64_t offset, std::span<char> output) const;
+  Result<> DisableReadahead() const;
+  // Writes `bytes` and then `suffix`.
+  Result<> Write(uint64_t offset, std::string_view bytes, std::string_view suffix = {}) const;
+  Result<> Allocate(uint64_t offset, uint64_t length) const;
+  // Never shrinks the file. The new range is a hole.
+  Result<> Extend(uint64_t size) const;
+  Result<> SyncData() const;
+  Result<> Sync() const;
+  // Fails with EWOULDBLOCK if another open file description holds the lock.
+  Result<> Lock() const;
+  Result<FileIdentity> GetIdentity() const;
+
+ private:
+  File(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}
+
+  Result<> CheckStatus(std::string_view operation, int64_t status) const;
+
+  int descriptor_;
+  std::filesystem::path path_;
+};
+
+Result<> SyncDirectory(const std::filesystem::path& directory);
+// Durably creates `directory` and its missing ancestors.
+Result<> CreateDirectories(const std::filesystem::path& directory);
+// Renames, and syncs the directory of `destination`.
+Result<> RenameDurably(const std::filesystem::path& source, const std::filesystem::path& destination);
+// Deletes a file or a directory tree, if it exists.
+Result<> DeleteTree(const std::filesystem::path& path);
+
+}  // namespace mendfs

@@ -1,0 +1,76 @@
+#include "disk/posix_disk.h"
+
+#include <fcntl.h>
+
+#include <optional>
+
+#include "disk/file.h"
+#include "disk/posix_volume.h"
+#include "disk/worker_pool.h"
+#include "runtime/event_loop.h"
+
+namespace mendfs {
+namespace {
+
+constexpr std::string_view kVolumeName = "mendfs-store";
+constexpr std::string_view kSetAsideName = "mendfs-set-aside";
+
+Result<File> LockDirectory(const std::filesystem::path& directory) {
+  RETURN_IF_ERROR(CreateDirectories(directory));
+  ASSIGN_OR_RETURN(File file, File::Open(directory, O_RDONLY | O_DIRECTORY));
+  const Result<> locked = file.Lock();
+  if (HasErrorCode(locked, EWOULDBLOCK)) {
+    return MakeError(EBUSY, "another process uses the directory {}", directory.native());
+  }
+  RETURN_IF_ERROR(locked);
+  return file;
+}
+
+}  // namespace
+
+struct PosixDisk::State {
+  explicit State(EventLoop& loop) : pool(loop, 1) {}
+
+  std::optional<File> lock;  // Only the pool's thread uses it.
+  WorkerPool pool;
+};
+
+PosixDisk::PosixDisk(EventLoop& loop, std::filesystem::path directory)
+    : loop_(loop), directory_(std::move(directory)), state_(std::make_unique<State>(loop)) {}
+
+PosixDisk::~PosixDisk() = default;
+
+Task<Result<>> PosixDisk::RunLocked(std::function<Result<>()> job) {
+  const auto result = std::make_shared<Result<>>();
+  auto lock_and_run = [&lock = state_->lock, &directory = directory_, job = std::move(job)]() -> Result<> {
+    if (!lock) {
+      ASSIGN_OR_RETURN(File file, LockDirectory(directory));
+      lock.emplace(std::move(file));
+    }
+    return job();
+  };
+  co_await state_->pool.Execute([result, lock_and_run] { *result = lock_and_run(); });
+  co_return *result;
+}
+
+Task<Result<std::unique_ptr<Volume>>> PosixDisk::OpenVolume() {
+  const std::filesystem::path volume_directory = directory_ / kVolumeName;
+  CO_RETURN_IF_ERROR(co_await RunLocked([volume_directory] { return PreparePosixVolume(volume_directory); }));
+  co_return MakePosixVolume(loop_, volume_directory);
+}
+
+Task<Result<>> PosixDisk::SetVolumeAside() {
+  return RunLocked(
+      [&directory = directory_, name = fmt::format("{:016x}", loop_.DrawRandom())]() -> Result<> {
+        RETURN_IF_ERROR(CreateDirectories(directory / kSetAsideName));
+        const Result<> renamed = RenameDurably(directory / kVolumeName, directory / kSetAsideName / name);
+        if (!HasErrorCode(renamed, ENOENT)) RETURN_IF_ERROR(renamed);
+        return SyncDirectory(directory);
+      });
+}
+
+Task<Result<>> PosixDisk::DeleteSetAsideVolumes() {
+  return RunLocked([&directory = directory_] { return DeleteTree(directory / kSetAsideName); });
+}
+
+}  // namespace mendfs

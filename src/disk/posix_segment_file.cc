@@ -1,0 +1,68 @@
+#include "disk/posix_segment_file.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+
+#include "disk/file.h"
+#include "storage/bytes.h"
+
+namespace mendfs {
+namespace {
+
+// The file is allocated in this many steps, so that a small store takes little space.
+constexpr uint64_t kAllocationStepCount = 32;
+// The first write to an allocated block changes the extent tree, which the sync then has to write too. While
+// writes are small, each such write also zeroes the blocks of the next ones. See journal/storage-log-io.md.
+constexpr uint64_t kMaxSmallWriteBytes = uint64_t{16} << 10U;
+constexpr size_t kZeroFillBytes = size_t{256} << 10U;
+
+// Not const, so that it takes no space in the executable.
+alignas(kBlockBytes) std::array<char, kZeroFillBytes> zeros;
+
+class PosixSegmentFile final : public SegmentFile {
+ public:
+  PosixSegmentFile(File file, uint64_t size) : file_(std::move(file)), size_(size) {}
+
+  Result<> Write(uint64_t offset, std::string_view bytes) override {
+    const uint64_t end = offset + bytes.size();
+    average_write_bytes_ = (7 * average_write_bytes_ + bytes.size()) / 8;
+    if (end > allocated_end_ && end < size_) RETURN_IF_ERROR(AllocateAhead(offset, end));
+    uint64_t zero_bytes = 0;
+    if (end > initialized_end_ && end < allocated_end_ && average_write_bytes_ <= kMaxSmallWriteBytes) {
+      zero_bytes = std::min(kZeroFillBytes, allocated_end_ - end);
+    }
+    initialized_end_ = std::max(initialized_end_, end + zero_bytes);
+    return file_.Write(offset, bytes, {zeros.data(), zero_bytes});
+  }
+
+  Result<> Sync() override { return file_.SyncData(); }
+
+ private:
+  Result<> AllocateAhead(uint64_t offset, uint64_t end) {
+    const uint64_t allocated_end = std::min(size_, RoundUpToBlock(end + size_ / kAllocationStepCount));
+    Result<> result = file_.Allocate(offset, allocated_end - offset);
+    if (result) allocated_end_ = allocated_end;
+    // The write itself may still fit.
+    return HasErrorCode(result, ENOSPC) ? Result<>() : result;
+  }
+
+  File file_;
+  uint64_t size_;
+  uint64_t allocated_end_ = 0;
+  uint64_t initialized_end_ = 0;
+  uint64_t average_write_bytes_ = 0;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<SegmentFile>> OpenPosixSegmentFile(const std::filesystem::path& path, uint64_t size) {
+  ASSIGN_OR_RETURN(File file, File::Open(path, O_WRONLY | O_CREAT | O_DIRECT));
+  RETURN_IF_ERROR(file.Extend(size));
+  RETURN_IF_ERROR(file.Sync());
+  RETURN_IF_ERROR(SyncDirectory(path.parent_path()));
+  return std::make_shared<PosixSegmentFile>(std::move(file), size);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,137 @@
+#include "disk/posix_volume.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "disk/file.h"
+#include "disk/posix_segment_file.h"
+#include "disk/rocksdb_index.h"
+#include "disk/worker_pool.h"
+
+namespace mendfs {
+namespace {
+
+constexpr std::string_view kSuperblockName = "superblock";
+constexpr std::string_view kSegmentsName = "segments";
+constexpr size_t kForegroundThreadCount = 4;
+// One each for the checkpointer and, mostly, the compactor.
+constexpr size_t kBackgroundThreadCount = 2;
+constexpr uint64_t kReserveFileBytes = uint64_t{4} << 20U;
+
+// If another user fills the file system, deleting this file lets the store erase blobs and reclaim segments.
+Result<> MaintainReserveFile(const std::filesystem::path& path, uint64_t free_bytes) {
+  if (free_bytes < kReserveFileBytes / 4) return DeleteTree(path);
+  std::error_code error;
+  if (free_bytes < 16 * kReserveFileBytes || std::filesystem::file_size(path, error) == kReserveFileBytes)
+    return {};
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_WRONLY | O_CREAT));
+  return file.Allocate(0, kReserveFileBytes);
+}
+
+Result<DiskSpace> MeasureSpace(const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(directory, error);
+  if (error == std::errc::no_such_file_or_directory)
+    return MakeError(EUCLEAN, "{} was deleted", directory.native());
+  RETURN_IF_ERROR(MakeFileResult("measure the free space of", directory, error));
+  RETURN_IF_ERROR(MaintainReserveFile(directory / "reserve", space.available));
+  return DiskSpace{.total_bytes = space.capacity, .free_bytes = space.available};
+}
+
+class PosixVolume final : public Volume {
+ public:
+  PosixVolume(EventLoop& loop, std::filesystem::path directory)
+      : directory_(std::move(directory)),
+        segment_prefix_(directory_ / kSegmentsName / ""),
+        pools_{{{loop, 1}, {loop, kForegroundThreadCount}, {loop, kBackgroundThreadCount}}} {}
+
+  Task<> Execute(WorkQueue queue, std::function<void()> job) override {
+    return pools_.at(static_cast<size_t>(queue)).Execute(std::move(job));
+  }
+
+  Result<SuperblockFile> ReadSuperblock() override {
+    ASSIGN_OR_RETURN(const File file, File::Open(directory_ / kSuperblockName, O_RDONLY));
+    SuperblockFile superblock{.bytes = std::string(kBlockBytes, '\0')};
+    ASSIGN_OR_RETURN(const size_t size, file.Read(0, superblock.bytes));
+    superblock.bytes.resize(size);
+    ASSIGN_OR_RETURN(superblock.identity, file.GetIdentity());
+    return superblock;
+  }
+
+  Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>& encode) override {
+    const std::filesystem::path temporary_path = directory_ / "superblock.tmp";
+    ASSIGN_OR_RETURN(const File file, File::Open(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+    ASSIGN_OR_RETURN(const FileIdentity identity, file.GetIdentity());
+    RETURN_IF_ERROR(file.Write(0, encode(identity)));
+    RETURN_IF_ERROR(file.Sync());
+    return RenameDurably(temporary_path, directory_ / kSuperblockName);
+  }
+
+  Result<std::vector<SegmentNumber>> ListSegments() override {
+    std::vector<SegmentNumber> numbers;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(segment_prefix_, error); entry != end(entry);
+         entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      SegmentNumber number = 0;
+      std::from_chars(name.data(), name.data() + name.size(), number);
+      if (entry->path() == GetSegmentPath(number)) numbers.push_back(number);
+    }
+    RETURN_IF_ERROR(MakeFileResult("list", segment_prefix_, error));
+    std::ranges::sort(numbers);
+    return numbers;
+  }
+
+  Result<std::shared_ptr<SegmentFile>> OpenSegment(SegmentNumber number, uint64_t size) override {
+    return OpenPosixSegmentFile(GetSegmentPath(number), size);
+  }
+
+  Result<size_t> ReadSegment(SegmentNumber number, uint64_t offset, std::span<char> output,
+                             CacheMode mode) override {
+    // A store has too many segments to keep them open, and this notices a deleted one at once.
+    const int flags = O_RDONLY | (mode == CacheMode::kUncached ? O_DIRECT : 0);
+    ASSIGN_OR_RETURN(const File file, File::Open(GetSegmentPath(number), flags));
+    // Readahead could cache blocks that a concurrent direct write is changing.
+    RETURN_IF_ERROR(file.DisableReadahead());
+    return file.Read(offset, output);
+  }
+
+  Result<> DeleteSegment(SegmentNumber number) override { return DeleteTree(GetSegmentPath(number)); }
+
+  Result<Index*> OpenIndex(bool is_new, uint64_t cache_bytes) override {
+    const std::filesystem::path directory = directory_ / "index";
+    if (is_new) RETURN_IF_ERROR(DeleteTree(directory));
+    RETURN_IF_ERROR(CreateDirectories(directory));
+    ASSIGN_OR_RETURN(index_, OpenRocksDbIndex(directory, is_new, cache_bytes));
+    return index_.get();
+  }
+
+  Result<DiskSpace> GetSpace() override { return MeasureSpace(directory_); }
+
+ private:
+  std::string GetSegmentPath(SegmentNumber number) const {
+    return fmt::format("{}{:012}.segment", segment_prefix_, number);
+  }
+
+  std::filesystem::path directory_;
+  std::string segment_prefix_;
+  std::unique_ptr<Index> index_;
+  std::array<WorkerPool, 3> pools_;  // By WorkQueue.
+};
+
+}  // namespace
+
+Result<> PreparePosixVolume(const std::filesystem::path& directory) {
+  RETURN_IF_ERROR(CreateDirectories(directory / kSegmentsName));
+  RETURN_IF_ERROR(MeasureSpace(directory));
+  return {};
+}
+
+std::unique_ptr<Volume> MakePosixVolume(EventLoop& loop, std::filesystem::path directory) {
+  return std::make_unique<PosixVolume>(loop, std::move(directory));
+}
+
+}  // namespace mendfs

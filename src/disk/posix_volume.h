@@ -1,0 +1,18 @@
+// The Volume in one directory: the files `superblock`, `reserve` and `segments/*`, and RocksDB in `index`.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "storage/disk.h"
+
+namespace mendfs {
+
+class EventLoop;
+
+// Blocks. Creates `directory` if it is missing.
+Result<> PreparePosixVolume(const std::filesystem::path& directory);
+// REQUIRES: `directory` is prepared.
+std::unique_ptr<Volume> MakePosixVolume(EventLoop& loop, std::filesystem::path directory);
+
+}  // namespace mendfs

@@ -1,0 +1,231 @@
+#include "disk/rocksdb_index.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
+#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/table.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "disk/file.h"
+
+namespace mendfs {
+namespace {
+
+// The table byte and the slot, kind and file id of a key. The filters hold these prefixes too, so a scan of
+// one file's blobs or one directory's entries skips the table files without any.
+constexpr size_t kPrefixBytes = 12;
+constexpr uint64_t kMaxBoundedSkipCount = 256;
+constexpr int kCompactionTriggerFileCount = 6;
+constexpr uint64_t kBacklogFileCount = 24;
+constexpr std::string_view kCommitFileName = "commit.tmp";
+
+Result<> ConvertStatus(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  int code = EIO;
+  // Damaged or missing files also surface as an invalid argument or an unsupported format.
+  if (status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound() || status.IsInvalidArgument() ||
+      status.IsNotSupported()) {
+    code = EUCLEAN;
+  }
+  if (status.IsNoSpace()) code = ENOSPC;
+  return MakeError(code, "the index failed: {}", status.ToString());
+}
+
+class ErrorListener final : public rocksdb::EventListener {
+ public:
+  void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
+    const std::lock_guard lock(mutex_);
+    if (result_) result_ = ConvertStatus(*status);
+  }
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status, bool* auto_recovery) override {
+    *auto_recovery = false;
+  }
+
+  Result<> GetResult() {
+    const std::lock_guard lock(mutex_);
+    return result_;
+  }
+
+ private:
+  std::mutex mutex_;
+  Result<> result_;
+};
+
+class NullLogger final : public rocksdb::Logger {
+ public:
+  using Logger::Logv;
+  void Logv(const char*, va_list) override {}
+};
+
+rocksdb::Options MakeOptions(uint64_t cache_bytes) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(cache_bytes, /*num_shard_bits=*/2);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.optimize_filters_for_memory = true;
+  // Filters and block indexes count against the cache, but are never evicted or looked up in it.
+  table.cache_index_and_filter_blocks = true;
+  table.metadata_cache_options.unpartitioned_pinning = rocksdb::PinningTier::kAll;
+  table.block_size = 8U << 10U;
+  table.checksum = rocksdb::kXXH3;
+
+  rocksdb::Options options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(kPrefixBytes));
+  options.compression = rocksdb::kNoCompression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.level0_file_num_compaction_trigger = kCompactionTriggerFileCount;
+  options.max_bytes_for_level_base = 512U << 20U;
+  options.max_bytes_for_level_multiplier = 6;
+  options.max_background_jobs = 3;
+  options.max_file_opening_threads = 4;
+  // Spreads the writeback of table files, which would otherwise delay the syncs of the log.
+  options.bytes_per_sync = 1U << 20U;
+  options.allow_fallocate = false;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.info_log = std::make_shared<NullLogger>();
+  options.info_log->SetInfoLogLevel(rocksdb::InfoLogLevel::HEADER_LEVEL);
+  return options;
+}
+
+std::string MakeIndexKey(char table, std::string_view key) {
+  std::string index_key;
+  index_key.reserve(1 + key.size());
+  index_key.append(1, table).append(key);
+  return index_key;
+}
+
+class RocksDbIndex final : public Index {
+ public:
+  explicit RocksDbIndex(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  Result<> Open(bool is_new, uint64_t cache_bytes) {
+    file_options_ = MakeOptions(cache_bytes);
+    rocksdb::Options options = file_options_;
+    options.bottommost_compression = rocksdb::kLZ4Compression;
+    options.create_if_missing = is_new;
+    options.listeners.push_back(listener_);
+    rocksdb::DB* database = nullptr;
+    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, directory_, &database)));
+    database_.reset(database);
+    return {};
+  }
+
+  Result<std::optional<std::string>> Get(char table, std::string_view key) override {
+    thread_local std::string index_key;
+    index_key.assign(1, table).append(key);
+    std::string value;
+    const rocksdb::Status status = database_->Get(read_options_, index_key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    RETURN_IF_ERROR(ConvertStatus(status));
+    return value;
+  }
+
+  Result<IndexPage> Scan(char table, const KeyRange& range, size_t row_limit, ScanMode mode) override {
+    const std::string end = range.end.empty() ? MakeIndexKey(table + 1, {}) : MakeIndexKey(table, range.end);
+    const std::string begin = MakeIndexKey(table, range.begin);
+    const rocksdb::Slice upper_bound = end;
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = &upper_bound;
+    options.prefix_same_as_start = IsWithinOnePrefix(begin, end);
+    options.total_order_seek = !options.prefix_same_as_start;
+    options.fill_cache = mode != ScanMode::kUncached;
+    options.max_skippable_internal_keys = mode == ScanMode::kBounded ? kMaxBoundedSkipCount : 0;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    IndexPage page;
+    for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
+      page.rows.push_back(
+          {std::string(iterator->key().ToStringView().substr(1)), iterator->value().ToString()});
+      if (page.rows.size() == row_limit) return page;
+    }
+    if (iterator->status().IsIncomplete()) return page;
+    RETURN_IF_ERROR(ConvertStatus(iterator->status()));
+    page.is_last = true;
+    return page;
+  }
+
+  Result<> Commit(std::span<const IndexChange> changes) override {
+    RETURN_IF_ERROR(listener_->GetResult());
+    const std::filesystem::path path = directory_ / kCommitFileName;
+    // After a crash the name may still be a hard link to a live table file.
+    RETURN_IF_ERROR(DeleteTree(path));
+    rocksdb::SstFileWriter writer(rocksdb::EnvOptions(file_options_), file_options_, nullptr,
+                                  /*invalidate_page_cache=*/false);
+    RETURN_IF_ERROR(ConvertStatus(writer.Open(path)));
+    std::string key;
+    for (const IndexChange& change : changes) {
+      key.assign(1, change.table).append(change.key);
+      RETURN_IF_ERROR(ConvertStatus(change.value ? writer.Put(key, *change.value) : writer.Delete(key)));
+    }
+    RETURN_IF_ERROR(ConvertStatus(writer.Finish()));
+    rocksdb::IngestExternalFileOptions options;
+    options.move_files = true;
+    options.write_global_seqno = false;
+    return ConvertStatus(database_->IngestExternalFile({path}, options));
+  }
+
+  bool IsBacklogged() override {
+    std::string file_count;
+    return listener_->GetResult() && database_->GetProperty("rocksdb.num-files-at-level0", &file_count) &&
+           std::stoull(file_count) >= kBacklogFileCount;
+  }
+
+  uint64_t GetDiskBytes() override {
+    uint64_t bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &bytes);
+    return bytes;
+  }
+
+  Result<> CheckFiles() override {
+    RETURN_IF_ERROR(listener_->GetResult());
+    RETURN_IF_ERROR(ConvertStatus(database_->DisableFileDeletions()));
+    const Result<> result = CheckLiveFiles();
+    RETURN_IF_ERROR(ConvertStatus(database_->EnableFileDeletions(/*force=*/false)));
+    return result;
+  }
+
+ private:
+  // Whether all keys in [begin, end) start with the first kPrefixBytes of `begin`.
+  static bool IsWithinOnePrefix(std::string_view begin, std::string_view end) {
+    if (begin.size() < kPrefixBytes) return false;
+    std::string limit(begin.substr(0, kPrefixBytes));
+    while (limit.back() == '\xff') limit.pop_back();
+    ++limit.back();
+    return end <= limit;
+  }
+
+  Result<> CheckLiveFiles() {
+    std::vector<std::string> names;
+    uint64_t manifest_bytes = 0;
+    RETURN_IF_ERROR(ConvertStatus(database_->GetLiveFiles(names, &manifest_bytes, /*flush_memtable=*/false)));
+    for (const std::string& name : names) {
+      if (name.starts_with("/OPTIONS")) continue;  // RocksDB writes it for people, and never reads it.
+      if (database_->GetEnv()->FileExists(directory_.native() + name).IsNotFound()) {
+        return MakeError(EUCLEAN, "the index file {}{} is missing", directory_.native(), name);
+      }
+    }
+    return {};
+  }
+
+  std::filesystem::path directory_;
+  rocksdb::Options file_options_;
+  const rocksdb::ReadOptions read_options_;
+  std::shared_ptr<ErrorListener> listener_ = std::make_shared<ErrorListener>();
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory, bool is_new,
+                                                uint64_t cache_bytes) {
+  auto index = std::make_unique<RocksDbIndex>(directory);
+  RETURN_IF_ERROR(index->Open(is_new, cache_bytes));
+  return index;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,16 @@
+// The Index on RocksDB. Each commit is one ingested table file, so RocksDB's log and memtable stay unused.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "storage/disk.h"
+
+namespace mendfs {
+
+// `is_new` creates an index in the missing `directory`. Otherwise a missing file fails with EUCLEAN.
+Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory, bool is_new,
+                                                uint64_t cache_bytes);
+
+}  // namespace mendfs

@@ -1,0 +1,1 @@
+add_module(storage mendfs_base)

@@ -1,0 +1,62 @@
+// Raw memory for the disk format: fixed-size structures, checksums and block-aligned buffers.
+#pragma once
+
+#include <xxhash.h>
+
+#include <cstdlib>
+#include <cstring>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <type_traits>
+
+#include "storage/disk.h"
+
+namespace mendfs {
+
+template <typename T>
+  requires std::has_unique_object_representations_v<T>
+std::string_view AsBytes(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+// Reads a T from the start of `bytes`.
+template <typename T>
+  requires std::has_unique_object_representations_v<T>
+T FromBytes(std::string_view bytes) {
+  MENDFS_CHECK(bytes.size() >= sizeof(T));
+  T value;
+  std::memcpy(&value, bytes.data(), sizeof(T));
+  return value;
+}
+
+inline uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+constexpr uint64_t RoundDownToBlock(uint64_t bytes) { return bytes / kBlockBytes * kBlockBytes; }
+constexpr uint64_t RoundUpToBlock(uint64_t bytes) { return RoundDownToBlock(bytes + kBlockBytes - 1); }
+
+// A reusable allocation for segment I/O.
+class AlignedBuffer {
+ public:
+  // Returns `size` uninitialized bytes and invalidates the previous ones. REQUIRES: whole blocks.
+  std::span<char> Allocate(size_t size) {
+    if (size > capacity_) {
+      bytes_.reset(static_cast<char*>(std::aligned_alloc(kBlockBytes, size)));
+      MENDFS_CHECK(bytes_);
+      capacity_ = size;
+    }
+    return {bytes_.get(), size};
+  }
+
+ private:
+  struct Deleter {
+    void operator()(char* bytes) const { std::free(bytes); }
+  };
+
+  std::unique_ptr<char, Deleter> bytes_;
+  size_t capacity_ = 0;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,91 @@
+#include "storage/checkpoint.h"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <limits>
+
+namespace mendfs {
+namespace {
+
+// The carried overlay entries follow, as records.
+struct CheckpointHeader {
+  LogCursor cursor;
+  StoreTotals totals;
+};
+
+RecordType GetRecordType(const Overlay::Entry& entry) {
+  if (entry.is_erased) return RecordType::kErase;
+  return entry.exists_below ? RecordType::kReplace : RecordType::kInsert;
+}
+
+void AppendSortedChanges(TableId table, const Overlay& overlay, std::vector<IndexChange>& changes) {
+  const size_t first = changes.size();
+  overlay.VisitEntries([&](const Overlay::Entry& entry) {
+    changes.push_back({static_cast<char>(table), entry.GetKey()});
+    if (!entry.is_erased) changes.back().value = entry.value;
+  });
+  std::ranges::sort(std::span(changes).subspan(first), {}, &IndexChange::key);
+}
+
+Result<> LoadSegments(Index& index, SegmentTable& segments) {
+  ASSIGN_OR_RETURN(const IndexPage page,
+                   index.Scan(kSegmentTable, {}, std::numeric_limits<size_t>::max(), ScanMode::kUncached));
+  for (const Row& row : page.rows) {
+    segments.Load(boost::endian::big_to_native(FromBytes<SegmentNumber>(row.key)),
+                  FromBytes<SegmentUsage>(row.value));
+  }
+  return {};
+}
+
+}  // namespace
+
+Checkpoint::Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_limit)
+    : checkpoint_row_(AsBytes(CheckpointHeader{cursor, state.totals})) {
+  for (TableId table = 0; table < static_cast<TableId>(kRowTableCount); ++table) {
+    TableLayers& layers = state.tables[table];
+    if (IsWorkTable(table) && layers.active->GetEntryCount() <= carry_limit) {
+      layers.active->VisitEntries([&](const Overlay::Entry& entry) {
+        AppendRecord({GetRecordType(entry), table, entry.GetKey(), entry.value}, checkpoint_row_);
+      });
+    } else {
+      layers.frozen = std::exchange(layers.active, std::make_shared<Overlay>());
+      overlays_[table] = layers.frozen;
+    }
+  }
+  const auto& segments = state.segments.GetSegments();
+  for (const SegmentNumber number : state.segments.TakeChanged()) {
+    segment_rows_.emplace_back(AsBytes(boost::endian::native_to_big(number)), std::nullopt);
+    if (segments.contains(number)) segment_rows_.back().second = segments.at(number);
+  }
+}
+
+Result<> Checkpoint::Commit(Index& index) const {
+  std::vector<IndexChange> changes;
+  for (TableId table = 0; table < static_cast<TableId>(kRowTableCount); ++table) {
+    if (overlays_[table]) AppendSortedChanges(table, *overlays_[table], changes);
+  }
+  for (const auto& [key, usage] : segment_rows_) {
+    changes.push_back({kSegmentTable, key});
+    if (usage) changes.back().value = AsBytes(*usage);
+  }
+  changes.push_back({kCheckpointTable, {}, checkpoint_row_});
+  return index.Commit(changes);
+}
+
+Result<LogCursor> LoadCheckpoint(Index& index, StoreState& state) {
+  ASSIGN_OR_RETURN(const std::optional<std::string> row, index.Get(kCheckpointTable, {}));
+  if (!row || row->size() < sizeof(CheckpointHeader))
+    return MakeError(EUCLEAN, "the index has no checkpoint");
+  const auto header = FromBytes<CheckpointHeader>(*row);
+  state.totals = header.totals;
+  ASSIGN_OR_RETURN(std::vector<Record> carried, ParseRecords(std::string_view(*row).substr(sizeof(header))));
+  // The entries were written in the order of a hash table, on which nothing may depend.
+  std::ranges::sort(carried, {}, &Record::key);
+  for (const Record& record : carried) {
+    state.tables[record.table].active->Apply(record.type, record.key, record.value);
+  }
+  RETURN_IF_ERROR(LoadSegments(index, state.segments));
+  return header.cursor;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,39 @@
+// A checkpoint: the state of the store at a batch boundary, written to the index so that replay starts there.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "storage/store_state.h"
+
+namespace mendfs {
+
+// Whether the rows of `table` are usually erased soon after their insertion.
+constexpr bool IsWorkTable(TableId table) {
+  return table >= static_cast<TableId>(Table::kPendingNext) && table < kTableCount;
+}
+
+class Checkpoint {
+ public:
+  // Freezes the overlays of `state`, whose next batch starts at `cursor`. The overlay of a work table with at
+  // most `carry_limit` entries stays active and is copied into the checkpoint row instead, which keeps
+  // short-lived rows and their tombstones out of the index. REQUIRES: no overlay is frozen.
+  Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_limit);
+
+  // Blocks. REQUIRES: the log is durable up to the cursor.
+  Result<> Commit(Index& index) const;
+
+ private:
+  std::array<std::shared_ptr<const Overlay>, kRowTableCount> overlays_;
+  std::vector<std::pair<std::string, std::optional<SegmentUsage>>> segment_rows_;
+  std::string checkpoint_row_;
+};
+
+// Blocks. Fills the empty `state` from the latest checkpoint and returns where replay starts.
+Result<LogCursor> LoadCheckpoint(Index& index, StoreState& state);
+
+}  // namespace mendfs

@@ -1,0 +1,71 @@
+#include "storage/checkpointer.h"
+
+#include "base/test_hooks.h"
+#include "storage/checkpoint.h"
+
+namespace mendfs {
+namespace {
+
+constexpr uint64_t kMaxReplaySegmentCount = 8;
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kBacklogPollInterval = 10ms;
+// The delay of each batch, per multiple of the overlay limit beyond the second.
+constexpr Duration kBackPressureDelay = 20ms;
+// The overlay limit divided by this is the number of entries that a work table may carry.
+constexpr uint64_t kBytesPerCarriedEntry = 4096;
+
+}  // namespace
+
+Task<> Checkpointer::Run() {
+  while (!core_.failure.HasFailed()) {
+    if (IsCheckpointDue()) core_.failure.Check(co_await WriteCheckpoint());
+    co_await core_.log.WaitForSync(core_.scheduler.GetTime() + kPollInterval);
+  }
+}
+
+bool Checkpointer::IsCheckpointDue() {
+  const uint64_t memory_bytes = core_.state.GetMemoryBytes();
+  const uint64_t segment_count =
+      (core_.log.GetCurrentSegment() - core_.checkpoint_segment) / kSegmentNumberStep;
+  if (memory_bytes >= GetOverlayLimit() || segment_count >= kMaxReplaySegmentCount) return true;
+  if (segment_count > 0 && (space_.IsTight() || !core_.damaged_segments.empty())) return true;
+  // Carried entries stay in memory, and must not make an idle store write checkpoints forever.
+  const bool has_large_overlay =
+      core_.state.tables[static_cast<TableId>(Table::kRecords)].active->GetMemoryBytes() >=
+      GetOverlayLimit() / 16;
+  return (segment_count > 0 || has_large_overlay) && core_.IsIdle();
+}
+
+Task<Result<>> Checkpointer::WriteCheckpoint() {
+  CountBranch("store writes a checkpoint");
+  const LogCursor cursor = core_.log.SealBatch();
+  auto checkpoint =
+      std::make_shared<Checkpoint>(core_.state, cursor, GetOverlayLimit() / kBytesPerCarriedEntry);
+  co_await core_.log.WaitUntilDurable(cursor.position - 1);
+  TaskScope back_pressure;
+  back_pressure.Spawn(ApplyBackPressure());
+  Volume& volume = core_.volume;
+  Index& index = core_.index;
+  while (co_await volume.RunJob(WorkQueue::kBackground, [&index] { return index.IsBacklogged(); })) {
+    co_await core_.scheduler.Sleep(kBacklogPollInterval);
+  }
+  auto commit = [&index, checkpoint] { return checkpoint->Commit(index); };
+  CO_RETURN_IF_ERROR(co_await volume.RunJob(WorkQueue::kBackground, std::move(commit)));
+  core_.tables.DropFrozenOverlays();
+  core_.checkpoint_segment = cursor.segment;
+  // Freeing the overlays takes too long for the scheduler's thread.
+  auto release = [checkpoint = std::move(checkpoint)]() mutable { checkpoint.reset(); };
+  co_await volume.Execute(WorkQueue::kBackground, std::move(release));
+  core_.log.SetWriteDelay({});
+  co_return {};
+}
+
+Task<> Checkpointer::ApplyBackPressure() {
+  while (true) {
+    const double excess = static_cast<double>(core_.state.GetMemoryBytes()) / GetOverlayLimit() - 2;
+    core_.log.SetWriteDelay(std::chrono::duration_cast<Duration>(std::max(excess, 0.0) * kBackPressureDelay));
+    co_await core_.log.WaitForSync(kNoDeadline);
+  }
+}
+
+}  // namespace mendfs

@@ -1,0 +1,26 @@
+// Decides when to write a checkpoint, and writes it in the background.
+#pragma once
+
+#include "storage/space_monitor.h"
+#include "storage/store_core.h"
+
+namespace mendfs {
+
+// Checkpoints bound the memory of the overlays and the length of replay, and release log segments.
+class Checkpointer {
+ public:
+  Checkpointer(StoreCore& core, const SpaceMonitor& space) : core_(core), space_(space) {}
+
+  Task<> Run();
+
+ private:
+  uint64_t GetOverlayLimit() const { return std::max<uint64_t>(core_.options.memory_bytes / 8, 1); }
+  bool IsCheckpointDue();
+  Task<Result<>> WriteCheckpoint();
+  Task<> ApplyBackPressure();
+
+  StoreCore& core_;
+  const SpaceMonitor& space_;
+};
+
+}  // namespace mendfs

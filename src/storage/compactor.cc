@@ -1,0 +1,259 @@
+#include "storage/compactor.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace mendfs {
+namespace {
+
+constexpr Duration kBusyInterval = 200ms;
+constexpr Duration kIdleInterval = 1s;
+// A segment is evacuated if at most this share of it is live.
+constexpr uint64_t kBusyLivePercent = 25;
+constexpr uint64_t kIdleLivePercent = 70;
+constexpr uint64_t kTightLivePercent = 90;
+// Bounds on one step, which keep the scheduler's thread and the disk available to the foreground.
+constexpr size_t kStepBlobCount = 1024;
+constexpr uint64_t kStepBytes = uint64_t{4} << 20U;
+constexpr size_t kStepDeletionCount = 64;
+
+struct IndexedPage {
+  SegmentReader::BlobPage page;
+  std::vector<bool> is_live_in_index;
+};
+
+Result<IndexedPage> ListIndexedBlobs(SegmentReader& reader, Index& index, uint64_t offset, uint64_t end) {
+  IndexedPage result;
+  ASSIGN_OR_RETURN(result.page, reader.ListBlobs(offset, end));
+  for (const StoredBlob& blob : result.page.blobs) {
+    ASSIGN_OR_RETURN(const std::optional<std::string> row, index.Get(kBlobTable, blob.key));
+    result.is_live_in_index.push_back(row == AsBytes(blob.location));
+  }
+  return result;
+}
+
+struct CopiedBlobs {
+  std::vector<BlobLocation> locations;  // Of size 0 for a damaged blob.
+  uint64_t batch_size = 0;
+};
+
+// Durably writes the intact `blobs` as one batch at the end of `target`.
+Result<CopiedBlobs> CopyBlobs(SegmentReader& reader, const std::vector<StoredBlob>& blobs, SegmentFile& file,
+                              SegmentExtent target, uint64_t store_id) {
+  CopiedBlobs copied;
+  Batch batch({.position = 0, .segment = target.number, .offset = target.size});
+  for (const StoredBlob& blob : blobs) {
+    Result<> result;
+    Buffer bytes =
+        Buffer::Create(blob.location.size, [&](char* output) { result = reader.VerifyBlob(blob, output); });
+    if (!result && !IsDamage(result.error())) return tl::unexpected(result.error());
+    const BlobChange change{.current = result ? batch.AddBlob(blob.key, std::move(bytes)) : BlobLocation()};
+    if (result) batch.AddRecord({.type = RecordType::kChangeBlob, .key = blob.key, .value = AsBytes(change)});
+    copied.locations.push_back(change.current);
+  }
+  AlignedBuffer buffer;
+  copied.batch_size = batch.GetHeader().GetBatchSize();
+  RETURN_IF_ERROR(file.Write(target.size, batch.Encode(store_id, buffer)));
+  RETURN_IF_ERROR(file.Sync());
+  return copied;
+}
+
+// Removes and returns the blobs of one step from the end of `blobs`.
+std::vector<StoredBlob> TakeStep(std::vector<StoredBlob>& blobs) {
+  std::vector<StoredBlob> step;
+  for (uint64_t bytes = 0; !blobs.empty() && bytes < kStepBytes && step.size() < kStepBlobCount;) {
+    bytes += blobs.back().location.size;
+    step.push_back(std::move(blobs.back()));
+    blobs.pop_back();
+  }
+  return step;
+}
+
+}  // namespace
+
+Compactor::Compactor(StoreCore& core, const SpaceMonitor& space) : core_(core), space_(space) {
+  for (const auto& [number, usage] : core_.state.segments.GetSegments()) {
+    if (!IsLogSegment(number)) cold_segment_.number = number;
+  }
+}
+
+Task<> Compactor::Run() {
+  for (Result<bool> has_evacuated = false;
+       core_.failure.Check(has_evacuated) && !core_.failure.HasFailed();) {
+    if (!*has_evacuated) {
+      co_await core_.scheduler.Sleep(core_.IsIdle() ? kIdleInterval : kBusyInterval);
+    }
+    has_evacuated = co_await RunPass();
+  }
+}
+
+Task<Result<bool>> Compactor::RunPass() {
+  EndLogSegmentIfSparse();
+  const std::optional<SegmentNumber> victim = SelectVictim();
+  if (victim) CO_RETURN_IF_ERROR(co_await Evacuate(*victim));
+  CO_RETURN_IF_ERROR(co_await DeleteEmptySegments());
+  co_return victim.has_value();
+}
+
+bool Compactor::IsNeededForReplay(SegmentNumber number) const {
+  return IsLogSegment(number) && number >= core_.checkpoint_segment;
+}
+
+bool Compactor::IsSparse(const SegmentUsage& usage, uint64_t max_live_percent) const {
+  // The minimum exceeds the padding that an evacuation writes, so that each one makes progress.
+  const uint64_t min_garbage_bytes = std::max(core_.superblock.segment_bytes / 64, 3 * kBlockBytes);
+  return usage.size >= usage.live_bytes + min_garbage_bytes &&
+         usage.live_bytes * 100 <= usage.size * max_live_percent;
+}
+
+std::optional<SegmentNumber> Compactor::SelectVictim() {
+  uint64_t max_live_percent = core_.IsIdle() ? kIdleLivePercent : kBusyLivePercent;
+  if (space_.IsTight()) max_live_percent = kTightLivePercent;
+  std::optional<SegmentNumber> victim;
+  for (const auto& [number, usage] : core_.state.segments.GetSegments()) {
+    if (usage.live_bytes == 0 || IsNeededForReplay(number)) continue;
+    if (core_.damaged_segments.contains(number)) return number;
+    if (!IsSparse(usage, max_live_percent)) continue;
+    victim = number;
+    max_live_percent = usage.live_bytes * 100 / usage.size;
+  }
+  return victim;
+}
+
+void Compactor::EndLogSegmentIfSparse() {
+  const auto& segments = core_.state.segments.GetSegments();
+  const auto current = segments.find(core_.log.GetCurrentSegment());
+  if (current == segments.end()) return;
+  if (core_.damaged_segments.contains(current->first) ||
+      (core_.IsIdle() && IsSparse(current->second, kIdleLivePercent))) {
+    core_.log.EndSegment();
+  }
+}
+
+Task<Result<>> Compactor::DeleteEmptySegments() {
+  std::vector<SegmentNumber> numbers;
+  for (const auto& [number, usage] : core_.state.segments.GetSegments()) {
+    if (usage.live_bytes == 0 && !IsNeededForReplay(number)) numbers.push_back(number);
+    if (numbers.size() == kStepDeletionCount) break;
+  }
+  if (numbers.empty()) co_return {};
+  for (const SegmentNumber number : numbers) {
+    CloseColdSegment(number);
+    core_.Mutate({.type = RecordType::kDropSegment, .value = AsBytes(number)});
+    core_.damaged_segments.erase(number);
+  }
+  co_await core_.log.WaitUntilDurable(core_.log.GetPosition());
+  for (const SegmentNumber number : numbers) {
+    CountBranch("store deletes a segment");
+    CO_RETURN_IF_ERROR(co_await core_.volume.RunJob(
+        WorkQueue::kBackground, [&volume = core_.volume, number] { return volume.DeleteSegment(number); }));
+  }
+  co_return {};
+}
+
+Task<Result<>> Compactor::Evacuate(SegmentNumber number) {
+  CountBranch("store evacuates a segment");
+  CloseColdSegment(number);
+  const auto reader = std::make_shared<SegmentReader>(core_.volume, core_.superblock, number);
+  const auto& segments = core_.state.segments.GetSegments();
+  CO_RETURN_IF_ERROR(co_await EvacuateByRecords(reader));
+  if (segments.at(number).live_bytes != 0) CO_RETURN_IF_ERROR(co_await EvacuateByBlobTable(reader));
+  if (segments.at(number).live_bytes == 0) co_return {};
+  co_return MakeError(EUCLEAN, "the usage of segment {} contradicts the blob table", number);
+}
+
+Task<Result<>> Compactor::EvacuateByRecords(std::shared_ptr<SegmentReader> reader) {
+  const auto& segments = core_.state.segments.GetSegments();
+  const uint64_t end = segments.at(reader->GetNumber()).size;
+  for (uint64_t offset = 0; offset < end && segments.at(reader->GetNumber()).live_bytes != 0;) {
+    const TimePoint step_start = core_.scheduler.GetTime();
+    const uint64_t generation = core_.tables.GetIndexGeneration();
+    auto list = [reader, &index = core_.index, offset, end] {
+      return ListIndexedBlobs(*reader, index, offset, end);
+    };
+    Result<IndexedPage> listed = co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(list));
+    if (!listed) break;  // EvacuateByBlobTable does without the records, and meets any other error again.
+    std::vector<StoredBlob> live_blobs;
+    for (size_t index = 0; index < listed->page.blobs.size(); ++index) {
+      StoredBlob& blob = listed->page.blobs[index];
+      if (IsLive(blob, listed->is_live_in_index[index], generation)) live_blobs.push_back(std::move(blob));
+      if ((index + 1) % kStepBlobCount == 0) co_await core_.scheduler.Yield();
+    }
+    CO_RETURN_IF_ERROR(co_await MoveBlobs(reader, std::move(live_blobs), generation));
+    offset = listed->page.next_offset;
+    co_await Pace(step_start);
+  }
+  co_return {};
+}
+
+Task<Result<>> Compactor::EvacuateByBlobTable(std::shared_ptr<SegmentReader> reader) {
+  CountBranch("store evacuates a damaged segment");
+  for (KeyRange range;;) {
+    const TimePoint step_start = core_.scheduler.GetTime();
+    const uint64_t generation = core_.tables.GetIndexGeneration();
+    std::vector<Row> rows = co_await core_.tables.Scan(kBlobTable, range, kStepBlobCount);
+    if (rows.empty()) co_return {};
+    range.begin = rows.back().key + '\0';
+    std::vector<StoredBlob> blobs;
+    for (Row& row : rows) {
+      const auto location = FromBytes<BlobLocation>(row.value);
+      if (location.segment == reader->GetNumber()) blobs.push_back({std::move(row.key), location});
+    }
+    CO_RETURN_IF_ERROR(co_await MoveBlobs(reader, std::move(blobs), generation));
+    co_await Pace(step_start);
+  }
+}
+
+Task<Result<>> Compactor::MoveBlobs(std::shared_ptr<SegmentReader> reader, std::vector<StoredBlob> blobs,
+                                    uint64_t generation) {
+  std::ranges::sort(blobs, std::greater(), [](const StoredBlob& blob) { return blob.location.offset; });
+  while (!blobs.empty()) {
+    if (!cold_file_) CO_RETURN_IF_ERROR(co_await OpenColdSegment());
+    const std::vector<StoredBlob> step = TakeStep(blobs);
+    auto copy = [reader, step, file = cold_file_, target = cold_segment_,
+                 store_id = core_.superblock.store_id] {
+      return CopyBlobs(*reader, step, *file, target, store_id);
+    };
+    CO_ASSIGN_OR_RETURN(const CopiedBlobs copied,
+                        co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(copy)));
+    cold_segment_.size += copied.batch_size;
+    core_.Mutate({.type = RecordType::kExtendSegment, .value = AsBytes(cold_segment_)});
+    for (size_t index = 0; index < step.size(); ++index) {
+      const StoredBlob& blob = step[index];
+      if (copied.locations[index].size == 0) {
+        core_.DiscardDamagedBlob(blob.key, blob.location);
+      } else if (IsLive(blob, /*is_live_in_index=*/true, generation)) {
+        core_.ChangeBlob(blob.key, {.current = copied.locations[index], .previous = blob.location});
+      }
+    }
+    if (cold_segment_.size >= core_.superblock.segment_bytes) cold_file_.reset();
+  }
+  co_return {};
+}
+
+bool Compactor::IsLive(const StoredBlob& blob, bool is_live_in_index, uint64_t generation) {
+  const bool is_index_current = generation == core_.tables.GetIndexGeneration() &&
+                                core_.state.tables[kBlobTable].Find(blob.key) == nullptr;
+  return is_index_current ? is_live_in_index : core_.FindBlob(blob.key) == blob.location;
+}
+
+Task<Result<>> Compactor::OpenColdSegment() {
+  cold_segment_ = {.number = cold_segment_.number + kSegmentNumberStep};
+  auto open = [&volume = core_.volume, number = cold_segment_.number] {
+    return volume.OpenSegment(number, 0);
+  };
+  CO_ASSIGN_OR_RETURN(cold_file_, co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(open)));
+  co_return {};
+}
+
+void Compactor::CloseColdSegment(SegmentNumber number) {
+  if (number == cold_segment_.number) cold_file_.reset();
+}
+
+Waiter Compactor::Pace(TimePoint step_start) {
+  const bool is_urgent = space_.IsTight() || core_.IsIdle();
+  return core_.scheduler.Sleep(is_urgent ? Duration::zero() : core_.scheduler.GetTime() - step_start);
+}
+
+}  // namespace mendfs

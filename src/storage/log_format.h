@@ -1,0 +1,144 @@
+// The encoding of batches, records and blobs in a segment. See docs/disk-format.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "storage/bytes.h"
+#include "storage/disk.h"
+
+namespace mendfs {
+
+// The public tables come first.
+using TableId = uint8_t;
+inline constexpr TableId kBlobTable = kTableCount;  // Blob key -> BlobLocation.
+inline constexpr size_t kRowTableCount = kBlobTable + 1;
+inline constexpr TableId kSegmentTable = kBlobTable + 1;     // Segment number -> SegmentUsage.
+inline constexpr TableId kCheckpointTable = kBlobTable + 2;  // One row, with an empty key.
+
+inline constexpr size_t kMaxBlobBytes = size_t{1} << 20U;
+// Each chunk of a blob has its own checksum.
+inline constexpr size_t kBlobChunkBytes = size_t{16} << 10U;
+inline constexpr size_t kStoredChunkBytes = sizeof(uint64_t) + kBlobChunkBytes;
+
+// Log segments have even numbers. Cold segments, which hold the blobs that compaction moved, have odd ones.
+inline constexpr SegmentNumber kSegmentNumberStep = 2;
+constexpr bool IsLogSegment(SegmentNumber number) { return number % kSegmentNumberStep == 0; }
+
+struct BlobLocation {
+  SegmentNumber segment = 0;
+  uint32_t offset = 0;
+  uint32_t size = 0;  // Without checksums. 0 means no blob.
+
+  bool operator==(const BlobLocation&) const = default;
+};
+
+struct BlobChange {
+  BlobLocation current;
+  BlobLocation previous;
+};
+
+struct SegmentExtent {
+  SegmentNumber number = 0;
+  uint64_t size = 0;
+};
+
+enum class RecordType : uint8_t {
+  kInsert,
+  kReplace,
+  kErase,
+  kAddToCounter,    // `table` is the counter's index, and `value` an int64_t.
+  kChangeBlob,      // `value` is a BlobChange.
+  kExtendSegment,   // `value` is a SegmentExtent.
+  kDropSegment,     // `value` is a SegmentNumber.
+  kSetScrubCursor,  // `value` is a SegmentNumber.
+};
+
+struct Record {
+  RecordType type = RecordType::kInsert;
+  TableId table = 0;
+  std::string_view key;
+  std::string_view value;
+};
+
+// REQUIRES: the key is shorter than 64 KiB.
+void AppendRecord(const Record& record, std::string& records);
+// The result refers to `records`. Fails with EUCLEAN if a record is malformed.
+Result<std::vector<Record>> ParseRecords(std::string_view records);
+
+// A batch is this header, the blobs, the records, and zeros up to the end of a block.
+struct BatchHeader {
+  uint64_t checksum = 0;
+  LogPosition position = 0;  // 0 in a cold segment.
+  uint64_t records_checksum = 0;
+  uint32_t blob_bytes = 0;
+  uint32_t record_bytes = 0;
+  uint64_t ends_segment = 0;  // 1 if the log continues in the next log segment.
+
+  uint64_t GetRecordsOffset() const { return sizeof(BatchHeader) + blob_bytes; }
+  uint64_t GetBatchSize() const { return RoundUpToBlock(GetRecordsOffset() + record_bytes); }
+};
+
+// Where a batch starts.
+struct LogCursor {
+  LogPosition position = 1;
+  SegmentNumber segment = 0;
+  uint64_t offset = 0;
+
+  LogCursor GetSuccessor(const BatchHeader& header) const;
+};
+
+// Returns nothing unless `block` starts with a header that store `store_id` wrote at this address.
+std::optional<BatchHeader> ParseBatchHeader(std::string_view block, uint64_t store_id, SegmentNumber segment,
+                                            uint64_t offset);
+
+// Collects a batch without touching the bytes of its blobs.
+class Batch {
+ public:
+  explicit Batch(LogCursor cursor) : cursor_(cursor) {}
+
+  void AddRecord(const Record& record) { AppendRecord(record, records_); }
+  BlobLocation AddBlob(std::string_view key, Buffer bytes);
+  void EndSegment() { ends_segment_ = true; }
+  void ReserveRecordBytes(size_t size) { records_.reserve(size); }
+
+  bool IsEmpty() const { return records_.empty(); }
+  const LogCursor& GetCursor() const { return cursor_; }
+  // Without checksums.
+  BatchHeader GetHeader() const;
+  const Buffer* FindBlob(const BlobLocation& location) const;
+
+  // Returns the bytes of the batch, which `buffer` holds.
+  std::string_view Encode(uint64_t store_id, AlignedBuffer& buffer) const;
+
+ private:
+  struct PendingBlob {
+    uint32_t offset;
+    uint64_t key_checksum;
+    Buffer bytes;
+  };
+
+  LogCursor cursor_;
+  std::vector<PendingBlob> blobs_;
+  uint64_t blob_bytes_ = 0;
+  std::string records_;
+  bool ends_segment_ = false;
+};
+
+constexpr uint64_t GetStoredBlobSize(uint64_t size) {
+  return size + (size + kBlobChunkBytes - 1) / kBlobChunkBytes * sizeof(uint64_t);
+}
+
+// The bytes that a blob and its record take in a segment.
+uint64_t GetBlobFootprint(std::string_view key, uint32_t size);
+
+// Verifies consecutive stored chunks and copies their data to `output`, which may be stored.data(), or null.
+// Returns the data size. Fails with EUCLEAN.
+Result<size_t> DecodeBlobChunks(std::string_view key, uint64_t first_chunk, std::string_view stored,
+                                char* output);
+
+}  // namespace mendfs

@@ -1,0 +1,161 @@
+#include "storage/log_writer.h"
+
+#include <algorithm>
+
+#include "base/task_group.h"
+#include "base/test_hooks.h"
+
+namespace mendfs {
+namespace {
+
+// A batch of this size is sealed even while the disk is busy, so that its encoding overlaps the write.
+constexpr uint64_t kLargeBatchBytes = uint64_t{4} << 20U;
+// Recovery cannot tell rot in the last batch from a torn write, so an idle log ends with an empty batch.
+constexpr Duration kTailSealDelay = 100ms;
+constexpr size_t kMaxReservedRecordBytes = size_t{256} << 10U;
+
+}  // namespace
+
+LogWriter::LogWriter(Scheduler& scheduler, Volume& volume, FailureLatch& failure, RecoveredStore& store)
+    : scheduler_(scheduler),
+      volume_(volume),
+      failure_(failure),
+      segments_(store.state.segments),
+      superblock_(store.superblock),
+      open_(store.cursor),
+      current_file_(std::move(store.current_file)),
+      next_file_(std::move(store.next_file)),
+      durable_position_(store.cursor.position - 1),
+      seal_needed_(scheduler),
+      write_possible_(scheduler),
+      batch_synced_(scheduler) {
+  tasks_.Spawn(SealBatches());
+  tasks_.Spawn(WriteBatches());
+}
+
+void LogWriter::AppendRecord(const Record& record) {
+  open_.AddRecord(record);
+  if (ShouldSeal()) seal_needed_.NotifyOne();
+}
+
+const Buffer* LogWriter::FindUnwrittenBlob(const BlobLocation& location) const {
+  for (const auto& sealed : sealed_) {
+    if (const Buffer* bytes = sealed->batch.FindBlob(location)) return bytes;
+  }
+  return open_.FindBlob(location);
+}
+
+LogCursor LogWriter::SealBatch() {
+  if (!open_.IsEmpty()) QueueOpenBatch();
+  return open_.GetCursor();
+}
+
+void LogWriter::EndSegment() {
+  open_.EndSegment();
+  QueueOpenBatch();
+}
+
+Task<> LogWriter::WaitUntilDurable(LogPosition position) {
+  while (durable_position_ < position || failure_.HasFailed()) co_await batch_synced_.Wait();
+}
+
+std::string_view LogWriter::SealedBatch::Encode(uint64_t store_id) {
+  if (bytes.empty()) bytes = batch.Encode(store_id, *buffer);
+  return bytes;
+}
+
+void LogWriter::QueueOpenBatch() {
+  const LogCursor cursor = open_.GetCursor();
+  const uint64_t end = cursor.offset + open_.GetHeader().GetBatchSize();
+  if (end >= superblock_.segment_bytes) open_.EndSegment();
+  segments_.Extend(cursor.segment, end);
+  is_tail_sealed_ = open_.IsEmpty();
+  const BatchHeader header = open_.GetHeader();
+  sealed_bytes_ += header.GetBatchSize();
+  sealed_.push_back(std::make_shared<SealedBatch>(std::exchange(open_, Batch(cursor.GetSuccessor(header)))));
+  open_.ReserveRecordBytes(std::min(size_t{2} * header.record_bytes, kMaxReservedRecordBytes));
+  write_possible_.NotifyOne();
+}
+
+bool LogWriter::ShouldSeal() const {
+  return !open_.IsEmpty() && (sealed_.empty() || GetOpenBytes() >= kLargeBatchBytes);
+}
+
+Task<> LogWriter::SealBatches() {
+  while (!failure_.HasFailed()) {
+    if (ShouldSeal()) {
+      co_await scheduler_.Yield();
+      SealBatch();
+    } else if (is_tail_sealed_ || !sealed_.empty()) {
+      co_await seal_needed_.Wait();
+    } else if (!co_await seal_needed_.Wait(scheduler_.GetTime() + kTailSealDelay)) {
+      QueueOpenBatch();
+      free_buffers_.clear();
+    }
+  }
+}
+
+Task<> LogWriter::WriteBatches() {
+  TaskGroup encoding(scheduler_);
+  while (true) {
+    // A batch that ends its segment promises that the next segment exists.
+    while (sealed_.empty() || (sealed_.front()->batch.GetHeader().ends_segment != 0 && !next_file_)) {
+      co_await write_possible_.Wait();
+    }
+    if (write_delay_ > Duration::zero()) co_await scheduler_.Sleep(write_delay_);
+    co_await encoding.WaitUntilBelow(1);
+    if (failure_.HasFailed()) co_return;
+    if (sealed_.size() > 1) encoding.Spawn(EncodeAhead(sealed_[1]));
+    const std::shared_ptr<SealedBatch> sealed = sealed_.front();
+    if (!failure_.Check(co_await WriteBatch(sealed)) || failure_.HasFailed()) co_return;
+    sealed_.pop_front();
+    free_buffers_.push_back(std::move(sealed->buffer));
+    ++durable_position_;
+    ++sync_count_;
+    written_bytes_ += sealed->bytes.size();
+    batch_synced_.NotifyAll();
+    seal_needed_.NotifyOne();
+    if (sealed->batch.GetHeader().ends_segment != 0) {
+      current_file_ = std::move(next_file_);
+      tasks_.Spawn(PrepareNextSegment(sealed->batch.GetCursor().segment + 2 * kSegmentNumberStep));
+    }
+  }
+}
+
+Task<Result<>> LogWriter::WriteBatch(std::shared_ptr<SealedBatch> sealed) {
+  AssignBuffer(*sealed);
+  const bool syncs = IsEnabled(SafetyRule::kAcknowledgeAfterSync);
+  return volume_.RunJob(
+      WorkQueue::kLog,
+      [sealed = std::move(sealed), file = current_file_, syncs,
+       store_id = superblock_.store_id]() -> Result<> {
+        RETURN_IF_ERROR(file->Write(sealed->batch.GetCursor().offset, sealed->Encode(store_id)));
+        return syncs ? file->Sync() : Result<>();
+      });
+}
+
+Task<> LogWriter::EncodeAhead(std::shared_ptr<SealedBatch> sealed) {
+  AssignBuffer(*sealed);
+  return volume_.Execute(
+      WorkQueue::kForeground,
+      [sealed = std::move(sealed), store_id = superblock_.store_id] { sealed->Encode(store_id); });
+}
+
+Task<> LogWriter::PrepareNextSegment(SegmentNumber number) {
+  auto file = co_await volume_.RunJob(WorkQueue::kForeground,
+                                      [&volume = volume_, number, size = superblock_.segment_bytes] {
+                                        return volume.OpenSegment(number, size);
+                                      });
+  if (!failure_.Check(file)) co_return;
+  next_file_ = std::move(*file);
+  write_possible_.NotifyOne();
+}
+
+void LogWriter::AssignBuffer(SealedBatch& sealed) {
+  if (sealed.buffer) return;
+  if (free_buffers_.empty()) free_buffers_.push_back(std::make_shared<AlignedBuffer>());
+  sealed.buffer = std::move(free_buffers_.back());
+  free_buffers_.pop_back();
+}
+
+}  // namespace mendfs

@@ -1,0 +1,204 @@
+#include "storage/recovery.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "storage/checkpoint.h"
+#include "storage/segment_reader.h"
+
+namespace mendfs {
+namespace {
+
+constexpr uint64_t kMinSegmentBytes = uint64_t{16} << 10U;
+constexpr uint64_t kMaxSegmentBytes = uint64_t{1} << 30U;
+// The space reserve is counted in segments, so a small disk needs small segments.
+constexpr uint64_t kMinSegmentsPerDisk = 128;
+
+uint64_t GetCacheBytes(const StoreOptions& options) { return options.memory_bytes / 2; }
+
+// The superblock comes last and the second log segment after it, so that an interrupted creation differs
+// from a store whose superblock was deleted.
+Result<> CreateStore(Volume& volume, const StoreOptions& options, uint64_t store_id, RecoveredStore& store) {
+  ASSIGN_OR_RETURN(const std::vector<SegmentNumber> segments, volume.ListSegments());
+  if (!segments.empty() && segments.back() != 0) return MakeError(EUCLEAN, "the superblock is missing");
+  ASSIGN_OR_RETURN(const DiskSpace space, volume.GetSpace());
+  const uint64_t capacity = options.capacity_bytes == 0 ? space.total_bytes : options.capacity_bytes;
+  const uint64_t segment_bytes = std::min(options.segment_bytes, capacity / kMinSegmentsPerDisk);
+  store.superblock = {store_id,
+                      RoundUpToBlock(std::clamp(segment_bytes, kMinSegmentBytes, kMaxSegmentBytes))};
+  RETURN_IF_ERROR(volume.OpenSegment(0, store.superblock.segment_bytes));
+  ASSIGN_OR_RETURN(store.index, volume.OpenIndex(/*is_new=*/true, GetCacheBytes(options)));
+  StoreState empty_state;
+  RETURN_IF_ERROR(Checkpoint(empty_state, {}, 0).Commit(*store.index));
+  return SaveSuperblock(volume, store.superblock);
+}
+
+Result<> OpenOrCreateStore(Volume& volume, const StoreOptions& options, uint64_t new_store_id,
+                           RecoveredStore& store) {
+  const Result<Superblock> superblock = LoadSuperblock(volume, options.adopts_copy);
+  if (HasErrorCode(superblock, ENOENT)) return CreateStore(volume, options, new_store_id, store);
+  ASSIGN_OR_RETURN(store.superblock, superblock);
+  ASSIGN_OR_RETURN(store.index, volume.OpenIndex(/*is_new=*/false, GetCacheBytes(options)));
+  return {};
+}
+
+// A batch is written only after its predecessor was synced. So only the last one can be torn, and a valid
+// header proves that everything before it was once intact.
+class LogReplayer {
+ public:
+  LogReplayer(Volume& volume, RecoveredStore& store, const std::vector<SegmentNumber>& files)
+      : volume_(volume), store_(store), files_(files) {}
+
+  // Advances the store's state and cursor to the end of the log, and makes that end durable.
+  Result<> Replay() {
+    ASSIGN_OR_RETURN(const bool is_last_synced, ReadBatches());
+    RETURN_IF_ERROR(CheckNoLaterBatch());
+    if (last_ && !is_last_synced) RETURN_IF_ERROR(SyncOrDiscardLastBatch());
+    RETURN_IF_ERROR(ApplyLastBatch());
+    // An empty batch replaces the header of a torn one, and proves that the batch before it is not torn.
+    const Batch seal(store_.cursor);
+    AlignedBuffer buffer;
+    ASSIGN_OR_RETURN(store_.current_file,
+                     WriteDurably(store_.cursor, seal.Encode(store_.superblock.store_id, buffer)));
+    store_.cursor = store_.cursor.GetSuccessor(seal.GetHeader());
+    store_.state.segments.Extend(store_.cursor.segment, store_.cursor.offset);
+    return {};
+  }
+
+ private:
+  struct UnappliedBatch {
+    LogCursor cursor;
+    BatchHeader header;
+    std::string records;
+  };
+
+  SegmentReader& GetReader(SegmentNumber number) {
+    if (!reader_ || reader_->GetNumber() != number) reader_.emplace(volume_, store_.superblock, number);
+    return *reader_;
+  }
+
+  // Applies all valid batches but the last. Returns whether a valid header follows the last.
+  Result<bool> ReadBatches() {
+    for (LogCursor& cursor = store_.cursor;; cursor = cursor.GetSuccessor(last_->header)) {
+      if (!std::ranges::binary_search(files_, cursor.segment)) {
+        return MakeError(EUCLEAN, "log segment {} is missing", cursor.segment);
+      }
+      SegmentReader& reader = GetReader(cursor.segment);
+      const Result<BatchHeader> header = reader.ReadHeader(cursor.offset);
+      if (HasErrorCode(header, EUCLEAN)) return false;
+      RETURN_IF_ERROR(header);
+      if (header->position != cursor.position) {
+        return MakeError(EUCLEAN, "the log has batch {} instead of {}", header->position, cursor.position);
+      }
+      const Result<std::string_view> records = reader.ReadRecords(cursor.offset, *header);
+      if (HasErrorCode(records, EUCLEAN)) return true;
+      RETURN_IF_ERROR(records);
+      RETURN_IF_ERROR(ApplyLastBatch());
+      last_ = {cursor, *header, std::string(*records)};
+    }
+  }
+
+  Result<> ApplyLastBatch() {
+    if (!last_) return {};
+    ASSIGN_OR_RETURN(const std::vector<Record> records, ParseRecords(last_->records));
+    for (const Record& record : records) {
+      if (!store_.state.Apply(record)) {
+        return MakeError(EUCLEAN, "batch {} contradicts the batches before it", last_->cursor.position);
+      }
+    }
+    store_.state.segments.Extend(last_->cursor.segment, last_->cursor.offset + last_->header.GetBatchSize());
+    return {};
+  }
+
+  Result<> CheckNoLaterBatch() {
+    const LogCursor& cursor = store_.cursor;
+    const uint64_t last_block = store_.superblock.segment_bytes - kBlockBytes;
+    ASSIGN_OR_RETURN(const auto block, GetReader(cursor.segment).ReadBytes(last_block, kBlockBytes));
+    if (block.size() < kBlockBytes) return MakeError(EUCLEAN, "log segment {} is truncated", cursor.segment);
+    for (const SegmentNumber number : files_) {
+      if (!IsLogSegment(number) || number < cursor.segment) continue;
+      RETURN_IF_ERROR(CheckNoBatchFrom(number, number == cursor.segment ? cursor.offset + kBlockBytes : 0));
+    }
+    return {};
+  }
+
+  Result<> CheckNoBatchFrom(SegmentNumber number, uint64_t offset) {
+    for (;; offset += kBlockBytes) {
+      ASSIGN_OR_RETURN(const std::string_view block, GetReader(number).ReadBytes(offset, kBlockBytes));
+      if (block.empty()) return {};
+      if (const auto header = ParseBatchHeader(block, store_.superblock.store_id, number, offset)) {
+        return MakeError(EUCLEAN, "batch {} in log segment {} is corrupt, and batch {} follows it",
+                         store_.cursor.position, store_.cursor.segment, header->position);
+      }
+    }
+  }
+
+  Result<> SyncOrDiscardLastBatch() {
+    SegmentReader& reader = GetReader(last_->cursor.segment);
+    ASSIGN_OR_RETURN(const std::vector<Record> records, ParseRecords(last_->records));
+    std::vector<StoredBlob> blobs;
+    CollectBlobs(records, blobs);
+    for (const StoredBlob& blob : blobs) {
+      if (blob.location.segment != reader.GetNumber()) continue;
+      const Result<> result = reader.VerifyBlob(blob);
+      if (HasErrorCode(result, EUCLEAN)) return DiscardLastBatch();
+      RETURN_IF_ERROR(result);
+    }
+    // After a failed sync, a later sync covers only what is written again.
+    const uint64_t size = last_->header.GetBatchSize();
+    ASSIGN_OR_RETURN(const std::string_view bytes, reader.ReadBytes(last_->cursor.offset, size));
+    if (bytes.size() < size) return DiscardLastBatch();
+    RETURN_IF_ERROR(WriteDurably(last_->cursor, bytes));
+    return {};
+  }
+
+  Result<> DiscardLastBatch() {
+    CountBranch("recovery discards a batch with a torn blob");
+    store_.cursor = last_->cursor;
+    last_.reset();
+    return {};
+  }
+
+  Result<std::shared_ptr<SegmentFile>> WriteDurably(const LogCursor& cursor, std::string_view bytes) {
+    ASSIGN_OR_RETURN(auto file, volume_.OpenSegment(cursor.segment, store_.superblock.segment_bytes));
+    RETURN_IF_ERROR(file->Write(cursor.offset, bytes));
+    RETURN_IF_ERROR(file->Sync());
+    return file;
+  }
+
+  Volume& volume_;
+  RecoveredStore& store_;
+  const std::vector<SegmentNumber>& files_;
+  std::optional<SegmentReader> reader_;
+  std::optional<UnappliedBatch> last_;
+};
+
+// Deletes the files that a crash left behind, and notes the segments that have no file.
+Result<> ReconcileSegments(Volume& volume, const std::vector<SegmentNumber>& files, RecoveredStore& store) {
+  const auto& segments = store.state.segments.GetSegments();
+  for (const SegmentNumber number : files) {
+    const bool is_prepared = IsLogSegment(number) && number > store.cursor.segment;
+    if (!is_prepared && !segments.contains(number)) RETURN_IF_ERROR(volume.DeleteSegment(number));
+  }
+  for (const auto& [number, usage] : segments) {
+    if (!std::ranges::binary_search(files, number)) store.missing_segments.insert(number);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<RecoveredStore> RecoverStore(Volume& volume, const StoreOptions& options, uint64_t new_store_id) {
+  RecoveredStore store;
+  RETURN_IF_ERROR(OpenOrCreateStore(volume, options, new_store_id, store));
+  ASSIGN_OR_RETURN(store.cursor, LoadCheckpoint(*store.index, store.state));
+  store.checkpoint_segment = store.cursor.segment;
+  ASSIGN_OR_RETURN(const std::vector<SegmentNumber> files, volume.ListSegments());
+  RETURN_IF_ERROR(LogReplayer(volume, store, files).Replay());
+  RETURN_IF_ERROR(ReconcileSegments(volume, files, store));
+  ASSIGN_OR_RETURN(store.next_file, volume.OpenSegment(store.cursor.segment + kSegmentNumberStep,
+                                                       store.superblock.segment_bytes));
+  return store;
+}
+
+}  // namespace mendfs

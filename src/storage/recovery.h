@@ -1,0 +1,27 @@
+// Creation of a store, and its recovery from the latest checkpoint and the log.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <memory>
+
+#include "storage/store_state.h"
+#include "storage/superblock.h"
+
+namespace mendfs {
+
+struct RecoveredStore {
+  Superblock superblock;
+  Index* index = nullptr;
+  StoreState state;
+  SegmentNumber checkpoint_segment = 0;  // Replay needs the log segments from this one on.
+  LogCursor cursor;                      // Of the next batch.
+  std::shared_ptr<SegmentFile> current_file;
+  std::shared_ptr<SegmentFile> next_file;
+  absl::btree_set<SegmentNumber> missing_segments;
+};
+
+// Blocks. Creates a store with `new_store_id` if the volume has none. See OpenStore for the errors.
+Result<RecoveredStore> RecoverStore(Volume& volume, const StoreOptions& options, uint64_t new_store_id);
+
+}  // namespace mendfs

@@ -1,0 +1,94 @@
+#include "storage/segment_reader.h"
+
+#include <algorithm>
+
+namespace mendfs {
+namespace {
+
+constexpr uint64_t kMaxWindowBytes = uint64_t{1} << 20U;
+
+tl::unexpected<Error> MakeTruncationError(const BlobLocation& location) {
+  return MakeError(EUCLEAN, "segment {} ends within the blob at offset {}", location.segment,
+                   location.offset);
+}
+
+}  // namespace
+
+Result<Buffer> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
+                             uint32_t offset, uint32_t length) {
+  const uint64_t first_chunk = offset / kBlobChunkBytes;
+  const uint64_t end_chunk = (offset + length - 1) / kBlobChunkBytes + 1;
+  const uint64_t begin = first_chunk * kStoredChunkBytes;
+  const uint64_t size = std::min(end_chunk * kStoredChunkBytes, GetStoredBlobSize(location.size)) - begin;
+  Result<size_t> result;
+  const Buffer buffer = Buffer::Create(size, [&](char* bytes) {
+    result = volume.ReadSegment(location.segment, location.offset + begin, {bytes, size}, CacheMode::kCached);
+    if (result && *result < size) result = MakeTruncationError(location);
+    if (result) result = DecodeBlobChunks(key, first_chunk, {bytes, size}, bytes);
+  });
+  RETURN_IF_ERROR(result);
+  return buffer.Slice(offset % kBlobChunkBytes, length);
+}
+
+void CollectBlobs(const std::vector<Record>& records, std::vector<StoredBlob>& blobs) {
+  for (const Record& record : records) {
+    if (record.type != RecordType::kChangeBlob) continue;
+    const BlobLocation location = FromBytes<BlobChange>(record.value).current;
+    if (location.size != 0) blobs.push_back({std::string(record.key), location});
+  }
+}
+
+uint64_t SegmentReader::GetWindowBytes() const {
+  return std::min(kMaxWindowBytes, superblock_.segment_bytes);
+}
+
+Result<std::string_view> SegmentReader::ReadBytes(uint64_t offset, uint64_t length) {
+  if (offset < window_offset_ || offset + length > window_offset_ + window_.size()) {
+    window_ = {};
+    window_offset_ = RoundDownToBlock(offset);
+    const uint64_t needed_bytes = RoundUpToBlock(offset + length) - window_offset_;
+    const std::span<char> bytes = buffer_.Allocate(std::max(needed_bytes, GetWindowBytes()));
+    ASSIGN_OR_RETURN(const size_t size,
+                     volume_.ReadSegment(number_, window_offset_, bytes, CacheMode::kUncached));
+    window_ = {bytes.data(), size};
+  }
+  return window_.substr(std::min(offset - window_offset_, window_.size()), length);
+}
+
+Result<BatchHeader> SegmentReader::ReadHeader(uint64_t offset) {
+  ASSIGN_OR_RETURN(const std::string_view block, ReadBytes(offset, kBlockBytes));
+  if (const auto header = ParseBatchHeader(block, superblock_.store_id, number_, offset)) return *header;
+  return MakeError(EUCLEAN, "segment {} has no valid batch header at offset {}", number_, offset);
+}
+
+Result<std::string_view> SegmentReader::ReadRecords(uint64_t offset, const BatchHeader& header) {
+  ASSIGN_OR_RETURN(const std::string_view records,
+                   ReadBytes(offset + header.GetRecordsOffset(), header.record_bytes));
+  if (ComputeChecksum(records, superblock_.store_id) == header.records_checksum) return records;
+  return MakeError(EUCLEAN, "the batch at offset {} of segment {} has a wrong checksum", offset, number_);
+}
+
+Result<> SegmentReader::VerifyBlob(const StoredBlob& blob, char* output) {
+  const uint64_t size = GetStoredBlobSize(blob.location.size);
+  ASSIGN_OR_RETURN(const std::string_view stored, ReadBytes(blob.location.offset, size));
+  if (stored.size() < size) return MakeTruncationError(blob.location);
+  RETURN_IF_ERROR(DecodeBlobChunks(blob.key, 0, stored, output));
+  return {};
+}
+
+Result<SegmentReader::BlobPage> SegmentReader::ListBlobs(uint64_t offset, uint64_t end) {
+  BlobPage page{.next_offset = offset};
+  // Stops short of the window's end, so that the blobs of small batches are still in the window afterwards.
+  while (page.next_offset < std::min(end, offset + GetWindowBytes() / 2)) {
+    ASSIGN_OR_RETURN(const BatchHeader header, ReadHeader(page.next_offset));
+    ASSIGN_OR_RETURN(const std::string_view bytes, ReadRecords(page.next_offset, header));
+    ASSIGN_OR_RETURN(const std::vector<Record> records, ParseRecords(bytes));
+    // A batch without blobs can still record that compaction moved blobs to another segment.
+    CollectBlobs(records, page.blobs);
+    page.next_offset += header.GetBatchSize();
+  }
+  std::erase_if(page.blobs, [this](const StoredBlob& blob) { return blob.location.segment != number_; });
+  return page;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,65 @@
+// Blocking, verified reads of segments.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/log_format.h"
+#include "storage/superblock.h"
+
+namespace mendfs {
+
+// Whether `error` means that stored bytes are lost, as opposed to a shortage of memory or descriptors.
+inline bool IsDamage(const Error& error) {
+  return error.code == EUCLEAN || error.code == ENOENT || error.code == EIO;
+}
+
+// Reads only the chunks that the range needs. REQUIRES: the range is within the blob and not empty.
+Result<Buffer> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
+                             uint32_t offset, uint32_t length);
+
+struct StoredBlob {
+  std::string key;
+  BlobLocation location;
+};
+
+// Appends the blobs that `records` add.
+void CollectBlobs(const std::vector<Record>& records, std::vector<StoredBlob>& blobs);
+
+// Reads one segment through a window, bypassing the page cache. A returned view lasts until the next call.
+// Corruption fails with EUCLEAN.
+class SegmentReader {
+ public:
+  struct BlobPage {
+    std::vector<StoredBlob> blobs;
+    uint64_t next_offset = 0;
+  };
+
+  SegmentReader(Volume& volume, const Superblock& superblock, SegmentNumber number)
+      : volume_(volume), superblock_(superblock), number_(number) {}
+
+  SegmentNumber GetNumber() const { return number_; }
+
+  // The result is short only at the end of the file.
+  Result<std::string_view> ReadBytes(uint64_t offset, uint64_t length);
+  Result<BatchHeader> ReadHeader(uint64_t offset);
+  Result<std::string_view> ReadRecords(uint64_t offset, const BatchHeader& header);
+  // Copies the blob to `output` unless that is null.
+  Result<> VerifyBlob(const StoredBlob& blob, char* output = nullptr);
+  // Lists the blobs, live or not, of about one window of the batches in [offset, end).
+  Result<BlobPage> ListBlobs(uint64_t offset, uint64_t end);
+
+ private:
+  uint64_t GetWindowBytes() const;
+
+  Volume& volume_;
+  Superblock superblock_;
+  SegmentNumber number_;
+  AlignedBuffer buffer_;
+  std::string_view window_;
+  uint64_t window_offset_ = 0;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,152 @@
+#include "storage/store.h"
+
+#include <algorithm>
+
+#include "storage/checkpointer.h"
+#include "storage/compactor.h"
+#include "storage/scrubber.h"
+#include "storage/segment_reader.h"
+#include "storage/space_monitor.h"
+#include "storage/store_core.h"
+
+namespace mendfs {
+namespace {
+
+class LogStore final : public Store {
+ public:
+  LogStore(Scheduler& scheduler, std::unique_ptr<Volume> volume, const StoreOptions& options,
+           StoreCallbacks callbacks, RecoveredStore recovered)
+      : volume_(std::move(volume)),
+        core_(scheduler, *volume_, options, std::move(callbacks), std::move(recovered)) {}
+
+  Task<Result<>> Start() {
+    CO_RETURN_IF_ERROR(co_await space_.Measure());
+    tasks_.Spawn(space_.Run());
+    tasks_.Spawn(checkpointer_.Run());
+    tasks_.Spawn(compactor_.Run());
+    tasks_.Spawn(scrubber_.Run());
+    co_return {};
+  }
+
+  std::optional<std::string> Get(Table table, std::string_view key) override {
+    return core_.tables.Get(static_cast<TableId>(table), key);
+  }
+  void Insert(Table table, std::string_view key, std::string_view value) override {
+    Mutate({RecordType::kInsert, static_cast<TableId>(table), key, value});
+  }
+  void Replace(Table table, std::string_view key, std::string_view value) override {
+    Mutate({RecordType::kReplace, static_cast<TableId>(table), key, value});
+  }
+  void Erase(Table table, std::string_view key) override {
+    Mutate({RecordType::kErase, static_cast<TableId>(table), key});
+  }
+  uint64_t GetRowCount(Table table) const override {
+    return core_.state.totals.row_counts[static_cast<TableId>(table)];
+  }
+  Task<std::vector<Row>> Scan(Table table, KeyRange range, size_t row_limit) override {
+    return core_.tables.Scan(static_cast<TableId>(table), std::move(range), row_limit);
+  }
+
+  void AddToCounter(size_t index, int64_t delta) override {
+    MENDFS_CHECK(index < kCounterCount);
+    if (delta == 0) return;
+    Mutate(
+        {.type = RecordType::kAddToCounter, .table = static_cast<TableId>(index), .value = AsBytes(delta)});
+  }
+  int64_t GetCounter(size_t index) const override { return core_.state.totals.counters.at(index); }
+
+  void PutBlob(std::string_view key, Buffer bytes) override {
+    const BlobLocation previous = core_.FindBlob(key);
+    ChangeBlob(key, {core_.log.AppendBlob(key, std::move(bytes)), previous});
+  }
+  bool HasBlob(std::string_view key) override { return core_.FindBlob(key).size != 0; }
+  void EraseBlob(std::string_view key) override {
+    const BlobLocation previous = core_.FindBlob(key);
+    if (previous.size != 0) ChangeBlob(key, {.previous = previous});
+  }
+
+  Task<Result<Buffer>> ReadBlob(std::string key, uint32_t offset, uint32_t length) override {
+    // Repeats only if the blob was moved or written again during the read.
+    while (true) {
+      const BlobLocation location = core_.FindBlob(key);
+      if (location.size == 0) co_return MakeError(ENOENT);
+      if (offset >= location.size || length == 0) co_return Buffer();
+      if (const Buffer* bytes = core_.log.FindUnwrittenBlob(location)) co_return bytes->Slice(offset, length);
+      auto read = [&volume = *volume_, key, location, offset,
+                   size = std::min(length, location.size - offset)] {
+        return ReadBlobRange(volume, key, location, offset, size);
+      };
+      Result<Buffer> bytes = co_await volume_->RunJob(WorkQueue::kForeground, std::move(read));
+      if (bytes || !IsDamage(bytes.error())) co_return bytes;
+      if (core_.DiscardDamagedBlob(key, location)) {
+        if (bytes.error().code == ENOENT) core_.damaged_segments.insert(location.segment);
+        co_return MakeError(ENOENT, "the blob was damaged: {}", FormatError(bytes.error()));
+      }
+    }
+  }
+
+  Task<std::vector<std::string>> ListBlobs(KeyRange range, size_t key_limit) override {
+    std::vector<Row> rows = co_await core_.tables.Scan(kBlobTable, std::move(range), key_limit);
+    std::vector<std::string> keys;
+    keys.reserve(rows.size());
+    for (Row& row : rows) keys.push_back(std::move(row.key));
+    co_return keys;
+  }
+
+  LogPosition GetPosition() const override { return core_.log.GetPosition(); }
+  LogPosition GetDurablePosition() const override {
+    return core_.failure.HasFailed() ? 0 : core_.log.GetDurablePosition();
+  }
+  Task<> WaitUntilDurable(LogPosition position) override { return core_.log.WaitUntilDurable(position); }
+
+  SpaceLevel GetSpaceLevel() const override { return space_.GetLevel(); }
+  StoreStatistics GetStatistics() const override {
+    return {.capacity_bytes = space_.GetCapacityBytes(),
+            .free_bytes = space_.GetFreeBytes(),
+            .blob_count = core_.state.totals.row_counts[kBlobTable],
+            .blob_bytes = core_.state.totals.blob_bytes,
+            .log_bytes = core_.state.segments.GetTotalBytes(),
+            .sync_count = core_.log.GetSyncCount(),
+            .scrubbed_bytes = scrubber_.GetScrubbedBytes(),
+            .damaged_blob_count = core_.damaged_blob_count};
+  }
+
+ private:
+  void Mutate(const Record& record) {
+    core_.has_new_user_mutation = true;
+    core_.Mutate(record);
+  }
+  void ChangeBlob(std::string_view key, const BlobChange& change) {
+    core_.has_new_user_mutation = true;
+    core_.ChangeBlob(key, change);
+  }
+
+  std::unique_ptr<Volume> volume_;
+  StoreCore core_;
+  SpaceMonitor space_{core_};
+  Checkpointer checkpointer_{core_, space_};
+  Compactor compactor_{core_, space_};
+  Scrubber scrubber_{core_};
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Store>>> OpenStore(Scheduler& scheduler, Disk& disk, StoreOptions options,
+                                               StoreCallbacks callbacks) {
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<Volume> volume, co_await disk.OpenVolume());
+  auto recover = [&volume = *volume, options, store_id = scheduler.DrawRandom()] {
+    return RecoverStore(volume, options, store_id);
+  };
+  CO_ASSIGN_OR_RETURN(RecoveredStore recovered, co_await volume->RunJob(WorkQueue::kLog, std::move(recover)));
+  auto store = std::make_unique<LogStore>(scheduler, std::move(volume), options, std::move(callbacks),
+                                          std::move(recovered));
+  CO_RETURN_IF_ERROR(co_await store->Start());
+  co_return std::move(store);
+}
+
+Task<Result<>> SetStoreAside(Disk& disk) { return disk.SetVolumeAside(); }
+
+Task<Result<>> DeleteSetAsideStores(Disk& disk) { return disk.DeleteSetAsideVolumes(); }
+
+}  // namespace mendfs

@@ -1,0 +1,53 @@
+// What the store's operations and its background tasks share.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <string_view>
+
+#include "storage/failure_latch.h"
+#include "storage/log_writer.h"
+#include "storage/recovery.h"
+#include "storage/table_reader.h"
+
+namespace mendfs {
+
+struct StoreCore {
+  StoreCore(Scheduler& scheduler, Volume& volume, const StoreOptions& options, StoreCallbacks callbacks,
+            RecoveredStore recovered_store);
+
+  // Logs `record` and applies it.
+  void Mutate(const Record& record);
+
+  // The size of the result is 0 if the blob is absent.
+  BlobLocation FindBlob(std::string_view key);
+  void ChangeBlob(std::string_view key, const BlobChange& change);
+  // Erases and reports a blob that is damaged at `location`. Returns false if it is not there any more.
+  bool DiscardDamagedBlob(std::string_view key, const BlobLocation& location);
+
+  // Whether the store's user has not mutated it for a while.
+  bool IsIdle();
+
+  Scheduler& scheduler;
+  Volume& volume;
+  const StoreOptions options;
+  const std::function<void(std::string_view)> handle_lost_blob;
+  RecoveredStore recovered;
+  const Superblock& superblock = recovered.superblock;
+  Index& index = *recovered.index;
+  StoreState& state = recovered.state;
+  FailureLatch failure;
+  TableReader tables;
+  LogWriter log;
+
+  // Replay needs the log segments from this one on.
+  SegmentNumber checkpoint_segment = recovered.checkpoint_segment;
+  // Segments with a missing file or corrupt records, which the compactor evacuates first.
+  absl::btree_set<SegmentNumber> damaged_segments = std::move(recovered.missing_segments);
+  bool has_new_user_mutation = true;  // Since the previous IsIdle.
+  TimePoint last_activity_time;
+  uint64_t damaged_blob_count = 0;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,22 @@
+// The superblock: the format version, the store's constants and the identity that exposes a copy.
+#pragma once
+
+#include <cstdint>
+
+#include "storage/disk.h"
+
+namespace mendfs {
+
+inline constexpr uint64_t kDiskFormatVersion = 1;
+
+struct Superblock {
+  uint64_t store_id = 0;  // Random. Seeds the checksums of batches.
+  uint64_t segment_bytes = 0;
+};
+
+// Blocks. Fails with ENOENT if it is missing, EUCLEAN if it is corrupt, ENOTSUP if it has another format
+// version, and ESTALE if it is a copy, unless `adopts_copy`.
+Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy);
+Result<> SaveSuperblock(Volume& volume, const Superblock& superblock);
+
+}  // namespace mendfs

@@ -1,0 +1,127 @@
+#include "storage/table_reader.h"
+
+#include <algorithm>
+
+#include "storage/checkpoint.h"
+
+namespace mendfs {
+namespace {
+
+// Bounds the rows that a scan handles in one turn.
+constexpr size_t kStepRowCount = 2048;
+// A short scan costs less than the two wake-ups of a job, so this many rows are read on the calling thread.
+constexpr size_t kInlineRowCount = 32;
+
+std::string GetNextKey(std::string_view key) { return std::string(key) + '\0'; }
+
+Task<> SortOverlays(Scheduler& scheduler, const TableLayers& layers) {
+  // The step grows, so that it overtakes any rate of insertion.
+  for (size_t step = kStepRowCount;; step += kStepRowCount / 16) {
+    if ((!layers.frozen || layers.frozen->SortRows(step)) && layers.active->SortRows(step)) co_return;
+    co_await scheduler.Yield();
+  }
+}
+
+// Returns the first `row_limit` rows of `range`, given its visible rows of the index.
+std::vector<Row> MergeLayers(const TableLayers& layers, const KeyRange& range, std::vector<Row> rows,
+                             size_t row_limit) {
+  for (const Overlay* overlay : {layers.frozen.get(), layers.active.get()}) {
+    if (overlay == nullptr) continue;
+    std::vector<Row> upper_rows;
+    overlay->VisitRows(range, [&](const Overlay::Entry& entry) {
+      if (rows.size() >= row_limit && entry.GetKey() > rows[row_limit - 1].key) return false;
+      if (overlay == layers.active.get() || layers.active->Find(entry.GetKey()) == nullptr) {
+        upper_rows.push_back({std::string(entry.GetKey()), entry.value});
+      }
+      return upper_rows.size() < row_limit;
+    });
+    if (upper_rows.empty()) continue;
+    std::vector<Row> merged(rows.size() + upper_rows.size());
+    std::merge(std::move_iterator(rows.begin()), std::move_iterator(rows.end()),
+               std::move_iterator(upper_rows.begin()), std::move_iterator(upper_rows.end()), merged.begin(),
+               [](const Row& left, const Row& right) { return left.key < right.key; });
+    rows = std::move(merged);
+  }
+  rows.resize(std::min(rows.size(), row_limit));
+  return rows;
+}
+
+}  // namespace
+
+bool TableReader::HasRowsBelowActive(TableId table) const {
+  return state_.totals.row_counts[table] != state_.tables[table].active->GetRowCount();
+}
+
+std::optional<std::string> TableReader::Get(TableId table, std::string_view key) {
+  if (const Overlay::Entry* entry = state_.tables[table].Find(key)) {
+    return entry->is_erased ? std::nullopt : std::optional(entry->value);
+  }
+  if (!HasRowsBelowActive(table)) return std::nullopt;
+  Result<std::optional<std::string>> value = index_.Get(static_cast<char>(table), key);
+  return failure_.Check(value) ? std::move(*value) : std::nullopt;
+}
+
+Task<std::vector<Row>> TableReader::Scan(TableId table, KeyRange range, size_t row_limit) {
+  std::vector<Row> rows;
+  const bool may_be_short = !IsWorkTable(table) && (!range.end.empty() || row_limit <= kInlineRowCount);
+  ScanMode mode = may_be_short ? ScanMode::kBounded : ScanMode::kComplete;
+  for (size_t min_page_rows = 1; rows.size() < row_limit && !failure_.HasFailed();) {
+    // These overlays stay valid, and cover the index, even if checkpoints complete during this step.
+    TableLayers layers = state_.tables[table];
+    const size_t step_limit = std::min(row_limit - rows.size(), kStepRowCount);
+    IndexPage page{.is_last = true};
+    if (HasRowsBelowActive(table)) {
+      page = co_await ScanIndex(table, layers, range, std::max(step_limit, min_page_rows), mode);
+      mode = ScanMode::kComplete;
+      min_page_rows = std::min(8 * min_page_rows, kStepRowCount);
+      if (page.rows.empty() && !page.is_last) continue;
+    } else {
+      layers.frozen = nullptr;
+    }
+    co_await SortOverlays(scheduler_, layers);
+    const KeyRange step_range{range.begin, page.is_last ? range.end : GetNextKey(page.rows.back().key)};
+    std::erase_if(page.rows, [&layers](const Row& row) { return layers.Find(row.key) != nullptr; });
+    std::vector<Row> merged = MergeLayers(layers, step_range, std::move(page.rows), step_limit);
+    const bool is_step_full = merged.size() == step_limit;
+    rows.insert(rows.end(), std::make_move_iterator(merged.begin()), std::make_move_iterator(merged.end()));
+    if (!is_step_full && page.is_last) break;
+    range.begin = is_step_full ? GetNextKey(rows.back().key) : step_range.end;
+    if (step_limit == kStepRowCount && rows.size() < row_limit) co_await scheduler_.Yield();
+  }
+  co_return rows;
+}
+
+Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers, KeyRange range,
+                                       size_t row_limit, ScanMode mode) {
+  std::string& floor = index_floors_[table];
+  const bool starts_at_floor = range.begin <= floor;
+  if (starts_at_floor) range.begin = floor;
+  if (!range.end.empty() && range.begin >= range.end) co_return IndexPage{.is_last = true};
+  const uint64_t generation = index_generation_;
+  Result<IndexPage> page;
+  if (mode == ScanMode::kBounded) {
+    page = index_.Scan(static_cast<char>(table), range, std::min(row_limit, kInlineRowCount), mode);
+  } else {
+    auto scan = [&index = index_, table, range = std::move(range), row_limit, mode] {
+      return index.Scan(static_cast<char>(table), range, row_limit, mode);
+    };
+    page = co_await volume_.RunJob(WorkQueue::kForeground, std::move(scan));
+  }
+  if (!failure_.Check(page)) co_return IndexPage{.is_last = true};
+  if (starts_at_floor && generation == index_generation_ && !page->rows.empty()) {
+    const auto visible =
+        std::ranges::find_if(page->rows, [&](const Row& row) { return !layers.Find(row.key); });
+    floor = std::max(floor, visible == page->rows.end() ? GetNextKey(page->rows.back().key) : visible->key);
+  }
+  co_return std::move(*page);
+}
+
+void TableReader::DropFrozenOverlays() {
+  ++index_generation_;
+  for (size_t table = 0; table < kRowTableCount; ++table) {
+    const std::shared_ptr<Overlay> frozen = std::move(state_.tables[table].frozen);
+    if (frozen && frozen->GetRowCount() > 0) index_floors_[table].clear();
+  }
+}
+
+}  // namespace mendfs

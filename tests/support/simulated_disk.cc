@@ -1,0 +1,323 @@
+#include "support/simulated_disk.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "storage/log_format.h"
+
+namespace mendfs {
+namespace {
+
+constexpr uint64_t kSectorBytes = 512;
+
+struct BatchExtent {
+  std::string* bytes;
+  uint64_t offset;
+  BatchHeader header;
+};
+
+// Appends the batches of `segment` that are certainly not the last synced batch of the log.
+void CollectSettledBatches(SegmentNumber number, SimulatedDisk::Segment& segment, uint64_t store_id,
+                           std::vector<BatchExtent>& batches) {
+  const size_t first = batches.size();
+  for (uint64_t offset = 0; offset < segment.bytes.size();) {
+    const auto header =
+        ParseBatchHeader(std::string_view(segment.bytes).substr(offset), store_id, number, offset);
+    if (!header || segment.unsynced_sectors.contains(offset) || segment.abandoned_sectors.contains(offset))
+      break;
+    batches.push_back({&segment.bytes, offset, *header});
+    offset += header->GetBatchSize();
+  }
+  if (batches.size() > first && IsLogSegment(number)) batches.pop_back();
+}
+
+}  // namespace
+
+class SimulatedDisk::SimulatedIndex final : public Index {
+ public:
+  explicit SimulatedIndex(SimulatedDisk& disk) : disk_(disk), image_(disk.image_) {}
+
+  Result<std::optional<std::string>> Get(char table, std::string_view key) override {
+    const std::string index_key = MakeKey(table, key);
+    RETURN_IF_ERROR(CheckRow(index_key));
+    const auto row = image_.index->find(index_key);
+    return row == image_.index->end() ? std::nullopt : std::optional(row->second);
+  }
+
+  Result<IndexPage> Scan(char table, const KeyRange& range, size_t row_limit, ScanMode mode) override {
+    RETURN_IF_ERROR(CheckFiles());
+    if (mode == ScanMode::kBounded)
+      row_limit -= disk_.random_() % 8 == 0 ? disk_.random_() % (row_limit + 1) : 0;
+    const std::string end = range.end.empty() ? MakeKey(table + 1, {}) : MakeKey(table, range.end);
+    IndexPage page;
+    for (auto row = image_.index->lower_bound(MakeKey(table, range.begin)); page.rows.size() < row_limit;
+         ++row) {
+      page.is_last = row == image_.index->end() || row->first >= end;
+      if (page.is_last) break;
+      RETURN_IF_ERROR(CheckRow(row->first));
+      page.rows.push_back({row->first.substr(1), row->second});
+    }
+    return page;
+  }
+
+  Result<> Commit(std::span<const IndexChange> changes) override {
+    RETURN_IF_ERROR(CheckFiles());
+    std::string previous_key;
+    for (const IndexChange& change : changes) {
+      const std::string key = MakeKey(change.table, change.key);
+      MENDFS_CHECK(std::exchange(previous_key, key) < key);
+      if (image_.corrupt_index_key == key) image_.corrupt_index_key.reset();
+      if (change.value) {
+        (*image_.index)[key] = *change.value;
+      } else {
+        image_.index->erase(key);
+      }
+    }
+    return {};
+  }
+
+  bool IsBacklogged() override { return disk_.random_() % 8 == 0; }
+  uint64_t GetDiskBytes() override { return 0; }
+  Result<> CheckFiles() override {
+    return image_.index ? Result<>() : MakeError(EUCLEAN, "the index is missing");
+  }
+
+ private:
+  static std::string MakeKey(char table, std::string_view key) { return std::string(1, table).append(key); }
+
+  Result<> CheckRow(const std::string& key) {
+    return image_.corrupt_index_key == key ? MakeError(EUCLEAN, "a row of the index is corrupt")
+                                           : CheckFiles();
+  }
+
+  SimulatedDisk& disk_;
+  Image& image_;
+};
+
+// A sync takes effect at the job's next write or at its completion, so a crash can come between the two.
+class SimulatedDisk::SimulatedSegmentFile final : public SegmentFile {
+ public:
+  SimulatedSegmentFile(SimulatedDisk& disk, SegmentNumber number, std::vector<SegmentNumber>& job_syncs)
+      : disk_(disk), number_(number), job_syncs_(job_syncs) {}
+
+  static void CompleteSyncs(Image& image, std::vector<SegmentNumber> numbers) {
+    for (const SegmentNumber number : numbers) {
+      if (image.segments.contains(number)) image.segments[number].unsynced_sectors.clear();
+    }
+  }
+
+  Result<> Write(uint64_t offset, std::string_view bytes) override {
+    MENDFS_CHECK(offset % kBlockBytes == 0 && bytes.size() % kBlockBytes == 0);
+    CompleteSyncs(disk_.image_, std::exchange(job_syncs_, {}));
+    // A deleted file accepts writes through an open descriptor.
+    if (!disk_.image_.segments.contains(number_)) return {};
+    Segment& segment = disk_.image_.segments[number_];
+    const uint64_t end = offset + bytes.size();
+    const uint64_t old_size = segment.bytes.size();
+    if (end > old_size) {
+      if (disk_.GetUsedBytes() + end - old_size > disk_.options_.capacity_bytes) return MakeError(ENOSPC);
+      segment.bytes.resize(end);
+      segment.size = std::max(segment.size, end);
+    }
+    for (uint64_t sector = offset; sector < end; sector += kSectorBytes) {
+      segment.unsynced_sectors.insert(segment.abandoned_sectors.extract(sector));
+      // An empty string stands for zeros.
+      segment.unsynced_sectors.try_emplace(sector, segment.bytes, sector,
+                                           sector < old_size ? kSectorBytes : 0);
+    }
+    bytes.copy(segment.bytes.data() + offset, bytes.size());
+    return {};
+  }
+
+  Result<> Sync() override {
+    if (!std::exchange(disk_.fails_next_sync_, false)) {
+      job_syncs_.push_back(number_);
+      return {};
+    }
+    if (const auto entry = disk_.image_.segments.find(number_); entry != disk_.image_.segments.end()) {
+      entry->second.abandoned_sectors.merge(entry->second.unsynced_sectors);
+    }
+    return MakeError(EIO, "the sync of segment {} failed", number_);
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  SegmentNumber number_;
+  std::vector<SegmentNumber>& job_syncs_;
+};
+
+class SimulatedDisk::SimulatedVolume final : public Volume {
+ public:
+  explicit SimulatedVolume(SimulatedDisk& disk) : disk_(disk), image_(disk.image_), index_(disk) {
+    MENDFS_CHECK(!std::exchange(disk_.is_open_, true));
+  }
+  ~SimulatedVolume() override { disk_.is_open_ = false; }
+
+  Task<> Execute(WorkQueue, std::function<void()> job) override {
+    co_await disk_.WaitForLatency();
+    job();
+    std::vector<SegmentNumber> syncs = std::exchange(job_syncs_, {});
+    co_await disk_.WaitForLatency();
+    SimulatedSegmentFile::CompleteSyncs(image_, std::move(syncs));
+  }
+
+  Result<SuperblockFile> ReadSuperblock() override {
+    if (!image_.superblock) return MakeError(ENOENT);
+    return *image_.superblock;
+  }
+
+  Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>& encode) override {
+    const FileIdentity identity = disk_.DrawIdentity();
+    image_.superblock = {encode(identity), identity};
+    return {};
+  }
+
+  Result<std::vector<SegmentNumber>> ListSegments() override {
+    std::vector<SegmentNumber> numbers;
+    numbers.reserve(image_.segments.size());
+    for (const auto& [number, segment] : image_.segments) numbers.push_back(number);
+    return numbers;
+  }
+
+  Result<std::shared_ptr<SegmentFile>> OpenSegment(SegmentNumber number, uint64_t size) override {
+    Segment& segment = image_.segments[number];
+    segment.size = std::max(segment.size, size);
+    return std::make_shared<SimulatedSegmentFile>(disk_, number, job_syncs_);
+  }
+
+  Result<size_t> ReadSegment(SegmentNumber number, uint64_t offset, std::span<char> output,
+                             CacheMode mode) override {
+    MENDFS_CHECK(mode == CacheMode::kCached ||
+                 (offset % kBlockBytes == 0 && output.size() % kBlockBytes == 0));
+    if (!image_.segments.contains(number)) return MakeError(ENOENT, "segment {} is missing", number);
+    const Segment& segment = image_.segments[number];
+    const size_t size = std::min(output.size(), segment.size - std::min(offset, segment.size));
+    const size_t copied = offset < segment.bytes.size() ? segment.bytes.copy(output.data(), size, offset) : 0;
+    std::ranges::fill(output.subspan(copied, size - copied), '\0');
+    return size;
+  }
+
+  Result<> DeleteSegment(SegmentNumber number) override {
+    image_.segments.erase(number);
+    return {};
+  }
+
+  Result<Index*> OpenIndex(bool is_new, uint64_t) override {
+    if (is_new) {
+      image_.index.emplace();
+      image_.corrupt_index_key.reset();
+    }
+    RETURN_IF_ERROR(index_.CheckFiles());
+    return &index_;
+  }
+
+  Result<DiskSpace> GetSpace() override {
+    const uint64_t capacity = disk_.options_.capacity_bytes;
+    return DiskSpace{capacity, capacity - std::min(capacity, disk_.GetUsedBytes())};
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  Image& image_;
+  SimulatedIndex index_;
+  std::vector<SegmentNumber> job_syncs_;  // The segments that the running job has synced.
+};
+
+Waiter SimulatedDisk::WaitForLatency() {
+  MENDFS_CHECK(scheduler_ != nullptr);
+  return scheduler_->Sleep(Duration(random_() % (options_.max_latency.count() / 2 + 1)));
+}
+
+void SimulatedDisk::CrashProcess() const { MENDFS_CHECK(!is_open_); }
+
+void SimulatedDisk::CutPower() {
+  CrashProcess();
+  for (auto& [number, segment] : image_.segments) {
+    segment.unsynced_sectors.merge(segment.abandoned_sectors);
+    constexpr std::array kLossPercents{0U, 5U, 50U, 100U};
+    const unsigned loss_percent = kLossPercents.at(random_() % kLossPercents.size());
+    for (auto& [offset, durable_bytes] : std::exchange(segment.unsynced_sectors, {})) {
+      if (random_() % 100 >= loss_percent) continue;
+      durable_bytes.resize(kSectorBytes);
+      segment.bytes.replace(offset, kSectorBytes, durable_bytes);
+    }
+  }
+}
+
+void SimulatedDisk::Wipe() {
+  RestoreSnapshot({}, RestoreMode::kBlockLevel);
+  has_set_aside_volume_ = false;
+}
+
+void SimulatedDisk::RestoreSnapshot(const Image& snapshot, RestoreMode mode) {
+  CrashProcess();
+  image_ = snapshot;
+  if (mode == RestoreMode::kFileCopy && image_.superblock) image_.superblock->identity = DrawIdentity();
+}
+
+bool SimulatedDisk::CorruptBlob() { return CorruptBatch(/*targets_blobs=*/true); }
+
+bool SimulatedDisk::CorruptLog() { return CorruptBatch(/*targets_blobs=*/false); }
+
+bool SimulatedDisk::CorruptBatch(bool targets_blobs) {
+  if (!image_.superblock) return false;
+  constexpr size_t kStoreIdOffset = 16;
+  const auto store_id =
+      FromBytes<uint64_t>(std::string_view(image_.superblock->bytes).substr(kStoreIdOffset));
+  std::vector<BatchExtent> batches;
+  for (auto& [number, segment] : image_.segments) CollectSettledBatches(number, segment, store_id, batches);
+  if (targets_blobs)
+    std::erase_if(batches, [](const BatchExtent& batch) { return batch.header.blob_bytes == 0; });
+  if (batches.empty()) return false;
+  const auto& [bytes, offset, header] = batches[random_() % batches.size()];
+  uint64_t index = 0;
+  if (targets_blobs) {
+    index = sizeof(header) + random_() % header.blob_bytes;
+  } else {
+    index = random_() % (sizeof(header) + header.record_bytes);
+    if (index >= sizeof(header)) index += header.blob_bytes;
+  }
+  bytes->at(offset + index) ^= static_cast<char>(1U << (random_() % 8));
+  return true;
+}
+
+bool SimulatedDisk::CorruptIndex() {
+  if (!image_.index || image_.index->empty() || image_.corrupt_index_key) return false;
+  image_.corrupt_index_key = std::next(image_.index->begin(), random_() % image_.index->size())->first;
+  return true;
+}
+
+bool SimulatedDisk::DeleteFile() {
+  const size_t choice = random_() % (image_.segments.size() + 2);
+  if (choice == 0) return std::exchange(image_.superblock, {}).has_value();
+  if (choice == 1) return std::exchange(image_.index, {}).has_value();
+  image_.segments.erase(std::next(image_.segments.begin(), choice - 2));
+  return true;
+}
+
+uint64_t SimulatedDisk::GetUsedBytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [number, segment] : image_.segments) bytes += segment.bytes.size();
+  return bytes;
+}
+
+Task<Result<std::unique_ptr<Volume>>> SimulatedDisk::OpenVolume() {
+  co_await WaitForLatency();
+  co_return std::make_unique<SimulatedVolume>(*this);
+}
+
+Task<Result<>> SimulatedDisk::SetVolumeAside() {
+  co_await WaitForLatency();
+  Wipe();
+  has_set_aside_volume_ = true;
+  co_await WaitForLatency();
+  co_return {};
+}
+
+Task<Result<>> SimulatedDisk::DeleteSetAsideVolumes() {
+  co_await WaitForLatency();
+  has_set_aside_volume_ = false;
+  co_return {};
+}
+
+}  // namespace mendfs

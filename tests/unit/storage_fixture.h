@@ -1,0 +1,75 @@
+// Runs one store on a simulated disk.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage_model.h"
+#include "support/simulated_disk.h"
+#include "support/simulation.h"
+
+namespace mendfs {
+
+struct SimulatedStore {
+  explicit SimulatedStore(uint64_t seed = 1) : seed(seed), simulation(seed), disk(seed) { disk.Attach(host); }
+
+  template <typename T>
+  T Run(Task<T> task) {
+    if constexpr (std::is_void_v<T>) {
+      MENDFS_CHECK(simulation.Run(std::move(task), 1h));
+    } else {
+      std::optional<T> output;
+      const auto store_output = [&]() -> Task<> { output.emplace(co_await task); };
+      Run(store_output());
+      return std::move(*output);
+    }
+  }
+
+  void Sleep(Duration duration) {
+    const auto sleep = [&]() -> Task<> { co_await host.Sleep(duration); };
+    Run(sleep());
+  }
+
+  Task<Result<std::unique_ptr<Store>>> StartOpening() {
+    store.reset();
+    failure.reset();
+    return OpenStore(host, disk, options,
+                     {.handle_lost_blob = [this](std::string_view key) { lost_blobs.emplace_back(key); },
+                      .handle_failure = [this](const Error& error) { failure = error; }});
+  }
+
+  // Crashes the store, if it is open, and opens it. Returns the error code, or 0.
+  int Reopen() {
+    Result<std::unique_ptr<Store>> result = Run(StartOpening());
+    if (!result) return result.error().code;
+    store = std::move(*result);
+    return 0;
+  }
+
+  void Sync() { Run(store->WaitUntilDurable(store->GetPosition())); }
+
+  void ApplyDurableSteps(int step_count) {
+    for (int step = 0; step < step_count; ++step) {
+      model.ApplyStep(seed, store.get());
+      Sync();
+    }
+  }
+
+  StoreModel ReadContent() { return Run(ReadStoreContent(*store)); }
+
+  uint64_t seed;
+  Simulation simulation;
+  SimulatedHost& host = simulation.AddHost("server");
+  SimulatedDisk disk;
+  StoreOptions options = MakeSimulatedStoreOptions();
+  StoreModel model;
+  std::vector<std::string> lost_blobs;
+  std::optional<Error> failure;
+  std::unique_ptr<Store> store;
+};
+
+}  // namespace mendfs
