@@ -60,6 +60,7 @@ class EventLoop final : public Scheduler {
   void Post(absl::AnyInvocable<void()> function);
 
   // Calls `callback` about once per turn while `descriptor` is readable or has an error (level-triggered).
+  // Makes `descriptor` non-blocking.
   // REQUIRES: `descriptor` supports epoll, has no other watch, and stays open until the watch is destroyed.
   [[nodiscard]] std::unique_ptr<DescriptorWatch> WatchReadable(int descriptor,
                                                                std::function<void()> callback);

@@ -1,0 +1,188 @@
+#include "config/config.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "config/files.h"
+#include "config/table_reader.h"
+#include "runtime/address.h"
+
+namespace mendfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxConfigBytes = 16U << 20U;
+constexpr int64_t kMinMemoryBytes = 1 << 20;
+
+fs::path GetBaseDirectory(const fs::path& config_path) {
+  return fs::absolute(config_path).lexically_normal().parent_path();
+}
+
+class ConfigParser {
+ public:
+  explicit ConfigParser(fs::path path) : path_(std::move(path)), base_directory_(GetBaseDirectory(path_)) {}
+
+  Result<Config> Parse(std::string_view text) && {
+    try {
+      RETURN_IF_ERROR(ParseRoot(toml::parse(text, path_.string())));
+    } catch (const toml::parse_error& error) {
+      return MakeSourceError(error.source(), error.description());
+    }
+    return std::move(config_);
+  }
+
+ private:
+  Result<> ParseRoot(const toml::table& root) {
+    ASSIGN_OR_RETURN(const auto reader,
+                     TableReader::Create(
+                         root, "the top level",
+                         {"cluster_id", "client_key_file", "admin_key_file", "encryption", "store", "sets"}));
+    RETURN_IF_ERROR(ParseClusterId(reader));
+    RETURN_IF_ERROR(ParsePath(reader, "client_key_file", config_.client_key_file));
+    RETURN_IF_ERROR(ParsePath(reader, "admin_key_file", config_.admin_key_file));
+    RETURN_IF_ERROR(reader.ReadBoolean("encryption", config_.encryption));
+    if (const toml::node* store = reader.Find("store")) RETURN_IF_ERROR(ParseStore(*store));
+    ASSIGN_OR_RETURN(const toml::array* sets, reader.GetArray("sets"));
+    if (sets->empty() || sets->size() > kSlotCount) {
+      return reader.MakeErrorAt("sets",
+                                fmt::format("found {} sets; expected 1 to {}", sets->size(), kSlotCount));
+    }
+    for (const toml::node& set : *sets) RETURN_IF_ERROR(ParseSet(set));
+    return {};
+  }
+
+  Result<> ParseClusterId(const TableReader& reader) {
+    std::string& id = config_.cluster_map.cluster_id;
+    ASSIGN_OR_RETURN(id, reader.GetString("cluster_id"));
+    const auto is_allowed = [](char character) {
+      return absl::ascii_isalnum(character) || character == '-' || character == '_' || character == '.';
+    };
+    if (id.size() <= kMaxClusterIdBytes && std::ranges::all_of(id, is_allowed)) return {};
+    return reader.MakeErrorAt(
+        "cluster_id",
+        fmt::format("cluster_id must have at most {} characters from A-Z a-z 0-9 . _ -", kMaxClusterIdBytes));
+  }
+
+  Result<> ParsePath(const TableReader& reader, std::string_view key, fs::path& output) const {
+    std::string text = output;
+    RETURN_IF_ERROR(reader.ReadString(key, text));
+    if (!text.empty()) output = base_directory_ / text;
+    return {};
+  }
+
+  Result<> ParseStore(const toml::node& node) {
+    ASSIGN_OR_RETURN(
+        const auto reader,
+        TableReader::Create(node, "store", {"memory_bytes", "capacity_bytes", "scrub_bytes_per_second"}));
+    RETURN_IF_ERROR(reader.ReadInteger("memory_bytes", kMinMemoryBytes, config_.store.memory_bytes));
+    RETURN_IF_ERROR(reader.ReadInteger("capacity_bytes", 0, config_.store.capacity_bytes));
+    return reader.ReadInteger("scrub_bytes_per_second", 0, config_.store.scrub_bytes_per_second);
+  }
+
+  Result<> ParseSet(const toml::node& node) {
+    ASSIGN_OR_RETURN(const auto reader, TableReader::Create(node, "a set", {"servers"}));
+    ASSIGN_OR_RETURN(const toml::array* servers, reader.GetArray("servers"));
+    if (servers->size() != kReplicaCount) {
+      return reader.MakeErrorAt(
+          "servers", fmt::format("set {} has {} servers; expected {}",
+                                 config_.cluster_map.set_addresses.size(), servers->size(), kReplicaCount));
+    }
+    set_failure_domains_.clear();
+    auto& addresses = config_.cluster_map.set_addresses.emplace_back();
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      RETURN_IF_ERROR(ParseServer((*servers)[index], addresses[index], config_.servers.emplace_back()));
+    }
+    return {};
+  }
+
+  Result<> ParseServer(const toml::node& node, std::string& address, ServerConfig& server) {
+    ASSIGN_OR_RETURN(
+        const auto reader,
+        TableReader::Create(node, "a server", {"address", "failure_domain", "directory", "metrics_address"}));
+    ASSIGN_OR_RETURN(address, reader.GetString("address"));
+    const Result<Address> parsed = ParseAddress(address);
+    if (!parsed) return reader.MakeErrorAt("address", parsed.error().message);
+    if (parsed->port == 0) return reader.MakeErrorAt("address", "the port of a server must not be 0");
+    if (!endpoints_.emplace(absl::AsciiStrToLower(parsed->host), parsed->port).second) {
+      return reader.MakeErrorAt("address", fmt::format("two servers have address {:?}", address));
+    }
+    RETURN_IF_ERROR(reader.ReadString("failure_domain", server.failure_domain));
+    if (!server.failure_domain.empty() && !set_failure_domains_.insert(server.failure_domain).second) {
+      return reader.MakeErrorAt(
+          "failure_domain",
+          fmt::format("two servers of one set are in failure_domain {:?}", server.failure_domain));
+    }
+    RETURN_IF_ERROR(reader.ReadString("metrics_address", server.metrics_address));
+    if (const Result<Address> metrics = ParseAddress(server.metrics_address); !metrics) {
+      return reader.MakeErrorAt("metrics_address", metrics.error().message);
+    }
+    return ParsePath(reader, "directory", server.directory);
+  }
+
+  const fs::path path_;
+  const fs::path base_directory_;
+  Config config_;
+  absl::flat_hash_set<std::pair<std::string, uint16_t>> endpoints_;
+  absl::flat_hash_set<std::string> set_failure_domains_;
+};
+
+std::string QuoteString(const std::string& text) {
+  const toml::value<std::string> value(text);
+  std::ostringstream stream;
+  stream << toml::toml_formatter(value, toml::format_flags::allow_unicode_strings);
+  return stream.str();
+}
+
+std::string QuotePath(const fs::path& path, const fs::path& base_directory) {
+  const fs::path relative_path = path.lexically_relative(base_directory);
+  return QuoteString(relative_path.empty() || *relative_path.begin() == ".." ? path : relative_path);
+}
+
+std::string FormatServer(const Config& config, size_t index, const fs::path& base_directory) {
+  const ServerConfig& server = config.servers[index];
+  std::string text = "address = " + QuoteString(config.GetServerAddress(index));
+  if (!server.failure_domain.empty()) text += ", failure_domain = " + QuoteString(server.failure_domain);
+  if (!server.directory.empty()) text += ", directory = " + QuotePath(server.directory, base_directory);
+  if (server.metrics_address != kDefaultMetricsAddress) {
+    text += ", metrics_address = " + QuoteString(server.metrics_address);
+  }
+  return fmt::format("  {{ {} }},  # server {}\n", text, index);
+}
+
+// toml++ would sort the keys and cannot write the comments that number the servers.
+std::string FormatConfig(const Config& config, const fs::path& base_directory) {
+  std::string text = fmt::format(
+      "cluster_id = {}\nclient_key_file = {}\nadmin_key_file = {}\nencryption = {}\n\n"
+      "[store]\nmemory_bytes = {}\ncapacity_bytes = {}\nscrub_bytes_per_second = {}\n",
+      QuoteString(config.cluster_map.cluster_id), QuotePath(config.client_key_file, base_directory),
+      QuotePath(config.admin_key_file, base_directory), config.encryption, config.store.memory_bytes,
+      config.store.capacity_bytes, config.store.scrub_bytes_per_second);
+  for (size_t set_index = 0; set_index < config.cluster_map.set_addresses.size(); ++set_index) {
+    text += fmt::format("\n[[sets]]  # set {}\nservers = [\n", set_index);
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      text += FormatServer(config, set_index * kReplicaCount + index, base_directory);
+    }
+    text += "]\n";
+  }
+  return text;
+}
+
+}  // namespace
+
+Result<Config> LoadConfig(const fs::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, ReadSmallFile(path, kMaxConfigBytes));
+  return ConfigParser(path).Parse(text);
+}
+
+Result<> SaveConfig(const Config& config, const fs::path& path) {
+  MENDFS_CHECK(config.servers.size() == config.cluster_map.set_addresses.size() * kReplicaCount);
+  const std::string text = FormatConfig(config, GetBaseDirectory(path));
+  RETURN_IF_ERROR(ConfigParser(path).Parse(text));
+  return WriteFileAtomically(path, text, 0644, RenameMode::kReplace);
+}
+
+}  // namespace mendfs

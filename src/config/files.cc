@@ -1,0 +1,54 @@
+#include "config/files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <cstdlib>
+#include <fstream>
+
+namespace mendfs {
+
+Result<std::string> ReadSmallFile(const std::filesystem::path& path, size_t max_bytes) {
+  std::ifstream file(path, std::ios::binary);
+  std::string content;
+  std::array<char, 4096> chunk{};
+  while (file && content.size() <= max_bytes) {
+    content.append(chunk.data(), file.read(chunk.data(), chunk.size()).gcount());
+  }
+  if (content.size() > max_bytes) return MakeError(EFBIG, "{} exceeds {} bytes", path.string(), max_bytes);
+  if (!file.eof()) return MakeError(errno, "cannot read {}", path.string());
+  return content;
+}
+
+Result<> WriteFileAtomically(const std::filesystem::path& path, std::string_view content, mode_t permissions,
+                             RenameMode mode) {
+  const auto make_error = [&] { return MakeError(errno, "cannot write {}", path.native()); };
+  const int directory = open(std::filesystem::absolute(path).parent_path().c_str(), O_DIRECTORY | O_CLOEXEC);
+  if (directory < 0) return make_error();
+  const absl::Cleanup close_directory = [&] { close(directory); };
+
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const int file = mkostemp(temporary_path.data(), O_CLOEXEC);
+  if (file < 0) return make_error();
+  const absl::Cleanup remove_temporary_file = [&] {
+    close(file);
+    unlink(temporary_path.c_str());
+  };
+  while (!content.empty()) {
+    const ssize_t byte_count = write(file, content.data(), content.size());
+    if (byte_count < 0) return make_error();
+    content.remove_prefix(byte_count);
+  }
+  const auto install = mode == RenameMode::kReplace ? std::rename : link;
+  if (fchmod(file, permissions) != 0 || fsync(file) != 0 ||
+      install(temporary_path.c_str(), path.c_str()) != 0 || fsync(directory) != 0) {
+    return make_error();
+  }
+  return {};
+}
+
+}  // namespace mendfs

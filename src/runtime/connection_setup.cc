@@ -1,0 +1,195 @@
+#include "runtime/connection_setup.h"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+
+#include <boost/endian/arithmetic.hpp>
+#include <vector>
+
+#include "runtime/address.h"
+
+namespace mendfs {
+namespace {
+
+// A peer that has sent no acknowledgment for kUserTimeoutMilliseconds is disconnected.
+constexpr int kKeepaliveIdleSeconds = 15;
+constexpr int kKeepaliveIntervalSeconds = 5;
+constexpr int kUserTimeoutMilliseconds = 30'000;
+
+// The first message in each direction, inside TLS. Its layout is the same in every wire version.
+struct Greeting {
+  boost::endian::little_uint32_t wire_version;
+  boost::endian::little_uint32_t requires_encryption;
+};
+
+Result<> ToResult(error_code error) { return MakeResult(error.value()); }
+
+// Calls start_operation(handler) and waits for handler(error). The operation may outlive the wait.
+template <typename StartOperation>
+Task<Result<>> WaitForOperation(TransportContext& context, TimePoint deadline,
+                                StartOperation start_operation) {
+  const auto completion = std::make_shared<std::pair<Signal, error_code>>(context.loop, error_code());
+  start_operation(context.reactor.WrapHandler([completion](error_code error) {
+    completion->second = error;
+    completion->first.NotifyOne();
+  }));
+  if (!co_await completion->first.Wait(deadline))
+    co_return MakeError(ETIMEDOUT, "connection setup timed out");
+  co_return ToResult(completion->second);
+}
+
+template <typename Socket>
+Task<Result<>> WaitUntilReadable(TransportContext& context, Socket& socket, TimePoint deadline) {
+  return WaitForOperation(context, deadline, [&socket](auto handler) {
+    socket.async_wait(Socket::wait_read, std::move(handler));
+  });
+}
+
+// SO_REUSEADDR on connecting sockets too lets a restarted server bind a port that one of them has taken.
+Result<> ConfigureSocket(int socket) {
+  const std::array<std::array<int, 3>, 6> options = {{
+      {SOL_SOCKET, SO_REUSEADDR, 1},
+      {SOL_SOCKET, SO_KEEPALIVE, 1},
+      {IPPROTO_TCP, TCP_NODELAY, 1},
+      {IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds},
+      {IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds},
+      {IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds},
+  }};
+  for (const auto& [level, name, value] : options) {
+    if (setsockopt(socket, level, name, &value, sizeof(value)) != 0) return MakeError(errno);
+  }
+  if (fcntl(socket, F_SETFD, FD_CLOEXEC) != 0 || fcntl(socket, F_SETFL, O_NONBLOCK) != 0)
+    return MakeError(errno);
+  return {};
+}
+
+template <typename Socket>
+Result<Socket> OpenSocket(TransportContext& context, const Tcp::endpoint& endpoint) {
+  Socket socket(context.reactor.GetContext());
+  error_code error;
+  RETURN_IF_ERROR(ToResult(socket.open(endpoint.protocol(), error)));
+  RETURN_IF_ERROR(ConfigureSocket(socket.native_handle()));
+  return socket;
+}
+
+// Asio resolves on a background thread, which a numeric address does not need.
+Task<Result<std::vector<Tcp::endpoint>>> ResolveAddress(TransportContext& context, const Address& address,
+                                                        TimePoint deadline) {
+  error_code parse_error;
+  const asio::ip::address numeric_host = asio::ip::make_address(address.host, parse_error);
+  if (!parse_error) co_return std::vector{Tcp::endpoint(numeric_host, address.port)};
+
+  Tcp::resolver resolver(context.reactor.GetContext());
+  const auto endpoints = std::make_shared<std::vector<Tcp::endpoint>>();
+  const Result<> status = co_await WaitForOperation(context, deadline, [&](auto handler) {
+    resolver.async_resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service,
+                           [endpoints, handler](error_code error, const auto& results) mutable {
+                             endpoints->assign(results.begin(), results.end());
+                             handler(error);
+                           });
+  });
+  if (!status || endpoints->empty())
+    co_return MakeError(EHOSTUNREACH, "cannot resolve host {:?}", address.host);
+  co_return *endpoints;
+}
+
+Task<Result<Tcp::socket>> ConnectSocket(TransportContext& context, Tcp::endpoint endpoint,
+                                        TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(Tcp::socket socket, OpenSocket<Tcp::socket>(context, endpoint));
+  CO_RETURN_IF_ERROR(co_await WaitForOperation(
+      context, deadline, [&](auto handler) { socket.async_connect(endpoint, std::move(handler)); }));
+  // If nothing listens on a local ephemeral port, the kernel can connect the socket to itself.
+  error_code error;
+  if (socket.local_endpoint(error) == socket.remote_endpoint(error)) co_return MakeError(ECONNREFUSED);
+  co_return socket;
+}
+
+Task<Result<Greeting>> ExchangeGreetings(TransportContext& context, Tcp::socket& socket, TlsStream& stream,
+                                         TimePoint deadline) {
+  Greeting greeting{context.options.wire_version, context.options.requires_encryption ? 1U : 0U};
+  SendQueue queue;
+  queue.AppendMessage(std::array{Buffer::Copy({reinterpret_cast<const char*>(&greeting), sizeof(greeting)})});
+  CO_ASSIGN_OR_RETURN(const bool is_sent, stream.Write(queue));
+  if (!is_sent) co_return MakeError(ENOBUFS, "the socket did not accept the greeting");
+
+  std::array<char, kFrameHeaderBytes + sizeof(Greeting) + 1> record{};
+  ReadOutput output;
+  while (output.byte_count == 0) {
+    CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
+    CO_ASSIGN_OR_RETURN(output, stream.Read(record));
+  }
+  if (output.byte_count != record.size() - 1) co_return MakeError(EPROTO, "the greeting is malformed");
+  std::memcpy(&greeting, &record[kFrameHeaderBytes], sizeof(greeting));
+  co_return greeting;
+}
+
+Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::socket socket, TlsSide side,
+                                               TimePoint deadline) {
+  // A peer that sends nothing costs no TLS state.
+  if (side == TlsSide::kAcceptor) CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
+  co_await context.throttle.WaitForAdmission();
+  auto tls = std::make_unique<TlsStream>(context.tls, context.options, socket.native_handle(), side);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const bool is_complete, tls->ContinueHandshake());
+    if (is_complete) break;
+    CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
+    co_await context.throttle.WaitForAdmission();
+  }
+  CO_ASSIGN_OR_RETURN(const Greeting greeting, co_await ExchangeGreetings(context, socket, *tls, deadline));
+  if (greeting.wire_version != context.options.wire_version) {
+    co_return MakeError(EPROTO, "the peer has wire version {}, and this program has version {}",
+                        greeting.wire_version.value(), context.options.wire_version);
+  }
+  const Role role = tls->GetRole();
+  std::unique_ptr<ByteStream> stream;
+  if (context.options.requires_encryption || greeting.requires_encryption != 0) {
+    tls->EnableReadAhead();
+    stream = std::move(tls);
+  } else {
+    stream = std::make_unique<PlainStream>(socket.native_handle());
+  }
+  co_return AuthenticatedSocket{std::move(socket), std::move(stream), role};
+}
+
+}  // namespace
+
+Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address) {
+  const TimePoint deadline = context.loop.GetTime() + context.options.setup_timeout;
+  CO_ASSIGN_OR_RETURN(const Address parsed_address, ParseAddress(address));
+  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await ResolveAddress(context, parsed_address, deadline));
+  Error last_error;
+  for (const Tcp::endpoint& endpoint : endpoints) {
+    Result<Tcp::socket> socket = co_await ConnectSocket(context, endpoint, deadline);
+    if (socket) co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, deadline);
+    last_error = std::move(socket.error());
+  }
+  co_return tl::unexpected(last_error);
+}
+
+Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context, Tcp::socket socket) {
+  CO_RETURN_IF_ERROR(ConfigureSocket(socket.native_handle()));
+  co_return co_await Authenticate(context, std::move(socket), TlsSide::kAcceptor,
+                                  context.loop.GetTime() + context.options.setup_timeout);
+}
+
+Result<Tcp::acceptor> OpenAcceptor(TransportContext& context, const std::string& address) {
+  ASSIGN_OR_RETURN(const Address parsed, ParseAddress(address));
+  error_code error;
+  const auto results = Tcp::resolver(context.reactor.GetContext())
+                           .resolve(parsed.host, std::to_string(parsed.port),
+                                    Tcp::resolver::passive | Tcp::resolver::numeric_service, error);
+  if (error) return MakeError(EADDRNOTAVAIL, "cannot resolve host {:?}: {}", parsed.host, error.message());
+  const Tcp::endpoint endpoint = *results.begin();
+  ASSIGN_OR_RETURN(Tcp::acceptor acceptor, OpenSocket<Tcp::acceptor>(context, endpoint));
+  if (acceptor.non_blocking(true, error) || acceptor.bind(endpoint, error) ||
+      acceptor.listen(Tcp::acceptor::max_listen_connections, error)) {
+    return MakeError(error.value(), "cannot listen on {}", address);
+  }
+  return acceptor;
+}
+
+Task<Result<>> WaitForPendingConnection(TransportContext& context, Tcp::acceptor& acceptor) {
+  return WaitUntilReadable(context, acceptor, kNoDeadline);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,31 @@
+// From an address or an accepted socket to an authenticated byte stream.
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <memory>
+#include <string>
+
+#include "base/network.h"
+#include "base/task.h"
+#include "runtime/byte_stream.h"
+#include "runtime/transport_context.h"
+
+namespace mendfs {
+
+using Tcp = asio::ip::tcp;
+
+struct AuthenticatedSocket {
+  Tcp::socket socket;
+  std::unique_ptr<ByteStream> stream;
+  Role role = Role::kClient;
+};
+
+// Both fail with ETIMEDOUT after NetworkOptions::setup_timeout.
+Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address);
+Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context, Tcp::socket socket);
+
+// Returns a listening, non-blocking socket.
+Result<Tcp::acceptor> OpenAcceptor(TransportContext& context, const std::string& address);
+Task<Result<>> WaitForPendingConnection(TransportContext& context, Tcp::acceptor& acceptor);
+
+}  // namespace mendfs

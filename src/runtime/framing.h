@@ -1,0 +1,59 @@
+// Message framing on a byte stream: a 32-bit little-endian length, then that many bytes.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace mendfs {
+
+inline constexpr size_t kFrameHeaderBytes = 4;
+
+// Framed bytes that await sending. Small fragments are coalesced; large ones are never copied.
+class SendQueue {
+ public:
+  void AppendMessage(std::span<const Buffer> fragments);
+  size_t GetSize() const { return size_; }
+
+  // Returns the queued bytes in order. No element is empty.
+  const std::deque<Buffer>& GetSegments();
+  // REQUIRES: the bytes were returned by GetSegments.
+  void RemovePrefix(size_t byte_count);
+
+ private:
+  void SealTail();
+
+  std::deque<Buffer> segments_;
+  std::string tail_;
+  size_t size_ = 0;
+};
+
+// Reassembles messages, each in an allocation of its exact size. Holds no memory between messages.
+class FrameParser {
+ public:
+  // Consumes `input` up to the end of the next message. Fails with EMSGSIZE above kMaxMessageBytes.
+  Result<> Parse(std::string_view& input);
+
+  // The bytes that the current message lacks. A caller may fill a prefix and report it with CommitBody.
+  std::span<char> GetMissingBody() { return missing_body_; }
+  void CommitBody(size_t byte_count) { missing_body_ = missing_body_.subspan(byte_count); }
+
+  // Returns the current message if it is complete.
+  std::optional<Buffer> TakeMessage();
+
+ private:
+  std::array<unsigned char, kFrameHeaderBytes> header_{};
+  size_t header_size_ = 0;
+  Buffer message_;
+  std::span<char> missing_body_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,61 @@
+#include "runtime/reactor.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+
+#include "base/result.h"
+
+namespace mendfs {
+
+asio::signal_set& Reactor::GetSignalSet() {
+  return signal_set_ ? *signal_set_ : signal_set_.emplace(context_);
+}
+
+void Reactor::RunUntil(const std::function<bool()>& is_finished) {
+  MENDFS_CHECK(is_finished_ == nullptr);
+  is_finished_ = &is_finished;
+  const auto work_guard = asio::make_work_guard(context_);
+  context_.restart();
+  RequestTurn();
+  context_.run();
+  is_finished_ = nullptr;
+}
+
+// The turn is queued behind the handlers of the current poll, so it sees all of their messages.
+void Reactor::RequestTurn() {
+  if (!std::exchange(is_turn_requested_, true)) asio::post(context_, [this] { RunTurn(); });
+}
+
+void Reactor::RunTurn() {
+  is_turn_requested_ = false;
+  scheduler_.RunReadyTasks();
+  while (!flush_targets_.empty()) {
+    FlushTarget& target = flush_targets_.front();
+    flush_targets_.pop_front();
+    target.Flush();
+  }
+  if ((*is_finished_)()) {
+    context_.stop();
+    return;
+  }
+  const TimePoint deadline = scheduler_.GetNextDeadline();
+  const TimePoint now = scheduler_.GetTime();
+  if (deadline <= now) {
+    Post([] {});  // Unlike RequestTurn, this lets the handlers of the next poll run before the next turn.
+  } else if (deadline < armed_deadline_) {
+    ArmTimer(deadline, now);
+  }
+}
+
+// Most deadlines are timeouts that never expire. The timer therefore only moves to an earlier deadline, and
+// an occasional empty turn replaces a system call in every turn.
+void Reactor::ArmTimer(TimePoint deadline, TimePoint now) {
+  armed_deadline_ = deadline;
+  timer_.expires_after(deadline - now);
+  timer_.async_wait([this](error_code error) {
+    if (error) return;
+    armed_deadline_ = kNoDeadline;
+    RequestTurn();
+  });
+}
+
+}  // namespace mendfs

@@ -1,0 +1,195 @@
+#include "runtime/tcp_connection.h"
+
+#include <optional>
+#include <utility>
+
+#include "runtime/framing.h"
+
+namespace mendfs {
+namespace {
+
+// An accepted connection with more queued bytes than this delivers no further input.
+constexpr size_t kBackPressureBytes = 4U << 20U;
+// After this much input from one connection, the others and the tasks run.
+constexpr size_t kMaxReadBytesPerTurn = 1U << 20U;
+// A message that lacks at least this much is received in place, not through the shared buffer.
+constexpr size_t kMinDirectReadBytes = 16 * 1024;
+
+// Shared with its pending Asio handlers. After Close it uses nothing outside itself.
+class MessageSocket final : public FlushTarget, public std::enable_shared_from_this<MessageSocket> {
+  // The handler keeps this object alive, and does nothing after Close. It ignores Asio's error code: the next
+  // read or write reports a socket error.
+  template <typename Function>
+  auto MakeHandler(Function function) {
+    return context_.reactor.WrapHandler([self = shared_from_this(), function](auto...) {
+      if (!self->is_closed_) function();
+    });
+  }
+
+ public:
+  MessageSocket(TransportContext& context, std::string peer_address, bool applies_back_pressure)
+      : context_(context),
+        peer_address_(std::move(peer_address)),
+        applies_back_pressure_(applies_back_pressure),
+        role_(context.options.admin_key ? Role::kAdmin : Role::kClient) {}
+
+  void StartSetup() { setup_scope_.Spawn(RunSetup()); }
+
+  void StartTransfer(AuthenticatedSocket socket) {
+    role_ = socket.role;
+    socket_.emplace(std::move(socket));
+    WaitForInput();
+    RequestFlush();
+  }
+
+  void SetHandler(ConnectionHandler& handler) { handler_ = &handler; }
+  size_t GetQueuedBytes() const { return send_queue_.GetSize(); }
+  Role GetRole() const { return role_; }
+
+  void Send(std::span<const Buffer> fragments) {
+    if (is_closed_) return;
+    send_queue_.AppendMessage(fragments);
+    RequestFlush();
+  }
+
+  void Close() {
+    is_closed_ = true;
+    unlink();
+    setup_scope_.CancelAll();
+    socket_.reset();
+    send_queue_ = {};
+    parser_ = {};
+  }
+
+  void Flush() override {
+    const auto self = shared_from_this();
+    const Result<bool> is_sent = socket_->stream->Write(send_queue_);
+    if (!is_sent) {
+      Fail(is_sent.error());
+      return;
+    }
+    if (!*is_sent) {
+      is_write_blocked_ = true;
+      socket_->socket.async_wait(Tcp::socket::wait_write, MakeHandler([this] {
+                                   is_write_blocked_ = false;
+                                   RequestFlush();
+                                 }));
+    }
+    if (is_read_paused_ && !HasBackPressure()) {
+      is_read_paused_ = false;
+      PostRead();
+    }
+  }
+
+ private:
+  Task<> RunSetup() {
+    Result<AuthenticatedSocket> socket = co_await ConnectAndAuthenticate(context_, peer_address_);
+    if (socket) {
+      StartTransfer(std::move(*socket));
+    } else {
+      // Deferred, because Fail cancels this coroutine and because Connect may still be on the stack.
+      asio::post(context_.reactor.GetContext(), MakeHandler([this, error = socket.error()] { Fail(error); }));
+    }
+  }
+
+  void RequestFlush() {
+    if (socket_ && !is_write_blocked_) context_.reactor.RequestFlush(*this);
+  }
+
+  bool HasBackPressure() const {
+    return applies_back_pressure_ && send_queue_.GetSize() > kBackPressureBytes;
+  }
+
+  void WaitForInput() {
+    socket_->socket.async_wait(Tcp::socket::wait_read, MakeHandler([this] { ReadInput(); }));
+  }
+
+  void PostRead() {
+    asio::post(context_.reactor.GetContext(), MakeHandler([this] { ReadInput(); }));
+  }
+
+  void ReadInput() {
+    for (size_t total_bytes = 0; total_bytes < kMaxReadBytesPerTurn;) {
+      is_read_paused_ = HasBackPressure();
+      if (is_read_paused_) return;
+      const Result<ReadOutput> output = ReadAndDeliver();
+      if (is_closed_) return;
+      if (!output) {
+        Fail(output.error());
+        return;
+      }
+      if (output->is_drained) {
+        WaitForInput();
+        return;
+      }
+      total_bytes += output->byte_count;
+    }
+    PostRead();
+  }
+
+  Result<ReadOutput> ReadAndDeliver() {
+    const bool is_direct = parser_.GetMissingBody().size() >= kMinDirectReadBytes;
+    const std::span<char> target = is_direct ? parser_.GetMissingBody() : context_.receive_buffer;
+    ASSIGN_OR_RETURN(const ReadOutput output, socket_->stream->Read(target));
+    if (is_direct) parser_.CommitBody(output.byte_count);
+    std::string_view input(target.data(), is_direct ? 0 : output.byte_count);
+    do {
+      RETURN_IF_ERROR(parser_.Parse(input));
+      if (std::optional<Buffer> message = parser_.TakeMessage()) handler_->HandleMessage(std::move(*message));
+    } while (!input.empty() && !is_closed_);
+    return output;
+  }
+
+  void Fail(const Error& error) {
+    Close();
+    const std::string_view separator = error.message.empty() ? "" : ": ";
+    handler_->HandleClose({error.code, fmt::format("{}{}{}", peer_address_, separator, error.message)});
+  }
+
+  TransportContext& context_;
+  const std::string peer_address_;
+  const bool applies_back_pressure_;
+  Role role_;
+  bool is_closed_ = false;
+  bool is_read_paused_ = false;
+  bool is_write_blocked_ = false;
+  ConnectionHandler* handler_ = nullptr;
+  std::optional<AuthenticatedSocket> socket_;
+  SendQueue send_queue_;
+  FrameParser parser_;
+  TaskScope setup_scope_;
+};
+
+class TcpConnection final : public Connection {
+ public:
+  explicit TcpConnection(std::shared_ptr<MessageSocket> socket) : socket_(std::move(socket)) {}
+  ~TcpConnection() override { socket_->Close(); }
+
+  void Send(std::span<const Buffer> fragments) override { socket_->Send(fragments); }
+  size_t GetQueuedBytes() const override { return socket_->GetQueuedBytes(); }
+  Role GetRemoteRole() const override { return socket_->GetRole(); }
+  void SetHandler(ConnectionHandler& handler) override { socket_->SetHandler(handler); }
+
+ private:
+  std::shared_ptr<MessageSocket> socket_;
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> MakeOutgoingConnection(TransportContext& context, const std::string& address,
+                                                   ConnectionHandler& handler) {
+  auto socket = std::make_shared<MessageSocket>(context, address, /*applies_back_pressure=*/false);
+  socket->SetHandler(handler);
+  socket->StartSetup();
+  return std::make_unique<TcpConnection>(std::move(socket));
+}
+
+std::unique_ptr<Connection> MakeAcceptedConnection(TransportContext& context, AuthenticatedSocket socket,
+                                                   std::string peer_address) {
+  auto message_socket =
+      std::make_shared<MessageSocket>(context, std::move(peer_address), /*applies_back_pressure=*/true);
+  message_socket->StartTransfer(std::move(socket));
+  return std::make_unique<TcpConnection>(std::move(message_socket));
+}
+
+}  // namespace mendfs

@@ -1,0 +1,98 @@
+#include "runtime/tcp_network.h"
+
+#include <fmt/ostream.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/task_group.h"
+#include "runtime/connection_setup.h"
+#include "runtime/tcp_connection.h"
+
+namespace mendfs {
+namespace {
+
+// Further connections wait in the kernel's backlog.
+constexpr size_t kMaxUnauthenticatedCount = 4096;
+constexpr size_t kMaxAcceptsPerTurn = 16;
+constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kMinWarningInterval = 1s;
+
+class TcpListener final : public Listener {
+ public:
+  TcpListener(TransportContext& context, Tcp::acceptor acceptor, Network::AcceptCallback callback)
+      : context_(context),
+        acceptor_(std::move(acceptor)),
+        callback_(std::move(callback)),
+        handshakes_(context.loop) {
+    scope_.Spawn(AcceptConnections());
+  }
+
+ private:
+  Task<> AcceptConnections() {
+    while (true) {
+      co_await handshakes_.WaitUntilBelow(kMaxUnauthenticatedCount);
+      Result<> status = co_await WaitForPendingConnection(context_, acceptor_);
+      if (status) status = AcceptPendingConnections();
+      if (status) continue;
+      LogWarning("cannot accept a connection", status.error());  // Usually the limit of open files.
+      co_await context_.loop.Sleep(kAcceptRetryDelay);
+    }
+  }
+
+  Result<> AcceptPendingConnections() {
+    for (size_t index = 0; index < kMaxAcceptsPerTurn; ++index) {
+      Tcp::endpoint peer;
+      error_code error;
+      Tcp::socket socket = acceptor_.accept(peer, error);
+      if (error == asio::error::would_block || error == asio::error::connection_aborted) break;
+      if (error) return MakeError(error.value());
+      handshakes_.Spawn(AuthenticatePeer(std::move(socket), fmt::to_string(fmt::streamed(peer))));
+    }
+    return {};
+  }
+
+  Task<> AuthenticatePeer(Tcp::socket socket, std::string peer_address) {
+    Result<AuthenticatedSocket> result = co_await AuthenticateAccepted(context_, std::move(socket));
+    if (result) {
+      callback_(MakeAcceptedConnection(context_, std::move(*result), std::move(peer_address)));
+    } else if (result.error().code != ECONNRESET) {  // A port probe is not worth a warning.
+      LogWarning("rejected a connection from " + peer_address, result.error());
+    }
+  }
+
+  // Rate-limited, because unauthenticated peers cause these warnings.
+  void LogWarning(std::string_view event, const Error& error) {
+    const TimePoint now = context_.loop.GetTime();
+    if (now < next_warning_time_) return;
+    next_warning_time_ = now + kMinWarningInterval;
+    spdlog::warn("{}: {}", event, FormatError(error));
+  }
+
+  TransportContext& context_;
+  Tcp::acceptor acceptor_;
+  Network::AcceptCallback callback_;
+  TimePoint next_warning_time_;
+  TaskGroup handshakes_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+TcpNetwork::TcpNetwork(EventLoop& loop, NetworkOptions options)
+    : context_(std::make_unique<TransportContext>(loop, std::move(options))) {
+  MENDFS_CHECK(context_->options.client_key || context_->options.admin_key);
+}
+
+TcpNetwork::~TcpNetwork() = default;
+
+std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address, ConnectionHandler& handler) {
+  return MakeOutgoingConnection(*context_, address, handler);
+}
+
+Result<std::unique_ptr<Listener>> TcpNetwork::Listen(const std::string& address, AcceptCallback callback) {
+  ASSIGN_OR_RETURN(Tcp::acceptor acceptor, OpenAcceptor(*context_, address));
+  return std::make_unique<TcpListener>(*context_, std::move(acceptor), std::move(callback));
+}
+
+}  // namespace mendfs

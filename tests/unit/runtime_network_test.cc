@@ -1,0 +1,261 @@
+// TcpNetwork on loopback: framing, authentication, invalid input and back-pressure.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <list>
+#include <random>
+#include <vector>
+
+#include "runtime/connection_setup.h"
+#include "runtime/tcp_network.h"
+
+namespace mendfs {
+namespace {
+
+using testing::HasSubstr;
+
+struct Peer final : ConnectionHandler {
+  void HandleMessage(Buffer message) override {
+    messages.push_back(std::move(message));
+    if (message_callback) message_callback(*this);
+  }
+  void HandleClose(const Error& error) override { close_error = error; }
+  void Send(const Buffer& message) const { connection->Send({&message, 1}); }
+
+  std::unique_ptr<Connection> connection;
+  std::function<void(Peer&)> message_callback;
+  std::vector<Buffer> messages;
+  std::optional<Error> close_error;
+};
+
+Buffer MakeRandomBytes(size_t size) {
+  std::minstd_rand generator(size + 1);
+  return Buffer::Create(size, [&](char* output) { std::generate_n(output, size, generator); });
+}
+
+// The parameter is whether the server requires encryption.
+class TcpNetworkTest : public testing::TestWithParam<bool> {
+ public:
+  TcpNetworkTest() {
+    // The bound socket keeps other processes from being assigned the port.
+    port_reservation.open(Tcp::v4());
+    port_reservation.set_option(Tcp::socket::reuse_address(true));
+    port_reservation.bind({asio::ip::address_v4::loopback(), 0});
+    address = fmt::format("127.0.0.1:{}", port_reservation.local_endpoint().port());
+    server_options.requires_encryption = GetParam();
+  }
+
+  void StartServer() {
+    listener = networks.emplace_back(loop, server_options)
+                   .Listen(address,
+                           [this](std::unique_ptr<Connection> connection) {
+                             Peer& peer = accepted.emplace_back();
+                             peer.message_callback = server_callback;
+                             connection->SetHandler(peer);
+                             peer.connection = std::move(connection);
+                           })
+                   .value();
+  }
+
+  Peer& Connect(const NetworkOptions& options) {
+    Peer& peer = clients.emplace_back();
+    peer.connection = networks.emplace_back(loop, options).Connect(address, peer);
+    return peer;
+  }
+
+  Tcp::socket ConnectUnauthenticated() {
+    Tcp::socket socket(loop.GetReactor().GetContext());
+    socket.connect(port_reservation.local_endpoint());
+    return socket;
+  }
+
+  bool WaitUntil(const std::function<bool()>& condition, Duration timeout = 60s) {
+    const TimePoint deadline = loop.GetTime() + timeout;
+    const auto poll = [&]() -> Task<> {
+      while (!condition() && loop.GetTime() < deadline) co_await loop.Sleep(200us);
+    };
+    loop.RunUntilComplete(poll());
+    return condition();
+  }
+
+  bool WaitUntilClosed(Tcp::socket& socket) {
+    return WaitUntil([&] {
+      char byte = 0;
+      const ssize_t count = recv(socket.native_handle(), &byte, 1, MSG_DONTWAIT);
+      return count == 0 || (count < 0 && errno != EAGAIN);
+    });
+  }
+
+  void ExpectRejection(const NetworkOptions& options, int code, const std::string& text) {
+    Peer& client = Connect(options);
+    client.Send(Buffer::Copy("request"));
+    ASSERT_TRUE(WaitUntil([&] { return client.close_error.has_value(); }));
+    EXPECT_EQ(client.close_error->code, code);
+    EXPECT_THAT(client.close_error->message, HasSubstr(text));
+    EXPECT_THAT(client.close_error->message, HasSubstr(address));
+    EXPECT_TRUE(accepted.empty());
+  }
+
+  void ExpectEcho(const NetworkOptions& options) {
+    Peer& client = Connect(options);
+    client.Send(Buffer::Copy("request"));
+    ASSERT_TRUE(WaitUntil([&] { return !client.messages.empty(); }));
+    EXPECT_EQ(client.messages[0].GetView(), "request");
+  }
+
+  EventLoop loop;
+  TransportContext raw_context{loop, {.cluster_id = "studio", .client_key = SecretKey{1}}};
+  Tcp::socket port_reservation{loop.GetReactor().GetContext()};
+  std::string address;
+  NetworkOptions client_options = raw_context.options;
+  NetworkOptions server_options{
+      .cluster_id = "studio", .client_key = SecretKey{1}, .admin_key = SecretKey{2}};
+  std::function<void(Peer&)> server_callback = [](Peer& peer) { peer.Send(peer.messages.back()); };
+  std::list<TcpNetwork> networks;
+  std::unique_ptr<Listener> listener;
+  std::list<Peer> accepted;
+  std::list<Peer> clients;
+};
+
+TEST_P(TcpNetworkTest, DeliversMessagesOfAllSizesInOrder) {
+  StartServer();
+  Peer& client = Connect(client_options);
+  std::vector<Buffer> expected;
+  for (const size_t size : {0, 1, 2048, 4097, 16380, 16384, 65532, 65536, 1 << 20, 0, 24 << 20, 3}) {
+    expected.push_back(MakeRandomBytes(size));
+  }
+  for (size_t index = 0; index < 3000; ++index) expected.push_back(MakeRandomBytes(index * 37 % 7001));
+  for (const Buffer& message : expected) {
+    const size_t split = message.GetSize() / 3;
+    client.connection->Send(std::array{message.Slice(0, split), Buffer(), message.Slice(split)});
+  }
+  ASSERT_TRUE(WaitUntil([&] { return client.messages.size() == expected.size(); }));
+  for (size_t index = 0; index < expected.size(); ++index) {
+    ASSERT_TRUE(client.messages[index].GetView() == expected[index].GetView()) << index;
+  }
+  EXPECT_EQ(client.connection->GetQueuedBytes(), 0);
+}
+
+TEST_P(TcpNetworkTest, DerivesTheRoleFromTheKey) {
+  StartServer();
+  ExpectEcho(client_options);
+  ExpectEcho(server_options);
+  EXPECT_EQ(accepted.front().connection->GetRemoteRole(), Role::kClient);
+  EXPECT_EQ(accepted.back().connection->GetRemoteRole(), Role::kAdmin);
+}
+
+TEST_P(TcpNetworkTest, RejectsWrongKeyClusterAndVersion) {
+  StartServer();
+  ExpectRejection({.cluster_id = "studio", .client_key = SecretKey{9}}, EACCES, "different client keys");
+  ExpectRejection({.cluster_id = "studio", .admin_key = SecretKey{1}}, EACCES, "different admin keys");
+  ExpectRejection({.cluster_id = "other", .client_key = SecretKey{1}}, EACCES, "not in cluster \"other\"");
+  ExpectRejection({.cluster_id = "studio", .client_key = SecretKey{1}, .wire_version = 999}, EPROTO,
+                  "this program has version 999");
+}
+
+TEST_P(TcpNetworkTest, EncryptsIfEitherEndRequiresIt) {
+  StartServer();
+  const auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address));
+  EXPECT_EQ(dynamic_cast<TlsStream*>(socket.value().stream.get()) != nullptr, GetParam());
+
+  client_options.requires_encryption = true;
+  TransportContext encrypting_context(loop, client_options);
+  const auto encrypted_socket = loop.RunUntilComplete(ConnectAndAuthenticate(encrypting_context, address));
+  EXPECT_NE(dynamic_cast<TlsStream*>(encrypted_socket.value().stream.get()), nullptr);
+  ExpectEcho(client_options);
+}
+
+TEST_P(TcpNetworkTest, ResolvesHostNames) {
+  StartServer();
+  address = fmt::format("localhost:{}", port_reservation.local_endpoint().port());
+  ExpectEcho(client_options);
+}
+
+TEST_P(TcpNetworkTest, ReportsSetupFailuresThroughTheHandler) {
+  ExpectRejection(client_options, ECONNREFUSED, "");
+  Tcp::acceptor silent_server(loop.GetReactor().GetContext(), port_reservation.local_endpoint());
+  client_options.setup_timeout = 50ms;
+  ExpectRejection(client_options, ETIMEDOUT, "timed out");
+  address = "no-port";
+  ExpectRejection(client_options, EINVAL, "HOST:PORT");
+}
+
+TEST_P(TcpNetworkTest, RefusesAnAddressInUse) {
+  StartServer();
+  EXPECT_TRUE(HasErrorCode(networks.front().Listen(address, nullptr), EADDRINUSE));
+}
+
+TEST_P(TcpNetworkTest, ClosesSilentAndMalformedHandshakes) {
+  server_options.setup_timeout = 50ms;
+  StartServer();
+  for (const size_t size : {0, 1, 5, 100, 20000}) {
+    Tcp::socket socket = ConnectUnauthenticated();
+    socket.send(asio::buffer(MakeRandomBytes(size).GetView()));
+    EXPECT_TRUE(WaitUntilClosed(socket)) << size;
+  }
+  EXPECT_TRUE(accepted.empty());
+}
+
+// Without encryption the bytes are an oversized frame header; with it they are not a TLS record.
+TEST_P(TcpNetworkTest, ClosesOnMalformedInputAfterAuthentication) {
+  StartServer();
+  auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address));
+  socket.value().socket.send(asio::buffer(std::string(64, '\xff')));
+  ASSERT_TRUE(WaitUntilClosed(socket->socket));
+  EXPECT_EQ(accepted.front().close_error->code, GetParam() ? EPROTO : EMSGSIZE);
+  ExpectEcho(client_options);
+}
+
+TEST_P(TcpNetworkTest, StopsReadingFromAPeerThatDoesNotRead) {
+  StartServer();
+  auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address));
+  ByteStream& stream = *socket.value().stream;
+  constexpr size_t kMessageCount = 128;
+  const std::array message = {MakeRandomBytes(1U << 20U)};
+  SendQueue queue;
+  for (size_t index = 0; index < kMessageCount; ++index) queue.AppendMessage(message);
+  const size_t total_bytes = queue.GetSize();
+  EXPECT_FALSE(WaitUntil([&] { return stream.Write(queue).value(); }, 500ms));
+  EXPECT_LT(accepted.front().connection->GetQueuedBytes(), 8U << 20U);
+
+  size_t received_bytes = 0;
+  std::vector<char> input(1U << 20U);
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_TRUE(stream.Write(queue));
+    while (const size_t count = stream.Read(input).value().byte_count) received_bytes += count;
+    return received_bytes == total_bytes;
+  }));
+}
+
+TEST_P(TcpNetworkTest, AllowsDestructionInsideACallback) {
+  server_callback = [](Peer& peer) { peer.connection.reset(); };
+  StartServer();
+  Peer& client = Connect(client_options);
+  for (int index = 0; index < 3; ++index) client.Send(Buffer::Copy("request"));
+  ASSERT_TRUE(WaitUntil([&] { return client.close_error.has_value(); }));
+  EXPECT_EQ(client.close_error->code, ECONNRESET);
+  EXPECT_EQ(accepted.front().messages.size(), 1);
+  EXPECT_FALSE(accepted.front().close_error);
+}
+
+TEST_P(TcpNetworkTest, CompletesConcurrentHandshakesWhileOthersAreCancelled) {
+  StartServer();
+  TcpNetwork& network = networks.emplace_back(loop, client_options);
+  for (int index = 0; index < 300; ++index) {
+    Peer& peer = clients.emplace_back();
+    peer.connection = network.Connect(address, peer);
+    peer.Send(Buffer::Copy("request"));
+  }
+  EXPECT_TRUE(WaitUntil([&] {
+    if (clients.size() > 200) clients.pop_back();
+    return std::ranges::all_of(clients, [](const Peer& peer) { return peer.messages.size() == 1; });
+  }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Encryption, TcpNetworkTest, testing::Bool());
+
+}  // namespace
+}  // namespace mendfs
