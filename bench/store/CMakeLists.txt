@@ -1,0 +1,3 @@
+find_package(CLI11 REQUIRED)
+add_executable(store_benchmark store_benchmark.cc)
+target_link_libraries(store_benchmark PRIVATE mendfs_disk CLI11::CLI11 mimalloc)

@@ -1,0 +1,54 @@
+// Feeds arbitrary bytes to the decoders of batch headers, records and blobs.
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "storage/log_format.h"
+#include "storage/store_state.h"
+
+namespace mendfs {
+namespace {
+
+constexpr uint64_t kStoreId = 1;
+
+// Checksums hide the record decoder from a fuzzer, so it gets the input directly.
+void CheckRecords(std::string_view input) {
+  const Result<std::vector<Record>> records = ParseRecords(input);
+  if (!records) return;
+  StoreState state;
+  std::string encoded;
+  for (const Record& record : *records) {
+    state.Apply(record);
+    AppendRecord(record, encoded);
+  }
+  MENDFS_CHECK(encoded == input);
+}
+
+// A batch with the input as its blob decodes, and stops decoding when a byte of its header or blob changes.
+void CheckBatch(std::string_view input) {
+  Batch batch({});
+  const BlobLocation location = batch.AddBlob("key", Buffer::Copy(input));
+  AlignedBuffer buffer;
+  std::string bytes(batch.Encode(kStoreId, buffer));
+  std::string output(input.size(), '\0');
+  const auto decode = [&] {
+    const auto stored = std::string_view(bytes).substr(location.offset, GetStoredBlobSize(location.size));
+    return ParseBatchHeader(bytes, kStoreId, 0, 0) && DecodeBlobChunks("key", 0, stored, output.data());
+  };
+  MENDFS_CHECK(decode() && output == input);
+  bytes[ComputeChecksum(input, 0) % batch.GetHeader().GetRecordsOffset()] ^= 1;
+  MENDFS_CHECK(!decode());
+}
+
+}  // namespace
+}  // namespace mendfs
+
+// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer fixes the name.
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const std::string_view input(reinterpret_cast<const char*>(data), size);
+  MENDFS_CHECK(!mendfs::ParseBatchHeader(input, mendfs::kStoreId, 0, 0));
+  MENDFS_CHECK(input.empty() || !mendfs::DecodeBlobChunks("other key", 0, input, nullptr));
+  mendfs::CheckRecords(input);
+  if (!input.empty() && input.size() <= mendfs::kMaxBlobBytes) mendfs::CheckBatch(input);
+  return 0;
+}

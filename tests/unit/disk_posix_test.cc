@@ -1,0 +1,228 @@
+// The store on real files and RocksDB: SIGKILL, damaged files, copies and the directory lock.
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <set>
+
+#include "disk/posix_disk.h"
+#include "runtime/event_loop.h"
+#include "storage_model.h"
+
+namespace mendfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct RealStore {
+  explicit RealStore(const fs::path& directory) : disk(loop, directory) {}
+
+  // Returns the error code, or 0.
+  int Reopen() {
+    store.reset();
+    auto result = loop.RunUntilComplete(
+        OpenStore(loop, disk, options, {.handle_failure = [this](const Error& error) { failure = error; }}));
+    if (!result) return result.error().code;
+    store = std::move(*result);
+    return 0;
+  }
+
+  void Sync() { loop.RunUntilComplete(store->WaitUntilDurable(store->GetPosition())); }
+  StoreModel ReadContent() { return loop.RunUntilComplete(ReadStoreContent(*store)); }
+
+  EventLoop loop;
+  PosixDisk disk;
+  StoreOptions options{.segment_bytes = 256U << 10U, .memory_bytes = 256U << 10U};
+  std::optional<Error> failure;
+  std::unique_ptr<Store> store;
+};
+
+class DiskPosixTest : public ::testing::Test {
+ public:
+  DiskPosixTest() { fs::create_directories(root); }
+  ~DiskPosixTest() override { fs::remove_all(root); }
+
+  StoreModel CreateStore(int step_count) const {
+    RealStore real(directory);
+    EXPECT_EQ(real.Reopen(), 0);
+    StoreModel model;
+    for (int step = 0; step < step_count; ++step) {
+      model.ApplyStep(1, real.store.get());
+      real.Sync();
+    }
+    return model;
+  }
+
+  std::vector<fs::path> FindIndexFiles(std::string_view part) const {
+    std::vector<fs::path> paths;
+    for (const auto& entry : fs::directory_iterator(directory / "mendfs-store/index")) {
+      if (entry.path().filename().native().find(part) != std::string::npos) paths.push_back(entry.path());
+    }
+    return paths;
+  }
+
+  const fs::path root = fs::path(::testing::TempDir()) / fmt::format("mendfs-disk-test-{}", getpid());
+  const fs::path directory = root / "server";
+};
+
+constexpr const char* kDirectoryVariable = "MENDFS_TEST_WRITER_DIRECTORY";
+
+// The process that SurvivesSigkill starts. Prints the number of each step that is durable.
+TEST(DiskPosixWriter, DISABLED_WritesUntilKilled) {
+  const char* directory = std::getenv(kDirectoryVariable);
+  ASSERT_NE(directory, nullptr);
+  alarm(60);
+  RealStore real(directory);
+  ASSERT_EQ(real.Reopen(), 0);
+  StoreModel model = real.ReadContent();
+  while (true) {
+    model.ApplyStep(1, real.store.get());
+    if (model.GetStepCount() % 3 != 0) continue;
+    real.Sync();
+    fmt::print("durable {}\n", model.GetStepCount());
+    ASSERT_EQ(std::fflush(stdout), 0);
+  }
+}
+
+// Kills a writer after `delay`. Returns the last step that it acknowledged.
+int64_t RunAndKillWriter(const fs::path& directory, Duration delay) {
+  const std::string command = fmt::format(
+      "{}='{}' exec timeout --foreground --signal=KILL {:.3f} /proc/{}/exe --gtest_also_run_disabled_tests "
+      "--gtest_filter='DiskPosixWriter.*'",
+      kDirectoryVariable, directory.native(), std::chrono::duration<double>(delay).count(), getpid());
+  FILE* output = popen(command.c_str(), "r");
+  MENDFS_CHECK(output != nullptr);
+  int64_t step_count = 0;
+  for (std::array<char, 256> line{}; std::fgets(line.data(), line.size(), output) != nullptr;) {
+    if (std::string_view(line.data()).starts_with("durable ")) step_count = std::stoll(line.data() + 8);
+  }
+  EXPECT_EQ(WEXITSTATUS(pclose(output)), 128 + SIGKILL);
+  return step_count;
+}
+
+TEST_F(DiskPosixTest, SurvivesSigkill) {
+  Random random(1);
+  StoreModel model;
+  for (int round = 0; round < 30; ++round) {
+    const int64_t acknowledged_step_count = RunAndKillWriter(directory, random.DrawDuration(10ms, 1s));
+    RealStore real(directory);
+    ASSERT_EQ(real.Reopen(), 0);
+    ASSERT_GE(real.store->GetCounter(0), std::max(acknowledged_step_count, model.GetStepCount()));
+    while (model.GetStepCount() < real.store->GetCounter(0)) model.ApplyStep(1, nullptr);
+    ASSERT_TRUE(real.ReadContent() == model);
+  }
+  EXPECT_GT(model.GetStepCount(), 0);
+}
+
+TEST_F(DiskPosixTest, ReadsRangesOfLargeBlobs) {
+  RealStore real(directory);
+  ASSERT_EQ(real.Reopen(), 0);
+  for (int index = 0; index < 20; ++index) {
+    real.store->PutBlob(std::to_string(index), Buffer::Copy(MakeBytes(index, 1U << 20U)));
+    const auto yield = [&real]() -> Task<> { co_await real.loop.Yield(); };
+    real.loop.RunUntilComplete(yield());
+  }
+  real.Sync();
+  ASSERT_EQ(real.Reopen(), 0);
+  for (int index = 0; index < 20; ++index) {
+    const uint32_t offset = index * 55'000;
+    const auto bytes =
+        real.loop.RunUntilComplete(real.store->ReadBlob(std::to_string(index), offset, 70'000));
+    EXPECT_TRUE(bytes && bytes->GetView() == MakeBytes(index, 1U << 20U).substr(offset, 70'000));
+  }
+}
+
+TEST_F(DiskPosixTest, PrefixScansOfIndexMatchModel) {
+  RealStore real(directory);
+  ASSERT_EQ(real.Reopen(), 0);
+  const auto make_prefix = [](int number) {
+    return fmt::format("{:010}{}", number / 256, static_cast<char>(number));
+  };
+  for (int number = 0; number < 3000; number += 3) {
+    for (int index = 0; index < number % 50; ++index) {
+      real.store->Insert(Table::kRecords, make_prefix(number) + std::string(index, 'x'), "value");
+    }
+    real.Sync();
+  }
+  ASSERT_EQ(real.Reopen(), 0);
+  for (int number = 0; number < 3000; ++number) {
+    const KeyRange range{make_prefix(number), make_prefix(number + 1)};
+    EXPECT_EQ(real.loop.RunUntilComplete(real.store->Scan(Table::kRecords, range, 100)).size(),
+              number % 3 == 0 ? number % 50 : 0);
+  }
+}
+
+TEST_F(DiskPosixTest, SecondUserOfDirectoryIsRefused) {
+  RealStore first(directory);
+  ASSERT_EQ(first.Reopen(), 0);
+  EXPECT_EQ(RealStore(directory).Reopen(), EBUSY);
+}
+
+TEST_F(DiskPosixTest, CopyIsStaleUnlessAdoptedButRenameIsNot) {
+  const StoreModel model = CreateStore(50);
+  fs::copy(directory, root / "copy", fs::copy_options::recursive);
+  RealStore copy(root / "copy");
+  EXPECT_EQ(copy.Reopen(), ESTALE);
+  copy.options.adopts_copy = true;
+  ASSERT_EQ(copy.Reopen(), 0);
+  EXPECT_TRUE(copy.ReadContent() == model);
+  fs::rename(directory, root / "renamed");
+  EXPECT_EQ(RealStore(root / "renamed").Reopen(), 0);
+}
+
+TEST_F(DiskPosixTest, SettingAsideLeavesUnrelatedFiles) {
+  fs::create_directories(directory / "lost+found");
+  std::ofstream(directory / "notes") << "text";
+  CreateStore(10);
+  RealStore real(directory);
+  ASSERT_TRUE(real.loop.RunUntilComplete(SetStoreAside(real.disk)));
+  ASSERT_EQ(real.Reopen(), 0);
+  EXPECT_TRUE(real.ReadContent() == StoreModel());
+  ASSERT_TRUE(real.loop.RunUntilComplete(DeleteSetAsideStores(real.disk)));
+  std::set<std::string> names;
+  for (const auto& entry : fs::directory_iterator(directory)) names.insert(entry.path().filename());
+  EXPECT_EQ(names, (std::set<std::string>{"lost+found", "mendfs-store", "notes"}));
+}
+
+TEST_F(DiskPosixTest, MissingIndexFileIsCorruption) {
+  for (const std::string_view part : {".sst", "CURRENT", "MANIFEST"}) {
+    CreateStore(300);
+    for (const fs::path& path : FindIndexFiles(part)) fs::remove(path);
+    EXPECT_EQ(RealStore(directory).Reopen(), EUCLEAN) << part;
+    fs::remove_all(directory);
+  }
+}
+
+TEST_F(DiskPosixTest, RotInIndexIsCorruptionOrHarmless) {
+  const StoreModel model = CreateStore(300);
+  fs::rename(directory, root / "original");
+  Random random(1);
+  int corrupt_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    fs::remove_all(directory);
+    fs::copy(root / "original", directory, fs::copy_options::recursive);
+    const fs::path path = random.DrawElement(FindIndexFiles(round % 2 == 0 ? ".sst" : "MANIFEST"));
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const auto offset = static_cast<std::streamoff>(random.DrawBelow(fs::file_size(path)));
+    const int byte = file.seekg(offset).get();
+    file.seekp(offset).put(static_cast<char>(byte ^ (1 << random.DrawBelow(8)))).flush();
+    RealStore real(directory);
+    real.options.adopts_copy = true;
+    int code = real.Reopen();
+    for (size_t table = 0; code == 0 && table < kTableCount; ++table) {
+      real.loop.RunUntilComplete(real.store->Scan(static_cast<Table>(table), {}, SIZE_MAX));
+      real.loop.RunUntilComplete(real.store->ListBlobs({}, SIZE_MAX));
+      if (real.failure) code = real.failure->code;
+    }
+    corrupt_count += code == EUCLEAN ? 1 : 0;
+    EXPECT_TRUE(code == EUCLEAN || (code == 0 && real.ReadContent() == model))
+        << path << offset << ' ' << code;
+  }
+  EXPECT_GT(corrupt_count, 0);
+}
+
+}  // namespace
+}  // namespace mendfs
