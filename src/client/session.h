@@ -1,17 +1,35 @@
 // The state that the operations of one client share. Single-threaded.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <memory>
 
+#include "base/expiring_map.h"
 #include "base/network.h"
 #include "base/scheduler.h"
-#include "cluster/cluster_map.h"
-#include "cluster/timing.h"
-#include "mendfs/types.h"
+#include "client/file_id_allocator.h"
+#include "client/open_files.h"
+#include "client/settle_queue.h"
+#include "register/proposer.h"
+#include "register/reader.h"
+#include "rpc/cluster_client.h"
 
 namespace mendfs {
 
-extern const FileId kRootId;
+// A file that this session created and whose entry may still carry the initial inode.
+struct LocalCreation {
+  Key entry_key;
+  Creation creation;
+  bool is_materialized = false;
+};
+
+struct CachedSummary {
+  ShardSummary summary;
+  TimePoint expiry = TimePoint::min();
+  OperationId load_id;  // Of the latest load. A change by this session erases it.
+};
 
 class Session {
  public:
@@ -20,10 +38,23 @@ class Session {
   ~Session();
 
   // While the handle exists, the file stays readable and writable even if its last link is removed.
-  [[nodiscard]] std::shared_ptr<void> KeepOpen(FileId file_id);
+  [[nodiscard]] std::shared_ptr<void> KeepOpen(FileId file_id) { return open_files.Add(file_id); }
 
   // Finishes background work and returns leases, so that other clients need not wait for timeouts.
   Task<> Drain();
+
+  Scheduler& scheduler;
+  ClusterClient cluster;
+  Proposer proposer;
+  Reader reader;
+  FileIdAllocator file_ids;
+  absl::flat_hash_map<FileId, LocalCreation> local_creations;
+  ExpiringMap<std::shared_ptr<const Extents>> pages;  // By blob key.
+  ExpiringMap<CachedSummary> directory_summaries;     // By inode key.
+  absl::flat_hash_set<FileId> merging_files;
+  OpenFiles open_files;
+  SettleQueue settle_queue;
+  TaskScope background_tasks;
 };
 
 }  // namespace mendfs

@@ -20,7 +20,9 @@ struct Timing {
   Duration lock_duration = 50ms;
   // An unused promise stays in server memory for this long.
   Duration promise_lifetime = 4s;
-  // A client settles its receipts after this long, so that later changes can carry the work.
+  // A client keeps the ballot of an unused key for this long.
+  Duration ownership_lifetime = 1s;
+  // A client settles its receipts in batches, at this interval.
   Duration client_settle_delay = 20ms;
   // Servers finish an abandoned change after this long.
   Duration server_settle_delay = 3s;

@@ -21,6 +21,10 @@ struct NodeOptions {
   std::string listen_address;
   Timing timing;
   StoreOptions store;
+
+  const std::string& GetAdvertisedAddress() const {
+    return cluster_map.set_addresses[server_index / kReplicaCount][server_index % kReplicaCount];
+  }
 };
 
 // Makes `disk` a voting member of a new cluster. Fails with EEXIST if it already holds a replica.

@@ -1,0 +1,1 @@
+add_module(admin mendfs_client)

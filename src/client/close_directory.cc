@@ -1,0 +1,101 @@
+#include "client/close_directory.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/task_group.h"
+#include "base/test_hooks.h"
+#include "client/operations.h"
+#include "client/settle.h"
+#include "rpc/call.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxConcurrentRepairs = 64;
+
+Task<Result<>> CloseGuard(Session& session, const Key& key, const Intent& intent) {
+  std::optional<Intent> other_intent;
+  const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+    other_intent = proposal.GetValue().intent;
+    if (other_intent || !proposal.GetValue().HasContent()) return MakeError(ECANCELED);
+    proposal.Modify().intent = intent;
+    return {};
+  });
+  if (HasErrorCode(result, ECANCELED) && other_intent) {
+    CO_RETURN_IF_ERROR(co_await ResolveIntent(session, key, *other_intent, intent.id));
+  }
+  co_return MarkNotApplied(result);
+}
+
+// True if the replica was closed by this intent and holds only tombstones. Collects the other keys.
+bool IsClosedAndEmpty(const Key& guard_key, const ScanReply& reply, OperationId id,
+                      std::set<Key>& blocking_keys) {
+  const Result<Value> guard = DecodeValue(guard_key, reply.guard.value);
+  bool is_empty = guard && guard->intent && guard->intent->id == id;
+  for (const ScanRow& row : reply.rows) {
+    const Result<Value> value = DecodeValue(row.key, row.record.value);
+    if (value && value->IsTombstone()) continue;
+    blocking_keys.insert(row.key);
+    is_empty = false;
+  }
+  return is_empty;
+}
+
+// A closed replica accepts nothing, so no link or receipt can be chosen once two of them hold none.
+Task<Result<>> CloseShard(Session& session, const Key& guard_key, const Intent& intent,
+                          std::set<Key>& blocking_keys) {
+  CO_RETURN_IF_ERROR(co_await CloseGuard(session, guard_key, intent));
+  const Key prefix = GetEntryPrefix(guard_key);
+  for (std::optional<Key> begin = prefix; begin;) {
+    Call call(session.cluster.GetSetOfKey(guard_key),
+              ScanRequest{*begin, GetPrefixEnd(prefix), kMaxBatchCount, guard_key});
+    size_t empty_count = 0;
+    begin.reset();
+    const bool is_empty = co_await call.Gather({.initial_count = kReplicaCount}, [&] {
+      for (std::optional<ScanReply>& reply : call.replies) {
+        if (!reply) continue;
+        empty_count += IsClosedAndEmpty(guard_key, *reply, intent.id, blocking_keys) ? 1 : 0;
+        if (reply->next_key && (!begin || *reply->next_key < *begin)) begin = reply->next_key;
+        reply.reset();
+      }
+      return empty_count >= kQuorumSize;
+    });
+    if (!is_empty) co_return MakeError(ECANCELED);
+  }
+  co_return {};
+}
+
+Task<Result<>> SettleAndRepair(Session& session, const Key& key) {
+  CO_RETURN_IF_ERROR(co_await SettleKey(session, key));
+  co_return MarkNotApplied(co_await session.proposer.Repair(key));
+}
+
+}  // namespace
+
+Task<Result<>> CloseDirectory(Session& session, FileId directory_id, Intent intent) {
+  DirectoryCursor cursor;
+  CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
+                      co_await ReadDirectory(session, directory_id, cursor));
+  if (!entries.empty()) co_return MakeError(ENOTEMPTY);
+  co_await session.settle_queue.Flush(directory_id);
+
+  const std::vector<Key> guard_keys = MakeGuardKeys(directory_id);
+  std::set<Key> blocking_keys;
+  TaskGroup steps(session.scheduler);
+  for (const Key& key : guard_keys) steps.Spawn(CloseShard(session, key, intent, blocking_keys));
+  const Result<> result = co_await steps.Join();
+  if (result) co_return {};
+
+  CountBranch("directory reopened");
+  co_await WithdrawIntents(session, guard_keys, intent.id);
+  for (const Key& key : blocking_keys) {
+    co_await steps.WaitUntilBelow(kMaxConcurrentRepairs);
+    steps.Spawn(SettleAndRepair(session, key));
+  }
+  CO_RETURN_IF_ERROR(co_await steps.Join());
+  co_return result;
+}
+
+}  // namespace mendfs

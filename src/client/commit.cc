@@ -1,0 +1,125 @@
+#include "client/commit.h"
+
+#include "base/test_hooks.h"
+#include "client/close_directory.h"
+#include "client/permissions.h"
+#include "client/settle.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+// Internal results of the commit mutator.
+constexpr int kNeedsDisplacementCheck = EINPROGRESS;
+constexpr int kIsSameFile = EALREADY;
+
+class Commit {
+ public:
+  Commit(Session& session, const Credentials& credentials, EntryChange change)
+      : session_(session), credentials_(credentials), change_(std::move(change)) {}
+
+  Task<Result<>> Run() {
+    Receipt& receipt = change_.receipt;
+    const Result<> result =
+        co_await RetryWhile(session_.cluster, kNeedsDisplacementCheck, [this] { return Attempt(); });
+    if (!result) {
+      if (result.error().code == EIO) co_return result;
+      closed_guard_keys_.insert(closed_guard_keys_.end(), receipt.intent_keys.begin(),
+                                receipt.intent_keys.end());
+      co_await WithdrawIntents(session_, closed_guard_keys_, receipt.id);
+      co_return result.error().code == kIsSameFile ? Result<>() : result;
+    }
+    if (change_.is_directory) {
+      // Parent ids and link counts of directories follow before the call returns. Servers cover a failure.
+      std::ignore = co_await SettleReceipts(session_, change_.key, {&receipt, 1});
+    } else {
+      session_.settle_queue.AddReceipt(change_.key, std::move(receipt));
+    }
+    co_return {};
+  }
+
+ private:
+  Task<Result<>> Attempt() {
+    const std::optional<OperationId> own_id =
+        change_.receipt.intent_keys.empty() ? std::nullopt : std::optional(change_.receipt.id);
+    const Result<> result = co_await UpdateEntry(
+        session_, change_.key, own_id,
+        [this](Proposal& proposal, const Entry& entry) { return Mutate(proposal, entry); });
+    const std::optional<Link>& displaced = change_.receipt.displaced_link;
+    if (!HasErrorCode(result, kNeedsDisplacementCheck) || !displaced) co_return result;
+    if (!closed_guard_keys_.empty()) co_return MakeError(ECANCELED);
+    checked_link_id_ = displaced->id;
+    check_result_ = co_await CheckDisplacement(*displaced);
+    // These two describe the displaced file, so they count only if the entry still links to it.
+    const bool needs_entry =
+        check_result_ || HasErrorCode(check_result_, EPERM) || HasErrorCode(check_result_, ENOTEMPTY);
+    co_return needs_entry ? result : check_result_;
+  }
+
+  Task<Result<>> CheckDisplacement(Link link) {
+    CO_RETURN_IF_ERROR(co_await CheckStickyBit(session_, credentials_, *change_.directory, link.file_id));
+    if (!link.IsDirectory()) co_return {};
+    CO_RETURN_IF_ERROR(
+        co_await CloseDirectory(session_, link.file_id, {change_.receipt.id, change_.key, link.id}));
+    closed_guard_keys_ = MakeGuardKeys(link.file_id);
+    co_return {};
+  }
+
+  Result<> CheckDisplacedLink(const Link& link) const {
+    if (change_.link && change_.link->file_id == link.file_id) return MakeError(kIsSameFile);
+    RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
+    if (link.IsDirectory() != change_.is_directory) return MakeError(link.IsDirectory() ? EISDIR : ENOTDIR);
+    if (checked_link_id_ == link.id) return check_result_;
+    const bool needs_check = link.IsDirectory() || IsRemovalRestricted(credentials_, *change_.directory);
+    return MakeResult(needs_check ? kNeedsDisplacementCheck : 0);
+  }
+
+  Result<> Mutate(Proposal& proposal, const Entry& entry) {
+    Receipt& receipt = change_.receipt;
+    if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
+    if (proposal.GetValue().fence >= receipt.id.clock && IsEnabled(SafetyRule::kCommitChecksFence)) {
+      CountBranch("commit was fenced");
+      return MakeError(ECANCELED);
+    }
+    if (entry.link && change_.mode == RenameMode::kNoReplace) return MakeError(EEXIST);
+    RETURN_IF_ERROR(MakeResult(change_.error_code));
+    receipt.displaced_link = entry.link;
+    if (entry.link) {
+      RETURN_IF_ERROR(CheckDisplacedLink(*entry.link));
+    } else if (!change_.link) {
+      return MakeError(ENOENT);
+    } else if (!closed_guard_keys_.empty()) {
+      return MakeError(ECANCELED);
+    } else {
+      RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
+    }
+    Entry& changed = ModifyEntry(session_, proposal);
+    receipt.time = changed.change_time;
+    changed.link = change_.link;
+    changed.receipts.push_back(receipt);
+    return {};
+  }
+
+  Session& session_;
+  const Credentials& credentials_;
+  EntryChange change_;
+  std::optional<OperationId> checked_link_id_;
+  Result<> check_result_;
+  std::vector<Key> closed_guard_keys_;
+};
+
+}  // namespace
+
+Task<Result<>> CommitEntry(Session& session, const Credentials& credentials, EntryChange change) {
+  co_return co_await Commit(session, credentials, std::move(change)).Run();
+}
+
+Task<Result<>> CheckStickyBit(Session& session, const Credentials& credentials, const Inode& directory,
+                              FileId file_id) {
+  if (!IsRemovalRestricted(credentials, directory)) co_return {};
+  const Result<InodePointer> file = co_await ReadInode(session, file_id);
+  if (!file) co_return file.error().code == ESTALE ? MakeError(ECANCELED) : tl::unexpected(file.error());
+  co_return MakeResult(IsOwnerOrRoot(credentials, **file) ? 0 : EPERM);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,75 @@
+// Creates a file or directory with one accept, on its entry.
+#include <bit>
+
+#include "client/entries.h"
+#include "client/materialize.h"
+#include "client/operations.h"
+#include "client/permissions.h"
+
+namespace mendfs {
+namespace {
+
+Result<> CheckNewFile(const NewFile& file) {
+  const uint32_t mode = file.mode;
+  if (!S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode) && !S_ISFIFO(mode) && !S_ISSOCK(mode) &&
+      !S_ISCHR(mode) && !S_ISBLK(mode)) {
+    return MakeError(EINVAL, "mode {:#o} has no valid file type", mode);
+  }
+  if (file.shard_count > kMaxShardCount || std::popcount(file.shard_count) > 1) {
+    return MakeError(EINVAL, "shard_count is {}, and must be a power of two up to {}", file.shard_count,
+                     kMaxShardCount);
+  }
+  if (S_ISLNK(mode) && file.symlink_target.empty())
+    return MakeError(ENOENT, "the symbolic link target is empty");
+  return MakeResult(file.symlink_target.size() > kMaxPathBytes ? ENAMETOOLONG : 0);
+}
+
+Task<Result<FileId>> AllocateFileId(Session& session, const Key& entry_key, const NewFile& file) {
+  if (!S_ISDIR(file.mode)) co_return co_await session.file_ids.Allocate(GetSlot(entry_key));
+  const uint32_t shard_count = file.shard_count != 0 ? file.shard_count : GetShardCount(GetFileId(entry_key));
+  CO_ASSIGN_OR_RETURN(const FileId file_id,
+                      co_await session.file_ids.Allocate(GetSlot(entry_key), shard_count));
+  // A directory that cannot be materialized is refused before it commits.
+  for (const Key& key : MakeGuardKeys(file_id))
+    CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(key).WaitForQuorum());
+  co_return file_id;
+}
+
+}  // namespace
+
+Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
+                                const NewFile& file) {
+  CO_RETURN_IF_ERROR(CheckNewFile(file));
+  CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
+  if (IsDotName(location.name)) co_return MakeError(EEXIST);
+  const Key key = MakeEntryKey(location.directory_id, location.name);
+  CO_ASSIGN_OR_RETURN(const FileId file_id, co_await AllocateFileId(session, key, file));
+  const Link link{file_id, session.proposer.MakeOperationId(), file.mode & S_IFMT};
+  Creation creation{MakeInode(credentials, *directory, file.mode, session.scheduler.GetWallTime()),
+                    session.proposer.MakeBallot(MakeInodeKey(file_id))};
+  creation.inode.link_ids = {link.id};
+  creation.inode.device = file.device;
+  creation.inode.symlink_target = file.symlink_target;
+  creation.inode.size = file.symlink_target.size();
+  if (link.IsDirectory()) creation.inode.parent_id = location.directory_id;
+
+  session.proposer.AssumeOwnership(MakeInodeKey(file_id), creation.ballot);
+  CO_RETURN_IF_ERROR(co_await UpdateEntry(
+      session, key, std::nullopt, [&](Proposal& proposal, const Entry& entry) -> Result<> {
+        if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
+        if (entry.link) return MakeError(EEXIST);
+        RETURN_IF_ERROR(CheckPermission(credentials, *directory, W_OK));
+        if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsRoot(credentials)) return MakeError(EPERM);
+        RETURN_IF_ERROR(proposal.RequireSpace());
+        Entry& created = ModifyEntry(session, proposal);
+        created.link = link;
+        created.creation = creation;
+        return {};
+      }));
+  const Attributes attributes = MakeAttributes(file_id, creation.inode);
+  session.local_creations.emplace(file_id, LocalCreation{key, std::move(creation)});
+  session.settle_queue.AddCreation(file_id);
+  co_return attributes;
+}
+
+}  // namespace mendfs

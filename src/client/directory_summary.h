@@ -1,0 +1,14 @@
+// A directory's times and link count, which its shards keep so that a create never touches its inode.
+#pragma once
+
+#include "client/session.h"
+
+namespace mendfs {
+
+// Shows this session's own changes at once, and those of others within a lease duration. Skips shards that
+// have no quorum.
+Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id);
+
+void ApplyDirectorySummary(const ShardSummary& summary, const Inode& directory, Attributes& attributes);
+
+}  // namespace mendfs

@@ -1,0 +1,144 @@
+#include "client/extent_edits.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "client/pages.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+// A merge starts in the background at the first count, and writers wait for it at the second.
+constexpr size_t kMergeEditCount = 24;
+constexpr size_t kMaxEditCount = 96;
+constexpr size_t kMaxPageExtentCount = 512;
+// At least 4 million extents, in an inode of under 1 MiB.
+constexpr size_t kMaxPageCount = 16384;
+
+struct MergedPage {
+  Page page;
+  Buffer bytes;  // Empty if the page is unchanged.
+};
+
+// Splits the extents of one page range evenly into as few pages as hold them.
+void AppendPages(std::vector<MergedPage>& pages, uint64_t begin, std::span<const Extent> extents) {
+  for (size_t count = (extents.size() + kMaxPageExtentCount - 1) / kMaxPageExtentCount; count > 0; --count) {
+    const std::span<const Extent> part = extents.first(extents.size() / count);
+    Page page{.begin = begin};
+    for (const Extent& extent : part) page.data_bytes += extent.range.end - extent.range.begin;
+    pages.push_back({page, Buffer::Adopt(Encode(Extents(part.begin(), part.end())))});
+    begin = part.back().range.end;
+    extents = extents.subspan(part.size());
+  }
+}
+
+Task<Result<std::vector<MergedPage>>> MergePages(Session& session, const Key& key, const ExtentMap& map) {
+  const auto is_edited = [&](size_t index) {
+    return std::ranges::any_of(
+        map.edits, [&](const Extent& edit) { return edit.range.Overlaps(map.GetPageRange(index)); });
+  };
+  const auto is_replaced = [&](size_t index) {
+    const ByteRange range = map.GetPageRange(index);
+    return std::ranges::any_of(map.edits, [&](const Extent& edit) {
+      return edit.range.begin <= range.begin && range.end <= edit.range.end;
+    });
+  };
+  std::vector<size_t> needed_indexes;
+  for (size_t index = 0; index < map.GetPageCount(); ++index) {
+    if (is_edited(index) && !is_replaced(index)) needed_indexes.push_back(index);
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<PagePointer> loaded,
+                      co_await LoadPages(session, key, map, needed_indexes));
+  auto next_loaded = loaded.begin();
+  std::vector<MergedPage> pages;
+  for (size_t index = 0; index < map.GetPageCount(); ++index) {
+    const ByteRange range = map.GetPageRange(index);
+    if (is_edited(index)) {
+      const auto old_extents = is_replaced(index) ? std::span<const Extent>() : **next_loaded++;
+      AppendPages(pages, range.begin, ResolveExtents(old_extents, map.edits, range));
+    } else {
+      pages.push_back({map.pages[index]});
+    }
+  }
+  co_return pages;
+}
+
+// Writers only append edits, so they do not conflict with a merge of the earlier ones.
+Task<Result<>> MergeEdits(Session& session, FileId file_id) {
+  CO_ASSIGN_OR_RETURN(const InodePointer base, co_await ReadInode(session, file_id));
+  const ExtentMap& base_map = base->extent_map;
+  if (base_map.edits.size() < kMergeEditCount) co_return {};
+  const Result<std::vector<MergedPage>> pages = co_await MergePages(session, MakeInodeKey(file_id), base_map);
+  if (!pages) co_return MakeError(EAGAIN, "{}", pages.error().message);
+  CountBranch("edits merged");
+  co_return MarkNotApplied(
+      co_await UpdateInode(session, file_id, [&](Proposal& proposal, const Inode& inode) -> Result<> {
+        if (inode.extent_map.generation != base_map.generation) return {};
+        ExtentMap& map = ModifyInode(proposal).extent_map;
+        map.pages.clear();
+        for (const auto& [page, bytes] : *pages) {
+          map.pages.push_back(page);
+          if (bytes.GetSize() > 0) map.pages.back().blob = proposal.AddBlob(bytes);
+        }
+        map.edits.erase(map.edits.begin(), map.edits.begin() + std::ssize(base_map.edits));
+        ++map.generation;
+        if (!base_map.pages.empty()) proposal.MarkFreesBlobs();
+        return {};
+      }));
+}
+
+// Does nothing if this session is merging the file already.
+Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
+  if (!session.merging_files.insert(file_id).second) co_return {};
+  Result<> result = co_await MergeEdits(session, file_id);
+  session.merging_files.erase(file_id);
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<>> EditFile(Session& session, FileId file_id,
+                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator) {
+  co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
+    size_t edit_count = 0;
+    const Result<> result =
+        co_await UpdateInode(session, file_id, [&](Proposal& proposal, const Inode& inode) -> Result<> {
+          const ExtentMap& map = inode.extent_map;
+          if (map.edits.size() >= kMaxEditCount) return MakeError(EAGAIN);
+          RETURN_IF_ERROR(mutator(proposal, inode));
+          edit_count = map.edits.size();
+          return {};
+        });
+    if (HasErrorCode(result, EAGAIN)) CO_RETURN_IF_ERROR(co_await MergeEditsOnce(session, file_id));
+    if (result && edit_count >= kMergeEditCount)
+      session.background_tasks.Spawn(MergeEditsOnce(session, file_id));
+    co_return result;
+  });
+}
+
+Result<> CheckExtentLimit(const Inode& inode) {
+  if (inode.extent_map.pages.size() < kMaxPageCount) return {};
+  return MakeError(EFBIG, "the file has reached the limit of {} pages of extents", kMaxPageCount);
+}
+
+void AddDataEdit(Proposal& proposal, uint64_t offset, Buffer bytes) {
+  Inode& inode = ModifyInode(proposal);
+  const ByteRange range{offset, offset + bytes.GetSize()};
+  if (offset < inode.size) proposal.MarkFreesBlobs();
+  inode.extent_map.edits.push_back({range, proposal.AddBlob(std::move(bytes))});
+  inode.size = std::max(inode.size, range.end);
+}
+
+void AddHoleEdit(Proposal& proposal, ByteRange range) {
+  Inode& inode = ModifyInode(proposal);
+  if (range.begin >= std::min(range.end, inode.size)) return;
+  proposal.MarkFreesBlobs();
+  if (range.begin == 0 && range.end >= inode.size) {
+    inode.extent_map = {.generation = inode.extent_map.generation + 1};
+  } else {
+    inode.extent_map.edits.push_back({range});
+  }
+}
+
+}  // namespace mendfs

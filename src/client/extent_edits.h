@@ -1,0 +1,19 @@
+// Changes of a file's content, and the merging of their edits into pages.
+#pragma once
+
+#include "client/inodes.h"
+
+namespace mendfs {
+
+// Like UpdateInode for a mutator that may add one edit. Keeps the number of unmerged edits bounded.
+Task<Result<>> EditFile(Session& session, FileId file_id,
+                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator);
+
+// Fails with EFBIG if the file is too fragmented to take more data.
+Result<> CheckExtentLimit(const Inode& inode);
+// Extends the file if needed. REQUIRES: 1 byte to kMaxAtomicBytes.
+void AddDataEdit(Proposal& proposal, uint64_t offset, Buffer bytes);
+// Leaves the size unchanged.
+void AddHoleEdit(Proposal& proposal, ByteRange range);
+
+}  // namespace mendfs

@@ -1,0 +1,66 @@
+#include "client/inodes.h"
+
+#include "client/materialize.h"
+
+namespace mendfs {
+namespace {
+
+tl::unexpected<Error> MakeDeletedError(FileId file_id) {
+  return MakeError(ESTALE, "file {} has been deleted", file_id);
+}
+
+}  // namespace
+
+Task<Result<InodePointer>> ReadInode(Session& session, FileId file_id) {
+  CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                      co_await session.reader.Read(MakeInodeKey(file_id), {.is_cacheable = true}));
+  const Inode* inode = snapshot->value.FindInode();
+  if (inode == nullptr) co_return MakeDeletedError(file_id);
+  co_return InodePointer(snapshot, inode);
+}
+
+Task<Result<>> UpdateInode(Session& session, FileId file_id,
+                           absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator) {
+  const auto update = [&](Proposal& proposal) -> Result<> {
+    // The first write of a new file materializes it in the same accept.
+    const LocalCreation* local =
+        proposal.GetValue().HasContent() ? nullptr : FindUnmaterialized(session, file_id);
+    if (local != nullptr && !S_ISDIR(local->creation.inode.mode) &&
+        proposal.GetValue().fence < local->creation.ballot.clock) {
+      proposal.Modify().content = local->creation.inode;
+    }
+    const Inode* inode = proposal.GetValue().FindInode();
+    return inode != nullptr ? mutator(proposal, *inode) : MakeDeletedError(file_id);
+  };
+  const bool was_unmaterialized = FindUnmaterialized(session, file_id) != nullptr;
+  Result<> result = co_await session.proposer.Update(MakeInodeKey(file_id), update);
+  if (was_unmaterialized && HasErrorCode(result, ESTALE)) {
+    CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
+    result = co_await session.proposer.Update(MakeInodeKey(file_id), update);
+  }
+  if (result) MarkMaterialized(session, file_id);
+  co_return result;
+}
+
+Attributes MakeAttributes(FileId file_id, const Inode& inode) {
+  const size_t link_count = inode.link_ids.size() * (S_ISDIR(inode.mode) ? 2 : 1);
+  return {.file_id = file_id,
+          .mode = inode.mode,
+          .user_id = inode.user_id,
+          .group_id = inode.group_id,
+          .link_count = static_cast<uint32_t>(link_count),
+          .size = inode.size,
+          .allocated_bytes = inode.GetAllocatedBytes(),
+          .device = inode.device,
+          .access_time = inode.access_time,
+          .modification_time = inode.modification_time,
+          .change_time = inode.change_time};
+}
+
+Result<> CheckRegularFile(const Inode& inode) {
+  if (S_ISREG(inode.mode)) return {};
+  return MakeError(S_ISDIR(inode.mode) ? EISDIR : EINVAL, "the file is not a regular file");
+}
+
+}  // namespace mendfs

@@ -1,0 +1,28 @@
+// Reads and updates of inode registers.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+
+#include "client/session.h"
+
+namespace mendfs {
+
+using InodePointer = std::shared_ptr<const Inode>;
+
+// Both fail with ESTALE if the inode has been deleted.
+Task<Result<InodePointer>> ReadInode(Session& session, FileId file_id);
+// The mutator calls ModifyInode to change the inode.
+Task<Result<>> UpdateInode(Session& session, FileId file_id,
+                           absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator);
+
+inline Inode& ModifyInode(Proposal& proposal) { return std::get<Inode>(proposal.Modify().content); }
+
+// The attributes of a directory omit the times and link count of its shards.
+Attributes MakeAttributes(FileId file_id, const Inode& inode);
+
+// Fails with EISDIR or EINVAL.
+Result<> CheckRegularFile(const Inode& inode);
+
+}  // namespace mendfs

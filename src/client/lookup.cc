@@ -1,0 +1,41 @@
+// Resolves one name.
+#include "base/test_hooks.h"
+#include "client/entries.h"
+#include "client/operations.h"
+
+namespace mendfs {
+
+Task<Result<DirectoryEntry>> LookUpEntry(Session& session, const Credentials& credentials,
+                                         const Location& location, LookupPurpose purpose) {
+  CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
+  if (IsDotName(location.name)) {
+    co_return DirectoryEntry{location.name,
+                             location.name == "." ? location.directory_id : directory->parent_id, S_IFDIR};
+  }
+  const ReadOptions options{.is_cacheable = true, .prepares_if_unused = purpose == LookupPurpose::kCreate};
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<Link> link,
+      co_await ResolveEntry(session, MakeEntryKey(location.directory_id, location.name), options));
+  if (!link) co_return MakeError(ENOENT);
+  co_return DirectoryEntry{location.name, link->file_id, link->type};
+}
+
+Task<Result<Attributes>> LookUp(Session& session, const Credentials& credentials, const Location& location,
+                                LookupPurpose purpose) {
+  for (FileId deleted_file_id = 0;;) {
+    CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
+                        co_await LookUpEntry(session, credentials, location, purpose));
+    if (entry.file_id == deleted_file_id) {
+      co_return MakeError(IsDotName(location.name) ? ENOENT : EIO, "{:?} names the deleted file {}",
+                          location.name, entry.file_id);
+    }
+    if (!S_ISDIR(entry.type)) co_await session.settle_queue.Flush(entry.file_id);
+    const Result<InodePointer> inode = co_await ReadInode(session, entry.file_id);
+    if (inode) co_return MakeAttributes(entry.file_id, **inode);
+    if (inode.error().code != ESTALE) co_return tl::unexpected(inode.error());
+    CountBranch("name resolved again after its inode was deleted");
+    deleted_file_id = entry.file_id;
+  }
+}
+
+}  // namespace mendfs

@@ -1,0 +1,93 @@
+#include "client/materialize.h"
+
+#include "base/task_group.h"
+#include "base/test_hooks.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+// An empty register is either new or deleted. Deletion raises the fence above the creation's clock, and so
+// does any later tombstone drop on the set; in that case the entry tells, because it sheds the creation
+// first.
+Task<Result<>> MaterializeKey(Session& session, Key key, const Key& entry_key, FileId file_id,
+                              const Creation& creation) {
+  Clock fence_limit = creation.ballot.clock;
+  co_return co_await RetryWhile(session.cluster, ESTALE, [&]() -> Task<Result<>> {
+    Clock fence = 0;
+    const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+      if (proposal.GetValue().HasContent()) return {};
+      fence = proposal.GetValue().fence;
+      if (fence >= fence_limit) return MakeError(ESTALE);
+      if (GetKind(key) == KeyKind::kGuard) {
+        proposal.Modify().content = Guard{};
+      } else {
+        proposal.Modify().content = creation.inode;
+      }
+      return {};
+    });
+    if (!HasErrorCode(result, ESTALE)) co_return MarkNotApplied(result);
+    CountBranch("late materialization checks the entry");
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session.reader.Read(entry_key));
+    const Entry& entry = snapshot->value.GetEntry();
+    if (!entry.creation || !entry.link || entry.link->file_id != file_id) co_return {};
+    fence_limit = fence + 1;
+    co_return result;
+  });
+}
+
+}  // namespace
+
+Task<Result<>> Materialize(Session& session, const Key& entry_key, FileId file_id, const Creation& creation) {
+  if (IsKnownMaterialized(session, file_id)) co_return {};
+  const Key inode_key = MakeInodeKey(file_id);
+  session.cluster.clock.Observe(creation.ballot.clock);
+  session.cluster.GetSetOfKey(inode_key).ObserveEpoch(creation.ballot.epoch);
+  if (creation.ballot.proposer != session.proposer.GetId()) {
+    // A read does not preempt the creator.
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session.reader.Read(inode_key));
+    if (snapshot->value.HasContent()) co_return {};
+    CountBranch("materialization by another client");
+  }
+  if (S_ISDIR(creation.inode.mode)) {
+    TaskGroup guards(session.scheduler);
+    for (const Key& key : MakeGuardKeys(file_id))
+      guards.Spawn(MaterializeKey(session, key, entry_key, file_id, creation));
+    CO_RETURN_IF_ERROR(co_await guards.Join());
+  }
+  CO_RETURN_IF_ERROR(co_await MaterializeKey(session, inode_key, entry_key, file_id, creation));
+  MarkMaterialized(session, file_id);
+  co_return {};
+}
+
+Task<Result<>> MaterializeLocalCreation(Session& session, FileId file_id) {
+  const LocalCreation* unmaterialized = FindUnmaterialized(session, file_id);
+  if (unmaterialized == nullptr) co_return {};
+  const LocalCreation local = *unmaterialized;
+  co_return co_await Materialize(session, local.entry_key, file_id, local.creation);
+}
+
+const LocalCreation* FindUnmaterialized(const Session& session, FileId file_id) {
+  const auto local = session.local_creations.find(file_id);
+  return local != session.local_creations.end() && !local->second.is_materialized ? &local->second : nullptr;
+}
+
+bool IsKnownMaterialized(const Session& session, FileId file_id) {
+  const auto local = session.local_creations.find(file_id);
+  return local != session.local_creations.end() && local->second.is_materialized;
+}
+
+void MarkMaterialized(Session& session, FileId file_id) {
+  const auto local = session.local_creations.find(file_id);
+  if (local != session.local_creations.end()) local->second.is_materialized = true;
+}
+
+void DeleteContent(Session& session, Proposal& proposal) {
+  Value& value = proposal.Modify();
+  value.content = {};
+  value.intent.reset();
+  value.fence = session.cluster.clock.Tick();
+  proposal.MarkFreesBlobs();
+}
+
+}  // namespace mendfs

@@ -1,0 +1,55 @@
+#include "client/pages.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "register/blob_fetch.h"
+
+namespace mendfs {
+namespace {
+
+// Up to about 32 KiB each.
+constexpr size_t kMaxCachedPageCount = 1024;
+constexpr Duration kCachedPageLifetime = 1min;
+
+}  // namespace
+
+Task<Result<std::vector<PagePointer>>> LoadPages(Session& session, const Key& inode_key, const ExtentMap& map,
+                                                 std::span<const size_t> page_indexes) {
+  if (map.pages.empty()) co_return std::vector(page_indexes.size(), std::make_shared<const Extents>());
+  const TimePoint now = session.scheduler.GetTime();
+  session.pages.Evict(now, kCachedPageLifetime, kMaxCachedPageCount, SIZE_MAX,
+                      [](const std::string&, const PagePointer&) { return true; });
+  std::vector<PagePointer> pages;
+  std::vector<BlobId> missing_ids;
+  for (const size_t index : page_indexes) {
+    pages.push_back(session.pages.Touch(MakeBlobKey(inode_key, map.pages[index].blob), now));
+    if (pages.back() == nullptr) missing_ids.push_back(map.pages[index].blob);
+  }
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<Buffer> blobs,
+      co_await FetchWholeBlobs(session.cluster.GetSetOfKey(inode_key), inode_key, missing_ids));
+  for (size_t index = 0; index < blobs.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(Extents extents, DecodePage(blobs[index].GetView()));
+    const auto page = std::make_shared<const Extents>(std::move(extents));
+    *std::ranges::find(pages, nullptr) = page;
+    session.pages.Touch(MakeBlobKey(inode_key, missing_ids[index]), now) = page;
+  }
+  co_return pages;
+}
+
+Task<Result<Extents>> LoadExtents(Session& session, const Key& inode_key, const ExtentMap& map,
+                                  ByteRange range) {
+  if (map.pages.empty()) co_return ResolveExtents({}, map.edits, range);
+  const size_t first_index = map.FindPage(range.begin);
+  std::vector<size_t> page_indexes(map.FindPage(range.end - 1) - first_index + 1);
+  std::iota(page_indexes.begin(), page_indexes.end(), first_index);
+  CO_ASSIGN_OR_RETURN(const std::vector<PagePointer> pages,
+                      co_await LoadPages(session, inode_key, map, page_indexes));
+  Extents extents;
+  for (const PagePointer& page : pages)
+    std::ranges::copy(ResolveExtents(*page, {}, range), std::back_inserter(extents));
+  co_return ResolveExtents(extents, map.edits, range);
+}
+
+}  // namespace mendfs

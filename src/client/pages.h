@@ -1,0 +1,21 @@
+// Loads the pages of extent maps through the session's cache.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "client/session.h"
+
+namespace mendfs {
+
+using PagePointer = std::shared_ptr<const Extents>;
+
+// Both fail like FetchBlobs, which can also mean that a newer map has replaced the pages.
+Task<Result<std::vector<PagePointer>>> LoadPages(Session& session, const Key& inode_key, const ExtentMap& map,
+                                                 std::span<const size_t> page_indexes);
+// Returns the data extents within `range`, which must not be empty.
+Task<Result<Extents>> LoadExtents(Session& session, const Key& inode_key, const ExtentMap& map,
+                                  ByteRange range);
+
+}  // namespace mendfs

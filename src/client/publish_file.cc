@@ -1,0 +1,104 @@
+// Writes a file as an orphan and then links it. A small file takes two rounds to disk.
+#include "base/task_group.h"
+#include "client/extent_edits.h"
+#include "client/link.h"
+#include "client/operations.h"
+#include "client/permissions.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kFirstAcceptChunkCount = 4;
+constexpr size_t kMaxConcurrentWrites = 8;
+
+// Cuts the content into chunks of at most one blob.
+class ChunkReader {
+ public:
+  explicit ChunkReader(const ContentSource& read_content) : read_content_(read_content) {}
+
+  // Returns an empty chunk at the end.
+  Task<Result<Buffer>> ReadChunk() {
+    if (rest_.GetSize() == 0) {
+      CO_ASSIGN_OR_RETURN(rest_, co_await read_content_());
+    }
+    Buffer chunk = rest_.Slice(0, kMaxAtomicBytes);
+    rest_ = rest_.Slice(chunk.GetSize());
+    co_return chunk;
+  }
+
+ private:
+  const ContentSource& read_content_;
+  Buffer rest_;
+};
+
+Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileId file_id, Buffer chunk,
+                                    uint64_t& size) {
+  const Credentials root;  // Keeps the setuid and setgid bits.
+  TaskGroup writes(session.scheduler);
+  Result<> result;
+  const auto write_chunk = [&](uint64_t offset, Buffer bytes) -> Task<> {
+    const Result<uint64_t> written =
+        MarkNotApplied(co_await Write(session, root, file_id, offset, std::move(bytes)));
+    if (!written) result = tl::unexpected(written.error());
+  };
+  while (result && chunk.GetSize() > 0) {
+    writes.Spawn(write_chunk(std::exchange(size, size + chunk.GetSize()), chunk));
+    co_await writes.WaitUntilBelow(kMaxConcurrentWrites);
+    const Result<Buffer> next_chunk = co_await reader.ReadChunk();
+    if (!next_chunk) result = tl::unexpected(next_chunk.error());
+    chunk = next_chunk.value_or(Buffer());
+  }
+  co_await writes.WaitUntilBelow(1);
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<Attributes>> PublishFile(Session& session, const Credentials& credentials,
+                                     const Location& location, uint32_t permissions, RenameMode mode,
+                                     const ContentSource& read_content) {
+  LinkRequest request{.mode = mode, .is_first_link = true};
+  CO_ASSIGN_OR_RETURN(request.directory, co_await OpenParent(session, credentials, location));
+  CO_RETURN_IF_ERROR(CheckPermission(credentials, *request.directory, W_OK));
+  if (IsDotName(location.name)) co_return MakeError(EISDIR);
+  request.entry_key = MakeEntryKey(location.directory_id, location.name);
+
+  ChunkReader reader(read_content);
+  std::vector<Buffer> first_chunks;
+  CO_ASSIGN_OR_RETURN(Buffer chunk, co_await reader.ReadChunk());
+  while (chunk.GetSize() > 0 && first_chunks.size() < kFirstAcceptChunkCount) {
+    first_chunks.push_back(chunk);
+    CO_ASSIGN_OR_RETURN(chunk, co_await reader.ReadChunk());
+  }
+  const bool is_complete = chunk.GetSize() == 0;
+  CO_ASSIGN_OR_RETURN(request.file_id, co_await session.file_ids.Allocate(GetSlot(request.entry_key)));
+  const std::shared_ptr<void> handle = session.KeepOpen(request.file_id);
+  const Key inode_key = MakeInodeKey(request.file_id);
+  session.proposer.AssumeOwnership(inode_key, session.proposer.MakeBallot(inode_key));
+  if (is_complete) session.proposer.StartPrepare(request.entry_key);
+
+  std::optional<Link> link;
+  Attributes attributes;
+  CO_RETURN_IF_ERROR(
+      MarkNotApplied(co_await session.proposer.Update(inode_key, [&](Proposal& proposal) -> Result<> {
+        RETURN_IF_ERROR(proposal.RequireSpace());
+        proposal.Modify().content =
+            MakeInode(credentials, *request.directory, S_IFREG | (permissions & ALLPERMS),
+                      session.scheduler.GetWallTime());
+        for (const Buffer& bytes : first_chunks) AddDataEdit(proposal, ModifyInode(proposal).size, bytes);
+        if (is_complete) link = AnnounceLink(session, proposal, request);
+        attributes = MakeAttributes(request.file_id, ModifyInode(proposal));
+        return {};
+      })));
+  if (!is_complete) {
+    CO_RETURN_IF_ERROR(
+        co_await WriteRemainingChunks(session, reader, request.file_id, chunk, attributes.size));
+    CO_ASSIGN_OR_RETURN(attributes, co_await GetAttributes(session, request.file_id));
+  }
+  CO_RETURN_IF_ERROR(co_await LinkFile(session, credentials, request, link));
+  attributes.link_count = 1;
+  co_return attributes;
+}
+
+}  // namespace mendfs

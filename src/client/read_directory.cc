@@ -1,0 +1,117 @@
+// Lists a directory shard by shard, from two replicas each. A listing is complete or an error, never short.
+#include <algorithm>
+#include <map>
+
+#include "base/task_group.h"
+#include "client/entries.h"
+#include "client/operations.h"
+#include "rpc/call.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+// Small directories are listed in one round, by scanning all shards at once.
+constexpr uint32_t kFirstPageRowCount = 128;
+constexpr size_t kMaxConcurrentResolutions = 64;
+
+struct ShardPage {
+  // The snapshot is null if the replicas disagree. Keys that both hold as absent are left out.
+  std::vector<std::pair<Key, SnapshotPointer>> candidates;
+  std::optional<Key> next_key;
+};
+
+Result<ShardPage> MergeReplies(const std::vector<const ScanReply*>& replies) {
+  ShardPage page;
+  std::map<std::string_view, std::array<const Record*, kQuorumSize>> records;
+  for (size_t index = 0; index < kQuorumSize; ++index) {
+    const std::optional<Key>& next_key = replies[index]->next_key;
+    if (next_key && (!page.next_key || *next_key < *page.next_key)) page.next_key = next_key;
+    for (const ScanRow& row : replies[index]->rows) records[row.key][index] = &row.record;
+  }
+  for (const auto& [key, pair] : records) {
+    if (page.next_key && key >= *page.next_key) break;
+    const bool is_agreed = pair[0] != nullptr && pair[1] != nullptr && pair[0]->version == pair[1]->version;
+    for (const Record* record : std::span(pair).first(is_agreed ? 1 : kQuorumSize)) {
+      if (record == nullptr) continue;
+      ASSIGN_OR_RETURN(Value value, DecodeValue(key, record->value));
+      if (value.IsTombstone()) continue;
+      page.candidates.emplace_back(
+          key, is_agreed ? std::make_shared<Snapshot>(record->version, std::move(value)) : nullptr);
+      break;
+    }
+  }
+  return page;
+}
+
+Task<Result<>> ScanShard(Session& session, Key guard_key, const std::string& first_name, uint32_t row_limit,
+                         ShardPage& page) {
+  ReplicaSet& set = session.cluster.GetSetOfKey(guard_key);
+  const Key prefix = GetEntryPrefix(guard_key);
+  Retry retry(session.cluster);
+  do {
+    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+    Call call(set, ScanRequest{prefix + first_name, GetPrefixEnd(prefix), row_limit});
+    if (!co_await call.GatherQuorum({set.OrderReplicas(session.scheduler.DrawRandom())})) continue;
+    std::vector<const ScanReply*> replies;
+    for (const std::optional<ScanReply>& reply : call.replies) {
+      if (reply) replies.push_back(&*reply);
+    }
+    CO_ASSIGN_OR_RETURN(page, MergeReplies(replies));
+    co_return {};
+  } while (co_await retry.BackOff());
+  co_return set.MakeNoQuorumError();
+}
+
+Task<Result<>> ResolveCandidate(Session& session, const Key& key, SnapshotPointer snapshot,
+                                DirectoryEntry& entry) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Link> link,
+                      co_await ResolveEntry(session, key, {}, std::move(snapshot)));
+  if (link) entry = {std::string(GetName(key)), link->file_id, link->type};
+  co_return {};
+}
+
+Task<Result<std::vector<DirectoryEntry>>> ReadPage(Session& session, FileId directory_id,
+                                                   DirectoryCursor& cursor) {
+  const bool is_within_shard = !cursor.next_name.empty();
+  std::vector<ShardPage> pages(is_within_shard ? 1 : GetShardCount(directory_id) - cursor.shard_index);
+  TaskGroup steps(session.scheduler);
+  for (uint32_t index = 0; index < pages.size(); ++index) {
+    steps.Spawn(ScanShard(session, MakeGuardKey(directory_id, cursor.shard_index + index), cursor.next_name,
+                          is_within_shard ? kMaxBatchCount : kFirstPageRowCount, pages[index]));
+  }
+  CO_RETURN_IF_ERROR(co_await steps.Join());
+
+  DirectoryCursor next_cursor{cursor.shard_index};
+  std::vector<std::pair<Key, SnapshotPointer>> candidates;
+  for (ShardPage& page : pages) {
+    std::ranges::move(page.candidates, std::back_inserter(candidates));
+    if (page.next_key) {
+      next_cursor.next_name = GetName(*page.next_key);
+      break;
+    }
+    ++next_cursor.shard_index;
+  }
+  std::vector<DirectoryEntry> entries(candidates.size());
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    co_await steps.WaitUntilBelow(kMaxConcurrentResolutions);
+    steps.Spawn(ResolveCandidate(session, candidates[index].first, candidates[index].second, entries[index]));
+  }
+  CO_RETURN_IF_ERROR(co_await steps.Join());
+  std::erase_if(entries, [](const DirectoryEntry& entry) { return entry.name.empty(); });
+  cursor = std::move(next_cursor);
+  co_return entries;
+}
+
+}  // namespace
+
+Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(Session& session, FileId directory_id,
+                                                        DirectoryCursor& cursor) {
+  std::vector<DirectoryEntry> entries;
+  while (entries.empty() && cursor.shard_index < GetShardCount(directory_id)) {
+    CO_ASSIGN_OR_RETURN(entries, co_await ReadPage(session, directory_id, cursor));
+  }
+  co_return entries;
+}
+
+}  // namespace mendfs

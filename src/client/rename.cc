@@ -1,0 +1,134 @@
+// Rename, within and across sets: an intent on the source, and then the commit on the destination.
+#include "base/test_hooks.h"
+#include "client/commit.h"
+#include "client/operations.h"
+#include "client/permissions.h"
+#include "client/settle.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+// The walk to the root can only cycle after the move lock was lost, and then the commit is fenced.
+constexpr int kMaxDirectoryDepth = 65536;
+
+// Takes over from the previous move only after that is decided and settled. Returns the move's sequence
+// number.
+Task<Result<uint64_t>> TakeMoveLock(Session& session, const Intent& intent) {
+  const Key key = MakeMoveLockKey();
+  uint64_t sequence = 0;
+  CO_RETURN_IF_ERROR(co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
+    std::optional<Intent> holder;
+    const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+      holder = proposal.GetValue().intent;
+      if (holder) return MakeError(EAGAIN);
+      proposal.Modify().intent = intent;
+      sequence = ++proposal.Modify().GetOrCreate<Counter>().count;
+      return {};
+    });
+    if (HasErrorCode(result, EAGAIN) && holder)
+      CO_RETURN_IF_ERROR(co_await ResolveIntent(session, key, *holder));
+    co_return MarkNotApplied(result);
+  }));
+  co_return sequence;
+}
+
+// Returns the errno that the move must fail with, or 0. REQUIRES: the caller holds the move lock.
+Task<Result<int>> CheckAncestors(Session& session, FileId moved_id, FileId new_parent_id) {
+  FileId ancestor_id = new_parent_id;
+  for (int depth = 0; ancestor_id != kRootId && IsEnabled(SafetyRule::kMoveChecksAncestors); ++depth) {
+    if (ancestor_id == moved_id) co_return EINVAL;
+    if (depth == kMaxDirectoryDepth) co_return ELOOP;
+    const Result<InodePointer> ancestor = co_await ReadInode(session, ancestor_id);
+    if (HasErrorCode(ancestor, ESTALE) || (ancestor && (*ancestor)->link_ids.empty())) co_return ENOENT;
+    CO_RETURN_IF_ERROR(ancestor);
+    ancestor_id = (*ancestor)->parent_id;
+  }
+  co_return 0;
+}
+
+struct RenameRequest {
+  Session& session;
+  const Credentials& credentials;
+  Key source_key;
+  InodePointer source_directory;
+  Key destination_key;
+  InodePointer destination_directory;
+  RenameMode mode;
+};
+
+// The checks and the lock that depend on the renamed file, which the intent now holds in place.
+Task<Result<>> PrepareCommit(const RenameRequest& request, const Intent& intent, const Link& link,
+                             EntryChange& change) {
+  Session& session = request.session;
+  CO_RETURN_IF_ERROR(
+      co_await CheckStickyBit(session, request.credentials, *request.source_directory, link.file_id));
+  const FileId new_parent_id = GetFileId(request.destination_key);
+  if (!link.IsDirectory() || GetFileId(request.source_key) == new_parent_id) co_return {};
+  if (!IsRoot(request.credentials)) {
+    const Result<Attributes> moved = co_await CheckAccess(session, request.credentials, link.file_id, W_OK);
+    if (!moved) co_return moved.error().code == ESTALE ? MakeError(ECANCELED) : tl::unexpected(moved.error());
+  }
+  CO_ASSIGN_OR_RETURN(change.receipt.move_sequence, co_await TakeMoveLock(session, intent));
+  change.receipt.intent_keys.push_back(MakeMoveLockKey());
+  CO_ASSIGN_OR_RETURN(change.error_code, co_await CheckAncestors(session, link.file_id, new_parent_id));
+  co_return {};
+}
+
+Task<Result<>> AttemptRename(const RenameRequest& request) {
+  Session& session = request.session;
+  // An intent whose commit key is unreachable would make the source unreadable too.
+  CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(request.destination_key).WaitForQuorum());
+  session.proposer.StartPrepare(request.destination_key);
+  Intent intent{.commit_key = request.destination_key};
+  Link link;
+  bool is_new_file = false;
+  const auto add_intent = [&](Proposal& proposal, const Entry& entry) -> Result<> {
+    if (!entry.link) return MakeError(ENOENT);
+    RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, W_OK));
+    link = *entry.link;
+    is_new_file = entry.creation && session.local_creations.contains(link.file_id);
+    intent.id = session.proposer.MakeOperationId();
+    ModifyEntry(session, proposal);
+    proposal.Modify().intent = intent;
+    return {};
+  };
+  CO_RETURN_IF_ERROR(
+      MarkNotApplied(co_await UpdateEntry(session, request.source_key, std::nullopt, add_intent)));
+
+  if (link.IsDirectory()) link.id = intent.id;
+  // The change time of a file that was created a moment ago is current enough to save an update of its inode.
+  const FileId renamed_file_id = is_new_file && !link.IsDirectory() ? 0 : link.file_id;
+  EntryChange change{
+      .key = request.destination_key,
+      .directory = request.destination_directory,
+      .link = link,
+      .mode = request.mode,
+      .is_directory = link.IsDirectory(),
+      .receipt = {.id = intent.id, .intent_keys = {request.source_key}, .renamed_file_id = renamed_file_id}};
+  if (const Result<> result = co_await PrepareCommit(request, intent, link, change); !result) {
+    co_await WithdrawIntents(session, change.receipt.intent_keys, intent.id);
+    co_return result;
+  }
+  co_return co_await CommitEntry(session, request.credentials, std::move(change));
+}
+
+}  // namespace
+
+Task<Result<>> Rename(Session& session, const Credentials& credentials, const Location& source,
+                      const Location& destination, RenameMode mode) {
+  RenameRequest request{.session = session, .credentials = credentials, .mode = mode};
+  CO_ASSIGN_OR_RETURN(request.source_directory, co_await OpenParent(session, credentials, source));
+  CO_ASSIGN_OR_RETURN(request.destination_directory, co_await OpenParent(session, credentials, destination));
+  if (IsDotName(source.name) || IsDotName(destination.name))
+    co_return MakeError(EINVAL, "'.' and '..' cannot be renamed");
+  request.source_key = MakeEntryKey(source.directory_id, source.name);
+  request.destination_key = MakeEntryKey(destination.directory_id, destination.name);
+  if (request.source_key == request.destination_key) {
+    CO_RETURN_IF_ERROR(co_await LookUpEntry(session, credentials, source));
+    co_return MakeResult(mode == RenameMode::kNoReplace ? EEXIST : 0);
+  }
+  co_return co_await RetryWhile(session.cluster, ECANCELED, [&] { return AttemptRename(request); });
+}
+
+}  // namespace mendfs

@@ -1,0 +1,27 @@
+#include "client/session.h"
+
+#include "client/settle.h"
+
+namespace mendfs {
+
+Session::Session(Scheduler& scheduler, Network& network, ClusterMap cluster_map, Timing timing)
+    : scheduler(scheduler),
+      cluster(scheduler, network, std::move(cluster_map), timing),
+      proposer(cluster),
+      reader(cluster, proposer),
+      file_ids(cluster, proposer),
+      open_files(*this),
+      settle_queue(*this) {
+  proposer.resolve_guard = [this](Key guard_key) { return ResolveGuard(*this, std::move(guard_key)); };
+  background_tasks.Spawn(open_files.RenewOrphans());
+  background_tasks.Spawn(settle_queue.Run());
+}
+
+Session::~Session() = default;
+
+Task<> Session::Drain() {
+  co_await settle_queue.Drain();
+  co_await reader.ReleaseLeases();
+}
+
+}  // namespace mendfs

@@ -1,0 +1,189 @@
+#include "client/settle.h"
+
+#include <algorithm>
+
+#include "base/task_group.h"
+#include "base/test_hooks.h"
+#include "client/materialize.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+Task<Result<>> ClearIntent(Session& session, Key key, OperationId id, bool is_committed) {
+  co_return co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+    const std::optional<Intent>& intent = proposal.GetValue().intent;
+    if (!intent || intent->id != id) return {};
+    Value& value = proposal.Modify();
+    value.intent.reset();
+    if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed)
+      entry->link.reset();
+    if (auto* inode = std::get_if<Inode>(&value.content); inode != nullptr && !is_committed)
+      std::erase(inode->link_ids, id);
+    return {};
+  });
+}
+
+Task<Result<>> DeleteGuard(Session& session, Key key) {
+  co_return co_await session.proposer.Update(std::move(key), [&](Proposal& proposal) -> Result<> {
+    if (proposal.GetValue().HasContent()) DeleteContent(session, proposal);
+    return {};
+  });
+}
+
+Task<Result<>> RemoveLink(Session& session, Link link, WallTime time) {
+  co_return co_await session.proposer.Update(MakeInodeKey(link.file_id), [&](Proposal& proposal) -> Result<> {
+    const auto is_removed = [&](OperationId link_id) { return link.IsDirectory() || link_id == link.id; };
+    const Inode* current = proposal.GetValue().FindInode();
+    if (current == nullptr || std::ranges::none_of(current->link_ids, is_removed)) return {};
+    auto& inode = proposal.Modify().GetOrCreate<Inode>();
+    std::erase_if(inode.link_ids, is_removed);
+    inode.change_time = std::max(inode.change_time, time);
+    return {};
+  });
+}
+
+Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id) {
+  co_return co_await session.proposer.Update(
+      MakeInodeKey(receipt.renamed_file_id), [&](Proposal& proposal) -> Result<> {
+        const Inode* inode = proposal.GetValue().FindInode();
+        if (inode == nullptr) return {};
+        if (receipt.time > inode->change_time)
+          proposal.Modify().GetOrCreate<Inode>().change_time = receipt.time;
+        if (receipt.move_sequence > inode->move_sequence) {
+          auto& moved = proposal.Modify().GetOrCreate<Inode>();
+          moved.move_sequence = receipt.move_sequence;
+          moved.parent_id = parent_id;
+        }
+        return {};
+      });
+}
+
+Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Receipt& receipt) {
+  // The new parent must be in place before the move lock, one of the intent keys, is released.
+  if (receipt.renamed_file_id != 0)
+    CO_RETURN_IF_ERROR(co_await UpdateRenamedFile(session, receipt, GetFileId(commit_key)));
+  TaskGroup steps(session.scheduler);
+  for (const Key& key : receipt.intent_keys) steps.Spawn(ClearIntent(session, key, receipt.id, true));
+  if (const std::optional<Link>& link = receipt.displaced_link) {
+    steps.Spawn(RemoveLink(session, *link, receipt.time));
+    if (link->IsDirectory()) {
+      for (const Key& key : MakeGuardKeys(link->file_id)) steps.Spawn(DeleteGuard(session, key));
+    }
+  }
+  co_return co_await steps.Join();
+}
+
+// REQUIRES: the commit key has no receipt for the intent.
+bool IsAbortedForGood(const Intent& intent, const Snapshot& commit) {
+  const std::optional<Link>& link = commit.value.GetEntry().link;
+  if (intent.required_link_id && (!link || link->id != *intent.required_link_id)) return true;
+  // The fence of a key without a record differs between replicas, so it decides nothing.
+  return commit.version.HasRecord() && commit.value.fence >= intent.id.clock;
+}
+
+// Returns the receipt if the intent has committed. Otherwise it never will.
+Task<Result<std::optional<Receipt>>> FenceIntent(Session& session, const Intent& intent) {
+  CountBranch("intent fenced");
+  std::optional<Receipt> receipt;
+  CO_RETURN_IF_ERROR(co_await session.proposer.Update(intent.commit_key, [&](Proposal& proposal) -> Result<> {
+    const Receipt* found = proposal.GetValue().GetEntry().FindReceipt(intent.id);
+    receipt = found != nullptr ? std::optional(*found) : std::nullopt;
+    if (!receipt) proposal.Modify().fence = std::max(proposal.GetValue().fence, intent.id.clock);
+    return {};
+  }));
+  co_return receipt;
+}
+
+}  // namespace
+
+Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent,
+                             std::optional<OperationId> own_id) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer commit, co_await session.reader.Read(intent.commit_key));
+  std::optional<Receipt> receipt;
+  if (const Receipt* found = commit->value.GetEntry().FindReceipt(intent.id)) {
+    receipt = *found;
+  } else if (!IsAbortedForGood(intent, *commit)) {
+    const bool is_young =
+        session.cluster.clock.GetAge(intent.id.clock) < session.cluster.timing.lock_duration;
+    if (is_young && !(own_id && *own_id < intent.id)) co_return {};
+    session.cluster.clock.Observe(intent.id.clock);
+    CO_ASSIGN_OR_RETURN(receipt, MarkNotApplied(co_await FenceIntent(session, intent)));
+  }
+  // Without a receipt the intent has either aborted, or been settled and is no longer on the key.
+  if (!receipt) co_return MarkNotApplied(co_await ClearIntent(session, key, intent.id, false));
+  co_return MarkNotApplied(co_await ApplyReceipt(session, intent.commit_key, *receipt));
+}
+
+Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId id) {
+  TaskGroup steps(session.scheduler);
+  for (const Key& key : keys) steps.Spawn(ClearIntent(session, key, id, false));
+  co_await steps.WaitUntilBelow(1);
+}
+
+Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
+  TaskGroup steps(session.scheduler);
+  for (const Receipt& receipt : receipts) steps.Spawn(ApplyReceipt(session, commit_key, receipt));
+  CO_RETURN_IF_ERROR(co_await steps.Join());
+  co_return co_await session.proposer.Update(commit_key, [&](Proposal& proposal) -> Result<> {
+    const auto is_settled = [&](const Receipt& receipt) {
+      return std::ranges::count(receipts, receipt.id, &Receipt::id) > 0;
+    };
+    if (std::ranges::any_of(proposal.GetValue().GetEntry().receipts, is_settled)) {
+      std::erase_if(proposal.Modify().GetOrCreate<Entry>().receipts, is_settled);
+    }
+    return {};
+  });
+}
+
+Task<Result<>> FinishCreation(Session& session, const Key& entry_key, FileId file_id,
+                              const Creation& creation) {
+  CO_RETURN_IF_ERROR(co_await Materialize(session, entry_key, file_id, creation));
+  co_return co_await session.proposer.Update(entry_key, [&](Proposal& proposal) -> Result<> {
+    const Entry& entry = proposal.GetValue().GetEntry();
+    if (entry.creation && entry.link && entry.link->file_id == file_id)
+      proposal.Modify().GetOrCreate<Entry>().creation.reset();
+    return {};
+  });
+}
+
+Task<Result<>> SettleValue(Session& session, const Key& key, const Value& value) {
+  const Entry& entry = value.GetEntry();
+  TaskGroup steps(session.scheduler);
+  if (entry.creation && entry.link)
+    steps.Spawn(FinishCreation(session, key, entry.link->file_id, *entry.creation));
+  if (!entry.receipts.empty()) steps.Spawn(SettleReceipts(session, key, entry.receipts));
+  if (value.intent) steps.Spawn(ResolveIntent(session, key, *value.intent));
+  co_return MarkNotApplied(co_await steps.Join());
+}
+
+Task<Result<>> SettleKey(Session& session, Key key) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session.reader.Read(key));
+  co_return co_await SettleValue(session, key, snapshot->value);
+}
+
+Task<Result<>> DeleteOrphan(Session& session, Key inode_key, OperationId last_author) {
+  co_return co_await session.proposer.Update(
+      std::move(inode_key),
+      [&](Proposal& proposal) -> Result<> {
+        const Value& value = proposal.GetValue();
+        if (value.IsOrphan() && !value.authors.empty() && value.authors.back() == last_author)
+          DeleteContent(session, proposal);
+        return {};
+      },
+      UpdateMode::kAlone);
+}
+
+Task<Result<bool>> ResolveGuard(Session& session, Key guard_key) {
+  CountBranch("guard refused an accept");
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session.reader.Read(guard_key));
+  if (const std::optional<Intent>& intent = guard->value.intent) {
+    CO_RETURN_IF_ERROR(co_await ResolveIntent(session, guard_key, *intent));
+    co_return false;
+  }
+  // The refusing replica may have missed the guard's latest change.
+  CO_RETURN_IF_ERROR(MarkNotApplied(co_await session.proposer.Repair(guard_key)));
+  co_return !guard->value.HasContent();
+}
+
+}  // namespace mendfs

@@ -1,0 +1,37 @@
+// Finishes changes that span several registers. Every step is idempotent and open to any client or server,
+// so a client that dies leaves nothing that others cannot finish.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "client/session.h"
+
+namespace mendfs {
+
+// Decides the intent found on `key` and removes it. A young, undecided intent is left to its owner, unless
+// the caller has an older intent of its own (`own_id`); the caller then finds it again and retries.
+Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent,
+                             std::optional<OperationId> own_id = {});
+
+// Removes the caller's own intents. REQUIRES: no commit of `id` can take effect. Errors are left to servers.
+Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId id);
+
+// Does what the receipts list, and then drops them from the entry.
+Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts);
+
+// Materializes the file, and then drops the creation from the entry.
+Task<Result<>> FinishCreation(Session& session, const Key& entry_key, FileId file_id,
+                              const Creation& creation);
+
+// Settles whatever `value`, a chosen value of `key`, leaves unfinished, except an orphan.
+Task<Result<>> SettleValue(Session& session, const Key& key, const Value& value);
+Task<Result<>> SettleKey(Session& session, Key key);
+
+// Deletes the inode if it is an orphan whose latest change is still `last_author`.
+Task<Result<>> DeleteOrphan(Session& session, Key inode_key, OperationId last_author);
+
+// See Proposer::resolve_guard.
+Task<Result<bool>> ResolveGuard(Session& session, Key guard_key);
+
+}  // namespace mendfs

@@ -1,0 +1,89 @@
+#include "client/settle_queue.h"
+
+#include "client/session.h"
+#include "client/settle.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxUnfinishedCount = 16384;
+
+}  // namespace
+
+SettleQueue::SettleQueue(Session& session)
+    : session_(session), work_added_(session.scheduler), work_finished_(session.scheduler) {}
+
+void SettleQueue::CountReceipt(const Key& commit_key, const Receipt& receipt, int change) {
+  unfinished_count_ += change;
+  const FileId displaced_file_id = receipt.displaced_link ? receipt.displaced_link->file_id : 0;
+  for (const FileId file_id : {GetFileId(commit_key), receipt.renamed_file_id, displaced_file_id}) {
+    if (file_id != 0 && (receipt_counts_[file_id] += change) == 0) receipt_counts_.erase(file_id);
+  }
+}
+
+void SettleQueue::AddReceipt(const Key& commit_key, Receipt receipt) {
+  if (unfinished_count_ >= kMaxUnfinishedCount) return;
+  CountReceipt(commit_key, receipt, 1);
+  receipts_[commit_key].push_back(std::move(receipt));
+  work_added_.NotifyAll();
+}
+
+void SettleQueue::AddCreation(FileId file_id) {
+  creations_.emplace_back(session_.scheduler.GetTime() + session_.cluster.timing.ownership_lifetime / 2,
+                          file_id);
+  work_added_.NotifyAll();
+}
+
+Task<> SettleQueue::Run() {
+  while (true) {
+    if (receipts_.empty() && creations_.empty()) co_await work_added_.Wait();
+    co_await session_.scheduler.Sleep(session_.cluster.timing.client_settle_delay);
+    StartBatch(session_.scheduler.GetTime());
+  }
+}
+
+void SettleQueue::StartBatch(TimePoint creation_deadline) {
+  for (auto& [key, receipts] : std::exchange(receipts_, {}))
+    tasks_.Spawn(SettleReceiptsOfKey(key, std::move(receipts)));
+  while (!creations_.empty() && creations_.front().first <= creation_deadline) {
+    const FileId file_id = creations_.front().second;
+    creations_.pop_front();
+    if (session_.local_creations.contains(file_id)) tasks_.Spawn(SettleCreation(file_id));
+  }
+}
+
+Task<> SettleQueue::SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> receipts) {
+  std::ignore = co_await SettleReceipts(session_, commit_key, receipts);
+  for (const Receipt& receipt : receipts) CountReceipt(commit_key, receipt, -1);
+  work_finished_.NotifyAll();
+}
+
+Task<> SettleQueue::SettleCreation(FileId file_id) {
+  const LocalCreation local = session_.local_creations.at(file_id);
+  ++unfinished_count_;
+  const Result<> result = co_await FinishCreation(session_, local.entry_key, file_id, local.creation);
+  // An open handle depends on the local copy until the inode exists.
+  if (result) {
+    session_.local_creations.erase(file_id);
+  } else {
+    AddCreation(file_id);
+  }
+  --unfinished_count_;
+  work_finished_.NotifyAll();
+}
+
+Task<> SettleQueue::Flush(FileId file_id) {
+  if (!Affects(file_id)) co_return;
+  StartBatch(TimePoint::min());
+  // Later receipts may keep arriving for a hot file, so the wait is bounded.
+  const TimePoint deadline = session_.scheduler.GetTime() + session_.cluster.timing.round_timeout;
+  while (Affects(file_id) && co_await work_finished_.Wait(deadline)) StartBatch(TimePoint::min());
+}
+
+Task<> SettleQueue::Drain() {
+  StartBatch(kNoDeadline);
+  const TimePoint deadline = session_.scheduler.GetTime() + session_.cluster.timing.round_timeout;
+  while (unfinished_count_ > 0 && co_await work_finished_.Wait(deadline)) StartBatch(TimePoint::min());
+}
+
+}  // namespace mendfs

@@ -1,0 +1,33 @@
+// Removes the name of a file or of an empty directory.
+#include "client/commit.h"
+#include "client/operations.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+Task<Result<>> RemoveName(Session& session, const Credentials& credentials, const Location& location,
+                          bool is_directory) {
+  CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
+  if (IsDotName(location.name))
+    co_return MakeError(!is_directory ? EISDIR : location.name == "." ? EINVAL : ENOTEMPTY);
+  co_return co_await RetryWhile(session.cluster, ECANCELED, [&] {
+    return CommitEntry(session, credentials,
+                       {.key = MakeEntryKey(location.directory_id, location.name),
+                        .directory = directory,
+                        .is_directory = is_directory,
+                        .receipt = {.id = session.proposer.MakeOperationId()}});
+  });
+}
+
+}  // namespace
+
+Task<Result<>> Unlink(Session& session, const Credentials& credentials, const Location& location) {
+  return RemoveName(session, credentials, location, false);
+}
+
+Task<Result<>> RemoveDirectory(Session& session, const Credentials& credentials, const Location& location) {
+  return RemoveName(session, credentials, location, true);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,29 @@
+// Writes and appends: one accept that carries the inode and one blob.
+#include "client/extent_edits.h"
+#include "client/operations.h"
+#include "client/permissions.h"
+
+namespace mendfs {
+
+Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, FileId file_id,
+                             std::optional<uint64_t> offset, Buffer bytes) {
+  MENDFS_CHECK(bytes.GetSize() <= kMaxAtomicBytes);
+  uint64_t written_offset = 0;
+  CO_RETURN_IF_ERROR(
+      co_await EditFile(session, file_id, [&](Proposal& proposal, const Inode& current) -> Result<> {
+        RETURN_IF_ERROR(CheckRegularFile(current));
+        written_offset = offset.value_or(current.size);
+        if (bytes.GetSize() == 0) return {};
+        if (written_offset > kMaxFileBytes - bytes.GetSize()) return MakeError(EFBIG);
+        RETURN_IF_ERROR(CheckExtentLimit(current));
+        RETURN_IF_ERROR(proposal.RequireSpace());
+        AddDataEdit(proposal, written_offset, bytes);
+        Inode& inode = ModifyInode(proposal);
+        inode.modification_time = inode.change_time = session.scheduler.GetWallTime();
+        if (!IsRoot(credentials)) ClearPrivilegeBits(inode);
+        return {};
+      }));
+  co_return written_offset;
+}
+
+}  // namespace mendfs

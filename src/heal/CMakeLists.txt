@@ -1,0 +1,1 @@
+add_module(heal mendfs_client mendfs_replica)

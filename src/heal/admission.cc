@@ -1,0 +1,118 @@
+#include "heal/admission.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/task_group.h"
+#include "base/test_hooks.h"
+#include "rpc/call.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxConcurrentReads = 128;
+
+Task<> ScanPeer(HealContext& context, size_t peer_index, const Key& begin, ScanReply& page) {
+  while (true) {
+    if (Outcome<ScanReply> reply =
+            co_await CallReplica(context.GetPeers(), peer_index, ScanRequest{.begin = begin})) {
+      page = std::move(*reply);
+      co_return;
+    }
+    co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
+  }
+}
+
+// A version that only one peer holds may or may not have been chosen with the lost disk. A read decides that
+// between the peers, with its blobs, so a learner never installs an unchosen version.
+Task<> CopyDisputedKey(HealContext& context, Key key) {
+  CountBranch("learner reads a disputed key");
+  while (true) {
+    if (const Result<SnapshotPointer> snapshot = co_await context.GetSession().reader.Read(key)) {
+      const Value& value = (*snapshot)->value;
+      context.replica.records.StoreLearned(key, {(*snapshot)->version, Encode(value)}, value, {});
+      co_return;
+    }
+    co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
+  }
+}
+
+// Copies the keys from `begin` up to the end of the shorter page. Returns where to continue.
+Task<std::optional<Key>> CopyPage(HealContext& context, Key begin) {
+  Replica& replica = context.replica;
+  const std::array<size_t, 2> peer_indexes = replica.identity.GetPeerIndexes();
+  std::array<ScanReply, 2> pages;
+  TaskGroup steps(context.scheduler);
+  for (size_t rank = 0; rank < pages.size(); ++rank) {
+    steps.Spawn(ScanPeer(context, peer_indexes[IsEnabled(SafetyRule::kLearnerCopiesBothPeers) ? rank : 0],
+                         begin, pages[rank]));
+  }
+  co_await steps.WaitUntilBelow(1);
+  context.ObservePeerClocks();
+
+  std::optional<Key> next_key;
+  std::map<std::string_view, std::array<const ScanRow*, 2>> rows;
+  for (size_t rank = 0; rank < pages.size(); ++rank) {
+    if (const std::optional<Key>& key = pages[rank].next_key; key && (!next_key || *key < *next_key))
+      next_key = key;
+    for (const ScanRow& row : pages[rank].rows) rows[row.key][rank] = &row;
+  }
+  for (const auto& [key, pair] : rows) {
+    if (next_key && key >= *next_key) break;
+    const auto [first, second] = pair;
+    if (first == nullptr || second == nullptr || first->record.version != second->record.version) {
+      co_await steps.WaitUntilBelow(kMaxConcurrentReads);
+      steps.Spawn(CopyDisputedKey(context, Key(key)));
+    } else {
+      replica.records.StoreLearned(first->key, first->record, DecodeTrusted<Value>(first->record.value),
+                                   ReplicaMask().set());
+      if (GetKind(key) == KeyKind::kGuard)
+        replica.records.UpdateShard(first->key, {std::max(first->shard_time, second->shard_time)});
+    }
+    ++replica.counters.learned_record_count;
+  }
+  co_await steps.WaitUntilBelow(1);
+  replica.records.EvictStates(2 * rows.size());
+  co_return next_key;
+}
+
+Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
+  Replica& replica = context.replica;
+  Identity& identity = replica.identity;
+  spdlog::info("rebuilding from both peers; this server does not vote until it has their registers");
+  co_await monitor.WaitForPeers(
+      2, [](const PeerHeader& header) { return header.state == ReplicaState::kVoting; });
+  identity.ChooseGeneration();
+  // In the new epoch the peers refuse old ballots, and drop no tombstone until this replica votes.
+  Clock horizon = 0;
+  co_await monitor.WaitForPeers(2, [&](const PeerHeader& header) {
+    horizon = std::max(horizon, header.horizon);
+    return header.membership.members[identity.GetReplicaIndex()].generation ==
+           identity.GetMetadata().generation;
+  });
+  identity.RaiseHorizon(horizon);
+  LogPosition previous_page_position = 0;
+  for (std::optional<Key> begin = Key(); begin;) {
+    begin = co_await CopyPage(context, *begin);
+    co_await replica.store.WaitUntilDurable(
+        std::exchange(previous_page_position, replica.store.GetPosition()));
+  }
+  replica.records.RaiseFloorToClock();
+}
+
+}  // namespace
+
+Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor) {
+  Replica& replica = context.replica;
+  if (replica.identity.GetMetadata().is_learner) co_await CopyRegisters(context, monitor);
+  // The leases that an earlier boot or incarnation granted must expire first.
+  co_await context.scheduler.Sleep(replica.timing.lease_duration);
+  co_await monitor.WaitForPeers(
+      1, [](const PeerHeader& header) { return header.state <= ReplicaState::kVoting; });
+  replica.identity.StartVoting();
+  spdlog::info("voting in epoch {}", replica.identity.GetEpoch());
+}
+
+}  // namespace mendfs

@@ -1,0 +1,37 @@
+// Copies missing blobs from the peers, in ranges that it locks in the heal domain. Only healers use that
+// domain, and they only try its locks: a second healer skips a locked range, and no foreground request ever
+// looks at it.
+#pragma once
+
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "heal/heal_context.h"
+
+namespace mendfs {
+
+class BlobCopier {
+ public:
+  explicit BlobCopier(HealContext& context) : context_(context), copy_finished_(context.scheduler) {}
+
+  // Returns true if the replica then has all the blobs. `referrer` is a local version that references them.
+  Task<bool> CopyMissingBlobs(const Key& key, Version referrer, std::span<const BlobId> blob_ids);
+  // On-access heal: a client has asked for the blob. It goes ahead of the background work.
+  Task<> CopyRequestedBlob(Key key, BlobId blob_id);
+
+ private:
+  // Returns false if the blob is present or another healer has locked it.
+  bool TryLock(const Key& key, const BlobId& blob_id);
+  Task<Result<>> CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids);
+  Task<Result<>> CopyRange(const Key& key, Version referrer, std::span<const BlobId> blob_ids);
+
+  HealContext& context_;
+  std::set<std::string> locked_blob_keys_;
+  size_t background_bytes_ = 0;
+  size_t requested_count_ = 0;
+  Signal copy_finished_;
+};
+
+}  // namespace mendfs

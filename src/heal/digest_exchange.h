@@ -1,0 +1,42 @@
+// Register heal. A replica reports the versions that it has marked pending for a peer. A match clears the
+// mark; a peer that is behind fetches the chosen versions; an unchosen one is repaired with a Paxos round.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "heal/heal_context.h"
+
+namespace mendfs {
+
+class DigestExchange {
+ public:
+  explicit DigestExchange(HealContext& context) : context_(context), sweep_finished_(context.scheduler) {}
+
+  Task<> Run(size_t peer_index);
+  // See HealStage::kRecords. Returns false if a peer is unreachable or a repair failed.
+  Task<bool> BringPeersUpToDate();
+
+  Task<Outcome<DigestReply>> HandleDigest(const DigestRequest& request);
+  Task<Outcome<FetchRequest::Reply>> HandleFetch(const FetchRequest& request);
+
+ private:
+  // The peer must reach `version` or a higher one.
+  struct Target {
+    Key key;
+    Version version;
+  };
+
+  // Visits every mark of the peer whose key last changed before `change_time_limit`.
+  Task<bool> Sweep(size_t peer_index, TimePoint change_time_limit);
+  // Sends one digest and removes the targets that the peer has reached. Returns false if it does not answer.
+  Task<bool> SendDigest(size_t peer_index, std::vector<Target>& targets);
+  Task<bool> RepairLaggingKeys(size_t peer_index, std::vector<Target> targets);
+  Task<> LearnRecords(size_t peer_index, std::vector<Key> keys);
+
+  HealContext& context_;
+  std::array<bool, kReplicaCount> is_sweeping_{};
+  Signal sweep_finished_;
+};
+
+}  // namespace mendfs

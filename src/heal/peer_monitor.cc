@@ -1,0 +1,63 @@
+#include "heal/peer_monitor.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "rpc/call.h"
+
+namespace mendfs {
+namespace {
+
+// In digest intervals, while both replicas vote.
+constexpr int kSteadyHelloInterval = 5;
+
+}  // namespace
+
+Task<> PeerMonitor::Run(size_t peer_index) {
+  Replica& replica = context_.replica;
+  Identity& identity = replica.identity;
+  while (true) {
+    const HelloRequest request{identity.MakeHeader()};
+    co_await replica.WaitUntilDurable();
+    const Outcome<HelloReply> reply =
+        co_await CallReplica(context_.GetPeers(), peer_index, request,
+                             context_.scheduler.GetTime() + replica.timing.round_timeout);
+    headers_[peer_index].reset();
+    if (reply && reply->header.server_index == identity.GetSetIndex() * kReplicaCount + peer_index) {
+      const bool is_peer_current = identity.ObserveHeader(reply->header);
+      if (reply->is_sender_rolled_back) {
+        CountBranch("rollback detected");
+        identity.Stop({ESTALE, fmt::format("server {} has seen a later state of this directory",
+                                           reply->header.server_index)});
+      }
+      if (is_peer_current) headers_[peer_index] = reply->header;
+      header_received_.NotifyAll();
+    }
+    const bool is_steady = reply && identity.IsFellowVoter(reply->header);
+    const Duration interval = replica.timing.digest_interval;
+    co_await wake_.Wait(context_.scheduler.GetTime() +
+                        (is_steady ? kSteadyHelloInterval * interval : interval / 2));
+  }
+}
+
+Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) {
+  Identity& identity = context_.replica.identity;
+  if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
+  const Epoch epoch = identity.GetEpoch();
+  const bool is_sender_rolled_back = !identity.ObserveHeader(request.header);
+  if (identity.GetEpoch() != epoch) wake_.NotifyAll();
+  const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back};
+  co_await context_.replica.WaitUntilDurable();
+  co_return reply;
+}
+
+Task<> PeerMonitor::WaitForPeers(size_t peer_count, absl::FunctionRef<bool(const PeerHeader&)> is_ready) {
+  const auto is_peer_ready = [&](const std::optional<PeerHeader>& header) {
+    return header && is_ready(*header);
+  };
+  wake_.NotifyAll();
+  while (std::cmp_less(std::ranges::count_if(headers_, is_peer_ready), peer_count))
+    co_await header_received_.Wait();
+}
+
+}  // namespace mendfs

@@ -1,0 +1,31 @@
+// Exchanges headers with both peers. That spreads epochs, and detects a disk that was rolled back.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "heal/heal_context.h"
+
+namespace mendfs {
+
+class PeerMonitor {
+ public:
+  explicit PeerMonitor(HealContext& context)
+      : context_(context), header_received_(context.scheduler), wake_(context.scheduler) {}
+
+  Task<> Run(size_t peer_index);
+  Task<Outcome<HelloReply>> HandleHello(const HelloRequest& request);
+
+  // The peer's latest reply. Empty while it is unreachable.
+  const std::optional<PeerHeader>& GetHeader(size_t peer_index) const { return headers_[peer_index]; }
+  // Waits until `is_ready` holds for the latest replies of at least `peer_count` peers.
+  Task<> WaitForPeers(size_t peer_count, absl::FunctionRef<bool(const PeerHeader&)> is_ready);
+
+ private:
+  HealContext& context_;
+  std::array<std::optional<PeerHeader>, kReplicaCount> headers_;
+  Signal header_received_;
+  Signal wake_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,32 @@
+// Walks a table of the store in key order, one batch at a time.
+#pragma once
+
+#include <vector>
+
+#include "storage/store.h"
+
+namespace mendfs {
+
+class TableCursor {
+ public:
+  TableCursor(Store& store, Table table, size_t batch_size)
+      : store_(store), table_(table), batch_size_(batch_size) {}
+
+  bool IsAtEnd() const { return is_at_end_ || store_.GetRowCount(table_) == 0; }
+
+  Task<std::vector<Row>> ReadBatch() {
+    std::vector<Row> rows = co_await store_.Scan(table_, range_, batch_size_);
+    is_at_end_ = rows.size() < batch_size_;
+    if (!rows.empty()) range_.begin = rows.back().key + '\0';
+    co_return rows;
+  }
+
+ private:
+  Store& store_;
+  Table table_;
+  size_t batch_size_;
+  KeyRange range_;
+  bool is_at_end_ = false;
+};
+
+}  // namespace mendfs

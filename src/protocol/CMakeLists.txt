@@ -1,0 +1,1 @@
+add_module(protocol mendfs_cluster)

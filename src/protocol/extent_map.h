@@ -1,0 +1,62 @@
+// The map from file offsets to blobs. A write or truncate appends one edit and reads nothing. Edits are
+// merged into pages, which are blobs themselves, so the inode stays small at any file size.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/version.h"
+
+namespace mendfs {
+
+inline constexpr uint64_t kMaxFileBytes = INT64_MAX;
+
+struct ByteRange {
+  uint64_t begin = 0;
+  uint64_t end = kMaxFileBytes;
+
+  bool Overlaps(ByteRange other) const { return begin < other.end && other.begin < end; }
+};
+
+struct Extent {
+  ByteRange range;
+  std::optional<BlobId> blob;  // Empty in an edit that makes a hole.
+  uint32_t blob_offset = 0;
+
+  bool IsValid() const;
+};
+
+// Sorted, disjoint extents with blobs. The gaps are holes.
+using Extents = std::vector<Extent>;
+
+struct Page {
+  uint64_t begin = 0;  // The page ends where the next one begins. The first page begins at 0.
+  BlobId blob;         // Encoded Extents.
+  uint64_t data_bytes = 0;
+};
+
+struct ExtentMap {
+  std::vector<Page> pages;
+  std::vector<Extent> edits;  // Applied on top of the pages, in order.
+  uint64_t generation = 0;    // Rises whenever edits are removed.
+
+  // A map without pages counts as one empty page.
+  size_t GetPageCount() const { return pages.empty() ? 1 : pages.size(); }
+  ByteRange GetPageRange(size_t page_index) const;
+  size_t FindPage(uint64_t offset) const;
+  // An upper bound: overwritten bytes count until the next merge.
+  uint64_t CountDataBytes() const;
+};
+
+// Fails with EBADMSG.
+Result<Extents> DecodePage(std::string_view bytes);
+
+// Returns the data extents within `range` after `edits` are applied to `page`.
+Extents ResolveExtents(std::span<const Extent> page, std::span<const Extent> edits, ByteRange range);
+
+}  // namespace mendfs

@@ -1,0 +1,261 @@
+// The requests that a server handles, each with its reply. Their encoding is the wire format.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tl/expected.hpp>
+#include <variant>
+#include <vector>
+
+#include "base/buffer.h"
+#include "cluster/membership.h"
+#include "protocol/keys.h"
+#include "protocol/value.h"
+
+namespace mendfs {
+
+// Limits of one request or reply.
+inline constexpr size_t kMaxBatchBytes = size_t{8} << 20U;
+inline constexpr size_t kMaxBatchCount = 1024;
+
+enum class Status : uint8_t {
+  kOk,
+  kPreempted,    // The replica has promised a higher ballot.
+  kWrongEpoch,   // The request and the replica are in different epochs.
+  kGuardClosed,  // The directory of the entry is being removed, is removed, or is unknown to the replica.
+  kNoSpace,
+  kBusy,        // Too many bytes await the disk.
+  kStarting,    // The replica will vote once a peer has checked it.
+  kRebuilding,  // The replica does not vote until it has copied its peers.
+  kMalformed,
+  kForbidden,  // The request needs the admin key.
+  // The states below never travel.
+  kUnsent,
+  kPending,
+  kUnreachable,
+};
+
+template <typename T>
+using Outcome = tl::expected<T, Status>;
+
+struct EmptyReply {};
+
+// ---- Requests of clients ----
+
+struct PingRequest {
+  using Reply = Membership;
+};
+
+// What one replica knows of the entries under a guard. It is derived from them, not replicated.
+struct ShardSummary {
+  WallTime change_time = 0;
+  int64_t subdirectory_count = 0;
+};
+
+struct ReadReply {
+  Record record;
+  bool is_chosen = false;  // True if the replica knows; false proves nothing.
+  bool is_promised = false;
+  Clock horizon = 0;  // Without a record: at or above the history of every dropped tombstone.
+  int64_t lease_nanoseconds = 0;
+  ShardSummary shard;  // For a guard key.
+};
+
+enum class LeaseWish : uint8_t { kNone, kIfDirectory, kIfStable };
+
+// A read, or with a ballot a prepare.
+struct ReadRequest {
+  using Reply = ReadReply;
+  Key key;
+  LeaseWish lease_wish = LeaseWish::kNone;
+  std::optional<Ballot> ballot;
+  // Promise only if the key is unused, and otherwise just read.
+  bool is_promise_optional = false;
+};
+
+struct AcceptRequest {
+  using Reply = EmptyReply;
+  Key key;
+  Record record;
+  // The chosen version that the value was derived from. Empty if the accept repairs an unchosen value.
+  std::optional<Version> predecessor;
+  std::vector<Buffer> blobs;  // The bytes of the value's new_blobs.
+  bool frees_blobs = false;
+  bool needs_space = false;  // Refused on a full disk.
+};
+
+struct BlobRange {
+  BlobId blob;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+};
+
+struct ReadBlobsRequest {
+  using Reply = std::vector<std::optional<Buffer>>;  // Empty where the replica lacks the blob.
+  Key key;
+  std::vector<BlobRange> ranges;
+  bool is_repair = false;  // A miss starts no on-access heal.
+};
+
+struct ScanRow {
+  Key key;
+  Record record;
+  WallTime shard_time = 0;  // For a guard key.
+};
+
+struct ScanReply {
+  std::vector<ScanRow> rows;
+  std::optional<Key> next_key;  // Where to continue, if the range may hold more rows.
+  Record guard;                 // Of guard_key, read before the rows.
+};
+
+struct ScanRequest {
+  using Reply = ScanReply;
+  Key begin;
+  Key end;  // Empty means no upper bound.
+  uint32_t row_limit = kMaxBatchCount;
+  std::optional<Key> guard_key;
+};
+
+// Waits in the FIFO lock of a contended key. The lock orders proposers; safety never depends on it.
+struct LockRequest {
+  using Reply = bool;  // True if the request had to wait.
+  Key key;
+  ProposerId owner = 0;
+};
+
+struct UnlockRequest {
+  using Reply = EmptyReply;
+  Key key;
+  ProposerId owner = 0;
+};
+
+struct ReleaseLeasesRequest {
+  using Reply = EmptyReply;
+  std::vector<Key> keys;
+};
+
+enum class ReplicaState : uint8_t {
+  kStarting,
+  kVoting,
+  kRebuilding,
+  kDamaged,  // The store is unusable, and is kept until both peers vote.
+};
+
+// What a replica holds and a peer is not known to hold.
+struct PeerBacklog {
+  uint64_t key_count = 0;
+  uint64_t file_bytes = 0;  // The whole size of the files among those keys.
+  bool is_reachable = false;
+};
+
+// Sums since the replica was opened.
+struct ReplicaCounters {
+  uint64_t read_count = 0;
+  uint64_t accept_count = 0;
+  uint64_t learned_record_count = 0;
+  uint64_t healed_blob_count = 0;
+  uint64_t healed_bytes = 0;
+  uint64_t skipped_range_count = 0;  // Ranges that a healer skipped because another one had locked them.
+};
+
+struct ServerStatus {
+  ReplicaState state = ReplicaState::kDamaged;
+  Membership membership;
+  int64_t uptime_nanoseconds = 0;
+  std::array<PeerBacklog, kReplicaCount> backlogs;  // By replica index; the server's own is empty.
+  uint64_t record_count = 0;
+  uint64_t audit_count = 0;  // Files whose local blobs await repair or deletion.
+  uint64_t audit_bytes = 0;  // The whole size of those files.
+  uint64_t unsettled_count = 0;
+  uint64_t tombstone_count = 0;
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t blob_count = 0;
+  uint64_t blob_bytes = 0;
+  uint64_t damaged_blob_count = 0;
+  uint64_t scrubbed_bytes = 0;
+  ReplicaCounters counters;
+};
+
+struct StatusRequest {
+  using Reply = ServerStatus;
+};
+
+// ---- Requests that need the admin key ----
+
+// Identifies a replica to its peers, and lets them detect that its disk was rolled back.
+struct PeerHeader {
+  uint32_t server_index = 0;
+  ReplicaState state = ReplicaState::kStarting;
+  Membership membership;
+  std::optional<uint32_t> generation;  // Empty until a new replica has chosen one.
+  uint64_t boot_id = 0;
+  uint64_t boot_position = 0;  // The log position that this boot recovered.
+  uint64_t position = 0;       // The durable log position.
+  Clock clock = 0;
+  Clock horizon = 0;
+};
+
+struct HelloReply {
+  PeerHeader header;
+  bool is_sender_rolled_back = false;
+};
+
+struct HelloRequest {
+  using Reply = HelloReply;
+  PeerHeader header;
+};
+
+struct DigestItem {
+  Key key;
+  Version version;
+  bool is_chosen = false;
+};
+
+struct DigestReply {
+  PeerHeader header;
+  std::vector<Version> versions;
+};
+
+// Reports durable versions. The receiver first fetches the chosen ones that it lacks.
+struct DigestRequest {
+  using Reply = DigestReply;
+  PeerHeader header;
+  std::vector<DigestItem> items;
+};
+
+struct FetchedRecord {
+  Record record;
+  bool is_chosen = false;
+};
+
+struct FetchRequest {
+  using Reply = std::vector<FetchedRecord>;  // For as many leading keys as fit.
+  std::vector<Key> keys;
+};
+
+enum class HealStage : uint8_t {
+  kRecords,  // Both peers hold every version that this replica held at the request, or a higher one.
+  kBlobs,    // This replica holds every blob of the versions that it held at the request.
+};
+
+struct HealBarrierRequest {
+  using Reply = EmptyReply;
+  HealStage stage = HealStage::kRecords;
+};
+
+// Announces a replaced machine.
+struct MergeMembershipRequest {
+  using Reply = EmptyReply;
+  Membership membership;
+};
+
+// The index of an alternative is its wire code.
+using Request = std::variant<PingRequest, ReadRequest, AcceptRequest, ReadBlobsRequest, ScanRequest,
+                             LockRequest, UnlockRequest, ReleaseLeasesRequest, StatusRequest, HelloRequest,
+                             DigestRequest, FetchRequest, HealBarrierRequest, MergeMembershipRequest>;
+
+}  // namespace mendfs

@@ -1,0 +1,134 @@
+// The values of registers. Their encoding is part of the disk and wire formats.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/result.h"
+#include "mendfs/types.h"
+#include "protocol/extent_map.h"
+#include "protocol/keys.h"
+#include "protocol/version.h"
+
+namespace mendfs {
+
+struct Inode {
+  uint32_t mode = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  uint64_t size = 0;
+  uint64_t device = 0;
+  WallTime access_time = 0;
+  WallTime modification_time = 0;
+  WallTime change_time = 0;
+  // The ids of the links to this file. Without any, the file is an orphan and is deleted once unused.
+  std::vector<OperationId> link_ids;
+  ExtentMap extent_map;
+  std::string symlink_target;
+
+  // Directories only.
+  FileId parent_id = 0;
+  uint64_t move_sequence = 0;          // Of the move that set parent_id. A lower one never overwrites it.
+  WallTime overridden_shard_time = 0;  // Entry changes up to this time predate an explicit modification_time.
+
+  uint64_t GetAllocatedBytes() const { return std::min(size, extent_map.CountDataBytes()); }
+};
+
+struct Link {
+  FileId file_id = 0;
+  // Stays with a file's link through renames. A directory's link gets a new id at each rename.
+  OperationId id;
+  uint32_t type = 0;  // The S_IFMT bits of the mode.
+
+  bool IsDirectory() const { return S_ISDIR(type); }
+};
+
+// A create commits on its entry alone. The entry carries the initial inode until that is materialized.
+struct Creation {
+  Inode inode;
+  // The creator writes the new registers without a prepare, at this clock. All other ballots are above it.
+  Ballot ballot;
+};
+
+// Announces a change that takes effect when, and only if, `commit_key` gets a receipt with this id.
+// On an entry: the link moves away. On an inode: link `id` is added. On a guard: the directory is removed.
+// On the move lock: its holder.
+struct Intent {
+  OperationId id;
+  Key commit_key;
+  // On a guard: the change can commit only while `commit_key` holds this link.
+  std::optional<OperationId> required_link_id;
+};
+
+// Proves that a change committed, and lists what remains to do. It is dropped when all of that is done.
+struct Receipt {
+  OperationId id;
+  WallTime time = 0;
+  std::vector<Key> intent_keys;
+  std::optional<Link> displaced_link;
+  FileId renamed_file_id = 0;  // If not 0, its change time follows, and its parent if move_sequence is not 0.
+  uint64_t move_sequence = 0;
+};
+
+struct Entry {
+  std::optional<Link> link;
+  std::optional<Creation> creation;
+  std::vector<Receipt> receipts;
+  WallTime change_time = 0;
+
+  const Receipt* FindReceipt(OperationId operation_id) const;
+};
+
+struct Guard {};
+
+struct Counter {
+  uint64_t count = 0;
+};
+
+struct Value {
+  std::variant<std::monostate, Inode, Guard, Entry, Counter> content;
+  std::optional<Intent> intent;
+  // No operation with a clock at or below this one may commit on, or materialize, this register.
+  Clock fence = 0;
+  // The latest change of each recent proposer, oldest first. It tells a preempted proposer its outcome.
+  std::vector<OperationId> authors;
+  // Authors up to this clock may have been discarded.
+  Clock horizon = 0;
+  // The blobs that this value adds to its chosen predecessor. Every accept of the value carries them.
+  std::vector<BlobId> new_blobs;
+
+  const Inode* FindInode() const { return std::get_if<Inode>(&content); }
+  bool HasContent() const { return content.index() != 0; }
+  // Returns an empty entry if the value has none.
+  const Entry& GetEntry() const;
+
+  // Creates the content if it is of another type.
+  template <typename Content>
+  Content& GetOrCreate() {
+    auto* existing = std::get_if<Content>(&content);
+    return existing != nullptr ? *existing : content.emplace<Content>();
+  }
+
+  // Equivalent to no record, apart from its history.
+  bool IsTombstone() const;
+  bool IsOrphan() const;
+  // Someone must still finish a change, or delete an orphan.
+  bool IsUnsettled() const;
+};
+
+// A replica's state of one register.
+struct Record {
+  Version version;
+  std::string value;  // Encoded. Empty if there is no record.
+};
+
+// Decodes a value from the network and checks that it is well-formed for `key`. Fails with EBADMSG.
+Result<Value> DecodeValue(std::string_view key, std::string_view bytes);
+
+}  // namespace mendfs

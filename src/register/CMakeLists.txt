@@ -1,0 +1,1 @@
+add_module(register mendfs_rpc)

@@ -1,0 +1,70 @@
+#include "register/blob_fetch.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "rpc/call.h"
+
+namespace mendfs {
+namespace {
+
+// Blob reads wait for a disk and move up to megabytes, so they hedge later than register reads.
+constexpr int kHedgeFactor = 5;
+
+GatherPlan MakePlan(ReplicaSet& set, BlobFetchOptions options) {
+  GatherPlan plan{set.OrderReplicas(set.GetCluster().scheduler.DrawRandom()), 1, kReplicaCount, kHedgeFactor};
+  if (options.excluded_replica) {
+    plan.total_count =
+        std::ranges::remove(plan.order, *options.excluded_replica).begin() - plan.order.begin();
+  }
+  return plan;
+}
+
+Task<Result<>> FetchBatch(ReplicaSet& set, const Key& key, std::span<const BlobRange> ranges,
+                          BlobFetchOptions options, std::vector<Buffer>& output) {
+  Call call(set, ReadBlobsRequest{key, {ranges.begin(), ranges.end()}, options.is_repair});
+  size_t found_count = 0;
+  const auto take_next_blob = [&](const std::optional<ReadBlobsRequest::Reply>& reply) {
+    if (!reply || reply->size() != ranges.size()) return false;
+    const std::optional<Buffer>& bytes = (*reply)[found_count];
+    if (!bytes || bytes->GetSize() != ranges[found_count].length) return false;
+    output.push_back(*bytes);
+    return true;
+  };
+  const GatherPlan plan = MakePlan(set, options);
+  const bool is_complete = co_await call.Gather(plan, [&] {
+    while (found_count < ranges.size() && std::ranges::any_of(call.replies, take_next_blob)) ++found_count;
+    return found_count == ranges.size();
+  });
+  if (is_complete) co_return {};
+  CountBranch("blob not found");
+  co_return MakeError(call.CountStatus(Status::kOk) == plan.total_count ? ENOENT : EAGAIN,
+                      "no reachable replica has a blob of {}", FormatKey(key));
+}
+
+}  // namespace
+
+Task<Result<std::vector<Buffer>>> FetchBlobs(ReplicaSet& set, const Key& key,
+                                             std::span<const BlobRange> ranges, BlobFetchOptions options) {
+  std::vector<Buffer> blobs;
+  while (!ranges.empty()) {
+    size_t count = 1;
+    size_t byte_count = ranges[0].length;
+    while (count < std::min(ranges.size(), kMaxBatchCount) &&
+           (byte_count += ranges[count].length) <= kMaxBatchBytes)
+      ++count;
+    CO_RETURN_IF_ERROR(co_await FetchBatch(set, key, ranges.first(count), options, blobs));
+    ranges = ranges.subspan(count);
+  }
+  co_return blobs;
+}
+
+Task<Result<std::vector<Buffer>>> FetchWholeBlobs(ReplicaSet& set, const Key& key,
+                                                  std::span<const BlobId> blob_ids,
+                                                  BlobFetchOptions options) {
+  std::vector<BlobRange> ranges;
+  for (const BlobId& id : blob_ids) ranges.push_back({id, 0, id.size});
+  co_return co_await FetchBlobs(set, key, ranges, options);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,27 @@
+// Reads blobs from whichever replicas have them. Blobs are immutable, so one replica's answer is enough.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/task.h"
+#include "protocol/messages.h"
+#include "rpc/replica_set.h"
+
+namespace mendfs {
+
+struct BlobFetchOptions {
+  bool is_repair = false;
+  std::optional<size_t> excluded_replica;
+};
+
+// Fails with ENOENT if every replica lacks some blob, and with EAGAIN if those that answered do.
+Task<Result<std::vector<Buffer>>> FetchBlobs(ReplicaSet& set, const Key& key,
+                                             std::span<const BlobRange> ranges,
+                                             BlobFetchOptions options = {});
+Task<Result<std::vector<Buffer>>> FetchWholeBlobs(ReplicaSet& set, const Key& key,
+                                                  std::span<const BlobId> blob_ids,
+                                                  BlobFetchOptions options = {});
+
+}  // namespace mendfs

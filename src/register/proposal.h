@@ -1,0 +1,73 @@
+// The next value of a register, as mutators build it from a chosen base.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "protocol/value.h"
+
+namespace mendfs {
+
+class Proposal {
+ public:
+  // What earlier attempts of the same update were refused for.
+  struct Refusals {
+    bool is_directory_removed = false;
+    bool is_full = false;
+  };
+
+  Proposal(Value& value, Version base_version, Version version, Refusals refusals)
+      : value_(value), base_version_(base_version), version_(version), refusals_(refusals) {}
+
+  // Includes the changes of earlier mutators in the same accept.
+  const Value& GetValue() const { return value_; }
+  const Version& GetBaseVersion() const { return base_version_; }
+  // The key is an entry of a removed directory, and must stay a tombstone.
+  bool IsDirectoryRemoved() const { return refusals_.is_directory_removed; }
+
+  Value& Modify() {
+    if (!std::exchange(is_modified_, true)) value_.new_blobs.clear();
+    return value_;
+  }
+
+  // REQUIRES: 1 byte to kMaxAtomicBytes.
+  BlobId AddBlob(Buffer bytes) {
+    const BlobId id{version_, static_cast<uint16_t>(blobs_.size()), static_cast<uint32_t>(bytes.GetSize())};
+    Modify().new_blobs.push_back(id);
+    blob_bytes_ += bytes.GetSize();
+    blobs_.push_back(std::move(bytes));
+    return id;
+  }
+
+  // Some blob of the base may no longer be referenced.
+  void MarkFreesBlobs() { frees_blobs_ = true; }
+
+  // Precedes a change that adds data. Fails with ENOSPC if full disks have refused it.
+  Result<> RequireSpace() {
+    if (refusals_.is_full) return MakeError(ENOSPC, "the replica set is full");
+    needs_space_ = true;
+    return {};
+  }
+
+ private:
+  friend class Proposer;
+
+  Value& value_;
+  Version base_version_;
+  Version version_;
+  Refusals refusals_;
+  bool is_modified_ = false;
+  bool frees_blobs_ = false;
+  bool needs_space_ = false;
+  size_t blob_bytes_ = 0;
+  std::vector<Buffer> blobs_;
+};
+
+// May run several times; the last run is the one that takes effect. It must not modify the proposal if it
+// returns an error. EAGAIN means "the caller will retry", so it may rest on an outdated value.
+using Mutator = absl::FunctionRef<Result<>(Proposal&)>;
+
+}  // namespace mendfs

@@ -1,0 +1,152 @@
+#include "register/reader.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/task_group.h"
+#include "base/test_hooks.h"
+#include "register/read_rule.h"
+#include "rpc/call.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+// A reader that took a ballot at the first disagreement would starve the writers of a hot key.
+constexpr size_t kPollCountBeforeRepair = 4;
+constexpr size_t kMaxLeasedValueCount = 16384;
+// The client ends a lease early by 1/kLeaseMarginDivisor, which bounds the tolerated clock rate error.
+constexpr int kLeaseMarginDivisor = 20;
+
+// Returns zero unless two replicas granted a lease on exactly `version`.
+Duration GetLeaseDuration(const ReadReplies& replies, const Version& version) {
+  std::array<int64_t, kReplicaCount> durations{};
+  std::ranges::transform(replies, durations.begin(), [&](const std::optional<ReadReply>& reply) {
+    return reply && reply->record.version == version ? reply->lease_nanoseconds : 0;
+  });
+  std::ranges::sort(durations);
+  const Duration duration(durations[kReplicaCount - kQuorumSize]);
+  return duration - duration / kLeaseMarginDivisor;
+}
+
+// Every acknowledged change of the shard is in the summary of one of two replicas.
+ShardSummary MergeShardSummaries(const ReadReplies& replies) {
+  const auto get_rank = [](const ShardSummary& shard) {
+    return std::pair(shard.change_time, shard.subdirectory_count);
+  };
+  ShardSummary merged;
+  for (const auto& reply : replies) {
+    if (reply) merged = std::ranges::max(merged, reply->shard, {}, get_rank);
+  }
+  return merged;
+}
+
+}  // namespace
+
+Reader::Reader(ClusterClient& cluster, Proposer& proposer) : cluster_(cluster), proposer_(proposer) {
+  cluster_.handle_recall = [this](const Key& key) { HandleRecall(key); };
+}
+
+void Reader::HandleRecall(const Key& key) {
+  CountBranch("lease recalled");
+  leased_values_.Erase(key);
+  ++GetBucket(HashBytes(key)).recall_count;
+}
+
+SnapshotPointer Reader::FindLeasedValue(const Key& key) {
+  const TimePoint now = cluster_.scheduler.GetTime();
+  leased_values_.Evict(now, cluster_.timing.lease_duration, kMaxLeasedValueCount, 2,
+                       [](const Key&, const SnapshotPointer&) { return true; });
+  const SnapshotPointer* snapshot = leased_values_.Find(key);
+  return snapshot != nullptr && now < (*snapshot)->lease_expiry ? *snapshot : nullptr;
+}
+
+ReadRequest Reader::MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options) {
+  ReadRequest request{.key = key};
+  if (options.is_cacheable) {
+    const auto short_hash = static_cast<uint32_t>(key_hash >> 32U);
+    const bool is_repeated = std::exchange(GetBucket(key_hash).last_read_hash, short_hash) == short_hash;
+    request.lease_wish = is_repeated ? LeaseWish::kIfStable : LeaseWish::kIfDirectory;
+  }
+  if (options.prepares_if_unused) {
+    request.ballot = proposer_.MakeBallot(key);
+    request.is_promise_optional = true;
+  }
+  return request;
+}
+
+Task<Result<SnapshotPointer>> Reader::Read(const Key& key, ReadOptions options) {
+  if (SnapshotPointer snapshot = options.is_cacheable ? FindLeasedValue(key) : nullptr) co_return snapshot;
+  ReplicaSet& set = cluster_.GetSetOfKey(key);
+  const uint64_t key_hash = HashBytes(key);
+  ReadRule rule;
+  Epoch rule_epoch = set.GetEpoch();
+  Retry retry(cluster_);
+  do {
+    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+    if (std::exchange(rule_epoch, set.GetEpoch()) != set.GetEpoch()) rule = {};
+    const TimePoint start_time = cluster_.scheduler.GetTime();
+    const uint32_t recall_count = GetBucket(key_hash).recall_count;
+    const ReadRequest request = MakeRequest(key, key_hash, options);
+    Call call(set, request);
+    const ReadReply* result = nullptr;
+    // Clients spread over the replicas, so that a hot key loads all three.
+    co_await call.Gather({set.OrderReplicas(key_hash + proposer_.GetId())}, [&] {
+      result = rule.FindResult(call.replies);
+      return result != nullptr;
+    });
+    if (result == nullptr) {
+      if (call.CountStatus(Status::kOk) >= kQuorumSize) rule.FinishPoll(std::move(call.replies));
+      if (rule.GetPollCount() == kPollCountBeforeRepair) co_return co_await ReadByRepair(key);
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(Value value, DecodeReplyValue(key, *result, result->horizon));
+    auto snapshot = std::make_shared<Snapshot>(result->record.version, std::move(value),
+                                               MergeShardSummaries(call.replies));
+    const Duration lease_duration = GetLeaseDuration(call.replies, snapshot->version);
+    if (lease_duration > Duration::zero() && GetBucket(key_hash).recall_count == recall_count) {
+      snapshot->lease_expiry = start_time + lease_duration;
+      leased_values_.Touch(key, cluster_.scheduler.GetTime()) = snapshot;
+    }
+    if (request.ballot) proposer_.AdoptPromises(key, *request.ballot, call.replies);
+    co_return snapshot;
+  } while (co_await retry.BackOff());
+  co_return set.MakeNoQuorumError();
+}
+
+Task<Result<SnapshotPointer>> Reader::ReadByRepair(const Key& key) {
+  CountBranch("read repairs");
+  auto snapshot = std::make_shared<Snapshot>();
+  CO_RETURN_IF_ERROR(co_await proposer_.Update(
+      key,
+      [&](Proposal& proposal) -> Result<> {
+        *snapshot = {proposal.GetBaseVersion(), proposal.GetValue()};
+        return {};
+      },
+      UpdateMode::kAlone));
+  co_return snapshot;
+}
+
+Task<> Reader::ReleaseLeases() {
+  std::map<size_t, std::vector<Key>> keys_by_set;
+  leased_values_.Evict(cluster_.scheduler.GetTime(), {}, 0, SIZE_MAX,
+                       [&](const Key& key, const SnapshotPointer&) {
+                         keys_by_set[cluster_.map.GetSetIndex(GetSlot(key))].push_back(key);
+                         return true;
+                       });
+  for (Bucket& bucket : buckets_) ++bucket.recall_count;
+  TaskGroup calls(cluster_.scheduler);
+  const auto release = [&](ReplicaSet& set, size_t replica_index, const std::vector<Key>& keys) -> Task<> {
+    // A lease that is not released just expires.
+    std::ignore = co_await CallReplica(set, replica_index, ReleaseLeasesRequest{keys}, kNoDeadline, true);
+  };
+  for (const auto& [set_index, keys] : keys_by_set) {
+    ReplicaSet& set = cluster_.GetSet(set_index);
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (set.GetChannel(index).IsConnected()) calls.Spawn(release(set, index, keys));
+    }
+  }
+  co_await calls.WaitUntilBelow(1);
+}
+
+}  // namespace mendfs

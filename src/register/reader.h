@@ -1,0 +1,63 @@
+// Linearizable reads of registers, and the cache of values that are held under a lease.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "base/expiring_map.h"
+#include "base/task.h"
+#include "register/proposer.h"
+#include "rpc/cluster_client.h"
+
+namespace mendfs {
+
+// A value that was the register's current one at some time during the read.
+struct Snapshot {
+  Version version;
+  Value value;
+  ShardSummary shard;  // For a guard key.
+  // The value stays current until this time, unless ClusterClient::handle_recall runs for its key first.
+  TimePoint lease_expiry = TimePoint::min();
+};
+
+using SnapshotPointer = std::shared_ptr<const Snapshot>;
+
+struct ReadOptions {
+  // Asks for a lease on directories and on keys that this client reads repeatedly.
+  bool is_cacheable = false;
+  // If the key is unused, the read doubles as the prepare round of the next update.
+  bool prepares_if_unused = false;
+};
+
+class Reader {
+ public:
+  Reader(ClusterClient& cluster, Proposer& proposer);
+
+  // Repairs the register if its replicas keep disagreeing. Fails with EROFS without a quorum.
+  Task<Result<SnapshotPointer>> Read(const Key& key, ReadOptions options = {});
+
+  Task<> ReleaseLeases();
+
+ private:
+  static constexpr size_t kBucketCount = 1024;
+
+  // Approximate state for all keys with the same hash.
+  struct Bucket {
+    uint32_t recall_count = 0;
+    uint32_t last_read_hash = 0;
+  };
+
+  SnapshotPointer FindLeasedValue(const Key& key);
+  void HandleRecall(const Key& key);
+  Bucket& GetBucket(uint64_t key_hash) { return buckets_[key_hash % kBucketCount]; }
+  ReadRequest MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options);
+  Task<Result<SnapshotPointer>> ReadByRepair(const Key& key);
+
+  ClusterClient& cluster_;
+  Proposer& proposer_;
+  ExpiringMap<SnapshotPointer> leased_values_;
+  std::array<Bucket, kBucketCount> buckets_{};
+};
+
+}  // namespace mendfs

@@ -1,0 +1,1 @@
+add_module(replica mendfs_protocol mendfs_storage)

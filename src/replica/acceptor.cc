@@ -1,0 +1,124 @@
+#include "replica/acceptor.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/test_hooks.h"
+
+namespace mendfs {
+namespace {
+
+// Clients do not wait for the slowest replica, so only the replica itself can bound its queue.
+constexpr size_t kMaxUnsyncedBlobBytes = size_t{256} << 20U;
+
+bool IsWellFormed(const AcceptRequest& request, const Value& value) {
+  const auto has_size = [](const Buffer& bytes, const BlobId& id) {
+    return bytes.GetSize() == id.size && id.size >= 1 && id.size <= kMaxAtomicBytes;
+  };
+  return request.record.version.HasRecord() && std::ranges::equal(request.blobs, value.new_blobs, has_size) &&
+         (request.blobs.empty() || GetKind(request.key) == KeyKind::kInode);
+}
+
+}  // namespace
+
+Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) const {
+  if (ballot.clock > kMaxClock) return Status::kMalformed;
+  if (ballot.epoch != replica_.identity.GetEpoch()) return Status::kWrongEpoch;
+  return ballot < state.promise ? Status::kPreempted : Status::kOk;
+}
+
+bool Acceptor::IsLeasable(const KeyState& state, LeaseWish wish) const {
+  if (wish == LeaseWish::kNone || state.traits.is_tombstone || state.traits.is_unsettled) return false;
+  return state.traits.is_directory ||
+         (wish == LeaseWish::kIfStable &&
+          state.change_time < replica_.scheduler.GetTime() - 2 * replica_.timing.lease_duration);
+}
+
+Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::HolderId holder) {
+  ++replica_.counters.read_count;
+  replica_.records.EvictStates(2);
+  const TimePoint now = replica_.scheduler.GetTime();
+  KeyState& state = replica_.records.LoadState(request.key);
+  ReadReply reply{.is_chosen = state.IsChosen(), .horizon = replica_.identity.GetMetadata().horizon};
+  LogPosition position = state.position;
+  if (request.ballot) {
+    const Status status = CheckBallot(state, *request.ballot);
+    if (status != Status::kOk && !request.is_promise_optional) co_return tl::unexpected(status);
+    // Lookups must not preempt a creator between its prepare and its accept.
+    const bool is_unused =
+        !state.version.HasRecord() && state.promise_time < now - replica_.timing.lock_duration;
+    reply.is_promised = status == Status::kOk && (is_unused || !request.is_promise_optional);
+    if (reply.is_promised) {
+      state.promise = *request.ballot;
+      state.promise_time = now;
+      position = std::max(position, replica_.identity.CoverClock(request.ballot->clock));
+    }
+  }
+  if (state.version.HasRecord()) reply.record = replica_.records.LoadRecord(request.key);
+  if (IsLeasable(state, request.lease_wish))
+    reply.lease_nanoseconds = leases_.Grant(request.key, holder).count();
+  if (GetKind(request.key) == KeyKind::kGuard) reply.shard = replica_.records.LoadShard(request.key);
+  co_await replica_.store.WaitUntilDurable(position);
+  co_return reply;
+}
+
+Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value) {
+  const KeyState& state = replica_.records.LoadState(request.key);
+  if (const Status status = CheckBallot(state, request.record.version.ballot); status != Status::kOk)
+    return status;
+  if (request.record.version <= state.version) return Status::kPreempted;
+  if (GetKind(request.key) == KeyKind::kEntry && IsEnabled(SafetyRule::kGuardRefusesAccepts)) {
+    const ValueTraits& guard = replica_.records.LoadState(GetGuardKey(request.key)).traits;
+    if (guard.has_intent || (guard.is_tombstone && !value.IsTombstone())) return Status::kGuardClosed;
+  }
+  if (request.needs_space && replica_.store.GetSpaceLevel() != SpaceLevel::kAvailable)
+    return Status::kNoSpace;
+  if (request.blobs.empty()) return Status::kOk;
+  if (replica_.store.GetSpaceLevel() == SpaceLevel::kExhausted) return Status::kNoSpace;
+  return unsynced_blob_bytes_ > kMaxUnsyncedBlobBytes ? Status::kBusy : Status::kOk;
+}
+
+Task<Outcome<EmptyReply>> Acceptor::Accept(const AcceptRequest& request) {
+  ++replica_.counters.accept_count;
+  replica_.records.EvictStates(2);
+  const Result<Value> value = DecodeValue(request.key, request.record.value);
+  if (!value || !IsWellFormed(request, *value)) co_return tl::unexpected(Status::kMalformed);
+  Status status = CheckAccept(request, *value);
+  if (status == Status::kOk && leases_.HasLeases(request.key) &&
+      IsEnabled(SafetyRule::kAcceptWaitsForLeases)) {
+    co_await leases_.Recall(request.key);
+    status = replica_.identity.IsVoting() ? CheckAccept(request, *value) : Status::kRebuilding;
+  }
+  if (status != Status::kOk) co_return tl::unexpected(status);
+
+  replica_.identity.CoverClock(request.record.version.ballot.clock);
+  replica_.records.StoreAccepted(request, *value);
+  size_t blob_bytes = 0;
+  for (const Buffer& blob : request.blobs) blob_bytes += blob.GetSize();
+  unsynced_blob_bytes_ += blob_bytes;
+  co_await replica_.WaitUntilDurable();
+  unsynced_blob_bytes_ -= blob_bytes;
+  co_return EmptyReply{};
+}
+
+Task<Outcome<ScanReply>> Acceptor::Scan(const ScanRequest& request) {
+  ScanReply reply;
+  if (request.guard_key) reply.guard = replica_.records.LoadRecord(*request.guard_key);
+  const size_t row_limit = std::clamp<size_t>(request.row_limit, 1, kMaxBatchCount);
+  std::vector<Row> rows =
+      co_await replica_.store.Scan(Table::kRecords, {request.begin, request.end}, row_limit);
+  size_t byte_count = 0;
+  for (Row& row : rows) {
+    if (byte_count > kMaxBatchBytes / 2) break;
+    byte_count += row.value.size();
+    const WallTime shard_time =
+        GetKind(row.key) == KeyKind::kGuard ? replica_.records.LoadShard(row.key).change_time : 0;
+    reply.rows.push_back({std::move(row.key), DecodeTrusted<Record>(row.value), shard_time});
+  }
+  if (rows.size() == row_limit || reply.rows.size() < rows.size())
+    reply.next_key = reply.rows.back().key + '\0';
+  co_await replica_.WaitUntilDurable();
+  co_return reply;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,32 @@
+// The replica's side of the register protocol. Every reply shows durable state only.
+#pragma once
+
+#include <cstddef>
+
+#include "base/task.h"
+#include "protocol/messages.h"
+#include "replica/lease_table.h"
+#include "replica/replica.h"
+
+namespace mendfs {
+
+// The handlers require a voting replica and valid keys.
+class Acceptor {
+ public:
+  Acceptor(Replica& replica, LeaseTable& leases) : replica_(replica), leases_(leases) {}
+
+  Task<Outcome<ReadReply>> Read(const ReadRequest& request, LeaseTable::HolderId holder);
+  Task<Outcome<EmptyReply>> Accept(const AcceptRequest& request);
+  Task<Outcome<ScanReply>> Scan(const ScanRequest& request);
+
+ private:
+  Status CheckBallot(const KeyState& state, const Ballot& ballot) const;
+  Status CheckAccept(const AcceptRequest& request, const Value& value);
+  bool IsLeasable(const KeyState& state, LeaseWish wish) const;
+
+  Replica& replica_;
+  LeaseTable& leases_;
+  size_t unsynced_blob_bytes_ = 0;
+};
+
+}  // namespace mendfs

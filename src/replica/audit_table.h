@@ -1,0 +1,36 @@
+// The files whose local blobs may differ from what their extent map references.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "protocol/keys.h"
+#include "storage/store.h"
+
+namespace mendfs {
+
+// The store's counters.
+inline constexpr size_t kFirstPendingBytesCounter = 0;  // And the next one, for the second peer.
+inline constexpr size_t kAuditBytesCounter = 2;
+
+struct AuditRow {
+  uint64_t token = 0;  // Changes at every marking, so that an audit clears only what it has examined.
+  uint64_t file_bytes = 0;
+  bool may_have_garbage = false;
+};
+
+class AuditTable {
+ public:
+  AuditTable(Store& store, uint64_t first_token) : store_(store), next_token_(first_token) {}
+
+  std::optional<AuditRow> Find(const Key& key);
+  void Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage);
+  // Does nothing if the file has been marked again since `row` was read.
+  void Clear(const Key& key, const AuditRow& row);
+
+ private:
+  Store& store_;
+  uint64_t next_token_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,165 @@
+#include "replica/identity.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/test_hooks.h"
+
+namespace mendfs {
+namespace {
+
+constexpr std::string_view kMetadataKey = "replica";
+// The ceiling is raised ahead of need, so that promises do not wait for the disk.
+constexpr Clock kCeilingLead = Duration(1s).count();
+
+}  // namespace
+
+Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t server_index) {
+  const ReplicaMetadata expected{.cluster_id = map.cluster_id,
+                                 .set_count = static_cast<uint32_t>(map.set_addresses.size()),
+                                 .server_index = static_cast<uint32_t>(server_index)};
+  const std::optional<std::string> row = store.Get(Table::kMetadata, kMetadataKey);
+  if (!row) return expected;
+  ASSIGN_OR_RETURN(const auto format_version, Decode<uint32_t>(*row));
+  if (format_version != kReplicaFormatVersion) {
+    return MakeError(EPROTO, "the directory has replica format {}, and this release reads format {}",
+                     format_version, kReplicaFormatVersion);
+  }
+  ASSIGN_OR_RETURN(ReplicaMetadata metadata, Decode<ReplicaMetadata>(*row));
+  if (metadata.cluster_id != expected.cluster_id || metadata.set_count != expected.set_count ||
+      metadata.server_index != expected.server_index) {
+    return MakeError(
+        EINVAL,
+        "the directory holds server {} of cluster {} with {} sets, not server {} of cluster {} with {} sets",
+        metadata.server_index, metadata.cluster_id, metadata.set_count, expected.server_index,
+        expected.cluster_id, expected.set_count);
+  }
+  return metadata;
+}
+
+void SaveMetadata(Store& store, const ReplicaMetadata& metadata) {
+  if (store.Get(Table::kMetadata, kMetadataKey)) {
+    store.Replace(Table::kMetadata, kMetadataKey, Encode(metadata));
+  } else {
+    store.Insert(Table::kMetadata, kMetadataKey, Encode(metadata));
+  }
+}
+
+Identity::Identity(Scheduler& scheduler, Store& store, ReplicaMetadata metadata, std::string address,
+                   std::function<void(Error)> handle_stop)
+    : store_(store),
+      metadata_(std::move(metadata)),
+      address_(std::move(address)),
+      handle_stop_(std::move(handle_stop)),
+      clock_(scheduler),
+      state_(metadata_.is_learner ? ReplicaState::kRebuilding : ReplicaState::kStarting),
+      boot_id_(scheduler.DrawRandom()),
+      boot_position_(store.GetDurablePosition()),
+      durable_ceiling_(metadata_.ceiling) {
+  clock_.Observe(std::max(metadata_.ceiling, metadata_.horizon) + 1);
+}
+
+std::array<size_t, 2> Identity::GetPeerIndexes() const {
+  return {(GetReplicaIndex() + 1) % kReplicaCount, (GetReplicaIndex() + 2) % kReplicaCount};
+}
+
+void Identity::Save() { SaveMetadata(store_, metadata_); }
+
+LogPosition Identity::CoverClock(Clock clock) {
+  clock_.Observe(clock);
+  if (store_.GetDurablePosition() >= ceiling_position_) durable_ceiling_ = metadata_.ceiling;
+  if (clock + kCeilingLead / 2 > metadata_.ceiling) {
+    metadata_.ceiling = clock + kCeilingLead;
+    Save();
+    ceiling_position_ = store_.GetPosition();
+  }
+  return clock <= durable_ceiling_ ? 0 : ceiling_position_;
+}
+
+void Identity::RaiseHorizon(Clock horizon) {
+  clock_.Observe(horizon);
+  metadata_.horizon = std::max(metadata_.horizon, horizon);
+  Save();
+}
+
+void Identity::MergeMembership(const Membership& membership) {
+  if (metadata_.membership.Merge(membership)) {
+    Save();
+    epoch_position_ = store_.GetPosition();
+  }
+  const Member& member = metadata_.membership.members[GetReplicaIndex()];
+  if (!member.address.empty() && member.address != address_) {
+    Stop({EIDRM, fmt::format("server {} at {} has been replaced by the one at {}", metadata_.server_index,
+                             address_, member.address)});
+  } else if (member.generation > metadata_.generation.value_or(UINT32_MAX)) {
+    CountBranch("superseded generation detected");
+    Stop({ESTALE, "the replica has been rebuilt since this directory was written"});
+  }
+}
+
+void Identity::ChooseGeneration() {
+  if (metadata_.generation) return;
+  metadata_.generation = ++metadata_.membership.members[GetReplicaIndex()].generation;
+  Save();
+}
+
+void Identity::StartVoting() {
+  if (is_stopped_) return;
+  if (std::exchange(metadata_.is_learner, false)) {
+    Save();
+    epoch_position_ = store_.GetPosition();
+  }
+  state_ = ReplicaState::kVoting;
+}
+
+void Identity::Stop(Error reason) {
+  state_ = ReplicaState::kDamaged;
+  if (!std::exchange(is_stopped_, true)) handle_stop_(std::move(reason));
+}
+
+PeerHeader Identity::MakeHeader() {
+  return {.server_index = metadata_.server_index,
+          .state = state_,
+          .membership = metadata_.membership,
+          .generation = metadata_.generation,
+          .boot_id = boot_id_,
+          .boot_position = boot_position_,
+          .position = store_.GetPosition(),
+          .clock = clock_.Tick(),
+          .horizon = metadata_.horizon};
+}
+
+bool Identity::IsFromPeer(const PeerHeader& header) const {
+  return header.server_index / kReplicaCount == GetSetIndex() &&
+         header.server_index != metadata_.server_index && header.clock <= kMaxClock &&
+         header.horizon <= kMaxClock;
+}
+
+bool Identity::ObserveHeader(const PeerHeader& header) {
+  const size_t peer_index = header.server_index % kReplicaCount;
+  clock_.Observe(header.clock);
+  MergeMembership(header.membership);
+  if (header.generation != metadata_.membership.members[peer_index].generation) return true;
+  PeerPosition& known = metadata_.peer_positions[peer_index];
+  if (known.generation != header.generation)
+    known = {.generation = metadata_.membership.members[peer_index].generation};
+  if (known.boot_id != header.boot_id && header.boot_position < known.position) return false;
+  if (header.state == ReplicaState::kVoting) {
+    known.boot_id = header.boot_id;
+    known.position = std::max(known.position, header.position);
+    voting_epochs_[peer_index] = header.membership.GetEpoch();
+  }
+  return true;
+}
+
+bool Identity::IsFellowVoter(const PeerHeader& header) const {
+  return IsVoting() && header.state == ReplicaState::kVoting && header.membership.GetEpoch() == GetEpoch();
+}
+
+bool Identity::AreAllVoting() const {
+  return IsVoting() && std::ranges::all_of(GetPeerIndexes(), [this](size_t index) {
+           return voting_epochs_[index] == GetEpoch();
+         });
+}
+
+}  // namespace mendfs

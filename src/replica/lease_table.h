@@ -1,0 +1,42 @@
+// The read leases that this replica has granted. A change to a leased key waits until they end.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <functional>
+
+#include "base/expiring_map.h"
+#include "base/scheduler.h"
+#include "protocol/keys.h"
+
+namespace mendfs {
+
+class LeaseTable {
+ public:
+  using HolderId = uint64_t;
+
+  LeaseTable(Scheduler& scheduler, Duration duration, std::function<void(HolderId, const Key&)> send_recall);
+
+  // Returns the duration of the lease, or zero if a change is waiting or the table is full.
+  Duration Grant(const Key& key, HolderId holder);
+  void Release(const Key& key, HolderId holder);
+  bool HasLeases(const Key& key) { return leases_.Find(key) != nullptr; }
+  // Returns when the key has no lease. The caller must apply its change before it suspends again.
+  Task<> Recall(const Key& key);
+  void EvictExpired(size_t max_visit_count);
+
+ private:
+  struct Leases {
+    absl::btree_map<HolderId, TimePoint> expiry_by_holder;
+    size_t waiting_change_count = 0;
+  };
+
+  Scheduler& scheduler_;
+  Duration duration_;
+  std::function<void(HolderId, const Key&)> send_recall_;
+  Signal released_;
+  ExpiringMap<Leases> leases_;
+};
+
+}  // namespace mendfs

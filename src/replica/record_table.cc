@@ -1,0 +1,241 @@
+#include "replica/record_table.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/test_hooks.h"
+
+namespace mendfs {
+namespace {
+
+// About 250 bytes each.
+constexpr size_t kMaxStateCount = 262144;
+
+ValueTraits GetTraits(const Value& value) {
+  const Inode* inode = value.FindInode();
+  const std::optional<Link>& link = value.GetEntry().link;
+  return {.is_tombstone = value.IsTombstone(),
+          .is_unsettled = value.IsUnsettled(),
+          .has_intent = value.intent.has_value(),
+          .is_directory = inode != nullptr ? S_ISDIR(inode->mode) : link && link->IsDirectory(),
+          .file_bytes = inode != nullptr ? inode->GetAllocatedBytes() : 0};
+}
+
+bool HasBlobs(const Value& value) {
+  const Inode* inode = value.FindInode();
+  return inode != nullptr && !(inode->extent_map.pages.empty() && inode->extent_map.edits.empty());
+}
+
+}  // namespace
+
+RecordTable::RecordTable(Scheduler& scheduler, Store& store, Identity& identity, const Timing& timing)
+    : scheduler_(scheduler),
+      store_(store),
+      identity_(identity),
+      timing_(timing),
+      audits_(store, scheduler.DrawRandom()) {
+  if (IsEnabled(SafetyRule::kCeilingAfterRestart)) RaiseFloorToClock();
+}
+
+void RecordTable::RaiseFloorToClock() { floor_ = {identity_.GetEpoch(), identity_.GetClock().Tick(), 0}; }
+
+size_t RecordTable::GetPeerRank(size_t peer_index) const {
+  return peer_index == identity_.GetPeerIndexes()[0] ? 0 : 1;
+}
+
+Table RecordTable::GetPendingTable(size_t peer_index) const {
+  return GetPeerRank(peer_index) == 0 ? Table::kPendingNext : Table::kPendingPrevious;
+}
+
+PeerBacklog RecordTable::GetBacklog(size_t peer_index) const {
+  return {store_.GetRowCount(GetPendingTable(peer_index)),
+          static_cast<uint64_t>(store_.GetCounter(kFirstPendingBytesCounter + GetPeerRank(peer_index)))};
+}
+
+Record RecordTable::LoadRecord(const Key& key) {
+  const std::optional<std::string> row = store_.Get(Table::kRecords, key);
+  return row ? DecodeTrusted<Record>(*row) : Record{};
+}
+
+ShardSummary RecordTable::LoadShard(const Key& guard_key) {
+  const std::optional<std::string> row = store_.Get(Table::kShards, guard_key);
+  return row ? DecodeTrusted<ShardSummary>(*row) : ShardSummary{};
+}
+
+KeyState& RecordTable::LoadState(const Key& key) {
+  bool is_new = false;
+  KeyState& state = states_.Touch(key, scheduler_.GetTime(), &is_new);
+  if (!is_new) return state;
+  const Record record = LoadRecord(key);
+  state.version = state.chain_start = record.version;
+  state.promise = std::max(floor_, record.version.ballot);
+  if (!record.version.HasRecord()) return state;
+  state.traits = GetTraits(DecodeTrusted<Value>(record.value));
+  for (const size_t peer_index : identity_.GetPeerIndexes()) {
+    const Table table = GetPendingTable(peer_index);
+    state.pending_peers[peer_index] = store_.GetRowCount(table) > 0 && store_.Get(table, key).has_value();
+  }
+  return state;
+}
+
+void RecordTable::EvictStates(size_t max_visit_count) {
+  const LogPosition durable_position = store_.GetDurablePosition();
+  const auto try_evict = [&](const Key& /*key*/, const KeyState& state) {
+    if (state.position > durable_position) return false;
+    // A promise that equals the record's ballot survives in the record.
+    if (state.promise > state.version.ballot && IsEnabled(SafetyRule::kFloorAfterEviction)) {
+      floor_ = std::max(floor_, state.promise);
+    }
+    return true;
+  };
+  states_.Evict(scheduler_.GetTime(), timing_.promise_lifetime, kMaxStateCount, max_visit_count, try_evict);
+}
+
+bool RecordTable::IsKnownChosen(const Key& key, const Version& version) {
+  const KeyState& state = LoadState(key);
+  return version == state.version ? state.IsChosen()
+                                  : state.chain_start <= version && version < state.version;
+}
+
+void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value) {
+  KeyState& state = LoadState(request.key);
+  const bool is_successor = request.predecessor == state.version;
+  if (!is_successor) state.chain_start = request.record.version;
+  const bool may_have_garbage = request.frees_blobs || (!is_successor && state.version.HasRecord());
+  StoreRecord(request.key, state, request.record, value,
+              ReplicaMask().set().reset(identity_.GetReplicaIndex()));
+  for (size_t index = 0; index < request.blobs.size(); ++index) {
+    store_.PutBlob(MakeBlobKey(request.key, value.new_blobs[index]), request.blobs[index]);
+  }
+  if (GetKind(request.key) == KeyKind::kInode && (may_have_garbage || (!is_successor && HasBlobs(value)))) {
+    audits_.Mark(request.key, state.traits.file_bytes, may_have_garbage);
+  }
+}
+
+bool RecordTable::StoreLearned(const Key& key, const Record& record, const Value& value,
+                               ReplicaMask holders) {
+  KeyState& state = LoadState(key);
+  if (record.version <= state.version) return false;
+  const bool had_record = state.version.HasRecord();
+  state.chain_start = record.version;
+  identity_.CoverClock(record.version.ballot.clock);
+  StoreRecord(key, state, record, value, ~holders.set(identity_.GetReplicaIndex()));
+  if (GetKind(key) == KeyKind::kInode && (had_record || HasBlobs(value))) {
+    audits_.Mark(key, state.traits.file_bytes, had_record);
+  }
+  return true;
+}
+
+void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
+                              ReplicaMask pending_peers) {
+  if (state.version.HasRecord()) {
+    store_.Replace(Table::kRecords, key, Encode(record));
+  } else {
+    store_.Insert(Table::kRecords, key, Encode(record));
+  }
+  const ValueTraits previous = std::exchange(state.traits, GetTraits(value));
+  state.version = record.version;
+  state.promise = std::max(state.promise, record.version.ballot);
+  state.change_time = scheduler_.GetTime();
+  state.position = store_.GetPosition();
+  SetPendingPeers(key, state, pending_peers, previous.file_bytes);
+  UpdateUnsettledRow(key, previous.is_unsettled, value);
+  if (GetKind(key) == KeyKind::kEntry) {
+    const int subdirectory_change =
+        static_cast<int>(state.traits.is_directory) - static_cast<int>(previous.is_directory);
+    UpdateShard(GetGuardKey(key), {value.GetEntry().change_time, subdirectory_change});
+  } else if (GetKind(key) == KeyKind::kGuard) {
+    UpdateShard(key, {});
+  }
+}
+
+void RecordTable::SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers,
+                                  uint64_t previous_file_bytes) {
+  for (const size_t peer_index : identity_.GetPeerIndexes()) {
+    const bool was_pending = state.pending_peers[peer_index];
+    const bool is_pending = pending_peers[peer_index];
+    if (is_pending && !was_pending) store_.Insert(GetPendingTable(peer_index), key, {});
+    if (was_pending && !is_pending) store_.Erase(GetPendingTable(peer_index), key);
+    const uint64_t change =
+        (is_pending ? state.traits.file_bytes : 0) - (was_pending ? previous_file_bytes : 0);
+    if (change != 0)
+      store_.AddToCounter(kFirstPendingBytesCounter + GetPeerRank(peer_index), static_cast<int64_t>(change));
+  }
+  state.pending_peers = pending_peers;
+  const bool is_held_by_all =
+      pending_peers.none() || (state.IsChosen() && !IsEnabled(SafetyRule::kDropNeedsAllReplicas));
+  if (state.traits.is_tombstone && is_held_by_all) {
+    // The clock has observed both peers' reports, so it is above every promise that predates their
+    // tombstones.
+    store_.Insert(Table::kTombstones, EncodeBigEndian(identity_.GetClock().Tick()) + key,
+                  Encode(state.version));
+  }
+}
+
+void RecordTable::UpdateUnsettledRow(const Key& key, bool was_unsettled, const Value& value) {
+  if (!value.IsUnsettled()) {
+    if (was_unsettled) store_.Erase(Table::kUnsettled, key);
+    return;
+  }
+  // Only an inode's time restarts with each change, which is how an open orphan stays alive.
+  if (was_unsettled && GetKind(key) != KeyKind::kInode) return;
+  const std::string row = Encode(
+      UnsettledRow{identity_.GetBootId(), scheduler_.GetTime().time_since_epoch().count(), value.IsOrphan()});
+  if (was_unsettled) {
+    store_.Replace(Table::kUnsettled, key, row);
+  } else {
+    store_.Insert(Table::kUnsettled, key, row);
+  }
+}
+
+void RecordTable::UpdateShard(const Key& guard_key, ShardSummary change) {
+  const std::optional<std::string> row = store_.Get(Table::kShards, guard_key);
+  ShardSummary shard = row ? DecodeTrusted<ShardSummary>(*row) : ShardSummary{};
+  const bool has_changed = change.change_time > shard.change_time || change.subdirectory_count != 0;
+  shard = {std::max(shard.change_time, change.change_time),
+           shard.subdirectory_count + change.subdirectory_count};
+  if (shard.subdirectory_count == 0 && LoadState(guard_key).traits.is_tombstone) {
+    if (row) store_.Erase(Table::kShards, guard_key);
+  } else if (has_changed && row) {
+    store_.Replace(Table::kShards, guard_key, Encode(shard));
+  } else if (has_changed) {
+    store_.Insert(Table::kShards, guard_key, Encode(shard));
+  }
+}
+
+bool RecordTable::ClearPendingMark(const Key& key, const Version& version, size_t peer_index) {
+  KeyState& state = LoadState(key);
+  if (state.version != version || !state.pending_peers[peer_index]) return false;
+  SetPendingPeers(key, state, ReplicaMask(state.pending_peers).reset(peer_index), state.traits.file_bytes);
+  return true;
+}
+
+bool RecordTable::DropTombstones(const std::vector<Row>& rows) {
+  Clock horizon = 0;
+  const auto young_row = std::ranges::find_if(rows, [this](const Row& row) {
+    return identity_.GetClock().GetAge(DecodeBigEndian(row.key)) < timing_.history_lifetime;
+  });
+  for (const Row& row : std::ranges::subrange(rows.begin(), young_row)) {
+    const Key key = row.key.substr(sizeof(Clock));
+    KeyState& state = LoadState(key);
+    if (state.version == DecodeTrusted<Version>(row.value)) {
+      // The tombstone is the only proof that the remaining blobs are garbage.
+      if (GetKind(key) == KeyKind::kInode && audits_.Find(key)) continue;
+      CountBranch("tombstone dropped");
+      horizon = DecodeBigEndian(row.key);
+      state.traits.is_tombstone = false;
+      SetPendingPeers(key, state, {}, 0);
+      floor_ = std::max({floor_, state.promise, Ballot{identity_.GetEpoch(), horizon, 0}});
+      store_.Erase(Table::kRecords, key);
+      states_.Erase(key);
+    }
+    store_.Erase(Table::kTombstones, row.key);
+  }
+  if (horizon != 0) {
+    ++drop_count_;
+    identity_.RaiseHorizon(horizon);
+  }
+  return young_row == rows.end();
+}
+
+}  // namespace mendfs

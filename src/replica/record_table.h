@@ -1,0 +1,102 @@
+// A replica's registers. Storing a record also updates, in the same disk write, everything derived from it:
+// the pending marks of both peers, the work tables and the shard summary.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <cstddef>
+#include <optional>
+
+#include "base/expiring_map.h"
+#include "cluster/timing.h"
+#include "protocol/messages.h"
+#include "replica/audit_table.h"
+#include "replica/identity.h"
+#include "storage/store.h"
+
+namespace mendfs {
+
+// What the replica needs to know about a value, without decoding it again.
+struct ValueTraits {
+  bool is_tombstone = true;
+  bool is_unsettled = false;
+  bool has_intent = false;
+  bool is_directory = false;  // The inode of a directory, or an entry that links to one.
+  uint64_t file_bytes = 0;
+};
+
+// By replica index.
+using ReplicaMask = std::bitset<kReplicaCount>;
+
+// The in-memory state of a recently used key. A reference to it must not be kept across a suspension.
+struct KeyState {
+  Version version;
+  ValueTraits traits;
+  ReplicaMask pending_peers;  // The peers that are not known to hold `version`.
+  Ballot promise;             // No lower ballot is accepted.
+  TimePoint promise_time = TimePoint::min();
+  TimePoint change_time = TimePoint::min();
+  LogPosition position = 0;  // At which `version` is durable.
+  // Each local version from this one on was replaced by an accept that named it as its chosen predecessor.
+  Version chain_start;
+
+  // This replica and a peer hold the version, or a peer has proved it chosen.
+  bool IsChosen() const { return version.HasRecord() && pending_peers.count() < kReplicaCount - 1; }
+};
+
+// The value of a row in Table::kUnsettled.
+struct UnsettledRow {
+  uint64_t boot_id = 0;
+  int64_t start_nanoseconds = 0;  // Monotonic time within that boot.
+  bool is_orphan = false;
+};
+
+class RecordTable {
+ public:
+  RecordTable(Scheduler& scheduler, Store& store, Identity& identity, const Timing& timing);
+
+  KeyState& LoadState(const Key& key);
+  Record LoadRecord(const Key& key);
+  ShardSummary LoadShard(const Key& guard_key);
+  // `version` must have been this replica's own at some time.
+  bool IsKnownChosen(const Key& key, const Version& version);
+  Table GetPendingTable(size_t peer_index) const;
+  PeerBacklog GetBacklog(size_t peer_index) const;
+  AuditTable& GetAudits() { return audits_; }
+  // Rises whenever tombstones are dropped.
+  uint64_t GetDropCount() const { return drop_count_; }
+
+  // REQUIRES: the acceptor's rules admit the request, and `value` is its decoded value.
+  void StoreAccepted(const AcceptRequest& request, const Value& value);
+  // Installs a chosen record that `holders` hold, unless the local one is as high. Returns true if it did.
+  bool StoreLearned(const Key& key, const Record& record, const Value& value, ReplicaMask holders);
+  // Records that the peer durably holds `version`. Returns true if that cleared a mark.
+  bool ClearPendingMark(const Key& key, const Version& version, size_t peer_index);
+  void UpdateShard(const Key& guard_key, ShardSummary change);
+  // Drops the tombstones of these rows of Table::kTombstones that are old enough. Returns false at the first
+  // that is not. REQUIRES: Identity::AreAllVoting.
+  bool DropTombstones(const std::vector<Row>& rows);
+  // Refuses every ballot that an earlier boot or incarnation of this replica may have promised.
+  void RaiseFloorToClock();
+  // Forgets keys that have been unused for the promise lifetime.
+  void EvictStates(size_t max_visit_count);
+
+ private:
+  void StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
+                   ReplicaMask pending_peers);
+  void SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers,
+                       uint64_t previous_file_bytes);
+  void UpdateUnsettledRow(const Key& key, bool was_unsettled, const Value& value);
+  size_t GetPeerRank(size_t peer_index) const;
+
+  Scheduler& scheduler_;
+  Store& store_;
+  Identity& identity_;
+  const Timing& timing_;
+  AuditTable audits_;
+  Ballot floor_;  // The promise of every key that has no state in memory.
+  uint64_t drop_count_ = 0;
+  ExpiringMap<KeyState> states_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,24 @@
+// The state of one open replica, which the request handlers and the healers share.
+#pragma once
+
+#include "cluster/timing.h"
+#include "protocol/messages.h"
+#include "replica/identity.h"
+#include "replica/record_table.h"
+#include "storage/store.h"
+
+namespace mendfs {
+
+struct Replica {
+  Scheduler& scheduler;
+  Store& store;
+  const Timing timing;
+  Identity identity;
+  RecordTable records{scheduler, store, identity, timing};
+  ReplicaCounters counters;
+
+  // Whatever was read from the store may leave the process after this.
+  Task<> WaitUntilDurable() { return store.WaitUntilDurable(store.GetPosition()); }
+};
+
+}  // namespace mendfs

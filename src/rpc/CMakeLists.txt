@@ -1,0 +1,1 @@
+add_module(rpc mendfs_protocol)

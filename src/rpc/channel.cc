@@ -1,0 +1,118 @@
+#include "rpc/channel.h"
+
+#include <algorithm>
+
+#include "rpc/cluster_client.h"
+#include "rpc/replica_set.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = size_t{32} << 20U;
+
+}  // namespace
+
+Channel::Channel(ReplicaSet& set, size_t replica_index, std::string address)
+    : set_(set),
+      scheduler_(set.GetCluster().scheduler),
+      replica_index_(replica_index),
+      address_(std::move(address)) {}
+
+bool Channel::Send(const Fragments& request) {
+  if (GetSilence() > set_.GetTiming().hedge_delay) Probe();
+  return GetSilence() < set_.GetTiming().round_timeout / 2 && HasQueueSpace() && Transmit(request);
+}
+
+void Channel::SendOneWay(const Request& request) {
+  if (connection_ != nullptr && HasQueueSpace()) connection_->Send(EncodeRequest(kUnsolicitedId, request));
+}
+
+bool Channel::Transmit(const Fragments& request) {
+  if (connection_ == nullptr) {
+    if (scheduler_.GetTime() < next_connect_time_) return false;
+    connection_ = set_.GetCluster().network.Connect(address_, *this);
+  }
+  if (outstanding_count_++ == 0) silence_start_ = scheduler_.GetTime();
+  connection_->Send(request);
+  return true;
+}
+
+void Channel::Probe() {
+  const Timing& timing = set_.GetTiming();
+  if (GetSilence() > 2 * timing.round_timeout) HandleClose({ETIMEDOUT, "the server does not answer"});
+  const bool is_suspect = failure_time_ || GetSilence() >= timing.hedge_delay;
+  if (is_suspect && scheduler_.GetTime() >= next_ping_time_) SendPing();
+}
+
+void Channel::SendPing() {
+  if (is_ping_outstanding_) return;
+  is_ping_outstanding_ = Transmit(EncodeRequest(kPingId, PingRequest{}));
+  next_ping_time_ = scheduler_.GetTime() + set_.GetTiming().hedge_delay;
+}
+
+void Channel::SetAddress(const std::string& address) {
+  if (address == address_) return;
+  address_ = address;
+  HandleClose({ECONNRESET, "the server was replaced"});
+}
+
+bool Channel::IsResponsive() const {
+  return !failure_time_ && GetSilence() < 3 * set_.GetTiming().hedge_delay;
+}
+
+std::optional<TimePoint> Channel::GetFailureTime() const {
+  if (!failure_time_ && GetSilence() >= set_.GetTiming().round_timeout / 2) return silence_start_;
+  return failure_time_;
+}
+
+bool Channel::HasQueueSpace() const {
+  return connection_ == nullptr || connection_->GetQueuedBytes() < kMaxQueuedBytes;
+}
+
+Duration Channel::GetSilence() const {
+  return outstanding_count_ == 0 ? Duration::zero() : scheduler_.GetTime() - silence_start_;
+}
+
+void Channel::RecordStatus(Status status) {
+  if (status == Status::kStarting) {
+    failure_time_ = silence_start_;  // The failure is about to end, so callers wait their full timeout.
+    last_error_ = {EAGAIN, "the server is starting"};
+  } else if (status == Status::kRebuilding) {
+    failure_time_ = failure_time_.value_or(silence_start_);
+    last_error_ = {EAGAIN, "the server is rebuilding"};
+  } else {
+    failure_time_.reset();
+    last_error_ = {};
+  }
+}
+
+void Channel::HandleMessage(Buffer message) {
+  Decoder decoder = OpenMessage(message);
+  const Result<ReplyHeader> header = decoder.DecodeNext<ReplyHeader>();
+  if (!header || header->status >= Status::kUnsent || header->clock > 2 * kMaxClock) {
+    HandleClose({EBADMSG, "the server sent a malformed reply"});
+    return;
+  }
+  silence_start_ = scheduler_.GetTime();
+  connect_backoff_ = Duration::zero();
+  is_full_ = header->is_full;
+  if (header->id != kUnsolicitedId && outstanding_count_ > 0) --outstanding_count_;
+  if (header->id == kPingId) is_ping_outstanding_ = false;
+  RecordStatus(header->status);
+  set_.HandleReply(replica_index_, *header, decoder);
+}
+
+void Channel::HandleClose(const Error& error) {
+  const TimePoint now = scheduler_.GetTime();
+  const Duration hedge_delay = set_.GetTiming().hedge_delay;
+  failure_time_ = GetFailureTime().value_or(now);
+  last_error_ = error;
+  next_connect_time_ = now + connect_backoff_ / 2 + scheduler_.DrawDuration(connect_backoff_ / 2);
+  connect_backoff_ = std::clamp(2 * connect_backoff_, hedge_delay, 20 * hedge_delay);
+  outstanding_count_ = 0;
+  is_ping_outstanding_ = false;
+  connection_.reset();
+  set_.HandleDisconnect(replica_index_);
+}
+
+}  // namespace mendfs

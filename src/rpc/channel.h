@@ -1,0 +1,65 @@
+// A client's connection to one replica: it connects on demand and tracks whether the replica answers.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/network.h"
+#include "base/scheduler.h"
+#include "rpc/envelope.h"
+
+namespace mendfs {
+
+class ReplicaSet;
+
+class Channel final : public ConnectionHandler {
+ public:
+  Channel(ReplicaSet& set, size_t replica_index, std::string address);
+
+  // Returns false if the replica cannot take a request now. Never blocks, and keeps the queue bounded.
+  bool Send(const Fragments& request);
+  // Best effort: sends only on an existing connection.
+  void SendOneWay(const Request& request);
+  // Pings the replica if it is silent or failing, and replaces a connection that has been silent for long.
+  void Probe();
+  void SendPing();
+  void SetAddress(const std::string& address);
+
+  // The replica votes and has answered within about three hedge delays.
+  bool IsResponsive() const;
+  // Since when the replica has been unreachable or not voting, if it is.
+  std::optional<TimePoint> GetFailureTime() const;
+  bool HasQueueSpace() const;
+  bool IsFull() const { return is_full_; }
+  bool IsConnected() const { return connection_ != nullptr; }
+  const std::string& GetAddress() const { return address_; }
+  const Error& GetLastError() const { return last_error_; }
+
+ private:
+  void HandleMessage(Buffer message) override;
+  void HandleClose(const Error& error) override;
+
+  bool Transmit(const Fragments& request);
+  void RecordStatus(Status status);
+  // For how long a reply has been due.
+  Duration GetSilence() const;
+
+  ReplicaSet& set_;
+  Scheduler& scheduler_;
+  size_t replica_index_;
+  std::string address_;
+  size_t outstanding_count_ = 0;
+  bool is_ping_outstanding_ = false;
+  bool is_full_ = false;
+  TimePoint silence_start_;
+  TimePoint next_ping_time_ = TimePoint::min();
+  TimePoint next_connect_time_ = TimePoint::min();
+  Duration connect_backoff_{};
+  std::optional<TimePoint> failure_time_;
+  Error last_error_;
+  std::unique_ptr<Connection> connection_;
+};
+
+}  // namespace mendfs

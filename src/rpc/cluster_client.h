@@ -1,0 +1,50 @@
+// The connections of one process to the replica sets of a cluster.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/network.h"
+#include "base/scheduler.h"
+#include "cluster/cluster_map.h"
+#include "cluster/logical_clock.h"
+#include "cluster/timing.h"
+#include "rpc/replica_set.h"
+
+namespace mendfs {
+
+class ClusterClient {
+ public:
+  ClusterClient(Scheduler& scheduler, Network& network, ClusterMap map, Timing timing)
+      : scheduler(scheduler),
+        network(network),
+        map(std::move(map)),
+        timing(timing),
+        clock(scheduler),
+        sets_(this->map.set_addresses.size()) {}
+
+  size_t GetSetCount() const { return sets_.size(); }
+
+  ReplicaSet& GetSet(size_t set_index) {
+    if (sets_[set_index] == nullptr) sets_[set_index] = std::make_unique<ReplicaSet>(*this, set_index);
+    return *sets_[set_index];
+  }
+
+  ReplicaSet& GetSetOfSlot(Slot slot) { return GetSet(map.GetSetIndex(slot)); }
+  ReplicaSet& GetSetOfKey(std::string_view key) { return GetSetOfSlot(GetSlot(key)); }
+
+  Scheduler& scheduler;
+  Network& network;
+  const ClusterMap map;
+  const Timing timing;
+  LogicalClock clock;
+  // Must invalidate whatever is cached under the key's lease before it returns.
+  std::function<void(const Key& key)> handle_recall;
+
+ private:
+  std::vector<std::unique_ptr<ReplicaSet>> sets_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,115 @@
+#include "rpc/replica_set.h"
+
+#include <algorithm>
+
+#include "rpc/call.h"
+#include "rpc/cluster_client.h"
+
+namespace mendfs {
+
+ReplicaSet::ReplicaSet(ClusterClient& cluster, size_t set_index)
+    : cluster_(cluster),
+      set_index_(set_index),
+      channels_{Channel(*this, 0, cluster.map.set_addresses[set_index][0]),
+                Channel(*this, 1, cluster.map.set_addresses[set_index][1]),
+                Channel(*this, 2, cluster.map.set_addresses[set_index][2])} {}
+
+const Timing& ReplicaSet::GetTiming() const { return cluster_.timing; }
+
+void ReplicaSet::MergeMembership(const Membership& membership) {
+  if (!membership_.Merge(membership)) return;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const std::string& address = membership_.members[index].address;
+    if (!address.empty()) channels_[index].SetAddress(address);
+  }
+}
+
+ReplicaOrder ReplicaSet::OrderReplicas(uint64_t hash) {
+  ReplicaOrder order{};
+  size_t responsive_count = 0;
+  size_t unresponsive_index = kReplicaCount;
+  for (size_t step = 0; step < kReplicaCount; ++step) {
+    const size_t index = (hash % kReplicaCount + step) % kReplicaCount;
+    if (channels_[index].IsResponsive()) {
+      order[responsive_count++] = index;
+    } else {
+      order[--unresponsive_index] = index;
+      channels_[index].Probe();
+    }
+  }
+  return order;
+}
+
+bool ReplicaSet::HasQuorum() const {
+  const auto is_usable = [](const Channel& channel) {
+    return !channel.GetFailureTime() && channel.HasQueueSpace();
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(channels_, is_usable), kQuorumSize);
+}
+
+bool ReplicaSet::IsFitForNewFiles() const {
+  return GetQuorumLossTime() == kNoDeadline && std::ranges::none_of(channels_, &Channel::IsFull);
+}
+
+TimePoint ReplicaSet::GetQuorumLossTime() const {
+  std::array<TimePoint, kReplicaCount> times;
+  std::ranges::transform(channels_, times.begin(), [](const Channel& channel) {
+    return channel.GetFailureTime().value_or(kNoDeadline);
+  });
+  std::ranges::sort(times);
+  return times[kReplicaCount - kQuorumSize];
+}
+
+Task<Result<>> ReplicaSet::WaitForQuorum() {
+  const Duration timeout = GetTiming().quorum_timeout;
+  // Counts polls rather than reading the clock, so that a pause of this process is not taken for an outage.
+  for (Duration waited{}; !HasQuorum();) {
+    const TimePoint loss_time = GetQuorumLossTime();
+    const bool has_lost_quorum = loss_time != kNoDeadline;
+    const bool is_old_outage = has_lost_quorum && cluster_.scheduler.GetTime() - loss_time >= timeout;
+    if (waited >= (!has_lost_quorum ? GetTiming().operation_timeout
+                   : is_old_outage  ? timeout / 10
+                                    : timeout)) {
+      co_return MakeNoQuorumError();
+    }
+    for (Channel& channel : channels_) channel.Probe();
+    const Duration interval = std::clamp(waited / 4, GetTiming().hedge_delay / 10, GetTiming().hedge_delay);
+    co_await cluster_.scheduler.Sleep(interval);
+    waited += interval;
+  }
+  co_return {};
+}
+
+tl::unexpected<Error> ReplicaSet::MakeNoQuorumError() const {
+  std::string causes;
+  for (const Channel& channel : channels_) {
+    if (!channel.GetFailureTime()) continue;
+    const Error& error = channel.GetLastError();
+    causes +=
+        fmt::format("; {}: {}", channel.GetAddress(), error.code == 0 ? "no answer" : FormatError(error));
+  }
+  return MakeError(EROFS, "replica set {} has no quorum{}", set_index_, causes);
+}
+
+void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder) {
+  cluster_.clock.Observe(header.clock);
+  ObserveEpoch(header.epoch);
+  if (header.id == kUnsolicitedId) {
+    if (Result<Key> key = decoder.DecodeNext<Key>()) {
+      if (cluster_.handle_recall) cluster_.handle_recall(*key);
+      channels_[replica_index].SendOneWay(ReleaseLeasesRequest{{std::move(*key)}});
+    }
+  } else if (header.id == kPingId) {
+    if (header.status != Status::kOk) return;
+    if (const Result<Membership> membership = decoder.DecodeNext<Membership>()) MergeMembership(*membership);
+  } else if (const auto call = calls_.find(header.id); call != calls_.end()) {
+    call->second->HandleReply(replica_index, header, decoder);
+  }
+  if (header.epoch > membership_.GetEpoch()) channels_[replica_index].SendPing();
+}
+
+void ReplicaSet::HandleDisconnect(size_t replica_index) {
+  for (const auto& [id, call] : calls_) call->Finish(replica_index, Status::kUnreachable);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,60 @@
+// A client's view of one replica set: three channels, the epoch, and the calls in flight.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <cstddef>
+
+#include "base/task.h"
+#include "cluster/membership.h"
+#include "cluster/timing.h"
+#include "rpc/channel.h"
+
+namespace mendfs {
+
+class CallBase;
+class ClusterClient;
+
+using ReplicaOrder = std::array<size_t, kReplicaCount>;
+
+class ReplicaSet {
+ public:
+  ReplicaSet(ClusterClient& cluster, size_t set_index);
+
+  ClusterClient& GetCluster() const { return cluster_; }
+  const Timing& GetTiming() const;
+  Channel& GetChannel(size_t replica_index) { return channels_[replica_index]; }
+  Epoch GetEpoch() const { return epoch_; }
+  void ObserveEpoch(Epoch epoch) { epoch_ = std::max(epoch_, epoch); }
+  void MergeMembership(const Membership& membership);
+
+  // Rotates the replicas by `hash` and moves the unresponsive ones to the end.
+  ReplicaOrder OrderReplicas(uint64_t hash);
+  // Two replicas are not known to be failing and can take requests.
+  bool HasQuorum() const;
+  // Fails with EROFS once two replicas have been failing for the quorum timeout.
+  Task<Result<>> WaitForQuorum();
+  // A quorum is reachable and no replica is known to be full.
+  bool IsFitForNewFiles() const;
+  tl::unexpected<Error> MakeNoQuorumError() const;
+
+ private:
+  friend class CallBase;
+  friend class Channel;
+
+  void HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
+  void HandleDisconnect(size_t replica_index);
+  // When the second replica began to fail, or kNoDeadline.
+  TimePoint GetQuorumLossTime() const;
+
+  ClusterClient& cluster_;
+  size_t set_index_;
+  Epoch epoch_ = 0;
+  Membership membership_;
+  RequestId last_request_id_ = kPingId;
+  absl::btree_map<RequestId, CallBase*> calls_;
+  std::array<Channel, kReplicaCount> channels_;
+};
+
+}  // namespace mendfs

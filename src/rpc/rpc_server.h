@@ -1,0 +1,53 @@
+// Accepts connections, decodes their requests and sends replies.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/network.h"
+#include "rpc/envelope.h"
+
+namespace mendfs {
+
+using ConnectionId = uint64_t;
+
+struct Caller {
+  ConnectionId connection_id = 0;
+  RequestId request_id = 0;
+  Role role = Role::kClient;
+};
+
+class RpcServer {
+ public:
+  using RequestHandler = std::function<void(const Caller& caller, Request request)>;
+
+  explicit RpcServer(RequestHandler handle_request);
+  ~RpcServer();
+
+  Result<> Listen(Network& network, const std::string& address);
+
+  // Does nothing if the caller expects no reply or has disconnected.
+  template <typename Reply>
+  void SendReply(const Caller& caller, ReplyHeader header, const Outcome<Reply>& outcome) {
+    if (caller.request_id == kUnsolicitedId) return;
+    header.id = caller.request_id;
+    header.status = outcome ? Status::kOk : outcome.error();
+    Send(caller.connection_id, outcome ? EncodeMessage(header, *outcome) : EncodeMessage(header));
+  }
+
+  void Send(ConnectionId connection_id, const Fragments& message);
+
+ private:
+  class Endpoint;
+
+  RequestHandler handle_request_;
+  ConnectionId last_connection_id_ = 0;
+  absl::btree_map<ConnectionId, std::unique_ptr<Endpoint>> endpoints_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,1 @@
+add_module(server mendfs_heal)

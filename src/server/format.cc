@@ -1,0 +1,47 @@
+// Formats one replica of a new cluster, with its share of the root directory.
+#include "base/codec.h"
+#include "replica/identity.h"
+#include "server/node.h"
+
+namespace mendfs {
+
+Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options) {
+  Result<> result;
+  Signal finished(scheduler);
+  const auto handle_failure = [&](const Error& error) {
+    result = tl::unexpected(error);
+    finished.NotifyAll();
+  };
+  CO_ASSIGN_OR_RETURN(
+      const std::unique_ptr<Store> store,
+      co_await OpenStore(scheduler, disk, options.store, {[](std::string_view) {}, handle_failure}));
+  CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
+                      LoadMetadata(*store, options.cluster_map, options.server_index));
+  // A learner that has not yet chosen a generation holds nothing: the server was started before it was
+  // formatted.
+  if (metadata.generation)
+    co_return MakeError(EEXIST, "the directory already holds server {}", options.server_index);
+  metadata.is_learner = false;
+  metadata.generation = 0;
+  SaveMetadata(*store, metadata);
+
+  // All replicas write the same records, so those are chosen from the start.
+  const auto add_record = [&](const Key& key, const Value& value) {
+    if (options.cluster_map.GetSetIndex(GetSlot(key)) != options.server_index / kReplicaCount) return;
+    store->Insert(Table::kRecords, key, Encode(Record{{.sequence = 1}, Encode(value)}));
+  };
+  add_record(MakeInodeKey(kRootId),
+             {Inode{.mode = S_IFDIR | S_ISVTX | ACCESSPERMS, .link_ids = {{}}, .parent_id = kRootId}});
+  for (const Key& key : MakeGuardKeys(kRootId)) add_record(key, {Guard{}});
+
+  const auto sync = [&]() -> Task<> {
+    co_await store->WaitUntilDurable(store->GetPosition());
+    finished.NotifyAll();
+  };
+  TaskScope tasks;
+  tasks.Spawn(sync());
+  if (result && !tasks.IsEmpty()) co_await finished.Wait();
+  co_return result;
+}
+
+}  // namespace mendfs

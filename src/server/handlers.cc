@@ -1,0 +1,119 @@
+// The request handlers of Server.
+#include "base/task_group.h"
+#include "server/server.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxConcurrentBlobReads = 32;
+
+}  // namespace
+
+Task<Outcome<Membership>> Server::Handle(const Caller& /*caller*/, const PingRequest& /*request*/) const {
+  co_return replica_.identity.GetMetadata().membership;
+}
+
+Task<Outcome<ReadReply>> Server::Handle(const Caller& caller, const ReadRequest& request) {
+  return acceptor_.Read(request, caller.connection_id);
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const AcceptRequest& request) {
+  return acceptor_.Accept(request);
+}
+
+Task<Outcome<ScanReply>> Server::Handle(const Caller& /*caller*/, const ScanRequest& request) {
+  return acceptor_.Scan(request);
+}
+
+Task<Outcome<ReadBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                      const ReadBlobsRequest& request) {
+  ReadBlobsRequest::Reply reply(request.ranges.size());
+  const auto read_range = [&](const BlobRange& range, std::optional<Buffer>& output) -> Task<> {
+    Result<Buffer> bytes =
+        co_await replica_.store.ReadBlob(MakeBlobKey(request.key, range.blob), range.offset, range.length);
+    if (bytes) {
+      output = std::move(*bytes);
+    } else if (!request.is_repair) {
+      tasks_.Spawn(blob_copier_.CopyRequestedBlob(request.key, range.blob));
+    }
+  };
+  TaskGroup reads(replica_.scheduler);
+  for (size_t index = 0; index < reply.size(); ++index) {
+    co_await reads.WaitUntilBelow(kMaxConcurrentBlobReads);
+    reads.Spawn(read_range(request.ranges[index], reply[index]));
+  }
+  co_await reads.WaitUntilBelow(1);
+  co_return reply;
+}
+
+Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const LockRequest& request) {
+  co_return co_await locks_.Lock(request.key, request.owner);
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const UnlockRequest& request) {
+  locks_.Unlock(request.key, request.owner);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const ReleaseLeasesRequest& request) {
+  for (const Key& key : request.keys) leases_.Release(key, caller.connection_id);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<ServerStatus>> Server::Handle(const Caller& /*caller*/, const StatusRequest& /*request*/) {
+  co_return GetStatus();
+}
+
+Task<Outcome<HelloReply>> Server::Handle(const Caller& /*caller*/, const HelloRequest& request) {
+  return peer_monitor_.HandleHello(request);
+}
+
+Task<Outcome<DigestReply>> Server::Handle(const Caller& /*caller*/, const DigestRequest& request) {
+  return digests_.HandleDigest(request);
+}
+
+Task<Outcome<FetchRequest::Reply>> Server::Handle(const Caller& /*caller*/, const FetchRequest& request) {
+  return digests_.HandleFetch(request);
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const HealBarrierRequest& request) {
+  const bool is_complete = request.stage == HealStage::kRecords
+                               ? co_await digests_.BringPeersUpToDate()
+                               : co_await blob_auditor_.CopyAllMissingBlobs();
+  co_await replica_.WaitUntilDurable();
+  if (!is_complete) co_return tl::unexpected(Status::kBusy);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const MergeMembershipRequest& request) {
+  replica_.identity.MergeMembership(request.membership);
+  co_await replica_.WaitUntilDurable();
+  co_return EmptyReply{};
+}
+
+ServerStatus Server::GetStatus() {
+  const Store& store = replica_.store;
+  const StoreStatistics statistics = store.GetStatistics();
+  ServerStatus status{.state = replica_.identity.GetState(),
+                      .membership = replica_.identity.GetMetadata().membership,
+                      .uptime_nanoseconds = (replica_.scheduler.GetTime() - start_time_).count(),
+                      .record_count = store.GetRowCount(Table::kRecords),
+                      .audit_count = store.GetRowCount(Table::kAudits),
+                      .audit_bytes = static_cast<uint64_t>(store.GetCounter(kAuditBytesCounter)),
+                      .unsettled_count = store.GetRowCount(Table::kUnsettled),
+                      .tombstone_count = store.GetRowCount(Table::kTombstones),
+                      .capacity_bytes = statistics.capacity_bytes,
+                      .free_bytes = statistics.free_bytes,
+                      .blob_count = statistics.blob_count,
+                      .blob_bytes = statistics.blob_bytes,
+                      .damaged_blob_count = statistics.damaged_blob_count,
+                      .scrubbed_bytes = statistics.scrubbed_bytes,
+                      .counters = replica_.counters};
+  for (const size_t peer_index : replica_.identity.GetPeerIndexes()) {
+    status.backlogs[peer_index] = replica_.records.GetBacklog(peer_index);
+    status.backlogs[peer_index].is_reachable = peer_monitor_.GetHeader(peer_index).has_value();
+  }
+  return status;
+}
+
+}  // namespace mendfs

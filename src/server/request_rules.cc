@@ -1,0 +1,52 @@
+#include "server/request_rules.h"
+
+#include <algorithm>
+
+namespace mendfs {
+namespace {
+
+template <typename... Types>
+bool IsAnyOf(const Request& request) {
+  return (std::holds_alternative<Types>(request) || ...);
+}
+
+template <typename RequestType>
+bool HasValidFields(const RequestType& request) {
+  if constexpr (requires { request.key; }) return IsValidKey(request.key);
+  if constexpr (requires { request.keys; }) return std::ranges::all_of(request.keys, IsValidKey);
+  return true;
+}
+
+bool HasValidFields(const ScanRequest& request) {
+  return !request.guard_key || IsValidKey(*request.guard_key);
+}
+
+bool HasValidFields(const DigestRequest& request) {
+  return request.items.size() <= kMaxBatchCount &&
+         std::ranges::all_of(request.items, IsValidKey, &DigestItem::key);
+}
+
+bool HasValidFields(const ReadBlobsRequest& request) {
+  uint64_t byte_count = 0;
+  for (const BlobRange& range : request.ranges) byte_count += range.length;
+  return IsValidKey(request.key) && GetKind(request.key) == KeyKind::kInode &&
+         request.ranges.size() <= kMaxBatchCount && byte_count <= kMaxBatchBytes;
+}
+
+}  // namespace
+
+bool IsWellFormed(const Request& request) {
+  return std::visit([](const auto& each) { return HasValidFields(each); }, request);
+}
+
+bool NeedsAdminKey(const Request& request) {
+  return IsAnyOf<HelloRequest, DigestRequest, FetchRequest, HealBarrierRequest, MergeMembershipRequest>(
+      request);
+}
+
+bool NeedsVotingReplica(const Request& request) {
+  return std::visit([]<typename RequestType>(const RequestType&) { return kNeedsVotingReplica<RequestType>; },
+                    request);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,91 @@
+#include "server/server.h"
+
+#include "heal/admission.h"
+#include "heal/collector.h"
+#include "server/request_rules.h"
+
+namespace mendfs {
+
+Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeOptions& options,
+               ReplicaMetadata metadata, std::function<void(Error)> handle_stop)
+    : start_time_(scheduler.GetTime()),
+      replica_{scheduler, store, options.timing,
+               Identity(scheduler, store, std::move(metadata), options.GetAdvertisedAddress(),
+                        std::move(handle_stop))},
+      rpc_server_([this](const Caller& caller, Request request) { Dispatch(caller, std::move(request)); }),
+      leases_(scheduler, options.timing.lease_duration,
+              [this](ConnectionId holder, const Key& key) {
+                rpc_server_.Send(holder, EncodeMessage(MakeReplyHeader(), key));
+              }),
+      locks_(scheduler, options.timing.lock_duration),
+      acceptor_(replica_, leases_),
+      heal_context_(replica_, network, options.cluster_map),
+      peer_monitor_(heal_context_),
+      digests_(heal_context_),
+      blob_copier_(heal_context_),
+      blob_auditor_(heal_context_, blob_copier_) {}
+
+Result<> Server::Start(Network& network, const std::string& listen_address) {
+  RETURN_IF_ERROR(rpc_server_.Listen(network, listen_address));
+  replica_.identity.MergeMembership({});  // Stops a server that already knows that it has been replaced.
+  for (const size_t peer_index : replica_.identity.GetPeerIndexes())
+    tasks_.Spawn(peer_monitor_.Run(peer_index));
+  tasks_.Spawn(EvictExpiredState());
+  tasks_.Spawn(RunHealers());
+  return {};
+}
+
+Task<> Server::RunHealers() {
+  co_await AdmitReplica(heal_context_, peer_monitor_);
+  for (const size_t peer_index : replica_.identity.GetPeerIndexes()) tasks_.Spawn(digests_.Run(peer_index));
+  tasks_.Spawn(blob_auditor_.Run());
+  tasks_.Spawn(SettleAbandonedChanges(heal_context_));
+  tasks_.Spawn(DropOldTombstones(heal_context_));
+}
+
+// Requests evict as they go. This returns the memory of an idle server.
+Task<> Server::EvictExpiredState() {
+  constexpr size_t kMaxVisitCount = 8192;
+  while (true) {
+    co_await replica_.scheduler.Sleep(replica_.timing.promise_lifetime / 8);
+    replica_.records.EvictStates(kMaxVisitCount);
+    leases_.EvictExpired(kMaxVisitCount);
+    locks_.EvictExpired();
+  }
+}
+
+ReplyHeader Server::MakeReplyHeader() {
+  Identity& identity = replica_.identity;
+  return {.clock = identity.GetClock().Tick(),
+          .epoch = identity.IsVoting() ? identity.GetEpoch() : 0,
+          .is_full = replica_.store.GetSpaceLevel() != SpaceLevel::kAvailable};
+}
+
+Status Server::CheckRequest(const Caller& caller, const Request& request) const {
+  if (!IsWellFormed(request)) return Status::kMalformed;
+  if (NeedsAdminKey(request) && caller.role != Role::kAdmin) return Status::kForbidden;
+  if (!NeedsVotingReplica(request) || replica_.identity.IsVoting()) return Status::kOk;
+  return replica_.identity.GetState() <= ReplicaState::kVoting ? Status::kStarting : Status::kRebuilding;
+}
+
+void Server::Dispatch(const Caller& caller, Request request) {
+  if (const Status status = CheckRequest(caller, request); status != Status::kOk) {
+    rpc_server_.SendReply<EmptyReply>(caller, MakeReplyHeader(), tl::unexpected(status));
+    return;
+  }
+  std::visit([&](auto& each) { tasks_.Spawn(Serve(caller, std::move(each))); }, request);
+}
+
+template <typename RequestType>
+Task<> Server::Serve(Caller caller, RequestType request) {
+  const Identity& identity = replica_.identity;
+  const Epoch epoch = identity.GetEpoch();
+  Outcome<typename RequestType::Reply> outcome = co_await Handle(caller, request);
+  // The header of a vote must name the epoch in which the vote was cast.
+  if (kNeedsVotingReplica<RequestType> && (!identity.IsVoting() || identity.GetEpoch() != epoch)) {
+    outcome = tl::unexpected(Status::kWrongEpoch);
+  }
+  rpc_server_.SendReply(caller, MakeReplyHeader(), outcome);
+}
+
+}  // namespace mendfs

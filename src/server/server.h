@@ -1,0 +1,64 @@
+// Serves one open replica: it routes requests to their handlers and runs the healers.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "heal/blob_auditor.h"
+#include "heal/digest_exchange.h"
+#include "heal/peer_monitor.h"
+#include "replica/acceptor.h"
+#include "replica/lock_table.h"
+#include "rpc/rpc_server.h"
+#include "server/node.h"
+
+namespace mendfs {
+
+class Server {
+ public:
+  // See Identity for `handle_stop`.
+  Server(Scheduler& scheduler, Network& network, Store& store, const NodeOptions& options,
+         ReplicaMetadata metadata, std::function<void(Error)> handle_stop);
+
+  Result<> Start(Network& network, const std::string& listen_address);
+  ServerStatus GetStatus();
+
+ private:
+  void Dispatch(const Caller& caller, Request request);
+  Status CheckRequest(const Caller& caller, const Request& request) const;
+  template <typename RequestType>
+  Task<> Serve(Caller caller, RequestType request);
+  ReplyHeader MakeReplyHeader();
+  Task<> RunHealers();
+  Task<> EvictExpiredState();
+
+  Task<Outcome<Membership>> Handle(const Caller& caller, const PingRequest& request) const;
+  Task<Outcome<ReadReply>> Handle(const Caller& caller, const ReadRequest& request);
+  Task<Outcome<EmptyReply>> Handle(const Caller& caller, const AcceptRequest& request);
+  Task<Outcome<ReadBlobsRequest::Reply>> Handle(const Caller& caller, const ReadBlobsRequest& request);
+  Task<Outcome<ScanReply>> Handle(const Caller& caller, const ScanRequest& request);
+  Task<Outcome<bool>> Handle(const Caller& caller, const LockRequest& request);
+  Task<Outcome<EmptyReply>> Handle(const Caller& caller, const UnlockRequest& request);
+  Task<Outcome<EmptyReply>> Handle(const Caller& caller, const ReleaseLeasesRequest& request);
+  Task<Outcome<ServerStatus>> Handle(const Caller& caller, const StatusRequest& request);
+  Task<Outcome<HelloReply>> Handle(const Caller& caller, const HelloRequest& request);
+  Task<Outcome<DigestReply>> Handle(const Caller& caller, const DigestRequest& request);
+  Task<Outcome<FetchRequest::Reply>> Handle(const Caller& caller, const FetchRequest& request);
+  Task<Outcome<EmptyReply>> Handle(const Caller& caller, const HealBarrierRequest& request);
+  Task<Outcome<EmptyReply>> Handle(const Caller& caller, const MergeMembershipRequest& request);
+
+  TimePoint start_time_;
+  Replica replica_;
+  RpcServer rpc_server_;
+  LeaseTable leases_;
+  LockTable locks_;
+  Acceptor acceptor_;
+  HealContext heal_context_;
+  PeerMonitor peer_monitor_;
+  DigestExchange digests_;
+  BlobCopier blob_copier_;
+  BlobAuditor blob_auditor_;
+  TaskScope tasks_;
+};
+
+}  // namespace mendfs
