@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "config/files.h"
-#include "config/table_reader.h"
+#include "config/toml_table.h"
 #include "runtime/address.h"
 
 namespace mendfs {
@@ -37,57 +37,56 @@ class ConfigParser {
 
  private:
   Result<> ParseRoot(const toml::table& root) {
-    ASSIGN_OR_RETURN(const auto reader,
-                     TableReader::Create(
-                         root, "the top level",
-                         {"cluster_id", "client_key_file", "admin_key_file", "encryption", "store", "sets"}));
-    RETURN_IF_ERROR(ParseClusterId(reader));
-    RETURN_IF_ERROR(ParsePath(reader, "client_key_file", config_.client_key_file));
-    RETURN_IF_ERROR(ParsePath(reader, "admin_key_file", config_.admin_key_file));
-    RETURN_IF_ERROR(reader.ReadBoolean("encryption", config_.encryption));
-    if (const toml::node* store = reader.Find("store")) RETURN_IF_ERROR(ParseStore(*store));
-    ASSIGN_OR_RETURN(const toml::array* sets, reader.GetArray("sets"));
+    ASSIGN_OR_RETURN(const auto table, TomlTable::Create(root, "the top level",
+                                                         {"cluster_id", "client_key_file", "admin_key_file",
+                                                          "encryption", "store", "sets"}));
+    RETURN_IF_ERROR(ParseClusterId(table));
+    RETURN_IF_ERROR(ParsePath(table, "client_key_file", config_.client_key_file));
+    RETURN_IF_ERROR(ParsePath(table, "admin_key_file", config_.admin_key_file));
+    RETURN_IF_ERROR(table.ReadBoolean("encryption", config_.encryption));
+    if (const toml::node* store = table.Find("store")) RETURN_IF_ERROR(ParseStore(*store));
+    ASSIGN_OR_RETURN(const toml::array* sets, table.GetArray("sets"));
     if (sets->empty() || sets->size() > kSlotCount) {
-      return reader.MakeErrorAt("sets",
-                                fmt::format("found {} sets; expected 1 to {}", sets->size(), kSlotCount));
+      return table.MakeErrorAt("sets",
+                               fmt::format("found {} sets; expected 1 to {}", sets->size(), kSlotCount));
     }
     for (const toml::node& set : *sets) RETURN_IF_ERROR(ParseSet(set));
     return {};
   }
 
-  Result<> ParseClusterId(const TableReader& reader) {
+  Result<> ParseClusterId(const TomlTable& table) {
     std::string& id = config_.cluster_map.cluster_id;
-    ASSIGN_OR_RETURN(id, reader.GetString("cluster_id"));
+    ASSIGN_OR_RETURN(id, table.GetString("cluster_id"));
     const auto is_allowed = [](char character) {
       return absl::ascii_isalnum(character) || character == '-' || character == '_' || character == '.';
     };
     if (id.size() <= kMaxClusterIdBytes && std::ranges::all_of(id, is_allowed)) return {};
-    return reader.MakeErrorAt(
+    return table.MakeErrorAt(
         "cluster_id",
         fmt::format("cluster_id must have at most {} characters from A-Z a-z 0-9 . _ -", kMaxClusterIdBytes));
   }
 
-  Result<> ParsePath(const TableReader& reader, std::string_view key, fs::path& output) const {
+  Result<> ParsePath(const TomlTable& table, std::string_view key, fs::path& output) const {
     std::string text = output;
-    RETURN_IF_ERROR(reader.ReadString(key, text));
+    RETURN_IF_ERROR(table.ReadString(key, text));
     if (!text.empty()) output = base_directory_ / text;
     return {};
   }
 
   Result<> ParseStore(const toml::node& node) {
     ASSIGN_OR_RETURN(
-        const auto reader,
-        TableReader::Create(node, "store", {"memory_bytes", "capacity_bytes", "scrub_bytes_per_second"}));
-    RETURN_IF_ERROR(reader.ReadInteger("memory_bytes", kMinMemoryBytes, config_.store.memory_bytes));
-    RETURN_IF_ERROR(reader.ReadInteger("capacity_bytes", 0, config_.store.capacity_bytes));
-    return reader.ReadInteger("scrub_bytes_per_second", 0, config_.store.scrub_bytes_per_second);
+        const auto table,
+        TomlTable::Create(node, "store", {"memory_bytes", "capacity_bytes", "scrub_bytes_per_second"}));
+    RETURN_IF_ERROR(table.ReadInteger("memory_bytes", kMinMemoryBytes, config_.store.memory_bytes));
+    RETURN_IF_ERROR(table.ReadInteger("capacity_bytes", 0, config_.store.capacity_bytes));
+    return table.ReadInteger("scrub_bytes_per_second", 0, config_.store.scrub_bytes_per_second);
   }
 
   Result<> ParseSet(const toml::node& node) {
-    ASSIGN_OR_RETURN(const auto reader, TableReader::Create(node, "a set", {"servers"}));
-    ASSIGN_OR_RETURN(const toml::array* servers, reader.GetArray("servers"));
+    ASSIGN_OR_RETURN(const auto table, TomlTable::Create(node, "a set", {"servers"}));
+    ASSIGN_OR_RETURN(const toml::array* servers, table.GetArray("servers"));
     if (servers->size() != kReplicaCount) {
-      return reader.MakeErrorAt(
+      return table.MakeErrorAt(
           "servers", fmt::format("set {} has {} servers; expected {}",
                                  config_.cluster_map.set_addresses.size(), servers->size(), kReplicaCount));
     }
@@ -101,26 +100,26 @@ class ConfigParser {
 
   Result<> ParseServer(const toml::node& node, std::string& address, ServerConfig& server) {
     ASSIGN_OR_RETURN(
-        const auto reader,
-        TableReader::Create(node, "a server", {"address", "failure_domain", "directory", "metrics_address"}));
-    ASSIGN_OR_RETURN(address, reader.GetString("address"));
+        const auto table,
+        TomlTable::Create(node, "a server", {"address", "failure_domain", "directory", "metrics_address"}));
+    ASSIGN_OR_RETURN(address, table.GetString("address"));
     const Result<Address> parsed = ParseAddress(address);
-    if (!parsed) return reader.MakeErrorAt("address", parsed.error().message);
-    if (parsed->port == 0) return reader.MakeErrorAt("address", "the port of a server must not be 0");
+    if (!parsed) return table.MakeErrorAt("address", parsed.error().message);
+    if (parsed->port == 0) return table.MakeErrorAt("address", "the port of a server must not be 0");
     if (!endpoints_.emplace(absl::AsciiStrToLower(parsed->host), parsed->port).second) {
-      return reader.MakeErrorAt("address", fmt::format("two servers have address {:?}", address));
+      return table.MakeErrorAt("address", fmt::format("two servers have address {:?}", address));
     }
-    RETURN_IF_ERROR(reader.ReadString("failure_domain", server.failure_domain));
+    RETURN_IF_ERROR(table.ReadString("failure_domain", server.failure_domain));
     if (!server.failure_domain.empty() && !set_failure_domains_.insert(server.failure_domain).second) {
-      return reader.MakeErrorAt(
+      return table.MakeErrorAt(
           "failure_domain",
           fmt::format("two servers of one set are in failure_domain {:?}", server.failure_domain));
     }
-    RETURN_IF_ERROR(reader.ReadString("metrics_address", server.metrics_address));
+    RETURN_IF_ERROR(table.ReadString("metrics_address", server.metrics_address));
     if (const Result<Address> metrics = ParseAddress(server.metrics_address); !metrics) {
-      return reader.MakeErrorAt("metrics_address", metrics.error().message);
+      return table.MakeErrorAt("metrics_address", metrics.error().message);
     }
-    return ParsePath(reader, "directory", server.directory);
+    return ParsePath(table, "directory", server.directory);
   }
 
   const fs::path path_;

@@ -14,11 +14,11 @@
 
 namespace mendfs {
 
-class TableReader {
+class TomlTable {
  public:
-  // Fails if `node` is not a table or has a key outside `known_keys`. `node` must outlive the reader.
-  static Result<TableReader> Create(const toml::node& node, std::string_view description,
-                                    std::initializer_list<std::string_view> known_keys);
+  // Fails if `node` is not a table or has a key outside `known_keys`. `node` must outlive the result.
+  static Result<TomlTable> Create(const toml::node& node, std::string_view description,
+                                  std::initializer_list<std::string_view> known_keys);
 
   // An absent key leaves `output` unchanged. A string must not be empty.
   Result<> ReadString(std::string_view key, std::string& output) const;
@@ -34,7 +34,7 @@ class TableReader {
   tl::unexpected<Error> MakeErrorAt(std::string_view key, std::string_view cause) const;
 
  private:
-  explicit TableReader(const toml::table& table) : table_(&table) {}
+  explicit TomlTable(const toml::table& table) : table_(&table) {}
 
   // Returns null if the key is absent.
   Result<const toml::node*> FindTyped(std::string_view key, toml::node_type expected_type) const;

@@ -1,4 +1,4 @@
-#include "config/table_reader.h"
+#include "config/toml_table.h"
 
 #include <fmt/ostream.h>
 #include <fmt/ranges.h>
@@ -12,8 +12,8 @@ tl::unexpected<Error> MakeSourceError(const toml::source_region& source, std::st
                    cause);
 }
 
-Result<TableReader> TableReader::Create(const toml::node& node, std::string_view description,
-                                        std::initializer_list<std::string_view> known_keys) {
+Result<TomlTable> TomlTable::Create(const toml::node& node, std::string_view description,
+                                    std::initializer_list<std::string_view> known_keys) {
   const toml::table* table = node.as_table();
   if (table == nullptr) {
     return MakeSourceError(node.source(), fmt::format("{} must be a table with keys from: {}", description,
@@ -24,27 +24,27 @@ Result<TableReader> TableReader::Create(const toml::node& node, std::string_view
     return MakeSourceError(key.source(), fmt::format("unknown key {:?} in {}; expected one of: {}", key.str(),
                                                      description, fmt::join(known_keys, ", ")));
   }
-  return TableReader(*table);
+  return TomlTable(*table);
 }
 
-tl::unexpected<Error> TableReader::MakeErrorAt(std::string_view key, std::string_view cause) const {
+tl::unexpected<Error> TomlTable::MakeErrorAt(std::string_view key, std::string_view cause) const {
   const toml::node* node = Find(key);
   return MakeSourceError(node == nullptr ? table_->source() : node->source(), cause);
 }
 
-Result<const toml::node*> TableReader::FindTyped(std::string_view key, toml::node_type expected_type) const {
+Result<const toml::node*> TomlTable::FindTyped(std::string_view key, toml::node_type expected_type) const {
   const toml::node* node = Find(key);
   if (node == nullptr || node->type() == expected_type) return node;
   return MakeErrorAt(key, fmt::format("{} has type {}; expected {}", key, fmt::streamed(node->type()),
                                       fmt::streamed(expected_type)));
 }
 
-Result<> TableReader::RequireKey(std::string_view key) const {
+Result<> TomlTable::RequireKey(std::string_view key) const {
   if (Find(key) == nullptr) return MakeErrorAt(key, fmt::format("required key {} is missing", key));
   return {};
 }
 
-Result<> TableReader::ReadString(std::string_view key, std::string& output) const {
+Result<> TomlTable::ReadString(std::string_view key, std::string& output) const {
   ASSIGN_OR_RETURN(const toml::node* node, FindTyped(key, toml::node_type::string));
   if (node == nullptr) return {};
   output = node->as_string()->get();
@@ -53,13 +53,13 @@ Result<> TableReader::ReadString(std::string_view key, std::string& output) cons
   return {};
 }
 
-Result<> TableReader::ReadBoolean(std::string_view key, bool& output) const {
+Result<> TomlTable::ReadBoolean(std::string_view key, bool& output) const {
   ASSIGN_OR_RETURN(const toml::node* node, FindTyped(key, toml::node_type::boolean));
   if (node != nullptr) output = node->as_boolean()->get();
   return {};
 }
 
-Result<> TableReader::ReadInteger(std::string_view key, int64_t minimum, uint64_t& output) const {
+Result<> TomlTable::ReadInteger(std::string_view key, int64_t minimum, uint64_t& output) const {
   ASSIGN_OR_RETURN(const toml::node* node, FindTyped(key, toml::node_type::integer));
   if (node == nullptr) return {};
   const int64_t value = node->as_integer()->get();
@@ -69,14 +69,14 @@ Result<> TableReader::ReadInteger(std::string_view key, int64_t minimum, uint64_
   return {};
 }
 
-Result<std::string> TableReader::GetString(std::string_view key) const {
+Result<std::string> TomlTable::GetString(std::string_view key) const {
   RETURN_IF_ERROR(RequireKey(key));
   std::string output;
   RETURN_IF_ERROR(ReadString(key, output));
   return output;
 }
 
-Result<const toml::array*> TableReader::GetArray(std::string_view key) const {
+Result<const toml::array*> TomlTable::GetArray(std::string_view key) const {
   RETURN_IF_ERROR(RequireKey(key));
   ASSIGN_OR_RETURN(const toml::node* node, FindTyped(key, toml::node_type::array));
   return node->as_array();
