@@ -28,7 +28,8 @@ function(add_module name)
 endfunction()
 
 enable_testing()
-file(GLOB build_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
+file(GLOB build_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt
+     examples/*/CMakeLists.txt)
 foreach(build_file ${build_files})
   cmake_path(GET build_file PARENT_PATH directory)
   add_subdirectory(${directory})

@@ -1,0 +1,89 @@
+#include "bench/statistics.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace mendfs::bench {
+namespace {
+
+constexpr double kBucketsPerOctave = 70;  // 2^(1/70) < 1.01
+constexpr double kNanosecondsPerMillisecond = 1e6;
+
+PublishInterval SummarizeInterval(const IntervalStatistics& interval, double start_seconds) {
+  return {.start_seconds = start_seconds,
+          .publish_count = interval.publish_count,
+          .error_count = interval.error_count,
+          .p50_ms = interval.latencies.GetQuantileMilliseconds(0.5),
+          .p99_ms = interval.latencies.GetQuantileMilliseconds(0.99),
+          .max_ms = interval.latencies.GetQuantileMilliseconds(1)};
+}
+
+}  // namespace
+
+void LatencyHistogram::Record(Duration latency) {
+  ++count_by_bucket_[std::ceil(std::log2(std::max(latency, 1ns).count()) * kBucketsPerOctave)];
+  ++total_count_;
+  maximum_ = std::max(maximum_, latency);
+}
+
+void LatencyHistogram::Merge(const LatencyHistogram& other) {
+  for (const auto& [bucket, count] : other.count_by_bucket_) count_by_bucket_[bucket] += count;
+  total_count_ += other.total_count_;
+  maximum_ = std::max(maximum_, other.maximum_);
+}
+
+double LatencyHistogram::GetQuantileMilliseconds(double quantile) const {
+  uint64_t cumulative_count = 0;
+  for (const auto& [bucket, count] : count_by_bucket_) {
+    cumulative_count += count;
+    if (cumulative_count < quantile * total_count_) continue;
+    return std::min<double>(std::exp2(bucket / kBucketsPerOctave), maximum_.count()) /
+           kNanosecondsPerMillisecond;
+  }
+  return 0;
+}
+
+void IntervalStatistics::Merge(const IntervalStatistics& other) {
+  latencies.Merge(other.latencies);
+  publish_count += other.publish_count;
+  error_count += other.error_count;
+}
+
+void Statistics::Merge(const Statistics& other) {
+  for (const auto& [index, interval] : other.intervals) intervals[index].Merge(interval);
+  for (const auto& [name, count] : other.error_counts_by_name) error_counts_by_name[name] += count;
+  if (first_error.empty()) first_error = other.first_error;
+  max_call_latency = std::max(max_call_latency, other.max_call_latency);
+  verified_during_count += other.verified_during_count;
+  verified_after_count += other.verified_after_count;
+  verification_failure_count += other.verification_failure_count;
+}
+
+void SummarizeStatistics(const Statistics& statistics, PublishBenchmarkResult& result) {
+  const double interval_seconds = result.options.interval_seconds;
+  IntervalStatistics total;
+  for (const auto& [index, interval] : statistics.intervals) {
+    // A stall appears as intervals with no publish.
+    while (result.timeline.size() < index) {
+      result.timeline.push_back({.start_seconds = result.timeline.size() * interval_seconds});
+    }
+    result.timeline.push_back(SummarizeInterval(interval, index * interval_seconds));
+    total.Merge(interval);
+  }
+  const PublishInterval summary = SummarizeInterval(total, 0);
+  result.publish_count = summary.publish_count;
+  result.publishes_per_second = summary.publish_count / result.elapsed_seconds;
+  result.megabytes_per_second = result.publishes_per_second * result.options.frame_bytes / 1e6;
+  result.p50_ms = summary.p50_ms;
+  result.p99_ms = summary.p99_ms;
+  result.max_ms = summary.max_ms;
+  result.max_call_ms = statistics.max_call_latency.count() / kNanosecondsPerMillisecond;
+  result.error_count = summary.error_count;
+  result.error_counts_by_name = statistics.error_counts_by_name;
+  result.first_error = statistics.first_error;
+  result.verified_during_count = statistics.verified_during_count;
+  result.verified_after_count = statistics.verified_after_count;
+  result.verification_failure_count = statistics.verification_failure_count;
+}
+
+}  // namespace mendfs::bench

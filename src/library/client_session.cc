@@ -1,0 +1,110 @@
+#include "library/client_session.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <future>
+
+namespace mendfs {
+namespace {
+
+// A chain of operations that need no I/O lets the loop poll after this many.
+constexpr uint64_t kStartsPerYield = 4096;
+
+UserIdentity GetProcessIdentity() {
+  std::vector<gid_t> group_ids(getgroups(0, nullptr));
+  group_ids.resize(std::max(0, getgroups(group_ids.size(), group_ids.data())));
+  return {geteuid(), getegid(), std::move(group_ids)};
+}
+
+Credentials MakeCredentials(UserIdentity identity) {
+  return {identity.user_id, identity.group_id,
+          [group_ids = std::move(identity.supplementary_group_ids)](uint32_t group_id) {
+            return std::ranges::find(group_ids, group_id) != group_ids.end();
+          }};
+}
+
+}  // namespace
+
+FileHandleState::~FileHandleState() {
+  if (const auto owner = session.lock()) owner->Dispatch([owner, id = handle_id] { owner->CloseFile(id); });
+}
+
+std::shared_ptr<ClientSession> ClientSession::Create(std::shared_ptr<ClientThread> thread,
+                                                     const ClientOptions& options) {
+  auto self = std::make_shared<ClientSession>(std::move(thread), options);
+  self->Dispatch([self] {
+    self->session_.emplace(self->loop_, self->thread_->GetNetwork(), self->thread_->GetClusterMap());
+  });
+  return self;
+}
+
+ClientSession::ClientSession(std::shared_ptr<ClientThread> thread, const ClientOptions& options)
+    : thread_(std::move(thread)),
+      loop_(thread_->GetLoop()),
+      thread_id_(thread_->GetId()),
+      shutdown_timeout_(std::min<std::chrono::milliseconds>(options.shutdown_timeout, 24h)),
+      credentials_(MakeCredentials(options.identity ? *options.identity : GetProcessIdentity())),
+      start_signal_(loop_),
+      shutdown_progress_(loop_) {}
+
+void ClientSession::Dispatch(absl::AnyInvocable<void()> function) {
+  if (IsOnOwnThread()) {
+    function();
+    return;
+  }
+  const std::lock_guard lock(dispatch_mutex_);
+  if (!is_closed_) loop_.Post(std::move(function));
+}
+
+// An operation never starts inside its caller's callback, which would nest without bound.
+Task<> ClientSession::DeferStart() {
+  co_await start_signal_.Wait();
+  if (++started_count_ % kStartsPerYield == 0) co_await loop_.Yield();
+}
+
+void ClientSession::Shutdown() {
+  MENDFS_CHECK(!IsOnOwnThread());
+  std::promise<void> promise;
+  const std::future<void> future = promise.get_future();
+  Dispatch([this, promise = std::move(promise)]() mutable {
+    shutdown_scope_.Spawn(RunShutdown([promise = std::move(promise)]() mutable { promise.set_value(); }));
+  });
+  future.wait();
+  thread_.reset();
+}
+
+Task<> ClientSession::RunShutdown(absl::AnyInvocable<void()> report_completion) {
+  is_closing_ = true;
+  if (running_count_ > 0) co_await shutdown_progress_.Wait(loop_.GetTime() + shutdown_timeout_);
+  operations_.CancelAll();
+  keep_open_by_handle_.clear();
+  operations_.Spawn(DrainSession());
+  if (!operations_.IsEmpty()) co_await shutdown_progress_.Wait(loop_.GetTime() + shutdown_timeout_);
+  operations_.CancelAll();
+  session_.reset();
+  const std::lock_guard lock(dispatch_mutex_);
+  is_closed_ = true;
+  // Runs after this coroutine has ended, and after every function that was dispatched before.
+  loop_.Post(std::move(report_completion));
+}
+
+Task<> ClientSession::DrainSession() {
+  co_await session_->Drain();
+  shutdown_progress_.NotifyAll();
+}
+
+FileHandle ClientSession::RegisterFile(FileId file_id, int flags, std::shared_ptr<void> keep_open) {
+  static std::atomic<uint64_t> next_handle_id = 1;
+  const uint64_t handle_id = next_handle_id.fetch_add(1, std::memory_order_relaxed);
+  keep_open_by_handle_.emplace(handle_id, std::move(keep_open));
+  return {std::make_shared<FileHandleState>(weak_from_this(), handle_id, file_id, flags)};
+}
+
+Result<std::shared_ptr<void>> ClientSession::PinFile(const FileHandle& file) const {
+  const auto iterator = keep_open_by_handle_.find(file.state ? file.state->handle_id : 0);
+  if (iterator == keep_open_by_handle_.end()) return MakeError(EBADF, "the file is not open in this client");
+  return iterator->second;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,114 @@
+// The state behind one public client: its Session, open files and running operations.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/any_invocable.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <utility>
+
+#include "client/credentials.h"
+#include "client/session.h"
+#include "library/client_thread.h"
+#include "mendfs/client.h"
+
+namespace mendfs {
+
+struct FileHandleState {
+  ~FileHandleState();
+
+  std::weak_ptr<ClientSession> session;
+  uint64_t handle_id = 0;  // Unique in the process.
+  FileId file_id = 0;
+  int flags = 0;
+};
+
+// Operations and files may keep this object after Shutdown, when it only rejects calls.
+class ClientSession : public std::enable_shared_from_this<ClientSession> {
+ public:
+  static std::shared_ptr<ClientSession> Create(std::shared_ptr<ClientThread> thread,
+                                               const ClientOptions& options);
+  ClientSession(std::shared_ptr<ClientThread> thread, const ClientOptions& options);
+
+  // Thread-safe members.
+  const std::shared_ptr<ClientThread>& GetThread() const { return thread_; }
+  bool IsOnOwnThread() const { return !is_closed_ && std::this_thread::get_id() == thread_id_; }
+  // Runs `function` on the client's thread, inline if that is the caller's. Discards it after Shutdown.
+  void Dispatch(absl::AnyInvocable<void()> function);
+  // Blocks until the operations have ended and the Session is drained and destroyed.
+  void Shutdown();
+
+  template <typename T>
+  void StartOperation(Task<Result<T>> task, Callback<T> callback) {
+    Dispatch([self = shared_from_this(), task = std::move(task),
+              completion = Completion<T>(std::move(callback))]() mutable {
+      if (self->is_closing_) return;
+      self->operations_.Spawn(self->RunOperation(std::move(task), std::move(completion)));
+      self->start_signal_.NotifyOne();
+    });
+  }
+
+  // Members for the client's thread.
+  Scheduler& GetScheduler() { return loop_; }
+  Session& GetSession() { return *session_; }
+  const Credentials& GetCredentials() const { return credentials_; }
+  FileHandle RegisterFile(FileId file_id, int flags, std::shared_ptr<void> keep_open);
+  void CloseFile(uint64_t handle_id) { keep_open_by_handle_.erase(handle_id); }
+  // Returns a reference that keeps the file open during an operation. Fails with EBADF.
+  Result<std::shared_ptr<void>> PinFile(const FileHandle& file) const;
+
+ private:
+  // Calls the callback exactly once: with ECANCELED if it is destroyed without a result.
+  template <typename T>
+  class Completion {
+   public:
+    explicit Completion(Callback<T> callback) : callback_(std::move(callback)) {}
+    Completion(Completion&& other) noexcept : callback_(std::exchange(other.callback_, nullptr)) {}
+    ~Completion() {
+      if (callback_) callback_(MakeError(ECANCELED, "the client was destroyed"));
+    }
+    void Complete(Result<T> result) {
+      if (callback_) std::exchange(callback_, nullptr)(std::move(result));
+    }
+
+   private:
+    Callback<T> callback_;
+  };
+
+  template <typename T>
+  Task<> RunOperation(Task<Result<T>> task, Completion<T> completion) {
+    ++running_count_;
+    co_await DeferStart();
+    completion.Complete(co_await task);
+    if (--running_count_ == 0) shutdown_progress_.NotifyAll();
+  }
+
+  Task<> DeferStart();
+  Task<> RunShutdown(absl::AnyInvocable<void()> report_completion);
+  Task<> DrainSession();
+
+  std::shared_ptr<ClientThread> thread_;
+  EventLoop& loop_;
+  const std::thread::id thread_id_;
+  const Duration shutdown_timeout_;
+  const Credentials credentials_;
+
+  std::mutex dispatch_mutex_;
+  std::atomic<bool> is_closed_ = false;  // Written under dispatch_mutex_.
+
+  bool is_closing_ = false;
+  size_t running_count_ = 0;
+  uint64_t started_count_ = 0;
+  Signal start_signal_;
+  Signal shutdown_progress_;
+  std::optional<Session> session_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<void>> keep_open_by_handle_;
+  TaskScope operations_;
+  TaskScope shutdown_scope_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,104 @@
+#include "library/file_operations.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+#include "base/task_group.h"
+#include "client/operations.h"
+
+namespace mendfs::library {
+namespace {
+
+constexpr size_t kMaxConcurrentReads = 8;
+constexpr uint64_t kMaxOffset = std::numeric_limits<int64_t>::max();
+
+bool IsWritable(const FileHandle& file) { return (file.state->flags & O_ACCMODE) != O_RDONLY; }
+
+Task<Result<>> ReadPiece(Session& session, FileId file_id, uint64_t offset, uint32_t length, Buffer& piece) {
+  CO_ASSIGN_OR_RETURN(piece, co_await Read(session, file_id, offset, length));
+  co_return {};
+}
+
+// The pieces are written one after another: if a later one overtook, readers would see a hole.
+Task<Result<uint64_t>> WritePieces(ClientSession& client, const FileHandle& file,
+                                   std::optional<uint64_t> offset, Buffer bytes) {
+  CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
+  if (!IsWritable(file)) co_return MakeError(EBADF, "the file is not open for writing");
+  if ((file.state->flags & O_APPEND) != 0) offset.reset();
+  if (offset > kMaxOffset - bytes.GetSize()) co_return MakeError(EFBIG, "offset {} is too large", *offset);
+  std::optional<uint64_t> first_offset;
+  size_t written_bytes = 0;
+  do {
+    const Buffer piece = bytes.Slice(written_bytes, kMaxAtomicBytes);
+    const Result<uint64_t> result =
+        co_await Write(client.GetSession(), client.GetCredentials(), file.state->file_id, offset, piece);
+    if (!result && written_bytes == 0) co_return result;
+    if (!result) {
+      // EROFS would promise that nothing was applied.
+      co_return MakeError(result.error().code == EROFS ? EIO : result.error().code,
+                          "failed after {} of {} bytes: {}", written_bytes, bytes.GetSize(),
+                          FormatError(result.error()));
+    }
+    if (!first_offset) first_offset = *result;
+    if (offset) *offset += piece.GetSize();
+    written_bytes += piece.GetSize();
+  } while (written_bytes < bytes.GetSize());
+  co_return *first_offset;
+}
+
+}  // namespace
+
+Task<Result<>> CloseFile(ClientSession& client, FileHandle file) {
+  CO_RETURN_IF_ERROR(client.PinFile(file));
+  client.CloseFile(file.state->handle_id);
+  co_return {};
+}
+
+Task<Result<std::string>> ReadRange(ClientSession& client, FileHandle file, uint64_t offset, size_t length) {
+  CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
+  if ((file.state->flags & O_ACCMODE) == O_WRONLY)
+    co_return MakeError(EBADF, "the file is not open for reading");
+  if (offset > kMaxOffset) co_return MakeError(EINVAL, "offset {} is too large", offset);
+  const uint64_t end = offset + std::min(length, kMaxOffset - offset);
+  std::string output;
+  // The window starts at one piece, because `length` may be far beyond the end of a small file.
+  for (size_t window = 1; offset < end; window = std::min(2 * window, kMaxConcurrentReads)) {
+    std::array<Buffer, kMaxConcurrentReads> pieces;
+    TaskGroup reads(client.GetScheduler());
+    for (size_t index = 0; index < window && offset < end; ++index) {
+      const uint32_t piece_length = std::min<uint64_t>(end - offset, kMaxAtomicBytes);
+      reads.Spawn(ReadPiece(client.GetSession(), file.state->file_id, offset, piece_length, pieces[index]));
+      offset += piece_length;
+    }
+    CO_RETURN_IF_ERROR(co_await reads.Join());
+    for (size_t index = 0; index < window; ++index) {
+      output.append(pieces[index].GetView());
+      if (pieces[index].GetSize() < kMaxAtomicBytes) co_return output;
+    }
+  }
+  co_return output;
+}
+
+Task<Result<>> WriteRange(ClientSession& client, FileHandle file, uint64_t offset, std::string bytes) {
+  CO_RETURN_IF_ERROR(co_await WritePieces(client, file, offset, Buffer::Adopt(std::move(bytes))));
+  co_return {};
+}
+
+Task<Result<uint64_t>> AppendBytes(ClientSession& client, FileHandle file, std::string bytes) {
+  co_return co_await WritePieces(client, file, std::nullopt, Buffer::Adopt(std::move(bytes)));
+}
+
+Task<Result<Attributes>> StatFile(ClientSession& client, FileHandle file) {
+  CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
+  co_return co_await GetAttributes(client.GetSession(), file.state->file_id);
+}
+
+Task<Result<Attributes>> SetFileAttributes(ClientSession& client, FileHandle file, AttributeChanges changes) {
+  CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
+  if (changes.size && !IsWritable(file)) co_return MakeError(EBADF, "the file is not open for writing");
+  co_return co_await SetAttributes(client.GetSession(), client.GetCredentials(), file.state->file_id, changes,
+                                   IsWritable(file));
+}
+
+}  // namespace mendfs::library
