@@ -43,3 +43,11 @@ def start_cluster(work_directory):
 def cluster(start_cluster):
     """One replica set with two mounts."""
     return start_cluster()
+
+
+@pytest.fixture
+def directories(start_cluster):
+    """One empty directory of a cluster with two replica sets, as seen through each of two mounts."""
+    paths = [mount / "test" for mount in start_cluster(set_count=2).mounts]
+    paths[0].mkdir()
+    return paths
