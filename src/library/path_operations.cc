@@ -21,6 +21,21 @@ Task<Result<Location>> ResolveParent(ClientSession& client, std::string_view pat
   return ResolvePath(client.GetSession(), client.GetCredentials(), path);
 }
 
+// A trailing slash asserts that the path names a directory.
+bool RequiresDirectory(std::string_view path) { return path.ends_with('/'); }
+
+Task<Result<>> CheckIsDirectory(ClientSession& client, const Location& location) {
+  CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
+                      co_await LookUpEntry(client.GetSession(), client.GetCredentials(), location));
+  co_return MakeResult(entry.type == S_IFDIR ? 0 : ENOTDIR);
+}
+
+// For a path at which something other than a directory will be created.
+Task<Result<Location>> ResolveNewFile(ClientSession& client, std::string_view path) {
+  if (RequiresDirectory(path)) co_return MakeError(EISDIR, "{:?} ends with a slash", path);
+  co_return co_await ResolveParent(client, path);
+}
+
 // Repeats `attempt` while it fails with ESTALE, which means that the name has changed under it.
 template <typename Attempt>
 std::invoke_result_t<Attempt> RetryWhileStale(const std::string& path, Attempt attempt) {
@@ -37,10 +52,12 @@ Task<Result<DirectoryEntry>> LookUpTarget(ClientSession& client, const std::stri
   Session& session = client.GetSession();
   const Credentials& credentials = client.GetCredentials();
   Result<DirectoryEntry> entry = co_await LookUpEntry(session, credentials, location, purpose);
-  if (!entry || entry->type != S_IFLNK || mode == SymlinkMode::kNoFollow) co_return entry;
-  CO_ASSIGN_OR_RETURN(location, co_await ResolvePath(session, credentials, path, /*follows_last=*/true));
-  entry = co_await LookUpEntry(session, credentials, location, purpose);
-  if (entry && entry->type == S_IFLNK) co_return MakeError(ESTALE);
+  if (entry && entry->type == S_IFLNK && (mode == SymlinkMode::kFollow || RequiresDirectory(path))) {
+    CO_ASSIGN_OR_RETURN(location, co_await ResolvePath(session, credentials, path, /*follows_last=*/true));
+    entry = co_await LookUpEntry(session, credentials, location, purpose);
+    if (entry && entry->type == S_IFLNK) co_return MakeError(ESTALE);
+  }
+  if (entry && entry->type != S_IFDIR && RequiresDirectory(path)) co_return MakeError(ENOTDIR);
   co_return entry;
 }
 
@@ -80,7 +97,8 @@ Task<Result<FileHandle>> OpenOnce(ClientSession& client, const std::string& path
                                   uint32_t permissions) {
   const bool may_create = (flags & O_CREAT) != 0;
   const bool must_create = may_create && (flags & O_EXCL) != 0;
-  CO_ASSIGN_OR_RETURN(Location location, co_await ResolveParent(client, path));
+  CO_ASSIGN_OR_RETURN(Location location,
+                      co_await (may_create ? ResolveNewFile : ResolveParent)(client, path));
   if (!must_create) {
     const Result<DirectoryEntry> entry = co_await LookUpTarget(
         client, path, (flags & O_NOFOLLOW) != 0 ? SymlinkMode::kNoFollow : SymlinkMode::kFollow,
@@ -118,7 +136,7 @@ Task<Result<Buffer>> RequestPiece(ClientSession& client, const ByteSource& sourc
 
 Task<Result<Attributes>> PublishContent(ClientSession& client, const std::string& path,
                                         PublishOptions options, ContentSource read_content) {
-  CO_ASSIGN_OR_RETURN(const Location location, co_await ResolveParent(client, path));
+  CO_ASSIGN_OR_RETURN(const Location location, co_await ResolveNewFile(client, path));
   co_return co_await PublishFile(client.GetSession(), client.GetCredentials(), location,
                                  options.permissions & ALLPERMS, options.rename_mode, read_content);
 }
@@ -181,12 +199,13 @@ Task<Result<Attributes>> SetPathAttributes(ClientSession& client, std::string pa
 }
 
 Task<Result<Attributes>> CreatePath(ClientSession& client, std::string path, NewFile file) {
-  CO_ASSIGN_OR_RETURN(const Location location, co_await ResolveParent(client, path));
+  CO_ASSIGN_OR_RETURN(const Location location,
+                      co_await (S_ISDIR(file.mode) ? ResolveParent : ResolveNewFile)(client, path));
   co_return co_await Create(client.GetSession(), client.GetCredentials(), location, file);
 }
 
 Task<Result<Attributes>> LinkPath(ClientSession& client, std::string existing_path, std::string new_path) {
-  CO_ASSIGN_OR_RETURN(const Location location, co_await ResolveParent(client, new_path));
+  CO_ASSIGN_OR_RETURN(const Location location, co_await ResolveNewFile(client, new_path));
   co_return co_await ApplyToPath(
       client, existing_path, SymlinkMode::kNoFollow, [&](const DirectoryEntry& entry) {
         return CreateHardLink(client.GetSession(), client.GetCredentials(), entry.file_id, location);
@@ -195,6 +214,10 @@ Task<Result<Attributes>> LinkPath(ClientSession& client, std::string existing_pa
 
 Task<Result<>> UnlinkPath(ClientSession& client, std::string path) {
   CO_ASSIGN_OR_RETURN(const Location location, co_await ResolveParent(client, path));
+  if (RequiresDirectory(path)) {
+    CO_RETURN_IF_ERROR(co_await CheckIsDirectory(client, location));
+    co_return MakeError(EISDIR);
+  }
   co_return co_await Unlink(client.GetSession(), client.GetCredentials(), location);
 }
 
@@ -207,6 +230,9 @@ Task<Result<>> RenamePath(ClientSession& client, std::string source, std::string
                           RenameMode mode) {
   CO_ASSIGN_OR_RETURN(const Location source_location, co_await ResolveParent(client, source));
   CO_ASSIGN_OR_RETURN(const Location destination_location, co_await ResolveParent(client, destination));
+  if (RequiresDirectory(source) || RequiresDirectory(destination)) {
+    CO_RETURN_IF_ERROR(co_await CheckIsDirectory(client, source_location));
+  }
   co_return co_await Rename(client.GetSession(), client.GetCredentials(), source_location,
                             destination_location, mode);
 }
