@@ -64,6 +64,45 @@ Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uin
 Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, FileId file_id,
                              std::optional<uint64_t> offset, Buffer bytes);
 
+struct AllocateOptions {
+  bool keeps_size = false;  // Otherwise the file is extended to the end of the range, with a hole.
+  bool makes_hole = false;  // Discards the data in the range.
+};
+
+// fallocate. Reserves no space and, like Write, checks no permission.
+Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId file_id, uint64_t offset,
+                        uint64_t length, AllocateOptions options);
+
+enum class SeekTarget : uint8_t { kData, kHole };
+
+// Returns the first such offset at or after `offset`; the end of the file counts as a hole. Fails with ENXIO.
+Task<Result<uint64_t>> Seek(Session& session, FileId file_id, uint64_t offset, SeekTarget target);
+
+// Bounds the names and values of one file together, because every write carries the whole inode.
+inline constexpr size_t kMaxExtendedAttributeBytes = 4096;
+
+enum class ExistenceCondition : uint8_t { kNone, kAbsent, kPresent };
+
+// Names outside "user." and "trusted." fail with EOPNOTSUPP, and absent ones with ENODATA.
+Task<Result<std::string>> GetExtendedAttribute(Session& session, const Credentials& credentials,
+                                               FileId file_id, std::string name);
+Task<Result<std::vector<std::string>>> ListExtendedAttributes(Session& session,
+                                                              const Credentials& credentials, FileId file_id);
+// Removes the attribute if `value` is std::nullopt. Fails with EEXIST or ENODATA if `condition` does not
+// hold.
+Task<Result<>> SetExtendedAttribute(Session& session, const Credentials& credentials, FileId file_id,
+                                    std::string name, std::optional<std::string> value,
+                                    ExistenceCondition condition);
+
+// The space for one copy of the data.
+struct Capacity {
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+
+// Sums the replica sets that have a reachable member.
+Task<Result<Capacity>> GetCapacity(Session& session);
+
 Task<Result<Attributes>> CreateHardLink(Session& session, const Credentials& credentials, FileId file_id,
                                         const Location& location);
 Task<Result<>> Unlink(Session& session, const Credentials& credentials, const Location& location);

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "client/inodes.h"
 #include "register/blob_fetch.h"
+#include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
@@ -50,6 +52,24 @@ Task<Result<Extents>> LoadExtents(Session& session, const Key& inode_key, const 
   for (const PagePointer& page : pages)
     std::ranges::copy(ResolveExtents(*page, {}, range), std::back_inserter(extents));
   co_return ResolveExtents(extents, map.edits, range);
+}
+
+Task<Result<>> ReadContent(Session& session, FileId file_id,
+                           absl::FunctionRef<Task<Result<>>(const Inode&)> load_blobs) {
+  Retry retry(session.cluster, session.cluster.timing.quorum_timeout);
+  std::string failed_map;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id));
+    CO_RETURN_IF_ERROR(CheckRegularFile(*inode));
+    const Result<> result = co_await load_blobs(*inode);
+    if (result) co_return result;
+    // A blob is also missing once a newer map has replaced it, so it is lost only if the map stays the same.
+    const std::string map = Encode(inode->extent_map);
+    const bool is_same_map = std::exchange(failed_map, map) == map;
+    if ((is_same_map && result.error().code != EAGAIN) || !co_await retry.BackOff()) {
+      co_return MakeError(EIO, "cannot read file {}: {}", file_id, result.error().message);
+    }
+  }
 }
 
 }  // namespace mendfs

@@ -1,6 +1,8 @@
 // Loads the pages of extent maps through the session's cache.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <span>
 #include <vector>
@@ -17,5 +19,10 @@ Task<Result<std::vector<PagePointer>>> LoadPages(Session& session, const Key& in
 // Returns the data extents within `range`, which must not be empty.
 Task<Result<Extents>> LoadExtents(Session& session, const Key& inode_key, const ExtentMap& map,
                                   ByteRange range);
+
+// Runs `load_blobs` on the inode of a regular file, and again on a newer inode if it fails like FetchBlobs.
+// Fails with EIO if a blob of the current map is unreadable.
+Task<Result<>> ReadContent(Session& session, FileId file_id,
+                           absl::FunctionRef<Task<Result<>>(const Inode&)> load_blobs);
 
 }  // namespace mendfs

@@ -5,7 +5,6 @@
 #include "client/operations.h"
 #include "client/pages.h"
 #include "register/blob_fetch.h"
-#include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
@@ -38,22 +37,14 @@ Task<Result<Buffer>> ReadRange(Session& session, const Key& key, const ExtentMap
 Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uint32_t length) {
   MENDFS_CHECK(length <= kMaxAtomicBytes);
   const Key key = MakeInodeKey(file_id);
-  Retry retry(session.cluster, session.cluster.timing.quorum_timeout);
-  std::string failed_map;
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id));
-    CO_RETURN_IF_ERROR(CheckRegularFile(*inode));
-    if (offset >= inode->size || length == 0) co_return Buffer();
-    Result<Buffer> bytes =
-        co_await ReadRange(session, key, inode->extent_map, {offset, std::min(offset + length, inode->size)});
-    if (bytes) co_return bytes;
-    // A blob is also missing once a newer map has replaced it, so it is lost only if the map stays the same.
-    const std::string map = Encode(inode->extent_map);
-    const bool is_same_map = std::exchange(failed_map, map) == map;
-    if ((is_same_map && bytes.error().code != EAGAIN) || !co_await retry.BackOff()) {
-      co_return MakeError(EIO, "cannot read offset {}: {}", offset, bytes.error().message);
-    }
-  }
+  Buffer bytes;
+  CO_RETURN_IF_ERROR(co_await ReadContent(session, file_id, [&](const Inode& inode) -> Task<Result<>> {
+    if (offset >= inode.size || length == 0) co_return {};
+    const ByteRange range{offset, std::min(offset + length, inode.size)};
+    CO_ASSIGN_OR_RETURN(bytes, co_await ReadRange(session, key, inode.extent_map, range));
+    co_return {};
+  }));
+  co_return bytes;
 }
 
 Task<Result<std::string>> ReadSymlink(Session& session, FileId file_id) {

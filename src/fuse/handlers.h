@@ -8,6 +8,8 @@ namespace mendfs::fuse {
 
 void AddNameHandlers(fuse_lowlevel_ops& operations);
 void AddAttributeHandlers(fuse_lowlevel_ops& operations);
+void AddExtendedAttributeHandlers(fuse_lowlevel_ops& operations);
+void AddSpaceHandlers(fuse_lowlevel_ops& operations);
 void AddFileHandlers(fuse_lowlevel_ops& operations);
 void AddDirectoryHandlers(fuse_lowlevel_ops& operations, bool uses_readdirplus);
 

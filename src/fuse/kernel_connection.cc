@@ -39,6 +39,8 @@ fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
   fuse_lowlevel_ops operations = {.init = NegotiateCapabilities};
   AddNameHandlers(operations);
   AddAttributeHandlers(operations);
+  AddExtendedAttributeHandlers(operations);
+  AddSpaceHandlers(operations);
   AddFileHandlers(operations);
   AddDirectoryHandlers(operations, uses_readdirplus != 0);
   fuse_session* session = fuse_session_new(&arguments, &operations, sizeof(operations), &adapter);

@@ -18,6 +18,11 @@
 
 namespace mendfs {
 
+struct ExtendedAttribute {
+  std::string name;
+  std::string value;
+};
+
 struct Inode {
   uint32_t mode = 0;
   uint32_t user_id = 0;
@@ -31,6 +36,7 @@ struct Inode {
   std::vector<OperationId> link_ids;
   ExtentMap extent_map;
   std::string symlink_target;
+  std::vector<ExtendedAttribute> extended_attributes;
 
   // Directories only.
   FileId parent_id = 0;

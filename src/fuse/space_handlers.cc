@@ -1,0 +1,54 @@
+// Requests about holes and free space.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "client/operations.h"
+#include "fuse/conversions.h"
+#include "fuse/handlers.h"
+#include "fuse/request.h"
+
+namespace mendfs::fuse {
+namespace {
+
+Task<Result<>> HandleFallocate(Request& request, fuse_ino_t node_id, unsigned mode, off_t offset,
+                               off_t length, FileInfo /*info*/) {
+  constexpr unsigned kHoleModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kHoleModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakeError(EOPNOTSUPP);
+  const AllocateOptions options{.keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0,
+                                .makes_hole = (mode & kHoleModes) != 0};
+  co_return request.ReplyEmpty(co_await Allocate(request.session, request.credentials,
+                                                 ConvertToFileId(node_id), offset, length, options));
+}
+
+// The kernel handles every other `whence` itself. A negative offset converts to one past the end.
+Task<Result<>> HandleLseek(Request& request, fuse_ino_t node_id, off_t offset, int whence,
+                           FileInfo /*info*/) {
+  const SeekTarget target = whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
+  CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
+                      co_await Seek(request.session, ConvertToFileId(node_id), offset, target));
+  fuse_reply_lseek(request.handle, static_cast<off_t>(found_offset));
+  co_return {};
+}
+
+Task<Result<>> HandleStatfs(Request& request, fuse_ino_t /*node_id*/) {
+  constexpr uint64_t kBlockBytes = 4096;
+  CO_ASSIGN_OR_RETURN(const Capacity capacity, co_await GetCapacity(request.session));
+  const struct statvfs status = {.f_bsize = kBlockBytes,
+                                 .f_frsize = kBlockBytes,
+                                 .f_blocks = capacity.total_bytes / kBlockBytes,
+                                 .f_bfree = capacity.free_bytes / kBlockBytes,
+                                 .f_bavail = capacity.free_bytes / kBlockBytes,
+                                 .f_namemax = kMaxNameBytes};
+  fuse_reply_statfs(request.handle, &status);
+  co_return {};
+}
+
+}  // namespace
+
+void AddSpaceHandlers(fuse_lowlevel_ops& operations) {
+  operations.fallocate = DispatchRequest<HandleFallocate, RequestKind::kChange>;
+  operations.lseek = DispatchRequest<HandleLseek, RequestKind::kRead>;
+  operations.statfs = DispatchRequest<HandleStatfs, RequestKind::kRead>;
+}
+
+}  // namespace mendfs::fuse
