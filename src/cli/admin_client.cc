@@ -1,0 +1,11 @@
+#include "cli/admin_client.h"
+
+namespace mendfs {
+
+Result<std::unique_ptr<AdminClient>> AdminClient::Connect(const std::filesystem::path& config_path) {
+  ASSIGN_OR_RETURN(Config config, LoadConfig(config_path));
+  ASSIGN_OR_RETURN(NetworkOptions options, config.MakeNetworkOptions(Role::kAdmin));
+  return std::make_unique<AdminClient>(std::move(config), std::move(options));
+}
+
+}  // namespace mendfs

@@ -1,0 +1,29 @@
+// A connection to a cluster with the admin key, on an event loop of its own.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string_view>
+
+#include "client/session.h"
+#include "config/config.h"
+#include "runtime/event_loop.h"
+#include "runtime/tcp_network.h"
+
+namespace mendfs {
+
+struct AdminClient {
+  static Result<std::unique_ptr<AdminClient>> Connect(const std::filesystem::path& config_path);
+
+  AdminClient(Config config, NetworkOptions options)
+      : config(std::move(config)),
+        network(loop, std::move(options)),
+        session(loop, network, this->config.cluster_map) {}
+
+  const Config config;
+  EventLoop loop;
+  TcpNetwork network;
+  Session session;
+};
+
+}  // namespace mendfs

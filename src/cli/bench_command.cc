@@ -1,0 +1,57 @@
+// mendfs bench publish.
+#include "bench/publish_benchmark.h"
+#include "cli/command.h"
+
+namespace mendfs {
+namespace {
+
+struct BenchArguments {
+  PublishBenchmarkOptions options;
+  bool prints_json = false;
+};
+
+Result<> RunBenchmark(const BenchArguments& arguments) {
+  ASSIGN_OR_RETURN(const PublishBenchmarkResult result, RunPublishBenchmark(arguments.options));
+  fmt::print("{}", arguments.prints_json ? FormatAsJson(result) : FormatAsText(result));
+  if (result.error_count > 0) throw CLI::RuntimeError(1);
+  return {};
+}
+
+void AddWorkloadOptions(CLI::App& command, PublishBenchmarkOptions& options) {
+  command.add_flag("--unlink", options.unlinks_frames, "Remove frames at the rate of publishing");
+  command.add_flag("--publish-file", options.uses_publish_file, "Use one PublishFile call for each frame");
+  command.add_option("--count", options.frame_count, "Publish this many frames and ignore --duration");
+  command.add_option("--rate", options.rate_per_second, "Offer this many publishes per second (open loop)");
+  command.add_option("--set", options.set_index, "Use only names that hash to this replica set");
+  command.add_option("--threads", options.thread_count,
+                     "Event loop threads; by default derived from the load");
+  command.add_option("--sessions", options.session_count,
+                     "Sessions, each with its own connections; by default one for each thread");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--clients", options.client_count, "Concurrent publishers");
+  command.add_option("--size", options.frame_bytes, "Bytes of each frame; K, M and G are powers of 1024")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""));
+  command.add_option("--duration", options.duration_seconds, "Seconds");
+  command.add_option("--directories", options.directory_count,
+                     "Directories, chosen with a Zipf distribution");
+  command.add_option("--raced-share", options.raced_share, "Share of frames renamed onto contended names");
+  command.add_option("--verified-share", options.verified_share, "Share of frames read back during the run");
+  command.add_option("--interval", options.interval_seconds, "Seconds of each interval of the timeline");
+}
+
+void AddBenchCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<BenchArguments>();
+  CLI::App& bench = *app.add_subcommand("bench", "Measure a cluster")->require_subcommand(1);
+  CLI::App& publish =
+      *bench.add_subcommand("publish", "Create, write, close and rename frames, and verify them");
+  publish.footer("Exits with status 1 if a call or a verification failed.");
+  AddConfigOption(publish, arguments->options.config_path);
+  publish.add_flag("--json", arguments->prints_json, "Print the result as one line of JSON");
+  AddWorkloadOptions(publish, arguments->options);
+  SetAction(publish, [arguments] { return RunBenchmark(*arguments); });
+}
+
+const CommandRegistration kRegistration(AddBenchCommand);
+
+}  // namespace
+}  // namespace mendfs

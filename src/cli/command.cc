@@ -1,0 +1,37 @@
+#include "cli/command.h"
+
+#include <vector>
+
+namespace mendfs {
+namespace {
+
+std::vector<AddCommandFunction>& GetRegistry() {
+  static std::vector<AddCommandFunction> registry;
+  return registry;
+}
+
+}  // namespace
+
+CommandRegistration::CommandRegistration(AddCommandFunction add_command) {
+  GetRegistry().push_back(add_command);
+}
+
+void AddRegisteredCommands(CLI::App& app) {
+  for (const AddCommandFunction add_command : GetRegistry()) add_command(app);
+}
+
+void SetAction(CLI::App& command, std::function<Result<>()> action) {
+  command.callback([&command, action = std::move(action)] {
+    if (!command.get_subcommands().empty()) return;
+    if (const Result<> result = action(); !result) throw std::runtime_error(FormatError(result.error()));
+  });
+}
+
+void AddConfigOption(CLI::App& command, std::filesystem::path& config_path) {
+  command.add_option("--config", config_path, "The cluster's configuration file")
+      ->type_name("FILE")
+      ->envname("MENDFS_CONFIG")
+      ->required();
+}
+
+}  // namespace mendfs

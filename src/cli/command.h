@@ -1,0 +1,26 @@
+// How a command joins the executable: its file defines one CommandRegistration.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <functional>
+
+#include "base/result.h"
+
+namespace mendfs {
+
+using AddCommandFunction = void (*)(CLI::App& app);
+
+struct CommandRegistration {
+  explicit CommandRegistration(AddCommandFunction add_command);
+};
+
+void AddRegisteredCommands(CLI::App& app);
+
+// `action` runs after parsing if `command` is the innermost one given. An error exits with status 1. To exit
+// with a status and no message, it throws CLI::RuntimeError.
+void SetAction(CLI::App& command, std::function<Result<>()> action);
+
+void AddConfigOption(CLI::App& command, std::filesystem::path& config_path);
+
+}  // namespace mendfs

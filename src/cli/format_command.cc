@@ -1,0 +1,111 @@
+// mendfs format cluster, mendfs format server.
+#include <algorithm>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "cli/formatting.h"
+#include "runtime/address.h"
+
+namespace mendfs {
+namespace {
+
+struct FormatClusterArguments {
+  std::filesystem::path output_directory;
+  std::vector<std::string> servers;
+  bool encryption = false;
+};
+
+struct FailureDomain {
+  std::string name;
+  std::deque<std::string> addresses;
+};
+
+Result<std::vector<FailureDomain>> GroupByFailureDomain(const std::vector<std::string>& servers) {
+  std::vector<FailureDomain> domains;
+  for (const std::string& server : servers) {
+    const size_t separator = server.find('=');
+    const std::string address = server.substr(0, separator);
+    ASSIGN_OR_RETURN(const Address parsed, ParseAddress(address));
+    const std::string name = separator == std::string::npos ? parsed.host : server.substr(separator + 1);
+    auto domain = std::ranges::find(domains, name, &FailureDomain::name);
+    if (domain == domains.end()) domain = domains.insert(domain, {name});
+    domain->addresses.push_back(address);
+  }
+  return domains;
+}
+
+// Each set takes a server from the three domains that have the most left, which succeeds if any order does.
+Result<Config> AssignReplicaSets(const std::vector<std::string>& servers) {
+  if (servers.size() % kReplicaCount != 0) {
+    return MakeError(EINVAL, "the server count {} is not a multiple of {}", servers.size(), kReplicaCount);
+  }
+  ASSIGN_OR_RETURN(std::vector<FailureDomain> domains, GroupByFailureDomain(servers));
+  Config config;
+  config.cluster_map.set_addresses.resize(servers.size() / kReplicaCount);
+  for (const FailureDomain& domain : domains) {
+    if (domain.addresses.size() <= config.cluster_map.set_addresses.size()) continue;
+    return MakeError(EINVAL, "failure domain \"{}\" has {} of {} servers, but may have at most a third",
+                     domain.name, domain.addresses.size(), servers.size());
+  }
+  for (auto& addresses : config.cluster_map.set_addresses) {
+    std::ranges::sort(domains, {}, [](const FailureDomain& domain) {
+      return std::pair(-std::ssize(domain.addresses), domain.name);
+    });
+    for (size_t member = 0; member < kReplicaCount; ++member) {
+      addresses[member] = domains[member].addresses.front();
+      domains[member].addresses.pop_front();
+      config.servers.push_back({.failure_domain = domains[member].name});
+    }
+  }
+  return config;
+}
+
+Result<> FormatCluster(const FormatClusterArguments& arguments) {
+  const std::filesystem::path config_path = arguments.output_directory / "cluster.toml";
+  if (exists(config_path)) return MakeError(EEXIST, "{} already describes a cluster", config_path.string());
+  ASSIGN_OR_RETURN(Config config, AssignReplicaSets(arguments.servers));
+  config.encryption = arguments.encryption;
+  RETURN_IF_ERROR(CreateClusterConfig(config, config_path));
+
+  fmt::print("{:>5} {:>4}  {:<28} {}\n", "INDEX", "SET", "ADDRESS", "FAILURE DOMAIN");
+  for (size_t index = 0; index < config.servers.size(); ++index) {
+    fmt::print("{:>5} {:>4}  {:<28} {}\n", index, index / kReplicaCount, config.GetServerAddress(index),
+               config.servers[index].failure_domain);
+  }
+  fmt::print(
+      "\nCopy cluster.toml and client.key from {} to every machine, and admin.key to the servers only.\n"
+      "On each server, once:  mendfs format server --config cluster.toml --index INDEX --directory DIR\n"
+      "Then run:              mendfs server --config cluster.toml --index INDEX --directory DIR\n"
+      "On each client:        mendfs mount --config cluster.toml MOUNT_POINT\n",
+      arguments.output_directory.string());
+  return {};
+}
+
+void AddFormatCommand(CLI::App& app) {
+  CLI::App& format =
+      *app.add_subcommand("format", "Create a cluster on several machines")->require_subcommand(1);
+
+  const auto arguments = std::make_shared<FormatClusterArguments>();
+  CLI::App& cluster = *format.add_subcommand("cluster", "Write cluster.toml and the keys of a new cluster");
+  cluster.add_option("DIR", arguments->output_directory, "The output directory")->required();
+  cluster
+      .add_option("SERVER", arguments->servers,
+                  "HOST:PORT[=FAILURE_DOMAIN] of each server. The default failure domain is the host.")
+      ->required();
+  cluster.add_flag("--encryption", arguments->encryption, "Encrypt all traffic, not only the handshake");
+  SetAction(cluster, [arguments] { return FormatCluster(*arguments); });
+
+  const auto selection = std::make_shared<ServerSelection>();
+  CLI::App& server = *format.add_subcommand("server", "Initialize one server's directory in a new cluster");
+  server.footer(
+      "Never format a replacement disk: start the server on the empty directory, and it is rebuilt.");
+  AddServerSelectionOptions(server, *selection);
+  SetAction(server, [selection] { return FormatServer(*selection); });
+}
+
+const CommandRegistration kRegistration(AddFormatCommand);
+
+}  // namespace
+}  // namespace mendfs

@@ -1,0 +1,26 @@
+#include "cli/formatting.h"
+
+#include "disk/posix_disk.h"
+#include "runtime/event_loop.h"
+
+namespace mendfs {
+
+Result<> CreateClusterConfig(Config config, const std::filesystem::path& config_path) {
+  config.cluster_map.cluster_id = GenerateClusterId();
+  create_directories(absolute(config_path).parent_path());
+  RETURN_IF_ERROR(SaveConfig(config, config_path));
+  return LoadConfig(config_path).and_then(GenerateKeys);
+}
+
+Result<> FormatServer(const ServerSelection& selection) {
+  ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(selection));
+  EventLoop loop;
+  PosixDisk disk(loop, server.directory);
+  if (const Result<> result = loop.RunUntilComplete(FormatNode(loop, disk, server.node_options)); !result) {
+    return MakeError(result.error().code, "cannot format {}: {}", server.directory.string(),
+                     result.error().message);
+  }
+  return {};
+}
+
+}  // namespace mendfs

@@ -1,0 +1,26 @@
+// The mount table and the loopback ports of this machine.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace mendfs {
+
+// Does not access the mounted file system, which may be dead. REQUIRES: `path` is canonical.
+bool IsMountPoint(const std::filesystem::path& path);
+
+// Detaches a FUSE mount even if it is busy or dead. Does nothing if `path` is not a mount point.
+Result<> DetachMount(const std::filesystem::path& path);
+
+// Returns free ports below the default ephemeral range, on one random address of 127.0.0.0/8. A separate
+// address for each cluster keeps other clusters and outgoing connections off the port of a stopped server.
+Result<std::vector<std::string>> AllocateLoopbackAddresses(size_t count);
+
+// Whether the numeric IPv4 HOST:PORT accepts a TCP connection.
+bool IsListening(const std::string& address);
+
+}  // namespace mendfs

@@ -1,0 +1,71 @@
+// mendfs mount.
+#include <fcntl.h>
+#include <spdlog/sinks/syslog_sink.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "cli/command.h"
+#include "fuse/mount.h"
+
+namespace mendfs {
+namespace {
+
+struct MountArguments {
+  MountOptions options;
+  bool is_foreground = false;
+};
+
+// Leaves the caller's terminal, working directory and standard streams, and reports that on `ready_pipe`.
+void DetachFromCaller(int ready_pipe) {
+  setsid();
+  MENDFS_CHECK(chdir("/") == 0);
+  const int null_device = open("/dev/null", O_RDWR | O_CLOEXEC);
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_device, stream);
+  close(null_device);
+  MENDFS_CHECK(write(ready_pipe, "+", 1) == 1 || errno == EPIPE);
+  close(ready_pipe);
+}
+
+// Returns in the parent once mounted, and in the child once unmounted. The child prints its own errors.
+Result<> MountInBackground(MountOptions options) {
+  options.config_path = absolute(options.config_path);
+  options.mount_point = absolute(options.mount_point);
+  std::array<int, 2> ready_pipe{};
+  if (pipe2(ready_pipe.data(), O_CLOEXEC) != 0) return MakeError(errno, "cannot create a pipe");
+  const pid_t child_id = fork();
+  if (child_id < 0) return MakeError(errno, "cannot fork");
+  if (child_id == 0) {
+    close(ready_pipe[0]);
+    spdlog::default_logger()->sinks().push_back(
+        std::make_shared<spdlog::sinks::syslog_sink_mt>("mendfs", LOG_PID, LOG_DAEMON, false));
+    options.on_mounted = [&] { DetachFromCaller(ready_pipe[1]); };
+    return RunMount(options);
+  }
+  close(ready_pipe[1]);
+  if (char ready = 0; read(ready_pipe[0], &ready, 1) == 1) return {};
+  waitpid(child_id, nullptr, 0);
+  throw CLI::RuntimeError(1);
+}
+
+void AddMountCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<MountArguments>();
+  CLI::App& mount = *app.add_subcommand("mount", "Mount the file system; returns once it is mounted");
+  mount.footer("Unmount with `umount MOUNT_POINT` or `fusermount3 -u MOUNT_POINT`.");
+  AddConfigOption(mount, arguments->options.config_path);
+  mount.add_option("MOUNT_POINT", arguments->options.mount_point, "An existing directory")->required();
+  mount.add_option("-o", arguments->options.fuse_options, "Comma-separated mount options, such as ro,noexec")
+      ->allow_extra_args(false);
+  mount.add_flag("-f,--foreground", arguments->is_foreground,
+                 "Run until unmounted, and log to stderr instead of syslog");
+  SetAction(mount, [arguments] {
+    return arguments->is_foreground ? RunMount(arguments->options) : MountInBackground(arguments->options);
+  });
+}
+
+const CommandRegistration kRegistration(AddMountCommand);
+
+}  // namespace
+}  // namespace mendfs

@@ -1,0 +1,33 @@
+#include "cli/server_selection.h"
+
+namespace mendfs {
+
+void AddServerSelectionOptions(CLI::App& command, ServerSelection& selection) {
+  AddConfigOption(command, selection.config_path);
+  command.add_option("--index", selection.server_index, "The server's index; servers 3k..3k+2 form set k")
+      ->required();
+  command.add_option("--directory", selection.directory, "The data directory; overrides the configuration")
+      ->type_name("DIR");
+}
+
+Result<SelectedServer> LoadSelectedServer(const ServerSelection& selection) {
+  ASSIGN_OR_RETURN(Config config, LoadConfig(selection.config_path));
+  const size_t index = selection.server_index;
+  RETURN_IF_ERROR(CheckServerIndex(config, index));
+  std::filesystem::path directory =
+      selection.directory.empty() ? config.servers[index].directory : selection.directory;
+  if (directory.empty()) {
+    return MakeError(EINVAL, "--directory is required, because {} sets no directory for server {}",
+                     selection.config_path.string(), index);
+  }
+  NodeOptions node_options{.cluster_map = config.cluster_map, .server_index = index, .store = config.store};
+  return SelectedServer{std::move(config), std::move(node_options), std::move(directory)};
+}
+
+Result<> CheckServerIndex(const Config& config, size_t server_index) {
+  if (server_index < config.servers.size()) return {};
+  return MakeError(EINVAL, "server index {} is out of range: the cluster has servers 0 to {}", server_index,
+                   config.servers.size() - 1);
+}
+
+}  // namespace mendfs
