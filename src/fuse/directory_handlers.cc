@@ -100,10 +100,7 @@ Task<Result<>> HandleReaddir(Request& request, fuse_ino_t node_id, size_t capaci
                              FileInfo info) {
   const EntryEncoder encode_entry = IncludesAttributes ? fuse_add_direntry_plus : EncodePlainEntry;
   OpenDirectory& directory = request.adapter.open_directories.Get(info->fh);
-  const Result<> result = co_await SeekListing(request.session, ConvertToFileId(node_id), directory, offset);
-  // readdir(3) takes ENOENT as the end of a removed directory.
-  if (HasErrorCode(result, ESTALE)) co_return MakeError(ENOENT);
-  CO_RETURN_IF_ERROR(result);
+  CO_RETURN_IF_ERROR(co_await SeekListing(request.session, ConvertToFileId(node_id), directory, offset));
   std::vector<ListedEntry> entries = SelectEntries(request, directory, offset, capacity, encode_entry);
   if (IncludesAttributes) co_await AddAllAttributes(request.adapter, entries);
 

@@ -67,14 +67,15 @@ Task<Result<>> HandleRename(Request& request, fuse_ino_t source_parent, std::str
 }  // namespace
 
 void AddNameHandlers(fuse_lowlevel_ops& operations) {
-  operations.lookup = DispatchRequest<HandleLookup, RequestKind::kName>;
-  operations.mknod = DispatchRequest<HandleMknod, RequestKind::kName>;
-  operations.mkdir = DispatchRequest<HandleMkdir, RequestKind::kName>;
-  operations.symlink = DispatchRequest<HandleSymlink, RequestKind::kName>;
-  operations.link = DispatchRequest<HandleLink, RequestKind::kName>;
-  operations.unlink = DispatchRequest<HandleRemove<Unlink>, RequestKind::kName>;
-  operations.rmdir = DispatchRequest<HandleRemove<RemoveDirectory>, RequestKind::kName>;
-  operations.rename = DispatchRequest<HandleRename, RequestKind::kName>;
+  // A lookup may be the first step of a create, which must fail with EROFS if there is no quorum.
+  operations.lookup = DispatchRequest<HandleLookup, RequestKind::kChange>;
+  operations.mknod = DispatchRequest<HandleMknod, RequestKind::kChange>;
+  operations.mkdir = DispatchRequest<HandleMkdir, RequestKind::kChange>;
+  operations.symlink = DispatchRequest<HandleSymlink, RequestKind::kChange>;
+  operations.link = DispatchRequest<HandleLink, RequestKind::kChange>;
+  operations.unlink = DispatchRequest<HandleRemove<Unlink>, RequestKind::kChange>;
+  operations.rmdir = DispatchRequest<HandleRemove<RemoveDirectory>, RequestKind::kChange>;
+  operations.rename = DispatchRequest<HandleRename, RequestKind::kChange>;
 }
 
 }  // namespace mendfs::fuse

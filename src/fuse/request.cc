@@ -23,12 +23,6 @@ std::vector<gid_t> ReadSupplementaryGroups(fuse_req_t handle) {
   return groups;
 }
 
-int GetKernelErrorCode(int code, RequestKind kind) {
-  if (kind == RequestKind::kRead && code == EROFS) return EIO;
-  if (kind == RequestKind::kName && code == ESTALE) return ENOENT;
-  return code;
-}
-
 }  // namespace
 
 Request::Request(Adapter& adapter, fuse_req_t handle)
@@ -46,7 +40,7 @@ void Request::ReplyError(const Error& error, RequestKind kind) const {
     adapter.next_error_log_time = adapter.scheduler.GetTime() + kErrorLogInterval;
     spdlog::warn("a request of process {} failed: {}", fuse_req_ctx(handle)->pid, FormatError(error));
   }
-  fuse_reply_err(handle, GetKernelErrorCode(error.code, kind));
+  fuse_reply_err(handle, kind == RequestKind::kRead && error.code == EROFS ? EIO : error.code);
 }
 
 Result<> Request::ReplyEmpty(const Result<>& result) const {

@@ -15,13 +15,10 @@ namespace mendfs::fuse {
 
 // Decides how the errors of client operations are reported to the kernel.
 enum class RequestKind : uint8_t {
-  // Changes a file by id. ESTALE makes the kernel resolve the path again.
+  // A missing quorum is EROFS.
   kChange,
   // Changes nothing, so a missing quorum is EIO.
   kRead,
-  // Uses a name in a directory, so a deleted directory is ENOENT. A lookup keeps EROFS, because it may be
-  // the first step of a create.
-  kName,
 };
 
 class Request {
