@@ -33,7 +33,7 @@ template <typename State>
 class HandleTable {
  public:
   uint64_t Add(State state) {
-    states_.emplace(++last_handle_, std::move(state));
+    states_[++last_handle_] = std::move(state);
     return last_handle_;
   }
   State& Get(uint64_t handle) { return states_.at(handle); }

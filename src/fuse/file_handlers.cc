@@ -100,7 +100,8 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
                           FileInfo /*info*/) {
   CO_ASSIGN_OR_RETURN(const Buffer bytes,
                       co_await Read(request.session, ConvertToFileId(node_id), offset, length));
-  fuse_reply_buf(request.handle, bytes.GetView().data(), bytes.GetSize());
+  const std::string_view view = bytes.GetView();
+  fuse_reply_buf(request.handle, view.data(), view.size());
   co_return {};
 }
 

@@ -1,7 +1,7 @@
 """Shared by the test_posix modules."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -25,3 +25,18 @@ def open_descriptor(path: Path | str, extra_flags: int = 0) -> Iterator[int]:
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+@contextmanager
+def switch_user(user_id: int, supplementary_groups: Sequence[int] = ()) -> Iterator[None]:
+    """The primary group id equals user_id."""
+    original_groups = os.getgroups()
+    os.setgroups(supplementary_groups)
+    os.setresgid(user_id, user_id, 0)
+    os.setresuid(user_id, user_id, 0)
+    try:
+        yield
+    finally:
+        os.setresuid(0, 0, 0)
+        os.setresgid(0, 0, 0)
+        os.setgroups(original_groups)

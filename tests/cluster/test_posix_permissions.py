@@ -5,12 +5,11 @@ import os
 import shutil
 import stat
 import subprocess
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from posix_support import expect_errno, open_descriptor
+from posix_support import expect_errno, open_descriptor, switch_user
 
 OWNER, OTHER = 60001, 60002
 TEAM_GROUP = 60100
@@ -20,21 +19,6 @@ TEAM_GROUP = 60100
 def working_directory(directories, monkeypatch):
     directories[0].chmod(0o777)
     monkeypatch.chdir(directories[0])
-
-
-@contextmanager
-def switch_user(user_id, supplementary_groups=()):
-    """The primary group id equals user_id."""
-    original_groups = os.getgroups()
-    os.setgroups(supplementary_groups)
-    os.setresgid(user_id, user_id, 0)
-    os.setresuid(user_id, user_id, 0)
-    try:
-        yield
-    finally:
-        os.setresuid(0, 0, 0)
-        os.setresgid(0, 0, 0)
-        os.setgroups(original_groups)
 
 
 def create_owned(name, mode, create=os.mknod):

@@ -1,0 +1,79 @@
+"""Mount options, and the ways in which a mount process ends."""
+
+import errno
+import os
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+
+from local_cluster import MENDFS_BINARY, run_command, run_mendfs, wait_until
+from posix_support import expect_errno, switch_user
+
+
+@pytest.fixture
+def mount_point(work_directory):
+    (work_directory / "mount").mkdir()
+    return work_directory / "mount"
+
+
+@contextmanager
+def run_mount(cluster, mount_point, options):
+    """Yields the process, which must exit with status 0 and leave nothing mounted."""
+    command = [MENDFS_BINARY, "mount", "--foreground", "--config", cluster.config, "-o", options, mount_point]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(mount_point.is_mount, "the mount")
+            yield process
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+    assert str(mount_point) not in run_command("findmnt", "--list", "--notruncate").stdout
+
+
+@pytest.mark.sanitized
+def test_termination_with_open_handles_exits_cleanly(cluster, mount_point):
+    with run_mount(cluster, mount_point, "rw"):
+        descriptors = [os.open(mount_point, os.O_RDONLY), os.open(mount_point / "file", os.O_CREAT | os.O_RDWR)]
+        os.write(descriptors[1], b"content")
+    for descriptor in descriptors:
+        os.close(descriptor)
+    assert (cluster.mounts[0] / "file").read_bytes() == b"content"
+
+
+def test_unmount_ends_the_process(cluster, mount_point):
+    with run_mount(cluster, mount_point, "rw") as process:
+        run_command("umount", mount_point)
+        assert process.wait(timeout=60) == 0
+
+
+def test_unknown_option_is_named(cluster, mount_point):
+    result = run_mendfs("mount", "--config", cluster.config, "-o", "nonsense", mount_point, check=False)
+    assert result.returncode != 0
+    assert "nonsense" in result.stderr
+
+
+def test_read_only_mount_refuses_changes(cluster, mount_point):
+    (cluster.mounts[0] / "file").write_bytes(b"content")
+    with run_mount(cluster, mount_point, "ro"):
+        assert (mount_point / "file").read_bytes() == b"content"
+        with expect_errno(errno.EROFS):
+            (mount_point / "file").unlink()
+
+
+@pytest.mark.sanitized
+def test_readdirplus_lists_current_attributes(cluster, mount_point):
+    expected_sizes = {str(size): size for size in range(100)}
+    for name, size in expected_sizes.items():
+        (cluster.mounts[0] / name).write_bytes(bytes(size))
+    with run_mount(cluster, mount_point, "readdirplus"):
+        assert {entry.name: entry.stat().st_size for entry in os.scandir(mount_point)} == expected_sizes
+
+
+def test_default_permissions_enforces_the_mode_of_a_fifo(cluster, mount_point):
+    with run_mount(cluster, mount_point, "default_permissions"):
+        os.mkfifo(mount_point / "fifo", 0o644)
+        with switch_user(60001):
+            os.close(os.open(mount_point / "fifo", os.O_RDONLY | os.O_NONBLOCK))
+            with expect_errno(errno.EACCES):
+                os.open(mount_point / "fifo", os.O_RDWR)
