@@ -14,12 +14,12 @@ constexpr size_t kBlockWords = 512;
 using Block = std::array<uint64_t, kBlockWords>;
 
 const Block& GetRandomBlock() {
-  static const Block kBlock = [] {
+  static const Block random_block = [] {
     Block block{};
     std::ranges::generate(block, std::mt19937_64());
     return block;
   }();
-  return kBlock;
+  return random_block;
 }
 
 }  // namespace

@@ -133,7 +133,6 @@ Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::s
     CO_ASSIGN_OR_RETURN(const bool is_complete, tls->ContinueHandshake());
     if (is_complete) break;
     CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
-    co_await context.throttle.WaitForAdmission();
   }
   CO_ASSIGN_OR_RETURN(const Greeting greeting, co_await ExchangeGreetings(context, socket, *tls, deadline));
   if (greeting.wire_version != context.options.wire_version) {

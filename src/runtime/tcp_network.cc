@@ -1,8 +1,11 @@
 #include "runtime/tcp_network.h"
 
+#include <fcntl.h>
 #include <fmt/ostream.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/task_group.h"
@@ -14,9 +17,18 @@ namespace {
 
 // Further connections wait in the kernel's backlog.
 constexpr size_t kMaxUnauthenticatedCount = 4096;
+constexpr int kExpectedDescriptorCount = 16384;
 constexpr size_t kMaxAcceptsPerTurn = 16;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kMinWarningInterval = 1s;
+
+// In a process with threads, each doubling of the descriptor table blocks accept for an RCU grace period of
+// 10 to 30 ms. Growing the table once, at startup, keeps that out of a reconnect storm.
+void GrowDescriptorTable(int descriptor) {
+  const int highest_descriptor = std::min<int64_t>(kExpectedDescriptorCount, sysconf(_SC_OPEN_MAX)) - 1;
+  const int duplicate = fcntl(descriptor, F_DUPFD_CLOEXEC, highest_descriptor);
+  if (duplicate >= 0) close(duplicate);
+}
 
 class TcpListener final : public Listener {
  public:
@@ -92,6 +104,7 @@ std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address, Conn
 
 Result<std::unique_ptr<Listener>> TcpNetwork::Listen(const std::string& address, AcceptCallback callback) {
   ASSIGN_OR_RETURN(Tcp::acceptor acceptor, OpenAcceptor(*context_, address));
+  GrowDescriptorTable(acceptor.native_handle());
   return std::make_unique<TcpListener>(*context_, std::move(acceptor), std::move(callback));
 }
 

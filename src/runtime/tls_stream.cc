@@ -54,6 +54,7 @@ TlsContext::TlsContext()
   SSL_CTX* context = context_.get();
   MENDFS_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                SSL_CTX_set_ciphersuites(context, kCipherName) == 1);
+  // Fixed, because a host's default group can make a handshake several times slower.
   MENDFS_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

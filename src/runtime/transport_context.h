@@ -12,7 +12,7 @@
 
 namespace mendfs {
 
-// Admits a few waiters per turn, in order, so that a reconnect storm cannot stall established connections.
+// Admits a few handshakes per turn, so that a reconnect storm cannot stall established connections.
 class HandshakeThrottle {
  public:
   explicit HandshakeThrottle(Scheduler& scheduler) : demand_(scheduler), admission_(scheduler) {
@@ -27,7 +27,7 @@ class HandshakeThrottle {
   }
 
  private:
-  // A handshake step costs up to 0.3 ms.
+  // A handshake costs about 0.3 ms.
   static constexpr int kAdmissionsPerTurn = 4;
 
   Task<> AdmitWaiters(Scheduler& scheduler) {
