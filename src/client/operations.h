@@ -1,6 +1,8 @@
 // The file system operations by file id. Each is linearizable, and durable when it returns.
 // Besides the POSIX errors: EROFS (no quorum, not applied), EIO (outcome unknown, or data unreadable) and
 // ESTALE (the file id names a file that was unlinked and, with no open handle, has been deleted).
+// A file id must come from a call on the same session: until a lookup, a new inode may exist only in its
+// entry.
 #pragma once
 
 #include <functional>

@@ -237,6 +237,12 @@ struct FetchRequest {
   std::vector<Key> keys;
 };
 
+// Lists the keys of the replica's blobs from `begin` on: kMaxBatchCount of them, or fewer at the end.
+struct ListBlobsRequest {
+  using Reply = std::vector<std::string>;
+  std::string begin;
+};
+
 enum class HealStage : uint8_t {
   kRecords,  // Both peers hold every version that this replica held at the request, or a higher one.
   kBlobs,    // This replica holds every blob of the versions that it held at the request.
@@ -254,8 +260,9 @@ struct MergeMembershipRequest {
 };
 
 // The index of an alternative is its wire code.
-using Request = std::variant<PingRequest, ReadRequest, AcceptRequest, ReadBlobsRequest, ScanRequest,
-                             LockRequest, UnlockRequest, ReleaseLeasesRequest, StatusRequest, HelloRequest,
-                             DigestRequest, FetchRequest, HealBarrierRequest, MergeMembershipRequest>;
+using Request =
+    std::variant<PingRequest, ReadRequest, AcceptRequest, ReadBlobsRequest, ScanRequest, LockRequest,
+                 UnlockRequest, ReleaseLeasesRequest, StatusRequest, HelloRequest, DigestRequest,
+                 FetchRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest>;
 
 }  // namespace mendfs

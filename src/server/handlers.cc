@@ -91,6 +91,13 @@ Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const MergeMe
   co_return EmptyReply{};
 }
 
+Task<Outcome<ListBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                      const ListBlobsRequest& request) {
+  std::vector<std::string> blob_keys = co_await replica_.store.ListBlobs({request.begin}, kMaxBatchCount);
+  co_await replica_.WaitUntilDurable();
+  co_return blob_keys;
+}
+
 ServerStatus Server::GetStatus() {
   const Store& store = replica_.store;
   const StoreStatistics statistics = store.GetStatistics();

@@ -40,8 +40,8 @@ bool IsWellFormed(const Request& request) {
 }
 
 bool NeedsAdminKey(const Request& request) {
-  return IsAnyOf<HelloRequest, DigestRequest, FetchRequest, HealBarrierRequest, MergeMembershipRequest>(
-      request);
+  return IsAnyOf<HelloRequest, DigestRequest, FetchRequest, HealBarrierRequest, MergeMembershipRequest,
+                 ListBlobsRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

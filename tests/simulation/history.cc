@@ -59,6 +59,10 @@ std::string FormatArguments(const Operation& operation) {
 
 }  // namespace
 
+bool IsCreation(OperationType type) { return type <= OperationType::kPublish; }
+
+bool IsByFileId(OperationType type) { return type >= OperationType::kGetAttributes; }
+
 bool IsMutation(OperationType type) {
   using enum OperationType;
   return type != kLookUp && type != kLookUpEntry && type != kList && type != kGetAttributes && type != kRead;
@@ -72,15 +76,23 @@ bool HasUnknownOutcome(const Operation& operation) {
   return IsMutation(operation.type) && operation.error_code == EIO;
 }
 
+std::string_view GetOperationName(OperationType type) {
+  return kOperationNames.at(static_cast<size_t>(type));
+}
+
 std::string FormatCall(const Operation& operation) {
-  return fmt::format("#{} {} {}", operation.number, kOperationNames.at(static_cast<size_t>(operation.type)),
+  return fmt::format("#{} {} {}", operation.number, GetOperationName(operation.type),
                      FormatArguments(operation));
 }
 
-std::string FormatOutcome(const Operation& operation) {
+std::string_view FormatStatus(const Operation& operation) {
   if (operation.return_index == kNoEvent) return "no return";
-  if (operation.error_code != 0) return strerrorname_np(operation.error_code);
-  std::string text = "ok";
+  return operation.error_code == 0 ? "ok" : strerrorname_np(operation.error_code);
+}
+
+std::string FormatOutcome(const Operation& operation) {
+  std::string text(FormatStatus(operation));
+  if (operation.error_code != 0) return text;
   if (const std::optional<Attributes>& attributes = operation.attributes) {
     text += fmt::format(" id {:x} of #{} mode {:o} size {}", attributes->file_id, attributes->group_id,
                         attributes->mode, attributes->size);
@@ -92,6 +104,10 @@ std::string FormatOutcome(const Operation& operation) {
     text += fmt::format(" {}={:x}", entry.name, entry.file_id);
   }
   return text;
+}
+
+tl::unexpected<Error> MakeViolation(int code, std::string_view reason, const Operation& operation) {
+  return MakeError(code, "{}: {} -> {}", reason, FormatCall(operation), FormatOutcome(operation));
 }
 
 }  // namespace mendfs

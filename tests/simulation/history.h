@@ -7,6 +7,7 @@
 #include <deque>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "client/operations.h"
@@ -62,13 +63,18 @@ struct Operation {
 
 using History = std::deque<Operation>;
 
+bool IsCreation(OperationType type);
+bool IsByFileId(OperationType type);
 bool IsMutation(OperationType type);
 // Whether the error reports a lack of quorum or space, and so says nothing about the file system's state.
 bool IsAvailabilityError(int error_code);
 // Whether the operation may take effect at any time after its call, or never.
 bool HasUnknownOutcome(const Operation& operation);
 
+std::string_view GetOperationName(OperationType type);
 std::string FormatCall(const Operation& operation);
+std::string_view FormatStatus(const Operation& operation);
 std::string FormatOutcome(const Operation& operation);
+tl::unexpected<Error> MakeViolation(int code, std::string_view reason, const Operation& operation);
 
 }  // namespace mendfs

@@ -16,13 +16,6 @@ using Node = NamespaceModel::Node;
 using StepType = NamespaceModel::StepType;
 using enum OperationType;
 
-bool IsCreation(OperationType type) { return type == kCreate || type == kMakeDirectory || type == kPublish; }
-bool IsByFileId(OperationType type) { return type >= kGetAttributes; }
-
-tl::unexpected<Error> MakeViolation(int code, std::string_view reason, const Operation& operation) {
-  return MakeError(code, "{}: {} -> {}", reason, FormatCall(operation), FormatOutcome(operation));
-}
-
 template <typename Model>
 Result<> CheckSteps(std::string_view subject, const Model& model, std::vector<typename Model::Step> steps,
                     typename Model::State initial_state) {
@@ -30,7 +23,9 @@ Result<> CheckSteps(std::string_view subject, const Model& model, std::vector<ty
       LinearizabilitySearch<Model>(model, std::move(steps)).FindCounterexample(std::move(initial_state));
   if (!counterexample) return {};
   return MakeViolation(counterexample->is_proven ? EILSEQ : E2BIG,
-                       fmt::format("no linearization of {}", subject), *counterexample->operation);
+                       fmt::format("no linearization of {}{}", subject,
+                                   counterexample->is_proven ? "" : " within the search limit"),
+                       *counterexample->operation);
 }
 
 class HistoryChecker {

@@ -1,2 +1,2 @@
-add_module(support mendfs_base $<TARGET_NAME_IF_EXISTS:mendfs_storage>)
+add_module(support mendfs_server)
 target_include_directories(mendfs_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -20,6 +20,7 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     initiator->peer_ = acceptor;
     acceptor->peer_ = initiator;
     acceptor->socket_ = &socket;
+    initiator->connection_number_ = acceptor->connection_number_ = ++fabric.connection_count_;
     acceptor->Enqueue({.type = PacketType::kOpen}, fabric.DrawDelay() + fabric.DrawDelay());
     std::erase_if(fabric.endpoints_, [](const auto& endpoint) { return endpoint.expired(); });
     fabric.endpoints_.push_back(initiator);
@@ -139,6 +140,7 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
   SimulatedHost& remote_host_;
   std::weak_ptr<Endpoint> peer_;
   const ListeningSocket* socket_ = nullptr;  // Null at the initiating end.
+  uint64_t connection_number_ = 0;
   std::deque<Packet> packets_;
   size_t queued_bytes_ = 0;
   Duration held_back_since_ = Duration::max();
@@ -175,7 +177,7 @@ void NetworkFabric::Endpoint::DeliverPacket(const Packet& packet) {
   if (packet.type == PacketType::kMessage) {
     if (simulation.IsTracing() && fabric_.format_message) {
       simulation.Trace("<- {} {}", remote_host_.GetName(),
-                       fabric_.format_message(packet.message, socket_ != nullptr));
+                       fabric_.format_message(connection_number_, packet.message, socket_ != nullptr));
     }
     handler->HandleMessage(packet.message);
   } else if (packet.type == PacketType::kOpen && socket_->callback) {

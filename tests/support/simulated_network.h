@@ -42,7 +42,8 @@ class NetworkFabric {
 
   NetworkConditions conditions;
   // Optional. Renders a message for the trace.
-  std::function<std::string(const Buffer& message, bool is_from_initiator)> format_message;
+  std::function<std::string(uint64_t connection_number, const Buffer& message, bool is_from_initiator)>
+      format_message;
 
  private:
   friend class SimulatedNetwork;
@@ -63,6 +64,7 @@ class NetworkFabric {
   std::multiset<std::pair<const SimulatedHost*, const SimulatedHost*>> blocked_links_;
   std::set<const SimulatedHost*> unpowered_hosts_;
   std::vector<std::weak_ptr<Endpoint>> endpoints_;
+  uint64_t connection_count_ = 0;
 };
 
 // The network interface of one host.

@@ -1,0 +1,159 @@
+#include "admin/fsck.h"
+
+#include <algorithm>
+#include <array>
+
+#include "admin/fsck_cursor.h"
+#include "admin/fsck_findings.h"
+#include "admin/fsck_namespace.h"
+#include "base/task_group.h"
+#include "client/pages.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxConcurrentSets = 16;
+// A rename can hide a file from one pass, and then changes its inode. Only the third pass is sure to see
+// that.
+constexpr int kMinPassCountForProblem = 3;
+// Each replica gets a turn to settle a change, and a settled receipt may leave work on another key.
+constexpr int kSettleDelayCount = 6;
+
+using SetContent = std::array<ReplicaContent, kReplicaCount>;
+
+// One scan of the whole cluster.
+class Pass {
+ public:
+  Pass(Session& session, FsckFindings& findings) : session_(session), findings_(findings) {}
+
+  Task<Result<>> Run() {
+    TaskGroup sets(session_.scheduler);
+    for (size_t index = 0; index < session_.cluster.GetSetCount(); ++index) {
+      co_await sets.WaitUntilBelow(kMaxConcurrentSets);
+      sets.Spawn(ScanSet(index));
+    }
+    CO_RETURN_IF_ERROR(co_await sets.Join());
+    namespace_.ReportProblems(findings_);
+    co_return {};
+  }
+
+ private:
+  Task<Result<>> ScanSet(size_t set_index) {
+    ReplicaSet& set = session_.cluster.GetSet(set_index);
+    std::array cursors = {ReplicaCursor(set, 0), ReplicaCursor(set, 1), ReplicaCursor(set, 2)};
+    while (true) {
+      std::optional<Key> lowest_key;
+      for (ReplicaCursor& cursor : cursors) {
+        CO_ASSIGN_OR_RETURN(std::optional<Key> key, co_await cursor.PeekKey());
+        if (key && (!lowest_key || *key < *lowest_key)) lowest_key = std::move(key);
+      }
+      if (!lowest_key) co_return {};
+      SetContent content;
+      for (size_t index = 0; index < kReplicaCount; ++index) {
+        CO_ASSIGN_OR_RETURN(content[index], co_await cursors[index].TakeContent(*lowest_key));
+      }
+      co_await CheckKey(*lowest_key, set_index * kReplicaCount, content);
+    }
+  }
+
+  Task<> CheckKey(const Key& key, size_t first_server_index, const SetContent& content) {
+    const auto get_version = [](const ReplicaContent& replica) { return replica.record.version; };
+    const Record& newest = std::ranges::max_element(content, {}, get_version)->record;
+    const auto report = [&](std::string description) {
+      findings_.Add(key, HashVersion(newest.version), std::move(description));
+    };
+    const Result<Value> value = newest.version.HasRecord() ? DecodeValue(key, newest.value) : Value{};
+    if (!value) co_return report("the value is malformed");
+    namespace_.AddRecord(key, newest.version, *value);
+    CountValue(newest.version, *value);
+    if (const char* leftover = FindLeftover(*value)) report(fmt::format("{} was never cleaned up", leftover));
+    const Result<std::vector<BlobId>> referenced_ids = co_await ListReferencedBlobs(key, *value);
+    if (!referenced_ids) report("a page of the extent map is unreadable");
+    if (referenced_ids) findings_.report.blob_count += referenced_ids->size();
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (const char* difference = FindDifference(content[index], newest, *value, referenced_ids)) {
+        report(fmt::format("server {} {}", first_server_index + index, difference));
+      }
+    }
+  }
+
+  void CountValue(const Version& version, const Value& value) {
+    FsckReport& report = findings_.report;
+    if (version.HasRecord() && value.IsTombstone()) {
+      ++report.tombstone_count;
+    } else if (value.IsOrphan()) {
+      ++report.orphan_count;
+    } else if (const Inode* inode = value.FindInode()) {
+      ++(S_ISDIR(inode->mode) ? report.directory_count : report.file_count);
+    }
+  }
+
+  const char* FindLeftover(const Value& value) {
+    if (value.intent) return "an intent";
+    if (value.GetEntry().creation) return "an unfinished creation";
+    if (!value.GetEntry().receipts.empty()) return "a receipt";
+    if (!value.IsOrphan()) return nullptr;
+    const Clock change_clock = value.authors.empty() ? 0 : value.authors.back().clock;
+    const bool is_overdue =
+        session_.cluster.clock.GetAge(change_clock) > 2 * session_.cluster.timing.orphan_lifetime;
+    return is_overdue ? "an inode without links" : nullptr;
+  }
+
+  static const char* FindDifference(const ReplicaContent& replica, const Record& newest, const Value& value,
+                                    const Result<std::vector<BlobId>>& referenced_ids) {
+    // Replicas drop a tombstone independently.
+    if (replica.record.version.HasRecord() || !value.IsTombstone()) {
+      if (replica.record.version != newest.version) return "lacks the newest version";
+      if (replica.record.value != newest.value) return "has another value under the same version";
+    }
+    if (!referenced_ids) return nullptr;
+    if (!std::ranges::includes(replica.blob_ids, *referenced_ids)) return "lacks a blob";
+    return replica.blob_ids.size() > referenced_ids->size() ? "holds a blob that nothing references"
+                                                            : nullptr;
+  }
+
+  // Returns sorted, distinct ids.
+  Task<Result<std::vector<BlobId>>> ListReferencedBlobs(const Key& key, const Value& value) {
+    std::vector<BlobId> ids;
+    const Inode* inode = value.FindInode();
+    if (inode == nullptr) co_return ids;
+    const ExtentMap& map = inode->extent_map;
+    for (const Page& page : map.pages) ids.push_back(page.blob);
+    for (size_t index = 0; index < map.GetPageCount(); ++index) {
+      CO_ASSIGN_OR_RETURN(const Extents extents,
+                          co_await LoadExtents(session_, key, map, map.GetPageRange(index)));
+      for (const Extent& extent : extents) ids.push_back(extent.blob.value_or(BlobId{}));
+    }
+    std::ranges::sort(ids);
+    ids.erase(std::ranges::unique(ids).begin(), ids.end());
+    co_return ids;
+  }
+
+  Session& session_;
+  FsckFindings& findings_;
+  NamespaceChecker namespace_;
+};
+
+}  // namespace
+
+Task<Result<FsckReport>> RunFsck(Session& session) {
+  const Timing& timing = session.cluster.timing;
+  FsckFindings findings;
+  TimePoint confirmation_time = kNoDeadline;
+  Duration pause = timing.digest_interval;
+  for (int pass_count = 1;; ++pass_count) {
+    const bool is_last =
+        pass_count >= kMinPassCountForProblem && session.scheduler.GetTime() >= confirmation_time;
+    CO_RETURN_IF_ERROR(co_await Pass(session, findings).Run());
+    FsckReport report = findings.FinishPass();
+    if (report.problem_count == 0 || is_last) co_return report;
+    if (pass_count == 1) {
+      confirmation_time = session.scheduler.GetTime() + timing.orphan_lifetime +
+                          kSettleDelayCount * timing.server_settle_delay;
+    }
+    co_await session.scheduler.Sleep(pause);
+    pause = std::min(2 * pause, timing.server_settle_delay);
+  }
+}
+
+}  // namespace mendfs

@@ -1,0 +1,34 @@
+// The online consistency check behind `mendfs fsck`. It changes nothing.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "client/session.h"
+
+namespace mendfs {
+
+struct FsckProblem {
+  Key key;
+  std::string description;
+};
+
+struct FsckReport {
+  uint64_t file_count = 0;
+  uint64_t directory_count = 0;
+  uint64_t blob_count = 0;
+  // These two await their timeouts and are no problems.
+  uint64_t orphan_count = 0;
+  uint64_t tombstone_count = 0;
+  uint64_t problem_count = 0;
+  std::vector<FsckProblem> problems;  // The first thousand.
+};
+
+// Compares the three replicas of every register, checks that each replica holds exactly the referenced blobs,
+// and checks the links between entries, inodes and guards. Memory grows by about 50 bytes per file.
+// A scan is no snapshot, so a finding is reported only if it persists, with its records unchanged, for longer
+// than servers take to settle. Needs the admin key. Fails with EAGAIN if a replica does not answer or vote.
+Task<Result<FsckReport>> RunFsck(Session& session);
+
+}  // namespace mendfs

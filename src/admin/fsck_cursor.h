@@ -1,0 +1,41 @@
+// Streams the records and blob ids of one replica in key order.
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rpc/call.h"
+
+namespace mendfs {
+
+struct ReplicaContent {
+  Record record;
+  std::vector<BlobId> blob_ids;  // Sorted.
+};
+
+class ReplicaCursor {
+ public:
+  ReplicaCursor(ReplicaSet& set, size_t replica_index) : set_(set), replica_index_(replica_index) {}
+
+  // Returns the lowest key that has a record or a blob, or nothing at the end.
+  Task<Result<std::optional<Key>>> PeekKey();
+  // REQUIRES: `key` is at or below the result of PeekKey.
+  Task<Result<ReplicaContent>> TakeContent(const Key& key);
+
+ private:
+  template <typename RequestType>
+  Task<Result<typename RequestType::Reply>> AskReplica(RequestType request);
+  Task<Result<>> Refill();
+
+  ReplicaSet& set_;
+  size_t replica_index_;
+  std::deque<ScanRow> rows_;
+  std::optional<Key> next_row_key_ = Key();
+  std::deque<std::string> blob_keys_;
+  std::optional<std::string> next_blob_key_ = std::string();
+};
+
+}  // namespace mendfs

@@ -1,0 +1,45 @@
+// Checks that entries, inodes and guards form one tree, from records that arrive in any order.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+
+#include "admin/fsck_findings.h"
+#include "protocol/value.h"
+
+namespace mendfs {
+
+class NamespaceChecker {
+ public:
+  void AddRecord(const Key& key, const Version& version, const Value& value);
+  // REQUIRES: every record of the cluster has been added.
+  void ReportProblems(FsckFindings& findings) const;
+
+ private:
+  struct FileSummary {
+    uint64_t state_hash = 0;
+    uint32_t link_hash = 0;  // Each link is added by its entry and subtracted by its inode.
+    uint16_t entry_count = 0;
+    uint16_t link_id_count = 0;
+    bool has_inode = false;
+  };
+
+  struct DirectorySummary {
+    FileId recorded_parent_id = 0;  // By the inode.
+    FileId actual_parent_id = 0;    // The directory that has the entry.
+    uint32_t guard_count = 0;
+    bool has_entries = false;
+  };
+
+  void AddInode(FileId file_id, uint64_t state_hash, const Inode& inode);
+  void AddLink(FileId directory_id, uint64_t state_hash, const Link& link);
+  bool IsOwnAncestor(FileId directory_id) const;
+  void ReportDirectoryProblems(FileId directory_id, const DirectorySummary& directory,
+                               FsckFindings& findings) const;
+
+  absl::btree_map<FileId, FileSummary> files_;
+  absl::btree_map<FileId, DirectorySummary> directories_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,251 @@
+#include "simulation/fault_injector.h"
+
+#include <algorithm>
+
+#include "admin/wait_for_heal.h"
+#include "base/test_hooks.h"
+
+namespace mendfs {
+namespace {
+
+// The linearizability search is exponential in the number of unknown outcomes.
+constexpr ptrdiff_t kMaxUnknownOutcomeCount = 12;
+constexpr size_t kMaxActiveFaultCount = 4;
+
+}  // namespace
+
+FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
+                             SimulatedClient& administrator, const Scenario& scenario, Workload& workload,
+                             const History& history, Signal& trigger)
+    : simulation_(simulation),
+      random_(simulation.GetRandom()),
+      cluster_(cluster),
+      administrator_(administrator),
+      scenario_(scenario),
+      workload_(workload),
+      history_(history),
+      trigger_(trigger),
+      sets_(scenario.cluster.set_count),
+      active_faults_(administrator.host) {}
+
+const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
+  static const std::vector<FaultType> kFaultTypes = {
+      {"crash", &FaultInjector::CrashServer, true, false},
+      {"freeze", &FaultInjector::FreezeServer, true, false},
+      {"isolate", &FaultInjector::IsolateServer, true, false},
+      {"reset connections", &FaultInjector::ResetServerConnections, true, false},
+      {"slow disk", &FaultInjector::SlowDownDisk, true, false},
+      {"wipe", &FaultInjector::WipeDisk, true, true},
+      {"restore", &FaultInjector::RestoreDisk, true, true},
+      {"corrupt", &FaultInjector::CorruptDisk, false, true},
+      {"failed sync", &FaultInjector::FailSync, false, false},
+      {"full disk", &FaultInjector::FillDisk, false, false},
+      {"kill a client", &FaultInjector::KillClient, true, false},
+      {"freeze a client", &FaultInjector::FreezeClient, true, false},
+      {"cut all power", &FaultInjector::CutAllPower, false, false},
+      {"partition", &FaultInjector::PartitionNetwork, false, false},
+      {"degrade the network", &FaultInjector::DegradeNetwork, false, false},
+      {"skew a clock", &FaultInjector::SkewClock, true, false},
+  };
+  return kFaultTypes;
+}
+
+bool FaultInjector::AreUnknownOutcomesAtLimit() const {
+  return std::ranges::count_if(history_, HasUnknownOutcome) >= kMaxUnknownOutcomeCount;
+}
+
+Task<> FaultInjector::Run() {
+  SimulatedHost& host = administrator_.host;
+  const std::vector<uint32_t> weights = DrawWeights(random_, GetFaultTypes().size());
+  const Duration max_interval = scenario_.max_fault_interval;
+  while (!workload_.IsFinished()) {
+    co_await host.Sleep(random_.DrawDuration(max_interval / 20, max_interval));
+    if (scenario_.fault_level == FaultLevel::kNone || AreUnknownOutcomesAtLimit()) continue;
+    co_await active_faults_.WaitUntilBelow(kMaxActiveFaultCount);
+    if (random_.DrawChance(0.5)) {
+      co_await trigger_.Wait(host.GetTime() + scenario_.workload.max_pause);
+      co_await host.Sleep(random_.DrawDuration(10us, 3ms));
+    }
+    active_faults_.Spawn(InjectFault(GetFaultTypes()[random_.DrawWeightedIndex(weights)],
+                                     random_.DrawBelow(cluster_.servers.size())));
+  }
+  co_await active_faults_.WaitUntilBelow(1);
+}
+
+Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
+  SetState& set = sets_[server_index / kReplicaCount];
+  const bool is_masked = scenario_.fault_level == FaultLevel::kMasked;
+  if (is_masked && (!type.is_maskable || std::exchange(set.is_impaired, true))) co_return;
+  if (type.damages_disk) {
+    if (set.damaged_server_index) server_index = *set.damaged_server_index;
+    set.damaged_server_index = server_index;
+  }
+  simulation_.Trace("FAULT {} (s{})", type.name, server_index);
+  CountBranch(fmt::format("fault: {}", type.name));
+  co_await (this->*type.inject)(server_index);
+  simulation_.Trace("FAULT ends: {} (s{})", type.name, server_index);
+  if (!is_masked) co_return;
+  // Until then a client may not have noticed that its connection to the server is dead.
+  co_await administrator_.host.Sleep(scenario_.cluster.network.keepalive_timeout);
+  MENDFS_CHECK(co_await WaitForHeal(administrator_.GetSession()));
+  set = {};
+}
+
+Waiter FaultInjector::WaitForFaultDuration() {
+  const Duration max_duration = scenario_.max_fault_duration;
+  return administrator_.host.Sleep(random_.DrawDuration(max_duration / 100, max_duration));
+}
+
+CrashType FaultInjector::DrawCrashType() {
+  return random_.DrawOneOf({CrashType::kProcess, CrashType::kPowerLoss});
+}
+
+std::vector<SimulatedHost*> FaultInjector::DrawHosts(double probability) {
+  std::vector<SimulatedHost*> hosts;
+  for (SimulatedServer& server : cluster_.servers) hosts.push_back(&server.host);
+  for (Workload::Client& client : workload_.GetClients()) hosts.push_back(&client.process.host);
+  std::erase_if(hosts, [&](SimulatedHost*) { return !random_.DrawChance(probability); });
+  return hosts;
+}
+
+Task<> FaultInjector::BlockLinks(const std::vector<SimulatedHost*>& sources,
+                                 const std::vector<SimulatedHost*>& destinations, bool is_one_way) {
+  std::vector<std::pair<SimulatedHost*, SimulatedHost*>> links;
+  for (SimulatedHost* source : sources) {
+    for (SimulatedHost* destination : destinations) {
+      if (source == destination) continue;
+      simulation_.Trace("block {} {} {}", source->GetName(), is_one_way ? "->" : "<->",
+                        destination->GetName());
+      links.emplace_back(source, destination);
+      if (!is_one_way) links.emplace_back(destination, source);
+    }
+  }
+  for (const auto& [source, destination] : links) cluster_.fabric.Block(*source, *destination);
+  co_await WaitForFaultDuration();
+  for (const auto& [source, destination] : links) cluster_.fabric.Unblock(*source, *destination);
+}
+
+Task<> FaultInjector::CrashServer(size_t server_index) {
+  SimulatedServer& server = cluster_.servers[server_index];
+  server.Crash(DrawCrashType());
+  co_await WaitForFaultDuration();
+  server.Start();
+}
+
+Task<> FaultInjector::FreezeServer(size_t server_index) {
+  SimulatedHost& host = cluster_.servers[server_index].host;
+  host.SetFrozen(true);
+  co_await WaitForFaultDuration();
+  host.SetFrozen(false);
+}
+
+Task<> FaultInjector::IsolateServer(size_t server_index) {
+  const std::vector<SimulatedHost*> isolated = {&cluster_.servers[server_index].host};
+  const std::vector<SimulatedHost*> others = DrawHosts(random_.DrawOneOf({0.5, 1.0}));
+  const bool is_outbound = random_.DrawChance(0.5);
+  co_await BlockLinks(is_outbound ? isolated : others, is_outbound ? others : isolated,
+                      random_.DrawChance(0.5));
+}
+
+Task<> FaultInjector::ResetServerConnections(size_t server_index) {
+  cluster_.fabric.ResetConnections(cluster_.servers[server_index].host);
+  co_return;
+}
+
+Task<> FaultInjector::SlowDownDisk(size_t server_index) {
+  SimulatedDisk& disk = cluster_.servers[server_index].disk;
+  disk.SetMaxLatency(random_.DrawDuration(2ms, scenario_.cluster.timing.round_timeout));
+  co_await WaitForFaultDuration();
+  disk.SetMaxLatency(scenario_.cluster.disk.max_latency);
+}
+
+Task<> FaultInjector::WipeDisk(size_t server_index) {
+  SimulatedServer& server = cluster_.servers[server_index];
+  server.Crash(DrawCrashType());
+  server.disk.Wipe();
+  co_await WaitForFaultDuration();
+  server.Start();
+}
+
+Task<> FaultInjector::RestoreDisk(size_t server_index) {
+  SimulatedServer& server = cluster_.servers[server_index];
+  const SimulatedDisk::Image snapshot = server.disk.TakeSnapshot();
+  co_await WaitForFaultDuration();
+  simulation_.Trace("restore s{} now", server_index);
+  server.Crash(DrawCrashType());
+  server.disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kFileCopy);
+  server.Start();
+}
+
+Task<> FaultInjector::CorruptDisk(size_t server_index) {
+  SimulatedDisk& disk = cluster_.servers[server_index].disk;
+  const auto corrupt =
+      random_.DrawOneOf({&SimulatedDisk::CorruptBlob, &SimulatedDisk::CorruptBlob, &SimulatedDisk::CorruptLog,
+                         &SimulatedDisk::CorruptIndex, &SimulatedDisk::DeleteFile});
+  (disk.*corrupt)();
+  if (random_.DrawChance(0.5)) co_await CrashServer(server_index);
+}
+
+Task<> FaultInjector::FailSync(size_t server_index) {
+  cluster_.servers[server_index].disk.FailNextSync();
+  co_return;
+}
+
+Task<> FaultInjector::FillDisk(size_t server_index) {
+  SimulatedDisk& disk = cluster_.servers[server_index].disk;
+  disk.SetCapacity(disk.GetUsedBytes() + random_.DrawBelow(8 * scenario_.cluster.store.segment_bytes));
+  co_await WaitForFaultDuration();
+  disk.SetCapacity(scenario_.cluster.disk.capacity_bytes);
+}
+
+Task<> FaultInjector::KillClient(size_t) {
+  auto& clients = workload_.GetClients();
+  Workload::Client& client = clients[random_.DrawBelow(clients.size())];
+  simulation_.Trace("kill {}", client.process.host.GetName());
+  client.process.Restart(DrawCrashType());
+  workload_.StartClient(client);
+  co_return;
+}
+
+Task<> FaultInjector::FreezeClient(size_t) {
+  auto& clients = workload_.GetClients();
+  Workload::Client& client = clients[random_.DrawBelow(clients.size())];
+  simulation_.Trace("freeze {}", client.process.host.GetName());
+  client.was_frozen = true;
+  client.process.host.SetFrozen(true);
+  co_await WaitForFaultDuration();
+  client.process.host.SetFrozen(false);
+}
+
+Task<> FaultInjector::CutAllPower(size_t) {
+  for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+  co_await WaitForFaultDuration();
+  for (SimulatedServer& server : cluster_.servers) server.Start();
+}
+
+Task<> FaultInjector::PartitionNetwork(size_t) {
+  const std::vector<SimulatedHost*> sources = DrawHosts(0.4);
+  const std::vector<SimulatedHost*> destinations = DrawHosts(0.6);
+  co_await BlockLinks(sources, destinations, random_.DrawChance(0.3));
+}
+
+Task<> FaultInjector::DegradeNetwork(size_t) {
+  NetworkConditions& conditions = cluster_.fabric.conditions;
+  conditions.slow_probability = random_.DrawOneOf({0.01, 0.05, 0.3});
+  conditions.max_delay = random_.DrawDuration(2ms, scenario_.cluster.timing.history_lifetime * 2);
+  conditions.reset_probability = random_.DrawOneOf({0.0, 0.01, 0.1});
+  co_await WaitForFaultDuration();
+  conditions = scenario_.cluster.network;
+}
+
+// The skew stays after the fault, until another one makes that clock jump again.
+Task<> FaultInjector::SkewClock(size_t) {
+  for (SimulatedHost* host : DrawHosts(0.3)) {
+    const Duration skew = random_.DrawDuration(1ms, 100h) * random_.DrawOneOf({-1, 0, 1});
+    simulation_.Trace("skew {} by {} ms", host->GetName(), skew / 1ms);
+    host->SetWallClockSkew(skew);
+  }
+  co_return;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,81 @@
+// Injects a random mix of faults, each of which ends by itself.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/task_group.h"
+#include "simulation/scenario.h"
+#include "simulation/workload.h"
+#include "support/simulated_cluster.h"
+
+namespace mendfs {
+
+// Disk damage stays within what three replicas tolerate: one disk per set until the set has healed.
+class FaultInjector {
+ public:
+  // Runs on the host of `administrator`. Half of the faults are injected shortly after `trigger` is notified.
+  FaultInjector(Simulation& simulation, SimulatedCluster& cluster, SimulatedClient& administrator,
+                const Scenario& scenario, Workload& workload, const History& history, Signal& trigger);
+
+  // Returns when the workload has finished and all faults have ended.
+  Task<> Run();
+
+ private:
+  using Fault = Task<> (FaultInjector::*)(size_t server_index);
+
+  struct FaultType {
+    const char* name;
+    Fault inject;
+    // Whether it impairs only its one server, or only a client.
+    bool is_maskable;
+    bool damages_disk;
+  };
+
+  struct SetState {
+    bool is_impaired = false;
+    // A server whose disk is being rebuilt, or may hold damage that nothing has detected.
+    std::optional<size_t> damaged_server_index;
+  };
+
+  static const std::vector<FaultType>& GetFaultTypes();
+  bool AreUnknownOutcomesAtLimit() const;
+  Task<> InjectFault(const FaultType& type, size_t server_index);
+  Waiter WaitForFaultDuration();
+  Task<> BlockLinks(const std::vector<SimulatedHost*>& sources,
+                    const std::vector<SimulatedHost*>& destinations, bool is_one_way);
+  std::vector<SimulatedHost*> DrawHosts(double probability);
+  CrashType DrawCrashType();
+
+  Task<> CrashServer(size_t server_index);
+  Task<> FreezeServer(size_t server_index);
+  Task<> IsolateServer(size_t server_index);
+  Task<> ResetServerConnections(size_t server_index);
+  Task<> SlowDownDisk(size_t server_index);
+  Task<> WipeDisk(size_t server_index);
+  Task<> RestoreDisk(size_t server_index);
+  Task<> CorruptDisk(size_t server_index);
+  Task<> FailSync(size_t server_index);
+  Task<> FillDisk(size_t server_index);
+  Task<> KillClient(size_t server_index);
+  Task<> FreezeClient(size_t server_index);
+  Task<> CutAllPower(size_t server_index);
+  Task<> PartitionNetwork(size_t server_index);
+  Task<> DegradeNetwork(size_t server_index);
+  Task<> SkewClock(size_t server_index);
+
+  Simulation& simulation_;
+  Random& random_;
+  SimulatedCluster& cluster_;
+  SimulatedClient& administrator_;
+  const Scenario& scenario_;
+  Workload& workload_;
+  const History& history_;
+  Signal& trigger_;
+  std::vector<SetState> sets_;
+  TaskGroup active_faults_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,132 @@
+#include "simulation/final_check.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "admin/fsck.h"
+#include "admin/server_statuses.h"
+#include "admin/wait_for_heal.h"
+
+namespace mendfs {
+namespace {
+
+using enum OperationType;
+
+// Garbage passes through settling, the orphan lifetime and the history lifetime, each far below this.
+constexpr int kMaxCleanupLifetimes = 12;
+
+// Reads every name and every byte into the history.
+class TreeReader {
+ public:
+  TreeReader(Session& session, Recorder& recorder) : session_(session), recorder_(recorder) {}
+
+  Task<Result<>> ReadTree() {
+    link_counts_[kRootId] = 2;
+    while (!unread_directories_.empty()) {
+      const FileId directory_id = unread_directories_.back();
+      unread_directories_.pop_back();
+      CO_ASSIGN_OR_RETURN(const Operation* listing,
+                          co_await Execute({.type = kList, .location = {directory_id}}));
+      for (const DirectoryEntry& entry : listing->entries) {
+        CO_RETURN_IF_ERROR(co_await ReadEntry({directory_id, entry.name}));
+      }
+    }
+    for (const auto& [file_id, link_count] : link_counts_) {
+      CO_ASSIGN_OR_RETURN(const Operation* status,
+                          co_await Execute({.type = kGetAttributes, .file_id = file_id}));
+      if (status->attributes->link_count == link_count) continue;
+      co_return MakeViolation(
+          EUCLEAN, fmt::format("link_count is {} instead of {}", status->attributes->link_count, link_count),
+          *status);
+    }
+    co_return {};
+  }
+
+ private:
+  Task<Result<const Operation*>> Execute(Operation request) {
+    const Operation* operation = co_await recorder_.Execute(session_, std::move(request));
+    if (operation->error_code == 0) co_return operation;
+    co_return MakeViolation(EAGAIN, "an operation failed after the heal", *operation);
+  }
+
+  Task<Result<>> ReadEntry(Location location) {
+    CO_ASSIGN_OR_RETURN(const Operation* lookup, co_await Execute({.type = kLookUp, .location = location}));
+    const FileId file_id = lookup->attributes->file_id;
+    if (++link_counts_[file_id] > 1) co_return {};
+    if (S_ISDIR(lookup->attributes->mode)) {
+      ++link_counts_[file_id];
+      ++link_counts_[location.directory_id];
+      unread_directories_.push_back(file_id);
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(co_await Execute({.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes}));
+    co_return {};
+  }
+
+  Session& session_;
+  Recorder& recorder_;
+  std::vector<FileId> unread_directories_ = {kRootId};
+  std::map<FileId, uint32_t> link_counts_;
+};
+
+Task<Result<>> CheckWorkTablesAreEmpty(Session& session) {
+  for (const auto& [address, status] : co_await GetServerStatuses(session)) {
+    if (!status) co_return MakeError(EAGAIN, "{} is unreachable: {}", address, FormatError(status.error()));
+    uint64_t pending_count = 0;
+    uint64_t byte_count = status->audit_bytes;
+    for (const PeerBacklog& backlog : status->backlogs) {
+      pending_count += backlog.key_count;
+      byte_count += backlog.file_bytes;
+    }
+    if (status->state != ReplicaState::kVoting) co_return MakeError(EAGAIN, "{} does not vote", address);
+    if (pending_count + byte_count + status->audit_count + status->unsettled_count + status->tombstone_count >
+        0) {
+      co_return MakeError(
+          EUCLEAN, "{} keeps {} pending marks, {} audits, {} owed bytes, {} unsettled keys and {} tombstones",
+          address, pending_count, status->audit_count, byte_count, status->unsettled_count,
+          status->tombstone_count);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> WaitUntilIdle(Session& session) {
+  const Duration lifetime = session.cluster.timing.history_lifetime;
+  const TimePoint deadline = session.scheduler.GetTime() + kMaxCleanupLifetimes * lifetime;
+  while (true) {
+    Result<> result = co_await CheckWorkTablesAreEmpty(session);
+    if (result || session.scheduler.GetTime() >= deadline) co_return result;
+    co_await session.scheduler.Sleep(lifetime / 4);
+  }
+}
+
+Task<Result<>> CheckReplicas(Session& session) {
+  CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
+  CO_RETURN_IF_ERROR(co_await WaitUntilIdle(session));
+  CO_ASSIGN_OR_RETURN(const FsckReport report, co_await CheckConsistency(session));
+  if (report.orphan_count + report.tombstone_count == 0) co_return {};
+  co_return MakeError(EUCLEAN, "{} orphans and {} tombstones remain", report.orphan_count,
+                      report.tombstone_count);
+}
+
+}  // namespace
+
+Task<Result<FsckReport>> CheckConsistency(Session& session) {
+  CO_ASSIGN_OR_RETURN(FsckReport report, co_await RunFsck(session));
+  if (report.problems.empty()) co_return report;
+  co_return MakeError(EUCLEAN, "fsck: {}: {}", FormatKey(report.problems[0].key),
+                      report.problems[0].description);
+}
+
+Task<Result<>> RunFinalCheck(Session& session, Recorder& recorder) {
+  Result<> result = co_await CheckReplicas(session);
+  // The scan may be the first to touch a damaged row, and the server then rebuilds.
+  if (HasErrorCode(result, EAGAIN)) result = co_await CheckReplicas(session);
+  CO_RETURN_IF_ERROR(result);
+  co_return co_await TreeReader(session, recorder).ReadTree();
+}
+
+}  // namespace mendfs

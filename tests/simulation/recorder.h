@@ -1,0 +1,28 @@
+// Runs operations on the production client and records them in a history.
+#pragma once
+
+#include <cstddef>
+
+#include "base/task.h"
+#include "client/session.h"
+#include "simulation/history.h"
+#include "support/simulation.h"
+
+namespace mendfs {
+
+class Recorder {
+ public:
+  explicit Recorder(Simulation& simulation) : simulation_(simulation) {}
+
+  // Returns the recorded operation with its outcome. If cancelled, the outcome stays unknown.
+  Task<const Operation*> Execute(Session& session, Operation request);
+
+  const History& GetHistory() const { return history_; }
+
+ private:
+  Simulation& simulation_;
+  History history_;
+  EventIndex next_event_index_ = 0;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,95 @@
+#include "simulation/run.h"
+
+#include <cstring>
+
+#include "simulation/fault_injector.h"
+#include "simulation/final_check.h"
+#include "simulation/history_checker.h"
+#include "simulation/message_format.h"
+#include "simulation/workload.h"
+
+namespace mendfs {
+namespace {
+
+constexpr Duration kTimeLimit = 5min;
+
+class Run final : public TestHooks {
+ public:
+  Run(uint64_t seed, const RunOptions& options)
+      : options_(options),
+        simulation_(seed, options.is_tracing),
+        scenario_(DrawScenario(simulation_.GetRandom(), options.fault_level)),
+        cluster_(simulation_, scenario_.cluster),
+        administrator_(cluster_.AddClient("admin", Role::kAdmin)),
+        fault_trigger_(administrator_.host),
+        recorder_(simulation_) {
+    cluster_.fabric.format_message = MessageFormatter();
+    if (options.is_tracing) simulation_.Trace("{}", FormatScenario(scenario_));
+    test_hooks = this;
+  }
+
+  ~Run() override { test_hooks = nullptr; }
+
+  bool IsDisabled(SafetyRule rule) const override { return rule == options_.disabled_rule; }
+
+  // A fault right after a rare branch reaches the branches that are rarer still.
+  void CountBranch(std::string_view name) override {
+    simulation_.Trace("BRANCH {}", name);
+    ++event_counts_[std::string(name)];
+    fault_trigger_.NotifyAll();
+  }
+
+  RunReport Execute() {
+    Result<> verdict;
+    if (!simulation_.Run(RunPhases(verdict), kTimeLimit))
+      verdict = MakeError(EAGAIN, "{} did not end", phase_);
+    for (const SimulatedServer& server : cluster_.servers) {
+      if (const auto& error = server.GetExitError(); error && !server.IsRunning()) {
+        verdict = MakeError(EAGAIN, "{} exited: {}", server.host.GetName(), FormatError(*error));
+      }
+    }
+    // A wrong answer is the more precise symptom.
+    if (Result<> result = CheckHistory(recorder_.GetHistory(), kRootId); !result) verdict = std::move(result);
+    for (const Operation& operation : recorder_.GetHistory()) {
+      ++event_counts_[fmt::format("operation {}: {}", GetOperationName(operation.type),
+                                  FormatStatus(operation))];
+    }
+    return {std::move(verdict), simulation_.GetTraceHash(), std::move(event_counts_)};
+  }
+
+ private:
+  Task<Result<FsckReport>> CheckConsistencyUnderLoad() {
+    co_await administrator_.host.Sleep(simulation_.GetRandom().DrawDuration(20ms, 300ms));
+    co_return co_await CheckConsistency(administrator_.GetSession());
+  }
+
+  Task<> RunPhases(Result<>& verdict) {
+    Workload workload(simulation_, cluster_, scenario_, recorder_, fault_trigger_);
+    FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder_.GetHistory(),
+                           fault_trigger_);
+    TaskGroup online_check(administrator_.host);
+    if (scenario_.fault_level == FaultLevel::kNone) online_check.Spawn(CheckConsistencyUnderLoad());
+    co_await injector.Run();
+    phase_ = "the final check";
+    simulation_.Trace("FINAL CHECK");
+    verdict = workload.GetAvailability();
+    if (verdict) verdict = co_await online_check.Join();
+    if (verdict) verdict = co_await RunFinalCheck(administrator_.GetSession(), recorder_);
+  }
+
+  RunOptions options_;
+  Simulation simulation_;
+  Scenario scenario_;
+  SimulatedCluster cluster_;
+  SimulatedClient& administrator_;
+  Signal fault_trigger_;
+  Recorder recorder_;
+  EventCounts event_counts_;
+  std::string_view phase_ = "the workload";
+};
+
+}  // namespace
+
+RunReport RunSeed(uint64_t seed, const RunOptions& options) { return Run(seed, options).Execute(); }
+
+}  // namespace mendfs

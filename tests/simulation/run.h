@@ -1,0 +1,35 @@
+// One simulated run, from its seed to its verdict.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/test_hooks.h"
+#include "simulation/scenario.h"
+
+namespace mendfs {
+
+struct RunOptions {
+  std::optional<SafetyRule> disabled_rule;
+  // Replaces the fault level that the seed draws.
+  std::optional<FaultLevel> fault_level;
+  bool is_tracing = false;
+};
+
+// The occurrences of rare branches, faults and operation outcomes.
+using EventCounts = std::map<std::string, uint64_t, std::less<>>;
+
+struct RunReport {
+  // EILSEQ: a wrong answer. EUCLEAN: inconsistent or leaked state. EAGAIN: lack of progress. E2BIG: the
+  // linearizability search reached its limit.
+  Result<> verdict;
+  uint64_t trace_hash = 0;
+  EventCounts event_counts;
+};
+
+RunReport RunSeed(uint64_t seed, const RunOptions& options = {});
+
+}  // namespace mendfs

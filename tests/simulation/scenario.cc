@@ -1,0 +1,89 @@
+#include "simulation/scenario.h"
+
+#include <fmt/format.h>
+
+namespace mendfs {
+namespace {
+
+// The timeouts leave room for the network and disk delays of DrawCluster, as they do in production.
+Timing DrawTiming(Random& random, FaultLevel fault_level) {
+  const bool has_tight_timeouts = fault_level == FaultLevel::kUnrestricted && random.DrawChance(0.5);
+  Timing timing;
+  timing.hedge_delay = random.DrawDuration(200us, 5ms);
+  timing.lease_duration = random.DrawDuration(2ms, 40ms);
+  timing.round_timeout = timing.lease_duration + (has_tight_timeouts ? random.DrawDuration(2ms, 20ms) : 40ms);
+  timing.quorum_timeout = timing.round_timeout * 5 / 2;
+  timing.operation_timeout = timing.round_timeout * (has_tight_timeouts ? 4 : 12);
+  timing.history_lifetime = timing.operation_timeout * 3 / 2;
+  timing.lock_duration = random.DrawDuration(has_tight_timeouts ? 1ms : 10ms, 20ms);
+  timing.promise_lifetime = random.DrawDuration(has_tight_timeouts ? 2ms : 50ms, 200ms);
+  timing.ownership_lifetime = random.DrawDuration(1ms, 200ms);
+  timing.client_settle_delay = random.DrawDuration(100us, 20ms);
+  timing.server_settle_delay = random.DrawDuration(has_tight_timeouts ? 2ms : 40ms, 150ms);
+  timing.digest_interval = random.DrawDuration(timing.history_lifetime / 100, timing.history_lifetime / 20);
+  timing.orphan_lifetime = random.DrawDuration(has_tight_timeouts ? 10ms : 200ms, 400ms);
+  return timing;
+}
+
+SimulatedClusterOptions DrawCluster(Random& random, FaultLevel fault_level) {
+  SimulatedClusterOptions cluster{.set_count = random.DrawOneOf<size_t>({1, 1, 2, 2, 3}),
+                                  .timing = DrawTiming(random, fault_level)};
+  cluster.store.segment_bytes = random.DrawOneOf<uint64_t>({16, 64, 256}) << 10U;
+  cluster.disk.max_latency = random.DrawDuration(20us, 1ms);
+  cluster.network.delay = random.DrawDuration(20us, 300us);
+  cluster.network.slow_probability = random.DrawOneOf({0.0, 0.01, 0.1});
+  cluster.network.max_delay = 2ms;
+  cluster.network.keepalive_timeout = cluster.timing.quorum_timeout;
+  return cluster;
+}
+
+WorkloadOptions DrawWorkload(Random& random, const Timing& timing) {
+  return {.client_count = random.DrawBetween(1, 4),
+          .tasks_per_client = random.DrawOneOf<size_t>({1, 1, 2}),
+          .operation_count = random.DrawOneOf<size_t>({20, 60, 60, 150}),
+          .name_count = random.DrawBetween(2, 5),
+          .working_set_size = random.DrawBetween(1, 5),
+          .max_write_bytes = random.DrawOneOf<size_t>({8, 100, 100, 5000}),
+          .pause_probability = random.DrawOneOf({0.02, 0.1, 0.5}),
+          .max_pause = random.DrawOneOf<Duration>({1ms, timing.round_timeout, timing.history_lifetime * 2})};
+}
+
+}  // namespace
+
+Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
+  const auto drawn_level = static_cast<FaultLevel>(random.DrawWeightedIndex(std::array{1U, 2U, 5U}));
+  Scenario scenario{.fault_level = fault_level.value_or(drawn_level)};
+  scenario.cluster = DrawCluster(random, scenario.fault_level);
+  const Timing& timing = scenario.cluster.timing;
+  scenario.workload = DrawWorkload(random, timing);
+  scenario.max_fault_interval = random.DrawDuration(5ms, 200ms);
+  scenario.max_fault_duration =
+      random.DrawOneOf<Duration>({5ms, timing.round_timeout, timing.history_lifetime * 2});
+  return scenario;
+}
+
+std::string FormatScenario(const Scenario& scenario) {
+  const Timing& timing = scenario.cluster.timing;
+  const auto to_ms = [](Duration duration) { return duration / 1us / 1000.0; };
+  return fmt::format(
+      "fault_level {}, {} sets, {} clients with {} tasks; in ms: lease {}, round {}, operation {}, history "
+      "{}, "
+      "lock {}, promise {}, client_settle {}, server_settle {}, digest {}, orphan {}",
+      static_cast<int>(scenario.fault_level), scenario.cluster.set_count, scenario.workload.client_count,
+      scenario.workload.tasks_per_client, to_ms(timing.lease_duration), to_ms(timing.round_timeout),
+      to_ms(timing.operation_timeout), to_ms(timing.history_lifetime), to_ms(timing.lock_duration),
+      to_ms(timing.promise_lifetime), to_ms(timing.client_settle_delay), to_ms(timing.server_settle_delay),
+      to_ms(timing.digest_interval), to_ms(timing.orphan_lifetime));
+}
+
+std::vector<uint32_t> DrawWeights(Random& random, size_t choice_count) {
+  const double omission_probability = random.DrawOneOf({0.2, 0.5, 0.8});
+  std::vector<uint32_t> weights(choice_count);
+  for (uint32_t& weight : weights) {
+    if (!random.DrawChance(omission_probability)) weight = random.DrawOneOf<uint32_t>({1, 3, 10});
+  }
+  weights[random.DrawBelow(choice_count)] += 1;
+  return weights;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,49 @@
+// The configuration, workload mix and fault mix that a seed draws.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "support/random.h"
+#include "support/simulated_cluster.h"
+
+namespace mendfs {
+
+enum class FaultLevel : uint8_t {
+  kNone,
+  // At most one server of each set is impaired at a time, so no operation may fail for lack of a quorum.
+  kMasked,
+  kUnrestricted,
+};
+
+struct WorkloadOptions {
+  size_t client_count = 1;
+  size_t tasks_per_client = 1;
+  size_t operation_count = 0;
+  size_t name_count = 1;
+  // How many of the most recently seen files, directories and names the operations choose from.
+  size_t working_set_size = 1;
+  size_t max_write_bytes = 1;
+  // Between two actions a task pauses with this probability, for up to `max_pause`.
+  double pause_probability = 0;
+  Duration max_pause{};
+};
+
+struct Scenario {
+  SimulatedClusterOptions cluster;
+  WorkloadOptions workload;
+  FaultLevel fault_level = FaultLevel::kNone;
+  Duration max_fault_interval{};
+  Duration max_fault_duration{};
+};
+
+Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level);
+std::string FormatScenario(const Scenario& scenario);
+
+// Swarm testing: a run omits a random subset of the choices and weighs the others unevenly.
+std::vector<uint32_t> DrawWeights(Random& random, size_t choice_count);
+
+}  // namespace mendfs

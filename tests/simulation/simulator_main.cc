@@ -1,0 +1,139 @@
+// Runs a range of seeds on several threads and reports those that fail.
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <cstdio>
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "simulation/run.h"
+
+namespace mendfs {
+namespace {
+
+using enum SafetyRule;
+
+const std::map<std::string, SafetyRule> kRulesByName = {
+    {"AcknowledgeAfterSync", kAcknowledgeAfterSync},
+    {"CeilingAfterRestart", kCeilingAfterRestart},
+    {"FloorAfterEviction", kFloorAfterEviction},
+    {"ContinueFromHigherVersion", kContinueFromHigherVersion},
+    {"ReadNeedsAgreement", kReadNeedsAgreement},
+    {"RetryChecksAuthors", kRetryChecksAuthors},
+    {"RepairCarriesBlobs", kRepairCarriesBlobs},
+    {"LearnNeedsChosen", kLearnNeedsChosen},
+    {"DropNeedsAllReplicas", kDropNeedsAllReplicas},
+    {"FreeNeedsChosen", kFreeNeedsChosen},
+    {"CommitChecksFence", kCommitChecksFence},
+    {"ReaderFollowsIntent", kReaderFollowsIntent},
+    {"ReaderRereadsSource", kReaderRereadsSource},
+    {"GuardRefusesAccepts", kGuardRefusesAccepts},
+    {"MoveChecksAncestors", kMoveChecksAncestors},
+    {"AcceptWaitsForLeases", kAcceptWaitsForLeases},
+    {"LearnerCopiesBothPeers", kLearnerCopiesBothPeers},
+};
+
+const std::map<std::string, FaultLevel> kFaultLevelsByName = {{"none", FaultLevel::kNone},
+                                                              {"masked", FaultLevel::kMasked},
+                                                              {"unrestricted", FaultLevel::kUnrestricted}};
+
+struct SearchOptions {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  unsigned thread_count = std::thread::hardware_concurrency();
+  uint64_t max_failure_count = 10;
+  bool prints_counts = false;
+  RunOptions run;
+};
+
+thread_local uint64_t running_seed = 0;
+
+void ReportCrash(int signal_number) {
+  std::array<char, 64> line{};
+  const auto end = fmt::format_to_n(line.data(), line.size(), "seed {} crashed\n", running_seed);
+  std::ignore = write(STDERR_FILENO, line.data(), end.size);
+  std::ignore = std::signal(signal_number, SIG_DFL);
+}
+
+class SeedSearch {
+ public:
+  explicit SeedSearch(const SearchOptions& options) : options_(options) {}
+
+  // Returns the number of failed seeds.
+  uint64_t Execute() {
+    const auto start_time = std::chrono::steady_clock::now();
+    std::vector<std::jthread> threads;
+    for (unsigned index = 0; index < options_.thread_count; ++index)
+      threads.emplace_back([this] { RunSeeds(); });
+    threads.clear();
+    if (options_.prints_counts) {
+      for (const auto& [name, count] : event_counts_) fmt::print("{:12} {}\n", count, name);
+    }
+    const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
+    fmt::print("{} seeds in {:.1f} s, {} failed\n", finished_count_, elapsed.count(), failure_count_.load());
+    return failure_count_;
+  }
+
+ private:
+  void RunSeeds() {
+    while (failure_count_ < options_.max_failure_count) {
+      const uint64_t index = next_index_++;
+      if (index >= options_.seed_count) return;
+      running_seed = options_.first_seed + index;
+      AddReport(RunSeed(running_seed, options_.run));
+    }
+  }
+
+  void AddReport(const RunReport& report) {
+    const std::scoped_lock lock(mutex_);
+    ++finished_count_;
+    for (const auto& [name, count] : report.event_counts) event_counts_[name] += count;
+    if (options_.seed_count == 1) fmt::print("trace hash {:016x}\n", report.trace_hash);
+    if (report.verdict) return;
+    // A disabled rule counts as detected only by a proven violation.
+    if (options_.run.disabled_rule && HasErrorCode(report.verdict, E2BIG)) return;
+    ++failure_count_;
+    fmt::print("seed {} failed: {}\n", running_seed, report.verdict.error().message);
+  }
+
+  const SearchOptions& options_;
+  std::atomic<uint64_t> next_index_ = 0;
+  std::atomic<uint64_t> failure_count_ = 0;
+  std::mutex mutex_;  // Guards the members below.
+  uint64_t finished_count_ = 0;
+  EventCounts event_counts_;
+};
+
+}  // namespace
+}  // namespace mendfs
+
+int main(int argument_count, char** arguments) {
+  mendfs::SearchOptions options;
+  CLI::App app("Runs mendfs on simulated clocks, networks and disks. A seed replays a run exactly.");
+  app.add_option("--seed", options.first_seed, "The first seed")->capture_default_str();
+  CLI::Option* count = app.add_option("--count", options.seed_count, "The number of seeds");
+  app.add_option("--threads", options.thread_count, "The number of threads")->check(CLI::PositiveNumber);
+  app.add_option("--max-failures", options.max_failure_count, "Stop after this many")->capture_default_str();
+  app.add_flag("--trace", options.run.is_tracing, "Print every operation, message and fault")
+      ->excludes(count);
+  app.add_flag("--counts", options.prints_counts, "Print how often each branch, fault and outcome occurred");
+  app.add_option("--faults", options.run.fault_level, "Replace the fault level that the seed draws")
+      ->transform(CLI::CheckedTransformer(mendfs::kFaultLevelsByName));
+  app.add_option("--disable", options.run.disabled_rule, "Disable a safety rule, which must fail some seed")
+      ->transform(CLI::CheckedTransformer(mendfs::kRulesByName));
+  CLI11_PARSE(app, argument_count, arguments);
+
+  spdlog::set_level(options.run.is_tracing ? spdlog::level::debug : spdlog::level::off);
+  spdlog::set_pattern("%19!l %v");
+  std::ignore = std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  std::ignore = std::signal(SIGABRT, mendfs::ReportCrash);
+  std::ignore = std::signal(SIGSEGV, mendfs::ReportCrash);
+  return mendfs::SeedSearch(options).Execute() == 0 ? 0 : 1;
+}

@@ -1,0 +1,253 @@
+#include "simulation/workload.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace mendfs {
+namespace {
+
+using enum OperationType;
+
+template <typename T>
+void AddBounded(std::deque<T>& values, T value, size_t size_limit) {
+  values.push_back(std::move(value));
+  if (values.size() > size_limit) values.pop_front();
+}
+
+Operation MakeRename(Location source, Location destination) {
+  return {.type = kRename, .location = std::move(source), .destination = std::move(destination)};
+}
+
+}  // namespace
+
+Workload::Workload(Simulation& simulation, SimulatedCluster& cluster, const Scenario& scenario,
+                   Recorder& recorder, Signal& mutation_started)
+    : random_(simulation.GetRandom()),
+      options_(scenario.workload),
+      fault_level_(scenario.fault_level),
+      recorder_(recorder),
+      mutation_started_(mutation_started),
+      operation_limit_(options_.operation_count),
+      allows_scattered_writes_(random_.DrawChance(0.1)) {
+  actions_ = [&]<size_t... kTypes>(std::index_sequence<kTypes...>) {
+    return std::vector<Action>{&Workload::RunSingleOperation<static_cast<OperationType>(kTypes)>...,
+                               &Workload::RunFramePublication,
+                               &Workload::RunSwap,
+                               &Workload::RunDirectoryMove,
+                               &Workload::RunOpenHandle,
+                               &Workload::RunScatteredWrites};
+  }(std::make_index_sequence<kOperationTypeCount>());
+  action_weights_ = DrawWeights(random_, actions_.size());
+  for (size_t index = 0; index < options_.client_count; ++index) {
+    clients_.push_back({cluster.AddClient(fmt::format("c{}", index))});
+  }
+  for (Client& client : clients_) StartClient(client);
+}
+
+Workload::~Workload() {
+  for (Client& client : clients_) client.process.tasks.CancelAll();
+}
+
+void Workload::StartClient(Client& client) {
+  for (auto& [file_id, file] : new_files_) {
+    if (file.creator == &client) file.creator = nullptr;
+  }
+  for (size_t index = 0; index < options_.tasks_per_client; ++index) {
+    client.process.tasks.Spawn(RunTask(client));
+  }
+}
+
+bool Workload::IsFinished() const {
+  return std::ranges::all_of(clients_, [](const Client& client) { return client.process.tasks.IsEmpty(); });
+}
+
+Task<> Workload::RunTask(Client& client) {
+  while (HasOperationsLeft()) {
+    const bool pauses = random_.DrawChance(options_.pause_probability);
+    co_await client.process.host.Sleep(pauses ? random_.DrawDuration(10us, options_.max_pause) : 0us);
+    co_await (this->*actions_[random_.DrawWeightedIndex(action_weights_)])(client);
+  }
+}
+
+Task<const Operation*> Workload::Execute(Client& client, Operation request) {
+  for (const FileId file_id :
+       {request.file_id, request.location.directory_id, request.destination.directory_id}) {
+    const auto file = new_files_.find(file_id);
+    if (file == new_files_.end() || file->second.creator == &client) continue;
+    const Operation* lookup = co_await Execute(client, {.type = kLookUp, .location = file->second.location});
+    if (IsAvailabilityError(lookup->error_code)) co_return lookup;
+    new_files_.erase(file_id);
+  }
+  if (IsMutation(request.type)) mutation_started_.NotifyAll();
+  const Operation* operation = co_await recorder_.Execute(client.process.GetSession(), std::move(request));
+  const bool is_excused = fault_level_ == FaultLevel::kUnrestricted || client.was_frozen;
+  if (IsAvailabilityError(operation->error_code) && !is_excused && availability_) {
+    availability_ = MakeViolation(EAGAIN, "an operation failed although every set had a quorum", *operation);
+  }
+  if (IsCreation(operation->type) && operation->attributes) {
+    new_files_[operation->attributes->file_id] = {&client, operation->location};
+  }
+  UpdateWorkingSets(*operation);
+  co_return operation;
+}
+
+// Only a file id that came with its attributes is used, because the checker identifies files by them.
+void Workload::UpdateWorkingSets(const Operation& operation) {
+  if (operation.error_code == ESTALE && IsByFileId(operation.type)) std::erase(files_, operation.file_id);
+  if (operation.error_code == ENOENT && IsCreation(operation.type)) {
+    std::erase_if(directories_, [&](const Directory& directory) {
+      return directory.file_id == operation.location.directory_id;
+    });
+  }
+  if (operation.error_code != 0) return;
+  const size_t size_limit = options_.working_set_size;
+  if (operation.type == kRename) {
+    AddBounded(occupied_locations_, operation.destination, size_limit);
+    for (Directory& directory : directories_) {
+      if (directory.location.directory_id == operation.location.directory_id &&
+          directory.location.name == operation.location.name) {
+        directory.location = operation.destination;
+      }
+    }
+  }
+  if (!operation.attributes || IsByFileId(operation.type)) return;
+  AddBounded(occupied_locations_, operation.location, size_limit);
+  const FileId file_id = operation.attributes->file_id;
+  if (S_ISDIR(operation.attributes->mode)) {
+    AddBounded(directories_, {file_id, operation.location}, size_limit);
+  } else {
+    AddBounded(files_, file_id, size_limit);
+  }
+}
+
+FileId Workload::DrawDirectoryId() {
+  const size_t index = random_.DrawBelow(directories_.size() + 1);
+  return index == directories_.size() ? kRootId : directories_[index].file_id;
+}
+
+Location Workload::DrawLocation() {
+  return {DrawDirectoryId(), std::string(1, static_cast<char>('a' + random_.DrawBelow(options_.name_count)))};
+}
+
+Location Workload::DrawOccupiedLocation() {
+  if (occupied_locations_.empty() || random_.DrawChance(0.3)) return DrawLocation();
+  return random_.DrawElement(occupied_locations_);
+}
+
+// Consecutive writes have different, nonzero bytes. The halves differ, so that a shifted extent shows.
+std::string Workload::DrawBytes(size_t max_length) {
+  const size_t length = random_.DrawBetween(1, max_length);
+  std::string bytes;
+  for (const size_t size : {length / 2, length}) {
+    last_fill_byte_ = last_fill_byte_ % 255 + 1;
+    bytes.resize(size, static_cast<char>(last_fill_byte_));
+  }
+  return bytes;
+}
+
+void Workload::DrawFileArguments(Operation& operation) {
+  operation.file_id = random_.DrawElement(files_);
+  operation.offset = random_.DrawChance(0.3) ? 0 : random_.DrawBelow(options_.max_write_bytes * 3);
+  if (operation.type == kWrite || operation.type == kAppend) {
+    operation.bytes = DrawBytes(options_.max_write_bytes);
+  }
+  if (operation.type == kRead) {
+    operation.length = random_.DrawChance(0.7) ? kMaxAtomicBytes : options_.max_write_bytes;
+  }
+}
+
+Operation Workload::DrawOperation(OperationType type) {
+  const bool needs_file = IsByFileId(type) || type == kLink;
+  if (needs_file && files_.empty()) return DrawOperation(random_.DrawOneOf({kCreate, kLookUp}));
+  Operation operation{.type = type, .permissions = static_cast<uint32_t>(random_.DrawBelow(01000))};
+  if (needs_file) DrawFileArguments(operation);
+  if (IsByFileId(type)) return operation;
+  operation.location = IsCreation(type) || type == kLink ? DrawLocation() : DrawOccupiedLocation();
+  if (random_.DrawChance(0.2)) operation.mode = RenameMode::kNoReplace;
+  if (type == kRename) operation.destination = DrawLocation();
+  if (type == kPublish && random_.DrawChance(0.9)) operation.bytes = DrawBytes(options_.max_write_bytes);
+  if (type == kMakeDirectory) operation.length = random_.DrawOneOf<uint32_t>({0, 1, 1, 1, 2, 2, 4});
+  if (type == kLookUp || type == kLookUpEntry) operation.length = random_.DrawChance(0.2) ? 1 : 0;
+  if (type == kLookUpEntry && !directories_.empty() && random_.DrawChance(0.1)) {
+    operation.location = {random_.DrawElement(directories_).file_id, ".."};
+  }
+  if (type == kRemoveDirectory && !directories_.empty() && random_.DrawChance(0.7)) {
+    operation.location = random_.DrawElement(directories_).location;
+  }
+  return operation;
+}
+
+template <OperationType kType>
+Task<> Workload::RunSingleOperation(Client& client) {
+  co_await Execute(client, DrawOperation(kType));
+}
+
+// The temporary name is often one that another client uses too.
+Task<> Workload::RunFramePublication(Client& client) {
+  const Location temporary{DrawDirectoryId(), random_.DrawOneOf({"t", "u", "v"})};
+  const Operation* creation = co_await Execute(client, {.type = kCreate, .location = temporary});
+  if (creation->attributes) {
+    co_await Execute(client, {.type = kWrite,
+                              .file_id = creation->attributes->file_id,
+                              .bytes = DrawBytes(options_.max_write_bytes)});
+  }
+  co_await Execute(client,
+                   MakeRename(temporary, random_.DrawChance(0.7) ? Location{kRootId, "a"} : DrawLocation()));
+}
+
+// Concurrent swaps rename two names onto each other.
+Task<> Workload::RunSwap(Client& client) {
+  const std::array locations = {DrawOccupiedLocation(), DrawOccupiedLocation(), DrawLocation()};
+  co_await Execute(client, MakeRename(locations[0], locations[2]));
+  co_await Execute(client, MakeRename(locations[1], locations[0]));
+  co_await Execute(client, MakeRename(locations[2], locations[1]));
+}
+
+// Concurrent moves of directories into each other would form a cycle.
+Task<> Workload::RunDirectoryMove(Client& client) {
+  if (directories_.size() < std::min<size_t>(2, options_.working_set_size) || random_.DrawChance(0.1)) {
+    co_await Execute(client, DrawOperation(kMakeDirectory));
+    co_return;
+  }
+  const Location destination =
+      random_.DrawChance(0.2) ? random_.DrawElement(directories_).location : DrawLocation();
+  co_await Execute(client, MakeRename(random_.DrawElement(directories_).location, destination));
+}
+
+Task<> Workload::RunOpenHandle(Client& client) {
+  const Operation* lookup = co_await Execute(client, DrawOperation(kLookUp));
+  if (!lookup->attributes || !S_ISREG(lookup->attributes->mode)) co_return;
+  const FileId file_id = lookup->attributes->file_id;
+  const bool had_link = lookup->attributes->link_count > 0;
+  const std::shared_ptr<void> handle = client.process.GetSession().KeepOpen(file_id);
+  co_await client.process.host.Sleep(random_.DrawDuration(10us, options_.max_pause));
+  const Operation* read =
+      co_await Execute(client, {.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes});
+  if (read->error_code == ESTALE && had_link && fault_level_ == FaultLevel::kNone && availability_) {
+    availability_ = MakeViolation(EAGAIN, "an open file was deleted", *read);
+  }
+}
+
+// Makes the extent map of one file spill into pages. The other tasks keep running meanwhile.
+Task<> Workload::RunScatteredWrites(Client& client) {
+  if (files_.empty() || !std::exchange(allows_scattered_writes_, false)) {
+    co_await Execute(client, DrawOperation(kWrite));
+    co_return;
+  }
+  const FileId file_id = files_.back();
+  const std::shared_ptr<void> handle = client.process.GetSession().KeepOpen(file_id);
+  const size_t write_count = random_.DrawBetween(50, 400);
+  operation_limit_ += write_count;
+  for (size_t index = 0; index < write_count; ++index) {
+    const Operation* write = co_await Execute(
+        client,
+        {.type = kWrite, .file_id = file_id, .offset = random_.DrawBelow(2000), .bytes = DrawBytes(4)});
+    if (write->error_code != 0) break;
+    if (index % 16 == 0) AddBounded(files_, file_id, options_.working_set_size);
+  }
+}
+
+}  // namespace mendfs

@@ -1,0 +1,93 @@
+// An irregular mix of operations that several clients aim at the same few names and files.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/result.h"
+#include "simulation/recorder.h"
+#include "simulation/scenario.h"
+#include "support/simulated_cluster.h"
+
+namespace mendfs {
+
+class Workload {
+ public:
+  struct Client {
+    SimulatedClient& process;
+    // Whether the client has been frozen, which may make its own operations time out.
+    bool was_frozen = false;
+  };
+
+  // `mutation_started` is notified at the call of each mutation, so that faults can aim at it.
+  Workload(Simulation& simulation, SimulatedCluster& cluster, const Scenario& scenario, Recorder& recorder,
+           Signal& mutation_started);
+  ~Workload();
+
+  // Starts the client's tasks, initially and after each restart of its process.
+  void StartClient(Client& client);
+  std::deque<Client>& GetClients() { return clients_; }
+  bool IsFinished() const;
+  // The first error that the scenario's fault level does not excuse.
+  const Result<>& GetAvailability() const { return availability_; }
+
+ private:
+  using Action = Task<> (Workload::*)(Client&);
+
+  // The most recently added values.
+  template <typename T>
+  using WorkingSet = std::deque<T>;
+
+  struct Directory {
+    FileId file_id = 0;
+    Location location;
+  };
+
+  struct NewFile {
+    const Client* creator = nullptr;
+    Location location;
+  };
+
+  Task<> RunTask(Client& client);
+  bool HasOperationsLeft() const { return recorder_.GetHistory().size() < operation_limit_; }
+  Task<const Operation*> Execute(Client& client, Operation request);
+  void UpdateWorkingSets(const Operation& operation);
+
+  template <OperationType kType>
+  Task<> RunSingleOperation(Client& client);
+  Task<> RunFramePublication(Client& client);
+  Task<> RunSwap(Client& client);
+  Task<> RunDirectoryMove(Client& client);
+  Task<> RunOpenHandle(Client& client);
+  Task<> RunScatteredWrites(Client& client);
+
+  Operation DrawOperation(OperationType type);
+  void DrawFileArguments(Operation& operation);
+  FileId DrawDirectoryId();
+  Location DrawLocation();
+  Location DrawOccupiedLocation();
+  std::string DrawBytes(size_t max_length);
+
+  Random& random_;
+  const WorkloadOptions options_;
+  const FaultLevel fault_level_;
+  Recorder& recorder_;
+  Signal& mutation_started_;
+  std::deque<Client> clients_;
+  std::vector<Action> actions_;
+  std::vector<uint32_t> action_weights_;
+  size_t operation_limit_;
+  bool allows_scattered_writes_;
+  uint8_t last_fill_byte_ = 0;
+  WorkingSet<FileId> files_;
+  WorkingSet<Directory> directories_;
+  WorkingSet<Location> occupied_locations_;
+  // Files whose ids only the creating session may use yet: any other must look the name up first.
+  std::map<FileId, NewFile> new_files_;
+  Result<> availability_;
+};
+
+}  // namespace mendfs

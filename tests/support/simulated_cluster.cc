@@ -1,0 +1,87 @@
+#include "support/simulated_cluster.h"
+
+#include <utility>
+
+namespace mendfs {
+namespace {
+
+Task<> FormatServer(SimulatedServer& server) { MENDFS_CHECK(co_await server.Format()); }
+
+}  // namespace
+
+SimulatedServer::SimulatedServer(Simulation& simulation, NetworkFabric& fabric, NodeOptions options,
+                                 SimulatedDiskOptions disk_options)
+    : host(simulation.AddHost(fmt::format("s{}", options.server_index))),
+      disk(simulation.GetRandom().Draw(), disk_options),
+      fabric_(fabric),
+      network_(fabric, host, Role::kAdmin),
+      options_(std::move(options)) {
+  disk.Attach(host);
+}
+
+Task<Result<>> SimulatedServer::Format() { return FormatNode(host, disk, options_); }
+
+Task<> SimulatedServer::Run() {
+  // A service manager restarts a server that met an I/O error while it opened its store.
+  do {
+    co_await host.Yield();
+    exit_error_ = co_await RunNode(host, network_, disk, options_);
+  } while (exit_error_->code == EIO);
+}
+
+void SimulatedServer::Start() {
+  if (IsRunning()) return;
+  fabric_.SetPowered(host, true);
+  process_.Spawn(Run());
+}
+
+void SimulatedServer::Crash(CrashType type) {
+  if (type == CrashType::kPowerLoss) fabric_.SetPowered(host, false);
+  process_.CancelAll();
+  if (type == CrashType::kPowerLoss) {
+    disk.CutPower();
+    host.ResetMonotonicClock();
+  } else {
+    disk.CrashProcess();
+  }
+}
+
+SimulatedClient::SimulatedClient(SimulatedHost& host, NetworkFabric& fabric, Role role,
+                                 ClusterMap cluster_map, Timing timing)
+    : host(host),
+      fabric_(fabric),
+      network_(fabric, host, role),
+      cluster_map_(std::move(cluster_map)),
+      timing_(timing),
+      session_(std::in_place, host, network_, cluster_map_, timing_) {}
+
+void SimulatedClient::Restart(CrashType type) {
+  fabric_.SetPowered(host, type != CrashType::kPowerLoss);
+  tasks.CancelAll();
+  session_.reset();
+  fabric_.SetPowered(host, true);
+  session_.emplace(host, network_, cluster_map_, timing_);
+}
+
+SimulatedCluster::SimulatedCluster(Simulation& simulation, const SimulatedClusterOptions& options)
+    : fabric(simulation), simulation_(simulation), cluster_map_{"simulated"}, timing_(options.timing) {
+  fabric.conditions = options.network;
+  const size_t server_count = options.set_count * kReplicaCount;
+  cluster_map_.set_addresses.resize(options.set_count);
+  for (size_t index = 0; index < server_count; ++index) {
+    cluster_map_.set_addresses[index / kReplicaCount].at(index % kReplicaCount) = fmt::format("s{}:1", index);
+  }
+  for (size_t index = 0; index < server_count; ++index) {
+    const NodeOptions node_options{
+        .cluster_map = cluster_map_, .server_index = index, .timing = timing_, .store = options.store};
+    SimulatedServer& server = servers.emplace_back(simulation, fabric, node_options, options.disk);
+    MENDFS_CHECK(simulation.Run(FormatServer(server), 1min));
+  }
+  for (SimulatedServer& server : servers) server.Start();
+}
+
+SimulatedClient& SimulatedCluster::AddClient(std::string name, Role role) {
+  return clients_.emplace_back(simulation_.AddHost(std::move(name)), fabric, role, cluster_map_, timing_);
+}
+
+}  // namespace mendfs

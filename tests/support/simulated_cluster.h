@@ -1,0 +1,94 @@
+// The production servers and clients on simulated hosts, disks and network.
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "client/session.h"
+#include "server/node.h"
+#include "support/simulated_disk.h"
+#include "support/simulated_network.h"
+#include "support/simulation.h"
+
+namespace mendfs {
+
+struct SimulatedClusterOptions {
+  size_t set_count = 1;
+  Timing timing;
+  StoreOptions store = MakeSimulatedStoreOptions();
+  SimulatedDiskOptions disk;
+  NetworkConditions network;
+};
+
+enum class CrashType : uint8_t { kProcess, kPowerLoss };
+
+class SimulatedServer {
+ public:
+  SimulatedServer(Simulation& simulation, NetworkFabric& fabric, NodeOptions options,
+                  SimulatedDiskOptions disk_options);
+
+  Task<Result<>> Format();
+  // Does nothing if the server is running.
+  void Start();
+  void Crash(CrashType type);
+
+  bool IsRunning() const { return !process_.IsEmpty(); }
+  // Set if RunNode ever returned.
+  const std::optional<Error>& GetExitError() const { return exit_error_; }
+
+  SimulatedHost& host;
+  SimulatedDisk disk;
+
+ private:
+  Task<> Run();
+
+  NetworkFabric& fabric_;
+  SimulatedNetwork network_;
+  NodeOptions options_;
+  std::optional<Error> exit_error_;
+  TaskScope process_;
+};
+
+class SimulatedClient {
+ public:
+  SimulatedClient(SimulatedHost& host, NetworkFabric& fabric, Role role, ClusterMap cluster_map,
+                  Timing timing);
+
+  // Cancels `tasks`, and replaces the session as a restarted process would.
+  void Restart(CrashType type);
+  Session& GetSession() { return *session_; }
+
+  SimulatedHost& host;
+
+ private:
+  NetworkFabric& fabric_;
+  SimulatedNetwork network_;
+  ClusterMap cluster_map_;
+  Timing timing_;
+  std::optional<Session> session_;
+
+ public:
+  TaskScope tasks;  // Last, so that it is destroyed before the session.
+};
+
+class SimulatedCluster {
+ public:
+  // Formats and starts the servers.
+  SimulatedCluster(Simulation& simulation, const SimulatedClusterOptions& options);
+
+  // The client lives as long as the cluster.
+  SimulatedClient& AddClient(std::string name, Role role = Role::kClient);
+
+  NetworkFabric fabric;
+  std::deque<SimulatedServer> servers;
+
+ private:
+  Simulation& simulation_;
+  ClusterMap cluster_map_;
+  Timing timing_;
+  std::deque<SimulatedClient> clients_;
+};
+
+}  // namespace mendfs
