@@ -74,7 +74,11 @@ Task<Result<>> MergeEdits(Session& session, FileId file_id) {
   CountBranch("edits merged");
   co_return MarkNotApplied(
       co_await UpdateInode(session, file_id, [&](Proposal& proposal, const Inode& inode) -> Result<> {
-        if (inode.extent_map.generation != base_map.generation) return {};
+        // A first run may see the value that this session owned earlier, which can be older than the base.
+        if (inode.extent_map.generation != base_map.generation ||
+            inode.extent_map.edits.size() < base_map.edits.size()) {
+          return {};
+        }
         ExtentMap& map = ModifyInode(proposal).extent_map;
         map.pages.clear();
         for (const auto& [page, bytes] : *pages) {
