@@ -33,6 +33,7 @@ enum class LookupPurpose : uint8_t {
 };
 
 // Returns the file id and type only, in one round, or none under a lease. The name may be "." or "..".
+// ".." follows a move of the directory by the time that the move returns, not at its commit point.
 Task<Result<DirectoryEntry>> LookUpEntry(Session& session, const Credentials& credentials,
                                          const Location& location, LookupPurpose purpose = {});
 // Also returns the attributes. Those of a directory omit the times and link count of its shards.

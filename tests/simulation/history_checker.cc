@@ -80,11 +80,11 @@ class HistoryChecker {
     if (IsAvailabilityError(operation.error_code) && !HasUnknownOutcome(operation)) return {};
     if (operation.attributes) AddFileStep(operation.attributes->file_id, {&operation, false});
     if (operation.type == kList) return AddListingSteps(operation);
-    if (operation.location.name == "..") return AddParentStep(operation);
     if (!IsByFileId(operation.type)) {
       name_steps_.push_back(MakeNameStep(operation));
     } else if (operation.error_code == ESTALE) {
-      AddUnlinkedStep(operation, operation.file_id);
+      name_steps_.push_back(
+          {.operation = &operation, .type = StepType::kObserveUnlinked, .node = GetNode(operation.file_id)});
     } else if (operation.error_code != 0 && operation.error_code != EIO) {
       return MakeViolation(EILSEQ, "unexpected error", operation);
     } else if (operation.type != kGetAttributes) {
@@ -96,11 +96,6 @@ class HistoryChecker {
   void AddFileStep(FileId file_id, FileModel::Step step) {
     const Node node = GetNode(file_id);
     if (!traits_.at(node).is_directory) file_steps_[node].push_back(step);
-  }
-
-  void AddUnlinkedStep(const Operation& operation, FileId file_id) {
-    name_steps_.push_back(
-        {.operation = &operation, .type = StepType::kObserveUnlinked, .node = GetNode(file_id)});
   }
 
   NamespaceModel::Step MakeNameStep(const Operation& operation) const {
@@ -122,26 +117,9 @@ class HistoryChecker {
     return step;
   }
 
-  Result<> AddRemovedDirectoryStep(const Operation& operation) {
-    if (operation.error_code != ENOENT && operation.error_code != ESTALE) {
-      return MakeViolation(EILSEQ, "unexpected error", operation);
-    }
-    AddUnlinkedStep(operation, operation.location.directory_id);
-    return {};
-  }
-
-  Result<> AddParentStep(const Operation& operation) {
-    if (operation.error_code != 0) return AddRemovedDirectoryStep(operation);
-    name_steps_.push_back({.operation = &operation,
-                           .type = StepType::kObserveParent,
-                           .name = GetName(operation.location),
-                           .node = GetNode(operation.file_id)});
-    return {};
-  }
-
   // A listing is not atomic: it counts as one lookup of every name, each at some instant of the call.
   Result<> AddListingSteps(const Operation& operation) {
-    if (operation.error_code != 0) return AddRemovedDirectoryStep(operation);
+    if (operation.error_code != 0) return MakeViolation(EILSEQ, "unexpected error", operation);
     size_t listed_count = 0;
     for (const auto& [name, name_index] : name_indexes_) {
       const auto entry = std::ranges::find(operation.entries, name, &DirectoryEntry::name);

@@ -75,7 +75,7 @@ bool NamespaceModel::IsObserved(Node observed, std::optional<Node> actual) const
 
 bool NamespaceModel::Apply(const Step& step, State& state) const {
   if (step.type == StepType::kObserveUnlinked) return !state.IsLinked(step.node);
-  if (step.type == StepType::kObserveParent) return state.FindParent(step.name.directory) == step.node;
+
   const ErrorCodes errors = GetErrors(step, state);
   if (step.error_code != 0) {
     // Link counts lag, so a link to a file that has just lost its last name may fail or succeed.

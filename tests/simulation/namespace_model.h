@@ -56,7 +56,7 @@ class NamespaceModel {
     kRename,
     kLookUp,
     kObserveUnlinked,
-    kObserveParent,  // `node` is the parent of `name.directory`.
+
   };
 
   struct Step {

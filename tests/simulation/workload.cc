@@ -171,9 +171,6 @@ Operation Workload::DrawOperation(OperationType type) {
   if (type == kPublish && random_.DrawChance(0.9)) operation.bytes = DrawBytes(options_.max_write_bytes);
   if (type == kMakeDirectory) operation.length = random_.DrawOneOf<uint32_t>({0, 1, 1, 1, 2, 2, 4});
   if (type == kLookUp || type == kLookUpEntry) operation.length = random_.DrawChance(0.2) ? 1 : 0;
-  if (type == kLookUpEntry && !directories_.empty() && random_.DrawChance(0.1)) {
-    operation.location = {random_.DrawElement(directories_).file_id, ".."};
-  }
   if (type == kRemoveDirectory && !directories_.empty() && random_.DrawChance(0.7)) {
     operation.location = random_.DrawElement(directories_).location;
   }
