@@ -1,2 +1,2 @@
 find_package(RocksDB REQUIRED)
-add_module(disk mendfs_storage mendfs_runtime RocksDB::rocksdb-shared Threads::Threads)
+add_module(disk mendfs_storage mendfs_runtime aio RocksDB::rocksdb-shared Threads::Threads)

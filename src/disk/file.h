@@ -26,6 +26,9 @@ class File {
   File& operator=(File&&) = delete;
   ~File();
 
+  int GetDescriptor() const { return descriptor_; }
+  const std::filesystem::path& GetPath() const { return path_; }
+
   // Returns the byte count, which is short only at the end of the file.
   Result<size_t> Read(uint64_t offset, std::span<char> output) const;
   Result<> DisableReadahead() const;

@@ -23,23 +23,42 @@ alignas(kBlockBytes) std::array<char, kZeroFillBytes> zeros;
 
 class PosixSegmentFile final : public SegmentFile {
  public:
-  PosixSegmentFile(File file, uint64_t size) : file_(std::move(file)), size_(size) {}
+  PosixSegmentFile(File file, uint64_t size, AsyncWriter& writer)
+      : file_(std::move(file)), size_(size), writer_(writer) {}
 
   Result<> Write(uint64_t offset, std::string_view bytes) override {
     const uint64_t end = offset + bytes.size();
-    average_write_bytes_ = (7 * average_write_bytes_ + bytes.size()) / 8;
+
     if (end > allocated_end_ && end < size_) RETURN_IF_ERROR(AllocateAhead(offset, end));
-    uint64_t zero_bytes = 0;
-    if (end > initialized_end_ && end < allocated_end_ && average_write_bytes_ <= kMaxSmallWriteBytes) {
-      zero_bytes = std::min(kZeroFillBytes, allocated_end_ - end);
-    }
-    initialized_end_ = std::max(initialized_end_, end + zero_bytes);
+    const uint64_t zero_bytes = GetZeroFillBytes(offset, end);
+    RecordWrite(bytes.size(), end + zero_bytes);
     return file_.Write(offset, bytes, {zeros.data(), zero_bytes});
   }
 
   Result<> Sync() override { return file_.SyncData(); }
 
+  bool CanSubmit(uint64_t offset, uint64_t size) override {
+    return offset + size <= allocated_end_ && GetZeroFillBytes(offset, offset + size) == 0 &&
+           writer_.IsFast();
+  }
+
+  Task<Result<>> SubmitDurableWrite(uint64_t offset, Buffer bytes) override {
+    RecordWrite(bytes.GetSize(), offset + bytes.GetSize());
+    return writer_.WriteDurably(file_, offset, std::move(bytes));
+  }
+
  private:
+  uint64_t GetZeroFillBytes(uint64_t offset, uint64_t end) const {
+    const bool is_small = std::max(average_write_bytes_, (end - offset) / 4) <= kMaxSmallWriteBytes;
+    if (!is_small || end <= initialized_end_ || end >= allocated_end_) return 0;
+    return std::min(kZeroFillBytes, allocated_end_ - end);
+  }
+
+  void RecordWrite(uint64_t size, uint64_t initialized_end) {
+    average_write_bytes_ = (7 * average_write_bytes_ + size) / 8;
+    initialized_end_ = std::max(initialized_end_, initialized_end);
+  }
+
   Result<> AllocateAhead(uint64_t offset, uint64_t end) {
     const uint64_t allocated_end = std::min(size_, RoundUpToBlock(end + size_ / kAllocationStepCount));
     Result<> result = file_.Allocate(offset, allocated_end - offset);
@@ -50,6 +69,7 @@ class PosixSegmentFile final : public SegmentFile {
 
   File file_;
   uint64_t size_;
+  AsyncWriter& writer_;
   uint64_t allocated_end_ = 0;
   uint64_t initialized_end_ = 0;
   uint64_t average_write_bytes_ = 0;
@@ -57,12 +77,13 @@ class PosixSegmentFile final : public SegmentFile {
 
 }  // namespace
 
-Result<std::shared_ptr<SegmentFile>> OpenPosixSegmentFile(const std::filesystem::path& path, uint64_t size) {
+Result<std::shared_ptr<SegmentFile>> OpenPosixSegmentFile(const std::filesystem::path& path, uint64_t size,
+                                                          AsyncWriter& writer) {
   ASSIGN_OR_RETURN(File file, File::Open(path, O_WRONLY | O_CREAT | O_DIRECT));
   RETURN_IF_ERROR(file.Extend(size));
   RETURN_IF_ERROR(file.Sync());
   RETURN_IF_ERROR(SyncDirectory(path.parent_path()));
-  return std::make_shared<PosixSegmentFile>(std::move(file), size);
+  return std::make_shared<PosixSegmentFile>(std::move(file), size, writer);
 }
 
 }  // namespace mendfs

@@ -5,11 +5,13 @@
 #include <filesystem>
 #include <memory>
 
+#include "disk/async_writer.h"
 #include "storage/disk.h"
 
 namespace mendfs {
 
 // See Volume::OpenSegment.
-Result<std::shared_ptr<SegmentFile>> OpenPosixSegmentFile(const std::filesystem::path& path, uint64_t size);
+Result<std::shared_ptr<SegmentFile>> OpenPosixSegmentFile(const std::filesystem::path& path, uint64_t size,
+                                                          AsyncWriter& writer);
 
 }  // namespace mendfs

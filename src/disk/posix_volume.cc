@@ -43,9 +43,10 @@ Result<DiskSpace> MeasureSpace(const std::filesystem::path& directory) {
 
 class PosixVolume final : public Volume {
  public:
-  PosixVolume(EventLoop& loop, std::filesystem::path directory)
+  PosixVolume(EventLoop& loop, std::filesystem::path directory, std::unique_ptr<AsyncWriter> writer)
       : directory_(std::move(directory)),
         segment_prefix_(directory_ / kSegmentsName / ""),
+        writer_(std::move(writer)),
         pools_{{{loop, 1}, {loop, kForegroundThreadCount}, {loop, kBackgroundThreadCount}}} {}
 
   Task<> Execute(WorkQueue queue, std::function<void()> job) override {
@@ -86,7 +87,7 @@ class PosixVolume final : public Volume {
   }
 
   Result<std::shared_ptr<SegmentFile>> OpenSegment(SegmentNumber number, uint64_t size) override {
-    return OpenPosixSegmentFile(GetSegmentPath(number), size);
+    return OpenPosixSegmentFile(GetSegmentPath(number), size, *writer_);
   }
 
   Result<size_t> ReadSegment(SegmentNumber number, uint64_t offset, std::span<char> output,
@@ -118,6 +119,7 @@ class PosixVolume final : public Volume {
 
   std::filesystem::path directory_;
   std::string segment_prefix_;
+  std::unique_ptr<AsyncWriter> writer_;
   std::unique_ptr<Index> index_;
   std::array<WorkerPool, 3> pools_;  // By WorkQueue.
 };
@@ -130,8 +132,9 @@ Result<> PreparePosixVolume(const std::filesystem::path& directory) {
   return {};
 }
 
-std::unique_ptr<Volume> MakePosixVolume(EventLoop& loop, std::filesystem::path directory) {
-  return std::make_unique<PosixVolume>(loop, std::move(directory));
+Result<std::unique_ptr<Volume>> MakePosixVolume(EventLoop& loop, std::filesystem::path directory) {
+  ASSIGN_OR_RETURN(std::unique_ptr<AsyncWriter> writer, AsyncWriter::Create(loop));
+  return std::make_unique<PosixVolume>(loop, std::move(directory), std::move(writer));
 }
 
 }  // namespace mendfs

@@ -13,6 +13,6 @@ class EventLoop;
 // Blocks. Creates `directory` if it is missing.
 Result<> PreparePosixVolume(const std::filesystem::path& directory);
 // REQUIRES: `directory` is prepared.
-std::unique_ptr<Volume> MakePosixVolume(EventLoop& loop, std::filesystem::path directory);
+Result<std::unique_ptr<Volume>> MakePosixVolume(EventLoop& loop, std::filesystem::path directory);
 
 }  // namespace mendfs

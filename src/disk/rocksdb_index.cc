@@ -86,6 +86,8 @@ rocksdb::Options MakeOptions(uint64_t cache_bytes) {
   // Spreads the writeback of table files, which would otherwise delay the syncs of the log.
   options.bytes_per_sync = 1U << 20U;
   options.allow_fallocate = false;
+  // Otherwise the last reader of an obsolete file deletes it, which can stall the scheduler's thread.
+  options.avoid_unnecessary_blocking_io = true;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   options.info_log = std::make_shared<NullLogger>();

@@ -14,6 +14,13 @@ constexpr Duration kBackPressureDelay = 20ms;
 // The overlay limit divided by this is the number of entries that a work table may carry.
 constexpr uint64_t kBytesPerCarriedEntry = 4096;
 
+// Freeing it at once stalls the scheduler's thread, and so does freeing it on another thread, because the
+// allocator hands the blocks back to this one. See journal/storage-overlay.md.
+Task<> FreeOverlay(Scheduler& scheduler, std::shared_ptr<Overlay> overlay) {
+  while (overlay.use_count() > 1) co_await scheduler.Sleep(1ms);  // A scan still reads it.
+  co_await overlay->FreeEntries(scheduler);
+}
+
 }  // namespace
 
 Task<> Checkpointer::Run() {
@@ -49,14 +56,14 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
   while (co_await volume.RunJob(WorkQueue::kBackground, [&index] { return index.IsBacklogged(); })) {
     co_await core_.scheduler.Sleep(kBacklogPollInterval);
   }
-  auto commit = [&index, checkpoint] { return checkpoint->Commit(index); };
+  auto commit = [&index, checkpoint = std::move(checkpoint)] { return checkpoint->Commit(index); };
   CO_RETURN_IF_ERROR(co_await volume.RunJob(WorkQueue::kBackground, std::move(commit)));
-  core_.tables.DropFrozenOverlays();
-  core_.checkpoint_segment = cursor.segment;
-  // Freeing the overlays takes too long for the scheduler's thread.
-  auto release = [checkpoint = std::move(checkpoint)]() mutable { checkpoint.reset(); };
-  co_await volume.Execute(WorkQueue::kBackground, std::move(release));
+  back_pressure.CancelAll();
   core_.log.SetWriteDelay({});
+  core_.checkpoint_segment = cursor.segment;
+  for (std::shared_ptr<Overlay>& overlay : core_.tables.TakeFrozenOverlays()) {
+    tasks_.Spawn(FreeOverlay(core_.scheduler, std::move(overlay)));
+  }
   co_return {};
 }
 

@@ -21,6 +21,7 @@ class Checkpointer {
 
   StoreCore& core_;
   const SpaceMonitor& space_;
+  TaskScope tasks_;
 };
 
 }  // namespace mendfs

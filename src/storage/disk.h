@@ -55,6 +55,11 @@ class SegmentFile {
   virtual Result<> Write(uint64_t offset, std::string_view bytes) = 0;
   // The writes are durable once the job that called this has completed.
   virtual Result<> Sync() = 0;
+
+  // For the scheduler's thread: Write and Sync in one step that needs no job, for the ranges that
+  // CanSubmit allows. REQUIRES: one submission per volume at a time; the file outlives the task.
+  virtual bool CanSubmit(uint64_t offset, uint64_t size) = 0;
+  virtual Task<Result<>> SubmitDurableWrite(uint64_t offset, Buffer bytes) = 0;
 };
 
 // An index key is one byte that names the table, followed by the key within the table.

@@ -10,6 +10,8 @@ namespace {
 
 // A batch of this size is sealed even while the disk is busy, so that its encoding overlaps the write.
 constexpr uint64_t kLargeBatchBytes = uint64_t{4} << 20U;
+// Up to this size, encoding and submitting a batch costs the scheduler's thread about as much as a job does.
+constexpr uint64_t kMaxSubmittedBatchBytes = uint64_t{128} << 10U;
 // Recovery cannot tell rot in the last batch from a torn write, so an idle log ends with an empty batch.
 constexpr Duration kTailSealDelay = 100ms;
 constexpr size_t kMaxReservedRecordBytes = size_t{256} << 10U;
@@ -125,13 +127,17 @@ Task<> LogWriter::WriteBatches() {
 Task<Result<>> LogWriter::WriteBatch(std::shared_ptr<SealedBatch> sealed) {
   AssignBuffer(*sealed);
   const bool syncs = IsEnabled(SafetyRule::kAcknowledgeAfterSync);
-  return volume_.RunJob(
-      WorkQueue::kLog,
-      [sealed = std::move(sealed), file = current_file_, syncs,
-       store_id = superblock_.store_id]() -> Result<> {
-        RETURN_IF_ERROR(file->Write(sealed->batch.GetCursor().offset, sealed->Encode(store_id)));
-        return syncs ? file->Sync() : Result<>();
-      });
+  const uint64_t offset = sealed->batch.GetCursor().offset;
+  const uint64_t size = sealed->batch.GetHeader().GetBatchSize();
+  if (syncs && size <= kMaxSubmittedBatchBytes && current_file_->CanSubmit(offset, size)) {
+    return current_file_->SubmitDurableWrite(offset, {sealed->buffer, sealed->Encode(superblock_.store_id)});
+  }
+  return volume_.RunJob(WorkQueue::kLog,
+                        [sealed = std::move(sealed), file = current_file_, offset, syncs,
+                         store_id = superblock_.store_id]() -> Result<> {
+                          RETURN_IF_ERROR(file->Write(offset, sealed->Encode(store_id)));
+                          return syncs ? file->Sync() : Result<>();
+                        });
 }
 
 Task<> LogWriter::EncodeAhead(std::shared_ptr<SealedBatch> sealed) {

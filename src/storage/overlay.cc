@@ -61,6 +61,14 @@ bool Overlay::SortRows(size_t row_limit) {
   return unsorted_.empty();
 }
 
+Task<> Overlay::FreeEntries(Scheduler& scheduler) {
+  constexpr size_t kStepEntryCount = 512;
+  for (auto slot = entries_.begin(); slot != entries_.end();) {
+    entries_.erase(slot++);
+    if (entries_.size() % kStepEntryCount == 0) co_await scheduler.Yield();
+  }
+}
+
 void Overlay::AddRow(Entry& entry) {
   entry.unsorted_index = static_cast<uint32_t>(unsorted_.size());
   unsorted_.push_back(&entry);

@@ -56,6 +56,9 @@ class Overlay {
     }
   }
 
+  // Frees the entries over several turns. Only destruction may follow.
+  Task<> FreeEntries(Scheduler& scheduler);
+
  private:
   static constexpr uint32_t kSorted = UINT32_MAX;
   static constexpr size_t kEntryOverheadBytes = 160;

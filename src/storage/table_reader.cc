@@ -116,12 +116,15 @@ Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers,
   co_return std::move(*page);
 }
 
-void TableReader::DropFrozenOverlays() {
+std::vector<std::shared_ptr<Overlay>> TableReader::TakeFrozenOverlays() {
+  std::vector<std::shared_ptr<Overlay>> overlays;
   ++index_generation_;
   for (size_t table = 0; table < kRowTableCount; ++table) {
-    const std::shared_ptr<Overlay> frozen = std::move(state_.tables[table].frozen);
-    if (frozen && frozen->GetRowCount() > 0) index_floors_[table].clear();
+    if (!state_.tables[table].frozen) continue;
+    overlays.push_back(std::exchange(state_.tables[table].frozen, nullptr));
+    if (overlays.back()->GetRowCount() > 0) index_floors_[table].clear();
   }
+  return overlays;
 }
 
 }  // namespace mendfs

@@ -21,8 +21,8 @@ class TableReader {
   std::optional<std::string> Get(TableId table, std::string_view key);
   Task<std::vector<Row>> Scan(TableId table, KeyRange range, size_t row_limit);
 
-  // Forgets the frozen overlays, which the index now holds.
-  void DropFrozenOverlays();
+  // Removes and returns the frozen overlays, which the index now holds.
+  std::vector<std::shared_ptr<Overlay>> TakeFrozenOverlays();
   // While this is unchanged, what the index returned is current for the keys that no overlay has.
   uint64_t GetIndexGeneration() const { return index_generation_; }
 

@@ -97,8 +97,9 @@ class SimulatedDisk::SimulatedIndex final : public Index {
 // A sync takes effect at the job's next write or at its completion, so a crash can come between the two.
 class SimulatedDisk::SimulatedSegmentFile final : public SegmentFile {
  public:
-  SimulatedSegmentFile(SimulatedDisk& disk, SegmentNumber number, std::vector<SegmentNumber>& job_syncs)
-      : disk_(disk), number_(number), job_syncs_(job_syncs) {}
+  SimulatedSegmentFile(SimulatedDisk& disk, Volume& volume, SegmentNumber number,
+                       std::vector<SegmentNumber>& job_syncs)
+      : disk_(disk), volume_(volume), number_(number), job_syncs_(job_syncs) {}
 
   static void CompleteSyncs(Image& image, std::vector<SegmentNumber> numbers) {
     for (const SegmentNumber number : numbers) {
@@ -140,8 +141,17 @@ class SimulatedDisk::SimulatedSegmentFile final : public SegmentFile {
     return MakeError(EIO, "the sync of segment {} failed", number_);
   }
 
+  bool CanSubmit(uint64_t, uint64_t) override { return disk_.random_() % 2 == 0; }
+
+  Task<Result<>> SubmitDurableWrite(uint64_t offset, Buffer bytes) override {
+    return volume_.RunJob(WorkQueue::kLog, [this, offset, bytes = std::move(bytes)] {
+      return Write(offset, bytes.GetView()).and_then([this] { return Sync(); });
+    });
+  }
+
  private:
   SimulatedDisk& disk_;
+  Volume& volume_;
   SegmentNumber number_;
   std::vector<SegmentNumber>& job_syncs_;
 };
@@ -182,7 +192,7 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
   Result<std::shared_ptr<SegmentFile>> OpenSegment(SegmentNumber number, uint64_t size) override {
     Segment& segment = image_.segments[number];
     segment.size = std::max(segment.size, size);
-    return std::make_shared<SimulatedSegmentFile>(disk_, number, job_syncs_);
+    return std::make_shared<SimulatedSegmentFile>(disk_, *this, number, job_syncs_);
   }
 
   Result<size_t> ReadSegment(SegmentNumber number, uint64_t offset, std::span<char> output,
