@@ -78,6 +78,8 @@ class Benchmark {
  private:
   Task<> RunWorker() {
     while (started_count_++ < options_.operation_count) {
+      // A network delivers large blobs over several turns.
+      if (options_.blob_bytes >= 65536) co_await loop_.Sleep(loop_.DrawDuration(4ms));
       const TimePoint start = loop_.GetTime();
       co_await RunOperation();
       co_await store_.WaitUntilDurable(store_.GetPosition());
