@@ -9,6 +9,24 @@ tl::unexpected<Error> MakeDeletedError(FileId file_id) {
   return MakeError(ESTALE, "file {} has been deleted", file_id);
 }
 
+// Loads no page, so it overestimates if an unmerged edit overlaps data in a page that has holes.
+uint64_t CountAllocatedBytes(const Inode& inode) {
+  const ExtentMap& map = inode.extent_map;
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < map.GetPageCount() && map.GetPageRange(index).begin < inode.size; ++index) {
+    ByteRange range = map.GetPageRange(index);
+    range.end = std::min(range.end, inode.size);
+    const Extent placeholder{range, BlobId{}};
+    uint64_t unedited_bytes = 0;
+    for (const Extent& extent : ResolveExtents({&placeholder, 1}, map.edits, range)) {
+      (extent.blob == placeholder.blob ? unedited_bytes : byte_count) +=
+          extent.range.end - extent.range.begin;
+    }
+    if (!map.pages.empty()) byte_count += std::min(unedited_bytes, map.pages[index].data_bytes);
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 Task<Result<InodePointer>> ReadInode(Session& session, FileId file_id) {
@@ -51,7 +69,7 @@ Attributes MakeAttributes(FileId file_id, const Inode& inode) {
           .group_id = inode.group_id,
           .link_count = static_cast<uint32_t>(link_count),
           .size = inode.size,
-          .allocated_bytes = inode.GetAllocatedBytes(),
+          .allocated_bytes = CountAllocatedBytes(inode),
           .device = inode.device,
           .access_time = inode.access_time,
           .modification_time = inode.modification_time,

@@ -181,6 +181,20 @@ def test_seek_finds_holes_and_data(directories):
             os.lseek(reader, 5200, os.SEEK_DATA)
 
 
+def test_seek_walks_every_page_of_a_fragmented_file(directories):
+    first, second = directories
+    offsets = range(100, 130_000, 100)
+    with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
+        for offset in offsets:
+            os.pwrite(writer, b"x" * 10, offset)
+        for offset in offsets:
+            assert os.lseek(reader, offset - 90, os.SEEK_DATA) == offset
+            assert os.lseek(reader, offset, os.SEEK_HOLE) == offset + 10
+        call_fallocate(writer, PUNCH_HOLE | KEEP_SIZE, 0, offsets[-1])
+        assert os.lseek(reader, 0, os.SEEK_DATA) == offsets[-1]
+        assert os.fstat(reader).st_blocks == 1
+
+
 def test_punched_hole_reads_as_zeros_and_frees_blocks(directories):
     first, second = directories
     content = os.urandom(3 * MIB)

@@ -57,7 +57,7 @@ def source_tree(tmp_path):
     "commands",
     [
         ["cp -a {source} ."],
-        ["rsync -aHXS {source} ."],
+        ["rsync -aHXS --modify-window=-1 {source} ."],
         ["tar --xattrs --posix -Scf tree.tar -C {source}/.. tree", "tar --xattrs -xf tree.tar"],
     ],
     ids=["cp", "rsync", "tar"],
@@ -110,6 +110,6 @@ def test_fio_verifies_random_writes(directories, engine):
 
 
 def test_dbench_reports_no_error(directories):
-    output = run_program("dbench --timelimit=3 --warmup=0 --directory=. 2", directories[0])
+    output = run_program("dbench --timelimit=3 --directory=. 2", directories[0])
     assert "Throughput" in output
     assert "ERROR" not in output
