@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "client/operations.h"
 #include "client/session.h"
 #include "config/config.h"
 #include "fuse/adapter.h"
@@ -54,6 +55,8 @@ Result<> RunMount(const MountOptions& options) {
   loop.StopOnTerminationSignals();
   TcpNetwork network(loop, std::move(network_options));
   Session session(loop, network, config.cluster_map);
+  // A wrong key or address is reported here, with its cause; a system call could show only an errno.
+  RETURN_IF_ERROR(loop.RunUntilComplete(GetAttributes(session, kRootId)));
   Result<> result = MountAndServe(loop, session, options);
   loop.RunUntilComplete(session.Drain());
   return result;
