@@ -48,6 +48,7 @@ void AddClusterCommand(CLI::App& app) {
   const auto add_server_command = [&](const char* name, const char* description, auto action) {
     CLI::App& command = add_command(name, description);
     command.add_option("SERVER", arguments->server_index, "The index; servers 3k..3k+2 form set k")
+        ->check(CLI::Range(0, INT32_MAX).description(""))
         ->required();
     SetAction(command, [arguments, action]() -> Result<> {
       ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::Open(arguments->directory));

@@ -1,0 +1,47 @@
+"""A server refuses wrong keys and malformed bytes, and keeps serving."""
+
+import random
+import shutil
+import socket
+from contextlib import suppress
+
+import pytest
+
+from frames import find_damaged_frames, publish_frames
+from local_cluster import run_mendfs
+
+pytestmark = pytest.mark.sanitized
+
+
+def check_all_servers_serve(cluster):
+    assert find_damaged_frames(cluster.mounts[1], publish_frames(cluster.mounts[0], "frame", 10)) == []
+    cluster.wait_for_heal()
+
+
+def test_wrong_key_is_refused(cluster, start_cluster, work_directory):
+    other_cluster = start_cluster(1, 0, "other")
+    other_cluster.stop()
+    config = shutil.copy(cluster.config, other_cluster.config)  # The first cluster, with the other's keys.
+    (work_directory / "mount").mkdir()
+    for command in [["heal", "status"], ["heal", "wait"], ["bench", "publish", "--duration", 1],
+                    ["mount", "--foreground", work_directory / "mount"]]:
+        result = run_mendfs(*command, "--config", config, check=False)
+        assert result.returncode == 1, command
+        assert "key" in result.stderr, command
+    check_all_servers_serve(cluster)
+
+
+def test_malformed_bytes_close_the_connection(cluster):
+    generator = random.Random(1)
+    tls_record_prefix = b"\x16\x03\x01"
+    payloads = [b"", b"\0" * 64, b"\xff" * 64, b"GET / HTTP/1.1\r\n\r\n", generator.randbytes(32 << 20),
+                tls_record_prefix + b"\xff\xff", tls_record_prefix + b"\x00\x04\x01\xff\xff\xff"]
+    payloads += [tls_record_prefix + b"\x01\x00\x01\x00\x00\xfc" + generator.randbytes(252) for _ in range(50)]
+    for payload in payloads:
+        with socket.create_connection(cluster.get_server_address(0), timeout=30) as connection:
+            with suppress(ConnectionError):
+                connection.sendall(payload)
+                with suppress(OSError):
+                    connection.shutdown(socket.SHUT_WR)
+                assert len(connection.makefile("rb").read()) < 100  # At most a TLS alert, then end of file.
+    check_all_servers_serve(cluster)
