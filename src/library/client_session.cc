@@ -97,7 +97,7 @@ Task<> ClientSession::DrainSession() {
 FileHandle ClientSession::RegisterFile(FileId file_id, int flags, std::shared_ptr<void> keep_open) {
   static std::atomic<uint64_t> next_handle_id = 1;
   const uint64_t handle_id = next_handle_id.fetch_add(1, std::memory_order_relaxed);
-  keep_open_by_handle_.emplace(handle_id, std::move(keep_open));
+  keep_open_by_handle_[handle_id] = std::move(keep_open);
   return {std::make_shared<FileHandleState>(weak_from_this(), handle_id, file_id, flags)};
 }
 

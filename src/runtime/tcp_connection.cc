@@ -20,7 +20,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   // The handler keeps this object alive, and does nothing after Close. It ignores Asio's error code: the next
   // read or write reports a socket error.
   template <typename Function>
-  auto MakeHandler(Function function) {
+  auto MakeHandler(const Function& function) {
     return context_.reactor.WrapHandler([self = shared_from_this(), function](auto...) {
       if (!self->is_closed_) function();
     });

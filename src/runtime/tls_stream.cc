@@ -113,7 +113,7 @@ int TlsStream::FindKey(SSL* ssl, const unsigned char* identity, size_t identity_
 Result<bool> TlsStream::ContinueHandshake() {
   const int return_value = SSL_do_handshake(ssl_.get());
   const Result<> status = return_value == 1 ? Result<>() : CheckFailure(return_value);
-  const Result<bool> is_sent = SendCiphertext();  // After a failure, this sends the alert.
+  Result<bool> is_sent = SendCiphertext();  // After a failure, this sends the alert.
   RETURN_IF_ERROR(status);
   if (!is_sent) return is_sent;
   if (!*is_sent) return MakeError(ENOBUFS, "the socket did not accept a handshake message");
