@@ -1,9 +1,9 @@
 // Coroutines on top of the callbacks of the public library.
 #pragma once
 
-#include <absl/synchronization/blocking_counter.h>
-
 #include <coroutine>
+#include <latch>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -52,14 +52,14 @@ struct ClientTask {
 
 // Runs each task on the thread of its client, and blocks until all have finished.
 inline void RunClientTasks(std::vector<ClientTask> tasks) {
-  const auto run_task = [](ClientTask& item, absl::BlockingCounter& counter) -> DetachedTask {
+  const auto run_task = [](ClientTask& item, std::shared_ptr<std::latch> latch) -> DetachedTask {
     co_await item.client.Sleep({});
     co_await item.task;
-    counter.DecrementCount();
+    latch->count_down();
   };
-  absl::BlockingCounter counter(tasks.size());
-  for (ClientTask& item : tasks) run_task(item, counter);
-  counter.Wait();
+  const auto latch = std::make_shared<std::latch>(tasks.size());
+  for (ClientTask& item : tasks) run_task(item, latch);
+  latch->wait();
 }
 
 }  // namespace mendfs::bench
