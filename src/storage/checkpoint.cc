@@ -78,10 +78,11 @@ Result<LogCursor> LoadCheckpoint(Index& index, StoreState& state) {
     return MakeError(EUCLEAN, "the index has no checkpoint");
   const auto header = FromBytes<CheckpointHeader>(*row);
   state.totals = header.totals;
-  ASSIGN_OR_RETURN(std::vector<Record> carried, ParseRecords(std::string_view(*row).substr(sizeof(header))));
+  ASSIGN_OR_RETURN(std::vector<LogRecord> carried,
+                   ParseRecords(std::string_view(*row).substr(sizeof(header))));
   // The entries were written in the order of a hash table, on which nothing may depend.
-  std::ranges::sort(carried, {}, &Record::key);
-  for (const Record& record : carried) {
+  std::ranges::sort(carried, {}, &LogRecord::key);
+  for (const LogRecord& record : carried) {
     state.tables[record.table].active->Apply(record.type, record.key, record.value);
   }
   RETURN_IF_ERROR(LoadSegments(index, state.segments));

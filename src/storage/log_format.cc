@@ -18,7 +18,7 @@ bool IsValidChange(const BlobChange& change) {
   return change.current.size <= kMaxBlobBytes && change.previous.size <= kMaxBlobBytes;
 }
 
-bool IsWellFormed(const Record& record) {
+bool IsWellFormed(const LogRecord& record) {
   switch (record.type) {
     case RecordType::kInsert:
     case RecordType::kReplace:
@@ -55,15 +55,15 @@ char* EncodeBlob(uint64_t key_checksum, std::string_view bytes, char* output) {
 
 }  // namespace
 
-void AppendRecord(const Record& record, std::string& records) {
+void AppendRecord(const LogRecord& record, std::string& records) {
   MENDFS_CHECK(record.key.size() <= std::numeric_limits<uint16_t>::max());
   const RecordHeader header{record.type, record.table, static_cast<uint16_t>(record.key.size()),
                             static_cast<uint32_t>(record.value.size())};
   records.append(AsBytes(header)).append(record.key).append(record.value);
 }
 
-Result<std::vector<Record>> ParseRecords(std::string_view records) {
-  std::vector<Record> parsed;
+Result<std::vector<LogRecord>> ParseRecords(std::string_view records) {
+  std::vector<LogRecord> parsed;
   while (!records.empty()) {
     if (records.size() < sizeof(RecordHeader)) return MakeError(EUCLEAN, "a record header is truncated");
     const auto header = FromBytes<RecordHeader>(records);

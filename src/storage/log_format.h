@@ -58,7 +58,7 @@ enum class RecordType : uint8_t {
   kSetScrubCursor,  // `value` is a SegmentNumber.
 };
 
-struct Record {
+struct LogRecord {
   RecordType type = RecordType::kInsert;
   TableId table = 0;
   std::string_view key;
@@ -66,9 +66,9 @@ struct Record {
 };
 
 // REQUIRES: the key is shorter than 64 KiB.
-void AppendRecord(const Record& record, std::string& records);
+void AppendRecord(const LogRecord& record, std::string& records);
 // The result refers to `records`. Fails with EUCLEAN if a record is malformed.
-Result<std::vector<Record>> ParseRecords(std::string_view records);
+Result<std::vector<LogRecord>> ParseRecords(std::string_view records);
 
 // A batch is this header, the blobs, the records, and zeros up to the end of a block.
 struct BatchHeader {
@@ -101,7 +101,7 @@ class Batch {
  public:
   explicit Batch(LogCursor cursor) : cursor_(cursor) {}
 
-  void AddRecord(const Record& record) { AppendRecord(record, records_); }
+  void AddRecord(const LogRecord& record) { AppendRecord(record, records_); }
   BlobLocation AddBlob(std::string_view key, Buffer bytes);
   void EndSegment() { ends_segment_ = true; }
   void ReserveRecordBytes(size_t size) { records_.reserve(size); }

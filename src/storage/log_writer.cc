@@ -35,7 +35,7 @@ LogWriter::LogWriter(Scheduler& scheduler, Volume& volume, FailureLatch& failure
   tasks_.Spawn(WriteBatches());
 }
 
-void LogWriter::AppendRecord(const Record& record) {
+void LogWriter::AppendRecord(const LogRecord& record) {
   open_.AddRecord(record);
   if (ShouldSeal()) seal_needed_.NotifyOne();
 }

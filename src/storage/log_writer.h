@@ -17,7 +17,7 @@ class LogWriter {
   // Takes the cursor and the files of `store`, and keeps the sizes in its segment table current.
   LogWriter(Scheduler& scheduler, Volume& volume, FailureLatch& failure, RecoveredStore& store);
 
-  void AppendRecord(const Record& record);
+  void AppendRecord(const LogRecord& record);
   // A record must follow before the next suspension.
   BlobLocation AppendBlob(std::string_view key, Buffer bytes) { return open_.AddBlob(key, std::move(bytes)); }
   // Returns null if the blob is on the disk.

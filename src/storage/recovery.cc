@@ -100,8 +100,8 @@ class LogReplayer {
 
   Result<> ApplyLastBatch() {
     if (!last_) return {};
-    ASSIGN_OR_RETURN(const std::vector<Record> records, ParseRecords(last_->records));
-    for (const Record& record : records) {
+    ASSIGN_OR_RETURN(const std::vector<LogRecord> records, ParseRecords(last_->records));
+    for (const LogRecord& record : records) {
       if (!store_.state.Apply(record)) {
         return MakeError(EUCLEAN, "batch {} contradicts the batches before it", last_->cursor.position);
       }
@@ -135,7 +135,7 @@ class LogReplayer {
 
   Result<> SyncOrDiscardLastBatch() {
     SegmentReader& reader = GetReader(last_->cursor.segment);
-    ASSIGN_OR_RETURN(const std::vector<Record> records, ParseRecords(last_->records));
+    ASSIGN_OR_RETURN(const std::vector<LogRecord> records, ParseRecords(last_->records));
     std::vector<StoredBlob> blobs;
     CollectBlobs(records, blobs);
     for (const StoredBlob& blob : blobs) {

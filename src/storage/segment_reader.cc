@@ -30,8 +30,8 @@ Result<Buffer> ReadBlobRange(Volume& volume, std::string_view key, const BlobLoc
   return buffer.Slice(offset % kBlobChunkBytes, length);
 }
 
-void CollectBlobs(const std::vector<Record>& records, std::vector<StoredBlob>& blobs) {
-  for (const Record& record : records) {
+void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>& blobs) {
+  for (const LogRecord& record : records) {
     if (record.type != RecordType::kChangeBlob) continue;
     const BlobLocation location = FromBytes<BlobChange>(record.value).current;
     if (location.size != 0) blobs.push_back({std::string(record.key), location});
@@ -82,7 +82,7 @@ Result<SegmentReader::BlobPage> SegmentReader::ListBlobs(uint64_t offset, uint64
   while (page.next_offset < std::min(end, offset + GetWindowBytes() / 2)) {
     ASSIGN_OR_RETURN(const BatchHeader header, ReadHeader(page.next_offset));
     ASSIGN_OR_RETURN(const std::string_view bytes, ReadRecords(page.next_offset, header));
-    ASSIGN_OR_RETURN(const std::vector<Record> records, ParseRecords(bytes));
+    ASSIGN_OR_RETURN(const std::vector<LogRecord> records, ParseRecords(bytes));
     // A batch without blobs can still record that compaction moved blobs to another segment.
     CollectBlobs(records, page.blobs);
     page.next_offset += header.GetBatchSize();

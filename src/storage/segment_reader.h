@@ -26,7 +26,7 @@ struct StoredBlob {
 };
 
 // Appends the blobs that `records` add.
-void CollectBlobs(const std::vector<Record>& records, std::vector<StoredBlob>& blobs);
+void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>& blobs);
 
 // Reads one segment through a window, bypassing the page cache. A returned view lasts until the next call.
 // Corruption fails with EUCLEAN.

@@ -112,7 +112,7 @@ class LogStore final : public Store {
   }
 
  private:
-  void Mutate(const Record& record) {
+  void Mutate(const LogRecord& record) {
     core_.has_new_user_mutation = true;
     core_.Mutate(record);
   }

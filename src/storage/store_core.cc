@@ -20,7 +20,7 @@ StoreCore::StoreCore(Scheduler& scheduler, Volume& volume, const StoreOptions& o
       tables(scheduler, volume, index, failure, state),
       log(scheduler, volume, failure, recovered) {}
 
-void StoreCore::Mutate(const Record& record) {
+void StoreCore::Mutate(const LogRecord& record) {
   log.AppendRecord(record);
   // After a failure, present rows may have read as absent.
   MENDFS_CHECK(state.Apply(record) || failure.HasFailed());

@@ -18,7 +18,7 @@ struct StoreCore {
             RecoveredStore recovered_store);
 
   // Logs `record` and applies it.
-  void Mutate(const Record& record);
+  void Mutate(const LogRecord& record);
 
   // The size of the result is 0 if the blob is absent.
   BlobLocation FindBlob(std::string_view key);

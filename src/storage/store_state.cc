@@ -3,7 +3,7 @@
 namespace mendfs {
 namespace {
 
-bool ApplyRowChange(StoreState& state, const Record& record) {
+bool ApplyRowChange(StoreState& state, const LogRecord& record) {
   if (record.type == RecordType::kInsert) ++state.totals.row_counts[record.table];
   if (record.type == RecordType::kErase) --state.totals.row_counts[record.table];
   return state.tables[record.table].active->Apply(record.type, record.key, record.value);
@@ -42,7 +42,7 @@ void SegmentTable::Load(SegmentNumber number, SegmentUsage usage) {
   total_bytes_ += usage.size;
 }
 
-bool StoreState::Apply(const Record& record) {
+bool StoreState::Apply(const LogRecord& record) {
   switch (record.type) {
     case RecordType::kInsert:
     case RecordType::kReplace:

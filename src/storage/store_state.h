@@ -57,7 +57,7 @@ struct StoreTotals {
 
 struct StoreState {
   // Returns false if `record` visibly contradicts the state. REQUIRES: it is well formed.
-  bool Apply(const Record& record);
+  bool Apply(const LogRecord& record);
   // Of the active overlays.
   uint64_t GetMemoryBytes() const;
 

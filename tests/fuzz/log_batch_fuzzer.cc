@@ -13,11 +13,11 @@ constexpr uint64_t kStoreId = 1;
 
 // Checksums hide the record decoder from a fuzzer, so it gets the input directly.
 void CheckRecords(std::string_view input) {
-  const Result<std::vector<Record>> records = ParseRecords(input);
+  const Result<std::vector<LogRecord>> records = ParseRecords(input);
   if (!records) return;
   StoreState state;
   std::string encoded;
-  for (const Record& record : *records) {
+  for (const LogRecord& record : *records) {
     state.Apply(record);
     AppendRecord(record, encoded);
   }
