@@ -9,8 +9,9 @@ namespace mendfs {
 namespace {
 
 constexpr std::string_view kMetadataKey = "replica";
-// The ceiling is raised ahead of need, so that promises do not wait for the disk.
-constexpr Clock kCeilingLead = Duration(1s).count();
+// The ceiling is raised ahead of need, so that promises do not wait for the disk. A restart moves the clock
+// past it, which ages every history, so it leads by a small part of their lifetime.
+constexpr int kCeilingLeadsPerHistory = 30;
 
 }  // namespace
 
@@ -45,8 +46,8 @@ void SaveMetadata(Store& store, const ReplicaMetadata& metadata) {
   }
 }
 
-Identity::Identity(Scheduler& scheduler, Store& store, ReplicaMetadata metadata, std::string address,
-                   std::function<void(Error)> handle_stop)
+Identity::Identity(Scheduler& scheduler, Store& store, const Timing& timing, ReplicaMetadata metadata,
+                   std::string address, std::function<void(Error)> handle_stop)
     : store_(store),
       metadata_(std::move(metadata)),
       address_(std::move(address)),
@@ -55,7 +56,8 @@ Identity::Identity(Scheduler& scheduler, Store& store, ReplicaMetadata metadata,
       state_(metadata_.is_learner ? ReplicaState::kRebuilding : ReplicaState::kStarting),
       boot_id_(scheduler.DrawRandom()),
       boot_position_(store.GetDurablePosition()),
-      durable_ceiling_(metadata_.ceiling) {
+      durable_ceiling_(metadata_.ceiling),
+      ceiling_lead_(timing.history_lifetime.count() / kCeilingLeadsPerHistory) {
   clock_.Observe(std::max(metadata_.ceiling, metadata_.horizon) + 1);
 }
 
@@ -68,8 +70,8 @@ void Identity::Save() { SaveMetadata(store_, metadata_); }
 LogPosition Identity::CoverClock(Clock clock) {
   clock_.Observe(clock);
   if (store_.GetDurablePosition() >= ceiling_position_) durable_ceiling_ = metadata_.ceiling;
-  if (clock + kCeilingLead / 2 > metadata_.ceiling) {
-    metadata_.ceiling = clock + kCeilingLead;
+  if (clock + ceiling_lead_ / 2 > metadata_.ceiling) {
+    metadata_.ceiling = clock + ceiling_lead_;
     Save();
     ceiling_position_ = store_.GetPosition();
   }

@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "cluster/logical_clock.h"
+#include "cluster/timing.h"
 #include "protocol/messages.h"
 #include "storage/store.h"
 
@@ -45,8 +46,8 @@ class Identity {
  public:
   // `handle_stop` receives ESTALE if the store must be rebuilt, and EIDRM if another machine replaced this
   // one.
-  Identity(Scheduler& scheduler, Store& store, ReplicaMetadata metadata, std::string address,
-           std::function<void(Error)> handle_stop);
+  Identity(Scheduler& scheduler, Store& store, const Timing& timing, ReplicaMetadata metadata,
+           std::string address, std::function<void(Error)> handle_stop);
 
   size_t GetReplicaIndex() const { return metadata_.server_index % kReplicaCount; }
   size_t GetSetIndex() const { return metadata_.server_index / kReplicaCount; }
@@ -95,6 +96,7 @@ class Identity {
   LogPosition epoch_position_ = 0;
   LogPosition ceiling_position_ = 0;
   Clock durable_ceiling_;
+  Clock ceiling_lead_;
   std::array<std::optional<Epoch>, kReplicaCount> voting_epochs_;
 };
 

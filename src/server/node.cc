@@ -95,7 +95,7 @@ Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOpti
       Result<> result = co_await WaitForVotingPeers(scheduler, network, options);
       if (result) result = co_await SetStoreAside(disk);
       if (!result) co_return result.error();
-    } else if (is_store_failure) {
+    } else if (is_store_failure || error.code == ENOSPC) {
       CountBranch("store reopened after an I/O error");
       spdlog::error("the store has failed, and will be recovered from its log: {}", FormatError(error));
       co_await scheduler.Sleep(options.timing.round_timeout);

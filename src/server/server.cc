@@ -10,7 +10,7 @@ Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeO
                ReplicaMetadata metadata, std::function<void(Error)> handle_stop)
     : start_time_(scheduler.GetTime()),
       replica_{scheduler, store, options.timing,
-               Identity(scheduler, store, std::move(metadata), options.GetAdvertisedAddress(),
+               Identity(scheduler, store, options.timing, std::move(metadata), options.GetAdvertisedAddress(),
                         std::move(handle_stop))},
       rpc_server_([this](const Caller& caller, Request request) { Dispatch(caller, std::move(request)); }),
       leases_(scheduler, options.timing.lease_duration,

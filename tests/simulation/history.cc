@@ -69,7 +69,7 @@ bool IsMutation(OperationType type) {
 }
 
 bool IsAvailabilityError(int error_code) {
-  return error_code == EIO || error_code == EROFS || error_code == ENOSPC;
+  return error_code == EIO || error_code == EROFS || error_code == ENOSPC || error_code == EBUSY;
 }
 
 bool HasUnknownOutcome(const Operation& operation) {

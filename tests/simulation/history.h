@@ -66,7 +66,8 @@ using History = std::deque<Operation>;
 bool IsCreation(OperationType type);
 bool IsByFileId(OperationType type);
 bool IsMutation(OperationType type);
-// Whether the error reports a lack of quorum or space, and so says nothing about the file system's state.
+// Whether the error reports a lack of quorum, space or time, and so says nothing about the file system's
+// state.
 bool IsAvailabilityError(int error_code);
 // Whether the operation may take effect at any time after its call, or never.
 bool HasUnknownOutcome(const Operation& operation);
