@@ -53,11 +53,9 @@ Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileI
   co_return result;
 }
 
-}  // namespace
-
-Task<Result<Attributes>> PublishFile(Session& session, const Credentials& credentials,
-                                     const Location& location, uint32_t permissions, RenameMode mode,
-                                     const ContentSource& read_content) {
+Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& credentials,
+                                      const Location& location, uint32_t permissions, RenameMode mode,
+                                      const ContentSource& read_content) {
   LinkRequest request{.mode = mode, .is_first_link = true};
   CO_ASSIGN_OR_RETURN(request.directory, co_await OpenParent(session, credentials, location));
   CO_RETURN_IF_ERROR(CheckPermission(credentials, *request.directory, W_OK));
@@ -99,6 +97,17 @@ Task<Result<Attributes>> PublishFile(Session& session, const Credentials& creden
   CO_RETURN_IF_ERROR(co_await LinkFile(session, credentials, request, link));
   attributes.link_count = 1;
   co_return attributes;
+}
+
+}  // namespace
+
+Task<Result<Attributes>> PublishFile(Session& session, const Credentials& credentials,
+                                     const Location& location, uint32_t permissions, RenameMode mode,
+                                     const ContentSource& read_content) {
+  Result<Attributes> result =
+      co_await WriteAndLink(session, credentials, location, permissions, mode, read_content);
+  if (!HasErrorCode(result, ESTALE)) co_return result;
+  co_return MakeError(EROFS, "the unnamed file expired while this client could not reach its replica set");
 }
 
 }  // namespace mendfs
