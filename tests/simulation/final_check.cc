@@ -15,8 +15,8 @@ namespace {
 
 using enum OperationType;
 
-// Garbage passes through settling, the orphan lifetime and the history lifetime, each far below this.
-constexpr int kMaxCleanupLifetimes = 12;
+// One cleanup can start another, as when a repair writes a tombstone again.
+constexpr int kMaxCleanupCount = 6;
 
 // Reads every name and every byte into the history.
 class TreeReader {
@@ -94,12 +94,13 @@ Task<Result<>> CheckWorkTablesAreEmpty(Session& session) {
 }
 
 Task<Result<>> WaitUntilIdle(Session& session) {
-  const Duration lifetime = session.cluster.timing.history_lifetime;
-  const TimePoint deadline = session.scheduler.GetTime() + kMaxCleanupLifetimes * lifetime;
+  const Timing& timing = session.cluster.timing;
+  const Duration cleanup_duration = kReplicaCount * timing.server_settle_delay + timing.orphan_lifetime + timing.history_lifetime;
+  const TimePoint deadline = session.scheduler.GetTime() + kMaxCleanupCount * cleanup_duration;
   while (true) {
     Result<> result = co_await CheckWorkTablesAreEmpty(session);
     if (result || session.scheduler.GetTime() >= deadline) co_return result;
-    co_await session.scheduler.Sleep(lifetime / 4);
+    co_await session.scheduler.Sleep(timing.history_lifetime / 4);
   }
 }
 
@@ -108,7 +109,7 @@ Task<Result<>> CheckReplicas(Session& session) {
   CO_RETURN_IF_ERROR(co_await WaitUntilIdle(session));
   CO_ASSIGN_OR_RETURN(const FsckReport report, co_await CheckConsistency(session));
   if (report.orphan_count + report.tombstone_count == 0) co_return {};
-  co_return MakeError(EUCLEAN, "{} orphans and {} tombstones remain", report.orphan_count,
+  co_return MakeError(EAGAIN, "{} orphans and {} tombstones remain", report.orphan_count,
                       report.tombstone_count);
 }
 
@@ -123,7 +124,8 @@ Task<Result<FsckReport>> CheckConsistency(Session& session) {
 
 Task<Result<>> RunFinalCheck(Session& session, Recorder& recorder) {
   Result<> result = co_await CheckReplicas(session);
-  // The scan may be the first to touch a damaged row, and the server then rebuilds.
+  // The scan may be the first to touch a damaged row, so that the server rebuilds, and a client may have
+// been about to settle its last change.
   if (HasErrorCode(result, EAGAIN)) result = co_await CheckReplicas(session);
   CO_RETURN_IF_ERROR(result);
   co_return co_await TreeReader(session, recorder).ReadTree();

@@ -13,7 +13,8 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
 
   static std::shared_ptr<Endpoint> Connect(NetworkFabric& fabric, SimulatedHost& host, Role role,
                                            const std::string& address) {
-    const ListeningSocket& socket = fabric.sockets_[address];
+    // An address that nothing has ever listened on refuses the connection.
+    const ListeningSocket& socket = fabric.sockets_[fabric.sockets_.contains(address) ? address : ""];
     SimulatedHost& remote_host = socket.host == nullptr ? host : *socket.host;
     auto initiator = std::make_shared<Endpoint>(fabric, host, remote_host, Role::kAdmin);
     auto acceptor = std::make_shared<Endpoint>(fabric, remote_host, host, role);
