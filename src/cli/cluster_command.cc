@@ -45,7 +45,7 @@ void AddClusterCommand(CLI::App& app) {
     return command;
   };
   // `action` is called with the cluster and a valid server index.
-  const auto add_server_command = [&](const char* name, const char* description, auto action) {
+  const auto add_server_command = [&](const char* name, const char* description, const auto& action) {
     CLI::App& command = add_command(name, description);
     command.add_option("SERVER", arguments->server_index, "The index; servers 3k..3k+2 form set k")
         ->check(CLI::Range(0, INT32_MAX).description(""))

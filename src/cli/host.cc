@@ -23,6 +23,7 @@ bool ProbeAddress(const Address& address, decltype(&connect) operation) {
   sockaddr_in endpoint{.sin_family = AF_INET, .sin_port = htons(address.port)};
   if (inet_pton(AF_INET, address.host.c_str(), &endpoint.sin_addr) != 1) return false;
   const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return false;
   const bool succeeded = operation(descriptor, reinterpret_cast<sockaddr*>(&endpoint), sizeof(endpoint)) == 0;
   close(descriptor);
   return succeeded;

@@ -27,9 +27,11 @@ constexpr flock kWholeFileLock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
 // Runs between fork and exec, so every call is async-signal-safe. Returns only on failure, with errno set.
 void ExecuteDetached(const char* pid_path, const char* log_path, char* const* arguments) {
   setsid();
-  if (dup2(open("/dev/null", O_RDONLY), STDIN_FILENO) < 0 ||
-      dup2(open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644), STDOUT_FILENO) < 0 ||
-      dup2(STDOUT_FILENO, STDERR_FILENO) < 0 || chdir("/") != 0 ||
+  const int input = open("/dev/null", O_RDONLY);
+  if (input < 0) return;
+  const int log = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644);
+  if (log < 0 || dup2(input, STDIN_FILENO) < 0 || dup2(log, STDOUT_FILENO) < 0 ||
+      dup2(log, STDERR_FILENO) < 0 || chdir("/") != 0 ||
       close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) != 0) {
     return;
   }

@@ -23,6 +23,7 @@ void DetachFromCaller(int ready_pipe) {
   setsid();
   MENDFS_CHECK(chdir("/") == 0);
   const int null_device = open("/dev/null", O_RDWR | O_CLOEXEC);
+  MENDFS_CHECK(null_device >= 0);
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_device, stream);
   close(null_device);
   MENDFS_CHECK(write(ready_pipe, "+", 1) == 1 || errno == EPIPE);
