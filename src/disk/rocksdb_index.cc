@@ -186,7 +186,7 @@ class RocksDbIndex final : public Index {
   Result<> CheckFiles() override {
     RETURN_IF_ERROR(listener_->GetResult());
     RETURN_IF_ERROR(ConvertStatus(database_->DisableFileDeletions()));
-    const Result<> result = CheckLiveFiles();
+    Result<> result = CheckLiveFiles();
     RETURN_IF_ERROR(ConvertStatus(database_->EnableFileDeletions(/*force=*/false)));
     return result;
   }

@@ -26,7 +26,7 @@ template <typename T>
 T FromBytes(std::string_view bytes) {
   MENDFS_CHECK(bytes.size() >= sizeof(T));
   T value;
-  std::memcpy(&value, bytes.data(), sizeof(T));
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof(T));
   return value;
 }
 

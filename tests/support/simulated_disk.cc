@@ -101,7 +101,7 @@ class SimulatedDisk::SimulatedSegmentFile final : public SegmentFile {
                        std::vector<SegmentNumber>& job_syncs)
       : disk_(disk), volume_(volume), number_(number), job_syncs_(job_syncs) {}
 
-  static void CompleteSyncs(Image& image, std::vector<SegmentNumber> numbers) {
+  static void CompleteSyncs(Image& image, const std::vector<SegmentNumber>& numbers) {
     for (const SegmentNumber number : numbers) {
       if (image.segments.contains(number)) image.segments[number].unsynced_sectors.clear();
     }
@@ -166,9 +166,9 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
   Task<> Execute(WorkQueue, std::function<void()> job) override {
     co_await disk_.WaitForLatency();
     job();
-    std::vector<SegmentNumber> syncs = std::exchange(job_syncs_, {});
+    const std::vector<SegmentNumber> syncs = std::exchange(job_syncs_, {});
     co_await disk_.WaitForLatency();
-    SimulatedSegmentFile::CompleteSyncs(image_, std::move(syncs));
+    SimulatedSegmentFile::CompleteSyncs(image_, syncs);
   }
 
   Result<SuperblockFile> ReadSuperblock() override {

@@ -1,0 +1,27 @@
+# Reclaiming space
+
+## Problem
+
+A publish of a 4 KiB frame appends about 7.7 KB to the log (`store_benchmark publish`: 2,929 MiB for 400,000). The records
+are garbage after the next checkpoint, so a new segment is about half live, and under a tenth with 256-byte frames.
+
+## Options
+
+These were compared by calculation; only the last was built.
+
+- Punch holes. A 256-byte blob pins a 4 KiB block, so the case with most garbage gains least.
+- Move live blobs to the head of the log, as most log-structured stores do. They mix with new records there and soon sit
+  in a sparse segment again. At a threshold of 25%, a 256-byte blob is moved about 4 times and still takes 4 times its size.
+- Move them to cold segments that hold only blobs. A blob moves once, and the copy is not in the foreground's sync.
+
+## Choice
+
+Cold segments, with a threshold that depends on the situation (docs/disk-format.md). Under load it is 25%, below the live
+share of a new segment of 4 KiB frames, so the peak publish rate pays for no compaction. The price is up to 4 times the
+live bytes on a disk that is never idle and has plenty of room.
+
+The compactor finds a segment's blobs from the segment's own records, so the index needs no reverse mapping. If those are
+corrupt or the file is missing, it scans the blob table. That one path also repairs rot in the log.
+
+A batch with intact records and a bad blob at the end of the log is discarded whole. Keeping the records would save an
+acknowledged batch that rotted, but after a torn write it would leave an accepted value whose blob no replica has.
