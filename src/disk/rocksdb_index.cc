@@ -231,3 +231,9 @@ Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& dir
 }
 
 }  // namespace mendfs
+
+#if __has_feature(thread_sanitizer)
+// The system's RocksDB is not instrumented, so ThreadSanitizer misses its atomic reference counts.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
+#endif

@@ -11,7 +11,17 @@ namespace {
 
 constexpr uint64_t kStoreId = 1;
 
-// Checksums hide the record decoder from a fuzzer, so it gets the input directly.
+// libFuzzer learns checksums from comparisons. What it makes valid must be valid under one seed only.
+void CheckChecksummedInput(std::string_view input) {
+  if (ParseBatchHeader(input, kStoreId, 0, 0))
+    MENDFS_CHECK(!ParseBatchHeader(input, kStoreId, 0, kBlockBytes));
+  const Result<size_t> size = DecodeBlobChunks("key", 0, input, nullptr);
+  if (!size || input.empty()) return;
+  MENDFS_CHECK(GetStoredBlobSize(*size) == input.size());
+  MENDFS_CHECK(!DecodeBlobChunks("other key", 0, input, nullptr));
+}
+
+// Records that parse can be applied, and encode to the same bytes.
 void CheckRecords(std::string_view input) {
   const Result<std::vector<LogRecord>> records = ParseRecords(input);
   if (!records) return;
@@ -46,8 +56,7 @@ void CheckBatch(std::string_view input) {
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer fixes the name.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view input(reinterpret_cast<const char*>(data), size);
-  MENDFS_CHECK(!mendfs::ParseBatchHeader(input, mendfs::kStoreId, 0, 0));
-  MENDFS_CHECK(input.empty() || !mendfs::DecodeBlobChunks("other key", 0, input, nullptr));
+  mendfs::CheckChecksummedInput(input);
   mendfs::CheckRecords(input);
   if (!input.empty() && input.size() <= mendfs::kMaxBlobBytes) mendfs::CheckBatch(input);
   return 0;

@@ -122,7 +122,8 @@ class RandomRun : public SimulatedStore {
         return version.contains(row.key) && version.at(row.key) == row.value;
       }));
     }
-    for (const auto& [key, value] : scanned_versions_.front()) {
+    for (const auto& row : scanned_versions_.front()) {
+      const std::string& key = row.first;
       if (!is_in_range(key) || scanned.contains(key)) continue;
       EXPECT_TRUE(std::ranges::any_of(scanned_versions_,
                                       [&](const RowMap& version) { return !version.contains(key); }));
