@@ -27,10 +27,10 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   }
 
  public:
-  MessageSocket(TransportContext& context, std::string peer_address, bool applies_back_pressure)
+  MessageSocket(TransportContext& context, std::string peer_address, bool is_accepted)
       : context_(context),
         peer_address_(std::move(peer_address)),
-        applies_back_pressure_(applies_back_pressure),
+        is_accepted_(is_accepted),
         role_(context.options.admin_key ? Role::kAdmin : Role::kClient) {}
 
   void StartSetup() { setup_scope_.Spawn(RunSetup()); }
@@ -96,9 +96,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
     if (socket_ && !is_write_blocked_) context_.reactor.RequestFlush(*this);
   }
 
-  bool HasBackPressure() const {
-    return applies_back_pressure_ && send_queue_.GetSize() > kBackPressureBytes;
-  }
+  bool HasBackPressure() const { return is_accepted_ && send_queue_.GetSize() > kBackPressureBytes; }
 
   void WaitForInput() {
     socket_->socket.async_wait(Tcp::socket::wait_read, MakeHandler([this] { ReadInput(); }));
@@ -142,13 +140,13 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
 
   void Fail(const Error& error) {
     Close();
-    const std::string_view separator = error.message.empty() ? "" : ": ";
-    handler_->HandleClose({error.code, fmt::format("{}{}{}", peer_address_, separator, error.message)});
+    // The owner of an outgoing connection knows the address.
+    handler_->HandleClose(is_accepted_ ? Error{error.code, peer_address_ + ": " + error.message} : error);
   }
 
   TransportContext& context_;
   const std::string peer_address_;
-  const bool applies_back_pressure_;
+  const bool is_accepted_;
   Role role_;
   bool is_closed_ = false;
   bool is_read_paused_ = false;
@@ -178,7 +176,7 @@ class TcpConnection final : public Connection {
 
 std::unique_ptr<Connection> MakeOutgoingConnection(TransportContext& context, const std::string& address,
                                                    ConnectionHandler& handler) {
-  auto socket = std::make_shared<MessageSocket>(context, address, /*applies_back_pressure=*/false);
+  auto socket = std::make_shared<MessageSocket>(context, address, /*is_accepted=*/false);
   socket->SetHandler(handler);
   socket->StartSetup();
   return std::make_unique<TcpConnection>(std::move(socket));
@@ -187,7 +185,7 @@ std::unique_ptr<Connection> MakeOutgoingConnection(TransportContext& context, co
 std::unique_ptr<Connection> MakeAcceptedConnection(TransportContext& context, AuthenticatedSocket socket,
                                                    std::string peer_address) {
   auto message_socket =
-      std::make_shared<MessageSocket>(context, std::move(peer_address), /*applies_back_pressure=*/true);
+      std::make_shared<MessageSocket>(context, std::move(peer_address), /*is_accepted=*/true);
   message_socket->StartTransfer(std::move(socket));
   return std::make_unique<TcpConnection>(std::move(message_socket));
 }

@@ -95,7 +95,6 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
     ASSERT_TRUE(WaitUntil([&] { return client.close_error.has_value(); }));
     EXPECT_EQ(client.close_error->code, code);
     EXPECT_THAT(client.close_error->message, HasSubstr(text));
-    EXPECT_THAT(client.close_error->message, HasSubstr(address));
     EXPECT_TRUE(accepted.empty());
   }
 
@@ -206,6 +205,7 @@ TEST_P(TcpNetworkTest, ClosesOnMalformedInputAfterAuthentication) {
   socket.value().socket.send(asio::buffer(std::string(64, '\xff')));
   ASSERT_TRUE(WaitUntilClosed(socket->socket));
   EXPECT_EQ(accepted.front().close_error->code, GetParam() ? EPROTO : EMSGSIZE);
+  EXPECT_THAT(accepted.front().close_error->message, HasSubstr("127.0.0.1:"));
   ExpectEcho(client_options);
 }
 
