@@ -45,6 +45,9 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"cut all power", &FaultInjector::CutAllPower, false, false},
       {"partition", &FaultInjector::PartitionNetwork, false, false},
       {"degrade the network", &FaultInjector::DegradeNetwork, false, false},
+      {"stall hosts", &FaultInjector::StallHosts, false, false},
+      {"flap links", &FaultInjector::FlapLinks, false, false},
+      {"roll back", &FaultInjector::RollBackDisk, true, true},
       {"skew a clock", &FaultInjector::SkewClock, true, false},
   };
   return kFaultTypes;
@@ -79,6 +82,7 @@ Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
   if (type.damages_disk) {
     if (set.damaged_server_index) server_index = *set.damaged_server_index;
     set.damaged_server_index = server_index;
+    has_damaged_disk_ = true;
   }
   simulation_.Trace("FAULT {} (s{})", type.name, server_index);
   CountBranch(fmt::format("fault: {}", type.name));
@@ -108,8 +112,8 @@ std::vector<SimulatedHost*> FaultInjector::DrawHosts(double probability) {
   return hosts;
 }
 
-Task<> FaultInjector::BlockLinks(const std::vector<SimulatedHost*>& sources,
-                                 const std::vector<SimulatedHost*>& destinations, bool is_one_way) {
+Task<> FaultInjector::BlockLinks(std::vector<SimulatedHost*> sources,
+                                 std::vector<SimulatedHost*> destinations, bool is_one_way) {
   std::vector<std::pair<SimulatedHost*, SimulatedHost*>> links;
   for (SimulatedHost* source : sources) {
     for (SimulatedHost* destination : destinations) {
@@ -246,6 +250,44 @@ Task<> FaultInjector::SkewClock(size_t) {
     host->SetWallClockSkew(skew);
   }
   co_return;
+}
+
+// A stall can fall between any two steps of a protocol.
+Task<> FaultInjector::StallHosts(size_t) {
+  const std::vector<SimulatedHost*> hosts = DrawHosts(0.5);
+  for (SimulatedHost* host : hosts) {
+    host->SetStalls(random_.DrawOneOf({0.02, 0.2}),
+                    random_.DrawDuration(3ms, scenario_.cluster.timing.history_lifetime * 2));
+  }
+  co_await administrator_.host.Sleep(scenario_.max_fault_interval * 2);
+  for (SimulatedHost* host : hosts) host->SetStalls(0, {});
+}
+
+// Leaves each client with a changing minority of the servers, so that accepts stay unchosen.
+Task<> FaultInjector::FlapLinks(size_t) {
+  TaskGroup blocks(administrator_.host);
+  for (Workload::Client& client : workload_.GetClients()) {
+    for (SimulatedServer& server : cluster_.servers) {
+      if (random_.DrawChance(0.5)) blocks.Spawn(BlockLinks({&client.process.host}, {&server.host}, true));
+    }
+  }
+  co_await blocks.WaitUntilBelow(1);
+}
+
+// A rollback at block level is detectable only by peers that are up and have seen a later state of the disk.
+Task<> FaultInjector::RollBackDisk(size_t server_index) {
+  if (scenario_.fault_level != FaultLevel::kMasked) co_return;
+  SimulatedServer& server = cluster_.servers[server_index];
+  const SimulatedDisk::Image snapshot = server.disk.TakeSnapshot();
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    co_await CrashServer(server_index);
+    MENDFS_CHECK(co_await WaitForHeal(administrator_.GetSession()));
+  }
+  co_await administrator_.host.Sleep(2 * scenario_.cluster.network.keepalive_timeout +
+                                     6 * scenario_.cluster.timing.digest_interval);
+  server.Crash(DrawCrashType());
+  server.disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+  server.Start();
 }
 
 }  // namespace mendfs

@@ -22,6 +22,7 @@ class FaultInjector {
 
   // Returns when the workload has finished and all faults have ended.
   Task<> Run();
+  bool HasDamagedDisk() const { return has_damaged_disk_; }
 
  private:
   using Fault = Task<> (FaultInjector::*)(size_t server_index);
@@ -44,8 +45,8 @@ class FaultInjector {
   bool AreUnknownOutcomesAtLimit() const;
   Task<> InjectFault(const FaultType& type, size_t server_index);
   Waiter WaitForFaultDuration();
-  Task<> BlockLinks(const std::vector<SimulatedHost*>& sources,
-                    const std::vector<SimulatedHost*>& destinations, bool is_one_way);
+  Task<> BlockLinks(std::vector<SimulatedHost*> sources, std::vector<SimulatedHost*> destinations,
+                    bool is_one_way);
   std::vector<SimulatedHost*> DrawHosts(double probability);
   CrashType DrawCrashType();
 
@@ -65,6 +66,9 @@ class FaultInjector {
   Task<> PartitionNetwork(size_t server_index);
   Task<> DegradeNetwork(size_t server_index);
   Task<> SkewClock(size_t server_index);
+  Task<> StallHosts(size_t server_index);
+  Task<> FlapLinks(size_t server_index);
+  Task<> RollBackDisk(size_t server_index);
 
   Simulation& simulation_;
   Random& random_;
@@ -75,6 +79,7 @@ class FaultInjector {
   const History& history_;
   Signal& trigger_;
   std::vector<SetState> sets_;
+  bool has_damaged_disk_ = false;
   TaskGroup active_faults_;
 };
 

@@ -6,12 +6,13 @@
 #include "simulation/final_check.h"
 #include "simulation/history_checker.h"
 #include "simulation/message_format.h"
+#include "simulation/redundancy_check.h"
 #include "simulation/workload.h"
 
 namespace mendfs {
 namespace {
 
-constexpr Duration kTimeLimit = 5min;
+constexpr Duration kTimeLimit = 100s;
 
 class Run final : public TestHooks {
  public:
@@ -42,7 +43,8 @@ class Run final : public TestHooks {
   RunReport Execute() {
     Result<> verdict;
     if (!simulation_.Run(RunPhases(verdict), kTimeLimit))
-      verdict = MakeError(EAGAIN, "{} did not end", phase_);
+      verdict =
+          MakeError(EAGAIN, "{} did not end", is_workload_finished_ ? "the final check" : "the workload");
     for (const SimulatedServer& server : cluster_.servers) {
       if (const auto& error = server.GetExitError(); error && !server.IsRunning()) {
         verdict = MakeError(EAGAIN, "{} exited: {}", server.host.GetName(), FormatError(*error));
@@ -63,17 +65,37 @@ class Run final : public TestHooks {
     co_return co_await CheckConsistency(administrator_.GetSession());
   }
 
+  Task<> MonitorRedundancy(const FaultInjector& injector) {
+    Random& random = simulation_.GetRandom();
+    const bool waits_for_heal = random.DrawChance(0.3);
+    while (redundancy_ && !injector.HasDamagedDisk() && !is_workload_finished_) {
+      co_await fault_trigger_.Wait();
+      co_await administrator_.host.Sleep(random.DrawDuration(100us, 20ms));
+      const History& history = recorder_.GetHistory();
+      const auto write = std::find_if(history.rbegin(), history.rend(), [](const Operation& operation) {
+        return operation.type >= OperationType::kWrite;
+      });
+      if (write == history.rend()) continue;
+      Result<> result = co_await CheckRedundancy(administrator_.GetSession(), write->file_id, waits_for_heal);
+      if (!injector.HasDamagedDisk()) redundancy_ = std::move(result);
+    }
+  }
+
   Task<> RunPhases(Result<>& verdict) {
     Workload workload(simulation_, cluster_, scenario_, recorder_, fault_trigger_);
     FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder_.GetHistory(),
                            fault_trigger_);
     TaskGroup online_check(administrator_.host);
     if (scenario_.fault_level == FaultLevel::kNone) online_check.Spawn(CheckConsistencyUnderLoad());
+    TaskScope monitor;
+    if (simulation_.GetRandom().DrawChance(0.5)) monitor.Spawn(MonitorRedundancy(injector));
     co_await injector.Run();
-    phase_ = "the final check";
+    is_workload_finished_ = true;
+
     simulation_.Trace("FINAL CHECK");
     verdict = workload.GetAvailability();
     if (verdict) verdict = co_await online_check.Join();
+    if (verdict) verdict = redundancy_;
     if (verdict) verdict = co_await RunFinalCheck(administrator_.GetSession(), recorder_);
   }
 
@@ -85,7 +107,8 @@ class Run final : public TestHooks {
   Signal fault_trigger_;
   Recorder recorder_;
   EventCounts event_counts_;
-  std::string_view phase_ = "the workload";
+  Result<> redundancy_;
+  bool is_workload_finished_ = false;
 };
 
 }  // namespace

@@ -38,7 +38,7 @@ SimulatedClusterOptions DrawCluster(Random& random, FaultLevel fault_level) {
 }
 
 WorkloadOptions DrawWorkload(Random& random, const Timing& timing) {
-  return {.client_count = random.DrawBetween(1, 4),
+  return {.client_count = random.DrawOneOf<size_t>({1, 2, 2, 3, 3, 4, 5}),
           .tasks_per_client = random.DrawOneOf<size_t>({1, 1, 2}),
           .operation_count = random.DrawOneOf<size_t>({20, 60, 60, 150}),
           .name_count = random.DrawBetween(2, 5),
@@ -56,7 +56,7 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
   scenario.cluster = DrawCluster(random, scenario.fault_level);
   const Timing& timing = scenario.cluster.timing;
   scenario.workload = DrawWorkload(random, timing);
-  scenario.max_fault_interval = random.DrawDuration(5ms, 200ms);
+  scenario.max_fault_interval = random.DrawDuration(3ms, 100ms);
   scenario.max_fault_duration =
       random.DrawOneOf<Duration>({5ms, timing.round_timeout, timing.history_lifetime * 2});
   return scenario;

@@ -41,6 +41,13 @@ Workload::Workload(Simulation& simulation, SimulatedCluster& cluster, const Scen
                                &Workload::RunScatteredWrites};
   }(std::make_index_sequence<kOperationTypeCount>());
   action_weights_ = DrawWeights(random_, actions_.size());
+  if (random_.DrawChance(0.25)) {
+    // Without operations on names, all clients keep working on the first few files.
+    std::fill_n(action_weights_.begin(), static_cast<size_t>(kGetAttributes), 0);
+    std::fill(action_weights_.begin() + kOperationTypeCount, action_weights_.end() - 1, 0);
+    action_weights_[static_cast<size_t>(kWrite)] += 3;
+    action_weights_[static_cast<size_t>(kRead)] += 1;
+  }
   for (size_t index = 0; index < options_.client_count; ++index) {
     clients_.push_back({cluster.AddClient(fmt::format("c{}", index))});
   }
@@ -236,12 +243,13 @@ Task<> Workload::RunScatteredWrites(Client& client) {
   }
   const FileId file_id = files_.back();
   const std::shared_ptr<void> handle = client.process.GetSession().KeepOpen(file_id);
-  const size_t write_count = random_.DrawBetween(50, 400);
+  const size_t write_count = random_.DrawOneOf<size_t>({50, 50, 120, 120, 700});
   operation_limit_ += write_count;
   for (size_t index = 0; index < write_count; ++index) {
-    const Operation* write = co_await Execute(
-        client,
-        {.type = kWrite, .file_id = file_id, .offset = random_.DrawBelow(2000), .bytes = DrawBytes(4)});
+    const Operation* write = co_await Execute(client, {.type = kWrite,
+                                                       .file_id = file_id,
+                                                       .offset = random_.DrawBelow(write_count * 10),
+                                                       .bytes = DrawBytes(4)});
     if (write->error_code != 0) break;
     if (index % 16 == 0) AddBounded(files_, file_id, options_.working_set_size);
   }

@@ -69,6 +69,11 @@ void SimulatedHost::RunTurn() {
     callbacks_.extract(callbacks_.begin()).mapped()();
   }
   RunReadyTasks();
+  if (Random& random = simulation_.GetRandom();
+      stall_probability_ > 0 && random.DrawChance(stall_probability_)) {
+    busy_until_ += random.DrawDuration(max_stall_duration_ / 30, max_stall_duration_);
+    simulation_.Trace("stalls for {} us", (busy_until_ - now) / 1us);
+  }
 }
 
 bool Simulation::Run(Task<> task, Duration time_limit) {

@@ -33,6 +33,11 @@ class SimulatedHost final : public Scheduler {
   void Post(Duration true_time, std::function<void()> callback);
   // A frozen host takes no turn, while its clocks advance.
   void SetFrozen(bool is_frozen) { is_frozen_ = is_frozen; }
+  // After each turn the host stalls with this probability, for up to `max_duration`.
+  void SetStalls(double probability, Duration max_duration) {
+    stall_probability_ = probability;
+    max_stall_duration_ = max_duration;
+  }
   void SetWallClockSkew(Duration skew) { wall_clock_skew_ = skew; }
   // Gives the monotonic clock a new origin and rate, as a reboot does, unless a timer is pending.
   void ResetMonotonicClock();
@@ -49,6 +54,8 @@ class SimulatedHost final : public Scheduler {
   int64_t rate_error_ppm_ = 0;
   Duration wall_clock_skew_{};
   bool is_frozen_ = false;
+  double stall_probability_ = 0;
+  Duration max_stall_duration_{};
   Duration busy_until_{};
   std::multimap<Duration, std::function<void()>> callbacks_;
 };
