@@ -1,1 +1,1 @@
-add_module(client mendfs_register)
+add_module(client mendfs_register absl::cleanup)

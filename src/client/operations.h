@@ -45,7 +45,8 @@ Task<Result<Attributes>> CheckAccess(Session& session, const Credentials& creden
                                      int access_mask);
 // `is_open_for_writing` waives the write permission that a size change needs, as for ftruncate.
 Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& credentials, FileId file_id,
-                                       AttributeChanges changes, bool is_open_for_writing = false);
+                                       AttributeChanges changes, bool is_open_for_writing = false,
+                                       LockFence fence = {});
 
 struct NewFile {
   uint32_t mode = 0;  // File type and permission bits, with the umask applied.
@@ -62,10 +63,11 @@ Task<Result<std::string>> ReadSymlink(Session& session, FileId file_id);
 
 // Read and Write check no permission: call CheckAccess at open, and hold a Session::KeepOpen handle.
 // Returns fewer than `length` bytes only at the end of the file. REQUIRES: length <= kMaxAtomicBytes.
-Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uint32_t length);
+Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uint32_t length,
+                          LockFence fence = {});
 // Appends if `offset` is empty. Returns the offset written at. REQUIRES: at most kMaxAtomicBytes.
 Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, FileId file_id,
-                             std::optional<uint64_t> offset, Buffer bytes);
+                             std::optional<uint64_t> offset, Buffer bytes, LockFence fence = {});
 
 struct AllocateOptions {
   bool keeps_size = false;  // Otherwise the file is extended to the end of the range, with a hole.
@@ -74,7 +76,7 @@ struct AllocateOptions {
 
 // fallocate. Reserves no space and, like Write, checks no permission.
 Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId file_id, uint64_t offset,
-                        uint64_t length, AllocateOptions options);
+                        uint64_t length, AllocateOptions options, LockFence fence = {});
 
 enum class SeekTarget : uint8_t { kData, kHole };
 

@@ -54,13 +54,14 @@ Task<Result<Extents>> LoadExtents(Session& session, const Key& inode_key, const 
   co_return ResolveExtents(extents, map.edits, range);
 }
 
-Task<Result<>> ReadContent(Session& session, FileId file_id,
+Task<Result<>> ReadContent(Session& session, FileId file_id, const LockFence& fence,
                            absl::FunctionRef<Task<Result<>>(const Inode&)> load_blobs) {
   Retry retry(session.cluster, session.cluster.timing.quorum_timeout);
   std::string failed_map;
   while (true) {
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id));
     CO_RETURN_IF_ERROR(CheckRegularFile(*inode));
+    CO_RETURN_IF_ERROR(fence.Check(*inode));
     const Result<> result = co_await load_blobs(*inode);
     if (result) co_return result;
     // A blob is also missing once a newer map has replaced it, so it is lost only if the map stays the same.

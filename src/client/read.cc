@@ -34,11 +34,12 @@ Task<Result<Buffer>> ReadRange(Session& session, const Key& key, const ExtentMap
 
 }  // namespace
 
-Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uint32_t length) {
+Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uint32_t length,
+                          LockFence fence) {
   MENDFS_CHECK(length <= kMaxAtomicBytes);
   const Key key = MakeInodeKey(file_id);
   Buffer bytes;
-  CO_RETURN_IF_ERROR(co_await ReadContent(session, file_id, [&](const Inode& inode) -> Task<Result<>> {
+  CO_RETURN_IF_ERROR(co_await ReadContent(session, file_id, fence, [&](const Inode& inode) -> Task<Result<>> {
     if (offset >= inode.size || length == 0) co_return {};
     const ByteRange range{offset, std::min(offset + length, inode.size)};
     CO_ASSIGN_OR_RETURN(bytes, co_await ReadRange(session, key, inode.extent_map, range));

@@ -32,7 +32,7 @@ Task<Result<uint64_t>> FindOffset(Session& session, Key key, const Inode& inode,
 Task<Result<uint64_t>> Seek(Session& session, FileId file_id, uint64_t offset, SeekTarget target) {
   uint64_t size = 0;
   uint64_t found_offset = 0;
-  CO_RETURN_IF_ERROR(co_await ReadContent(session, file_id, [&](const Inode& inode) -> Task<Result<>> {
+  CO_RETURN_IF_ERROR(co_await ReadContent(session, file_id, {}, [&](const Inode& inode) -> Task<Result<>> {
     size = inode.size;
     CO_ASSIGN_OR_RETURN(found_offset,
                         co_await FindOffset(session, MakeInodeKey(file_id), inode, offset, target));

@@ -11,15 +11,18 @@ Session::Session(Scheduler& scheduler, Network& network, ClusterMap cluster_map,
       reader(cluster, proposer),
       file_ids(cluster, proposer),
       open_files(*this),
+      file_locks(*this),
       settle_queue(*this) {
   proposer.resolve_guard = [this](Key guard_key) { return ResolveGuard(*this, std::move(guard_key)); };
   background_tasks.Spawn(open_files.RenewOrphans());
+  background_tasks.Spawn(file_locks.RenewPeriodically());
   background_tasks.Spawn(settle_queue.Run());
 }
 
 Session::~Session() = default;
 
 Task<> Session::Drain() {
+  co_await file_locks.ReleaseAll();
   co_await settle_queue.Drain();
   co_await reader.ReleaseLeases();
 }

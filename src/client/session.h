@@ -10,6 +10,7 @@
 #include "base/network.h"
 #include "base/scheduler.h"
 #include "client/file_id_allocator.h"
+#include "client/file_locks.h"
 #include "client/open_files.h"
 #include "client/settle_queue.h"
 #include "register/proposer.h"
@@ -40,7 +41,7 @@ class Session {
   // While the handle exists, the file stays readable and writable even if its last link is removed.
   [[nodiscard]] std::shared_ptr<void> KeepOpen(FileId file_id) { return open_files.Add(file_id); }
 
-  // Finishes background work and returns leases, so that other clients need not wait for timeouts.
+  // Finishes background work and returns leases and locks, so that other clients need not wait for timeouts.
   Task<> Drain();
 
   Scheduler& scheduler;
@@ -53,6 +54,7 @@ class Session {
   ExpiringMap<CachedSummary> directory_summaries;     // By inode key.
   absl::flat_hash_set<FileId> merging_files;
   OpenFiles open_files;
+  FileLocks file_locks;
   SettleQueue settle_queue;
   TaskScope background_tasks;
 };

@@ -59,10 +59,11 @@ void ApplyChanges(const Credentials& credentials, Proposal& proposal, const Attr
 }  // namespace
 
 Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& credentials, FileId file_id,
-                                       AttributeChanges changes, bool is_open_for_writing) {
+                                       AttributeChanges changes, bool is_open_for_writing, LockFence fence) {
   std::optional<ShardSummary> summary;
   Attributes attributes;
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {
+    RETURN_IF_ERROR(fence.Check(inode));
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
     if (S_ISDIR(inode.mode) && !summary) return MakeError(EINPROGRESS);
     ApplyChanges(credentials, proposal, changes, session.scheduler.GetWallTime());

@@ -6,12 +6,13 @@
 namespace mendfs {
 
 Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, FileId file_id,
-                             std::optional<uint64_t> offset, Buffer bytes) {
+                             std::optional<uint64_t> offset, Buffer bytes, LockFence fence) {
   MENDFS_CHECK(bytes.GetSize() <= kMaxAtomicBytes);
   uint64_t written_offset = 0;
   CO_RETURN_IF_ERROR(
       co_await EditFile(session, file_id, [&](Proposal& proposal, const Inode& current) -> Result<> {
         RETURN_IF_ERROR(CheckRegularFile(current));
+        RETURN_IF_ERROR(fence.Check(current));
         written_offset = offset.value_or(current.size);
         if (bytes.GetSize() == 0) return {};
         if (written_offset > kMaxFileBytes - bytes.GetSize()) return MakeError(EFBIG);

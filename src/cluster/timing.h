@@ -30,6 +30,8 @@ struct Timing {
   Duration digest_interval = 200ms;
   // A file without links stays readable for this long after its last change or renewal.
   Duration orphan_lifetime = 10s;
+  // Servers evict the holder of a flock or fcntl lock that has not been renewed for this long.
+  Duration file_lock_timeout = 10s;
   // Tombstones, and the authors of a value, are kept for this long. Must exceed operation_timeout.
   Duration history_lifetime = 30s;
 };

@@ -54,6 +54,8 @@ struct Adapter {
   HandleTable<OpenDirectory> open_directories;
   // Set once the kernel's INIT request has been answered.
   bool is_initialized = false;
+  // Ends the requests that wait for a file lock.
+  bool is_stopping = false;
   TimePoint next_error_log_time;
   // The kernel bounds their number: one for each blocked thread, and max_background.
   TaskGroup requests;

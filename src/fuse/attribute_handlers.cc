@@ -4,6 +4,7 @@
 #include "client/operations.h"
 #include "fuse/conversions.h"
 #include "fuse/handlers.h"
+#include "fuse/lock_handlers.h"
 #include "fuse/request.h"
 
 namespace mendfs::fuse {
@@ -25,7 +26,8 @@ Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat s
   // The kernel passes a file handle only for ftruncate, and has checked that it is open for writing.
   co_return ReplyAttributes(
       request, co_await SetAttributes(request.session, request.credentials, ConvertToFileId(node_id),
-                                      ConvertToChanges(status, field_mask), info.has_value()));
+                                      ConvertToChanges(status, field_mask), info.has_value(),
+                                      MakeLockFence(request, node_id, info)));
 }
 
 Task<Result<>> HandleAccess(Request& request, fuse_ino_t node_id, int access_mask) {

@@ -9,6 +9,7 @@
 #include "client/operations.h"
 #include "fuse/conversions.h"
 #include "fuse/handlers.h"
+#include "fuse/lock_handlers.h"
 #include "fuse/request.h"
 
 namespace mendfs::fuse {
@@ -58,18 +59,19 @@ Task<Result<Attributes>> CreateOrOpenFile(Request& request, const Location& loca
 
 // send_reply(const fuse_file_info*) returns the status of the reply. No release follows a failed one.
 template <typename SendReply>
-void ReplyOpenFile(const Request& request, FileId file_id, const SendReply& send_reply) {
+void ReplyOpenFile(const Request& request, FileId file_id, bool needs_flush, const SendReply& send_reply) {
   fuse_file_info info = {};
   info.fh = request.adapter.open_files.Add({.keep_open = request.session.KeepOpen(file_id)});
   info.direct_io = 1;
-  info.noflush = 1;
+  info.noflush = needs_flush ? 0 : 1;
   if (send_reply(&info) != 0) request.adapter.open_files.Remove(info.fh);
 }
 
 Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   const FileId file_id = ConvertToFileId(node_id);
   CO_RETURN_IF_ERROR(co_await OpenExistingFile(request, file_id, *info));
-  ReplyOpenFile(request, file_id, [&](const auto* reply) { return fuse_reply_open(request.handle, reply); });
+  ReplyOpenFile(request, file_id, /*needs_flush=*/true,
+                [&](const auto* reply) { return fuse_reply_open(request.handle, reply); });
   co_return {};
 }
 
@@ -86,30 +88,30 @@ Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string nam
   const Location location{ConvertToFileId(parent), std::move(name)};
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await CreateOrOpenFile(request, location, mode, *info));
   const fuse_entry_param entry = ConvertToEntry(attributes);
-  ReplyOpenFile(request, attributes.file_id,
+  ReplyOpenFile(request, attributes.file_id, NeedsFlush(info->flags),
                 [&](const auto* reply) { return fuse_reply_create(request.handle, &entry, reply); });
   co_return {};
 }
 
-Task<Result<>> HandleRelease(Request& request, fuse_ino_t /*node_id*/, FileInfo info) {
+Task<Result<>> HandleRelease(Request& request, fuse_ino_t node_id, FileInfo info) {
+  co_await request.session.file_locks.CloseDescription(ConvertToFileId(node_id), info->fh);
   request.adapter.open_files.Remove(info->fh);
   co_return request.ReplyEmpty({});
 }
 
-Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset,
-                          FileInfo /*info*/) {
-  CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                      co_await Read(request.session, ConvertToFileId(node_id), offset, length));
+Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset, FileInfo info) {
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(request.session, ConvertToFileId(node_id), offset,
+                                                        length, MakeLockFence(request, node_id, info)));
   const std::string_view view = bytes.GetView();
   fuse_reply_buf(request.handle, view.data(), view.size());
   co_return {};
 }
 
-Task<Result<>> WriteAndReply(Request& request, fuse_ino_t node_id, std::optional<uint64_t> offset,
-                             Buffer bytes) {
+Task<Result<>> WriteAndReply(Request& request, fuse_ino_t node_id, FileInfo info,
+                             std::optional<uint64_t> offset, Buffer bytes) {
   const size_t length = bytes.GetSize();
   CO_RETURN_IF_ERROR(co_await Write(request.session, request.credentials, ConvertToFileId(node_id), offset,
-                                    std::move(bytes)));
+                                    std::move(bytes), MakeLockFence(request, node_id, info)));
   fuse_reply_write(request.handle, length);
   co_return {};
 }
@@ -118,17 +120,18 @@ Task<Result<>> HandleWrite(Request& request, fuse_ino_t node_id, const char* byt
                            off_t offset, FileInfo info) {
   // For an append, `offset` is the size that the kernel saw last. A mapped page is written where it belongs.
   const bool is_append = HasFlag(*info, O_APPEND) && info->writepage == 0;
-  return WriteAndReply(request, node_id, is_append ? std::nullopt : std::optional<uint64_t>(offset),
+  return WriteAndReply(request, node_id, info, is_append ? std::nullopt : std::optional<uint64_t>(offset),
                        Buffer::Copy({bytes, length}));
 }
 
 // Without this handler the kernel would copy from its page cache, which may be out of date.
 Task<Result<>> HandleCopyFileRange(Request& request, fuse_ino_t source_node_id, off_t source_offset,
-                                   FileInfo /*source_info*/, fuse_ino_t node_id, off_t offset,
-                                   FileInfo /*info*/, size_t length, int /*flags*/) {
+                                   FileInfo source_info, fuse_ino_t node_id, off_t offset, FileInfo info,
+                                   size_t length, int /*flags*/) {
   CO_ASSIGN_OR_RETURN(Buffer bytes, co_await Read(request.session, ConvertToFileId(source_node_id),
-                                                  source_offset, std::min<size_t>(length, kMaxAtomicBytes)));
-  if (bytes.GetSize() > 0) co_return co_await WriteAndReply(request, node_id, offset, std::move(bytes));
+                                                  source_offset, std::min<size_t>(length, kMaxAtomicBytes),
+                                                  MakeLockFence(request, source_node_id, source_info)));
+  if (bytes.GetSize() > 0) co_return co_await WriteAndReply(request, node_id, info, offset, std::move(bytes));
   fuse_reply_write(request.handle, 0);
   co_return {};
 }

@@ -1,5 +1,5 @@
 // The request handlers, by topic. A request without a handler gets ENOSYS, after which the kernel stops
-// sending it. That is the intent for flush, fsync and fsyncdir: every change is durable when it returns.
+// sending it. That is the intent for fsync and fsyncdir: every change is durable when it returns.
 #pragma once
 
 #include <fuse_lowlevel.h>

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "fuse/handlers.h"
+#include "fuse/lock_handlers.h"
 #include "fuse/negotiation.h"
 
 namespace mendfs::fuse {
@@ -42,6 +43,7 @@ fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
   AddExtendedAttributeHandlers(operations);
   AddSpaceHandlers(operations);
   AddFileHandlers(operations);
+  AddLockHandlers(operations);
   AddDirectoryHandlers(operations, uses_readdirplus != 0);
   fuse_session* session = fuse_session_new(&arguments, &operations, sizeof(operations), &adapter);
   fuse_opt_free_args(&arguments);

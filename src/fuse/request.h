@@ -50,6 +50,7 @@ namespace detail {
 
 inline FileInfo CopyArgument(fuse_file_info* info) { return info == nullptr ? FileInfo() : *info; }
 inline struct stat CopyArgument(struct stat* status) { return *status; }
+inline struct flock CopyArgument(struct flock* lock) { return *lock; }
 template <typename T>
 T CopyArgument(T argument) {
   return argument;

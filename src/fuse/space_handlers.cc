@@ -5,19 +5,21 @@
 #include "client/operations.h"
 #include "fuse/conversions.h"
 #include "fuse/handlers.h"
+#include "fuse/lock_handlers.h"
 #include "fuse/request.h"
 
 namespace mendfs::fuse {
 namespace {
 
 Task<Result<>> HandleFallocate(Request& request, fuse_ino_t node_id, unsigned mode, off_t offset,
-                               off_t length, FileInfo /*info*/) {
+                               off_t length, FileInfo info) {
   constexpr unsigned kHoleModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kHoleModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakeError(EOPNOTSUPP);
   const AllocateOptions options{.keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0,
                                 .makes_hole = (mode & kHoleModes) != 0};
   co_return request.ReplyEmpty(co_await Allocate(request.session, request.credentials,
-                                                 ConvertToFileId(node_id), offset, length, options));
+                                                 ConvertToFileId(node_id), offset, length, options,
+                                                 MakeLockFence(request, node_id, info)));
 }
 
 // The kernel handles every other `whence` itself. A negative offset converts to one past the end.

@@ -14,6 +14,7 @@
 #include "mendfs/types.h"
 #include "protocol/extent_map.h"
 #include "protocol/keys.h"
+#include "protocol/lock_holders.h"
 #include "protocol/version.h"
 
 namespace mendfs {
@@ -37,6 +38,7 @@ struct Inode {
   ExtentMap extent_map;
   std::string symlink_target;
   std::vector<ExtendedAttribute> extended_attributes;
+  LockHolders lock_holders;
 
   // Directories only.
   FileId parent_id = 0;

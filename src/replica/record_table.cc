@@ -17,6 +17,7 @@ ValueTraits GetTraits(const Value& value) {
   return {.is_tombstone = value.IsTombstone(),
           .is_unsettled = value.IsUnsettled(),
           .has_intent = value.intent.has_value(),
+          .has_locks = inode != nullptr && !inode->lock_holders.empty(),
           .is_directory = inode != nullptr ? S_ISDIR(inode->mode) : link && link->IsDirectory(),
           .file_bytes = inode != nullptr ? inode->GetAllocatedBytes() : 0};
 }
@@ -140,6 +141,8 @@ void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& rec
   state.position = store_.GetPosition();
   SetPendingPeers(key, state, pending_peers, previous.file_bytes);
   UpdateUnsettledRow(key, previous.is_unsettled, value);
+  if (state.traits.has_locks && !previous.has_locks) store_.Insert(Table::kLockedFiles, key, {});
+  if (previous.has_locks && !state.traits.has_locks) store_.Erase(Table::kLockedFiles, key);
   if (GetKind(key) == KeyKind::kEntry) {
     const int subdirectory_change =
         static_cast<int>(state.traits.is_directory) - static_cast<int>(previous.is_directory);

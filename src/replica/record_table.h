@@ -21,6 +21,7 @@ struct ValueTraits {
   bool is_tombstone = true;
   bool is_unsettled = false;
   bool has_intent = false;
+  bool has_locks = false;
   bool is_directory = false;  // The inode of a directory, or an entry that links to one.
   uint64_t file_bytes = 0;
 };

@@ -2,6 +2,7 @@
 
 #include "heal/admission.h"
 #include "heal/collector.h"
+#include "heal/lock_evictor.h"
 #include "server/request_rules.h"
 
 namespace mendfs {
@@ -41,6 +42,7 @@ Task<> Server::RunHealers() {
   tasks_.Spawn(blob_auditor_.Run());
   tasks_.Spawn(SettleAbandonedChanges(heal_context_));
   tasks_.Spawn(DropOldTombstones(heal_context_));
+  tasks_.Spawn(EvictExpiredLockHolders(heal_context_));
 }
 
 // Requests evict as they go. This returns the memory of an idle server.

@@ -29,8 +29,9 @@ enum class Table : uint8_t {
   kAudits,           // Inode keys whose local blobs may be incomplete or garbage.
   kUnsettled,        // Register keys with an intent, a receipt or an unlinked inode.
   kTombstones,       // Queue of tombstones that all replicas hold.
+  kLockedFiles,      // Inode keys with flock or fcntl locks.
 };
-inline constexpr size_t kTableCount = 8;
+inline constexpr size_t kTableCount = 9;
 inline constexpr size_t kCounterCount = 8;
 
 // Numbers the batches of the log from 1, across restarts.

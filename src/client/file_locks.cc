@@ -1,0 +1,250 @@
+#include "client/file_locks.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/task_group.h"
+#include "client/inodes.h"
+
+namespace mendfs {
+namespace {
+
+using State = LockGrant::State;
+
+// Fractions of Timing::file_lock_timeout.
+constexpr int kRenewalDivisor = 5;
+constexpr int kClosingMarkDivisor = 100;
+constexpr int kClosingWaitDivisor = 10;
+constexpr int kMinPollDivisor = 10000;
+constexpr int kMaxPollDivisor = 100;
+// Polling prolongs a wait by at most this fraction.
+constexpr int kWaitedTimeDivisor = 4;
+
+Waiter SleepBeforePoll(Session& session, TimePoint wait_start) {
+  const Duration timeout = session.cluster.timing.file_lock_timeout;
+  const Duration limit = std::clamp((session.scheduler.GetTime() - wait_start) / kWaitedTimeDivisor,
+                                    timeout / kMinPollDivisor, timeout / kMaxPollDivisor);
+  return session.scheduler.Sleep(session.scheduler.DrawDuration(limit));
+}
+
+bool IsCompleteUnlock(const RangeLock& lock) {
+  return lock.mode == LockMode::kUnlocked && lock.range.begin == 0 && lock.range.end == kWholeLockRange.end;
+}
+
+}  // namespace
+
+FileLocks::FileLocks(Session& session) : session_(session), update_finished_(session.scheduler) {}
+
+const std::vector<FileLocks::HolderPointer>& FileLocks::GetHolders(FileId file_id) const {
+  static const std::vector<HolderPointer> kNoHolders;
+  const auto file = holders_by_file_.find(file_id);
+  return file != holders_by_file_.end() ? file->second : kNoHolders;
+}
+
+FileLocks::HolderPointer FileLocks::FindHolder(const LockCaller& caller, LockFamily family) const {
+  for (const HolderPointer& holder : GetHolders(caller.file_id)) {
+    if (holder->family == family && holder->owner_id == caller.owner_id) return holder;
+  }
+  return nullptr;
+}
+
+OperationId FileLocks::GetHolderId(const LockCaller& caller, LockFamily family) const {
+  const HolderPointer holder = FindHolder(caller, family);
+  return holder ? holder->holder_id : OperationId{};
+}
+
+void FileLocks::DropUnusedHolders(FileId file_id) {
+  const auto file = holders_by_file_.find(file_id);
+  if (file == holders_by_file_.end()) return;
+  std::erase_if(file->second, [](const HolderPointer& holder) {
+    const bool fails_io = holder->state == State::kLost && !holder->description_ids.empty();
+    return !holder->is_updating && holder->state != State::kHeld && !fails_io;
+  });
+  if (file->second.empty()) holders_by_file_.erase(file);
+}
+
+LockFence FileLocks::MakeFence(const LockCaller& caller) const {
+  LockFence fence;
+  for (const HolderPointer& holder : GetHolders(caller.file_id)) {
+    const bool applies =
+        holder->owner_id == caller.owner_id || holder->description_ids.contains(caller.description_id);
+    if (applies && holder->state != State::kRequested) fence.grants.push_back(holder);
+  }
+  return fence;
+}
+
+Task<Result<>> FileLocks::SetLock(LockCaller caller, FileLockRequest request,
+                                  absl::FunctionRef<Result<>()> check_may_wait) {
+  if (IsCompleteUnlock(request.lock)) {
+    co_await ReleaseOwner(caller, request.family);
+    co_return {};
+  }
+  const TimePoint wait_start = session_.scheduler.GetTime();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::optional<LockConflict> conflict,
+                        co_await WaitForClosingHolders([&] { return TrySetLock(caller, request); }));
+    if (!conflict) co_return {};
+    // As on Linux, a flock conversion gives up the old lock, so that two upgrades cannot deadlock.
+    if (request.family == LockFamily::kFlock) co_await ReleaseOwner(caller, request.family);
+    // A waiter polls by reading, which does not preempt the ballot of the holder's writes.
+    while (conflict) {
+      CO_RETURN_IF_ERROR(check_may_wait());
+      co_await SleepBeforePoll(session_, wait_start);
+      CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, caller.file_id));
+      conflict = FindLockConflict(inode->lock_holders, GetHolderId(caller, request.family), request);
+    }
+  }
+}
+
+Task<FileLocks::Attempt> FileLocks::FindConflict(LockCaller caller, FileLockRequest request) {
+  co_return co_await WaitForClosingHolders([&]() -> Task<Attempt> {
+    std::optional<LockConflict> conflict;
+    // Unlike a read, an update is ordered after the releases that this session has begun.
+    CO_RETURN_IF_ERROR(co_await UpdateInode(session_, caller.file_id, [&](Proposal&, const Inode& inode) {
+      conflict = FindLockConflict(inode.lock_holders, GetHolderId(caller, request.family), request);
+      return Result<>();
+    }));
+    if (conflict && conflict->holder_id.proposer != session_.proposer.GetId()) conflict->process_id = 0;
+    co_return conflict;
+  });
+}
+
+Task<FileLocks::Attempt> FileLocks::WaitForClosingHolders(absl::FunctionRef<Task<Attempt>()> attempt) {
+  const TimePoint wait_start = session_.scheduler.GetTime();
+  const TimePoint deadline = wait_start + session_.cluster.timing.file_lock_timeout / kClosingWaitDivisor;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::optional<LockConflict> conflict, co_await attempt());
+    if (!conflict || !conflict->is_closing || session_.scheduler.GetTime() >= deadline) co_return conflict;
+    co_await SleepBeforePoll(session_, wait_start);
+  }
+}
+
+Task<FileLocks::Attempt> FileLocks::TrySetLock(LockCaller caller, FileLockRequest request) {
+  HolderPointer holder = FindHolder(caller, request.family);
+  while (holder && holder->is_updating) {
+    co_await update_finished_.Wait();
+    holder = FindHolder(caller, request.family);
+  }
+  CO_RETURN_IF_ERROR(MakeFence(caller).CheckKnownState());
+  if (!holder) {
+    if (request.lock.mode == LockMode::kUnlocked) co_return std::nullopt;
+    holder = std::make_shared<Holder>(LockGrant{session_.proposer.MakeOperationId()}, request.family,
+                                      caller.owner_id);
+    holders_by_file_[caller.file_id].push_back(holder);
+  }
+  holder->description_ids.insert(caller.description_id);
+  co_return co_await UpdateHolder(caller.file_id, holder, request);
+}
+
+Task<FileLocks::Attempt> FileLocks::UpdateHolder(FileId file_id, HolderPointer holder,
+                                                 FileLockRequest request) {
+  holder->is_updating = true;
+  const absl::Cleanup finish_update = [&] {
+    holder->is_updating = false;
+    DropUnusedHolders(file_id);
+    update_finished_.NotifyAll();
+  };
+  const bool was_held = holder->state == State::kHeld;
+  std::optional<LockConflict> conflict;
+  const Result<> result =
+      co_await UpdateInode(session_, file_id, [&](Proposal& proposal, const Inode& inode) -> Result<> {
+        if (was_held && !HasLockHolder(inode.lock_holders, holder->holder_id)) holder->state = State::kLost;
+        RETURN_IF_ERROR(LockFence{{holder}}.CheckKnownState());
+        // A conflict is not reported as EAGAIN, which the proposer may derive from an outdated value.
+        conflict = FindLockConflict(inode.lock_holders, holder->holder_id, request);
+        if (conflict) return {};
+        ASSIGN_OR_RETURN(LockHolders holders,
+                         ApplyLockRequest(inode.lock_holders, holder->holder_id, request));
+        if (!HasLockHolder(holders, holder->holder_id)) holder->state = State::kReleased;
+        ModifyInode(proposal).lock_holders = std::move(holders);
+        return {};
+      });
+  // Only a held grant is renewed, so the servers evict whatever a failed change leaves in the inode.
+  if (holder->state == State::kRequested && result && !conflict) holder->state = State::kHeld;
+  if (holder->state == State::kHeld && HasErrorCode(result, EIO)) holder->state = State::kLost;
+  if (holder->state == State::kHeld && IsCompleteUnlock(request.lock)) holder->state = State::kReleased;
+  CO_RETURN_IF_ERROR(result);
+  co_return conflict;
+}
+
+Task<> FileLocks::ReleaseOwner(LockCaller caller, LockFamily family) {
+  if (const HolderPointer holder = FindHolder(caller, family)) co_await ReleaseHolder(caller.file_id, holder);
+}
+
+Task<> FileLocks::ReleaseHolder(FileId file_id, HolderPointer holder) {
+  holder->owner_id.reset();
+  while (holder->is_updating) co_await update_finished_.Wait();
+  if (holder->state == State::kHeld)
+    std::ignore = co_await UpdateHolder(file_id, holder, {.family = holder->family});
+  DropUnusedHolders(file_id);
+}
+
+Task<> FileLocks::CloseDescriptor(LockCaller caller) {
+  co_await ReleaseOwner(caller, LockFamily::kFcntl);
+  // The kernel reports the last close of a description only after close() has returned. Until then a mark
+  // makes a contender wait instead of failing.
+  const Duration mark_duration = session_.cluster.timing.file_lock_timeout / kClosingMarkDivisor;
+  bool has_mark = false;
+  for (const HolderPointer& holder : GetHolders(caller.file_id)) {
+    if (holder->state != State::kHeld || !holder->description_ids.contains(caller.description_id)) continue;
+    holder->closing_expiry = session_.scheduler.GetTime() + mark_duration;
+    has_mark = true;
+  }
+  if (!has_mark) co_return;
+  co_await Renew(caller.file_id);
+  session_.background_tasks.Spawn(RenewAfter(caller.file_id, mark_duration));
+}
+
+Task<> FileLocks::CloseDescription(FileId file_id, uint64_t description_id) {
+  TaskGroup releases(session_.scheduler);
+  for (const HolderPointer& holder : std::vector(GetHolders(file_id))) {
+    if (holder->description_ids.erase(description_id) > 0) releases.Spawn(ReleaseHolder(file_id, holder));
+  }
+  co_await releases.WaitUntilBelow(1);
+}
+
+Task<> FileLocks::ReleaseAll() {
+  TaskGroup releases(session_.scheduler);
+  for (const auto& [file_id, holders] : std::map(holders_by_file_)) {
+    for (const HolderPointer& holder : holders) releases.Spawn(ReleaseHolder(file_id, holder));
+  }
+  co_await releases.WaitUntilBelow(1);
+}
+
+Task<> FileLocks::RenewPeriodically() {
+  std::set<FileId> renewing_file_ids;
+  const auto renew_once = [&](FileId file_id) -> Task<> {
+    if (!renewing_file_ids.insert(file_id).second) co_return;
+    co_await Renew(file_id);
+    renewing_file_ids.erase(file_id);
+  };
+  TaskScope renewals;
+  while (true) {
+    co_await session_.scheduler.Sleep(session_.cluster.timing.file_lock_timeout / kRenewalDivisor);
+    for (const auto& [file_id, holders] : holders_by_file_) renewals.Spawn(renew_once(file_id));
+  }
+}
+
+Task<> FileLocks::RenewAfter(FileId file_id, Duration delay) {
+  co_await session_.scheduler.Sleep(delay);
+  co_await Renew(file_id);
+}
+
+Task<> FileLocks::Renew(FileId file_id) {
+  const auto is_held = [](const HolderPointer& holder) { return holder->state == State::kHeld; };
+  if (std::ranges::none_of(GetHolders(file_id), is_held)) co_return;
+  // A failure is retried at the next interval.
+  std::ignore = co_await UpdateInode(session_, file_id, [&](Proposal& proposal, const Inode& inode) {
+    for (const HolderPointer& holder : GetHolders(file_id)) {
+      if (!is_held(holder) || !LockFence{{holder}}.Check(inode)) continue;
+      LockHolder& entry =
+          *std::ranges::find(ModifyInode(proposal).lock_holders, holder->holder_id, &LockHolder::id);
+      ++entry.renewal_count;
+      entry.is_closing = session_.scheduler.GetTime() < holder->closing_expiry;
+    }
+    return Result<>();
+  });
+}
+
+}  // namespace mendfs

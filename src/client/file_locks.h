@@ -1,0 +1,86 @@
+// The advisory locks that one session holds: acquisition, renewal and release. docs/locks.md has the rules.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "base/task.h"
+#include "client/lock_fence.h"
+#include "protocol/lock_holders.h"
+
+namespace mendfs {
+
+class Session;
+
+// Who acts on a file. The ids are the caller's own, and unique within the session.
+struct LockCaller {
+  FileId file_id = 0;
+  uint64_t description_id = 0;  // The open file description.
+  uint64_t owner_id = 0;        // A process for a POSIX lock, otherwise an open file description.
+};
+
+// Nothing here costs a round for a file on which the session holds no lock, except taking or testing one.
+class FileLocks {
+ public:
+  explicit FileLocks(Session& session);
+
+  // Locks or unlocks a range. After each conflict, waits if `check_may_wait` succeeds, and otherwise returns
+  // its error. Fails with ENOLCK past the limits, and with EIO if the caller has lost a lock.
+  // Unlocking the whole range always succeeds.
+  Task<Result<>> SetLock(LockCaller caller, FileLockRequest request,
+                         absl::FunctionRef<Result<>()> check_may_wait);
+  // F_GETLK. The process id is 0 unless the holder is in this session.
+  Task<Result<std::optional<LockConflict>>> FindConflict(LockCaller caller, FileLockRequest request);
+
+  // Covers the locks of the caller's owner and those taken through its description.
+  LockFence MakeFence(const LockCaller& caller) const;
+
+  // Releases the owner's fcntl locks. The description may stay open through other descriptors.
+  Task<> CloseDescriptor(LockCaller caller);
+  // Releases every owner that has locked through the description.
+  Task<> CloseDescription(FileId file_id, uint64_t description_id);
+  Task<> ReleaseAll();
+
+  // Never returns.
+  Task<> RenewPeriodically();
+
+ private:
+  // A lost holder stays until its descriptions are closed, to fail their I/O.
+  struct Holder : LockGrant {
+    LockFamily family = LockFamily::kFcntl;
+    std::optional<uint64_t> owner_id;  // Empty once a release has begun.
+    std::set<uint64_t> description_ids;
+    bool is_updating = false;
+    TimePoint closing_expiry = TimePoint::min();
+  };
+  using HolderPointer = std::shared_ptr<Holder>;
+  using Attempt = Result<std::optional<LockConflict>>;
+
+  const std::vector<HolderPointer>& GetHolders(FileId file_id) const;
+  HolderPointer FindHolder(const LockCaller& caller, LockFamily family) const;
+  OperationId GetHolderId(const LockCaller& caller, LockFamily family) const;
+  void DropUnusedHolders(FileId file_id);
+
+  // Repeats `attempt` while it reports a conflict with a closing holder, for a bounded time.
+  Task<Attempt> WaitForClosingHolders(absl::FunctionRef<Task<Attempt>()> attempt);
+  Task<Attempt> TrySetLock(LockCaller caller, FileLockRequest request);
+  // REQUIRES: the holder is not updating.
+  Task<Attempt> UpdateHolder(FileId file_id, HolderPointer holder, FileLockRequest request);
+  Task<> ReleaseOwner(LockCaller caller, LockFamily family);
+  Task<> ReleaseHolder(FileId file_id, HolderPointer holder);
+  Task<> RenewAfter(FileId file_id, Duration delay);
+  Task<> Renew(FileId file_id);
+
+  Session& session_;
+  std::map<FileId, std::vector<HolderPointer>> holders_by_file_;
+  Signal update_finished_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,26 @@
+#include "client/lock_fence.h"
+
+#include "base/test_hooks.h"
+
+namespace mendfs {
+
+Result<> LockFence::Check(const Inode& inode) const {
+  for (const std::shared_ptr<LockGrant>& grant : grants) {
+    if (grant->state == LockGrant::State::kHeld && !HasLockHolder(inode.lock_holders, grant->holder_id)) {
+      CountBranch("evicted lock holder fenced");
+      grant->state = LockGrant::State::kLost;
+    }
+  }
+  return CheckKnownState();
+}
+
+Result<> LockFence::CheckKnownState() const {
+  for (const std::shared_ptr<LockGrant>& grant : grants) {
+    if (grant->state == LockGrant::State::kLost) {
+      return MakeError(EIO, "a lock on the file has been lost; the descriptor must be reopened");
+    }
+  }
+  return {};
+}
+
+}  // namespace mendfs

@@ -1,0 +1,92 @@
+#include "fuse/lock_handlers.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "fuse/conversions.h"
+
+namespace mendfs::fuse {
+namespace {
+
+LockCaller MakeCaller(fuse_ino_t node_id, const fuse_file_info& info) {
+  return {.file_id = ConvertToFileId(node_id), .description_id = info.fh, .owner_id = info.lock_owner};
+}
+
+LockMode SelectMode(bool is_shared, bool is_exclusive) {
+  if (is_exclusive) return LockMode::kExclusive;
+  return is_shared ? LockMode::kShared : LockMode::kUnlocked;
+}
+
+// The kernel has validated the range and made it absolute. A length of 0 covers all later offsets.
+FileLockRequest ConvertToRequest(const struct flock& lock) {
+  const auto begin = static_cast<uint64_t>(lock.l_start);
+  return {.family = LockFamily::kFcntl,
+          .lock = {SelectMode(lock.l_type == F_RDLCK, lock.l_type == F_WRLCK),
+                   {begin, lock.l_len == 0 ? kWholeLockRange.end : begin + lock.l_len}},
+          .process_id = static_cast<uint32_t>(lock.l_pid)};
+}
+
+struct flock ConvertToFlock(const std::optional<LockConflict>& conflict) {
+  if (!conflict) return {.l_type = F_UNLCK};
+  const auto [begin, end] = conflict->lock.range;
+  return {.l_type = static_cast<int16_t>(conflict->lock.mode == LockMode::kShared ? F_RDLCK : F_WRLCK),
+          .l_start = static_cast<off_t>(begin),
+          .l_len = static_cast<off_t>(end == kWholeLockRange.end ? 0 : end - begin),
+          .l_pid = static_cast<pid_t>(conflict->process_id)};
+}
+
+Task<Result<>> SetLockAndReply(Request& request, LockCaller caller, FileLockRequest lock, bool is_blocking) {
+  const auto check_may_wait = [&]() -> Result<> {
+    if (!is_blocking) return MakeError(EAGAIN);
+    if (request.adapter.is_stopping) return MakeError(ENOTCONN);
+    return MakeResult(fuse_req_interrupted(request.handle) != 0 ? EINTR : 0);
+  };
+  co_return request.ReplyEmpty(co_await request.session.file_locks.SetLock(caller, lock, check_may_wait));
+}
+
+Task<Result<>> HandleGetlk(Request& request, fuse_ino_t node_id, FileInfo info, struct flock lock) {
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<LockConflict> conflict,
+      co_await request.session.file_locks.FindConflict(MakeCaller(node_id, *info), ConvertToRequest(lock)));
+  const struct flock reply = ConvertToFlock(conflict);
+  fuse_reply_lock(request.handle, &reply);
+  co_return {};
+}
+
+Task<Result<>> HandleSetlk(Request& request, fuse_ino_t node_id, FileInfo info, struct flock lock,
+                           int is_blocking) {
+  return SetLockAndReply(request, MakeCaller(node_id, *info), ConvertToRequest(lock), is_blocking != 0);
+}
+
+Task<Result<>> HandleFlock(Request& request, fuse_ino_t node_id, FileInfo info, int operation) {
+  const auto has_flag = [operation](unsigned flag) { return (static_cast<unsigned>(operation) & flag) != 0; };
+  const FileLockRequest lock{.family = LockFamily::kFlock,
+                             .lock = {SelectMode(has_flag(LOCK_SH), has_flag(LOCK_EX))}};
+  return SetLockAndReply(request, MakeCaller(node_id, *info), lock, !has_flag(LOCK_NB));
+}
+
+Task<Result<>> HandleFlush(Request& request, fuse_ino_t node_id, FileInfo info) {
+  co_await request.session.file_locks.CloseDescriptor(MakeCaller(node_id, *info));
+  co_return request.ReplyEmpty({});
+}
+
+}  // namespace
+
+void AddLockHandlers(fuse_lowlevel_ops& operations) {
+  // kRead reports a missing quorum as EIO. EROFS is not an error of fcntl or flock.
+  operations.getlk = DispatchRequest<HandleGetlk, RequestKind::kRead>;
+  operations.setlk = DispatchRequest<HandleSetlk, RequestKind::kRead>;
+  operations.flock = DispatchRequest<HandleFlock, RequestKind::kRead>;
+  operations.flush = DispatchRequest<HandleFlush, RequestKind::kRead>;
+}
+
+LockFence MakeLockFence(const Request& request, fuse_ino_t node_id, const FileInfo& info) {
+  return info ? request.session.file_locks.MakeFence(MakeCaller(node_id, *info)) : LockFence();
+}
+
+bool NeedsFlush(int create_flags) {
+  constexpr unsigned kRelevantFlags = O_ACCMODE | O_EXCL;
+  return (static_cast<unsigned>(create_flags) & kRelevantFlags) != (O_WRONLY | O_EXCL);
+}
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,67 @@
+#include "protocol/lock_holders.h"
+
+#include <algorithm>
+
+namespace mendfs {
+namespace {
+
+std::vector<RangeLock> ReplaceRange(const std::vector<RangeLock>& locks, RangeLock replacement) {
+  std::vector<RangeLock> output;
+  const auto append = [&output](LockMode mode, ByteRange range) {
+    if (mode == LockMode::kUnlocked || range.begin >= range.end) return;
+    if (!output.empty() && output.back().mode == mode && output.back().range.end == range.begin) {
+      output.back().range.end = range.end;
+    } else {
+      output.push_back({mode, range});
+    }
+  };
+  const auto [begin, end] = replacement.range;
+  for (const auto& [mode, range] : locks) append(mode, {range.begin, std::min(range.end, begin)});
+  append(replacement.mode, replacement.range);
+  for (const auto& [mode, range] : locks) append(mode, {std::max(range.begin, end), range.end});
+  return output;
+}
+
+bool AreConflicting(const RangeLock& held, const RangeLock& requested) {
+  return requested.mode != LockMode::kUnlocked && held.range.Overlaps(requested.range) &&
+         (held.mode == LockMode::kExclusive || requested.mode == LockMode::kExclusive);
+}
+
+}  // namespace
+
+bool HasLockHolder(const LockHolders& holders, OperationId holder_id) {
+  return std::ranges::find(holders, holder_id, &LockHolder::id) != holders.end();
+}
+
+std::optional<LockConflict> FindLockConflict(const LockHolders& holders, OperationId holder_id,
+                                             const FileLockRequest& request) {
+  std::optional<LockConflict> conflict;
+  for (const LockHolder& holder : holders) {
+    if (holder.id == holder_id || holder.family != request.family) continue;
+    const auto lock = std::ranges::find_if(
+        holder.locks, [&](const RangeLock& held) { return AreConflicting(held, request.lock); });
+    if (lock == holder.locks.end()) continue;
+    conflict = {*lock, holder.id, holder.process_id, holder.is_closing};
+    if (!holder.is_closing) break;
+  }
+  return conflict;
+}
+
+Result<LockHolders> ApplyLockRequest(LockHolders holders, OperationId holder_id,
+                                     const FileLockRequest& request) {
+  auto holder = std::ranges::find(holders, holder_id, &LockHolder::id);
+  if (holder == holders.end()) {
+    holder =
+        holders.insert(holder, {.id = holder_id, .family = request.family, .process_id = request.process_id});
+  }
+  holder->locks = ReplaceRange(holder->locks, request.lock);
+  if (holder->locks.empty()) holders.erase(holder);
+  size_t range_count = 0;
+  for (const LockHolder& each : holders) range_count += each.locks.size();
+  if (holders.size() <= kMaxLockHolderCount && range_count <= kMaxLockedRangeCount) return holders;
+  return MakeError(ENOLCK,
+                   "the file would have {} lock holders and {} locked ranges; the limits are {} and {}",
+                   holders.size(), range_count, kMaxLockHolderCount, kMaxLockedRangeCount);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,68 @@
+// The advisory locks of a file, as its inode stores them, and their POSIX rules.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/extent_map.h"
+#include "protocol/version.h"
+
+namespace mendfs {
+
+// Every write carries the whole inode, and every holder renews it, so both counts are bounded per file.
+inline constexpr size_t kMaxLockHolderCount = 256;
+inline constexpr size_t kMaxLockedRangeCount = 1024;
+// Every offset that a lock can cover.
+inline constexpr ByteRange kWholeLockRange = {0, kMaxFileBytes + 1};
+
+// Locks of different families never conflict.
+enum class LockFamily : uint8_t { kFcntl, kFlock };
+enum class LockMode : uint8_t { kUnlocked, kShared, kExclusive };
+
+struct RangeLock {
+  LockMode mode = LockMode::kUnlocked;
+  ByteRange range = kWholeLockRange;
+};
+
+// One owner's locks on one file. An id that has left the inode never returns, so it is a fencing token.
+struct LockHolder {
+  OperationId id;
+  LockFamily family = LockFamily::kFcntl;
+  uint32_t process_id = 0;
+  // Servers evict a holder whose count stays the same for Timing::file_lock_timeout.
+  uint32_t renewal_count = 0;
+  // A descriptor has just been closed. If it was the last one, the release is under way.
+  bool is_closing = false;
+  // Sorted, disjoint and not empty. Adjacent ranges differ in mode.
+  std::vector<RangeLock> locks;
+};
+
+using LockHolders = std::vector<LockHolder>;
+
+struct FileLockRequest {
+  LockFamily family = LockFamily::kFcntl;
+  RangeLock lock;
+  uint32_t process_id = 0;
+};
+
+struct LockConflict {
+  RangeLock lock;
+  OperationId holder_id;
+  uint32_t process_id = 0;
+  bool is_closing = false;
+};
+
+bool HasLockHolder(const LockHolders& holders, OperationId holder_id);
+
+// Returns a lock of another holder that excludes `request`, preferring a holder that is not closing.
+std::optional<LockConflict> FindLockConflict(const LockHolders& holders, OperationId holder_id,
+                                             const FileLockRequest& request);
+
+// Returns the holders after `request` has replaced the range in the holder's locks. Fails with ENOLCK.
+Result<LockHolders> ApplyLockRequest(LockHolders holders, OperationId holder_id,
+                                     const FileLockRequest& request);
+
+}  // namespace mendfs
