@@ -67,6 +67,7 @@ class Benchmark {
                rate * options_.blob_bytes / 1e6,
                (GetCpuSeconds(CLOCK_THREAD_CPUTIME_ID) - thread_start) / count * 1e6,
                (GetCpuSeconds(CLOCK_PROCESS_CPUTIME_ID) - process_start) / count * 1e6);
+    fmt::print("max_tick_cpu_us={:.0f} ", max_tick_cpu_seconds_ * 1e6);
     std::ranges::sort(latencies_);
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);
@@ -161,8 +162,11 @@ class Benchmark {
   Task<> MeasureStalls() {
     while (true) {
       const TimePoint deadline = loop_.GetTime() + 5ms;
+      const double cpu_start = GetCpuSeconds(CLOCK_THREAD_CPUTIME_ID);
       co_await loop_.SleepUntil(deadline);
       max_stall_ = std::max(max_stall_, loop_.GetTime() - deadline);
+      max_tick_cpu_seconds_ =
+          std::max(max_tick_cpu_seconds_, GetCpuSeconds(CLOCK_THREAD_CPUTIME_ID) - cpu_start);
     }
   }
 
@@ -176,6 +180,7 @@ class Benchmark {
   std::deque<std::string> unsettled_keys_;
   std::vector<float> latencies_;
   Duration max_stall_{};
+  double max_tick_cpu_seconds_ = 0;  // Between two ticks of the timer. Preemption does not count.
 };
 
 [[noreturn]] void ExitOnError(const Error& error) {

@@ -253,7 +253,7 @@ void Compactor::CloseColdSegment(SegmentNumber number) {
 
 Waiter Compactor::Pace(TimePoint step_start) {
   const bool is_urgent = space_.IsTight() || core_.IsIdle();
-  return core_.scheduler.Sleep(is_urgent ? Duration::zero() : core_.scheduler.GetTime() - step_start);
+  return core_.scheduler.Sleep(is_urgent ? Duration::zero() : (core_.scheduler.GetTime() - step_start) / 4);
 }
 
 }  // namespace mendfs

@@ -5,7 +5,7 @@
 namespace mendfs {
 namespace {
 
-constexpr uint64_t kMaxWindowBytes = uint64_t{1} << 20U;
+constexpr uint64_t kMaxWindowBytes = uint64_t{4} << 20U;
 
 tl::unexpected<Error> MakeTruncationError(const BlobLocation& location) {
   return MakeError(EUCLEAN, "segment {} ends within the blob at offset {}", location.segment,
@@ -42,8 +42,12 @@ uint64_t SegmentReader::GetWindowBytes() const {
   return std::min(kMaxWindowBytes, superblock_.segment_bytes);
 }
 
+bool SegmentReader::IsInWindow(uint64_t offset, uint64_t length) const {
+  return offset >= window_offset_ && offset + length <= window_offset_ + window_.size();
+}
+
 Result<std::string_view> SegmentReader::ReadBytes(uint64_t offset, uint64_t length) {
-  if (offset < window_offset_ || offset + length > window_offset_ + window_.size()) {
+  if (!IsInWindow(offset, length)) {
     window_ = {};
     window_offset_ = RoundDownToBlock(offset);
     const uint64_t needed_bytes = RoundUpToBlock(offset + length) - window_offset_;
@@ -78,9 +82,14 @@ Result<> SegmentReader::VerifyBlob(const StoredBlob& blob, char* output) {
 
 Result<SegmentReader::BlobPage> SegmentReader::ListBlobs(uint64_t offset, uint64_t end) {
   BlobPage page{.next_offset = offset};
-  // Stops short of the window's end, so that the blobs of small batches are still in the window afterwards.
-  while (page.next_offset < std::min(end, offset + GetWindowBytes() / 2)) {
+  // Only the first batch moves the window, so that the listed blobs are still in it afterwards.
+  while (page.next_offset < end &&
+         (page.next_offset == offset || IsInWindow(page.next_offset, kBlockBytes))) {
     ASSIGN_OR_RETURN(const BatchHeader header, ReadHeader(page.next_offset));
+    if (!IsInWindow(page.next_offset, header.GetBatchSize())) {
+      if (page.next_offset != offset) break;
+      RETURN_IF_ERROR(ReadBytes(offset, std::min(header.GetBatchSize(), GetWindowBytes())));
+    }
     ASSIGN_OR_RETURN(const std::string_view bytes, ReadRecords(page.next_offset, header));
     ASSIGN_OR_RETURN(const std::vector<LogRecord> records, ParseRecords(bytes));
     // A batch without blobs can still record that compaction moved blobs to another segment.

@@ -53,6 +53,7 @@ class SegmentReader {
 
  private:
   uint64_t GetWindowBytes() const;
+  bool IsInWindow(uint64_t offset, uint64_t length) const;
 
   Volume& volume_;
   Superblock superblock_;
