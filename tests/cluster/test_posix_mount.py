@@ -34,7 +34,8 @@ def run_mount(cluster, mount_point, options):
 @pytest.mark.sanitized
 def test_termination_with_open_handles_exits_cleanly(cluster, mount_point):
     with run_mount(cluster, mount_point, "rw"):
-        descriptors = [os.open(mount_point, os.O_RDONLY), os.open(mount_point / "file", os.O_CREAT | os.O_RDWR)]
+        descriptors = [os.open(mount_point, os.O_RDONLY),
+                       os.open(mount_point / "file", os.O_CREAT | os.O_RDWR)]
         os.write(descriptors[1], b"content")
     for descriptor in descriptors:
         os.close(descriptor)
