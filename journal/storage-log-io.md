@@ -46,12 +46,17 @@ The buffered figure is probably inflated by the first touch of guest memory, whi
 ## Choice
 
 - Direct I/O. Zeros are written ahead only while the average batch is at most 16 KiB, so large blobs are written once.
-- A batch of up to 128 KiB in allocated space is submitted from the event loop with `RWF_DSYNC`. After one such write
-  takes over 1.5 ms, the thread is used for 250 ms. With that backoff, at a load average of 80, the medians were 1,453,
-  1,661 and 2,457 µs against 1,695, 1,732 and 1,896 µs for the thread alone.
+- A batch of up to 128 KiB in allocated space is submitted from the event loop with `RWF_DSYNC`. While the moving
+  average of such writes exceeds 1 ms, the thread is used for 250 ms at a time. (Backing off after any one write of 1.5 ms
+  removed the loss at a load average of 80, but sent 85% of the batches to the thread at 45.)
+- In the whole store (`store_benchmark blob --concurrency 1 --size 256`, load average 37, alternating runs), the median
+  was 213, 220 and 222 µs against 227, 230 and 368 µs for the thread alone. Process CPU per batch was 49, 55 and 81 µs
+  against 104, 107 and 126 µs, but the event loop's own share rose from 32–37 to 40–50 µs. The gain in latency is far
+  below that of the idle machine above; the store itself has not been compared on an idle machine.
 - The submission uses Linux AIO, not io_uring. Both reach the same direct I/O code, but `strace` shows the flags of
   `io_submit`, and default container profiles allow it.
-- Larger batches go to the writer thread, and the next one is encoded on another thread meanwhile.
+- Larger batches go to the writer thread, and the next one is encoded on another thread meanwhile. With 1 MiB blobs
+  the store wrote 739 MB/s at 0.46 ms of CPU per blob, when `fio` got 715 MB/s from the same shared disk (one run each).
 - One batch is in flight at a time. That makes a valid header proof that all earlier batches were synced, which is how
   recovery tells corruption from a torn write.
 - Foreground reads use the page cache. Replay, scrub and compaction bypass it.

@@ -20,6 +20,11 @@ Cold segments, with a threshold that depends on the situation (docs/disk-format.
 share of a new segment of 4 KiB frames, so the peak publish rate pays for no compaction. The price is up to 4 times the
 live bytes on a disk that is never idle and has plenty of room.
 
+The first compactor read windows of 1 MiB, most of them two or three times, and slept as long as it worked. It fell
+behind: 3 million publishes of 256 bytes left 8,496 MiB. With windows of 4 MiB read once and a quarter of the sleep
+(changed together), 1 million left 553 MiB of about 3,400 written. 800,000 publishes of 4 KiB that each unlink an older
+frame, keeping 20,000, ended at 251 MiB.
+
 The compactor finds a segment's blobs from the segment's own records, so the index needs no reverse mapping. If those are
 corrupt or the file is missing, it scans the blob table. That one path also repairs rot in the log.
 

@@ -8,7 +8,7 @@
 namespace mendfs {
 namespace {
 
-constexpr Duration kSlowWriteDuration = 1500us;
+constexpr Duration kMaxAverageDuration = 1ms;
 constexpr Duration kBackoffDuration = 250ms;
 
 }  // namespace
@@ -46,8 +46,9 @@ Task<Result<>> AsyncWriter::WriteDurably(const File& file, uint64_t offset, Buff
   }
   bytes_ = bytes;
   co_await completed_.Wait();
-  if (const TimePoint now = loop_.GetTime(); now - start > kSlowWriteDuration)
-    backoff_end_ = now + kBackoffDuration;
+  const TimePoint now = loop_.GetTime();
+  average_duration_ = (7 * average_duration_ + std::min(now - start, 4 * kMaxAverageDuration)) / 8;
+  if (average_duration_ > kMaxAverageDuration) backoff_end_ = now + kBackoffDuration;
   if (std::cmp_equal(result_, bytes.GetSize())) co_return {};
   co_return MakeFileError("write and sync", file.GetPath(), result_ < 0 ? static_cast<int>(-result_) : EIO);
 }

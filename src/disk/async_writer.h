@@ -23,8 +23,8 @@ class AsyncWriter {
   AsyncWriter& operator=(const AsyncWriter&) = delete;
   ~AsyncWriter();
 
-  // False for a while after a slow write. The kernel syncs on a worker that is bound to one CPU, and that
-  // waits for milliseconds if the CPU is busy. A thread can move to another CPU.
+  // False for a while after several slow writes. The kernel syncs on a worker that is bound to one CPU, and
+  // that waits for milliseconds if the CPU is busy. A thread can move to another CPU.
   bool IsFast() const { return loop_.GetTime() >= backoff_end_; }
 
   // Writes with RWF_DSYNC, which has the effect of fdatasync on the range. Blocks unless `file` uses direct
@@ -35,6 +35,7 @@ class AsyncWriter {
   void HandleCompletion();
 
   EventLoop& loop_;
+  Duration average_duration_{};
   TimePoint backoff_end_;
   io_context_t context_ = nullptr;
   int event_descriptor_ = -1;
