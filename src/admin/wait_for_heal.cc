@@ -41,7 +41,9 @@ Task<Result<>> PassBarriers(ReplicaSet& set) {
   co_return MakeResult(last_epoch == first_epoch ? 0 : EAGAIN);
 }
 
-Task<Result<>> WaitForSet(ReplicaSet& set) {
+}  // namespace
+
+Task<Result<>> WaitForSetHeal(ReplicaSet& set) {
   while (true) {
     Result<> result = co_await PassBarriers(set);
     if (!HasErrorCode(result, EAGAIN)) co_return result;
@@ -49,12 +51,10 @@ Task<Result<>> WaitForSet(ReplicaSet& set) {
   }
 }
 
-}  // namespace
-
 Task<Result<>> WaitForHeal(Session& session) {
   TaskGroup sets(session.scheduler);
   for (size_t index = 0; index < session.cluster.GetSetCount(); ++index)
-    sets.Spawn(WaitForSet(session.cluster.GetSet(index)));
+    sets.Spawn(WaitForSetHeal(session.cluster.GetSet(index)));
   co_return co_await sets.Join();
 }
 

@@ -1,11 +1,10 @@
 find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(mendfs ${sources})
 target_compile_definitions(mendfs PRIVATE MENDFS_VERSION="${PROJECT_VERSION}")
-target_link_libraries(mendfs PRIVATE mendfs_admin mendfs_bench mendfs_config mendfs_disk mendfs_fuse mendfs_runtime
-                                     mendfs_server CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(mendfs PRIVATE mendfs_admin mendfs_bench mendfs_config mendfs_disk mendfs_fuse mendfs_monitor mendfs_runtime
+                                     mendfs_server CLI11::CLI11)
 
 # The sanitizers replace malloc themselves.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")

@@ -1,4 +1,4 @@
-// A connection to a cluster with the admin key, on an event loop of its own.
+// A connection to a cluster on an event loop of its own, by default with the admin key.
 #pragma once
 
 #include <filesystem>
@@ -13,7 +13,8 @@
 namespace mendfs {
 
 struct AdminClient {
-  static Result<std::unique_ptr<AdminClient>> Connect(const std::filesystem::path& config_path);
+  static Result<std::unique_ptr<AdminClient>> Connect(const std::filesystem::path& config_path,
+                                                      Role role = Role::kAdmin);
 
   AdminClient(Config config, NetworkOptions options)
       : config(std::move(config)),
@@ -25,5 +26,8 @@ struct AdminClient {
   TcpNetwork network;
   Session session;
 };
+
+// Makes RunUntilStopped return after `timeout`.
+Task<> StopAfter(EventLoop& loop, Duration timeout);
 
 }  // namespace mendfs

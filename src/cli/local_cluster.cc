@@ -8,8 +8,9 @@
 #include <future>
 #include <thread>
 
+#include "admin/heal_summary.h"
+#include "cli/admin_client.h"
 #include "cli/formatting.h"
-#include "cli/heal_summary.h"
 #include "cli/host.h"
 
 namespace mendfs {
@@ -184,7 +185,8 @@ LocalCluster::Service LocalCluster::DescribeMount(size_t mount_index) const {
 Result<> LocalCluster::WaitForVoters(TimePoint deadline) const {
   ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(GetConfigPath(directory_)));
   while (true) {
-    ASSIGN_OR_RETURN(const HealSummary summary, client->loop.RunUntilComplete(FetchHealSummary(*client)));
+    ASSIGN_OR_RETURN(const HealSummary summary,
+                     client->loop.RunUntilComplete(FetchHealSummary(client->session)));
     if (summary.IsHealthy()) return {};
     for (size_t index = 0; index < config_.servers.size(); ++index) {
       if (const ManagedProcess process = GetServerProcess(index); !process.FindProcessId()) {

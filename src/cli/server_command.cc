@@ -1,8 +1,9 @@
-// mendfs server, mendfs server adopt.
+// mendfs server.
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
 #include "cli/server_selection.h"
+#include "cli/server_subcommands.h"
 #include "disk/posix_disk.h"
 #include "runtime/event_loop.h"
 #include "runtime/tcp_network.h"
@@ -33,24 +34,6 @@ Result<> RunServer(const ServerArguments& arguments) {
   return {};
 }
 
-Result<> AdoptDirectory(const ServerSelection& selection) {
-  ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(selection));
-  const auto no_replica = MakeError(ENOENT, "{} holds no replica", server.directory.string());
-  if (!exists(server.directory) || is_empty(server.directory)) return no_replica;
-
-  StoreOptions options = server.config.store;
-  options.adopts_copy = true;
-  options.scrub_bytes_per_second = 0;
-  const StoreCallbacks callbacks{.handle_lost_blob = [](std::string_view) {},
-                                 .handle_failure = [](const Error&) {}};
-  EventLoop loop;
-  PosixDisk disk(loop, server.directory);
-  ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(loop, disk, options, callbacks)));
-  if (store->GetRowCount(Table::kMetadata) == 0) return no_replica;
-  fmt::print("Adopted {} as server {}.\n", server.directory.string(), selection.server_index);
-  return {};
-}
-
 void AddServerCommand(CLI::App& app) {
   const auto arguments = std::make_shared<ServerArguments>();
   CLI::App& server = *app.add_subcommand("server", "Run one storage server until SIGTERM or SIGINT");
@@ -61,12 +44,8 @@ void AddServerCommand(CLI::App& app) {
       ->type_name("HOST:PORT");
   SetAction(server, [arguments] { return RunServer(*arguments); });
 
-  CLI::App& adopt = *server.add_subcommand("adopt", "Declare a moved or copied directory the original");
-  adopt.footer(
-      "Only for a directory that was copied after its server stopped for the last time. Adopting an older\n"
-      "copy can lose acknowledged writes; start a server on it without this command and it is rebuilt.");
-  AddServerSelectionOptions(adopt, arguments->selection);
-  SetAction(adopt, [arguments] { return AdoptDirectory(arguments->selection); });
+  AddDirectorySubcommands(server);
+  AddMembershipSubcommands(server);
 
   for (CLI::App* subcommand : server.get_subcommands({})) {
     if (subcommand != &run_options) run_options.excludes(subcommand);

@@ -7,7 +7,6 @@ namespace {
 
 // A serial number is: block count of the allocator (25 bits), allocator (8 bits), index in the block (14
 // bits).
-constexpr uint64_t kAllocatorCount = 1U << 8U;
 constexpr uint64_t kBlockSize = 1U << 14U;
 constexpr uint64_t kMaxBlockCount = (1U << 25U) - 1;
 

@@ -15,6 +15,12 @@ inline constexpr uint32_t kSlotCount = 16384;
 
 using Slot = uint16_t;
 
+// The other two servers of the set.
+inline std::array<size_t, 2> GetPeerServerIndexes(size_t server_index) {
+  const size_t first_index = server_index - server_index % kReplicaCount;
+  return {first_index + (server_index + 1) % kReplicaCount, first_index + (server_index + 2) % kReplicaCount};
+}
+
 // Servers 3k..3k+2 form set k. The set count is fixed when the cluster is formatted.
 struct ClusterMap {
   std::string cluster_id;

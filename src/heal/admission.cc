@@ -40,14 +40,19 @@ Task<> CopyDisputedKey(HealContext& context, Key key) {
 }
 
 // Copies the keys from `begin` up to the end of the shorter page. Returns where to continue.
-Task<std::optional<Key>> CopyPage(HealContext& context, Key begin) {
+Task<std::optional<Key>> CopyPage(HealContext& context, Key begin, std::optional<size_t> survivor_index) {
   Replica& replica = context.replica;
   const std::array<size_t, 2> peer_indexes = replica.identity.GetPeerIndexes();
   std::array<ScanReply, 2> pages;
   TaskGroup steps(context.scheduler);
-  for (size_t rank = 0; rank < pages.size(); ++rank) {
-    steps.Spawn(ScanPeer(context, peer_indexes[IsEnabled(SafetyRule::kLearnerCopiesBothPeers) ? rank : 0],
-                         begin, pages[rank]));
+  if (survivor_index) {
+    co_await ScanPeer(context, *survivor_index, begin, pages[0]);
+    pages[1] = pages[0];
+  } else {
+    for (size_t rank = 0; rank < pages.size(); ++rank) {
+      steps.Spawn(ScanPeer(context, peer_indexes[IsEnabled(SafetyRule::kLearnerCopiesBothPeers) ? rank : 0],
+                           begin, pages[rank]));
+    }
   }
   co_await steps.WaitUntilBelow(1);
   context.ObservePeerClocks();
@@ -78,16 +83,31 @@ Task<std::optional<Key>> CopyPage(HealContext& context, Key begin) {
   co_return next_key;
 }
 
+// Returns the index of the sole survivor if this replica copies it, and otherwise once both peers vote.
+Task<std::optional<size_t>> WaitForSources(const Identity& identity, PeerMonitor& monitor) {
+  const auto [next_index, previous_index] = identity.GetPeerIndexes();
+  const auto is_voting = [&](size_t index) {
+    const std::optional<PeerHeader>& header = monitor.GetHeader(index);
+    return header && header->state == ReplicaState::kVoting;
+  };
+  while (!is_voting(next_index) || !is_voting(previous_index)) {
+    if (is_voting(previous_index) && monitor.GetHeader(previous_index)->is_sole_survivor)
+      co_return previous_index;
+    co_await monitor.WaitForHeader();
+  }
+  co_return std::nullopt;
+}
+
 Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
   Replica& replica = context.replica;
   Identity& identity = replica.identity;
   spdlog::info("rebuilding from both peers; this server does not vote until it has their registers");
-  co_await monitor.WaitForPeers(
-      2, [](const PeerHeader& header) { return header.state == ReplicaState::kVoting; });
+  const std::optional<size_t> survivor_index = co_await WaitForSources(identity, monitor);
   identity.ChooseGeneration();
   // In the new epoch the peers refuse old ballots, and drop no tombstone until this replica votes.
   Clock horizon = 0;
-  co_await monitor.WaitForPeers(2, [&](const PeerHeader& header) {
+  co_await monitor.WaitForPeers(survivor_index ? 1 : 2, [&](const PeerHeader& header) {
+    if (survivor_index && header.server_index % kReplicaCount != survivor_index) return false;
     horizon = std::max(horizon, header.horizon);
     return header.membership.members[identity.GetReplicaIndex()].generation ==
            identity.GetMetadata().generation;
@@ -95,7 +115,7 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
   identity.RaiseHorizon(horizon);
   LogPosition previous_page_position = 0;
   for (std::optional<Key> begin = Key(); begin;) {
-    begin = co_await CopyPage(context, *begin);
+    begin = co_await CopyPage(context, *begin, survivor_index);
     co_await replica.store.WaitUntilDurable(
         std::exchange(previous_page_position, replica.store.GetPosition()));
   }
@@ -109,8 +129,9 @@ Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor) {
   if (replica.identity.GetMetadata().is_learner) co_await CopyRegisters(context, monitor);
   // The leases that an earlier boot or incarnation granted must expire first.
   co_await context.scheduler.Sleep(replica.timing.lease_duration);
-  co_await monitor.WaitForPeers(
-      1, [](const PeerHeader& header) { return header.state <= ReplicaState::kVoting; });
+  co_await monitor.WaitForPeers(replica.identity.IsSoleSurvivor() ? 0 : 1, [](const PeerHeader& header) {
+    return header.state <= ReplicaState::kVoting;
+  });
   replica.identity.StartVoting();
   spdlog::info("voting in epoch {}", replica.identity.GetEpoch());
 }

@@ -26,6 +26,7 @@ enum class KeyKind : uint8_t {
 
 inline constexpr uint32_t kDefaultShardCount = 16;
 inline constexpr uint32_t kMaxShardCount = 128;
+inline constexpr uint64_t kAllocatorCount = 256;  // One in each of the first slots.
 
 // A file id is: serial number (47 bits), log2 of the shard count (3 bits), slot of the inode (14 bits).
 inline constexpr FileId kRootId = FileId{4} << 14U;

@@ -12,6 +12,7 @@
 #include "base/buffer.h"
 #include "cluster/membership.h"
 #include "protocol/keys.h"
+#include "protocol/latency_histogram.h"
 #include "protocol/value.h"
 
 namespace mendfs {
@@ -159,6 +160,9 @@ struct ReplicaCounters {
   uint64_t healed_blob_count = 0;
   uint64_t healed_bytes = 0;
   uint64_t skipped_range_count = 0;  // Ranges that a healer skipped because another one had locked them.
+  // From the arrival of a request to its reply, with the waits for the disk and for leases.
+  LatencyHistogram read_latency;
+  LatencyHistogram accept_latency;
 };
 
 struct ServerStatus {
@@ -197,6 +201,7 @@ struct PeerHeader {
   uint64_t position = 0;       // The durable log position.
   Clock clock = 0;
   Clock horizon = 0;
+  bool is_sole_survivor = false;  // See Identity::IsSoleSurvivor.
 };
 
 struct HelloReply {

@@ -128,7 +128,8 @@ PeerHeader Identity::MakeHeader() {
           .boot_position = boot_position_,
           .position = store_.GetPosition(),
           .clock = clock_.Tick(),
-          .horizon = metadata_.horizon};
+          .horizon = metadata_.horizon,
+          .is_sole_survivor = IsSoleSurvivor()};
 }
 
 bool Identity::IsFromPeer(const PeerHeader& header) const {

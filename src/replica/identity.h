@@ -36,6 +36,8 @@ struct ReplicaMetadata {
   Clock ceiling = 0;  // At or above every ballot that the replica has promised.
   Clock horizon = 0;  // Above the history of every tombstone that the replica has dropped.
   std::array<PeerPosition, kReplicaCount> peer_positions;
+  // The generation that `server recover` gave to the peer that is rebuilt last.
+  std::optional<uint32_t> recovery_generation;
 };
 
 // Returns the metadata of a new learner if the store is empty. Fails if it belongs to another server.
@@ -80,6 +82,11 @@ class Identity {
   bool IsFellowVoter(const PeerHeader& header) const;
   // Both peers have been seen voting in the current epoch, so no rebuild is copying this replica.
   bool AreAllVoting() const;
+  // An operator declared both peers lost, and the second one has not begun its rebuild. Every quorum since
+  // has included this replica, so the first one may copy it alone.
+  bool IsSoleSurvivor() const {
+    return metadata_.recovery_generation == metadata_.membership.members[GetPeerIndexes()[1]].generation;
+  }
   // Makes the peer positions durable together with the changes that rely on them.
   void Save();
 

@@ -82,7 +82,14 @@ template <typename RequestType>
 Task<> Server::Serve(Caller caller, RequestType request) {
   const Identity& identity = replica_.identity;
   const Epoch epoch = identity.GetEpoch();
+  const TimePoint start_time = replica_.scheduler.GetTime();
   Outcome<typename RequestType::Reply> outcome = co_await Handle(caller, request);
+  if constexpr (std::is_same_v<RequestType, AcceptRequest>) {
+    replica_.counters.accept_latency.Record(replica_.scheduler.GetTime() - start_time);
+  } else if constexpr (std::is_same_v<RequestType, ReadRequest> ||
+                       std::is_same_v<RequestType, ReadBlobsRequest>) {
+    replica_.counters.read_latency.Record(replica_.scheduler.GetTime() - start_time);
+  }
   // The header of a vote must name the epoch in which the vote was cast.
   if (kNeedsVotingReplica<RequestType> && (!identity.IsVoting() || identity.GetEpoch() != epoch)) {
     outcome = tl::unexpected(Status::kWrongEpoch);

@@ -1,0 +1,130 @@
+// mendfs server adopt, mendfs server recover.
+#include "admin/heal_summary.h"
+#include "cli/admin_client.h"
+#include "cli/server_selection.h"
+#include "cli/server_subcommands.h"
+#include "cli/terminal.h"
+#include "disk/posix_disk.h"
+#include "replica/audit_table.h"
+#include "server/offline_changes.h"
+
+namespace mendfs {
+namespace {
+
+struct RecoverArguments {
+  ServerSelection selection;
+  bool accepts_data_loss = false;
+};
+
+// Opens the replica of a stopped server, applies `change`, and waits until that is durable.
+Result<> ChangeStore(const SelectedServer& server, bool adopts_copy,
+                     const std::function<Result<>(Store&)>& change) {
+  const auto no_replica = MakeError(ENOENT, "{} holds no replica", server.directory.string());
+  if (!exists(server.directory) || is_empty(server.directory)) return no_replica;
+
+  StoreOptions options = server.config.store;
+  options.adopts_copy = adopts_copy;
+  options.scrub_bytes_per_second = 0;
+  EventLoop loop;
+  Error failure;
+  const auto handle_failure = [&](const Error& error) {
+    failure = error;
+    loop.Stop();
+  };
+  PosixDisk disk(loop, server.directory);
+  ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(
+                                         loop, disk, options, {[](std::string_view) {}, handle_failure})));
+  if (store->GetRowCount(Table::kMetadata) == 0) return no_replica;
+  RETURN_IF_ERROR(change(*store));
+  if (!loop.RunUntilStopped(store->WaitUntilDurable(store->GetPosition()))) return tl::unexpected(failure);
+  return {};
+}
+
+Result<> AdoptDirectory(const ServerSelection& selection) {
+  ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(selection));
+  RETURN_IF_ERROR(server.config.MakeNetworkOptions(Role::kAdmin));
+  RETURN_IF_ERROR(ChangeStore(server, /*adopts_copy=*/true, [&](Store& store) {
+    return ForgetStoredAddresses(store, server.node_options);
+  }));
+  fmt::print("Adopted {} as server {}.\n", server.directory.string(), selection.server_index);
+  return {};
+}
+
+Result<> CheckPeersAreLost(const ServerSelection& selection) {
+  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(selection.config_path));
+  ASSIGN_OR_RETURN(const HealSummary summary,
+                   client->loop.RunUntilComplete(FetchHealSummary(client->session)));
+  for (const size_t index : GetPeerServerIndexes(selection.server_index)) {
+    const Result<ServerStatus>& status = summary.servers[index].status;
+    if (!status || status->state > ReplicaState::kVoting) continue;
+    return MakeError(EBUSY, "server {} has a usable replica, so the set needs no recovery; start server {}",
+                     index, selection.server_index);
+  }
+  if (summary.servers[selection.server_index].status) {
+    return MakeError(EBUSY, "server {} is running; stop it first", selection.server_index);
+  }
+  return {};
+}
+
+void DescribeLoss(Store& store, size_t server_index) {
+  const auto [first_peer, second_peer] = GetPeerServerIndexes(server_index);
+  fmt::print(
+      "Server {0} holds {3} records and {4} of file data.\n"
+      "Recovery from it loses:\n"
+      "  - every change that only servers {1} and {2} acknowledged: all that server {0} had not caught up on "
+      "after\n"
+      "    an absence, and possibly the last second before the failure. No record of these changes is left.\n"
+      "  - data of at most {5} files ({6}) that it had not finished copying. Reads of that data fail with "
+      "EIO.\n",
+      server_index, first_peer, second_peer, store.GetRowCount(Table::kRecords),
+      FormatBytes(store.GetStatistics().blob_bytes), store.GetRowCount(Table::kAudits),
+      FormatBytes(store.GetCounter(kAuditBytesCounter)));
+}
+
+Result<> RecoverSet(const RecoverArguments& arguments) {
+  ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(arguments.selection));
+  const size_t index = arguments.selection.server_index;
+  RETURN_IF_ERROR(CheckPeersAreLost(arguments.selection));
+  RETURN_IF_ERROR(ChangeStore(server, /*adopts_copy=*/false, [&](Store& store) -> Result<> {
+    DescribeLoss(store, index);
+    if (!arguments.accepts_data_loss)
+      return MakeError(ECANCELED, "nothing was changed; add --accept-data-loss to proceed");
+    return DeclareSoleSurvivor(store, server.node_options);
+  }));
+  const auto [first_peer, second_peer] = GetPeerServerIndexes(index);
+  fmt::print(
+      "\nServer {0} is now the only replica of set {3}. Next:\n"
+      "  1. Start server {0}.\n"
+      "  2. Start server {1} on an empty directory. The set serves again once it votes.\n"
+      "  3. Start server {2} on an empty directory.\n"
+      "  4. When `mendfs status` shows all three voting, run `mendfs fsck`, and remount the clients.\n"
+      "Never start a server on an old directory of server {1} or {2}.\n",
+      index, first_peer, second_peer, index / kReplicaCount);
+  return {};
+}
+
+}  // namespace
+
+void AddDirectorySubcommands(CLI::App& server) {
+  const auto selection = std::make_shared<ServerSelection>();
+  CLI::App& adopt = *server.add_subcommand("adopt", "Declare a moved or copied directory the original");
+  adopt.footer(
+      "Only for a directory that was copied after its server stopped for the last time. Adopting an older\n"
+      "copy can lose acknowledged writes; start a server on it without this command and it is rebuilt.\n"
+      "The addresses in the configuration replace those that `server replace` stored in the directory.");
+  AddServerSelectionOptions(adopt, *selection);
+  SetAction(adopt, [selection] { return AdoptDirectory(*selection); });
+
+  const auto arguments = std::make_shared<RecoverArguments>();
+  CLI::App& recover =
+      *server.add_subcommand("recover", "Rebuild a set that has lost two disks from its one survivor");
+  recover.footer(
+      "Run it on the survivor's machine, with its server stopped, and only if both other disks are lost for\n"
+      "good. Without --accept-data-loss it describes what may be lost and changes nothing.");
+  AddServerSelectionOptions(recover, arguments->selection);
+  recover.add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                   "Give up every change that the survivor lacks");
+  SetAction(recover, [arguments] { return RecoverSet(*arguments); });
+}
+
+}  // namespace mendfs

@@ -1,0 +1,20 @@
+// The JSON forms of `heal status` and `status`. docs/monitoring.md describes the fields.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "admin/heal_summary.h"
+#include "config/config.h"
+
+namespace mendfs {
+
+using Report = nlohmann::ordered_json;
+
+Report MakeHealReport(const HealSummary& summary);
+// A superset of the heal report.
+Report MakeStatusReport(const Config& config, const HealSummary& summary);
+// One line. Replaces invalid UTF-8.
+std::string SerializeReport(const Report& report);
+
+}  // namespace mendfs
