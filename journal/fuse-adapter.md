@@ -11,8 +11,8 @@ coroutine, and the coroutine replies. The threaded form was not built. The node 
 node table and FORGET needs no handler.
 
 One frame (create, write, fsync, close, rename, two directories deep) takes 13 requests, counted with
-`-o debug`: 9 LOOKUP, CREATE, WRITE, RELEASE, RENAME. FSYNC is sent once for each mount, and FLUSH and
-GETXATTR never.
+`-o debug`: 9 LOOKUP, CREATE, WRITE, RELEASE, RENAME. FSYNC is sent once for each mount. With `O_WRONLY | O_EXCL`, FLUSH and
+GETXATTR are not sent.
 
 ## Features that libfuse 3.14 cannot request
 

@@ -37,8 +37,9 @@ def test_termination_with_open_handles_exits_cleanly(cluster, mount_point):
         descriptors = [os.open(mount_point, os.O_RDONLY),
                        os.open(mount_point / "file", os.O_CREAT | os.O_RDWR)]
         os.write(descriptors[1], b"content")
-    for descriptor in descriptors:
-        os.close(descriptor)
+    os.close(descriptors[0])
+    with expect_errno(errno.ENOTCONN):  # The FLUSH request that releases locks has no receiver.
+        os.close(descriptors[1])
     assert (cluster.mounts[0] / "file").read_bytes() == b"content"
 
 
