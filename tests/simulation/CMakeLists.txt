@@ -7,3 +7,25 @@ target_link_libraries(mendfs_simulation PUBLIC mendfs_admin mendfs_support)
 
 add_executable(simulator simulator_main.cc)
 target_link_libraries(simulator PRIVATE CLI11::CLI11 mendfs_simulation Threads::Threads)
+
+# Usage: add_simulation_test(NAME ARGUMENT...)
+function(add_simulation_test name)
+  add_test(NAME simulation.${name} COMMAND simulator --threads 4 ${ARGN})
+  set_tests_properties(simulation.${name} PROPERTIES PROCESSORS 4 TIMEOUT 1800)
+endfunction()
+
+add_simulation_test(regression_seeds --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  add_simulation_test(seeds --count 300)
+  return()
+endif()
+add_simulation_test(seeds --count 5000)
+
+# Without any one safety rule, some seed must fail. The search stops at the first.
+file(STRINGS ${PROJECT_SOURCE_DIR}/src/base/test_hooks.h rules REGEX "^  k[A-Za-z]+,$")
+list(TRANSFORM rules REPLACE "^  k([A-Za-z]+),$" "\\1")
+foreach(rule ${rules})
+  add_simulation_test(detects_removal_of_${rule} --disable ${rule} --faults unrestricted --count 100000
+                      --max-failures 1)
+  set_tests_properties(simulation.detects_removal_of_${rule} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed")
+endforeach()

@@ -4,6 +4,8 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <ranges>
+#include <span>
 #include <string_view>
 
 namespace mendfs {
@@ -34,6 +36,11 @@ bool FileModel::Apply(const Step& step, State& state) {
     case OperationType::kTruncate:
       state.bytes.resize(operation.offset);
       return true;
+    case OperationType::kPunchHole: {
+      const size_t offset = std::min(operation.offset, state.bytes.size());
+      std::ranges::fill(std::span(state.bytes).subspan(offset) | std::views::take(operation.length), 0);
+      return true;
+    }
     case OperationType::kAppend:
       if (operation.error_code == 0 && operation.offset != state.bytes.size()) return false;
       state.bytes += operation.bytes;

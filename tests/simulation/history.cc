@@ -10,8 +10,8 @@ namespace mendfs {
 namespace {
 
 constexpr std::array<std::string_view, kOperationTypeCount> kOperationNames = {
-    "create",       "mkdir", "publish", "link",  "unlink",   "rmdir", "rename", "lookup",
-    "lookup_entry", "list",  "getattr", "chmod", "truncate", "read",  "write",  "append"};
+    "create", "mkdir",   "publish", "link",     "unlink", "rmdir", "rename", "lookup", "lookup_entry",
+    "list",   "getattr", "chmod",   "truncate", "punch",  "read",  "write",  "append"};
 
 std::string FormatLocation(const Location& location) {
   return fmt::format("{:x}/{}", location.directory_id, location.name);
@@ -46,6 +46,7 @@ std::string FormatArguments(const Operation& operation) {
       return fmt::format("{:x} {:o}", operation.file_id, operation.permissions);
     case OperationType::kTruncate:
       return fmt::format("{:x} {}", operation.file_id, operation.offset);
+    case OperationType::kPunchHole:
     case OperationType::kRead:
       return fmt::format("{:x} at {} length {}", operation.file_id, operation.offset, operation.length);
     case OperationType::kWrite:

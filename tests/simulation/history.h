@@ -29,11 +29,12 @@ enum class OperationType : uint8_t {
   kGetAttributes,
   kSetPermissions,
   kTruncate,
+  kPunchHole,
   kRead,
   kWrite,
   kAppend,
 };
-inline constexpr size_t kOperationTypeCount = 16;
+inline constexpr size_t kOperationTypeCount = 17;
 
 // The position of a call or a return in the true order of events.
 using EventIndex = uint64_t;

@@ -85,6 +85,9 @@ Task<Result<>> ExecuteByFileId(Session& session, Operation& operation) {
     case kTruncate:
       co_return StoreValue(co_await SetAttributes(session, root, file_id, {.size = operation.offset}),
                            operation.attributes);
+    case kPunchHole:
+      co_return co_await Allocate(session, root, file_id, operation.offset, operation.length,
+                                  {.keeps_size = true, .makes_hole = true});
     case kRead: {
       CO_ASSIGN_OR_RETURN(const Buffer bytes,
                           co_await Read(session, file_id, operation.offset, operation.length));

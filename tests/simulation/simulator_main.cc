@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstdio>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <string>
@@ -50,6 +51,7 @@ struct SearchOptions {
   unsigned thread_count = std::thread::hardware_concurrency();
   uint64_t max_failure_count = 10;
   bool prints_counts = false;
+  std::string seed_file_path;
   RunOptions run;
 };
 
@@ -64,7 +66,12 @@ void ReportCrash(int signal_number) {
 
 class SeedSearch {
  public:
-  explicit SeedSearch(const SearchOptions& options) : options_(options) {}
+  explicit SeedSearch(const SearchOptions& options) : options_(options) {
+    std::ifstream file(options.seed_file_path);
+    for (std::string line; std::getline(file, line);) {
+      if (!line.empty() && line.front() != '#') listed_seeds_.push_back(std::stoull(line));
+    }
+  }
 
   // Returns the number of failed seeds.
   uint64_t Execute() {
@@ -85,9 +92,16 @@ class SeedSearch {
   void RunSeeds() {
     while (failure_count_ < options_.max_failure_count) {
       const uint64_t index = next_index_++;
-      if (index >= options_.seed_count) return;
-      running_seed = options_.first_seed + index;
-      AddReport(RunSeed(running_seed, options_.run));
+      RunOptions run_options = options_.run;
+      if (listed_seeds_.empty()) {
+        if (index >= options_.seed_count) return;
+        running_seed = options_.first_seed + index;
+      } else {
+        if (index >= listed_seeds_.size() * kFaultLevelsByName.size()) return;
+        running_seed = listed_seeds_[index / kFaultLevelsByName.size()];
+        run_options.fault_level = static_cast<FaultLevel>(index % kFaultLevelsByName.size());
+      }
+      AddReport(RunSeed(running_seed, run_options));
     }
   }
 
@@ -95,7 +109,7 @@ class SeedSearch {
     const std::scoped_lock lock(mutex_);
     ++finished_count_;
     for (const auto& [name, count] : report.event_counts) event_counts_[name] += count;
-    if (options_.seed_count == 1) fmt::print("trace hash {:016x}\n", report.trace_hash);
+    if (options_.run.is_tracing) fmt::print("trace hash {:016x}\n", report.trace_hash);
     if (report.verdict) return;
     // A disabled rule counts as detected only by a proven violation.
     if (options_.run.disabled_rule && HasErrorCode(report.verdict, E2BIG)) return;
@@ -104,6 +118,7 @@ class SeedSearch {
   }
 
   const SearchOptions& options_;
+  std::vector<uint64_t> listed_seeds_;
   std::atomic<uint64_t> next_index_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;
   std::mutex mutex_;  // Guards the members below.
@@ -119,6 +134,10 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Runs mendfs on simulated clocks, networks and disks. A seed replays a run exactly.");
   app.add_option("--seed", options.first_seed, "The first seed")->capture_default_str();
   CLI::Option* count = app.add_option("--count", options.seed_count, "The number of seeds");
+  app.add_option("--seeds-from", options.seed_file_path,
+                 "Run the seeds that start the lines of this file, at each fault level")
+      ->check(CLI::ExistingFile)
+      ->excludes(count);
   app.add_option("--threads", options.thread_count, "The number of threads")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many")->capture_default_str();
   app.add_flag("--trace", options.run.is_tracing, "Print every operation, message and fault")

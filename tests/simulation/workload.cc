@@ -4,12 +4,17 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <utility>
 
 namespace mendfs {
 namespace {
 
 using enum OperationType;
+
+// The orders of concurrent writes multiply in the linearizability search until a read decides them. The files
+// are read once the changes since the last such read, times the number of tasks, reach this cost.
+constexpr size_t kMaxUnreadChangeCost = 80;
 
 template <typename T>
 void AddBounded(std::deque<T>& values, T value, size_t size_limit) {
@@ -76,6 +81,11 @@ Task<> Workload::RunTask(Client& client) {
     const bool pauses = random_.DrawChance(options_.pause_probability);
     co_await client.process.host.Sleep(pauses ? random_.DrawDuration(10us, options_.max_pause) : 0us);
     co_await (this->*actions_[random_.DrawWeightedIndex(action_weights_)])(client);
+    if (unread_change_count_ * clients_.size() * options_.tasks_per_client < kMaxUnreadChangeCost) continue;
+    unread_change_count_ = 0;
+    for (const FileId file_id : std::set(files_.begin(), files_.end())) {
+      co_await Execute(client, {.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes});
+    }
   }
 }
 
@@ -110,6 +120,7 @@ void Workload::UpdateWorkingSets(const Operation& operation) {
     });
   }
   if (operation.error_code != 0) return;
+  if (IsByFileId(operation.type) && IsMutation(operation.type)) ++unread_change_count_;
   const size_t size_limit = options_.working_set_size;
   if (operation.type == kRename) {
     AddBounded(occupied_locations_, operation.destination, size_limit);
@@ -161,6 +172,7 @@ void Workload::DrawFileArguments(Operation& operation) {
   if (operation.type == kWrite || operation.type == kAppend) {
     operation.bytes = DrawBytes(options_.max_write_bytes);
   }
+  if (operation.type == kPunchHole) operation.length = random_.DrawBetween(1, options_.max_write_bytes);
   if (operation.type == kRead) {
     operation.length = random_.DrawChance(0.7) ? kMaxAtomicBytes : options_.max_write_bytes;
   }

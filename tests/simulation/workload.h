@@ -81,6 +81,7 @@ class Workload {
   std::vector<uint32_t> action_weights_;
   size_t operation_limit_;
   bool allows_scattered_writes_;
+  size_t unread_change_count_ = 0;
   uint8_t last_fill_byte_ = 0;
   WorkingSet<FileId> files_;
   WorkingSet<Directory> directories_;

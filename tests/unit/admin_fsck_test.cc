@@ -1,0 +1,171 @@
+// Plants each kind of inconsistency in the stores of a simulated cluster, and expects fsck to report it.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/fsck.h"
+#include "admin/wait_for_heal.h"
+#include "client/operations.h"
+#include "simulation/redundancy_check.h"
+#include "support/simulated_cluster.h"
+
+namespace mendfs {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class FsckTest : public testing::Test {
+ protected:
+  FsckTest() {
+    directory_id_ = CreateFile({kRootId, "directory"}, S_IFDIR);
+    file_id_ = CreateFile({directory_id_, "file"}, S_IFREG);
+    EXPECT_TRUE(Await(Write(session_, {}, file_id_, 0, Buffer::Copy("frame"))));
+    EXPECT_TRUE(simulation_.Run(session_.Drain(), 1min));
+    WaitUntilIdle();
+  }
+
+  template <typename T>
+  T Await(Task<T> task) {
+    std::optional<T> output;
+    const auto store_output = [&]() -> Task<> { output.emplace(co_await task); };
+    MENDFS_CHECK(simulation_.Run(store_output(), 10min));
+    return std::move(*output);
+  }
+
+  FileId CreateFile(const Location& location, uint32_t mode) {
+    return Await(Create(session_, {}, location, {.mode = mode, .shard_count = 2})).value().file_id;
+  }
+
+  void WaitUntilIdle() {
+    EXPECT_TRUE(Await(WaitForHeal(session_)));
+    const auto sleep = [&]() -> Task<> { co_await session_.scheduler.Sleep(1s); };
+    EXPECT_TRUE(simulation_.Run(sleep(), 1min));
+  }
+
+  // Bypasses the pending marks and work tables, so that no healer notices the change.
+  void EditStores(size_t server_count, const std::function<void(Store&)>& edit) {
+    for (size_t index = 0; index < server_count; ++index) {
+      SimulatedServer& server = cluster_.servers[index];
+      server.Crash(CrashType::kProcess);
+      const auto store = Await(OpenStore(server.host, server.disk, MakeSimulatedStoreOptions(), {})).value();
+      edit(*store);
+      EXPECT_TRUE(simulation_.Run(store->WaitUntilDurable(store->GetPosition()), 1min));
+    }
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    WaitUntilIdle();
+  }
+
+  void EditValue(const Key& key, const std::function<void(Value&)>& edit,
+                 size_t server_count = kReplicaCount) {
+    EditStores(server_count, [&](Store& store) {
+      auto record = DecodeTrusted<Record>(store.Get(Table::kRecords, key).value());
+      auto value = DecodeTrusted<Value>(record.value);
+      edit(value);
+      store.Replace(Table::kRecords, key, Encode(Record{record.version, Encode(value)}));
+    });
+  }
+
+  void EraseRecord(const Key& key, size_t server_count = kReplicaCount) {
+    EditStores(server_count, [&](Store& store) { store.Erase(Table::kRecords, key); });
+  }
+
+  void EraseBlobs(size_t server_count) {
+    EditStores(server_count, [&](Store& store) { store.EraseBlob(Await(store.ListBlobs({}, 1)).at(0)); });
+  }
+
+  std::vector<std::string> FindProblems() {
+    const FsckReport report = Await(RunFsck(session_)).value();
+    std::vector<std::string> descriptions;
+    for (const FsckProblem& problem : report.problems) descriptions.push_back(problem.description);
+    return descriptions;
+  }
+
+  Simulation simulation_{1};
+  SimulatedCluster cluster_{simulation_, {}};
+  Session& session_ = cluster_.AddClient("admin", Role::kAdmin).GetSession();
+  FileId directory_id_ = 0;
+  FileId file_id_ = 0;
+};
+
+TEST_F(FsckTest, CountsAConsistentClusterAcrossSeveralScanPages) {
+  for (size_t index = 0; index < kMaxBatchCount; ++index) {
+    const FileId file_id = CreateFile({directory_id_, std::to_string(index)}, S_IFREG);
+    ASSERT_TRUE(Await(Write(session_, {}, file_id, 0, Buffer::Copy("frame"))));
+  }
+  const FsckReport report = Await(RunFsck(session_)).value();
+  EXPECT_EQ(report.problem_count, 0);
+  EXPECT_EQ(report.file_count, kMaxBatchCount + 1);
+  EXPECT_EQ(report.blob_count, kMaxBatchCount + 1);
+  EXPECT_EQ(report.directory_count, 2);
+}
+
+TEST_F(FsckTest, FailsWithoutAServerOrTheAdminKey) {
+  EXPECT_TRUE(HasErrorCode(Await(RunFsck(cluster_.AddClient("client").GetSession())), EACCES));
+  cluster_.servers[1].Crash(CrashType::kProcess);
+  EXPECT_THAT(Await(RunFsck(session_)).error().message, HasSubstr("s1:1"));
+}
+
+TEST_F(FsckTest, ReportsMissingRecord) {
+  EraseRecord(MakeEntryKey(directory_id_, "file"), 1);
+  EXPECT_THAT(FindProblems(), ElementsAre("server 0 lacks the newest version"));
+}
+
+TEST_F(FsckTest, ReportsDivergentValue) {
+  EditValue(MakeInodeKey(file_id_), [](Value& value) { value.GetOrCreate<Inode>().user_id = 1; }, 1);
+  EXPECT_THAT(FindProblems(), Contains(HasSubstr("has another value")));
+}
+
+TEST_F(FsckTest, ReportsMissingBlob) {
+  EraseBlobs(1);
+  EXPECT_THAT(FindProblems(), ElementsAre("server 0 lacks a blob"));
+}
+
+TEST_F(FsckTest, RedundancyCheckCountsCopies) {
+  EraseBlobs(1);
+  EXPECT_TRUE(Await(CheckRedundancy(session_, file_id_, false)));
+  EXPECT_TRUE(HasErrorCode(Await(CheckRedundancy(session_, file_id_, true)), EUCLEAN));
+}
+
+TEST_F(FsckTest, ReportsLeakedBlob) {
+  EditStores(1, [&](Store& store) { store.PutBlob(MakeBlobKey(MakeInodeKey(77), {}), Buffer::Copy("x")); });
+  EXPECT_THAT(FindProblems(), ElementsAre("server 0 holds a blob that nothing references"));
+}
+
+TEST_F(FsckTest, ReportsDanglingEntry) {
+  EraseRecord(MakeInodeKey(file_id_));
+  EXPECT_THAT(FindProblems(), Contains(HasSubstr("an inode that does not exist")));
+}
+
+TEST_F(FsckTest, ReportsLeakedInode) {
+  EraseRecord(MakeEntryKey(directory_id_, "file"));
+  EXPECT_THAT(FindProblems(), ElementsAre("the 1 links of the inode do not match its 0 entries"));
+}
+
+TEST_F(FsckTest, ReportsMissingGuard) {
+  EraseRecord(MakeGuardKey(directory_id_, 0));
+  EXPECT_THAT(FindProblems(), ElementsAre("the directory has 1 guards instead of 2"));
+}
+
+TEST_F(FsckTest, ReportsLeakedReceipt) {
+  EditValue(MakeEntryKey(directory_id_, "file"),
+            [](Value& value) { value.GetOrCreate<Entry>().receipts = {{}}; });
+  EXPECT_THAT(FindProblems(), ElementsAre("a receipt was never cleaned up"));
+}
+
+TEST_F(FsckTest, ReportsDirectoryCycle) {
+  EraseRecord(MakeEntryKey(kRootId, "directory"));
+  EditValue(MakeEntryKey(directory_id_, "file"),
+            [&](Value& value) { value.GetOrCreate<Entry>().link = Link{directory_id_, {}, S_IFDIR}; });
+  const std::vector<std::string> problems = FindProblems();
+  EXPECT_THAT(problems, Contains("the directory is its own ancestor"));
+  EXPECT_THAT(problems, Contains(HasSubstr("as its parent")));
+}
+
+}  // namespace
+}  // namespace mendfs
