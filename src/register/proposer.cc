@@ -213,40 +213,52 @@ Task<> Proposer::AcquireKey(Round& round) {
   Call call(round.set, ReadRequest{.key = round.key, .ballot = ballot});
   co_await call.Gather({round.set.OrderReplicas(HashBytes(round.key))},
                        [&] { return FindBase(call.replies).is_chosen; });
-  const Base base = FindBase(call.replies);
   if (call.CountStatus(Status::kPreempted) > 0) MarkContended(round.state);
-  if (base.reply == nullptr) co_return;
-  Result<Value> value = DecodeReplyValue(round.key, *base.reply, base.horizon);
-  if (!value) co_return;
-  Ownership ownership{ballot, base.reply->record.version, std::move(*value)};
+  const bool is_repair = !round.submissions.empty() && round.submissions.front().is_repair;
+  if (!HasErrorCode(co_await AdoptBase(round, ballot, call.replies, is_repair), ENOENT)) co_return;
+  // The highest version is on one replica, which has lost its blobs. The other two are a quorum by
+  // themselves.
+  CountBranch("unchosen value without blobs superseded");
+  const ReadReply* const highest = FindBase(call.replies).reply;
+  for (std::optional<ReadReply>& reply : call.replies) {
+    if (reply && &*reply == highest) reply.reset();
+  }
+  std::ignore = co_await AdoptBase(round, ballot, call.replies, true);
+}
+
+Task<Result<>> Proposer::AdoptBase(Round& round, Ballot ballot, const ReadReplies& promises,
+                                   bool must_rewrite) {
+  const Base base = FindBase(promises);
+  if (base.reply == nullptr) co_return {};
+  Ownership ownership{ballot, base.reply->record.version};
+  CO_ASSIGN_OR_RETURN(ownership.value, DecodeReplyValue(round.key, *base.reply, base.horizon));
   const bool must_revert = round.is_directory_removed && !ownership.value.IsTombstone();
   if (must_revert) RevertUnchosenChange(ownership.value);
   const bool must_supersede_attempt = round.attempt && round.attempt->first > ownership.version;
-  const bool is_repair = !round.submissions.empty() && round.submissions.front().is_repair;
-  if (!base.is_chosen || must_revert || must_supersede_attempt || is_repair) {
+  if (!base.is_chosen || must_revert || must_supersede_attempt || must_rewrite) {
     // The blobs of a chosen value are on two disks already.
     if (base.is_chosen || !IsEnabled(SafetyRule::kRepairCarriesBlobs)) ownership.value.new_blobs.clear();
-    co_await RewriteValue(round, std::move(ownership));
-  } else {
-    round.state.ownership = std::move(ownership);
+    co_return co_await RewriteValue(round, std::move(ownership));
   }
+  round.state.ownership = std::move(ownership);
+  co_return {};
 }
 
-Task<> Proposer::RewriteValue(Round& round, Ownership ownership) {
+Task<Result<>> Proposer::RewriteValue(Round& round, Ownership ownership) {
   CountBranch("value rewritten");
   AcceptRequest request{.key = round.key, .frees_blobs = true};
   EraseOverwrittenBlobs(ownership.value);
   if (!ownership.value.new_blobs.empty()) {
     CountBranch("rewrite carries blobs");
-    Result<std::vector<Buffer>> blobs =
-        co_await FetchWholeBlobs(round.set, round.key, ownership.value.new_blobs);
-    if (!blobs) co_return;
-    request.blobs = std::move(*blobs);
+    CO_ASSIGN_OR_RETURN(request.blobs,
+                        co_await FetchWholeBlobs(round.set, round.key, ownership.value.new_blobs));
   }
   ownership.version = ownership.GetNextVersion();
   request.record = {ownership.version, Encode(ownership.value)};
-  if (co_await SendAccept(round, std::move(request)) == AcceptResult::kChosen)
+  if (co_await SendAccept(round, std::move(request)) == AcceptResult::kChosen) {
     round.state.ownership = std::move(ownership);
+  }
+  co_return {};
 }
 
 Task<bool> Proposer::ProposeChange(Round& round, Ownership ownership, bool is_confirmed) {

@@ -99,7 +99,9 @@ class Proposer {
   Task<> LockKey(Round& round);
   // Sets the ownership, with a chosen value, unless the round is preempted.
   Task<> AcquireKey(Round& round);
-  Task<> RewriteValue(Round& round, Ownership ownership);
+  // Both fail with ENOENT if no replica has the blobs that a rewrite must carry.
+  Task<Result<>> AdoptBase(Round& round, Ballot ballot, const ReadReplies& promises, bool must_rewrite);
+  Task<Result<>> RewriteValue(Round& round, Ownership ownership);
   // `is_confirmed`: a round trip that began after the submissions arrived has shown the owned value.
   Task<bool> ProposeChange(Round& round, Ownership ownership, bool is_confirmed);
   Task<AcceptResult> SendAccept(Round& round, AcceptRequest request);
