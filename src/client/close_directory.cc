@@ -15,18 +15,8 @@ namespace {
 
 constexpr size_t kMaxConcurrentRepairs = 64;
 
-Task<Result<>> CloseGuard(Session& session, const Key& key, const Intent& intent) {
-  std::optional<Intent> other_intent;
-  const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
-    other_intent = proposal.GetValue().intent;
-    if (other_intent || !proposal.GetValue().HasContent()) return MakeError(ECANCELED);
-    proposal.Modify().intent = intent;
-    return {};
-  });
-  if (HasErrorCode(result, ECANCELED) && other_intent) {
-    CO_RETURN_IF_ERROR(co_await ResolveIntent(session, key, *other_intent, intent.id));
-  }
-  co_return MarkNotApplied(result);
+Result<> RequireGuard(Proposal& proposal) {
+  return MakeResult(proposal.GetValue().HasContent() ? 0 : ECANCELED);
 }
 
 // True if the replica was closed by this intent and holds only tombstones. Collects the other keys.
@@ -46,7 +36,7 @@ bool IsClosedAndEmpty(const Key& guard_key, const ScanReply& reply, OperationId 
 // A closed replica accepts nothing, so no link or receipt can be chosen once two of them hold none.
 Task<Result<>> CloseShard(Session& session, const Key& guard_key, const Intent& intent,
                           std::set<Key>& blocking_keys) {
-  CO_RETURN_IF_ERROR(co_await CloseGuard(session, guard_key, intent));
+  CO_RETURN_IF_ERROR(co_await PlaceIntent(session, guard_key, intent, RequireGuard));
   const Key prefix = GetEntryPrefix(guard_key);
   for (std::optional<Key> begin = prefix; begin;) {
     Call call(session.cluster.GetSetOfKey(guard_key),

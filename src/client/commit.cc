@@ -79,6 +79,7 @@ class Commit {
     if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
     if (proposal.GetValue().fence >= receipt.id.clock && IsEnabled(SafetyRule::kCommitChecksFence)) {
       CountBranch("commit was fenced");
+      session_.fence_delay.Raise();
       return MakeError(ECANCELED);
     }
     if (entry.link && change_.mode == RenameMode::kNoReplace) return MakeError(EEXIST);

@@ -15,21 +15,12 @@ constexpr int kMaxDirectoryDepth = 65536;
 // Takes over from the previous move only after that is decided and settled. Returns the move's sequence
 // number.
 Task<Result<uint64_t>> TakeMoveLock(Session& session, const Intent& intent) {
-  const Key key = MakeMoveLockKey();
   uint64_t sequence = 0;
-  CO_RETURN_IF_ERROR(co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
-    std::optional<Intent> holder;
-    const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
-      holder = proposal.GetValue().intent;
-      if (holder) return MakeError(EAGAIN);
-      proposal.Modify().intent = intent;
-      sequence = ++proposal.Modify().GetOrCreate<Counter>().count;
-      return {};
-    });
-    if (HasErrorCode(result, EAGAIN) && holder)
-      CO_RETURN_IF_ERROR(co_await ResolveIntent(session, key, *holder));
-    co_return MarkNotApplied(result);
-  }));
+  CO_RETURN_IF_ERROR(
+      co_await PlaceIntent(session, MakeMoveLockKey(), intent, [&](Proposal& proposal) -> Result<> {
+        sequence = ++proposal.Modify().GetOrCreate<Counter>().count;
+        return {};
+      }));
   co_return sequence;
 }
 

@@ -9,6 +9,7 @@
 #include "base/expiring_map.h"
 #include "base/network.h"
 #include "base/scheduler.h"
+#include "client/fence_delay.h"
 #include "client/file_id_allocator.h"
 #include "client/file_locks.h"
 #include "client/open_files.h"
@@ -48,6 +49,7 @@ class Session {
   ClusterClient cluster;
   Proposer proposer;
   Reader reader;
+  FenceDelay fence_delay{cluster};
   FileIdAllocator file_ids;
   absl::flat_hash_map<FileId, LocalCreation> local_creations;
   ExpiringMap<std::shared_ptr<const Extents>> pages;  // By blob key.

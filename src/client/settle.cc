@@ -104,8 +104,7 @@ Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& int
   if (const Receipt* found = commit->value.GetEntry().FindReceipt(intent.id)) {
     receipt = *found;
   } else if (!IsAbortedForGood(intent, *commit)) {
-    const bool is_young =
-        session.cluster.clock.GetAge(intent.id.clock) < session.cluster.timing.lock_duration;
+    const bool is_young = session.cluster.clock.GetAge(intent.id.clock) < session.fence_delay.Get();
     if (is_young && !(own_id && *own_id < intent.id)) co_return {};
     session.cluster.clock.Observe(intent.id.clock);
     CO_ASSIGN_OR_RETURN(receipt, MarkNotApplied(co_await FenceIntent(session, intent)));
@@ -113,6 +112,22 @@ Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& int
   // Without a receipt the intent has either aborted, or been settled and is no longer on the key.
   if (!receipt) co_return MarkNotApplied(co_await ClearIntent(session, key, intent.id, false));
   co_return MarkNotApplied(co_await ApplyReceipt(session, intent.commit_key, *receipt));
+}
+
+Task<Result<>> PlaceIntent(Session& session, const Key& key, const Intent& intent, Mutator mutator) {
+  co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
+    std::optional<Intent> holder;
+    const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+      holder = proposal.GetValue().intent;
+      if (holder) return MakeError(EAGAIN);
+      RETURN_IF_ERROR(mutator(proposal));
+      proposal.Modify().intent = intent;
+      return {};
+    });
+    if (HasErrorCode(result, EAGAIN) && holder)
+      CO_RETURN_IF_ERROR(co_await ResolveIntent(session, key, *holder, intent.id));
+    co_return MarkNotApplied(result);
+  });
 }
 
 Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId id) {

@@ -14,6 +14,10 @@ namespace mendfs {
 Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent,
                              std::optional<OperationId> own_id = {});
 
+// Puts `intent` on the key, after `mutator` has run, once the key has no other intent. A failure means that
+// the caller's operation was not applied.
+Task<Result<>> PlaceIntent(Session& session, const Key& key, const Intent& intent, Mutator mutator);
+
 // Removes the caller's own intents. REQUIRES: no commit of `id` can take effect. Errors are left to servers.
 Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId id);
 
