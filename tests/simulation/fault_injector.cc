@@ -11,6 +11,7 @@ namespace {
 // The linearizability search is exponential in the number of unknown outcomes.
 constexpr ptrdiff_t kMaxUnknownOutcomeCount = 12;
 constexpr size_t kMaxActiveFaultCount = 4;
+constexpr int kFlapCount = 5;
 
 }  // namespace
 
@@ -47,6 +48,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"degrade the network", &FaultInjector::DegradeNetwork, false, false},
       {"stall hosts", &FaultInjector::StallHosts, false, false},
       {"flap links", &FaultInjector::FlapLinks, false, false},
+      {"separate peers", &FaultInjector::SeparatePeers, false, false},
       {"roll back", &FaultInjector::RollBackDisk, true, true},
       {"skew a clock", &FaultInjector::SkewClock, true, false},
   };
@@ -112,9 +114,10 @@ std::vector<SimulatedHost*> FaultInjector::DrawHosts(double probability) {
   return hosts;
 }
 
-Task<> FaultInjector::BlockLinks(std::vector<SimulatedHost*> sources,
-                                 std::vector<SimulatedHost*> destinations, bool is_one_way) {
-  std::vector<std::pair<SimulatedHost*, SimulatedHost*>> links;
+std::vector<FaultInjector::Link> FaultInjector::BlockLinks(const std::vector<SimulatedHost*>& sources,
+                                                           const std::vector<SimulatedHost*>& destinations,
+                                                           bool is_one_way) {
+  std::vector<Link> links;
   for (SimulatedHost* source : sources) {
     for (SimulatedHost* destination : destinations) {
       if (source == destination) continue;
@@ -125,8 +128,18 @@ Task<> FaultInjector::BlockLinks(std::vector<SimulatedHost*> sources,
     }
   }
   for (const auto& [source, destination] : links) cluster_.fabric.Block(*source, *destination);
-  co_await WaitForFaultDuration();
+  return links;
+}
+
+void FaultInjector::UnblockLinks(const std::vector<Link>& links) {
   for (const auto& [source, destination] : links) cluster_.fabric.Unblock(*source, *destination);
+}
+
+Task<> FaultInjector::BlockLinksTemporarily(std::vector<SimulatedHost*> sources,
+                                            std::vector<SimulatedHost*> destinations, bool is_one_way) {
+  const std::vector<Link> links = BlockLinks(sources, destinations, is_one_way);
+  co_await WaitForFaultDuration();
+  UnblockLinks(links);
 }
 
 Task<> FaultInjector::CrashServer(size_t server_index) {
@@ -147,8 +160,8 @@ Task<> FaultInjector::IsolateServer(size_t server_index) {
   const std::vector<SimulatedHost*> isolated = {&cluster_.servers[server_index].host};
   const std::vector<SimulatedHost*> others = DrawHosts(random_.DrawOneOf({0.5, 1.0}));
   const bool is_outbound = random_.DrawChance(0.5);
-  co_await BlockLinks(is_outbound ? isolated : others, is_outbound ? others : isolated,
-                      random_.DrawChance(0.5));
+  co_await BlockLinksTemporarily(is_outbound ? isolated : others, is_outbound ? others : isolated,
+                                 random_.DrawChance(0.5));
 }
 
 Task<> FaultInjector::ResetServerConnections(size_t server_index) {
@@ -230,7 +243,7 @@ Task<> FaultInjector::CutAllPower(size_t) {
 Task<> FaultInjector::PartitionNetwork(size_t) {
   const std::vector<SimulatedHost*> sources = DrawHosts(0.4);
   const std::vector<SimulatedHost*> destinations = DrawHosts(0.6);
-  co_await BlockLinks(sources, destinations, random_.DrawChance(0.3));
+  co_await BlockLinksTemporarily(sources, destinations, random_.DrawChance(0.3));
 }
 
 Task<> FaultInjector::DegradeNetwork(size_t) {
@@ -264,14 +277,26 @@ Task<> FaultInjector::StallHosts(size_t) {
 }
 
 // Leaves each client with a changing minority of the servers, so that accepts stay unchosen.
-Task<> FaultInjector::FlapLinks(size_t) {
+Task<> FaultInjector::FlapLinks(size_t server_index) {
   TaskGroup blocks(administrator_.host);
   for (Workload::Client& client : workload_.GetClients()) {
     for (SimulatedServer& server : cluster_.servers) {
-      if (random_.DrawChance(0.5)) blocks.Spawn(BlockLinks({&client.process.host}, {&server.host}, true));
+      if (random_.DrawChance(0.5))
+        blocks.Spawn(BlockLinksTemporarily({&client.process.host}, {&server.host}, true));
     }
   }
   co_await blocks.WaitUntilBelow(1);
+  // What is still held back must not arrive late.
+  if (random_.DrawChance(0.5)) cluster_.fabric.ResetConnections(cluster_.servers[server_index].host);
+}
+
+// Stops all heal between the servers, while the clients make their replicas diverge.
+Task<> FaultInjector::SeparatePeers(size_t server_index) {
+  std::vector<SimulatedHost*> hosts;
+  for (SimulatedServer& server : cluster_.servers) hosts.push_back(&server.host);
+  const std::vector<Link> links = BlockLinks(hosts, hosts, true);
+  for (int flap_count = 0; flap_count < kFlapCount; ++flap_count) co_await FlapLinks(server_index);
+  UnblockLinks(links);
 }
 
 // A rollback at block level is detectable only by peers that are up and have seen a later state of the disk.

@@ -27,6 +27,8 @@ class FaultInjector {
  private:
   using Fault = Task<> (FaultInjector::*)(size_t server_index);
 
+  using Link = std::pair<SimulatedHost*, SimulatedHost*>;
+
   struct FaultType {
     const char* name;
     Fault inject;
@@ -45,8 +47,11 @@ class FaultInjector {
   bool AreUnknownOutcomesAtLimit() const;
   Task<> InjectFault(const FaultType& type, size_t server_index);
   Waiter WaitForFaultDuration();
-  Task<> BlockLinks(std::vector<SimulatedHost*> sources, std::vector<SimulatedHost*> destinations,
-                    bool is_one_way);
+  std::vector<Link> BlockLinks(const std::vector<SimulatedHost*>& sources,
+                               const std::vector<SimulatedHost*>& destinations, bool is_one_way);
+  void UnblockLinks(const std::vector<Link>& links);
+  Task<> BlockLinksTemporarily(std::vector<SimulatedHost*> sources, std::vector<SimulatedHost*> destinations,
+                               bool is_one_way);
   std::vector<SimulatedHost*> DrawHosts(double probability);
   CrashType DrawCrashType();
 
@@ -68,6 +73,7 @@ class FaultInjector {
   Task<> SkewClock(size_t server_index);
   Task<> StallHosts(size_t server_index);
   Task<> FlapLinks(size_t server_index);
+  Task<> SeparatePeers(size_t server_index);
   Task<> RollBackDisk(size_t server_index);
 
   Simulation& simulation_;
