@@ -17,7 +17,10 @@ void SettleQueue::CountReceipt(const Key& commit_key, const Receipt& receipt, in
   unfinished_count_ += change;
   const FileId displaced_file_id = receipt.displaced_link ? receipt.displaced_link->file_id : 0;
   for (const FileId file_id : {GetFileId(commit_key), receipt.renamed_file_id, displaced_file_id}) {
-    if (file_id != 0 && (receipt_counts_[file_id] += change) == 0) receipt_counts_.erase(file_id);
+    if (file_id == 0) continue;
+    auto& count = receipt_counts_[file_id];
+    count += change;
+    if (count == 0) receipt_counts_.erase(file_id);
   }
 }
 

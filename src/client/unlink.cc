@@ -9,8 +9,10 @@ namespace {
 Task<Result<>> RemoveName(Session& session, const Credentials& credentials, const Location& location,
                           bool is_directory) {
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
-  if (IsDotName(location.name))
-    co_return MakeError(!is_directory ? EISDIR : location.name == "." ? EINVAL : ENOTEMPTY);
+  if (IsDotName(location.name)) {
+    if (!is_directory) co_return MakeError(EISDIR);
+    co_return MakeError(location.name == "." ? EINVAL : ENOTEMPTY);
+  }
   co_return co_await RetryWhile(session.cluster, ECANCELED, [&] {
     return CommitEntry(session, credentials,
                        {.key = MakeEntryKey(location.directory_id, location.name),

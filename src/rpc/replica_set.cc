@@ -67,9 +67,8 @@ Task<Result<>> ReplicaSet::WaitForQuorum() {
     const TimePoint loss_time = GetQuorumLossTime();
     const bool has_lost_quorum = loss_time != kNoDeadline;
     const bool is_old_outage = has_lost_quorum && cluster_.scheduler.GetTime() - loss_time >= timeout;
-    if (waited >= (!has_lost_quorum ? GetTiming().operation_timeout
-                   : is_old_outage  ? timeout / 10
-                                    : timeout)) {
+    const Duration outage_timeout = is_old_outage ? timeout / 10 : timeout;
+    if (waited >= (has_lost_quorum ? outage_timeout : GetTiming().operation_timeout)) {
       co_return MakeNoQuorumError();
     }
     for (Channel& channel : channels_) channel.Probe();

@@ -22,7 +22,10 @@ class RpcServer::Endpoint final : public ConnectionHandler {
     }
   }
 
-  void HandleClose(const Error& /*error*/) override { server_.endpoints_.erase(ConnectionId{id_}); }
+  void HandleClose(const Error& /*error*/) override {
+    const ConnectionId id = id_;  // The erasure destroys this object.
+    server_.endpoints_.erase(id);
+  }
 
   RpcServer& server_;
   ConnectionId id_;

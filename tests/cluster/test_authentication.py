@@ -36,12 +36,13 @@ def test_malformed_bytes_close_the_connection(cluster):
     tls_record_prefix = b"\x16\x03\x01"
     payloads = [b"", b"\0" * 64, b"\xff" * 64, b"GET / HTTP/1.1\r\n\r\n", generator.randbytes(32 << 20),
                 tls_record_prefix + b"\xff\xff", tls_record_prefix + b"\x00\x04\x01\xff\xff\xff"]
-    payloads += [tls_record_prefix + b"\x01\x00\x01\x00\x00\xfc" + generator.randbytes(252) for _ in range(50)]
+    client_hello_header = tls_record_prefix + b"\x01\x00\x01\x00\x00\xfc"
+    payloads += [client_hello_header + generator.randbytes(252) for _ in range(50)]
     for payload in payloads:
         with socket.create_connection(cluster.get_server_address(0), timeout=30) as connection:
             with suppress(ConnectionError):
                 connection.sendall(payload)
                 with suppress(OSError):
                     connection.shutdown(socket.SHUT_WR)
-                assert len(connection.makefile("rb").read()) < 100  # At most a TLS alert, then end of file.
+                assert len(connection.makefile("rb").read()) < 100  # At most a TLS alert, then EOF.
     check_all_servers_serve(cluster)
