@@ -99,9 +99,8 @@ class ConfigParser {
   }
 
   Result<> ParseServer(const toml::node& node, std::string& address, ServerConfig& server) {
-    ASSIGN_OR_RETURN(
-        const auto table,
-        TomlTable::Create(node, "a server", {"address", "failure_domain", "directory", "metrics_address"}));
+    ASSIGN_OR_RETURN(const auto table,
+                     TomlTable::Create(node, "a server", {"address", "failure_domain", "directory"}));
     ASSIGN_OR_RETURN(address, table.GetString("address"));
     const Result<Address> parsed = ParseAddress(address);
     if (!parsed) return table.MakeErrorAt("address", parsed.error().message);
@@ -114,10 +113,6 @@ class ConfigParser {
       return table.MakeErrorAt(
           "failure_domain",
           fmt::format("two servers of one set are in failure_domain {:?}", server.failure_domain));
-    }
-    RETURN_IF_ERROR(table.ReadString("metrics_address", server.metrics_address));
-    if (const Result<Address> metrics = ParseAddress(server.metrics_address); !metrics) {
-      return table.MakeErrorAt("metrics_address", metrics.error().message);
     }
     return ParsePath(table, "directory", server.directory);
   }
@@ -146,9 +141,6 @@ std::string FormatServer(const Config& config, size_t index, const fs::path& bas
   std::string text = "address = " + QuoteString(config.GetServerAddress(index));
   if (!server.failure_domain.empty()) text += ", failure_domain = " + QuoteString(server.failure_domain);
   if (!server.directory.empty()) text += ", directory = " + QuotePath(server.directory, base_directory);
-  if (server.metrics_address != kDefaultMetricsAddress) {
-    text += ", metrics_address = " + QuoteString(server.metrics_address);
-  }
   return fmt::format("  {{ {} }},  # server {}\n", text, index);
 }
 

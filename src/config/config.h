@@ -14,13 +14,9 @@
 
 namespace mendfs {
 
-// A free port on loopback.
-inline constexpr const char* kDefaultMetricsAddress = "127.0.0.1:0";
-
 struct ServerConfig {
   std::string failure_domain;       // Optional.
   std::filesystem::path directory;  // Optional.
-  std::string metrics_address = kDefaultMetricsAddress;
 };
 
 // LoadConfig makes every path absolute. In the file, a relative path starts at the file's directory.

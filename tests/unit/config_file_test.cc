@@ -20,7 +20,7 @@ memory_bytes = 1_073_741_824
 [[sets]]
 servers = [
   { address = "a:7000", failure_domain = "rack1", directory = "data/0" },
-  { address = "b:7000", failure_domain = "rack2", metrics_address = "0.0.0.0:9100" },
+  { address = "b:7000", failure_domain = "rack2" },
   { address = "[::1]:7000", directory = "/srv/\"é\"" },
 ]
 )";
@@ -50,10 +50,8 @@ TEST_F(ConfigTest, KeepsEveryValueThroughSaveAndADirectoryMove) {
   EXPECT_EQ(config.admin_key_file, directory / "moved/admin.key");
   EXPECT_EQ(config.GetServerAddress(2), "[::1]:7000");
   EXPECT_EQ(config.servers[0].directory, directory / "moved/data/0");
-  EXPECT_EQ(config.servers[0].metrics_address, "127.0.0.1:0");
   EXPECT_EQ(config.servers[1].directory, "");
   EXPECT_EQ(config.servers[1].failure_domain, "rack2");
-  EXPECT_EQ(config.servers[1].metrics_address, "0.0.0.0:9100");
   EXPECT_EQ(config.servers[2].directory, "/srv/\"é\"");
 }
 
