@@ -26,6 +26,9 @@ class TaskGroup {
     while (running_count_ >= running_limit) co_await child_finished_.Wait();
   }
 
+  // A child has failed since the previous Join.
+  bool HasFailed() const { return !result_; }
+
   // Waits for all children. Returns the first error since the previous Join.
   Task<Result<>> Join() {
     co_await WaitUntilBelow(1);

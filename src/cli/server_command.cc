@@ -48,7 +48,9 @@ void AddServerCommand(CLI::App& app) {
   AddMembershipSubcommands(server);
 
   for (CLI::App* subcommand : server.get_subcommands({})) {
-    if (subcommand != &run_options) run_options.excludes(subcommand);
+    // Otherwise $MENDFS_CONFIG would select the group, and make its other options required.
+    if (subcommand != &run_options)
+      subcommand->preparse_callback([&run_options](size_t) { run_options.disabled(); });
   }
 }
 

@@ -1,0 +1,29 @@
+# Rebuilding a set from one survivor
+
+**Problem.** A learner copies both peers, so a set with one replica left never recovers. That is deliberate, because the
+survivor may lack acknowledged changes. An operator needs a way to accept that loss which cannot fire by accident, and which
+does not leave the set in a mode where a later loss goes unnoticed.
+
+**Options.** The first three were rejected on paper, and none was measured.
+
+1. *Copy the survivor's directory twice and relabel the copies.* The set stays down for a copy of all data, and the pending
+   tables, which are relative to the replica index, would need rewriting.
+2. *An admin request to the running survivor.* One mistyped index on any machine loses data. An offline command needs the
+   survivor's disk, with its server stopped.
+3. *A flag that lets both learners copy the survivor alone.* Unsafe: once the first learner votes, it and the survivor choose
+   new values, and the second learner could install one of the survivor's unchosen versions as chosen.
+4. **Chosen: only the next member copies the survivor alone; the last one is rebuilt as usual.** While the first learner
+   copies, no quorum exists, so taking the survivor's version is an ordinary accept.
+
+**When the permission ends.** The first idea was to clear a flag when the survivor sees a peer vote, but it may never see
+that. Instead it stores the generation that it gave to the last member. That member cannot vote before the survivor has
+durably recorded a higher generation for it. Until then every quorum includes the survivor, so copying it alone loses nothing.
+
+**Epoch.** All three generations rise by 1000. A rise of one is not enough: a lost replica may have chosen a generation
+that only the other lost one heard of.
+
+**Counters.** A stale survivor would hand out file ids again that entries on other sets still name, and an old name would
+then open another user's new file. Recovery advances the set's allocators by 65,536 blocks each, and the move sequence by 2^40.
+
+**What cannot be prevented.** Two old replicas that reach only each other still form a quorum in the old epoch. The guide
+tells the operator to fence them. `fsck` reports the damage across sets, but no command repairs it yet.

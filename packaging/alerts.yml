@@ -1,0 +1,43 @@
+# Example Prometheus alert rules for a scrape job named "mendfs". docs/monitoring.md lists the metrics.
+groups:
+  - name: mendfs
+    rules:
+      - alert: MendfsMonitorDown
+        expr: up{job="mendfs"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "mendfs monitor does not answer, so no other mendfs alert can fire"}
+      - alert: MendfsSetUnavailable
+        expr: mendfs_set_voting_servers < 2
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "set {{ $labels.set }} refuses reads and writes"}
+      - alert: MendfsSingleCopy
+        expr: mendfs_set_single_copy_bytes > 0 and on(instance, set) sum by(instance, set) (mendfs_server_behind + 1 - mendfs_server_voting) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "set {{ $labels.set }} may have data with one reachable copy"}
+      - alert: MendfsServerNotVoting
+        expr: mendfs_server_voting == 0
+        for: 15m  # Longer than a reboot.
+        labels: {severity: warning}
+        annotations: {summary: "server {{ $labels.server }} does not vote"}
+      - alert: MendfsRepairStalled
+        expr: mendfs_server_behind == 1 and increase(mendfs_healed_records_total[10m]) + increase(mendfs_healed_bytes_total[10m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "server {{ $labels.server }} has a backlog and repairs nothing"}
+      - alert: MendfsDiskAlmostFull
+        expr: mendfs_free_bytes / mendfs_capacity_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "server {{ $labels.server }} has less than 10% of its disk free"}
+      - alert: MendfsDamagedBlobs
+        expr: increase(mendfs_damaged_blobs_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "the disk of server {{ $labels.server }} returned damaged data"}
+      - alert: MendfsSlowWrites
+        expr: histogram_quantile(0.99, rate(mendfs_request_duration_seconds_bucket{request="write"}[5m])) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "the 99th percentile of writes on server {{ $labels.server }} exceeds 200 ms"}

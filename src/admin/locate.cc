@@ -1,0 +1,98 @@
+#include "admin/locate.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/task_group.h"
+#include "client/inodes.h"
+#include "client/pages.h"
+#include "rpc/call.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxCheckedBlobCount = 4096;
+
+TimePoint GetDeadline(const Session& session) {
+  return session.scheduler.GetTime() + session.cluster.timing.round_timeout;
+}
+
+std::string_view DescribeCopy(const Outcome<ReadReply>& reply, const Version& highest_version) {
+  if (!reply)
+    return reply.error() == Status::kRebuilding ? "rebuilding"
+           : reply.error() == Status::kStarting ? "starting"
+                                                : "unreachable";
+  if (!reply->record.version.HasRecord()) return "absent";
+  return reply->record.version == highest_version ? "current" : "behind";
+}
+
+// Returns false if some blobs were left out.
+Task<bool> ListBlobs(Session& session, FileId file_id, std::set<BlobId>& blob_ids) {
+  const Result<InodePointer> inode = co_await ReadInode(session, file_id);
+  if (!inode) co_return false;
+  const ExtentMap& map = (*inode)->extent_map;
+  for (size_t index = 0; index < map.GetPageCount(); ++index) {
+    if (!map.pages.empty()) blob_ids.insert(map.pages[index].blob);
+    const Result<Extents> extents =
+        co_await LoadExtents(session, MakeInodeKey(file_id), map, map.GetPageRange(index));
+    if (!extents) co_return false;
+    for (const Extent& extent : *extents) {
+      if (blob_ids.size() >= kMaxCheckedBlobCount) co_return false;
+      if (extent.blob) blob_ids.insert(*extent.blob);
+    }
+  }
+  co_return true;
+}
+
+Task<> CountMissingBlobs(Session& session, Key key, const std::set<BlobId>& blob_ids, ReplicaCopy& copy) {
+  size_t missing_count = 0;
+  for (auto next = blob_ids.begin(); next != blob_ids.end();) {
+    ReadBlobsRequest request{.key = key, .is_repair = true};
+    for (; next != blob_ids.end() && request.ranges.size() < kMaxBatchCount / 4; ++next)
+      request.ranges.push_back({*next, 0, 1});
+    const auto reply =
+        co_await CallReplica(session.cluster.GetSetOfKey(key), copy.server_index % kReplicaCount,
+                             std::move(request), GetDeadline(session));
+    if (!reply) co_return;
+    missing_count += std::ranges::count(*reply, false, &std::optional<Buffer>::has_value);
+  }
+  copy.missing_blob_count = missing_count;
+}
+
+}  // namespace
+
+Task<Placement> LocateKey(Session& session, Key key) {
+  ReplicaSet& set = session.cluster.GetSetOfKey(key);
+  std::array<Outcome<ReadReply>, kReplicaCount> replies;
+  Version highest_version;
+  const auto read_copy = [&](size_t index) -> Task<> {
+    replies[index] = co_await CallReplica(set, index, ReadRequest{key}, GetDeadline(session));
+    if (replies[index]) highest_version = std::max(highest_version, replies[index]->record.version);
+  };
+  TaskGroup reads(session.scheduler);
+  for (size_t index = 0; index < kReplicaCount; ++index) reads.Spawn(read_copy(index));
+  co_await reads.WaitUntilBelow(1);
+
+  Placement placement{session.cluster.map.GetSetIndex(GetSlot(key)), GetSlot(key)};
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    placement.copies[index] = {placement.set_index * kReplicaCount + index,
+                               set.GetChannel(index).GetAddress(),
+                               DescribeCopy(replies[index], highest_version)};
+  }
+  co_return placement;
+}
+
+Task<Placement> LocateFile(Session& session, FileId file_id) {
+  const Key key = MakeInodeKey(file_id);
+  Placement placement = co_await LocateKey(session, key);
+  std::set<BlobId> blob_ids;
+  placement.has_unchecked_blobs = !co_await ListBlobs(session, file_id, blob_ids);
+  placement.checked_blob_count = blob_ids.size();
+  if (blob_ids.empty()) co_return placement;
+  TaskGroup checks(session.scheduler);
+  for (ReplicaCopy& copy : placement.copies) checks.Spawn(CountMissingBlobs(session, key, blob_ids, copy));
+  co_await checks.WaitUntilBelow(1);
+  co_return placement;
+}
+
+}  // namespace mendfs

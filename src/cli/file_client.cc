@@ -1,0 +1,83 @@
+#include "cli/file_client.h"
+
+#include <unistd.h>
+
+#include "cli/admin_client.h"
+#include "cli/terminal.h"
+
+namespace mendfs {
+namespace {
+
+Task<> ShowProgress(const FileClient& client) {
+  Scheduler& scheduler = client.session.scheduler;
+  const TimePoint start_time = scheduler.GetTime();
+  const ProgressLine line;
+  while (true) {
+    co_await scheduler.Sleep(line.GetInterval());
+    if (client.file_count == 0 && client.transferred_bytes == 0) continue;
+    const double seconds = std::chrono::duration<double>(scheduler.GetTime() - start_time).count();
+    const auto bytes = static_cast<double>(client.transferred_bytes);
+    const std::string rate = fmt::format("{}, {}/s", FormatBytes(client.transferred_bytes),
+                                         FormatBytes(static_cast<uint64_t>(bytes / seconds)));
+    if (client.total_bytes > 0) {
+      line.Draw(bytes / static_cast<double>(client.total_bytes), rate);
+    } else {
+      line.Draw(fmt::format("{} files{}", client.file_count, bytes > 0 ? ", " + rate : ""));
+    }
+  }
+}
+
+Result<> RunFileAction(const std::filesystem::path& config_path,
+                       const std::function<Task<Result<>>(FileClient&)>& action) {
+  ASSIGN_OR_RETURN(const auto connection, AdminClient::Connect(config_path, Role::kClient));
+  FileClient client{connection->session,
+                    {geteuid(), getegid(), [](uint32_t group_id) { return group_member(group_id) != 0; }}};
+  TaskScope progress;
+  progress.Spawn(ShowProgress(client));
+  Result<> result = connection->loop.RunUntilComplete(action(client));
+  progress.CancelAll();
+  if (!HasErrorCode(result, EROFS)) connection->loop.RunUntilComplete(client.session.Drain());
+  if (result && std::fflush(stdout) != 0) return MakeError(errno, "cannot write to the standard output");
+  return result;
+}
+
+}  // namespace
+
+void SetFileAction(CLI::App& command, std::function<Task<Result<>>(FileClient&)> action) {
+  const auto config_path = std::make_shared<std::filesystem::path>();
+  AddConfigOption(command, *config_path);
+  SetAction(command,
+            [config_path, action = std::move(action)] { return RunFileAction(*config_path, action); });
+}
+
+Error AddPath(const std::filesystem::path& path, Error error) {
+  return {error.code, EscapeName(path.native()) + (error.message.empty() ? "" : ": " + error.message)};
+}
+
+Task<Result<Location>> ResolveDestination(FileClient& client, const std::string& path,
+                                          const std::string& name) {
+  CO_ASSIGN_OR_RETURN(const Location target,
+                      co_await ResolvePath(client.session, client.credentials, path, /*follows_last=*/true));
+  const Result<DirectoryEntry> entry = co_await LookUpEntry(client.session, client.credentials, target);
+  if (entry && S_ISDIR(entry->type)) co_return Location{entry->file_id, name};
+  if (!entry && entry.error().code != ENOENT) co_return tl::unexpected(entry.error());
+  if (path.ends_with('/')) co_return MakeError(entry ? ENOTDIR : ENOENT);
+  co_return co_await ResolvePath(client.session, client.credentials, path);
+}
+
+Task<Result<>> VisitDirectory(FileClient& client, FileId directory_id,
+                              std::function<Task<Result<>>(std::vector<DirectoryEntry>)> visit) {
+  CO_RETURN_IF_ERROR(co_await CheckAccess(client.session, client.credentials, directory_id, R_OK | X_OK));
+  for (DirectoryCursor cursor;;) {
+    CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
+                        co_await ReadDirectory(client.session, directory_id, cursor));
+    if (entries.empty()) co_return {};
+    CO_RETURN_IF_ERROR(co_await visit(std::move(entries)));
+  }
+}
+
+std::string GetBaseName(const std::filesystem::path& path) {
+  return path.has_filename() ? path.filename() : path.parent_path().filename();
+}
+
+}  // namespace mendfs

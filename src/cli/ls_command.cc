@@ -1,0 +1,105 @@
+// mendfs ls.
+#include <fmt/chrono.h>
+
+#include <algorithm>
+
+#include "base/task_group.h"
+#include "cli/file_client.h"
+#include "cli/terminal.h"
+#include "client/inodes.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxConcurrentReads = 256;
+
+struct ListArguments {
+  std::string path = "/";
+  bool is_long = false;
+  bool prints_raw_names = false;
+};
+
+std::string FormatMode(uint32_t mode) {
+  constexpr std::string_view kTypeLetters = "?pc?d?b?-?l?s???";
+  constexpr uint32_t kTypeShift = 12;
+  std::string text = kTypeLetters[(mode & S_IFMT) >> kTypeShift] + std::string("rwxrwxrwx");
+  for (size_t index = 1; index < text.size(); ++index) {
+    if ((mode & (S_IRUSR >> (index - 1))) == 0) text[index] = '-';
+  }
+  if ((mode & S_ISUID) != 0) text[3] = text[3] == 'x' ? 's' : 'S';
+  if ((mode & S_ISGID) != 0) text[6] = text[6] == 'x' ? 's' : 'S';
+  if ((mode & S_ISVTX) != 0) text[9] = text[9] == 'x' ? 't' : 'T';
+  return text;
+}
+
+// A file that was deleted since the listing gets no line.
+Task<Result<>> FormatLongLine(Session& session, const DirectoryEntry& entry, std::string& line) {
+  const Result<Attributes> attributes = co_await GetAttributes(session, entry.file_id);
+  if (HasErrorCode(attributes, ESTALE)) co_return {};
+  CO_RETURN_IF_ERROR(AddPath(entry.name, attributes));
+  std::string target;
+  if (S_ISLNK(entry.type)) {
+    CO_ASSIGN_OR_RETURN(target, AddPath(entry.name, co_await ReadSymlink(session, entry.file_id)));
+    target = " -> " + EscapeName(target);
+  }
+  line = fmt::format("{} {:>3} {:>5} {:>5} {:>12} {:%F %T} {}{}\n", FormatMode(attributes->mode),
+                     attributes->link_count, attributes->user_id, attributes->group_id, attributes->size,
+                     fmt::localtime(attributes->modification_time / std::nano::den), EscapeName(entry.name),
+                     target);
+  co_return {};
+}
+
+Task<Result<>> PrintLongLines(Session& session, const std::vector<DirectoryEntry>& entries) {
+  std::vector<std::string> lines(entries.size());
+  TaskGroup reads(session.scheduler);
+  for (size_t index = 0; index < entries.size() && !reads.HasFailed(); ++index) {
+    co_await reads.WaitUntilBelow(kMaxConcurrentReads);
+    reads.Spawn(FormatLongLine(session, entries[index], lines[index]));
+  }
+  CO_RETURN_IF_ERROR(co_await reads.Join());
+  for (const std::string& line : lines) fmt::print("{}", line);
+  co_return {};
+}
+
+Task<Result<>> ListPath(FileClient& client, const ListArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const Location location,
+                      co_await ResolvePath(client.session, client.credentials, arguments.path,
+                                           !arguments.is_long || arguments.path.ends_with('/')));
+  CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
+                      co_await LookUpEntry(client.session, client.credentials, location));
+  std::vector<DirectoryEntry> entries;
+  const auto collect = [&](std::vector<DirectoryEntry> page) -> Task<Result<>> {
+    std::ranges::move(page, std::back_inserter(entries));
+    co_return {};
+  };
+  if (S_ISDIR(entry.type)) {
+    CO_RETURN_IF_ERROR(co_await VisitDirectory(client, entry.file_id, collect));
+  } else {
+    entries.push_back({arguments.path, entry.file_id, entry.type});
+  }
+  std::ranges::sort(entries, {}, &DirectoryEntry::name);
+  if (arguments.is_long) co_return co_await PrintLongLines(client.session, entries);
+  for (const DirectoryEntry& each : entries) {
+    fmt::print("{}", arguments.prints_raw_names ? each.name + '\0' : EscapeName(each.name) + '\n');
+  }
+  co_return {};
+}
+
+void AddListCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<ListArguments>();
+  CLI::App& list = *app.add_subcommand("ls", "List a directory, without a mount");
+  list.footer("A name with unprintable characters is printed in quotes, with escapes.");
+  list.add_option("PATH", arguments->path, "A path from the root of the file system")->capture_default_str();
+  CLI::Option* is_long =
+      list.add_flag("-l,--long", arguments->is_long, "Show mode, links, owner, group, size and time");
+  list.add_flag("--null", arguments->prints_raw_names, "Print names unescaped, each followed by a NUL byte")
+      ->excludes(is_long);
+  SetFileAction(list, [arguments](FileClient& client) -> Task<Result<>> {
+    co_return AddPath(arguments->path, co_await ListPath(client, *arguments));
+  });
+}
+
+const CommandRegistration kRegistration(AddListCommand);
+
+}  // namespace
+}  // namespace mendfs

@@ -1,0 +1,26 @@
+# Input of `promtool test rules`. Set 0 has lost one server; set 1 has lost one, and a second one is stalled.
+rule_files: [../../packaging/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'mendfs_set_voting_servers{set="0"}', values: 2x20}
+      - {series: 'mendfs_set_voting_servers{set="2"}', values: 1x20}
+      - {series: 'mendfs_set_single_copy_bytes{set="0"}', values: 4096x20}
+      - {series: 'mendfs_set_single_copy_bytes{set="1"}', values: 4096x20}
+      - {series: 'mendfs_server_voting{set="0",server="0"}', values: 0x20}
+      - {series: 'mendfs_server_behind{set="0",server="0"}', values: 0x20}
+      - {series: 'mendfs_server_voting{set="1",server="3"}', values: 0x20}
+      - {series: 'mendfs_server_behind{set="1",server="3"}', values: 0x20}
+      - {series: 'mendfs_server_voting{set="1",server="4"}', values: 1x20}
+      - {series: 'mendfs_server_behind{set="1",server="4"}', values: 1x20}
+      - {series: 'mendfs_healed_records_total{set="1",server="4"}', values: 7x20}
+      - {series: 'mendfs_healed_bytes_total{set="1",server="4"}', values: 7x20}
+    promql_expr_test:
+      - expr: count by(alertname, set) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="MendfsSetUnavailable",set="2"}', value: 1}
+          - {labels: '{alertname="MendfsSingleCopy",set="1"}', value: 1}
+          - {labels: '{alertname="MendfsRepairStalled",set="1"}', value: 1}
+          - {labels: '{alertname="MendfsServerNotVoting",set="0"}', value: 1}
+          - {labels: '{alertname="MendfsServerNotVoting",set="1"}', value: 1}

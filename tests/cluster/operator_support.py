@@ -1,0 +1,66 @@
+"""Runs the operator's commands against a local cluster."""
+
+import re
+import subprocess
+import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from local_cluster import MENDFS_BINARY, Cluster, parse_report, run_mendfs, wait_until
+
+
+def run_on_cluster(cluster: Cluster, *arguments: object,
+                   check: bool = True) -> subprocess.CompletedProcess[str]:
+    return run_mendfs(*arguments, "--config", cluster.config, check=check)
+
+
+def expect_failure(cluster: Cluster, expected_text: str, *arguments: object) -> str:
+    """Returns the standard output."""
+    result = run_on_cluster(cluster, *arguments, check=False)
+    assert result.returncode == 1 and expected_text in result.stderr, result
+    return result.stdout
+
+
+def get_status(cluster: Cluster) -> dict[str, Any]:
+    return parse_report(run_on_cluster(cluster, "status", "--json", check=False))
+
+
+def wait_for_states(cluster: Cluster, *expected_states: str) -> None:
+    """Compares the states of the first servers."""
+    def get_states() -> tuple[str, ...]:
+        return tuple(server["state"] for server in get_status(cluster)["servers"][:len(expected_states)])
+
+    wait_until(lambda: get_states() == expected_states, f"server states {expected_states}")
+
+
+@contextmanager
+def run_in_background(log_path: Path, *arguments: object) -> Iterator[subprocess.Popen[bytes]]:
+    with log_path.open("wb") as log:
+        process = subprocess.Popen([MENDFS_BINARY, *map(str, arguments)], stdout=log, stderr=log)
+    try:
+        yield process
+    finally:
+        process.terminate()
+        process.wait(60)
+
+
+@contextmanager
+def run_monitor(config: Path, log_path: Path) -> Iterator[str]:
+    """Yields the URL of the status page."""
+    def find_urls() -> list[str]:
+        return re.findall(r"http://\S+/", log_path.read_text())
+
+    with run_in_background(log_path, "monitor", "--config", config, "--listen", "127.0.0.1:0",
+                           "--interval", 1) as process:
+        wait_until(lambda: find_urls() or process.poll() is not None, "the monitor listens")
+        assert find_urls(), log_path.read_text()
+        yield find_urls()[0]
+    assert process.returncode == 0, log_path.read_text()
+
+
+def fetch_url(url: str, body: bytes | None = None) -> str:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(url, body, timeout=30) as response:
+        return str(response.read().decode())

@@ -1,0 +1,104 @@
+"""The status page in headless Chromium, the metrics and the example alert rules."""
+
+import os
+import re
+import shutil
+import subprocess
+import urllib.error
+from contextlib import contextmanager
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from frames import publish_frames
+from local_cluster import REPOSITORY, run_command, run_mendfs, wait_until
+from operator_support import expect_failure, fetch_url, run_monitor
+
+ALERT_RULES = REPOSITORY / "packaging/alerts.yml"
+
+
+@contextmanager
+def open_browser(url, profile_directory):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    for flag in ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking",
+                 "disable-component-update", "disable-sync", "window-size=1280,1000",
+                 f"user-data-dir={profile_directory}", *["no-sandbox"] * (os.geteuid() == 0)]:
+        options.add_argument(f"--{flag}")
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as browser:
+        browser.get(url)
+        yield browser
+
+
+def get_texts(browser, selector):
+    """Reads in one step, because the page replaces its elements at each refresh."""
+    return browser.execute_script(
+        "return [...document.querySelectorAll(arguments[0])].map((element) => element.textContent)", selector)
+
+
+def test_page_follows_the_cluster(start_cluster, work_directory):
+    cluster = start_cluster(2, 1)
+    hostile_text = "<img src=x onerror=alert(1)>"
+    cluster.config.write_text(cluster.config.read_text().replace(
+        'directory = "servers/4"', f'directory = "servers/4", failure_domain = "{hostile_text}"'))
+    with open_browser("about:blank", work_directory / "profile") as browser:
+        with run_monitor(cluster.config, work_directory / "monitor.log") as url:
+            browser.get(url)
+            wait_until(lambda: get_texts(browser, "#health") == ["healthy"], "a healthy page")
+            cluster.control_server("kill", 4)
+            publish_frames(cluster.mounts[0], "frame", 100)
+            wait_until(lambda: int(get_texts(browser, "#pending")[0].replace(",", "")) > 50, "a backlog")
+            assert get_texts(browser, "#sets .degraded") == ["1"]
+            assert "server 4 is unreachable" in get_texts(browser, "#problems")[0]
+            assert hostile_text in get_texts(browser, "#members td") and get_texts(browser, "img") == []
+            wait_until(lambda: get_texts(browser, "#latency path[d^=M]"), "a latency curve")
+            assert get_texts(browser, "#backlog path[d^=M]")
+            browser.find_element("css selector", "#sets button").click()
+            assert get_texts(browser, "#selection") == ["Set 0: healthy"]
+            assert browser.get_log("browser") == []
+            resources = browser.execute_script("return performance.getEntriesByType('resource')")
+            assert all(resource["name"].startswith(url) for resource in resources)
+        wait_until(browser.find_element("id", "connection-error").is_displayed, "a warning about old figures")
+
+
+def test_grid_of_240_servers_fits_the_window(start_cluster, work_directory):
+    host = start_cluster(1, 0).get_server_address(0)[0]
+    run_mendfs("format", "cluster", work_directory / "large",
+               *[f"{host}:{21000 + index}=rack{index % 12}" for index in range(240)])
+    with (run_monitor(work_directory / "large/cluster.toml", work_directory / "monitor.log") as url,
+          open_browser(url, work_directory / "profile") as browser):
+        wait_until(lambda: len(get_texts(browser, "#sets .server")) == 240, "240 servers")
+        assert browser.execute_script(
+            "return document.getElementById('sets').getBoundingClientRect().bottom < innerHeight"
+            " && document.documentElement.scrollWidth <= innerWidth")
+
+
+@pytest.mark.sanitized
+def test_metrics(start_cluster, work_directory):
+    def get_value(series):
+        return float(re.search(f"^{re.escape(series)} (.*)$", fetch_url(url + "metrics"), re.MULTILINE)[1])
+
+    cluster = start_cluster(1, 1)
+    with run_monitor(cluster.config, work_directory / "monitor.log") as url:
+        cluster.control_server("kill", 2)
+        publish_frames(cluster.mounts[0], "frame", 20)
+        series = 'mendfs_request_duration_seconds_count{set="0",server="0",request="write"}'
+        wait_until(lambda: get_value(series) >= 60, "the writes are counted")
+        assert get_value('mendfs_server_up{set="0",server="2"}') == 0
+        assert get_value('mendfs_set_voting_servers{set="0"}') == 2
+        metrics = fetch_url(url + "metrics")
+        subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+        for name in re.findall(r"mendfs_\w+", ALERT_RULES.read_text()):
+            assert f"\n{name}{{" in metrics
+        for name in re.findall(r"# TYPE (\w+)", metrics):
+            assert f"`{name}`" in (REPOSITORY / "docs/monitoring.md").read_text()
+        for path, body, expected_status in [("../cluster.toml", None, "404"), ("", b"", "405")]:
+            with pytest.raises(urllib.error.HTTPError, match=expected_status):
+                fetch_url(url + path, body)
+        expect_failure(cluster, "already in use", "monitor", "--listen", url.split("/")[2])
+
+
+def test_alert_rules():
+    run_command("promtool", "check", "rules", ALERT_RULES)
+    run_command("promtool", "test", "rules", REPOSITORY / "tests/cluster/alert_rules_test.yml")
