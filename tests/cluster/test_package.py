@@ -1,0 +1,76 @@
+"""Builds the Debian package, unpacks it outside the checkout and uses it. Installs nothing."""
+
+import os
+import re
+
+import pytest
+
+import local_cluster
+from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs
+
+
+@pytest.fixture
+def package_root(work_directory):
+    run_command("cpack", "--config", MENDFS_BINARY.with_name("CPackConfig.cmake"), "-B", work_directory)
+    [package] = work_directory.glob("mendfs_*.deb")
+    assert "librocksdb" in run_command("dpkg-deb", "--field", package, "Depends").stdout
+    run_command("dpkg-deb", "--extract", package, work_directory / "root")
+    return work_directory / "root"
+
+
+@pytest.fixture
+def packaged_cluster(package_root, start_cluster, monkeypatch):
+    monkeypatch.setattr(local_cluster, "MENDFS_BINARY", package_root / "usr/bin/mendfs")
+    return start_cluster(2, 1)
+
+
+def run_in_overlay(package_root, script, *arguments):
+    """Runs a script in a private mount namespace, in which the package appears to be installed."""
+    if os.geteuid() != 0:
+        pytest.skip("a mount namespace needs root")
+    return run_command("unshare", "--mount", "bash", "-euc",
+                       f'mount -t overlay -o "lowerdir=$0/usr:/usr" overlay /usr\n{script}',
+                       package_root, *arguments)
+
+
+def test_main_job_and_library(package_root, packaged_cluster, work_directory):
+    report = parse_report(run_mendfs("bench", "publish", "--config", packaged_cluster.config, "--clients", 8,
+                                     "--size", 4096, "--duration", 1, "--json"))
+    assert report["error_count"] == 0 and report["publishes_per_second"] > 0
+    build_directory = work_directory / "example"
+    run_command("cmake", "-S", package_root / "usr/share/doc/mendfs/examples/library", "-B", build_directory,
+                "-G", "Ninja", "-DCMAKE_CXX_COMPILER=g++", f"-DCMAKE_PREFIX_PATH={package_root}/usr")
+    run_command("cmake", "--build", build_directory)
+    assert "11 frames" in run_command(build_directory / "publish_frames", packaged_cluster.config).stdout
+    assert (packaged_cluster.mounts[0] / "example/frame.7").read_text() == "pixels of frame 7"
+
+
+def test_mount_helper_and_fstab(package_root, packaged_cluster, work_directory):
+    mount_point = work_directory / "mount point"
+    mount_point.mkdir()
+    fstab = work_directory / "fstab"
+    fstab.write_text(f"{packaged_cluster.config} {work_directory}/mount\\040point mendfs "
+                     "ro,_netdev,nofail,x-systemd.automount 0 0\n")
+    result = run_in_overlay(package_root, """
+        trap 'umount "$2"' EXIT
+        mount -t mendfs "$1" "$2"
+        echo pixels >"$2/frame"
+        umount "$2"
+        mount --all --fstab "$3"
+        mount --all --fstab "$3"
+        cat "$2/frame"
+        findmnt --noheadings --raw --output FSTYPE,VFS-OPTIONS "$2"
+        """, packaged_cluster.config, mount_point, fstab)
+    assert re.fullmatch(r"pixels\nfuse.mendfs ro,.*\n", result.stdout)
+    assert (packaged_cluster.mounts[0] / "frame").read_text() == "pixels\n"
+
+
+def test_units_and_manual_page(package_root):
+    result = run_in_overlay(package_root,
+                            "systemd-analyze verify --man=no mendfs-server@7.service mendfs-monitor.service")
+    assert "mendfs" not in result.stderr
+    [page] = (package_root / "usr/share/man/man1").iterdir()
+    result = run_command("groff", "-man", "-ww", "-Tascii", "-P-cbou", page)
+    assert result.stderr == ""
+    for command in re.findall(r"^  (\w+) ", run_mendfs("--help").stdout, re.MULTILINE):
+        assert re.search(rf"\b{command}\b", result.stdout), command
