@@ -31,26 +31,26 @@ FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
 
 const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
   static const std::vector<FaultType> kFaultTypes = {
-      {"crash", &FaultInjector::CrashServer, true, false},
-      {"freeze", &FaultInjector::FreezeServer, true, false},
-      {"isolate", &FaultInjector::IsolateServer, true, false},
-      {"reset connections", &FaultInjector::ResetServerConnections, true, false},
-      {"slow disk", &FaultInjector::SlowDownDisk, true, false},
-      {"wipe", &FaultInjector::WipeDisk, true, true},
-      {"restore", &FaultInjector::RestoreDisk, true, true},
-      {"corrupt", &FaultInjector::CorruptDisk, false, true},
-      {"failed sync", &FaultInjector::FailSync, false, false},
-      {"full disk", &FaultInjector::FillDisk, false, false},
-      {"kill a client", &FaultInjector::KillClient, true, false},
-      {"freeze a client", &FaultInjector::FreezeClient, true, false},
-      {"cut all power", &FaultInjector::CutAllPower, false, false},
-      {"partition", &FaultInjector::PartitionNetwork, false, false},
-      {"degrade the network", &FaultInjector::DegradeNetwork, false, false},
-      {"stall hosts", &FaultInjector::StallHosts, false, false},
-      {"flap links", &FaultInjector::FlapLinks, false, false},
-      {"separate peers", &FaultInjector::SeparatePeers, false, false},
-      {"roll back", &FaultInjector::RollBackDisk, true, true},
-      {"skew a clock", &FaultInjector::SkewClock, true, false},
+      {"crash", &FaultInjector::CrashServer, true},
+      {"freeze", &FaultInjector::FreezeServer, true},
+      {"isolate", &FaultInjector::IsolateServer, true},
+      {"reset connections", &FaultInjector::ResetServerConnections, true},
+      {"slow disk", &FaultInjector::SlowDownDisk, true},
+      {"wipe", &FaultInjector::WipeDisk, true, DiskDamage::kEndsWithRebuild},
+      {"restore", &FaultInjector::RestoreDisk, true, DiskDamage::kEndsWithRebuild},
+      {"corrupt", &FaultInjector::CorruptDisk, false, DiskDamage::kLatent},
+      {"failed sync", &FaultInjector::FailSync, false},
+      {"full disk", &FaultInjector::FillDisk, false},
+      {"kill a client", &FaultInjector::KillClient, true},
+      {"freeze a client", &FaultInjector::FreezeClient, true},
+      {"cut all power", &FaultInjector::CutAllPower, false},
+      {"partition", &FaultInjector::PartitionNetwork, false},
+      {"degrade the network", &FaultInjector::DegradeNetwork, false},
+      {"stall hosts", &FaultInjector::StallHosts, false},
+      {"flap links", &FaultInjector::FlapLinks, false},
+      {"separate peers", &FaultInjector::SeparatePeers, false},
+      {"roll back", &FaultInjector::RollBackDisk, true, DiskDamage::kEndsWithRebuild},
+      {"skew a clock", &FaultInjector::SkewClock, true},
   };
   return kFaultTypes;
 }
@@ -81,20 +81,23 @@ Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
   SetState& set = sets_[server_index / kReplicaCount];
   const bool is_masked = scenario_.fault_level == FaultLevel::kMasked;
   if (is_masked && (!type.is_maskable || std::exchange(set.is_impaired, true))) co_return;
-  if (type.damages_disk) {
+  if (type.damage != DiskDamage::kNone) {
+    ++set.damage_count;
     if (set.damaged_server_index) server_index = *set.damaged_server_index;
     set.damaged_server_index = server_index;
     has_damaged_disk_ = true;
   }
   simulation_.Trace("FAULT {} (s{})", type.name, server_index);
   CountBranch(fmt::format("fault: {}", type.name));
+  const uint64_t damage_count = set.damage_count;
   co_await (this->*type.inject)(server_index);
   simulation_.Trace("FAULT ends: {} (s{})", type.name, server_index);
-  if (!is_masked) co_return;
+  if (!is_masked && (type.damage != DiskDamage::kEndsWithRebuild || random_.DrawChance(0.5))) co_return;
   // Until then a client may not have noticed that its connection to the server is dead.
-  co_await administrator_.host.Sleep(scenario_.cluster.network.keepalive_timeout);
+  if (is_masked) co_await administrator_.host.Sleep(scenario_.cluster.network.keepalive_timeout);
   MENDFS_CHECK(co_await WaitForHeal(administrator_.GetSession()));
-  set = {};
+  set.is_impaired = false;
+  if (set.damage_count == damage_count) set.damaged_server_index.reset();
 }
 
 Waiter FaultInjector::WaitForFaultDuration() {
@@ -209,10 +212,15 @@ Task<> FaultInjector::FailSync(size_t server_index) {
 }
 
 Task<> FaultInjector::FillDisk(size_t server_index) {
-  SimulatedDisk& disk = cluster_.servers[server_index].disk;
-  disk.SetCapacity(disk.GetUsedBytes() + random_.DrawBelow(8 * scenario_.cluster.store.segment_bytes));
+  const double probability = random_.DrawOneOf({0.0, 0.8});
+  for (SimulatedServer& server : cluster_.servers) {
+    if (&server != &cluster_.servers[server_index] && !random_.DrawChance(probability)) continue;
+    server.disk.SetCapacity(server.disk.GetUsedBytes() +
+                            random_.DrawBelow(9 * scenario_.cluster.store.segment_bytes));
+  }
   co_await WaitForFaultDuration();
-  disk.SetCapacity(scenario_.cluster.disk.capacity_bytes);
+  for (SimulatedServer& server : cluster_.servers)
+    server.disk.SetCapacity(scenario_.cluster.disk.capacity_bytes);
 }
 
 Task<> FaultInjector::KillClient(size_t) {
@@ -301,7 +309,7 @@ Task<> FaultInjector::SeparatePeers(size_t server_index) {
 
 // A rollback at block level is detectable only by peers that are up and have seen a later state of the disk.
 Task<> FaultInjector::RollBackDisk(size_t server_index) {
-  if (scenario_.fault_level != FaultLevel::kMasked) co_return;
+  if (scenario_.fault_level != FaultLevel::kMasked) co_return co_await WipeDisk(server_index);
   SimulatedServer& server = cluster_.servers[server_index];
   const SimulatedDisk::Image snapshot = server.disk.TakeSnapshot();
   for (int restart_count = 0; restart_count < 3; ++restart_count) {

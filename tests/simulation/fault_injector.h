@@ -29,18 +29,21 @@ class FaultInjector {
 
   using Link = std::pair<SimulatedHost*, SimulatedHost*>;
 
+  enum class DiskDamage : uint8_t { kNone, kLatent, kEndsWithRebuild };
+
   struct FaultType {
     const char* name;
     Fault inject;
     // Whether it impairs only its one server, or only a client.
     bool is_maskable;
-    bool damages_disk;
+    DiskDamage damage = DiskDamage::kNone;
   };
 
   struct SetState {
     bool is_impaired = false;
     // A server whose disk is being rebuilt, or may hold damage that nothing has detected.
     std::optional<size_t> damaged_server_index;
+    uint64_t damage_count = 0;
   };
 
   static const std::vector<FaultType>& GetFaultTypes();

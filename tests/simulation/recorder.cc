@@ -40,15 +40,16 @@ Task<Result<>> ExecuteListing(Session& session, Operation& operation) {
   }
 }
 
-Task<Result<>> ExecuteByName(Session& session, Operation& operation) {
-  const Credentials credentials{.group_id = operation.number};
+Task<Result<>> ExecuteByName(Session& session, uint32_t user_id, Operation& operation) {
+  const Credentials credentials{user_id, operation.number};
   const Location& location = operation.location;
   const LookupPurpose purpose = operation.length == 0 ? LookupPurpose::kRead : LookupPurpose::kCreate;
   switch (operation.type) {
     case kCreate:
     case kMakeDirectory: {
-      const NewFile file{.mode = (operation.type == kCreate ? S_IFREG : S_IFDIR) | operation.permissions,
-                         .shard_count = operation.length};
+      const NewFile file{
+          .mode = operation.type == kCreate ? S_IFREG | operation.permissions : S_IFDIR | ACCESSPERMS,
+          .shard_count = operation.length};
       co_return StoreValue(co_await Create(session, credentials, location, file), operation.attributes);
     }
     case kPublish:
@@ -109,8 +110,8 @@ Task<const Operation*> Recorder::Execute(Session& session, Operation request) {
   operation.number = history_.size();
   operation.call_index = next_event_index_++;
   if (simulation_.IsTracing()) simulation_.Trace("CALL {}", FormatCall(operation));
-  const Result<> result =
-      co_await (IsByFileId(operation.type) ? ExecuteByFileId : ExecuteByName)(session, operation);
+  const Result<> result = co_await (IsByFileId(operation.type) ? ExecuteByFileId(session, operation)
+                                                               : ExecuteByName(session, user_id_, operation));
   operation.return_index = next_event_index_++;
   operation.error_code = result ? 0 : result.error().code;
   if (simulation_.IsTracing()) {

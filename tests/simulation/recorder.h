@@ -12,7 +12,9 @@ namespace mendfs {
 
 class Recorder {
  public:
-  explicit Recorder(Simulation& simulation) : simulation_(simulation) {}
+  // Operations on names run as `user_id`. Any user but root meets the sticky bit of the root directory.
+  explicit Recorder(Simulation& simulation, uint32_t user_id = 0)
+      : simulation_(simulation), user_id_(user_id) {}
 
   // Returns the recorded operation with its outcome. If cancelled, the outcome stays unknown.
   Task<const Operation*> Execute(Session& session, Operation request);
@@ -21,6 +23,7 @@ class Recorder {
 
  private:
   Simulation& simulation_;
+  uint32_t user_id_;
   History history_;
   EventIndex next_event_index_ = 0;
 };

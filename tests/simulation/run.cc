@@ -23,7 +23,7 @@ class Run final : public TestHooks {
         cluster_(simulation_, scenario_.cluster),
         administrator_(cluster_.AddClient("admin", Role::kAdmin)),
         fault_trigger_(administrator_.host),
-        recorder_(simulation_) {
+        recorder_(simulation_, simulation_.GetRandom().DrawBelow(2)) {
     cluster_.fabric.format_message = MessageFormatter();
     if (options.is_tracing) simulation_.Trace("{}", FormatScenario(scenario_));
     test_hooks = this;
