@@ -38,6 +38,15 @@ Task<Result<int>> CheckAncestors(Session& session, FileId moved_id, FileId new_p
   co_return 0;
 }
 
+// A directory keeps its link and parent until its removal is settled, so only its guard shows that it exists.
+Task<Result<int>> ConfirmCycle(Session& session, const Key& destination_key, OperationId own_id) {
+  const Key guard_key = GetGuardKey(destination_key);
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session.reader.Read(guard_key));
+  if (!guard->value.intent) co_return guard->value.HasContent() ? EINVAL : ENOENT;
+  CO_RETURN_IF_ERROR(co_await ResolveIntent(session, guard_key, *guard->value.intent, own_id));
+  co_return ECANCELED;
+}
+
 struct RenameRequest {
   Session& session;
   const Credentials& credentials;
@@ -63,6 +72,8 @@ Task<Result<>> PrepareCommit(const RenameRequest& request, const Intent& intent,
   CO_ASSIGN_OR_RETURN(change.receipt.move_sequence, co_await TakeMoveLock(session, intent));
   change.receipt.intent_keys.push_back(MakeMoveLockKey());
   CO_ASSIGN_OR_RETURN(change.error_code, co_await CheckAncestors(session, link.file_id, new_parent_id));
+  if (change.error_code != EINVAL) co_return {};
+  CO_ASSIGN_OR_RETURN(change.error_code, co_await ConfirmCycle(session, request.destination_key, intent.id));
   co_return {};
 }
 
