@@ -14,6 +14,7 @@
 #include <thread>
 #include <vector>
 
+#include "simulation/lock_workload.h"
 #include "simulation/run.h"
 
 namespace mendfs {
@@ -51,6 +52,7 @@ struct SearchOptions {
   unsigned thread_count = std::thread::hardware_concurrency();
   uint64_t max_failure_count = 10;
   bool prints_counts = false;
+  bool runs_locks = false;
   std::string seed_file_path;
   RunOptions run;
 };
@@ -101,7 +103,8 @@ class SeedSearch {
         running_seed = listed_seeds_[index / kFaultLevelsByName.size()];
         run_options.fault_level = static_cast<FaultLevel>(index % kFaultLevelsByName.size());
       }
-      AddReport(RunSeed(running_seed, run_options));
+      AddReport(options_.runs_locks ? RunLockSeed(running_seed, run_options)
+                                    : RunSeed(running_seed, run_options));
     }
   }
 
@@ -143,6 +146,7 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--trace", options.run.is_tracing, "Print every operation, message and fault")
       ->excludes(count);
   app.add_flag("--counts", options.prints_counts, "Print how often each branch, fault and outcome occurred");
+  app.add_flag("--locks", options.runs_locks, "Run the file lock workload");
   app.add_option("--faults", options.run.fault_level, "Replace the fault level that the seed draws")
       ->transform(CLI::CheckedTransformer(mendfs::kFaultLevelsByName));
   app.add_option("--disable", options.run.disabled_rule, "Disable a safety rule, which must fail some seed")

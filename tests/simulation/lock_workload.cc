@@ -1,0 +1,194 @@
+#include "simulation/lock_workload.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "admin/wait_for_heal.h"
+#include "client/inodes.h"
+#include "client/operations.h"
+#include "simulation/fault_injector.h"
+
+namespace mendfs {
+namespace {
+
+constexpr Duration kTimeLimit = 10min;
+constexpr size_t kClientCount = 3;
+constexpr uint64_t kOwnersPerClient = 2;
+// Each append is one byte: the number of its critical section.
+constexpr size_t kSectionCount = 40;
+constexpr size_t kStepsPerSection = 3;
+
+Scenario DrawLockScenario(Random& random, std::optional<FaultLevel> fault_level) {
+  Scenario scenario = DrawScenario(random, fault_level);
+  const Duration min_timeout = scenario.fault_level == FaultLevel::kNone ? 1s : 30ms;
+  scenario.cluster.timing.file_lock_timeout = random.DrawDuration(min_timeout, 10 * min_timeout);
+  return scenario;
+}
+
+class LockRun {
+ public:
+  LockRun(uint64_t seed, const RunOptions& options, LockFencing fencing)
+      : fencing_(fencing),
+        simulation_(seed, options.is_tracing),
+        random_(simulation_.GetRandom()),
+        scenario_(DrawLockScenario(random_, options.fault_level)),
+        timeout_(scenario_.cluster.timing.file_lock_timeout),
+        cluster_(simulation_, scenario_.cluster),
+        administrator_(cluster_.AddClient("admin", Role::kAdmin)) {
+    for (size_t index = 0; index < kClientCount; ++index) {
+      clients_.push_back(&cluster_.AddClient(fmt::format("l{}", index)));
+    }
+  }
+
+  ~LockRun() {
+    for (SimulatedClient* client : clients_) client->tasks.CancelAll();
+  }
+
+  RunReport Execute() {
+    const auto run = [this]() -> Task<> { Report(co_await RunPhases()); };
+    if (!simulation_.Run(run(), kTimeLimit)) Report(MakeError(EAGAIN, "the lock workload did not end"));
+    return {verdict_, simulation_.GetTraceHash(), event_counts_};
+  }
+
+ private:
+  void Report(Result<> result) {
+    if (verdict_) verdict_ = std::move(result);
+  }
+
+  Task<Result<>> RunPhases() {
+    Session& session = administrator_.GetSession();
+    CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
+    CO_ASSIGN_OR_RETURN(const Attributes file,
+                        co_await Create(session, {}, {kRootId, "locked"}, {.mode = S_IFREG}));
+    file_id_ = file.file_id;
+    CO_RETURN_IF_ERROR(co_await ReadInode(session, file_id_));
+    for (SimulatedClient* client : clients_) StartClient(*client);
+    // The fault injector follows the general workload, whose history this run does not check.
+    Signal trigger(administrator_.host);
+    Recorder recorder(simulation_);
+    Workload workload(simulation_, cluster_, scenario_, recorder, trigger);
+    FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder.GetHistory(),
+                           trigger);
+    TaskGroup faults(administrator_.host);
+    faults.Spawn(injector.Run());
+    co_await InjectClientFaults();
+    co_await faults.WaitUntilBelow(1);
+    CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
+    co_await administrator_.host.Sleep(4 * timeout_ + scenario_.cluster.timing.operation_timeout * 4);
+    CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id_));
+    if (!inode->lock_holders.empty()) co_return MakeError(EUCLEAN, "a lock holder remains");
+    CO_ASSIGN_OR_RETURN(const Buffer content, co_await Read(session, file_id_, 0, kMaxAtomicBytes));
+    co_return CheckContent(content.GetView());
+  }
+
+  Task<> InjectClientFaults() {
+    while (std::ranges::any_of(clients_, [](SimulatedClient* client) { return !client->tasks.IsEmpty(); })) {
+      co_await administrator_.host.Sleep(random_.DrawDuration(1ms, timeout_));
+      if (scenario_.fault_level == FaultLevel::kNone) continue;
+      SimulatedClient& client = *random_.DrawElement(clients_);
+      if (random_.DrawChance(0.3)) {
+        client.Restart(random_.DrawOneOf({CrashType::kProcess, CrashType::kPowerLoss}));
+        StartClient(client);
+      } else {
+        client.host.SetFrozen(true);
+        co_await administrator_.host.Sleep(random_.DrawDuration(timeout_ / 2, 3 * timeout_));
+        client.host.SetFrozen(false);
+      }
+    }
+  }
+
+  void StartClient(SimulatedClient& client) {
+    for (uint64_t owner_id = 1; owner_id <= kOwnersPerClient; ++owner_id) {
+      client.tasks.Spawn(RunOwner(client.GetSession(), owner_id));
+    }
+  }
+
+  Task<> RunOwner(Session& session, uint64_t owner_id) {
+    FileLocks& locks = session.file_locks;
+    const auto allow_wait = [] { return Result<>(); };
+    while (acknowledged_counts_.size() < kSectionCount) {
+      const size_t section = acknowledged_counts_.size();
+      acknowledged_counts_.push_back(0);
+      const LockCaller caller{file_id_, section, owner_id};
+      // The ranges differ, and all include offset 10.
+      const RangeLock lock{random_.DrawChance(0.3) ? LockMode::kShared : LockMode::kExclusive,
+                           {random_.DrawBelow(10), 11 + random_.DrawBelow(10)}};
+      Result<> result = co_await locks.SetLock(caller, {.lock = lock}, allow_wait);
+      if (result) result = co_await RunSection(session, caller, lock.mode);
+      simulation_.Trace("section {} ends: {}", section, result ? "ok" : FormatError(result.error()));
+      ++event_counts_[result ? "lock section completed" : "lock section failed"];
+      if (HasErrorCode(result, EILSEQ) || scenario_.fault_level == FaultLevel::kNone) Report(result);
+      if (random_.DrawChance(0.3))
+        std::ignore = co_await locks.SetLock(caller, {.lock = {.range = lock.range}}, allow_wait);
+      if (random_.DrawChance(0.5))
+        co_await locks.CloseDescriptor({file_id_, section, random_.DrawChance(0.5) ? owner_id : 0});
+      co_await locks.CloseDescription(file_id_, section);
+    }
+  }
+
+  // Under the lock, the file grows only by the section's own appends.
+  Task<Result<>> RunSection(Session& session, LockCaller caller, LockMode mode) {
+    const size_t section = caller.description_id;
+    const auto make_fence = [&] {
+      return fencing_ == LockFencing::kEnabled ? session.file_locks.MakeFence(caller) : LockFence();
+    };
+    std::optional<uint64_t> expected_size;
+    for (size_t step = 0; step < kStepsPerSection; ++step) {
+      co_await session.scheduler.Sleep(
+          random_.DrawDuration(10us, random_.DrawChance(0.03) ? 2 * timeout_ : 5ms));
+      const bool appends = mode == LockMode::kExclusive && random_.DrawChance(0.7);
+      uint64_t size = 0;
+      if (appends) {
+        const Buffer bytes = Buffer::Adopt(std::string(1, static_cast<char>(section)));
+        CO_ASSIGN_OR_RETURN(size, co_await Write(session, {}, file_id_, std::nullopt, bytes, make_fence()));
+        ++acknowledged_counts_[section];
+      } else {
+        CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                            co_await Read(session, file_id_, 0, kMaxAtomicBytes, make_fence()));
+        size = bytes.GetSize();
+      }
+      if (expected_size && size != *expected_size) {
+        co_return MakeError(EILSEQ, "section {} saw size {} instead of {} under its lock", section, size,
+                            *expected_size);
+      }
+      expected_size = size + (appends ? 1 : 0);
+    }
+    co_return {};
+  }
+
+  // Also covers the appends that failed or whose client was killed.
+  Result<> CheckContent(std::string_view content) const {
+    for (size_t section = 0; section < kSectionCount; ++section) {
+      const auto byte = static_cast<char>(section);
+      const auto count = static_cast<size_t>(std::ranges::count(content, byte));
+      if (count < acknowledged_counts_[section])
+        return MakeError(EILSEQ, "section {} lost an append", section);
+      if (count > 0 && content.rfind(byte) - content.find(byte) + 1 != count) {
+        return MakeError(EILSEQ, "the appends of section {} are interleaved with others", section);
+      }
+    }
+    return {};
+  }
+
+  LockFencing fencing_;
+  Simulation simulation_;
+  Random& random_;
+  Scenario scenario_;
+  Duration timeout_;
+  SimulatedCluster cluster_;
+  SimulatedClient& administrator_;
+  std::vector<SimulatedClient*> clients_;
+  FileId file_id_ = 0;
+  std::vector<size_t> acknowledged_counts_;  // By section.
+  EventCounts event_counts_;
+  Result<> verdict_;
+};
+
+}  // namespace
+
+RunReport RunLockSeed(uint64_t seed, const RunOptions& options, LockFencing fencing) {
+  return LockRun(seed, options, fencing).Execute();
+}
+
+}  // namespace mendfs
