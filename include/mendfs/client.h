@@ -46,6 +46,12 @@ struct PublishOptions {
   RenameMode rename_mode = RenameMode::kReplace;
 };
 
+struct LockOptions {
+  uint64_t offset = 0;
+  uint64_t length = 0;      // 0 covers all later offsets.
+  bool is_blocking = true;  // Otherwise a conflict is EAGAIN.
+};
+
 // Called on the client's thread for each piece of a file. It must call `deliver` once, at any time and from
 // any thread. An empty piece ends the file, and an error abandons it.
 using ByteSource = std::function<void(Callback<std::string> deliver)>;
@@ -84,6 +90,9 @@ class BasicClient {
   Reply<uint64_t> Append(FileHandle file, std::string bytes) const;
   // Open, Read to the end, and Close.
   Reply<std::string> ReadFile(std::string path) const;
+  // Locks or unlocks a range, as F_OFD_SETLKW does on a mount. Closing `file` releases its locks. Once a lock
+  // has been lost, I/O on `file` fails with EIO.
+  Reply<void> SetLock(FileHandle file, LockMode mode, LockOptions options = {}) const;
 
   // Atomically makes `path` a new file with the given content, of any size.
   Reply<Attributes> PublishFile(std::string path, std::string bytes, PublishOptions options = {}) const;

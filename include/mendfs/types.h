@@ -52,4 +52,6 @@ struct DirectoryEntry {
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace };
 
+enum class LockMode : uint8_t { kUnlocked, kShared, kExclusive };
+
 }  // namespace mendfs

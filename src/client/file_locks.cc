@@ -28,6 +28,13 @@ Waiter SleepBeforePoll(Session& session, TimePoint wait_start) {
   return session.scheduler.Sleep(session.scheduler.DrawDuration(limit));
 }
 
+// How long a contender waits for a release that may be under way.
+Duration GetReleaseTimeout(const Timing& timing, CloseState state) {
+  if (state == CloseState::kOpen) return Duration::zero();
+  return timing.file_lock_timeout /
+         (state == CloseState::kClosing ? kClosingWaitDivisor : kClosingMarkDivisor);
+}
+
 bool IsCompleteUnlock(const RangeLock& lock) {
   return lock.mode == LockMode::kUnlocked && lock.range.begin == 0 && lock.range.end == kWholeLockRange.end;
 }
@@ -112,10 +119,12 @@ Task<FileLocks::Attempt> FileLocks::FindConflict(LockCaller caller, FileLockRequ
 
 Task<FileLocks::Attempt> FileLocks::WaitForClosingHolders(absl::FunctionRef<Task<Attempt>()> attempt) {
   const TimePoint wait_start = session_.scheduler.GetTime();
-  const TimePoint deadline = wait_start + session_.cluster.timing.file_lock_timeout / kClosingWaitDivisor;
+
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::optional<LockConflict> conflict, co_await attempt());
-    if (!conflict || !conflict->is_closing || session_.scheduler.GetTime() >= deadline) co_return conflict;
+    const Duration waited_time = session_.scheduler.GetTime() - wait_start;
+    if (!conflict || waited_time >= GetReleaseTimeout(session_.cluster.timing, conflict->close_state))
+      co_return conflict;
     co_await SleepBeforePoll(session_, wait_start);
   }
 }
@@ -182,8 +191,7 @@ Task<> FileLocks::ReleaseHolder(FileId file_id, HolderPointer holder) {
 
 Task<> FileLocks::CloseDescriptor(LockCaller caller) {
   co_await ReleaseOwner(caller, LockFamily::kFcntl);
-  // The kernel reports the last close of a description only after close() has returned. Until then a mark
-  // makes a contender wait instead of failing.
+  // This may have been the description's last descriptor. The mark makes a contender wait instead of failing.
   const Duration mark_duration = session_.cluster.timing.file_lock_timeout / kClosingMarkDivisor;
   bool has_mark = false;
   for (const HolderPointer& holder : GetHolders(caller.file_id)) {
@@ -241,7 +249,9 @@ Task<> FileLocks::Renew(FileId file_id) {
       LockHolder& entry =
           *std::ranges::find(ModifyInode(proposal).lock_holders, holder->holder_id, &LockHolder::id);
       ++entry.renewal_count;
-      entry.is_closing = session_.scheduler.GetTime() < holder->closing_expiry;
+      if (entry.close_state == CloseState::kUnknown) continue;
+      const bool is_closing = session_.scheduler.GetTime() < holder->closing_expiry;
+      entry.close_state = is_closing ? CloseState::kClosing : CloseState::kOpen;
     }
     return Result<>();
   });

@@ -68,7 +68,7 @@ class FileLocks {
   OperationId GetHolderId(const LockCaller& caller, LockFamily family) const;
   void DropUnusedHolders(FileId file_id);
 
-  // Repeats `attempt` while it reports a conflict with a closing holder, for a bounded time.
+  // Repeats `attempt` while it reports a conflict with a holder that may be closing, for a bounded time.
   Task<Attempt> WaitForClosingHolders(absl::FunctionRef<Task<Attempt>()> attempt);
   Task<Attempt> TrySetLock(LockCaller caller, FileLockRequest request);
   // REQUIRES: the holder is not updating.

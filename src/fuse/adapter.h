@@ -16,6 +16,7 @@ namespace mendfs::fuse {
 
 struct OpenFile {
   std::shared_ptr<void> keep_open;
+  bool needs_flush = true;
 };
 
 // A directory offset is the index of an entry in the listing, in which "." is 0 and ".." is 1.

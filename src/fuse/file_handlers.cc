@@ -61,7 +61,8 @@ Task<Result<Attributes>> CreateOrOpenFile(Request& request, const Location& loca
 template <typename SendReply>
 void ReplyOpenFile(const Request& request, FileId file_id, bool needs_flush, const SendReply& send_reply) {
   fuse_file_info info = {};
-  info.fh = request.adapter.open_files.Add({.keep_open = request.session.KeepOpen(file_id)});
+  info.fh = request.adapter.open_files.Add(
+      {.keep_open = request.session.KeepOpen(file_id), .needs_flush = needs_flush});
   info.direct_io = 1;
   info.noflush = needs_flush ? 0 : 1;
   if (send_reply(&info) != 0) request.adapter.open_files.Remove(info.fh);

@@ -36,6 +36,8 @@ struct flock ConvertToFlock(const std::optional<LockConflict>& conflict) {
 }
 
 Task<Result<>> SetLockAndReply(Request& request, LockCaller caller, FileLockRequest lock, bool is_blocking) {
+  if (!request.adapter.open_files.Get(caller.description_id).needs_flush)
+    lock.close_state = CloseState::kUnknown;
   const auto check_may_wait = [&]() -> Result<> {
     if (!is_blocking) return MakeError(EAGAIN);
     if (request.adapter.is_stopping) return MakeError(ENOTCONN);

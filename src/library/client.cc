@@ -131,6 +131,11 @@ Reply<std::string> BasicClient<Reply>::ReadFile(std::string path) const {
 }
 
 template <template <typename> class Reply>
+Reply<void> BasicClient<Reply>::SetLock(FileHandle file, LockMode mode, LockOptions options) const {
+  return MakeReply<Reply>(session_, library::SetFileLock, std::move(file), mode, options);
+}
+
+template <template <typename> class Reply>
 Reply<Attributes> BasicClient<Reply>::PublishFile(std::string path, std::string bytes,
                                                   PublishOptions options) const {
   return MakeReply<Reply>(session_, library::PublishBytes, std::move(path), std::move(bytes), options);

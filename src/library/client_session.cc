@@ -27,7 +27,9 @@ Credentials MakeCredentials(UserIdentity identity) {
 }  // namespace
 
 FileHandleState::~FileHandleState() {
-  if (const auto owner = session.lock()) owner->Dispatch([owner, id = handle_id] { owner->CloseFile(id); });
+  if (const auto owner = session.lock()) {
+    owner->Dispatch([owner, file = file_id, handle = handle_id] { owner->StartCloseFile(file, handle); });
+  }
 }
 
 std::shared_ptr<ClientSession> ClientSession::Create(std::shared_ptr<ClientThread> thread,
@@ -99,6 +101,16 @@ FileHandle ClientSession::RegisterFile(FileId file_id, int flags, std::shared_pt
   const uint64_t handle_id = next_handle_id.fetch_add(1, std::memory_order_relaxed);
   keep_open_by_handle_[handle_id] = std::move(keep_open);
   return {std::make_shared<FileHandleState>(weak_from_this(), handle_id, file_id, flags)};
+}
+
+Task<> ClientSession::CloseFile(FileId file_id, uint64_t handle_id) {
+  keep_open_by_handle_.erase(handle_id);
+  co_await session_->file_locks.CloseDescription(file_id, handle_id);
+}
+
+void ClientSession::StartCloseFile(FileId file_id, uint64_t handle_id) {
+  if (keep_open_by_handle_.contains(handle_id))
+    session_->background_tasks.Spawn(CloseFile(file_id, handle_id));
 }
 
 Result<std::shared_ptr<void>> ClientSession::PinFile(const FileHandle& file) const {

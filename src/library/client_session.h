@@ -57,7 +57,9 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
   Session& GetSession() { return *session_; }
   const Credentials& GetCredentials() const { return credentials_; }
   FileHandle RegisterFile(FileId file_id, int flags, std::shared_ptr<void> keep_open);
-  void CloseFile(uint64_t handle_id) { keep_open_by_handle_.erase(handle_id); }
+  // Releases the locks of the handle.
+  Task<> CloseFile(FileId file_id, uint64_t handle_id);
+  void StartCloseFile(FileId file_id, uint64_t handle_id);
   // Returns a reference that keeps the file open during an operation. Fails with EBADF.
   Result<std::shared_ptr<void>> PinFile(const FileHandle& file) const;
 

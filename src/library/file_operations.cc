@@ -13,10 +13,23 @@ namespace {
 constexpr size_t kMaxConcurrentReads = 8;
 constexpr uint64_t kMaxOffset = std::numeric_limits<int64_t>::max();
 
+bool IsReadable(const FileHandle& file) { return (file.state->flags & O_ACCMODE) != O_WRONLY; }
 bool IsWritable(const FileHandle& file) { return (file.state->flags & O_ACCMODE) != O_RDONLY; }
 
-Task<Result<>> ReadPiece(Session& session, FileId file_id, uint64_t offset, uint32_t length, Buffer& piece) {
-  CO_ASSIGN_OR_RETURN(piece, co_await Read(session, file_id, offset, length));
+LockCaller MakeLockCaller(const FileHandle& file) {
+  return {.file_id = file.state->file_id,
+          .description_id = file.state->handle_id,
+          .owner_id = file.state->handle_id};
+}
+
+LockFence MakeLockFence(Session& session, const FileHandle& file) {
+  return session.file_locks.MakeFence(MakeLockCaller(file));
+}
+
+Task<Result<>> ReadPiece(Session& session, const FileHandle& file, uint64_t offset, uint32_t length,
+                         Buffer& piece) {
+  CO_ASSIGN_OR_RETURN(
+      piece, co_await Read(session, file.state->file_id, offset, length, MakeLockFence(session, file)));
   co_return {};
 }
 
@@ -32,7 +45,8 @@ Task<Result<uint64_t>> WritePieces(ClientSession& client, const FileHandle& file
   do {
     const Buffer piece = bytes.Slice(written_bytes, kMaxAtomicBytes);
     const Result<uint64_t> result =
-        co_await Write(client.GetSession(), client.GetCredentials(), file.state->file_id, offset, piece);
+        co_await Write(client.GetSession(), client.GetCredentials(), file.state->file_id, offset, piece,
+                       MakeLockFence(client.GetSession(), file));
     if (!result && written_bytes == 0) co_return result;
     if (!result) {
       // EROFS would promise that nothing was applied.
@@ -51,14 +65,13 @@ Task<Result<uint64_t>> WritePieces(ClientSession& client, const FileHandle& file
 
 Task<Result<>> CloseFile(ClientSession& client, FileHandle file) {
   CO_RETURN_IF_ERROR(client.PinFile(file));
-  client.CloseFile(file.state->handle_id);
+  co_await client.CloseFile(file.state->file_id, file.state->handle_id);
   co_return {};
 }
 
 Task<Result<std::string>> ReadRange(ClientSession& client, FileHandle file, uint64_t offset, size_t length) {
   CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
-  if ((file.state->flags & O_ACCMODE) == O_WRONLY)
-    co_return MakeError(EBADF, "the file is not open for reading");
+  if (!IsReadable(file)) co_return MakeError(EBADF, "the file is not open for reading");
   if (offset > kMaxOffset) co_return MakeError(EINVAL, "offset {} is too large", offset);
   const uint64_t end = offset + std::min(length, kMaxOffset - offset);
   std::string output;
@@ -68,7 +81,7 @@ Task<Result<std::string>> ReadRange(ClientSession& client, FileHandle file, uint
     TaskGroup reads(client.GetScheduler());
     for (size_t index = 0; index < window && offset < end; ++index) {
       const uint32_t piece_length = std::min<uint64_t>(end - offset, kMaxAtomicBytes);
-      reads.Spawn(ReadPiece(client.GetSession(), file.state->file_id, offset, piece_length, pieces[index]));
+      reads.Spawn(ReadPiece(client.GetSession(), file, offset, piece_length, pieces[index]));
       offset += piece_length;
     }
     CO_RETURN_IF_ERROR(co_await reads.Join());
@@ -89,6 +102,27 @@ Task<Result<uint64_t>> AppendBytes(ClientSession& client, FileHandle file, std::
   co_return co_await WritePieces(client, file, std::nullopt, Buffer::Adopt(std::move(bytes)));
 }
 
+Task<Result<>> SetFileLock(ClientSession& client, FileHandle file, LockMode mode, LockOptions options) {
+  CO_RETURN_IF_ERROR(client.PinFile(file));
+  if ((mode == LockMode::kExclusive && !IsWritable(file)) ||
+      (mode == LockMode::kShared && !IsReadable(file))) {
+    co_return MakeError(EBADF, "the access mode of the file does not permit this lock");
+  }
+  if (options.offset > kMaxOffset || options.length > kWholeLockRange.end - options.offset) {
+    co_return MakeError(EOVERFLOW, "offset {} and length {} exceed the largest offset", options.offset,
+                        options.length);
+  }
+  const ByteRange range{options.offset,
+                        options.length == 0 ? kWholeLockRange.end : options.offset + options.length};
+  const auto check_is_open = [&] { return client.PinFile(file).map([](const auto& /*pin*/) {}); };
+  const auto check_may_wait = [&] { return options.is_blocking ? check_is_open() : MakeResult(EAGAIN); };
+  FileLocks& locks = client.GetSession().file_locks;
+  CO_RETURN_IF_ERROR(co_await locks.SetLock(MakeLockCaller(file), {.lock = {mode, range}}, check_may_wait));
+  // A Close during the wait has not seen this lock.
+  if (!check_is_open()) co_await locks.CloseDescription(file.state->file_id, file.state->handle_id);
+  co_return check_is_open();
+}
+
 Task<Result<Attributes>> StatFile(ClientSession& client, FileHandle file) {
   CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
   co_return co_await GetAttributes(client.GetSession(), file.state->file_id);
@@ -98,7 +132,7 @@ Task<Result<Attributes>> SetFileAttributes(ClientSession& client, FileHandle fil
   CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
   if (changes.size && !IsWritable(file)) co_return MakeError(EBADF, "the file is not open for writing");
   co_return co_await SetAttributes(client.GetSession(), client.GetCredentials(), file.state->file_id, changes,
-                                   IsWritable(file));
+                                   IsWritable(file), MakeLockFence(client.GetSession(), file));
 }
 
 }  // namespace mendfs::library

@@ -40,9 +40,8 @@ std::optional<LockConflict> FindLockConflict(const LockHolders& holders, Operati
     if (holder.id == holder_id || holder.family != request.family) continue;
     const auto lock = std::ranges::find_if(
         holder.locks, [&](const RangeLock& held) { return AreConflicting(held, request.lock); });
-    if (lock == holder.locks.end()) continue;
-    conflict = {*lock, holder.id, holder.process_id, holder.is_closing};
-    if (!holder.is_closing) break;
+    if (lock == holder.locks.end() || (conflict && conflict->close_state <= holder.close_state)) continue;
+    conflict = {*lock, holder.id, holder.process_id, holder.close_state};
   }
   return conflict;
 }
@@ -51,8 +50,10 @@ Result<LockHolders> ApplyLockRequest(LockHolders holders, OperationId holder_id,
                                      const FileLockRequest& request) {
   auto holder = std::ranges::find(holders, holder_id, &LockHolder::id);
   if (holder == holders.end()) {
-    holder =
-        holders.insert(holder, {.id = holder_id, .family = request.family, .process_id = request.process_id});
+    holder = holders.insert(holder, {.id = holder_id,
+                                     .family = request.family,
+                                     .process_id = request.process_id,
+                                     .close_state = request.close_state});
   }
   holder->locks = ReplaceRange(holder->locks, request.lock);
   if (holder->locks.empty()) holders.erase(holder);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "mendfs/types.h"
 #include "protocol/extent_map.h"
 #include "protocol/version.h"
 
@@ -20,7 +21,14 @@ inline constexpr ByteRange kWholeLockRange = {0, kMaxFileBytes + 1};
 
 // Locks of different families never conflict.
 enum class LockFamily : uint8_t { kFcntl, kFlock };
-enum class LockMode : uint8_t { kUnlocked, kShared, kExclusive };
+
+// The kernel reports the last close of a description only after close() has returned. This tells a contender
+// whether the holder's release may be under way, in rising order of probability.
+enum class CloseState : uint8_t {
+  kOpen,
+  kUnknown,  // The kernel does not report the closing of single descriptors either.
+  kClosing,  // A descriptor has just been closed.
+};
 
 struct RangeLock {
   LockMode mode = LockMode::kUnlocked;
@@ -34,8 +42,7 @@ struct LockHolder {
   uint32_t process_id = 0;
   // Servers evict a holder whose count stays the same for Timing::file_lock_timeout.
   uint32_t renewal_count = 0;
-  // A descriptor has just been closed. If it was the last one, the release is under way.
-  bool is_closing = false;
+  CloseState close_state = CloseState::kOpen;
   // Sorted, disjoint and not empty. Adjacent ranges differ in mode.
   std::vector<RangeLock> locks;
 };
@@ -46,18 +53,19 @@ struct FileLockRequest {
   LockFamily family = LockFamily::kFcntl;
   RangeLock lock;
   uint32_t process_id = 0;
+  CloseState close_state = CloseState::kOpen;  // Of a new holder.
 };
 
 struct LockConflict {
   RangeLock lock;
   OperationId holder_id;
   uint32_t process_id = 0;
-  bool is_closing = false;
+  CloseState close_state = CloseState::kOpen;
 };
 
 bool HasLockHolder(const LockHolders& holders, OperationId holder_id);
 
-// Returns a lock of another holder that excludes `request`, preferring a holder that is not closing.
+// Returns a lock of another holder that excludes `request`, with the lowest close state.
 std::optional<LockConflict> FindLockConflict(const LockHolders& holders, OperationId holder_id,
                                              const FileLockRequest& request);
 

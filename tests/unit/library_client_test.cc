@@ -64,6 +64,21 @@ TEST_F(LibraryTest, SplitsLargeCallsAndKeepsAReplacedFileReadable) {
   EXPECT_EQ(client.ReadFile("/a").value(), "new");
 }
 
+TEST_F(LibraryTest, LocksRangesUntilTheHandleIsClosed) {
+  const BlockingClient other = client.CreateSession();
+  const FileHandle file = client.Create("/a").value();
+  std::optional<FileHandle> other_file = other.Open("/a", O_RDWR).value();
+  ASSERT_TRUE(client.SetLock(file, LockMode::kExclusive, {.length = 10}));
+  ASSERT_TRUE(other.SetLock(*other_file, LockMode::kExclusive, {.offset = 10, .is_blocking = false}));
+  EXPECT_EQ(GetErrorCode(other.SetLock(*other_file, LockMode::kShared, {.is_blocking = false})), EAGAIN);
+  EXPECT_EQ(GetErrorCode(client.SetLock(file, LockMode::kShared, {.offset = UINT64_MAX})), EOVERFLOW);
+  EXPECT_EQ(GetErrorCode(client.SetLock(client.Open("/a").value(), LockMode::kExclusive)), EBADF);
+  ASSERT_TRUE(client.Close(file));
+  ASSERT_TRUE(other.SetLock(*other_file, LockMode::kShared, {.is_blocking = false}));
+  other_file.reset();
+  EXPECT_TRUE(client.SetLock(client.Open("/a", O_RDWR).value(), LockMode::kExclusive));
+}
+
 TEST_F(LibraryTest, ManagesNamesAndLinks) {
   ASSERT_TRUE(client.MakeDirectory("/d/", 0755, 2));
   ASSERT_TRUE(client.CreateSymlink("d/target", "/link"));
