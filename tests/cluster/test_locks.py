@@ -27,8 +27,8 @@ SHARED, EXCLUSIVE, UNLOCKED = fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_UNLCK
 
 
 def call_fcntl(descriptor, command, lock_type, start, length):
-    reply = fcntl.fcntl(descriptor, command, struct.pack(FLOCK_FORMAT, lock_type, os.SEEK_SET, start, length, 0))
-    return struct.unpack(FLOCK_FORMAT, reply)
+    request = struct.pack(FLOCK_FORMAT, lock_type, os.SEEK_SET, start, length, 0)
+    return struct.unpack(FLOCK_FORMAT, fcntl.fcntl(descriptor, command, request))
 
 
 def set_lock(descriptor, lock_type, api="posix", start=0, length=0, is_blocking=False):
@@ -67,7 +67,8 @@ def list_foreign_locks(descriptor):
 @contextmanager
 def start_lock_process(path):
     """The process prints one line once it holds a POSIX lock, and exits at the end of its input."""
-    program = "import fcntl, sys; f = open(sys.argv[1], 'a'); fcntl.lockf(f, fcntl.LOCK_EX); print(flush=True); input()"
+    program = ("import fcntl, sys; file = open(sys.argv[1], 'a'); fcntl.lockf(file, fcntl.LOCK_EX);"
+               "print(flush=True); input()")
     with subprocess.Popen([sys.executable, "-c", program, path], stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
         try:
@@ -166,15 +167,25 @@ def test_locks_of_an_exclusively_created_file_end_with_its_description(cluster, 
     assert not is_locked(other_path, api)
 
 
+def test_the_lock_of_an_exclusively_created_file_is_free_when_close_returns(cluster):
+    for name in map(str, range(50)):
+        descriptor = os.open(cluster.mounts[0] / name, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        set_lock(descriptor, EXCLUSIVE, "flock")
+        with open_descriptor(cluster.mounts[1] / name) as contender:
+            os.close(descriptor)
+            set_lock(contender, EXCLUSIVE, "flock")
+
+
 def test_two_flock_upgrades_do_not_deadlock(paths):
     def upgrade(descriptor):
         set_lock(descriptor, EXCLUSIVE, "flock", is_blocking=True)
         set_lock(descriptor, UNLOCKED, "flock")
 
-    with open_descriptor(paths[0]) as first, open_descriptor(paths[1]) as second, ThreadPoolExecutor() as pool:
+    with open_descriptor(paths[0]) as first, open_descriptor(paths[1]) as second:
         for descriptor in first, second:
             set_lock(descriptor, SHARED, "flock")
-        assert len(list(pool.map(upgrade, [first, second], timeout=60))) == 2
+        with ThreadPoolExecutor() as pool:
+            assert len(list(pool.map(upgrade, [first, second], timeout=60))) == 2
 
 
 @pytest.mark.parametrize("api", LOCK_APIS)
@@ -224,8 +235,8 @@ def test_counters_stay_exact_while_servers_are_killed(start_cluster):
     cluster = start_cluster(mount_count=3)
     stop_event = threading.Event()
     with ThreadPoolExecutor(max_workers=9) as pool:
-        futures = {api: [pool.submit(increment_counter, mount / api, api, stop_event) for mount in cluster.mounts]
-                   for api in LOCK_APIS}
+        futures = {api: [pool.submit(increment_counter, mount / api, api, stop_event)
+                         for mount in cluster.mounts] for api in LOCK_APIS}
         try:
             for server_index in range(cluster.server_count):
                 with cluster.kill_temporarily(server_index):
@@ -281,7 +292,8 @@ def test_a_frozen_mount_loses_its_locks_and_is_fenced(cluster):
     names_and_apis = [(str(index), LOCK_APIS[index % 3]) for index in range(len(calls))]
     process_id = cluster.get_process_id("mount", 0)
     with ExitStack() as stack:
-        descriptors = [stack.enter_context(open_descriptor(cluster.mounts[0] / name)) for name, _ in names_and_apis]
+        descriptors = [stack.enter_context(open_descriptor(cluster.mounts[0] / name))
+                       for name, _ in names_and_apis]
         for descriptor, (_, api) in zip(descriptors, names_and_apis, strict=True):
             set_lock(descriptor, EXCLUSIVE, api)
         os.kill(process_id, signal.SIGSTOP)
