@@ -20,15 +20,7 @@ bool IsObserved(const Operation& operation, const FileModel::State& state) {
   return std::string_view(state.bytes).substr(offset, operation.length) == operation.bytes;
 }
 
-}  // namespace
-
-uint64_t FileModel::State::GetHash() const {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), permissions);
-}
-
-bool FileModel::Apply(const Step& step, State& state) {
-  const Operation& operation = *step.operation;
-  if (!step.is_mutation) return IsObserved(operation, state);
+bool Mutate(const Operation& operation, FileModel::State& state) {
   switch (operation.type) {
     case OperationType::kSetPermissions:
       state.permissions = operation.permissions;
@@ -50,6 +42,18 @@ bool FileModel::Apply(const Step& step, State& state) {
       state.bytes.replace(operation.offset, operation.bytes.size(), operation.bytes);
       return true;
   }
+}
+
+}  // namespace
+
+uint64_t FileModel::State::GetHash() const {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), permissions);
+}
+
+bool FileModel::Apply(const Step& step, State& state) {
+  const Operation& operation = *step.operation;
+  if (!step.is_mutation) return IsObserved(operation, state);
+  return Mutate(operation, state) && (!operation.attributes || IsObserved(operation, state));
 }
 
 }  // namespace mendfs

@@ -16,7 +16,7 @@ struct FileModel {
     uint32_t permissions = 0;
   };
 
-  // A step that is no mutation checks the operation's attributes, or else the bytes that it read.
+  // A step checks the attributes that its operation returned, or else the bytes that it read.
   struct Step {
     const Operation* operation = nullptr;
     bool is_mutation = false;

@@ -78,7 +78,8 @@ class HistoryChecker {
 
   Result<> AddSteps(const Operation& operation) {
     if (IsAvailabilityError(operation.error_code) && !HasUnknownOutcome(operation)) return {};
-    if (operation.attributes) AddFileStep(operation.attributes->file_id, {&operation, false});
+    if (operation.attributes && !IsByFileId(operation.type))
+      AddFileStep(operation.attributes->file_id, {&operation, false});
     if (operation.type == kList) return AddListingSteps(operation);
     if (!IsByFileId(operation.type)) {
       name_steps_.push_back(MakeNameStep(operation));
@@ -87,7 +88,7 @@ class HistoryChecker {
           {.operation = &operation, .type = StepType::kObserveUnlinked, .node = GetNode(operation.file_id)});
     } else if (operation.error_code != 0 && operation.error_code != EIO) {
       return MakeViolation(EILSEQ, "unexpected error", operation);
-    } else if (operation.type != kGetAttributes) {
+    } else {
       AddFileStep(operation.file_id, {&operation, IsMutation(operation.type)});
     }
     return {};
