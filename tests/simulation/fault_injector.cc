@@ -82,6 +82,7 @@ Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
   const bool is_masked = scenario_.fault_level == FaultLevel::kMasked;
   if (is_masked && (!type.is_maskable || std::exchange(set.is_impaired, true))) co_return;
   if (type.damage != DiskDamage::kNone) {
+    if (std::exchange(set.is_being_damaged, true)) co_return;
     ++set.damage_count;
     if (set.damaged_server_index) server_index = *set.damaged_server_index;
     set.damaged_server_index = server_index;
@@ -91,6 +92,7 @@ Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
   CountBranch(fmt::format("fault: {}", type.name));
   const uint64_t damage_count = set.damage_count;
   co_await (this->*type.inject)(server_index);
+  if (type.damage != DiskDamage::kNone) set.is_being_damaged = false;
   simulation_.Trace("FAULT ends: {} (s{})", type.name, server_index);
   if (!is_masked && (type.damage != DiskDamage::kEndsWithRebuild || random_.DrawChance(0.5))) co_return;
   // Until then a client may not have noticed that its connection to the server is dead.
@@ -313,7 +315,7 @@ Task<> FaultInjector::RollBackDisk(size_t server_index) {
   SimulatedServer& server = cluster_.servers[server_index];
   const SimulatedDisk::Image snapshot = server.disk.TakeSnapshot();
   for (int restart_count = 0; restart_count < 3; ++restart_count) {
-    co_await CrashServer(server_index);
+    co_await (random_.DrawChance(0.2) ? WipeDisk(server_index) : CrashServer(server_index));
     MENDFS_CHECK(co_await WaitForHeal(administrator_.GetSession()));
   }
   co_await administrator_.host.Sleep(2 * scenario_.cluster.network.keepalive_timeout +

@@ -44,6 +44,7 @@ class FaultInjector {
     // A server whose disk is being rebuilt, or may hold damage that nothing has detected.
     std::optional<size_t> damaged_server_index;
     uint64_t damage_count = 0;
+    bool is_being_damaged = false;
   };
 
   static const std::vector<FaultType>& GetFaultTypes();
