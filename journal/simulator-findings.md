@@ -1,0 +1,29 @@
+# What the simulator found
+
+`tests/simulation/regression_seeds.txt` has every seed. None of these gave wrong data or lost an acknowledged change.
+
+| seed | symptom | cause | fix |
+|---|---|---|---|
+| 37 | heap overflow in the client | A merge of edits read the current inode, but its mutator first ran on the older value that the session still owned, and erased more edits than that had. | The mutator declines, which makes the proposer prepare again. |
+| 10850 | a file could never be written again, and `heal wait` never returned | An accept reached one replica, and its blob rotted there. Every prepare found that version as the highest and could not rewrite it. | If no replica has the blobs, the proposer drops that replica's promise. The other two are a quorum. |
+| 237456 | EBUSY with one server down | A lock request whose client had timed out was still granted, and held the lock until it expired. That made more requests time out. | Unlock withdraws a waiting request, and a repeated request keeps its position. |
+| 28738 | EBUSY for three renames over a directory | An intent was fenced after a fixed delay, and the contended renames took longer than that. Meeting another intent on a guard also cancelled the older operation. | The delay doubles for a session that is fenced, up to 8 times. Guards and the move lock wait for an older holder and fence a younger one. |
+| 413 | a server exited | Opening the store on a disk that another program had filled fails with ENOSPC. | The server retries. |
+| 137424 | EINVAL instead of ENOENT | The ancestor check trusted the inode of a directory whose removal had committed but not settled. | A cycle is confirmed on the directory's guard. |
+| 325 | `publish_file` returned ESTALE | Its unnamed file expired during an outage. | It returns EROFS. |
+| 1532 | EIO with one server down | A restart moves the clock past the ballot ceiling, whose lead was a fixed second. That matters only with the simulator's short histories. | The lead is 1/30 of the history lifetime, still a second in production. |
+
+## Limits of the contract that it made explicit
+
+- A file id is valid in another session only after a lookup, because a new inode may exist only in its entry.
+- `..` follows a move when the move settles, not at its commit point. It is no longer in the linearizability check; fsck checks
+  it at the end of each run.
+
+## Errors of the harness
+
+The final cleanup deadline was a multiple of the history lifetime alone, and some seeds draw an orphan lifetime above it. It is
+now derived from all lifetimes. Overlapping restores once damaged two disks of a set; the system then refused to rebuild, as it
+should. The others are in the list of seeds.
+
+My wrong guess: for seed 237456 I first blamed unfair retries and nearly accepted EBUSY as documented behaviour. The trace showed
+lock replies arriving a hundred requests late.

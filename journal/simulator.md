@@ -1,0 +1,48 @@
+# The design of the simulator
+
+**Problem.** Run the production code under enough schedules to find protocol bugs, and judge each run without false alarms,
+in about 20 ms.
+
+## The checker
+
+Names form one history, because renames tie them together. Each file's content is a history of its own. A new file gets the
+number of its operation as its group id, so a create that never returned can still be recognized later.
+
+The search is best-first over (applied operations, state). An observation is applied as soon as it matches, which loses no
+order. An operation of unknown outcome costs 8 steps of progress, so that nearby reorderings are tried first. I chose that
+over plain depth-first search by reasoning and did not compare them. Faults stop after 12 unknown outcomes. A search that
+visits a million states fails the seed, so that a real violation cannot hide as "inconclusive".
+
+| what reached that limit | how often | change |
+|---|---|---|
+| 8 to 10 tasks write one file and nothing reads it | 6 of about 90,000 seeds | the workload reads the files after 80 / task count changes |
+| the attributes that chmod returns were a step of their own | 1 of about 140,000 | they are checked at the change's own point, which is also stricter |
+| 20 clients rename onto one name while others list it | 22 of 826 | not kept: the simulator stays at 10 tasks, and 20 writers are left to the tests on real processes |
+
+## Making the faults count
+
+With crashes, partitions, freezes and disk faults at random times, removing a safety rule was detected within 500 seeds for
+13 of the 17 rules. The other four showed what the first version lacked.
+
+| rule | first version | what was missing | first failing seed afterwards |
+|---|---|---|---|
+| FloorAfterEviction | none within 12 s | a client that stalls between prepare and accept: any turn of a host may now stall | 358 |
+| CeilingAfterRestart | none in 3,000 | the same, and runs that stay on one file | 1,427 |
+| RepairCarriesBlobs | none in 3,000 | a blob with one copy gives a wrong answer only if that very disk is lost in the next milliseconds, so a monitor now counts copies | 444 |
+| FreeNeedsChosen | none in 3,000 | heal that stays off while accepts reach minorities: the fault "separate peers" | 3,356 |
+
+The second column is for all fault levels and the last for `unrestricted`. Half of all faults are injected up to 3 ms after
+a mutation starts or a rare branch is reached, because most of a run's time is idle.
+
+## fsck
+
+A scan is no snapshot. One option was to recheck each suspect by point reads. That cannot confirm "this inode has no name",
+since an inode has no pointer to its entries. fsck therefore repeats the whole scan, and keeps a finding only while every
+pass makes it again with the same record versions. One code path serves both purposes. A clean idle cluster costs one pass;
+a real problem costs about 30 s. Two passes are not enough: two renames can hide a file from both while its inode is read
+between their updates.
+
+## Cost
+
+A seed takes about 16 ms of one core, measured over 300 seeds with `perf` before the longer faults were added. No function
+has more than 8% of the profile.
