@@ -19,6 +19,8 @@ constexpr std::string_view kSegmentsName = "segments";
 constexpr size_t kForegroundThreadCount = 4;
 // One each for the checkpointer and, mostly, the compactor.
 constexpr size_t kBackgroundThreadCount = 2;
+// The queue depth of the random reads that repair needs.
+constexpr size_t kRepairThreadCount = 8;
 constexpr uint64_t kReserveFileBytes = uint64_t{4} << 20U;
 
 // If another user fills the file system, deleting this file lets the store erase blobs and reclaim segments.
@@ -47,7 +49,10 @@ class PosixVolume final : public Volume {
       : directory_(std::move(directory)),
         segment_prefix_(directory_ / kSegmentsName / ""),
         writer_(std::move(writer)),
-        pools_{{{loop, 1}, {loop, kForegroundThreadCount}, {loop, kBackgroundThreadCount}}} {}
+        pools_{{{loop, 1},
+                {loop, kForegroundThreadCount},
+                {loop, kBackgroundThreadCount},
+                {loop, kRepairThreadCount}}} {}
 
   Task<> Execute(WorkQueue queue, std::function<void()> job) override {
     return pools_.at(static_cast<size_t>(queue)).Execute(std::move(job));
@@ -121,7 +126,7 @@ class PosixVolume final : public Volume {
   std::string segment_prefix_;
   std::unique_ptr<AsyncWriter> writer_;
   std::unique_ptr<Index> index_;
-  std::array<WorkerPool, 3> pools_;  // By WorkQueue.
+  std::array<WorkerPool, 4> pools_;  // By WorkQueue.
 };
 
 }  // namespace

@@ -43,7 +43,7 @@ struct DiskSpace {
 };
 
 // Jobs of different queues never wait for each other.
-enum class WorkQueue : uint8_t { kLog, kForeground, kBackground };
+enum class WorkQueue : uint8_t { kLog, kForeground, kBackground, kRepair };
 
 enum class CacheMode : uint8_t { kCached, kUncached };
 

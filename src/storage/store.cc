@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/task_group.h"
 #include "storage/checkpointer.h"
 #include "storage/compactor.h"
 #include "storage/scrubber.h"
@@ -11,6 +12,8 @@
 
 namespace mendfs {
 namespace {
+
+constexpr size_t kBlobsPerJob = 16;
 
 class LogStore final : public Store {
  public:
@@ -45,6 +48,13 @@ class LogStore final : public Store {
   }
   Task<std::vector<Row>> Scan(Table table, KeyRange range, size_t row_limit) override {
     return core_.tables.Scan(static_cast<TableId>(table), std::move(range), row_limit);
+  }
+
+  Task<PrefetchHandle> Prefetch(std::vector<Table> tables, std::vector<std::string> keys) override {
+    std::vector<TableId> table_ids(tables.size());
+    std::ranges::transform(tables, table_ids.begin(),
+                           [](Table table) { return static_cast<TableId>(table); });
+    return core_.tables.Prefetch(std::move(table_ids), std::move(keys));
   }
 
   void AddToCounter(size_t index, int64_t delta) override {
@@ -85,6 +95,22 @@ class LogStore final : public Store {
     }
   }
 
+  Task<std::vector<std::optional<Buffer>>> ReadBlobsForRepair(std::vector<std::string> keys) override {
+    const PrefetchHandle locations = co_await PrefetchBlobKeys(keys);
+    std::vector<std::optional<Buffer>> blobs(keys.size());
+    TaskGroup reads(core_.scheduler);
+    for (size_t index = 0; index < keys.size(); index += kBlobsPerJob) {
+      const size_t count = std::min(kBlobsPerJob, keys.size() - index);
+      reads.Spawn(ReadInOneJob({&keys[index], count}, {&blobs[index], count}));
+    }
+    co_await reads.WaitUntilBelow(1);
+    co_return blobs;
+  }
+
+  Task<PrefetchHandle> PrefetchBlobKeys(std::vector<std::string> keys) override {
+    return core_.tables.Prefetch({kBlobTable}, std::move(keys));
+  }
+
   Task<std::vector<std::string>> ListBlobs(KeyRange range, size_t key_limit) override {
     std::vector<Row> rows = co_await core_.tables.Scan(kBlobTable, std::move(range), key_limit);
     std::vector<std::string> keys;
@@ -112,6 +138,31 @@ class LogStore final : public Store {
   }
 
  private:
+  Task<> ReadInOneJob(std::span<const std::string> keys, std::span<std::optional<Buffer>> output) {
+    std::vector<StoredBlob> blobs;
+    for (const std::string& key : keys) {
+      const BlobLocation location = core_.FindBlob(key);
+      const bool is_written = location.size != 0 && core_.log.FindUnwrittenBlob(location) == nullptr;
+      blobs.push_back({key, is_written ? location : BlobLocation()});
+    }
+    auto read = [&volume = *volume_, blobs = std::move(blobs)] {
+      std::vector<Buffer> buffers(blobs.size());
+      for (size_t index = 0; index < blobs.size(); ++index) {
+        const auto& [key, location] = blobs[index];
+        if (location.size != 0)
+          buffers[index] = ReadBlobRange(volume, key, location, 0, location.size).value_or(Buffer());
+      }
+      return buffers;
+    };
+    std::vector<Buffer> buffers = co_await volume_->RunJob(WorkQueue::kRepair, std::move(read));
+    for (size_t index = 0; index < keys.size(); ++index) {
+      // ReadBlob handles a blob that is unwritten, moved or damaged.
+      if (buffers[index].GetSize() == 0)
+        buffers[index] = (co_await ReadBlob(keys[index], 0, UINT32_MAX)).value_or(Buffer());
+      if (buffers[index].GetSize() != 0) output[index] = std::move(buffers[index]);
+    }
+  }
+
   void Mutate(const LogRecord& record) {
     core_.has_new_user_mutation = true;
     core_.Mutate(record);

@@ -65,6 +65,9 @@ struct StoreStatistics {
   uint64_t damaged_blob_count = 0;
 };
 
+// Keeps prefetched rows in memory. It may outlive the store.
+using PrefetchHandle = std::shared_ptr<const void>;
+
 // All calls come from the scheduler's thread. A mutation is visible at once and durable later. Mutations
 // become durable in order, and those made without an intervening suspension become durable atomically.
 // Destruction is equivalent to a process crash. REQUIRES at destruction: the callers' tasks are cancelled.
@@ -84,6 +87,10 @@ class Store {
   // row, and each absence, was current at some time during the call.
   virtual Task<std::vector<Row>> Scan(Table table, KeyRange range, size_t row_limit) = 0;
 
+  // Reads these keys of each table off the scheduler's thread, so that Get does not wait for the index while
+  // the handle exists. It changes no result.
+  virtual Task<PrefetchHandle> Prefetch(std::vector<Table> tables, std::vector<std::string> keys) = 0;
+
   // Durable sums with the atomicity of rows. REQUIRES: index < kCounterCount.
   virtual void AddToCounter(size_t index, int64_t delta) = 0;
   virtual int64_t GetCounter(size_t index) const = 0;
@@ -96,6 +103,10 @@ class Store {
   // Returns verified bytes, fewer than `length` only at the end of the blob; an unsynced blob is readable.
   // Fails with ENOENT if the blob is absent, or was damaged and has therefore been erased.
   virtual Task<Result<Buffer>> ReadBlob(std::string key, uint32_t offset, uint32_t length) = 0;
+  // Like ReadBlob for whole blobs, in batches that never occupy the threads of foreground reads.
+  virtual Task<std::vector<std::optional<Buffer>>> ReadBlobsForRepair(std::vector<std::string> keys) = 0;
+  // Like Prefetch, for HasBlob, PutBlob and EraseBlob.
+  virtual Task<PrefetchHandle> PrefetchBlobKeys(std::vector<std::string> keys) = 0;
   // Like Scan, for blob keys.
   virtual Task<std::vector<std::string>> ListBlobs(KeyRange range, size_t key_limit) = 0;
 

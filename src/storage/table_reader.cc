@@ -57,8 +57,27 @@ std::optional<std::string> TableReader::Get(TableId table, std::string_view key)
     return entry->is_erased ? std::nullopt : std::optional(entry->value);
   }
   if (!HasRowsBelowActive(table)) return std::nullopt;
+  for (PrefetchedRows& rows : prefetched_) {
+    const std::optional<std::string>* row = rows.Find(table, key);
+    if (row == nullptr) continue;
+    rows.unlink();
+    prefetched_.push_front(rows);
+    return *row;
+  }
   Result<std::optional<std::string>> value = index_.Get(static_cast<char>(table), key);
   return failure_.Check(value) ? std::move(*value) : std::nullopt;
+}
+
+Task<PrefetchHandle> TableReader::Prefetch(std::vector<TableId> tables, std::vector<std::string> keys) {
+  std::erase_if(tables, [this](TableId table) { return !HasRowsBelowActive(table); });
+  if (tables.empty() || keys.empty()) co_return nullptr;
+  const uint64_t generation = index_generation_;
+  auto read = [&index = index_, tables = std::move(tables), keys = std::move(keys)]() mutable {
+    return std::make_unique<PrefetchedRows>(index, std::move(tables), std::move(keys));
+  };
+  std::unique_ptr<PrefetchedRows> rows = co_await volume_.RunJob(WorkQueue::kRepair, std::move(read));
+  if (generation == index_generation_) prefetched_.push_front(*rows);
+  co_return std::move(rows);
 }
 
 Task<std::vector<Row>> TableReader::Scan(TableId table, KeyRange range, size_t row_limit) {
@@ -119,6 +138,7 @@ Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers,
 std::vector<std::shared_ptr<Overlay>> TableReader::TakeFrozenOverlays() {
   std::vector<std::shared_ptr<Overlay>> overlays;
   ++index_generation_;
+  prefetched_.clear();
   for (size_t table = 0; table < kRowTableCount; ++table) {
     if (!state_.tables[table].frozen) continue;
     overlays.push_back(std::exchange(state_.tables[table].frozen, nullptr));

@@ -8,6 +8,7 @@
 
 #include "base/scheduler.h"
 #include "storage/failure_latch.h"
+#include "storage/prefetched_rows.h"
 #include "storage/store_state.h"
 
 namespace mendfs {
@@ -20,6 +21,7 @@ class TableReader {
 
   std::optional<std::string> Get(TableId table, std::string_view key);
   Task<std::vector<Row>> Scan(TableId table, KeyRange range, size_t row_limit);
+  Task<PrefetchHandle> Prefetch(std::vector<TableId> tables, std::vector<std::string> keys);
 
   // Removes and returns the frozen overlays, which the index now holds.
   std::vector<std::shared_ptr<Overlay>> TakeFrozenOverlays();
@@ -37,6 +39,7 @@ class TableReader {
   FailureLatch& failure_;
   StoreState& state_;
   uint64_t index_generation_ = 0;
+  PrefetchedRows::List prefetched_;  // Of the current generation, the most recently used first.
   // The overlays hide every row of the index before this key. Scans start here, so that a table that is
   // erased in key order does not make each of them skip all the erased rows again.
   std::array<std::string, kRowTableCount> index_floors_;
