@@ -96,6 +96,7 @@ Result<PublishBenchmarkResult> RunPublishBenchmark(const PublishBenchmarkOptions
   }
   RunWorkers(workers, sessions, sessions.size(), &Worker::WarmUp);
 
+  if (options.handle_start) options.handle_start();
   using Seconds = std::chrono::duration<double>;
   result.directory = names.GetRootPath();
   result.start_unix_seconds = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -30,6 +31,8 @@ struct PublishBenchmarkOptions {
   bool uses_publish_file = false;     // --publish-file: one PublishFile call instead of four calls.
   std::optional<size_t> set_index;    // --set: use only names that hash to this replica set.
   double interval_seconds = 1;        // --interval: resolution of the timeline.
+  std::function<void()> handle_start;  // Optional. Called when the setup has finished.
+  std::function<bool()> should_stop;   // Optional, and thread-safe. True ends the run early.
 };
 
 // The publishes that completed in one interval.

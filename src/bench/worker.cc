@@ -85,7 +85,7 @@ std::optional<Clock::time_point> Worker::ScheduleNextPublish() {
   // An open loop works off its backlog, so that a stall near the end is measured, but for a bounded time.
   const bool has_ended = options_.frame_count > 0 ? sequence_number >= options_.frame_count
                                                   : offset >= duration || elapsed >= 2 * duration;
-  if (has_ended) return std::nullopt;
+  if (has_ended || (options_.should_stop && options_.should_stop())) return std::nullopt;
   return workload_.start_time + std::chrono::duration_cast<Duration>(offset);
 }
 

@@ -1,4 +1,7 @@
 // mendfs bench publish.
+#include <atomic>
+#include <csignal>
+
 #include "bench/publish_benchmark.h"
 #include "cli/command.h"
 
@@ -10,7 +13,17 @@ struct BenchArguments {
   bool prints_json = false;
 };
 
-Result<> RunBenchmark(const BenchArguments& arguments) {
+std::atomic<bool> is_interrupted = false;
+
+Result<> RunBenchmark(BenchArguments arguments) {
+  arguments.options.should_stop = [] { return is_interrupted.load(); };
+  arguments.options.handle_start = [] {
+    std::ignore = std::signal(SIGINT, [](int) {
+      is_interrupted = true;
+      std::ignore = std::signal(SIGINT, SIG_DFL);
+    });
+    fmt::print(stderr, "Publishing; SIGINT ends the run early and prints its result.\n");
+  };
   ASSIGN_OR_RETURN(const PublishBenchmarkResult result, RunPublishBenchmark(arguments.options));
   fmt::print("{}", arguments.prints_json ? FormatAsJson(result) : FormatAsText(result));
   if (result.error_count > 0) throw CLI::RuntimeError(1);
