@@ -4,13 +4,20 @@
 
 #include "base/codec.h"
 #include "base/test_hooks.h"
+#include "heal/blob_lists.h"
+#include "heal/record_transfer.h"
 #include "heal/table_cursor.h"
+#include "rpc/call.h"
 
 namespace mendfs {
 namespace {
 
 constexpr size_t kBatchSize = 256;
 constexpr size_t kMaxConcurrentAudits = 256;
+constexpr size_t kMaxConcurrentBatches = 8;
+constexpr size_t kMaxConcurrentPages = 4;
+// The search for single copies pauses for this multiple of its own duration.
+constexpr int kPriorityPauseFactor = 4;
 constexpr int kMaxAttemptCount = 8;
 // A large file that keeps changing is audited again only after this many digest intervals per page.
 constexpr double kPauseIntervalsPerPage = 0.1;
@@ -21,18 +28,88 @@ Task<> BlobAuditor::Run() {
   TaskGroup audits(context_.scheduler);
   while (true) {
     co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval);
-    for (TableCursor cursor(context_.replica.store, Table::kAudits, kBatchSize); !cursor.IsAtEnd();) {
-      for (Row& row : co_await cursor.ReadBatch()) {
-        co_await audits.WaitUntilBelow(kMaxConcurrentAudits);
-        if (background_keys_.insert(row.key).second) audits.Spawn(AuditInBackground(std::move(row.key)));
-      }
-      context_.replica.records.EvictStates(2 * kBatchSize);
-      co_await context_.scheduler.Yield();
-    }
+    co_await SweepTable(audits, &BlobAuditor::AuditInBackground);
   }
 }
 
-Task<> BlobAuditor::AuditInBackground(Key key) {
+Task<> BlobAuditor::SweepTable(TaskGroup& audits, FileAction action) {
+  TaskGroup batches(context_.scheduler);
+  for (TableCursor cursor(context_.replica.store, Table::kAudits, kBatchSize); !cursor.IsAtEnd();) {
+    while (has_priority_work_) co_await priority_ended_.Wait();
+    co_await context_.pacer.WaitForStep();
+    batches.Spawn(AuditBatch(co_await cursor.ReadBatch(), audits, action));
+    co_await batches.WaitUntilBelow(kMaxConcurrentBatches);
+  }
+  co_await batches.WaitUntilBelow(1);
+}
+
+Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAction action) {
+  Replica& replica = context_.replica;
+  const PrefetchHandle prefetched_rows = co_await replica.store.Prefetch({Table::kAudits}, GetKeys(rows));
+  const PrefetchHandle prefetched_records = co_await replica.records.Prefetch(GetKeys(rows));
+  std::vector<Key> small_keys;
+  for (const Row& row : rows) {
+    const auto audit_row = DecodeTrusted<AuditRow>(row.value);
+    const bool is_small = !audit_row.may_have_garbage && audit_row.file_bytes <= kMaxSmallFileBytes;
+    if (is_small && replica.records.GetAudits().Find(row.key) && locked_small_files_.insert(row.key).second)
+      small_keys.push_back(row.key);
+  }
+  ReplicaOrder order = context_.GetPeers().OrderReplicas(context_.scheduler.DrawRandom());
+  const size_t peer_index = order[order[0] == replica.identity.GetReplicaIndex() ? 1 : 0];
+  const std::vector<Key> complete_keys = co_await FetchRecords(context_, peer_index, small_keys);
+  for (const Key& key : small_keys) locked_small_files_.erase(key);
+  for (Row& row : rows) {
+    if (context_.pacer.IsStepOver()) co_await context_.pacer.WaitForStep();
+    replica.records.EvictStates(2);
+    if (std::ranges::binary_search(complete_keys, row.key))
+      replica.records.GetAudits().Clear(row.key, DecodeTrusted<AuditRow>(row.value));
+    if (!replica.records.GetAudits().Find(row.key)) continue;
+    co_await audits.WaitUntilBelow(kMaxConcurrentAudits);
+    audits.Spawn((this->*action)(std::move(row.key)));
+  }
+}
+
+Task<> BlobAuditor::PrioritizeSingleCopies() {
+  Replica& replica = context_.replica;
+  for (Duration pause{};;) {
+    co_await context_.scheduler.Sleep(replica.timing.digest_interval + pause);
+    const TimePoint start_time = context_.scheduler.GetTime();
+    // A shorter queue is audited all at once.
+    if (replica.store.GetRowCount(Table::kAudits) > kMaxConcurrentAudits) {
+      for (const size_t peer_index : replica.identity.GetPeerIndexes())
+        co_await AuditFilesQueuedByPeer(peer_index);
+    }
+    pause = kPriorityPauseFactor * (context_.scheduler.GetTime() - start_time);
+  }
+}
+
+Task<> BlobAuditor::AuditFilesQueuedByPeer(size_t peer_index) {
+  Replica& replica = context_.replica;
+  TaskGroup audits(context_.scheduler);
+  for (ListAuditsRequest request;;) {
+    const Outcome<std::vector<Key>> keys = co_await CallReplica(context_.GetPeers(), peer_index, request);
+    if (!keys || keys->empty() || keys->back() < request.begin) break;
+    request.begin = keys->back() + '\0';
+    const PrefetchHandle prefetched = co_await replica.store.Prefetch({Table::kAudits}, *keys);
+    for (const Key& key : *keys) {
+      if (context_.pacer.IsStepOver()) co_await context_.pacer.WaitForStep();
+      const std::optional<AuditRow> row = replica.records.GetAudits().Find(key);
+      if (!row || row->file_bytes == 0) continue;
+      CountBranch("file with one copy is audited first");
+      has_priority_work_ = true;
+      co_await audits.WaitUntilBelow(kMaxConcurrentAudits);
+      audits.Spawn(CopyOnce(key));
+    }
+  }
+  co_await audits.WaitUntilBelow(1);
+  has_priority_work_ = false;
+  priority_ended_.NotifyAll();
+}
+
+Task<> BlobAuditor::CopyOnce(Key key) { co_await CopyReferencedBlobs(std::move(key)); }
+
+Task<Result<>> BlobAuditor::AuditInBackground(Key key) {
+  if (locked_small_files_.contains(key) || !background_keys_.insert(key).second) co_return {};
   AuditTable& table = context_.replica.records.GetAudits();
   if (const std::optional<AuditRow> row = table.Find(key)) {
     Audit audit = co_await CopyReferencedBlobs(key);
@@ -46,17 +123,12 @@ Task<> BlobAuditor::AuditInBackground(Key key) {
     }
   }
   background_keys_.erase(key);
+  co_return {};
 }
 
 Task<bool> BlobAuditor::CopyAllMissingBlobs() {
   TaskGroup audits(context_.scheduler);
-  for (TableCursor cursor(context_.replica.store, Table::kAudits, kBatchSize); !cursor.IsAtEnd();) {
-    for (Row& row : co_await cursor.ReadBatch()) {
-      co_await audits.WaitUntilBelow(kMaxConcurrentAudits);
-      audits.Spawn(CopyUntilComplete(std::move(row.key)));
-    }
-    co_await context_.scheduler.Yield();
-  }
+  co_await SweepTable(audits, &BlobAuditor::CopyUntilComplete);
   const Result<> result = co_await audits.Join();
   co_await context_.replica.WaitUntilDurable();
   co_return result.has_value();
@@ -64,17 +136,17 @@ Task<bool> BlobAuditor::CopyAllMissingBlobs() {
 
 Task<Result<>> BlobAuditor::CopyUntilComplete(Key key) {
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    if (!context_.replica.records.GetAudits().Find(key) || (co_await CopyReferencedBlobs(key)).has_all_blobs)
-      co_return {};
+    if (!context_.replica.records.GetAudits().Find(key)) co_return {};
+    if (!locked_small_files_.contains(key) && (co_await CopyReferencedBlobs(key)).has_all_blobs) co_return {};
     co_await context_.scheduler.Sleep(context_.replica.timing.hedge_delay * (1 << attempt_count) / 4);
   }
   co_return MakeError(EAGAIN);
 }
 
 Task<Result<Extents>> BlobAuditor::LoadPage(const Audit& audit, const BlobId& page_id) {
-  co_await context_.scheduler.Yield();
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await context_.replica.store.ReadBlob(
                                               MakeBlobKey(audit.key, page_id), 0, page_id.size));
+  co_await context_.pacer.WaitForStep();
   co_return DecodePage(bytes.GetView());
 }
 
@@ -89,21 +161,24 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
   // Pages come first: a writer soon replaces them, and the peers then free them.
   for (const Page& page : map.pages) audit.referenced_ids.push_back(page.blob);
   co_await copier_.CopyMissingBlobs(audit.key, audit.version, audit.referenced_ids);
+  TaskGroup pages(context_.scheduler);
   for (size_t index = 0; index < map.GetPageCount(); ++index) {
-    Result<Extents> page;
-    if (!map.pages.empty()) page = co_await LoadPage(audit, map.pages[index].blob);
-    audit.has_all_pages &= page.has_value();
-    std::vector<BlobId> blob_ids;
-    for (const Extent& extent :
-         ResolveExtents(page.value_or(Extents()), map.edits, map.GetPageRange(index))) {
-      if (extent.blob) blob_ids.push_back(*extent.blob);
-    }
-    std::ranges::sort(blob_ids);
-    blob_ids.erase(std::ranges::unique(blob_ids).begin(), blob_ids.end());
-    audit.has_all_blobs &= co_await copier_.CopyMissingBlobs(audit.key, audit.version, blob_ids) && page;
-    std::ranges::copy(blob_ids, std::back_inserter(audit.referenced_ids));
+    co_await pages.WaitUntilBelow(kMaxConcurrentPages);
+    pages.Spawn(CopyBlobsOfPage(audit, map, index));
   }
+  co_await pages.WaitUntilBelow(1);
   co_return audit;
+}
+
+Task<> BlobAuditor::CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t page_index) {
+  Result<Extents> page;
+  if (!map.pages.empty()) page = co_await LoadPage(audit, map.pages[page_index].blob);
+  const std::vector<BlobId> blob_ids =
+      ListBlobIds(ResolveExtents(page.value_or(Extents()), map.edits, map.GetPageRange(page_index)));
+  const bool has_all_blobs = co_await copier_.CopyMissingBlobs(audit.key, audit.version, blob_ids);
+  audit.has_all_pages &= page.has_value();
+  audit.has_all_blobs &= has_all_blobs && page;
+  std::ranges::copy(blob_ids, std::back_inserter(audit.referenced_ids));
 }
 
 Task<bool> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
@@ -124,7 +199,7 @@ Task<bool> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
     }
     if (blob_keys.size() < kBatchSize) co_return true;
     range.begin = blob_keys.back() + '\0';
-    co_await context_.scheduler.Yield();
+    co_await context_.pacer.WaitForStep();
   }
 }
 

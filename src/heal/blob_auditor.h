@@ -13,9 +13,12 @@ namespace mendfs {
 
 class BlobAuditor {
  public:
-  BlobAuditor(HealContext& context, BlobCopier& copier) : context_(context), copier_(copier) {}
+  BlobAuditor(HealContext& context, BlobCopier& copier)
+      : context_(context), copier_(copier), priority_ended_(context.scheduler) {}
 
   Task<> Run();
+  // A file that a peer has queued too may have one copy left. Run pauses while such files are audited.
+  Task<> PrioritizeSingleCopies();
   // See HealStage::kBlobs. Runs as a second healer. Returns false if some blob could not be copied.
   Task<bool> CopyAllMissingBlobs();
 
@@ -29,9 +32,17 @@ class BlobAuditor {
     size_t page_count = 0;
   };
 
-  Task<> AuditInBackground(Key key);
+  using FileAction = Task<Result<>> (BlobAuditor::*)(Key key);
+
+  // Copies the small files of the batch together, and spawns `action` in `audits` for each other file.
+  Task<> AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAction action);
+  Task<> SweepTable(TaskGroup& audits, FileAction action);
+  Task<> AuditFilesQueuedByPeer(size_t peer_index);
+  Task<> CopyOnce(Key key);
+  Task<Result<>> AuditInBackground(Key key);
   Task<Result<>> CopyUntilComplete(Key key);
   Task<Audit> CopyReferencedBlobs(Key key);
+  Task<> CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t page_index);
   Task<Result<Extents>> LoadPage(const Audit& audit, const BlobId& page_id);
   // Returns false if the audited version is not known to be chosen.
   Task<bool> FreeUnreferencedBlobs(Audit& audit);
@@ -39,6 +50,9 @@ class BlobAuditor {
   HealContext& context_;
   BlobCopier& copier_;
   std::set<Key> background_keys_;
+  std::set<Key> locked_small_files_;  // Their lock in the heal domain covers the whole file.
+  bool has_priority_work_ = false;
+  Signal priority_ended_;
 };
 
 }  // namespace mendfs

@@ -4,16 +4,23 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "heal/blob_lists.h"
 #include "register/blob_fetch.h"
 
 namespace mendfs {
 namespace {
 
 constexpr size_t kMaxRangeBlobCount = 128;
-// Bounds the share of a disk batch that background repair can take.
-constexpr size_t kMaxBackgroundBytes = size_t{8} << 20U;
-constexpr size_t kMaxRangesPerFile = 8;
+// The bytes in flight bound the share of a disk batch, and of the network, that background repair can take.
+constexpr size_t kMaxBytesWhileIdle = size_t{32} << 20U;
+constexpr size_t kMaxBytesUnderLoad = size_t{2} << 20U;
 constexpr size_t kMaxRequestedCount = 8;
+
+std::vector<std::string> MakeBlobKeys(const Key& key, std::span<const BlobId> blob_ids) {
+  std::vector<std::string> blob_keys;
+  for (const BlobId& id : blob_ids) blob_keys.push_back(MakeBlobKey(key, id));
+  return blob_keys;
+}
 
 }  // namespace
 
@@ -26,11 +33,23 @@ bool BlobCopier::TryLock(const Key& key, const BlobId& blob_id) {
   return false;
 }
 
+size_t BlobCopier::GetBackgroundByteLimit() {
+  const ReplicaCounters& counters = context_.replica.counters;
+  const TimePoint now = context_.scheduler.GetTime();
+  const uint64_t request_count = counters.read_count + counters.accept_count;
+  if (std::exchange(client_request_count_, request_count) != request_count) client_request_time_ = now;
+  const bool is_idle = client_request_time_ < now - context_.replica.timing.hedge_delay;
+  return is_idle ? kMaxBytesWhileIdle : kMaxBytesUnderLoad;
+}
+
 Task<bool> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer, std::span<const BlobId> blob_ids) {
+  Store& store = context_.replica.store;
+  const std::vector<std::string> blob_keys = MakeBlobKeys(key, blob_ids);
+  const PrefetchHandle prefetched = co_await store.PrefetchBlobKeys(blob_keys);
   TaskGroup copies(context_.scheduler);
   for (auto next = blob_ids.begin(); next != blob_ids.end();) {
-    co_await copies.WaitUntilBelow(kMaxRangesPerFile);
-    while (background_bytes_ >= kMaxBackgroundBytes) co_await copy_finished_.Wait();
+    co_await context_.pacer.WaitForStep();
+    while (background_bytes_ >= GetBackgroundByteLimit()) co_await copy_finished_.Wait();
     std::vector<BlobId> range;
     for (size_t byte_count = 0; next != blob_ids.end() && range.size() < kMaxRangeBlobCount; ++next) {
       if (!range.empty() && byte_count + next->size > kMaxAtomicBytes) break;
@@ -41,25 +60,25 @@ Task<bool> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer, std::s
     if (!range.empty()) copies.Spawn(CopyInBackground(key, referrer, std::move(range)));
   }
   co_await copies.WaitUntilBelow(1);
-  co_return std::ranges::all_of(
-      blob_ids, [&](const BlobId& id) { return context_.replica.store.HasBlob(MakeBlobKey(key, id)); });
+  co_return std::ranges::all_of(blob_keys,
+                                [&](const std::string& blob_key) { return store.HasBlob(blob_key); });
 }
 
-Task<Result<>> BlobCopier::CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids) {
-  size_t byte_count = 0;
-  for (const BlobId& id : blob_ids) byte_count += id.size;
-  background_bytes_ += byte_count;
-  const HealContext::Step step = context_.BeginStep();
-  Result<> result = co_await CopyRange(key, referrer, blob_ids);
-  if (HasErrorCode(result, ENOENT) && blob_ids.size() > 1) {
+Task<> BlobCopier::CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids) {
+  background_bytes_ += SumBlobBytes(blob_ids);
+  if (HasErrorCode(co_await CopyRange(key, referrer, blob_ids), ENOENT) && blob_ids.size() > 1) {
     // One overwritten or lost blob must not hold back the others.
     for (const BlobId& id : blob_ids) std::ignore = co_await CopyRange(key, referrer, {&id, 1});
   }
   for (const BlobId& id : blob_ids) locked_blob_keys_.erase(MakeBlobKey(key, id));
-  co_await context_.FinishStep(step);
-  background_bytes_ -= byte_count;
+  background_bytes_ -= SumBlobBytes(blob_ids);
   copy_finished_.NotifyAll();
-  co_return result;
+}
+
+Task<ReadBlobsRequest::Reply> BlobCopier::HandleRepairRead(const ReadBlobsRequest& request) {
+  std::vector<std::string> blob_keys;
+  for (const BlobRange& range : request.ranges) blob_keys.push_back(MakeBlobKey(request.key, range.blob));
+  co_return co_await context_.replica.store.ReadBlobsForRepair(std::move(blob_keys));
 }
 
 Task<> BlobCopier::CopyRequestedBlob(Key key, BlobId blob_id) {
@@ -86,9 +105,7 @@ Task<Result<>> BlobCopier::CopyRange(const Key& key, Version referrer, std::span
   // The file has changed meanwhile, so the blobs may have become garbage.
   if (state.version != referrer) replica.records.GetAudits().Mark(key, state.traits.file_bytes, true);
   for (size_t index = 0; index < blobs.size(); ++index) {
-    ++replica.counters.healed_blob_count;
-    replica.counters.healed_bytes += blobs[index].GetSize();
-    replica.store.PutBlob(MakeBlobKey(key, blob_ids[index]), std::move(blobs[index]));
+    StoreHealedBlob(replica, MakeBlobKey(key, blob_ids[index]), std::move(blobs[index]));
   }
   co_await replica.WaitUntilDurable();
   co_return {};

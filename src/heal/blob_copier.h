@@ -20,17 +20,22 @@ class BlobCopier {
   Task<bool> CopyMissingBlobs(const Key& key, Version referrer, std::span<const BlobId> blob_ids);
   // On-access heal: a client has asked for the blob. It goes ahead of the background work.
   Task<> CopyRequestedBlob(Key key, BlobId blob_id);
+  // The peer's side of a copy.
+  Task<ReadBlobsRequest::Reply> HandleRepairRead(const ReadBlobsRequest& request);
 
  private:
   // Returns false if the blob is present or another healer has locked it.
   bool TryLock(const Key& key, const BlobId& blob_id);
-  Task<Result<>> CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids);
+  size_t GetBackgroundByteLimit();
+  Task<> CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids);
   Task<Result<>> CopyRange(const Key& key, Version referrer, std::span<const BlobId> blob_ids);
 
   HealContext& context_;
   std::set<std::string> locked_blob_keys_;
   size_t background_bytes_ = 0;
   size_t requested_count_ = 0;
+  uint64_t client_request_count_ = 0;
+  TimePoint client_request_time_ = TimePoint::min();
   Signal copy_finished_;
 };
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kBatchSize = 256;
 constexpr size_t kMaxConcurrentSettles = 256;
+constexpr ptrdiff_t kDropsPerStep = 32;
 constexpr int kSweepsPerDelay = 4;
 
 // The replicas take turns, so that a key is normally settled by one of them.
@@ -36,6 +37,22 @@ Task<Result<>> SettleIfDue(HealContext& context, Key key, TimePoint boot_time) {
   co_return co_await SettleKey(context.GetSession(), key);
 }
 
+// Returns false once a tombstone must stay.
+Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
+  Replica& replica = context.replica;
+  std::vector<Key> keys;
+  for (const Row& row : rows) {
+    if (replica.records.IsOldTombstone(row)) keys.push_back(row.key.substr(sizeof(Clock)));
+  }
+  const PrefetchHandle prefetched = co_await replica.records.Prefetch(std::move(keys));
+  for (auto next = rows.begin(); next != rows.end();) {
+    co_await context.pacer.WaitForStep();
+    const auto first = std::exchange(next, next + std::min(kDropsPerStep, rows.end() - next));
+    if (!replica.identity.AreAllVoting() || !replica.records.DropTombstones({first, next})) co_return false;
+  }
+  co_return true;
+}
+
 }  // namespace
 
 Task<> SettleAbandonedChanges(HealContext& context) {
@@ -50,7 +67,7 @@ Task<> SettleAbandonedChanges(HealContext& context) {
         co_await settles.WaitUntilBelow(kMaxConcurrentSettles);
         settles.Spawn(SettleIfDue(context, std::move(row.key), boot_time));
       }
-      co_await context.scheduler.Yield();
+      co_await context.pacer.WaitForStep();
     }
     co_await settles.WaitUntilBelow(1);
   }
@@ -61,9 +78,7 @@ Task<> DropOldTombstones(HealContext& context) {
   while (true) {
     co_await context.scheduler.Sleep(replica.timing.server_settle_delay / kSweepsPerDelay);
     for (TableCursor cursor(replica.store, Table::kTombstones, kBatchSize); !cursor.IsAtEnd();) {
-      const std::vector<Row> rows = co_await cursor.ReadBatch();
-      if (!replica.identity.AreAllVoting() || !replica.records.DropTombstones(rows)) break;
-      co_await context.scheduler.Yield();
+      if (!co_await DropBatch(context, co_await cursor.ReadBatch())) break;
     }
   }
 }

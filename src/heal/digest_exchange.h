@@ -18,7 +18,6 @@ class DigestExchange {
   Task<bool> BringPeersUpToDate();
 
   Task<Outcome<DigestReply>> HandleDigest(const DigestRequest& request);
-  Task<Outcome<FetchRequest::Reply>> HandleFetch(const FetchRequest& request);
 
  private:
   // The peer must reach `version` or a higher one.
@@ -27,12 +26,22 @@ class DigestExchange {
     Version version;
   };
 
-  // Visits every mark of the peer whose key last changed before `change_time_limit`.
-  Task<bool> Sweep(size_t peer_index, TimePoint change_time_limit);
+  struct Sweep {
+    size_t peer_index = 0;
+    TimePoint change_time_limit;  // Keys that changed at or after it are skipped.
+    std::vector<Target> lagging;
+    bool has_answered = false;
+    bool has_failed = false;
+    bool has_unrepaired_key = false;
+  };
+
+  Task<bool> RunSweep(size_t peer_index, TimePoint change_time_limit);
+  std::vector<KeyRange> PlanSweep(size_t peer_index) const;
+  Task<> ReportBatch(Sweep& sweep, std::vector<Key> keys);
   // Sends one digest and removes the targets that the peer has reached. Returns false if it does not answer.
   Task<bool> SendDigest(size_t peer_index, std::vector<Target>& targets);
-  Task<bool> RepairLaggingKeys(size_t peer_index, std::vector<Target> targets);
-  Task<> LearnRecords(size_t peer_index, std::vector<Key> keys);
+  // Takes up to one digest of the sweep's lagging keys.
+  Task<> RepairLaggingKeys(Sweep& sweep);
 
   HealContext& context_;
   std::array<bool, kReplicaCount> is_sweeping_{};

@@ -1,7 +1,5 @@
 #include "heal/heal_context.h"
 
-#include <algorithm>
-
 namespace mendfs {
 
 ReplicaSet& HealContext::GetPeers() {
@@ -16,12 +14,6 @@ Session& HealContext::GetSession() {
   set.ObserveEpoch(replica.identity.GetEpoch());
   session_.cluster.clock.Observe(replica.identity.GetClock().Tick());
   return session_;
-}
-
-Task<> HealContext::FinishStep(Step step) const {
-  const Step end = BeginStep();
-  if (end.foreground_request_count == step.foreground_request_count) co_return;
-  co_await scheduler.Sleep(std::min(end.start_time - step.start_time, replica.timing.digest_interval));
 }
 
 }  // namespace mendfs

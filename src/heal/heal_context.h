@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/session.h"
+#include "heal/pacer.h"
 #include "replica/replica.h"
 #include "rpc/cluster_client.h"
 
@@ -22,20 +23,24 @@ class HealContext {
   // Observes the clocks of all replies that have arrived from the peers.
   void ObservePeerClocks() { replica.identity.GetClock().Observe(peer_connections_.clock.Tick()); }
 
-  // The start of a step of repair work.
-  struct Step {
-    TimePoint start_time;
-    uint64_t foreground_request_count;
-  };
-  Step BeginStep() const {
-    return {scheduler.GetTime(), replica.counters.read_count + replica.counters.accept_count};
+  // Calls visit(item) for each item, and suspends between the steps of the pacer. Stops and returns false if
+  // the epoch changes or the replica stops voting.
+  template <typename Items, typename Visit>
+  Task<bool> VisitInSteps(Items& items, Visit visit) {
+    const Epoch epoch = replica.identity.GetEpoch();
+    for (auto& item : items) {
+      if (pacer.IsStepOver()) {
+        co_await pacer.WaitForStep();
+        if (replica.identity.GetEpoch() != epoch || !replica.identity.IsVoting()) co_return false;
+      }
+      visit(item);
+    }
+    co_return true;
   }
-  // If clients were served during the step, pauses for as long as it took. A loaded disk or processor makes
-  // steps longer, so repair gives way in proportion to the foreground latency.
-  Task<> FinishStep(Step step) const;
 
   Replica& replica;
   Scheduler& scheduler;
+  Pacer pacer{scheduler, replica.timing.repair_step};
 
  private:
   ClusterClient peer_connections_;

@@ -9,8 +9,8 @@ namespace mendfs {
 
 class TableCursor {
  public:
-  TableCursor(Store& store, Table table, size_t batch_size)
-      : store_(store), table_(table), batch_size_(batch_size) {}
+  TableCursor(Store& store, Table table, size_t batch_size, KeyRange range = {})
+      : store_(store), table_(table), batch_size_(batch_size), range_(std::move(range)) {}
 
   bool IsAtEnd() const { return is_at_end_ || store_.GetRowCount(table_) == 0; }
 
@@ -28,5 +28,13 @@ class TableCursor {
   KeyRange range_;
   bool is_at_end_ = false;
 };
+
+// Copies the `key` member of each item.
+std::vector<std::string> GetKeys(const auto& items) {
+  std::vector<std::string> keys;
+  keys.reserve(items.size());
+  for (const auto& item : items) keys.push_back(item.key);
+  return keys;
+}
 
 }  // namespace mendfs

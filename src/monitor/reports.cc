@@ -69,7 +69,9 @@ Report MakeStatusReport(const Config& config, const HealSummary& summary) {
                    {"capacity_bytes", status->capacity_bytes},
                    {"free_bytes", status->free_bytes},
                    {"record_count", status->record_count},
-                   {"data_bytes", status->blob_bytes}});
+                   {"data_bytes", status->blob_bytes},
+                   {"healed_bytes", status->counters.healed_bytes},
+                   {"skipped_range_count", status->counters.skipped_range_count}});
   }
   return report;
 }

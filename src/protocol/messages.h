@@ -97,7 +97,7 @@ struct ReadBlobsRequest {
   using Reply = std::vector<std::optional<Buffer>>;  // Empty where the replica lacks the blob.
   Key key;
   std::vector<BlobRange> ranges;
-  bool is_repair = false;  // A miss starts no on-access heal.
+  bool is_repair = false;  // The ranges are whole blobs, and a miss starts no on-access heal.
 };
 
 struct ScanRow {
@@ -235,6 +235,8 @@ struct DigestRequest {
 struct FetchedRecord {
   Record record;
   bool is_chosen = false;
+  std::array<bool, kReplicaCount> holders{};  // The replicas that are known to hold the version.
+  std::vector<Buffer> blobs;                  // All those of ListSmallFileBlobs, or none.
 };
 
 struct FetchRequest {
@@ -246,6 +248,12 @@ struct FetchRequest {
 struct ListBlobsRequest {
   using Reply = std::vector<std::string>;
   std::string begin;
+};
+
+// Returns the first keys from `begin` of the files whose local blobs may be incomplete.
+struct ListAuditsRequest {
+  using Reply = std::vector<Key>;
+  Key begin;
 };
 
 enum class HealStage : uint8_t {
@@ -265,9 +273,9 @@ struct MergeMembershipRequest {
 };
 
 // The index of an alternative is its wire code.
-using Request =
-    std::variant<PingRequest, ReadRequest, AcceptRequest, ReadBlobsRequest, ScanRequest, LockRequest,
-                 UnlockRequest, ReleaseLeasesRequest, StatusRequest, HelloRequest, DigestRequest,
-                 FetchRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest>;
+using Request = std::variant<PingRequest, ReadRequest, AcceptRequest, ReadBlobsRequest, ScanRequest,
+                             LockRequest, UnlockRequest, ReleaseLeasesRequest, StatusRequest, HelloRequest,
+                             DigestRequest, FetchRequest, HealBarrierRequest, MergeMembershipRequest,
+                             ListBlobsRequest, ListAuditsRequest>;
 
 }  // namespace mendfs

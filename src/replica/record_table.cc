@@ -79,6 +79,11 @@ KeyState& RecordTable::LoadState(const Key& key) {
   return state;
 }
 
+Task<PrefetchHandle> RecordTable::Prefetch(std::vector<Key> keys) {
+  std::erase_if(keys, [this](const Key& key) { return states_.Find(key) != nullptr; });
+  return store_.Prefetch({Table::kRecords, Table::kPendingNext, Table::kPendingPrevious}, std::move(keys));
+}
+
 void RecordTable::EvictStates(size_t max_visit_count) {
   const LogPosition durable_position = store_.GetDurablePosition();
   const auto try_evict = [&](const Key& /*key*/, const KeyState& state) {
@@ -113,15 +118,15 @@ void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value
   }
 }
 
-bool RecordTable::StoreLearned(const Key& key, const Record& record, const Value& value,
-                               ReplicaMask holders) {
+bool RecordTable::StoreLearned(const Key& key, const Record& record, const Value& value, ReplicaMask holders,
+                               bool has_blobs) {
   KeyState& state = LoadState(key);
   if (record.version <= state.version) return false;
   const bool had_record = state.version.HasRecord();
   state.chain_start = record.version;
   identity_.CoverClock(record.version.ballot.clock);
   StoreRecord(key, state, record, value, ~holders.set(identity_.GetReplicaIndex()));
-  if (GetKind(key) == KeyKind::kInode && (had_record || HasBlobs(value))) {
+  if (GetKind(key) == KeyKind::kInode && (had_record || (HasBlobs(value) && !has_blobs))) {
     audits_.Mark(key, state.traits.file_bytes, had_record);
   }
   return true;
@@ -213,11 +218,14 @@ bool RecordTable::ClearPendingMark(const Key& key, const Version& version, size_
   return true;
 }
 
-bool RecordTable::DropTombstones(const std::vector<Row>& rows) {
+bool RecordTable::IsOldTombstone(const Row& row) {
+  return identity_.GetClock().GetAge(DecodeBigEndian(row.key)) >= timing_.history_lifetime;
+}
+
+bool RecordTable::DropTombstones(std::span<const Row> rows) {
   Clock horizon = 0;
-  const auto young_row = std::ranges::find_if(rows, [this](const Row& row) {
-    return identity_.GetClock().GetAge(DecodeBigEndian(row.key)) < timing_.history_lifetime;
-  });
+  const auto young_row =
+      std::ranges::find_if_not(rows, [this](const Row& row) { return IsOldTombstone(row); });
   for (const Row& row : std::ranges::subrange(rows.begin(), young_row)) {
     const Key key = row.key.substr(sizeof(Clock));
     KeyState& state = LoadState(key);
@@ -234,10 +242,7 @@ bool RecordTable::DropTombstones(const std::vector<Row>& rows) {
     }
     store_.Erase(Table::kTombstones, row.key);
   }
-  if (horizon != 0) {
-    ++drop_count_;
-    identity_.RaiseHorizon(horizon);
-  }
+  if (horizon != 0) identity_.RaiseHorizon(horizon);
   return young_row == rows.end();
 }
 

@@ -64,19 +64,22 @@ class RecordTable {
   Table GetPendingTable(size_t peer_index) const;
   PeerBacklog GetBacklog(size_t peer_index) const;
   AuditTable& GetAudits() { return audits_; }
-  // Rises whenever tombstones are dropped.
-  uint64_t GetDropCount() const { return drop_count_; }
+  // Keeps LoadState and LoadRecord from waiting for the index. Skips the keys that are in recent use.
+  Task<PrefetchHandle> Prefetch(std::vector<Key> keys);
 
   // REQUIRES: the acceptor's rules admit the request, and `value` is its decoded value.
   void StoreAccepted(const AcceptRequest& request, const Value& value);
   // Installs a chosen record that `holders` hold, unless the local one is as high. Returns true if it did.
-  bool StoreLearned(const Key& key, const Record& record, const Value& value, ReplicaMask holders);
+  // With `has_blobs`, the caller stores the missing blobs of the value before it suspends.
+  bool StoreLearned(const Key& key, const Record& record, const Value& value, ReplicaMask holders,
+                    bool has_blobs = false);
   // Records that the peer durably holds `version`. Returns true if that cleared a mark.
   bool ClearPendingMark(const Key& key, const Version& version, size_t peer_index);
   void UpdateShard(const Key& guard_key, ShardSummary change);
   // Drops the tombstones of these rows of Table::kTombstones that are old enough. Returns false at the first
   // that is not. REQUIRES: Identity::AreAllVoting.
-  bool DropTombstones(const std::vector<Row>& rows);
+  bool DropTombstones(std::span<const Row> rows);
+  bool IsOldTombstone(const Row& row);
   // Refuses every ballot that an earlier boot or incarnation of this replica may have promised.
   void RaiseFloorToClock();
   // Forgets keys that have been unused for the promise lifetime.
@@ -96,7 +99,6 @@ class RecordTable {
   const Timing& timing_;
   AuditTable audits_;
   Ballot floor_;  // The promise of every key that has no state in memory.
-  uint64_t drop_count_ = 0;
   ExpiringMap<KeyState> states_;
 };
 

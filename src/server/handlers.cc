@@ -1,5 +1,7 @@
 // The request handlers of Server.
 #include "base/task_group.h"
+#include "heal/record_transfer.h"
+#include "heal/table_cursor.h"
 #include "server/server.h"
 
 namespace mendfs {
@@ -27,13 +29,14 @@ Task<Outcome<ScanReply>> Server::Handle(const Caller& /*caller*/, const ScanRequ
 
 Task<Outcome<ReadBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
                                                       const ReadBlobsRequest& request) {
+  if (request.is_repair) co_return co_await blob_copier_.HandleRepairRead(request);
   ReadBlobsRequest::Reply reply(request.ranges.size());
   const auto read_range = [&](const BlobRange& range, std::optional<Buffer>& output) -> Task<> {
     Result<Buffer> bytes =
         co_await replica_.store.ReadBlob(MakeBlobKey(request.key, range.blob), range.offset, range.length);
     if (bytes) {
       output = std::move(*bytes);
-    } else if (!request.is_repair) {
+    } else {
       tasks_.Spawn(blob_copier_.CopyRequestedBlob(request.key, range.blob));
     }
   };
@@ -73,7 +76,12 @@ Task<Outcome<DigestReply>> Server::Handle(const Caller& /*caller*/, const Digest
 }
 
 Task<Outcome<FetchRequest::Reply>> Server::Handle(const Caller& /*caller*/, const FetchRequest& request) {
-  return digests_.HandleFetch(request);
+  return HandleFetch(heal_context_, request);
+}
+
+Task<Outcome<ListAuditsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                       const ListAuditsRequest& request) {
+  co_return GetKeys(co_await replica_.store.Scan(Table::kAudits, {request.begin}, kMaxBatchCount));
 }
 
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const HealBarrierRequest& request) {

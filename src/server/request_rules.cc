@@ -28,7 +28,8 @@ bool HasValidFields(const DigestRequest& request) {
 
 bool HasValidFields(const ReadBlobsRequest& request) {
   uint64_t byte_count = 0;
-  for (const BlobRange& range : request.ranges) byte_count += range.length;
+  for (const BlobRange& range : request.ranges)
+    byte_count += request.is_repair ? range.blob.size : range.length;
   return IsValidKey(request.key) && GetKind(request.key) == KeyKind::kInode &&
          request.ranges.size() <= kMaxBatchCount && byte_count <= kMaxBatchBytes;
 }
@@ -40,8 +41,8 @@ bool IsWellFormed(const Request& request) {
 }
 
 bool NeedsAdminKey(const Request& request) {
-  return IsAnyOf<HelloRequest, DigestRequest, FetchRequest, HealBarrierRequest, MergeMembershipRequest,
-                 ListBlobsRequest>(request);
+  return IsAnyOf<HelloRequest, DigestRequest, FetchRequest, ListAuditsRequest, HealBarrierRequest,
+                 MergeMembershipRequest, ListBlobsRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

@@ -40,6 +40,7 @@ Task<> Server::RunHealers() {
   co_await AdmitReplica(heal_context_, peer_monitor_);
   for (const size_t peer_index : replica_.identity.GetPeerIndexes()) tasks_.Spawn(digests_.Run(peer_index));
   tasks_.Spawn(blob_auditor_.Run());
+  tasks_.Spawn(blob_auditor_.PrioritizeSingleCopies());
   tasks_.Spawn(SettleAbandonedChanges(heal_context_));
   tasks_.Spawn(DropOldTombstones(heal_context_));
   tasks_.Spawn(EvictExpiredLockHolders(heal_context_));

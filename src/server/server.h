@@ -45,6 +45,7 @@ class Server {
   Task<Outcome<DigestReply>> Handle(const Caller& caller, const DigestRequest& request);
   Task<Outcome<FetchRequest::Reply>> Handle(const Caller& caller, const FetchRequest& request);
   Task<Outcome<ListBlobsRequest::Reply>> Handle(const Caller& caller, const ListBlobsRequest& request);
+  Task<Outcome<ListAuditsRequest::Reply>> Handle(const Caller& caller, const ListAuditsRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const HealBarrierRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const MergeMembershipRequest& request);
 

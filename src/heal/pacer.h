@@ -1,0 +1,28 @@
+// Gives repair the time of the scheduler's thread that requests leave. All repair work together runs for one
+// short step in each turn of the scheduler, so a request waits for one step at most, and an idle server
+// repairs at full speed.
+#pragma once
+
+#include "base/scheduler.h"
+#include "base/task.h"
+
+namespace mendfs {
+
+class Pacer {
+ public:
+  Pacer(Scheduler& scheduler, Duration min_step)
+      : scheduler_(scheduler), min_step_(min_step), step_started_(scheduler) {}
+
+  bool IsStepOver() const { return scheduler_.GetTime() >= step_end_; }
+  // Returns at once if the current step has time left.
+  Task<> WaitForStep();
+
+ private:
+  Scheduler& scheduler_;
+  Duration min_step_;
+  TimePoint step_end_ = TimePoint::min();
+  bool is_next_step_taken_ = false;
+  Signal step_started_;
+};
+
+}  // namespace mendfs
