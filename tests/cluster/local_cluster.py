@@ -42,12 +42,22 @@ def parse_report(result: subprocess.CompletedProcess[str]) -> dict[str, Any]:
     return report
 
 
-def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float = 60) -> None:
+def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float = 60,
+               interval_seconds: float = 0.05) -> None:
     deadline = time.monotonic() + timeout_seconds
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"not reached within {timeout_seconds} s: {description}")
-        time.sleep(0.05)
+        time.sleep(interval_seconds)
+
+
+def get_error_code(operation: Callable[[], object]) -> int:
+    """Returns the errno of the operation, or 0 if it succeeds."""
+    try:
+        operation()
+    except OSError as error:
+        return error.errno or -1
+    return 0
 
 
 def kill_processes(process_ids: list[int]) -> None:
@@ -112,6 +122,10 @@ class Cluster:
 
     def get_server_directory(self, server_index: int) -> Path:
         return self.directory / "servers" / str(server_index)
+
+    def set_store_option(self, name: str, value: int) -> None:
+        """Takes effect when a server next starts."""
+        self.config.write_text(re.sub(rf"(?m)^{name} = .*", f"{name} = {value}", self.config.read_text()))
 
     def get_server_address(self, server_index: int) -> tuple[str, int]:
         host, port = re.findall(r"(127\.[\d.]+):(\d+)", self.config.read_text())[server_index]

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from frames import PublishLoad, find_damaged_frames, publish_frames
-from local_cluster import wait_until
+from local_cluster import get_error_code, wait_until
 
 QUORUM_TIMEOUT_SECONDS = 5
 LEASE_SECONDS = 1
@@ -55,14 +55,6 @@ def test_paused_server_causes_no_error_under_load(cluster):
             cluster.wait_for_heal()
     assert load.errors == []
     assert find_damaged_frames(cluster.mounts[0], load.acknowledged_names) == []
-
-
-def get_error_code(operation):
-    try:
-        operation()
-    except OSError as error:
-        return error.errno
-    return 0
 
 
 @pytest.mark.parametrize("fault, recovery", [("kill", "start"), ("pause", "resume")])

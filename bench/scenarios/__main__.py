@@ -1,0 +1,51 @@
+"""Runs one fault scenario on real processes and prints its figures as one line of JSON. Needs root."""
+
+import argparse
+import importlib
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+SCENARIO_NAMES = ["large-file", "rename-race", "backlog", "half-healed", "server-fault", "disk-loss",
+                  "corruption", "full-disk", "quorum-loss"]
+# Firewall rules, mounts and processes of a scenario stay in these namespaces, and end with it.
+UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="bench/scenarios", description=__doc__)
+    parser.add_argument("name", choices=SCENARIO_NAMES)
+    parser.add_argument("size", choices=["small", "full"],
+                        help="small asserts correctness; full also asserts latencies and rates")
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the amount of data")
+    parser.add_argument("--directory", type=Path, help="where the temporary cluster is created")
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def run_scenario(arguments: argparse.Namespace) -> int:
+    sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/cluster"))
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    scenario = importlib.import_module("scenario").Scenario(
+        arguments.inside, arguments.size == "full", arguments.scale)
+    with scenario:
+        importlib.import_module(arguments.name.replace("-", "_")).run_scenario(scenario)
+    print(json.dumps({"scenario": arguments.name, "size": arguments.size, "scale": arguments.scale,
+                      **scenario.figures, "missed_targets": scenario.missed_targets}))
+    return 1 if scenario.missed_targets else 0
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.inside:
+        return run_scenario(arguments)
+    with tempfile.TemporaryDirectory(prefix="mendfs-scenario-", dir=arguments.directory) as directory:
+        return subprocess.run([*UNSHARE_COMMAND, sys.executable, *sys.argv, "--inside",
+                               os.path.realpath(directory)]).returncode
+
+
+if __name__ == "__main__":
+    sys.exit(main())

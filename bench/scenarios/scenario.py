@@ -1,0 +1,161 @@
+"""What all scenarios share: the cluster, the foreground load, the targets and the final checks."""
+
+import os
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from operator import itemgetter
+from pathlib import Path
+from typing import Any, TypeVar
+
+from local_cluster import MENDFS_BINARY, Cluster, parse_report, run_command, run_mendfs, wait_until
+
+MAX_LATENCY_MS = 200
+LOAD_SHARE = 0.7
+LOAD_CLIENT_COUNT = 256
+SMALL_LOAD_PER_SECOND = 200
+# Servers delete an unlinked frame after 10 s. Only then is the load in its steady state.
+PEAK_WARM_UP_SECONDS = 12
+PEAK_SECONDS = 4
+TIMEOUT_SECONDS = 1800
+MIB = 1 << 20
+
+Choice = TypeVar("Choice")
+
+
+class Scenario:
+    def __init__(self, directory: Path, is_full: bool, scale: float) -> None:
+        self.directory = directory
+        self.is_full = is_full
+        self.scale = scale
+        self.figures: dict[str, Any] = {}
+        self.missed_targets: list[str] = []
+        self.cleanups = ExitStack()
+        self._load_per_second: float = SMALL_LOAD_PER_SECOND
+        self._start_time = time.monotonic()
+
+    def __enter__(self) -> "Scenario":
+        return self
+
+    def __exit__(self, exception_type: object, *_: object) -> None:
+        with self.cleanups:
+            if exception_type is None:
+                self.figures["elapsed_seconds"] = round(time.monotonic() - self._start_time)
+            elif hasattr(self, "cluster"):
+                for name, text in self.cluster.read_logs().items():
+                    print(f"--- {name}\n{text[-2000:]}", file=sys.stderr)
+
+    def choose(self, small: Choice, full: Choice) -> Choice:
+        return full if self.is_full else small
+
+    def choose_amount(self, small: int, full: int) -> int:
+        return round(self.choose(small, full) * self.scale)
+
+    def record(self, name: str, value: object) -> None:
+        self.figures[name] = round(value, 2) if isinstance(value, float) else value
+        print(f"[{time.monotonic() - self._start_time:5.1f} s] {name}: {self.figures[name]}", file=sys.stderr)
+
+    def check_target(self, is_met: bool, description: str) -> None:
+        """A missed target fails only the full size, and only at its end."""
+        if self.is_full and not is_met:
+            self.missed_targets.append(description)
+
+    def require_disk_space(self, byte_count: float) -> None:
+        free_bytes = shutil.disk_usage(self.directory).free
+        if free_bytes < byte_count:
+            raise OSError(f"{self.directory} has {free_bytes} free bytes; expected {byte_count:.0f}")
+
+    def start_cluster(self, set_count: int = 1, mount_count: int = 1) -> Cluster:
+        self.cluster = Cluster(self.directory / "cluster", set_count, mount_count)
+        self.cleanups.enter_context(self.cluster)
+        for process_id in self.cluster.list_process_ids():
+            pass_on_priority(process_id)
+        return self.cluster
+
+    def start_server(self, server_index: int, *command_prefix: object) -> None:
+        run_command(*command_prefix, MENDFS_BINARY, "cluster", "start", self.cluster.directory, server_index)
+        pass_on_priority(self.cluster.get_process_id("server", server_index))
+
+    def get_server_status(self, server_index: int) -> dict[str, Any]:
+        report = parse_report(run_mendfs("status", "--config", self.cluster.config, "--json", check=False))
+        status: dict[str, Any] = report["servers"][server_index]
+        return status
+
+    def wait_until_voting(self, server_index: int) -> None:
+        wait_until(lambda: self.get_server_status(server_index)["state"] == "voting",
+                   f"server {server_index} votes", TIMEOUT_SECONDS)
+
+    def wait_for_heal(self) -> None:
+        self.cluster.wait_for_heal(TIMEOUT_SECONDS)
+
+    def check_cluster(self) -> dict[str, Any]:
+        """The end of every scenario. Returns the report of fsck."""
+        self.wait_for_heal()
+        report = parse_report(run_mendfs("fsck", "--config", self.cluster.config, "--json",
+                                         timeout_seconds=TIMEOUT_SECONDS))
+        assert not self.cluster.find_crashes()
+        self.record("fsck_file_count", report["file_count"])
+        return report
+
+    def make_publish_command(self, *options: object) -> list[str]:
+        return [str(argument) for argument in (
+            MENDFS_BINARY, "bench", "publish", "--config", self.cluster.config, "--json", *options)]
+
+    def calibrate_load(self) -> None:
+        """Measures the peak of the healthy cluster, and its latency at the load that run_load offers."""
+        if not self.is_full:
+            return
+        report = parse_report(run_command(*self.make_publish_command(
+            "--unlink", "--clients", LOAD_CLIENT_COUNT, "--duration", PEAK_WARM_UP_SECONDS + PEAK_SECONDS)))
+        intervals = report["timeline"][PEAK_WARM_UP_SECONDS:PEAK_WARM_UP_SECONDS + PEAK_SECONDS]
+        peak_per_second = statistics.mean(interval["publish_count"] for interval in intervals)
+        self._load_per_second = round(LOAD_SHARE * peak_per_second)
+        self.record("peak_per_second", round(peak_per_second))
+        self.record("offered_per_second", self._load_per_second)
+        # The servers still have to delete the frames of the peak, at the rate of the peak.
+        time.sleep(PEAK_WARM_UP_SECONDS)
+        with self.run_load("healthy"):
+            time.sleep(PEAK_WARM_UP_SECONDS + PEAK_SECONDS)
+
+    @contextmanager
+    def run_load(self, phase: str) -> Iterator[None]:
+        """Publishes, verifies and unlinks 4 KiB frames at a fixed rate. Any error fails the scenario."""
+        command = self.make_publish_command("--unlink", "--clients", self.choose(16, LOAD_CLIENT_COUNT),
+                                            "--rate", self._load_per_second, "--duration", TIMEOUT_SECONDS)
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                assert process.stderr is not None
+                assert (first_line := process.stderr.readline()).startswith("Publishing"), first_line
+                yield
+            finally:
+                process.send_signal(signal.SIGINT)
+            output, errors = process.communicate()
+        assert process.returncode == 0, f"the load failed during {phase}: {output[:1000]}{errors}"
+        report = parse_report(subprocess.CompletedProcess(command, 0, output))
+        worst_second = max(report["timeline"], key=itemgetter("max_ms"))["start_seconds"]
+        self.record(phase, {"p99_ms": round(report["p99_ms"], 1), "max_ms": round(report["max_ms"], 1),
+                            "max_at_second": worst_second, "seconds": round(report["elapsed_seconds"], 1),
+                            "publishes_per_second": round(report["publishes_per_second"]),
+                            "load_average": round(os.getloadavg()[0])})
+        self.check_latency(phase, report["max_ms"])
+
+    def check_latency(self, name: str, max_ms: float) -> None:
+        self.check_target(max_ms <= MAX_LATENCY_MS, f"{name}: {max_ms:.0f} ms; expected {MAX_LATENCY_MS}")
+
+
+def pass_on_priority(process_id: int) -> None:
+    """A daemon has its own session. Where the kernel schedules by session, nice alone does not reach it."""
+    autogroup = Path(f"/proc/{process_id}/autogroup")
+    if (niceness := os.getpriority(os.PRIO_PROCESS, 0)) != 0 and autogroup.exists():
+        autogroup.write_text(str(niceness))
+
+
+def read_process_counter(process_id: int, file_name: str, counter_name: str) -> int:
+    """Reads one line of /proc/PID/io or /proc/PID/status."""
+    lines = Path(f"/proc/{process_id}/{file_name}").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(f"{counter_name}:"))
