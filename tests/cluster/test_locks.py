@@ -251,11 +251,13 @@ def test_counters_stay_exact_while_servers_are_killed(start_cluster):
 
 
 @pytest.mark.parametrize("server_indexes", [(0,), (0, 1)], ids=["one_server", "quorum"])
-def test_a_lock_outlasts_a_long_outage(cluster, paths, server_indexes):
+@pytest.mark.parametrize("fault, recovery", [("kill", "start"), ("pause", "resume")])
+def test_a_lock_outlasts_a_long_outage(cluster, paths, server_indexes, fault, recovery):
     with open_descriptor(paths[0]) as descriptor:
         set_lock(descriptor, EXCLUSIVE)
-        with cluster.kill_temporarily(*server_indexes):
-            time.sleep(LOCK_TIMEOUT_SECONDS + 3)
+        cluster.control_server(fault, *server_indexes)
+        time.sleep(LOCK_TIMEOUT_SECONDS + 3)
+        cluster.control_server(recovery, *server_indexes)
         cluster.wait_for_heal()
         assert is_locked(paths[1])
         assert os.pwrite(descriptor, b"still held", 0) == 10

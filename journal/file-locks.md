@@ -1,0 +1,79 @@
+# File locks: where they live, who expires them, and what a close costs
+
+All times are medians from a local cluster of one set, on a 32-core machine at a load average of about 55.
+
+## The table is in the inode
+
+**Problem.** Locks must survive a server's loss, and a client that has lost one must not write afterwards.
+
+| option (reasoned, not built) | flaw |
+|---|---|
+| a lock manager in one server's memory, with reclaim after a failover | a second failover protocol, a grace period, and fencing that rests on clocks |
+| a separate register per file | a write cannot check another register atomically |
+| **the inode register** | each lock and unlock is a round to disk, and the table travels with every write |
+
+With the third, the write's mutator looks for its holder id in the value that it extends, so fencing is a consequence
+of the Paxos order. A file without locks pays 4 bytes. Three runs of 500 cycles, lock / 1-byte write / unlock:
+543 / 583 / 561 µs, 571 / 580 / 574 µs and 459 / 468 / 459 µs.
+
+A trap: the proposer may answer EAGAIN from an outdated value, so the mutator reports a conflict as a success that
+changes nothing, which forces a confirming round.
+
+## Servers evict, not waiters
+
+The first plan had a waiter evict a holder whose counter it had watched for 10 s. It was dropped before it was built,
+for two reasons. A single `flock -n` long after a client's death would fail, having watched nothing. And a file that
+nobody locks again would keep its dead holders for ever. Comparing a renewal's logical clock needs no watching, but that
+clock jumps, and it runs on while a set has no quorum, so an outage would cost live clients their locks.
+
+Each replica therefore indexes its locked inodes and counts the sweeps for which a counter stays the same. Clients have
+no eviction code. The locks of a frozen mount passed on after 10.6 s. A lock survives 13 s with one or two servers killed
+or paused. The table of unsettled keys was not reused: its time restarts with any change of the inode, so one live
+writer would keep a dead holder listed.
+
+## FLUSH
+
+**Problem.** Closing any descriptor releases a process's POSIX locks, and FUSE reports that only by FLUSH. Whether a
+description gets FLUSH is fixed at open, before anyone knows whether it will be locked.
+
+Requests seen with `-o debug` on Linux 7.3, for create, lock, dup, close, close:
+
+| description | requests after CREATE |
+|---|---|
+| with FLUSH | SETLKW, FLUSH, FLUSH, RELEASE |
+| `FOPEN_NOFLUSH`, POSIX lock or flock | SETLKW, RELEASE |
+
+The hope that the kernel would send an unlocking SETLK in place of FLUSH was wrong: it keeps no local record of a
+forwarded lock.
+
+`close` took 39, 42 and 56 µs with FLUSH, and 20, 14 and 14 µs without (three runs of 500 each, alternating). That is
+under 2% of a 4 KiB publish under this load, and less than the spread between runs.
+
+| option | verdict |
+|---|---|
+| FLUSH for every description | exact, but one more request per frame |
+| no FLUSH for any created, write-only description | `fopen(path, "w")` with `lockf` is a common lock file, and a child's lock would outlive the child |
+| **no FLUSH for a description created with `O_WRONLY` and `O_EXCL`** | the frame path is unchanged: LOOKUP, CREATE, WRITE, RELEASE, LOOKUP, LOOKUP, RENAME |
+
+A program that creates frames without `O_EXCL`, and every reader, pays the FLUSH. It involves no server.
+
+## RELEASE comes after close returns
+
+flock and OFD locks end with RELEASE, which the kernel sends in the background. With nothing else, a non-blocking
+request on another mount right after `close` was refused in 128 of 300 tries (measured on descriptions without FLUSH).
+
+FLUSH is synchronous but does not say whether the close is the last. So it marks the description's holders as closing
+in the inode, a contender that meets the mark waits for up to 1 s, and the holder clears the mark after 100 ms if no
+RELEASE has come. A holder without FLUSH carries a permanent mark that is worth 100 ms. Both kinds: 0 of 300 refused.
+
+## Waiters poll
+
+A waiter reads the inode at random intervals of up to a quarter of the time that it has waited, 1 to 100 ms. A queue
+in the inode would be fair, but would cost each waiter a round to disk and renewals of its own; it was not built.
+Three mounts in a tight lock, read, write, unlock loop, while each server was killed in turn, completed 565 / 546 / 494
+cycles (flock), 396 / 544 / 643 (POSIX) and 463 / 579 / 545 (OFD), so none starved.
+
+## Simulation
+
+`simulator --locks` passed 12,000 seeds: 419,091 completed critical sections, and 31,483 that ended with an error under
+faults. With the fence left out, the unit test finds a violation within its 100 seeds.
