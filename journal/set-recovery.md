@@ -26,4 +26,8 @@ that only the other lost one heard of.
 then open another user's new file. Recovery advances the set's allocators by 65,536 blocks each, and the move sequence by 2^40.
 
 **What cannot be prevented.** Two old replicas that reach only each other still form a quorum in the old epoch. The guide
-tells the operator to fence them. `fsck` reports the damage across sets, but no command repairs it yet.
+tells the operator to fence them.
+
+**Damage between sets.** The plan was to end with `fsck` and `rm`. A trial on two sets, with a survivor that had missed eight
+mkdirs and some renames, showed that this is not enough: `fsck` names inodes rather than paths, and three directories had lost
+8 of their 16 guards, so that `rm -r` did not finish. `mendfs repair` was added for those. Inodes without a name still leak.

@@ -55,7 +55,10 @@ std::optional<double> EstimateRemainingSeconds(const ServerBacklog& before, cons
   const auto extrapolate = [&](uint64_t amount, double rate) {
     if (rate > 0) remaining_seconds = std::max(remaining_seconds.value_or(0), amount / rate);
   };
-  extrapolate(after.record_count, after.rate.records_per_second);
+  // A record that the server already holds leaves the backlog without being copied.
+  extrapolate(after.record_count,
+              std::max(after.rate.records_per_second,
+                       (static_cast<double>(before.record_count) - after.record_count) / seconds));
   extrapolate(after.estimated_bytes, after.rate.bytes_per_second);
   extrapolate(after.file_count, (static_cast<double>(before.file_count) - after.file_count) / seconds);
   return remaining_seconds;
@@ -122,7 +125,8 @@ void ComputeRates(const HealSummary& earlier, HealSummary& later) {
     ServerBacklog& server = later.servers[index];
     const auto statuses = GetStatusPair(earlier, later, index);
     if (!statuses) continue;
-    const auto& [before, after] = *statuses;
+    const ServerStatus& before = statuses->first;
+    const ServerStatus& after = statuses->second;
     const double seconds = static_cast<double>(after.uptime_nanoseconds - before.uptime_nanoseconds) / 1e9;
     const auto compute_rate = [&](uint64_t ReplicaCounters::* counter) {
       return static_cast<double>(after.counters.*counter - before.counters.*counter) / seconds;

@@ -18,10 +18,8 @@ TimePoint GetDeadline(const Session& session) {
 }
 
 std::string_view DescribeCopy(const Outcome<ReadReply>& reply, const Version& highest_version) {
-  if (!reply)
-    return reply.error() == Status::kRebuilding ? "rebuilding"
-           : reply.error() == Status::kStarting ? "starting"
-                                                : "unreachable";
+  if (!reply && reply.error() == Status::kRebuilding) return "rebuilding";
+  if (!reply) return reply.error() == Status::kStarting ? "starting" : "unreachable";
   if (!reply->record.version.HasRecord()) return "absent";
   return reply->record.version == highest_version ? "current" : "behind";
 }

@@ -50,7 +50,7 @@ void SetFileAction(CLI::App& command, std::function<Task<Result<>>(FileClient&)>
             [config_path, action = std::move(action)] { return RunFileAction(*config_path, action); });
 }
 
-Error AddPath(const std::filesystem::path& path, Error error) {
+Error AddPath(const std::filesystem::path& path, const Error& error) {
   return {error.code, EscapeName(path.native()) + (error.message.empty() ? "" : ": " + error.message)};
 }
 

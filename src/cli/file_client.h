@@ -25,11 +25,11 @@ struct FileClient {
 void SetFileAction(CLI::App& command, std::function<Task<Result<>>(FileClient&)> action);
 
 // Puts the path in front of the error's message.
-Error AddPath(const std::filesystem::path& path, Error error);
+Error AddPath(const std::filesystem::path& path, const Error& error);
 
 template <typename T>
 Result<T> AddPath(const std::filesystem::path& path, Result<T> result) {
-  if (!result) result.error() = AddPath(path, std::move(result.error()));
+  if (!result) result.error() = AddPath(path, result.error());
   return result;
 }
 

@@ -30,10 +30,9 @@ void AddMonitorCommand(CLI::App& app) {
       ->envname("MENDFS_MONITOR_ADDRESS")
       ->capture_default_str();
   monitor
-      .add_option_function<uint32_t>(
-          "--interval",
-          [arguments](uint32_t seconds) { arguments->options.poll_interval = std::chrono::seconds(seconds); },
-          "Seconds between polls of the servers; default: 2")
+      .add_option("--interval", arguments->options.poll_interval_seconds,
+                  "Seconds between polls of the servers")
+      ->capture_default_str()
       ->check(CLI::Range(1, 3600));
   SetAction(monitor, [arguments] { return ServeMonitor(*arguments); });
 }

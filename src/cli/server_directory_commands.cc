@@ -97,7 +97,7 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
       "  1. Start server {0}.\n"
       "  2. Start server {1} on an empty directory. The set serves again once it votes.\n"
       "  3. Start server {2} on an empty directory.\n"
-      "  4. When `mendfs status` shows all three voting, run `mendfs fsck`, and remount the clients.\n"
+      "  4. When all three vote, run `mendfs repair` and `mendfs fsck`, and remount the clients.\n"
       "Never start a server on an old directory of server {1} or {2}.\n",
       index, first_peer, second_peer, index / kReplicaCount);
   return {};

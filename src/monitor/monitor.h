@@ -10,7 +10,7 @@ namespace mendfs {
 
 struct MonitorOptions {
   std::string listen_address = "127.0.0.1:9770";
-  Duration poll_interval = 2s;
+  uint32_t poll_interval_seconds = 2;
 };
 
 // Runs until cancelled. Fails if it cannot listen or the cluster refuses the key.

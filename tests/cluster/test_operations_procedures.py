@@ -1,7 +1,10 @@
 """The procedures of docs/operations.md."""
 
 import os
+import re
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -190,9 +193,56 @@ def test_recover_from_a_stale_survivor(start_cluster, work_directory):
     run_on_cluster(cluster, "fsck")
 
 
+def test_repair_after_recovery_from_a_stale_survivor(start_cluster):
+    def list_lost_names():
+        return {f"/{name}" for name in os.listdir(mount) if not os.path.exists(mount / name)}
+
+    cluster = start_cluster(2, 1)
+    mount = cluster.mounts[0]
+    kept_names = publish_frames(mount, "kept", 20)
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 3)
+    publish_frames(mount, "frame", 60)
+    for index in range(30):
+        (mount / f"directory{index}").mkdir()
+        (mount / f"directory{index}").rename(mount / f"shot{index}")
+    cluster.stop()
+    cluster.control_server("wipe", 4, 5)
+    recover_set(cluster, 3)
+    cluster.start()
+    assert run_on_cluster(cluster, "fsck", check=False).returncode == 1
+
+    output = run_on_cluster(cluster, "repair", "--dry-run").stdout
+    assert "shards of the directory are lost" in output
+    assert set(re.findall("(.*): the file is lost", output)) == list_lost_names() != set()
+    run_on_cluster(cluster, "repair")
+    assert run_on_cluster(cluster, "repair").stdout == "Repaired 0 problems.\n"
+    assert list_lost_names() == set() and find_damaged_frames(mount, kept_names) == []
+    for directory in mount.glob("shot*"):
+        publish_frames(directory, "frame", 8)
+        shutil.rmtree(directory)
+
+
+def test_repair_changes_nothing_in_an_intact_cluster_under_load(start_cluster):
+    def create_and_remove_directories():
+        while not stop_event.is_set():
+            (cluster.mounts[0] / "directory").mkdir()
+            (cluster.mounts[0] / "directory").rmdir()
+
+    cluster = start_cluster(2, 1)
+    load = PublishLoad()
+    stop_event = threading.Event()
+    with load.run_threads(cluster.mounts, "frame", 2), ThreadPoolExecutor(1) as executor:
+        future = executor.submit(create_and_remove_directories)
+        outputs = {run_on_cluster(cluster, "repair", check=False).stdout for _ in range(20)}
+        stop_event.set()
+    future.result()
+    assert outputs == {"Repaired 0 problems.\n"} and load.errors == []
+
+
 def test_administration_needs_the_admin_key(start_cluster):
     cluster = start_cluster(1, 0)
-    commands = [["heal", "wait"], ["fsck"], ["server", "check-stop", "--index", 0],
+    commands = [["heal", "wait"], ["fsck"], ["repair"], ["server", "check-stop", "--index", 0],
                 ["server", "replace", "--index", 0, "--address", make_new_address(cluster, 0)],
                 ["server", "recover", "--index", 0, "--accept-data-loss"]]
     config_text = cluster.config.read_text()

@@ -105,7 +105,7 @@ function renderReport() {
   getElement("problem-section").hidden = report.problems.length === 0;
   getElement("problems").replaceChildren(...report.problems.map((text) => createElement("li", {}, text)));
   renderSets();
-  renderChart("backlog", ["pending_count"], 10);
+  renderChart("backlog", ["lagging_count", "pending_count"], 10);
   renderChart("latency", ["write_p99_ms", "write_p50_ms", "read_p99_ms"], 1);
 }
 

@@ -1,0 +1,43 @@
+// mendfs repair.
+#include "admin/repair_tree.h"
+#include "cli/admin_client.h"
+#include "cli/command.h"
+#include "cli/terminal.h"
+
+namespace mendfs {
+namespace {
+
+struct RepairArguments {
+  std::filesystem::path config_path;
+  bool is_dry_run = false;
+};
+
+Result<> RunRepair(const RepairArguments& arguments) {
+  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(arguments.config_path));
+  size_t problem_count = 0;
+  const auto report_problem = [&](const std::string& path, std::string_view problem) {
+    ++problem_count;
+    fmt::print("{}: {}\n", EscapeName(path), problem);
+  };
+  RETURN_IF_ERROR(
+      client->loop.RunUntilComplete(RepairTree(client->session, {arguments.is_dry_run, report_problem})));
+  client->loop.RunUntilComplete(client->session.Drain());
+  fmt::print("{} {} problems.\n", arguments.is_dry_run ? "Found" : "Repaired", problem_count);
+  return {};
+}
+
+void AddRepairCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<RepairArguments>();
+  CLI::App& repair =
+      *app.add_subcommand("repair", "Make the namespace usable again after `server recover` lost data");
+  repair.footer(
+      "Prints and removes the names of lost files, and restores lost directory shards. Needs the admin key.");
+  AddConfigOption(repair, arguments->config_path);
+  repair.add_flag("--dry-run", arguments->is_dry_run, "Only print the paths");
+  SetAction(repair, [arguments] { return RunRepair(*arguments); });
+}
+
+const CommandRegistration kRegistration(AddRepairCommand);
+
+}  // namespace
+}  // namespace mendfs
