@@ -12,7 +12,6 @@ namespace {
 
 constexpr uint64_t kFrameMagic = 0x31454d415246524e;
 constexpr size_t kHeaderWordCount = 4;  // Magic, frame id, writer index, size in bytes.
-constexpr size_t kMaxWriteBytes = size_t{1} << 20U;
 
 // The SplitMix64 output function.
 uint64_t ComputeHash(uint64_t value) {
@@ -37,14 +36,15 @@ std::string FindContentError(const Frame& frame, size_t frame_size, const FrameI
   return {};
 }
 
-std::string FindReadError(int descriptor, size_t frame_size, const FrameIdentity& expected) {
+std::string FindReadError(int descriptor, size_t frame_size, const FrameIdentity& expected,
+                          size_t call_bytes) {
   thread_local Frame buffer;
   buffer.resize(frame_size / sizeof(uint64_t) + 1);  // The extra word detects an oversized file.
   const size_t capacity = buffer.size() * sizeof(uint64_t);
   size_t byte_count = 0;
   while (byte_count < capacity) {
-    const ssize_t result =
-        read(descriptor, reinterpret_cast<char*>(buffer.data()) + byte_count, capacity - byte_count);
+    const ssize_t result = read(descriptor, reinterpret_cast<char*>(buffer.data()) + byte_count,
+                                std::min(call_bytes, capacity - byte_count));
     if (result < 0) return FormatErrno("read");
     if (result == 0) break;
     byte_count += result;
@@ -67,10 +67,10 @@ void FillFrame(Frame& frame, uint64_t frame_id, uint64_t writer_index) {
     frame[index] = ComputeHash(seed + index);
 }
 
-bool WriteFrame(int descriptor, const Frame& frame) {
+bool WriteFrame(int descriptor, const Frame& frame, size_t call_bytes) {
   const char* data = reinterpret_cast<const char*>(frame.data());
   for (size_t remaining = frame.size() * sizeof(uint64_t); remaining > 0;) {
-    const ssize_t written = write(descriptor, data, std::min(remaining, kMaxWriteBytes));
+    const ssize_t written = write(descriptor, data, std::min(remaining, call_bytes));
     if (written < 0) return false;
     data += written;
     remaining -= written;
@@ -78,10 +78,11 @@ bool WriteFrame(int descriptor, const Frame& frame) {
   return true;
 }
 
-std::string FindFrameError(const std::string& path, size_t frame_size, const FrameIdentity& expected) {
+std::string FindFrameError(const std::string& path, size_t frame_size, const FrameIdentity& expected,
+                           size_t call_bytes) {
   const int descriptor = open(path.c_str(), O_RDONLY);
   if (descriptor < 0) return FormatErrno("open");
-  std::string error = FindReadError(descriptor, frame_size, expected);
+  std::string error = FindReadError(descriptor, frame_size, expected, call_bytes);
   close(descriptor);
   return error;
 }

@@ -10,6 +10,8 @@ namespace frame_load {
 
 using Frame = std::vector<uint64_t>;
 
+inline constexpr size_t kDefaultCallBytes = size_t{1} << 20U;
+
 // The writers that may have produced a frame's content: [first_writer, first_writer + writer_count).
 struct FrameIdentity {
   uint64_t frame_id = 0;
@@ -23,10 +25,11 @@ double HashToUnitInterval(uint64_t key);
 void FillFrame(Frame& frame, uint64_t frame_id, uint64_t writer_index);
 
 // Returns false and sets errno on failure.
-bool WriteFrame(int descriptor, const Frame& frame);
+bool WriteFrame(int descriptor, const Frame& frame, size_t call_bytes = kDefaultCallBytes);
 
 // Reads `path`. Returns the reason why it is not the expected frame, or an empty string.
-std::string FindFrameError(const std::string& path, size_t frame_size, const FrameIdentity& expected);
+std::string FindFrameError(const std::string& path, size_t frame_size, const FrameIdentity& expected,
+                           size_t call_bytes = kDefaultCallBytes);
 
 // Returns "operation:ERRNO" for the current errno.
 std::string FormatErrno(const char* operation);

@@ -34,6 +34,15 @@ void CreateDirectory(const std::string& path) {
     throw std::system_error(errno, std::generic_category(), "mkdir " + path);
 }
 
+std::string MakeTemporaryName(const std::string& style, uint64_t frame_id, size_t thread_index,
+                              uint64_t sequence) {
+  if (style == "random") {
+    const auto token = static_cast<uint32_t>(HashToUnitInterval(sequence ^ (thread_index << 40U)) * 0x1p32);
+    return fmt::format("tmp{:08x}_{}_{}", token, thread_index, sequence);
+  }
+  return fmt::format("{}frame{}.exr.tmp{}_{}", style == "rsync" ? "." : "", frame_id, thread_index, sequence);
+}
+
 bool CanStat(const std::string& path) {
   struct stat attributes{};
   return stat(path.c_str(), &attributes) == 0;
@@ -137,8 +146,7 @@ bool LoadGenerator::PublishFrame(const Frame& frame, size_t thread_index, uint64
   const std::string directory = GetDirectoryPath(thread_index, frame_id);
   const std::string final_path = GetFinalPath(thread_index, frame_id);
   const std::string temporary_path =
-      fmt::format("{}/{}frame{}.exr.tmp{}_{}", directory, options_.temporary_style == "rsync" ? "." : "",
-                  frame_id, thread_index, sequence);
+      directory + "/" + MakeTemporaryName(options_.temporary_style, frame_id, thread_index, sequence);
   StepDurations durations{};
   const auto run_step = [&](Step step, const auto& operation) {
     const Clock::time_point start_time = Clock::now();
@@ -153,7 +161,8 @@ bool LoadGenerator::PublishFrame(const Frame& frame, size_t thread_index, uint64
     descriptor = open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0644);
     return descriptor >= 0;
   });
-  if (succeeded) succeeded = run_step(kWrite, [&] { return WriteFrame(descriptor, frame); });
+  if (succeeded)
+    succeeded = run_step(kWrite, [&] { return WriteFrame(descriptor, frame, options_.write_size); });
   if (succeeded && options_.fsync_file) succeeded = run_step(kFsync, [&] { return fsync(descriptor) == 0; });
   if (descriptor >= 0) succeeded = run_step(kClose, [&] { return close(descriptor) == 0; }) && succeeded;
   if (race_barrier) race_barrier->arrive_and_wait();
@@ -184,7 +193,11 @@ void LoadGenerator::RunWriter(size_t thread_index) {
   const size_t group_index = thread_index / group_size;
   std::barrier<>* group_barrier = race_barriers_.empty() ? nullptr : &race_barriers_[group_index];
   for (uint64_t sequence = 1; IsRunning(); ++sequence) {
-    ++attempt_count_;
+    const uint64_t attempt_index = attempt_count_++;
+    if (options_.rate_per_second > 0) {
+      std::this_thread::sleep_until(phase_.start_time +
+                                    std::chrono::duration<double>(attempt_index / options_.rate_per_second));
+    }
     // Every member of a race group derives the same decision from (group_index, sequence).
     const bool is_raced = HashToUnitInterval(~((group_index << 40U) | sequence)) < options_.race_fraction;
     const size_t first_writer = is_raced ? group_index * group_size : thread_index;

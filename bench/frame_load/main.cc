@@ -19,6 +19,10 @@ void AddOptions(CLI::App& app, Options& options) {
   app.option_defaults()->always_capture_default();
   app.add_option("--frame-size", options.frame_size, "Bytes; a multiple of 8, at least 32")
       ->transform(CLI::AsSizeValue(false));
+  app.add_option("--write-size", options.write_size, "Bytes of each write call")
+      ->transform(CLI::AsSizeValue(false))
+      ->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.rate_per_second, "Frames started per second by all writers; 0: no limit");
   app.add_option("--threads", options.thread_count, "Writers, assigned round-robin to the mount points")
       ->check(positive);
   app.add_option("--duration", options.duration_seconds, "No frame starts after this many seconds");
@@ -35,8 +39,9 @@ void AddOptions(CLI::App& app, Options& options) {
   app.add_option("--readers", options.reader_count, "Threads that stat, open and read the hot names");
   app.add_option("--fsync", options.fsync_file, "Call fsync on the file before close");
   app.add_option("--fsync-directory", options.fsync_directory, "Call fsync on the directory after rename");
-  app.add_option("--temporary-style", options.temporary_style, "suffix: NAME.tmpN; rsync: .NAME.tmpN")
-      ->check(CLI::IsMember({"suffix", "rsync"}));
+  app.add_option("--temporary-style", options.temporary_style,
+                 "suffix: NAME.tmpN; rsync: .NAME.tmpN; random: unrelated to NAME")
+      ->check(CLI::IsMember({"suffix", "rsync", "random"}));
 }
 
 void ValidateOptions(const Options& options) {
@@ -56,6 +61,7 @@ int RunLoad(const Options& options) {
   LoadGenerator generator(options);
   generator.CreateNamespace();
   generator.RunTimedPhase();
+  fmt::print(stderr, "timed phase ended\n");
   generator.VerifyPublishedFrames();
   return generator.PrintReport() ? 0 : 1;
 }

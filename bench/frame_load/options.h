@@ -6,12 +6,16 @@
 #include <string>
 #include <vector>
 
+#include "frame.h"
+
 namespace frame_load {
 
 struct Options {
   std::vector<std::string> mount_points;
   std::string run_name;
   size_t frame_size = size_t{64} << 10U;
+  size_t write_size = kDefaultCallBytes;
+  double rate_per_second = 0;
   size_t thread_count = 1;
   double duration_seconds = 10;
   double grace_seconds = 30;

@@ -1,0 +1,1 @@
+"""The systems, workloads and reports of bench/compare.py."""
