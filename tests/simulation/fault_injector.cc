@@ -111,9 +111,15 @@ CrashType FaultInjector::DrawCrashType() {
   return random_.DrawOneOf({CrashType::kProcess, CrashType::kPowerLoss});
 }
 
+std::vector<SimulatedHost*> FaultInjector::GetServerHosts() {
+  std::vector<SimulatedHost*> hosts(cluster_.servers.size());
+  std::ranges::transform(cluster_.servers, hosts.begin(),
+                         [](SimulatedServer& server) { return &server.host; });
+  return hosts;
+}
+
 std::vector<SimulatedHost*> FaultInjector::DrawHosts(double probability) {
-  std::vector<SimulatedHost*> hosts;
-  for (SimulatedServer& server : cluster_.servers) hosts.push_back(&server.host);
+  std::vector<SimulatedHost*> hosts = GetServerHosts();
   for (Workload::Client& client : workload_.GetClients()) hosts.push_back(&client.process.host);
   std::erase_if(hosts, [&](SimulatedHost*) { return !random_.DrawChance(probability); });
   return hosts;
@@ -302,9 +308,7 @@ Task<> FaultInjector::FlapLinks(size_t server_index) {
 
 // Stops all heal between the servers, while the clients make their replicas diverge.
 Task<> FaultInjector::SeparatePeers(size_t server_index) {
-  std::vector<SimulatedHost*> hosts;
-  for (SimulatedServer& server : cluster_.servers) hosts.push_back(&server.host);
-  const std::vector<Link> links = BlockLinks(hosts, hosts, true);
+  const std::vector<Link> links = BlockLinks(GetServerHosts(), GetServerHosts(), true);
   for (int flap_count = 0; flap_count < kFlapCount; ++flap_count) co_await FlapLinks(server_index);
   UnblockLinks(links);
 }

@@ -56,6 +56,7 @@ class FaultInjector {
   void UnblockLinks(const std::vector<Link>& links);
   Task<> BlockLinksTemporarily(std::vector<SimulatedHost*> sources, std::vector<SimulatedHost*> destinations,
                                bool is_one_way);
+  std::vector<SimulatedHost*> GetServerHosts();
   std::vector<SimulatedHost*> DrawHosts(double probability);
   CrashType DrawCrashType();
 

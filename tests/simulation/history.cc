@@ -29,7 +29,7 @@ std::string FormatBytes(std::string_view bytes) {
 }
 
 std::string FormatArguments(const Operation& operation) {
-  const std::string location = FormatLocation(operation.location);
+  std::string location = FormatLocation(operation.location);
   const std::string_view mode = operation.mode == RenameMode::kNoReplace ? " noreplace" : "";
   switch (operation.type) {
     case OperationType::kMakeDirectory:

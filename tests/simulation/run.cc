@@ -1,6 +1,7 @@
 #include "simulation/run.h"
 
-#include <cstring>
+#include <algorithm>
+#include <ranges>
 
 #include "simulation/fault_injector.h"
 #include "simulation/final_check.h"
@@ -42,9 +43,10 @@ class Run final : public TestHooks {
 
   RunReport Execute() {
     Result<> verdict;
-    if (!simulation_.Run(RunPhases(verdict), kTimeLimit))
+    if (!simulation_.Run(RunPhases(verdict), kTimeLimit)) {
       verdict =
           MakeError(EAGAIN, "{} did not end", is_workload_finished_ ? "the final check" : "the workload");
+    }
     for (const SimulatedServer& server : cluster_.servers) {
       if (const auto& error = server.GetExitError(); error && !server.IsRunning()) {
         verdict = MakeError(EAGAIN, "{} exited: {}", server.host.GetName(), FormatError(*error));
@@ -71,11 +73,10 @@ class Run final : public TestHooks {
     while (redundancy_ && !injector.HasDamagedDisk() && !is_workload_finished_) {
       co_await fault_trigger_.Wait();
       co_await administrator_.host.Sleep(random.DrawDuration(100us, 20ms));
-      const History& history = recorder_.GetHistory();
-      const auto write = std::find_if(history.rbegin(), history.rend(), [](const Operation& operation) {
-        return operation.type >= OperationType::kWrite;
-      });
-      if (write == history.rend()) continue;
+      const auto history = std::views::reverse(recorder_.GetHistory());
+      const auto write = std::ranges::find_if(
+          history, [](const Operation& operation) { return operation.type >= OperationType::kWrite; });
+      if (write == history.end()) continue;
       Result<> result = co_await CheckRedundancy(administrator_.GetSession(), write->file_id, waits_for_heal);
       if (!injector.HasDamagedDisk()) redundancy_ = std::move(result);
     }

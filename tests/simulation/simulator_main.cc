@@ -78,9 +78,8 @@ class SeedSearch {
   // Returns the number of failed seeds.
   uint64_t Execute() {
     const auto start_time = std::chrono::steady_clock::now();
-    std::vector<std::jthread> threads;
-    for (unsigned index = 0; index < options_.thread_count; ++index)
-      threads.emplace_back([this] { RunSeeds(); });
+    std::vector<std::jthread> threads(options_.thread_count);
+    for (std::jthread& thread : threads) thread = std::jthread([this] { RunSeeds(); });
     threads.clear();
     if (options_.prints_counts) {
       for (const auto& [name, count] : event_counts_) fmt::print("{:12} {}\n", count, name);

@@ -255,7 +255,7 @@ Task<> Workload::RunScatteredWrites(Client& client) {
   }
   const FileId file_id = files_.back();
   const std::shared_ptr<void> handle = client.process.GetSession().KeepOpen(file_id);
-  const size_t write_count = random_.DrawOneOf<size_t>({50, 50, 120, 120, 700});
+  const auto write_count = random_.DrawOneOf<size_t>({50, 50, 120, 120, 700});
   operation_limit_ += write_count;
   for (size_t index = 0; index < write_count; ++index) {
     const Operation* write = co_await Execute(client, {.type = kWrite,

@@ -81,8 +81,8 @@ class FsckTest : public testing::Test {
 
   std::vector<std::string> FindProblems() {
     const FsckReport report = Await(RunFsck(session_)).value();
-    std::vector<std::string> descriptions;
-    for (const FsckProblem& problem : report.problems) descriptions.push_back(problem.description);
+    std::vector<std::string> descriptions(report.problems.size());
+    std::ranges::transform(report.problems, descriptions.begin(), &FsckProblem::description);
     return descriptions;
   }
 
