@@ -34,9 +34,9 @@ bool IsClosedAndEmpty(const Key& guard_key, const ScanReply& reply, OperationId 
 }
 
 // A closed replica accepts nothing, so no link or receipt can be chosen once two of them hold none.
-Task<Result<>> CloseShard(Session& session, const Key& guard_key, const Intent& intent,
+Task<Result<>> CloseShard(Session& session, const Key& guard_key, const Intent& intent, bool has_intent,
                           std::set<Key>& blocking_keys) {
-  CO_RETURN_IF_ERROR(co_await PlaceIntent(session, guard_key, intent, RequireGuard));
+  if (!has_intent) CO_RETURN_IF_ERROR(co_await PlaceIntent(session, guard_key, intent, RequireGuard));
   const Key prefix = GetEntryPrefix(guard_key);
   for (std::optional<Key> begin = prefix; begin;) {
     Call call(session.cluster.GetSetOfKey(guard_key),
@@ -74,7 +74,10 @@ Task<Result<>> CloseDirectory(Session& session, FileId directory_id, Intent inte
   const std::vector<Key> guard_keys = MakeGuardKeys(directory_id);
   std::set<Key> blocking_keys;
   TaskGroup steps(session.scheduler);
-  for (const Key& key : guard_keys) steps.Spawn(CloseShard(session, key, intent, blocking_keys));
+  // Contenders queue on the first guard. Otherwise each would close some guards and fence the others.
+  CO_RETURN_IF_ERROR(co_await PlaceIntent(session, guard_keys.front(), intent, RequireGuard));
+  for (const Key& key : guard_keys)
+    steps.Spawn(CloseShard(session, key, intent, key == guard_keys.front(), blocking_keys));
   const Result<> result = co_await steps.Join();
   if (result) co_return {};
 
