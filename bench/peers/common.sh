@@ -1,7 +1,8 @@
 # shellcheck shell=bash
 # Shared by the peer scripts. Every daemon runs in a private network namespace that has only a loopback
 # interface, and keeps its state and logs in WORK_DIRECTORY. Requires root and /dev/fuse.
-# A peer script defines start_servers, start_mount and start_stopped_servers, and calls run_main.
+# A peer script defines SERVER_ADDRESS, REQUIRED_COMMANDS, start_servers, start_mount and start_stopped_servers,
+# and calls run_main.
 set -euo pipefail
 
 readonly SERVER_COUNT=12 MOUNT_COUNT=4
@@ -75,6 +76,7 @@ get_server_pid() {
 start_cluster() {
   local index
   [[ -z $(ls -A "$work_directory" 2>/dev/null) ]] || exit_with_error "WORK_DIRECTORY=$work_directory is not empty"
+  type ip "${REQUIRED_COMMANDS[@]}" >/dev/null || exit_with_error "install the packages that this script names"
   mkdir -p "$work_directory"/{servers,logs,mounts}
   ip netns add "$namespace"
   trap stop_cluster EXIT

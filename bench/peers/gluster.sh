@@ -4,6 +4,7 @@
 # shellcheck source=bench/peers/common.sh
 source "$(dirname "$0")/common.sh"
 
+readonly REQUIRED_COMMANDS=(glusterd glusterfs)
 readonly VOLUME=frames
 readonly SERVER_ADDRESS=127.0.0.2 # The gluster CLI rejects 127.0.0.1 as a brick host.
 

@@ -7,6 +7,7 @@
 # shellcheck source=bench/peers/common.sh
 source "$(dirname "$0")/common.sh"
 
+readonly REQUIRED_COMMANDS=(mfsmaster mfschunkserver mfsmount mfscli)
 readonly SERVER_ADDRESS=10.255.0.1 # MooseFS rejects 127.0.0.0/8; assigned to the private loopback interface.
 
 print_common_config() {
