@@ -102,8 +102,14 @@ class SeedSearch {
         running_seed = listed_seeds_[index / kFaultLevelsByName.size()];
         run_options.fault_level = static_cast<FaultLevel>(index % kFaultLevelsByName.size());
       }
-      AddReport(options_.runs_locks ? RunLockSeed(running_seed, run_options)
-                                    : RunSeed(running_seed, run_options));
+      const auto run_seed = options_.runs_locks ? RunLockSeed : RunSeed;
+      RunReport report = run_seed(running_seed, run_options);
+      // A disabled rule counts as detected only by a proven violation in a seed that passes with the rule.
+      if (!report.verdict && std::exchange(run_options.disabled_rule, std::nullopt) &&
+          (HasErrorCode(report.verdict, E2BIG) || !run_seed(running_seed, run_options).verdict)) {
+        report.verdict = {};
+      }
+      AddReport(report);
     }
   }
 
@@ -113,8 +119,6 @@ class SeedSearch {
     for (const auto& [name, count] : report.event_counts) event_counts_[name] += count;
     if (options_.run.is_tracing) fmt::print("trace hash {:016x}\n", report.trace_hash);
     if (report.verdict) return;
-    // A disabled rule counts as detected only by a proven violation.
-    if (options_.run.disabled_rule && HasErrorCode(report.verdict, E2BIG)) return;
     ++failure_count_;
     fmt::print("seed {} failed: {}\n", running_seed, report.verdict.error().message);
   }
