@@ -12,8 +12,12 @@ namespace {
 
 constexpr size_t kMaxConcurrentDirectories = 64;
 
-Task<> MakeDirectory(const Client& client, std::string path, Result<Attributes>& output) {
-  output = co_await client.MakeDirectory(std::move(path));
+// Another process with the same root may have created the directory.
+Task<> MakeDirectory(const Client& client, std::string path, uint32_t shard_count,
+                     Result<Attributes>& output) {
+  output = co_await client.Stat(path);
+  if (!output) output = co_await client.MakeDirectory(path, 0755, shard_count);
+  if (HasErrorCode(output, EEXIST)) output = co_await client.Stat(path);
 }
 
 tl::unexpected<Error> MakeSetupError(const std::string& path, const Error& error) {
@@ -33,8 +37,10 @@ Result<FrameNamespace> FrameNamespace::Create(const Client& client, const Publis
   names.cluster_map_ = std::move(config.cluster_map);
   names.set_index_ = options.set_index;
   std::random_device device;
-  names.root_path_ = fmt::format("/bench-{:08x}{:08x}", device(), device());
-  if (const auto root = client.MakeDirectory(names.root_path_).Wait(); !root) {
+  names.shard_count_ = options.shard_count;
+  names.root_path_ =
+      options.root_path.empty() ? fmt::format("/bench-{:08x}{:08x}", device(), device()) : options.root_path;
+  if (const auto root = client.MakeDirectory(names.root_path_).Wait(); !root && root.error().code != EEXIST) {
     return MakeSetupError(names.root_path_, root.error());
   }
   for (size_t created_count = 0; names.directories_.size() < options.directory_count;) {
@@ -55,7 +61,7 @@ Result<> FrameNamespace::AddDirectories(const Client& client, size_t first_numbe
   std::vector<ClientTask> tasks;
   tasks.reserve(count);
   for (size_t index = 0; index < count; ++index) {
-    tasks.push_back({client, MakeDirectory(client, make_path(index), results[index])});
+    tasks.push_back({client, MakeDirectory(client, make_path(index), shard_count_, results[index])});
   }
   RunClientTasks(std::move(tasks));
   for (size_t index = 0; index < count; ++index) {

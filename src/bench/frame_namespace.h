@@ -14,7 +14,7 @@ namespace mendfs::bench {
 
 class FrameNamespace {
  public:
-  // Creates a new top-level directory with options.directory_count subdirectories.
+  // Creates the run's root and options.directory_count subdirectories, unless they exist.
   static Result<FrameNamespace> Create(const Client& client, const PublishBenchmarkOptions& options);
 
   const std::string& GetRootPath() const { return root_path_; }
@@ -33,6 +33,7 @@ class FrameNamespace {
 
   ClusterMap cluster_map_;
   std::optional<size_t> set_index_;
+  uint32_t shard_count_ = 0;
   std::string root_path_;
   std::vector<Directory> directories_;
 };

@@ -39,6 +39,7 @@ Result<> CheckOptions(const PublishBenchmarkOptions& options) {
   RETURN_IF_ERROR(CheckRange("--directories", options.directory_count, 1, 1'000'000));
   RETURN_IF_ERROR(CheckRange("--raced-share", options.raced_share, 0, 1));
   RETURN_IF_ERROR(CheckRange("--verified-share", options.verified_share, 0, 1));
+  RETURN_IF_ERROR(CheckRange("--start-at", options.start_unix_seconds, 0, std::time(nullptr) + 3600));
   return CheckRange("--interval", options.interval_seconds, 0.01, 1'000'000);
 }
 
@@ -96,8 +97,10 @@ Result<PublishBenchmarkResult> RunPublishBenchmark(const PublishBenchmarkOptions
   }
   RunWorkers(workers, sessions, sessions.size(), &Worker::WarmUp);
 
-  if (options.handle_start) options.handle_start();
   using Seconds = std::chrono::duration<double>;
+  std::this_thread::sleep_for(Seconds(options.start_unix_seconds) -
+                              std::chrono::system_clock::now().time_since_epoch());
+  if (options.handle_start) options.handle_start();
   result.directory = names.GetRootPath();
   result.start_unix_seconds = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
   workload.start_time = bench::Clock::now();

@@ -31,6 +31,10 @@ struct PublishBenchmarkOptions {
   bool uses_publish_file = false;     // --publish-file: one PublishFile call instead of four calls.
   std::optional<size_t> set_index;    // --set: use only names that hash to this replica set.
   double interval_seconds = 1;        // --interval: resolution of the timeline.
+  std::string root_path;            // --root: a directory that several processes can share. Empty: a new one.
+  uint32_t shard_count = 0;         // --shards: of the directories of the frames. 0: inherited.
+  double start_unix_seconds = 0;    // --start-at: after the setup, wait for this time.
+  bool reports_histograms = false;  // --histograms: lets the results of several processes be merged.
   std::function<void()> handle_start;  // Optional. Called when the setup has finished.
   std::function<bool()> should_stop;   // Optional, and thread-safe. True ends the run early.
 };
@@ -43,6 +47,7 @@ struct PublishInterval {
   double p50_ms = 0;
   double p99_ms = 0;
   double max_ms = 0;
+  std::map<uint64_t, uint64_t> count_by_microseconds;  // Only with reports_histograms.
 };
 
 struct PublishBenchmarkResult {

@@ -16,6 +16,7 @@ std::string FormatAsJson(const PublishBenchmarkResult& result) {
                         {"p50_ms", interval.p50_ms},
                         {"p99_ms", interval.p99_ms},
                         {"max_ms", interval.max_ms}});
+    if (result.options.reports_histograms) timeline.back()["histogram"] = interval.count_by_microseconds;
   }
   const PublishBenchmarkOptions& options = result.options;
   const Json json = {{"publishes_per_second", result.publishes_per_second},

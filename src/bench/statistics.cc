@@ -43,6 +43,14 @@ double LatencyHistogram::GetQuantileMilliseconds(double quantile) const {
   return 0;
 }
 
+std::map<uint64_t, uint64_t> LatencyHistogram::GetCountByMicroseconds() const {
+  std::map<uint64_t, uint64_t> counts;
+  for (const auto& [bucket, count] : count_by_bucket_) {
+    counts[std::ceil(std::exp2(bucket / kBucketsPerOctave) / 1e3)] += count;
+  }
+  return counts;
+}
+
 void IntervalStatistics::Merge(const IntervalStatistics& other) {
   latencies.Merge(other.latencies);
   publish_count += other.publish_count;
@@ -68,6 +76,9 @@ void SummarizeStatistics(const Statistics& statistics, PublishBenchmarkResult& r
       result.timeline.push_back({.start_seconds = result.timeline.size() * interval_seconds});
     }
     result.timeline.push_back(SummarizeInterval(interval, index * interval_seconds));
+    if (result.options.reports_histograms) {
+      result.timeline.back().count_by_microseconds = interval.latencies.GetCountByMicroseconds();
+    }
     total.Merge(interval);
   }
   const PublishInterval summary = SummarizeInterval(total, 0);

@@ -19,6 +19,8 @@ class LatencyHistogram {
   void Merge(const LatencyHistogram& other);
   // Returns 0 if the histogram is empty. REQUIRES: 0 < quantile <= 1.
   double GetQuantileMilliseconds(double quantile) const;
+  // The keys are the upper bounds of the buckets.
+  std::map<uint64_t, uint64_t> GetCountByMicroseconds() const;
 
  private:
   absl::btree_map<int, uint64_t> count_by_bucket_;

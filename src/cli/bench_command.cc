@@ -40,6 +40,12 @@ void AddWorkloadOptions(CLI::App& command, PublishBenchmarkOptions& options) {
                      "Event loop threads; by default derived from the load");
   command.add_option("--sessions", options.session_count,
                      "Sessions, each with its own connections; by default one for each thread");
+  command.add_option("--root", options.root_path,
+                     "A directory that several runs can share; by default a new one");
+  command.add_option("--shards", options.shard_count, "Shard count of the directories; by default inherited");
+  command.add_option("--start-at", options.start_unix_seconds,
+                     "Unix time of the start, at most an hour from now");
+  command.add_flag("--histograms", options.reports_histograms, "Add each interval's latencies to the JSON");
   command.option_defaults()->always_capture_default();
   command.add_option("--clients", options.client_count, "Concurrent publishers");
   command.add_option("--size", options.frame_bytes, "Bytes of each frame; K, M and G are powers of 1024")

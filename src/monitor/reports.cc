@@ -70,6 +70,8 @@ Report MakeStatusReport(const Config& config, const HealSummary& summary) {
                    {"free_bytes", status->free_bytes},
                    {"record_count", status->record_count},
                    {"data_bytes", status->blob_bytes},
+                   {"read_count", status->counters.read_count},
+                   {"accept_count", status->counters.accept_count},
                    {"healed_bytes", status->counters.healed_bytes},
                    {"skipped_range_count", status->counters.skipped_range_count}});
   }
