@@ -102,7 +102,9 @@ class SeedSearch {
         running_seed = listed_seeds_[index / kFaultLevelsByName.size()];
         run_options.fault_level = static_cast<FaultLevel>(index % kFaultLevelsByName.size());
       }
-      const auto run_seed = options_.runs_locks ? RunLockSeed : RunSeed;
+      const auto run_seed = [this](uint64_t seed, const RunOptions& options) {
+        return options_.runs_locks ? RunLockSeed(seed, options) : RunSeed(seed, options);
+      };
       RunReport report = run_seed(running_seed, run_options);
       // A disabled rule counts as detected only by a proven violation in a seed that passes with the rule.
       if (!report.verdict && std::exchange(run_options.disabled_rule, std::nullopt) &&
