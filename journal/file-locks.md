@@ -64,7 +64,11 @@ request on another mount right after `close` was refused in 128 of 300 tries (me
 
 FLUSH is synchronous but does not say whether the close is the last. So it marks the description's holders as closing
 in the inode, a contender that meets the mark waits for up to 1 s, and the holder clears the mark after 100 ms if no
-RELEASE has come. A holder without FLUSH carries a permanent mark that is worth 100 ms. Both kinds: 0 of 300 refused.
+RELEASE has come. A holder without FLUSH carries a permanent mark. Both kinds: 0 of 300 refused.
+
+The permanent mark was first worth only 100 ms, and the contender polled with prepares, which can preempt the release
+that it waits for. The test failed under AddressSanitizer at a load average of 100. The contender now polls by reading,
+and both marks are worth 1 s.
 
 ## Waiters poll
 

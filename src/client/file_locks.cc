@@ -28,11 +28,10 @@ Waiter SleepBeforePoll(Session& session, TimePoint wait_start) {
   return session.scheduler.Sleep(session.scheduler.DrawDuration(limit));
 }
 
-// How long a contender waits for a release that may be under way.
-Duration GetReleaseTimeout(const Timing& timing, CloseState state) {
-  if (state == CloseState::kOpen) return Duration::zero();
-  return timing.file_lock_timeout /
-         (state == CloseState::kClosing ? kClosingWaitDivisor : kClosingMarkDivisor);
+// Even a non-blocking request waits, for a bounded time, for a release that may be under way.
+bool ShouldWaitForRelease(const Session& session, const LockConflict& conflict, TimePoint wait_start) {
+  const Duration timeout = session.cluster.timing.file_lock_timeout / kClosingWaitDivisor;
+  return conflict.close_state != CloseState::kOpen && session.scheduler.GetTime() - wait_start < timeout;
 }
 
 bool IsCompleteUnlock(const RangeLock& lock) {
@@ -89,14 +88,13 @@ Task<Result<>> FileLocks::SetLock(LockCaller caller, FileLockRequest request,
   }
   const TimePoint wait_start = session_.scheduler.GetTime();
   while (true) {
-    CO_ASSIGN_OR_RETURN(std::optional<LockConflict> conflict,
-                        co_await WaitForClosingHolders([&] { return TrySetLock(caller, request); }));
+    CO_ASSIGN_OR_RETURN(std::optional<LockConflict> conflict, co_await TrySetLock(caller, request));
     if (!conflict) co_return {};
     // As on Linux, a flock conversion gives up the old lock, so that two upgrades cannot deadlock.
     if (request.family == LockFamily::kFlock) co_await ReleaseOwner(caller, request.family);
     // A waiter polls by reading, which does not preempt the ballot of the holder's writes.
     while (conflict) {
-      CO_RETURN_IF_ERROR(check_may_wait());
+      if (!ShouldWaitForRelease(session_, *conflict, wait_start)) CO_RETURN_IF_ERROR(check_may_wait());
       co_await SleepBeforePoll(session_, wait_start);
       CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, caller.file_id));
       conflict = FindLockConflict(inode->lock_holders, GetHolderId(caller, request.family), request);
@@ -122,9 +120,7 @@ Task<FileLocks::Attempt> FileLocks::WaitForClosingHolders(absl::FunctionRef<Task
 
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::optional<LockConflict> conflict, co_await attempt());
-    const Duration waited_time = session_.scheduler.GetTime() - wait_start;
-    if (!conflict || waited_time >= GetReleaseTimeout(session_.cluster.timing, conflict->close_state))
-      co_return conflict;
+    if (!conflict || !ShouldWaitForRelease(session_, *conflict, wait_start)) co_return conflict;
     co_await SleepBeforePoll(session_, wait_start);
   }
 }
