@@ -67,7 +67,7 @@ TEST_F(ConfigTest, NamesTheLineAndTheCauseOfEachError) {
       {"b:7000", "b", "line 8: address \"b\" has no port"},
       {"b:7000", "b:0", "line 8: the port of a server must not be 0"},
       {"rack2", "rack1", "line 8: two servers of one set are in failure_domain \"rack1\""},
-      {"0.0.0.0:9100", "9100", "line 8: address \"9100\" has no port"},
+      {"b:7000", "7000", "line 8: address \"7000\" has no port"},
       {"{ address = \"b", "# ", "line 6: set 0 has 2 servers; expected 3"},
       {"{ address = \"b", "\"b:7000\", # ", "line 8: a server must be a table"},
       {"[[sets]]", "[sets]", "line 5: sets has type table; expected array"},
