@@ -1,12 +1,14 @@
 """Acknowledged changes survive process crashes, and deleted data releases its disk space."""
 
 import os
+import re
 from contextlib import suppress
 
 import pytest
 
 from frames import PublishLoad, find_damaged_frames, generate_content, publish_frames
-from local_cluster import kill_processes, wait_until
+from local_cluster import MENDFS_BINARY, kill_processes, run_command, wait_until
+from sync_trace import classify_acknowledgments, trace_server
 
 MEBIBYTE = 1 << 20
 
@@ -50,6 +52,43 @@ def test_frame_checker_detects_wrong_content(work_directory):
     (work_directory / names[1]).write_bytes(b"")
     (work_directory / f"{names[2]}.tmp").touch()
     assert find_damaged_frames(work_directory, names) == names[1:]
+
+
+def test_no_accept_is_acknowledged_before_its_write_is_durable(cluster, work_directory):
+    mount = cluster.mounts[0]
+    publish_frames(mount, "connect", 1)
+    cluster.wait_for_heal()
+    with trace_server(cluster.get_process_id("server", 0), work_directory / "trace"):
+        for index, size in enumerate([100] * 40 + [200_000] * 5):
+            (mount / "frame.tmp").write_bytes(os.urandom(size))
+            (mount / "frame.tmp").rename(mount / f"frame{index}")
+        publish_frames(mount, "concurrent", 40)
+        cluster.wait_for_heal()
+    trace = (work_directory / "trace").read_text()
+    counts = classify_acknowledgments(trace)
+    assert set(counts) == {"io_submit", "pwritev"}
+    assert counts.total() >= 300
+
+    for pattern in ["RWF_DSYNC", "fdatasync", "io_getevents"]:
+        assert classify_acknowledgments(trace.replace(pattern, "removed"))["premature"] > 0
+    # The syncs complete, but only after the replies.
+    lines = sorted(trace.splitlines(), key=lambda line: bool(re.search("fdatasync|io_getevents", line)))
+    assert set(classify_acknowledgments("\n".join(lines))) == {"premature"}
+
+
+def test_durability_check_detects_a_lost_operation(cluster, work_directory):
+    log_path = work_directory / "operations.log"
+    command = [MENDFS_BINARY.with_name("durability_check"), "--config", cluster.config, "--log", log_path]
+    run_command(*command, "record", "--threads", 4, "--duration", 2)
+    kill_processes(cluster.list_process_ids())
+    cluster.start()
+    assert "; 0 files are wrong" in run_command(*command, "verify").stdout
+
+    path = next((cluster.mounts[0] / "durability/0").iterdir())
+    os.truncate(path, path.stat().st_size - 1)
+    result = run_command(*command, "verify", check=False)
+    assert result.returncode == 1
+    assert f"file {path.name}:" in result.stdout and "; 1 files are wrong" in result.stdout
 
 
 def measure_disk_usage(directory):
