@@ -10,6 +10,8 @@ namespace {
 
 // Blob reads wait for a disk and move up to megabytes, so they hedge later than register reads.
 constexpr int kHedgeFactor = 5;
+// Each range may be a seek, and a request that outlasts the round timeout fails on every retry too.
+constexpr size_t kMaxRangeCount = 128;
 
 GatherPlan MakePlan(ReplicaSet& set, BlobFetchOptions options) {
   GatherPlan plan{set.OrderReplicas(set.GetCluster().scheduler.DrawRandom()), 1, kReplicaCount, kHedgeFactor};
@@ -50,7 +52,7 @@ Task<Result<std::vector<Buffer>>> FetchBlobs(ReplicaSet& set, const Key& key,
   while (!ranges.empty()) {
     size_t count = 1;
     size_t byte_count = ranges[0].length;
-    while (count < std::min(ranges.size(), kMaxBatchCount) &&
+    while (count < std::min(ranges.size(), kMaxRangeCount) &&
            (byte_count += ranges[count].length) <= kMaxBatchBytes)
       ++count;
     CO_RETURN_IF_ERROR(co_await FetchBatch(set, key, ranges.first(count), options, blobs));
