@@ -9,6 +9,7 @@
 | 237456 | EBUSY with one server down | A lock request whose client had timed out was still granted, and held the lock until it expired. That made more requests time out. | Unlock withdraws a waiting request, and a repeated request keeps its position. |
 | 28738 | EBUSY for three renames over a directory | An intent was fenced after a fixed delay, and the contended renames took longer than that. Meeting another intent on a guard also cancelled the older operation. | The delay doubles for a session that is fenced, up to 8 times. Guards and the move lock wait for an older holder and fence a younger one. |
 | 515652 | EBUSY for rmdir, with no fault | Five removals of one directory each closed some of its 16 guards and fenced the others. | The first guard is closed before the others, so contenders queue there. That adds two rounds to rmdir. |
+| 1083047 | EIO from a read of a healthy, fragmented file | One request asked for hundreds of ranges and took longer than the round timeout, on every retry. A hard disk could do that in production. | A request has at most 128 ranges. |
 | 413 | a server exited | Opening the store on a disk that another program had filled fails with ENOSPC. | The server retries. |
 | 137424 | EINVAL instead of ENOENT | The ancestor check trusted the inode of a directory whose removal had committed but not settled. | A cycle is confirmed on the directory's guard. |
 | 325 | `publish_file` returned ESTALE | Its unnamed file expired during an outage. | It returns EROFS. |

@@ -11,12 +11,13 @@ number of its operation as its group id, so a create that never returned can sti
 The search is best-first over (applied operations, state). An observation is applied as soon as it matches, which loses no
 order. An operation of unknown outcome costs 8 steps of progress, so that nearby reorderings are tried first. I chose that
 over plain depth-first search by reasoning and did not compare them. Faults stop after 12 unknown outcomes. A search that
-visits a million states fails the seed, so that a real violation cannot hide as "inconclusive".
+visits ten million states fails the seed, so that a real violation cannot hide as "inconclusive".
 
-| what reached that limit | how often | change |
+| what reached the first limit, a million | how often | change |
 |---|---|---|
 | 8 to 10 tasks write one file and nothing reads it | 6 of about 90,000 seeds | the workload reads the files after 80 / task count changes |
 | the attributes that chmod returns were a step of their own | 1 of about 140,000 | they are checked at the change's own point, which is also stricter |
+| seed 1056131, a read after concurrent writes | 1 of about 140,000 | the limit is ten million |
 | 20 clients rename onto one name while others list it | 22 of 826 | not kept: the simulator stays at 10 tasks, and 20 writers are left to the tests on real processes |
 
 ## Making the faults count
@@ -46,3 +47,6 @@ between their updates.
 
 A seed takes about 16 ms of one core, measured over 300 seeds with `perf` before the longer faults were added. No function
 has more than 8% of the profile.
+
+Over 400,000 seeds have run so far, across successive commits, on a shared machine. The run of a million seeds at one commit is
+still to do: `build/simulator --count 1000000`.

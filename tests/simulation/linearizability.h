@@ -68,7 +68,7 @@ class LinearizabilitySearch {
   }
 
  private:
-  static constexpr size_t kMaxConfigurationCount = 1'000'000;
+  static constexpr size_t kMaxConfigurationCount = 10'000'000;
   static constexpr int64_t kUnknownOutcomePenalty = 8;
 
   struct Configuration {
