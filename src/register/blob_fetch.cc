@@ -12,9 +12,12 @@ namespace {
 constexpr int kHedgeFactor = 5;
 // Each range may be a seek, and a request that outlasts the round timeout fails on every retry too.
 constexpr size_t kMaxRangeCount = 128;
+// Repair keeps a deep queue on purpose, and a hedged read would only lengthen it.
+constexpr int kRepairHedgeFactor = 100;
 
 GatherPlan MakePlan(ReplicaSet& set, BlobFetchOptions options) {
-  GatherPlan plan{set.OrderReplicas(set.GetCluster().scheduler.DrawRandom()), 1, kReplicaCount, kHedgeFactor};
+  GatherPlan plan{set.OrderReplicas(set.GetCluster().scheduler.DrawRandom()), 1, kReplicaCount,
+                  options.is_repair ? kRepairHedgeFactor : kHedgeFactor};
   if (options.excluded_replica) {
     plan.total_count =
         std::ranges::remove(plan.order, *options.excluded_replica).begin() - plan.order.begin();

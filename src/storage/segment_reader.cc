@@ -5,6 +5,8 @@
 namespace mendfs {
 namespace {
 
+// Smaller blobs share their blocks with other blobs.
+constexpr uint32_t kMinUncachedBytes = 64U << 10U;
 constexpr uint64_t kMaxWindowBytes = uint64_t{4} << 20U;
 
 tl::unexpected<Error> MakeTruncationError(const BlobLocation& location) {
@@ -28,6 +30,20 @@ Result<Buffer> ReadBlobRange(Volume& volume, std::string_view key, const BlobLoc
   });
   RETURN_IF_ERROR(result);
   return buffer.Slice(offset % kBlobChunkBytes, length);
+}
+
+Result<Buffer> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLocation& location) {
+  if (location.size < kMinUncachedBytes) return ReadBlobRange(volume, key, location, 0, location.size);
+  const uint64_t begin = RoundDownToBlock(location.offset);
+  const uint64_t end = location.offset + GetStoredBlobSize(location.size);
+  const auto storage = std::make_shared<AlignedBuffer>();
+  const std::span<char> bytes = storage->Allocate(RoundUpToBlock(end) - begin);
+  ASSIGN_OR_RETURN(const size_t size,
+                   volume.ReadSegment(location.segment, begin, bytes, CacheMode::kUncached));
+  if (size < end - begin) return MakeTruncationError(location);
+  const std::string_view stored(&bytes[location.offset - begin], end - location.offset);
+  RETURN_IF_ERROR(DecodeBlobChunks(key, 0, stored, bytes.data()));
+  return Buffer(storage, {bytes.data(), location.size});
 }
 
 void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>& blobs) {

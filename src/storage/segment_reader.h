@@ -19,6 +19,8 @@ inline bool IsDamage(const Error& error) {
 // Reads only the chunks that the range needs. REQUIRES: the range is within the blob and not empty.
 Result<Buffer> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
                              uint32_t offset, uint32_t length);
+// For a blob that is read only once: a large one bypasses the cache.
+Result<Buffer> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLocation& location);
 
 struct StoredBlob {
   std::string key;

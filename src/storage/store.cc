@@ -149,8 +149,7 @@ class LogStore final : public Store {
       std::vector<Buffer> buffers(blobs.size());
       for (size_t index = 0; index < blobs.size(); ++index) {
         const auto& [key, location] = blobs[index];
-        if (location.size != 0)
-          buffers[index] = ReadBlobRange(volume, key, location, 0, location.size).value_or(Buffer());
+        if (location.size != 0) buffers[index] = ReadBlobOnce(volume, key, location).value_or(Buffer());
       }
       return buffers;
     };
