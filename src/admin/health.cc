@@ -17,7 +17,9 @@ std::vector<std::string> FindServerProblems(const HealSummary& summary, size_t s
     problems.push_back(fmt::format("server {} is catching up on {} records and {} files", server_index,
                                    server.record_count, server.file_count));
   }
-  if (server.status->free_bytes < server.status->capacity_bytes / 100 * kMinFreePercent) {
+  if (server.status->is_full) {
+    problems.push_back(fmt::format("the disk of server {} is full, so it refuses new data", server_index));
+  } else if (server.status->free_bytes < server.status->capacity_bytes / 100 * kMinFreePercent) {
     problems.push_back(
         fmt::format("server {} has less than {}% of its disk free", server_index, kMinFreePercent));
   }

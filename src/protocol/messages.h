@@ -177,6 +177,7 @@ struct ServerStatus {
   uint64_t tombstone_count = 0;
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
+  bool is_full = false;  // The free bytes are within the reserve.
   uint64_t blob_count = 0;
   uint64_t blob_bytes = 0;
   uint64_t damaged_blob_count = 0;

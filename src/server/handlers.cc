@@ -119,6 +119,7 @@ ServerStatus Server::GetStatus() {
                       .tombstone_count = store.GetRowCount(Table::kTombstones),
                       .capacity_bytes = statistics.capacity_bytes,
                       .free_bytes = statistics.free_bytes,
+                      .is_full = store.GetSpaceLevel() != SpaceLevel::kAvailable,
                       .blob_count = statistics.blob_count,
                       .blob_bytes = statistics.blob_bytes,
                       .damaged_blob_count = statistics.damaged_blob_count,
