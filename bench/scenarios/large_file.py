@@ -19,9 +19,9 @@ VICTIM = 2
 IDLE_SHARE = 0.4
 
 
-def measure_disk_bandwidth(scenario: Scenario) -> float:
-    """Returns the bytes per second of sequential direct writes."""
-    result = run_command("fio", "--name=bandwidth", f"--directory={scenario.directory}", "--rw=write",
+def measure_disk_bandwidth(scenario: Scenario, pattern: str) -> float:
+    """Returns the bytes per second of the sequential direct writes in a fio pattern."""
+    result = run_command("fio", "--name=bandwidth", f"--directory={scenario.directory}", f"--rw={pattern}",
                          "--bs=1M", "--size=2G", "--direct=1", "--ioengine=libaio", "--iodepth=16",
                          "--unlink=1", "--end_fsync=1", "--output-format=json")
     return float(json.loads(result.stdout)["jobs"][0]["write"]["bw_bytes"])
@@ -41,6 +41,18 @@ def measure_idle_copy(scenario: Scenario, byte_count: int) -> float:
     start_time, start_bytes = wait_for_bytes(byte_count // 20)
     end_time, end_bytes = wait_for_bytes(byte_count)
     return (end_bytes - start_bytes) / (end_time - start_time)
+
+
+def measure_copy_alone(scenario: Scenario, byte_count: int) -> None:
+    copy_bandwidth = measure_idle_copy(scenario, byte_count)
+    scenario.cluster.control_server("kill", VICTIM)
+    scenario.record("idle_copy_mb_per_second", copy_bandwidth / 1e6)
+    if scenario.is_full:
+        disk_bandwidth = measure_disk_bandwidth(scenario, "write")
+        scenario.record("disk_mb_per_second", disk_bandwidth / 1e6)
+        # The three servers share one disk, which also has to read every byte that the copy writes.
+        scenario.record("disk_copy_mb_per_second", measure_disk_bandwidth(scenario, "readwrite") / 1e6)
+        scenario.check_target(copy_bandwidth >= disk_bandwidth / 2, "half the disk's bandwidth")
 
 
 def heal_under_load(scenario: Scenario, file: SparseFile, read_offsets: list[int],
@@ -91,13 +103,7 @@ def run_scenario(scenario: Scenario) -> None:
         data_bytes = file.count_data_bytes()
         scenario.record("data_bytes", data_bytes)
 
-        disk_bandwidth = measure_disk_bandwidth(scenario) if scenario.is_full else 0
-        copy_bandwidth = measure_idle_copy(scenario, round(IDLE_SHARE * data_bytes))
-        cluster.control_server("kill", VICTIM)
-        scenario.record("disk_mb_per_second", disk_bandwidth / 1e6)
-        scenario.record("idle_copy_mb_per_second", copy_bandwidth / 1e6)
-        scenario.check_target(copy_bandwidth >= disk_bandwidth / 2, "half the disk's bandwidth")
-
+        measure_copy_alone(scenario, round(IDLE_SHARE * data_bytes))
         heal_under_load(scenario, file, range_offsets, block_offsets)
         status = scenario.get_server_status(VICTIM)
         scenario.record("bytes_copied_after_restart", status["healed_bytes"])

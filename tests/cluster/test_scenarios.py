@@ -1,10 +1,11 @@
 """The small size of each scenario in bench/scenarios, which asserts correctness only."""
 
+import os
 import sys
 
 import pytest
 
-from local_cluster import REPOSITORY, parse_report, run_command
+from local_cluster import REPOSITORY, parse_report, run_command, wait_until
 
 SCENARIO_NAMES = ["large-file", "rename-race", "backlog", "half-healed", "server-fault", "disk-loss",
                   "corruption", "full-disk", "quorum-loss"]
@@ -15,3 +16,28 @@ SCENARIO_NAMES = ["large-file", "rename-race", "backlog", "half-healed", "server
 def test_scenario(name):
     result = run_command(sys.executable, REPOSITORY / "bench/scenarios", name, "small", timeout_seconds=590)
     assert parse_report(result)["scenario"] == name
+
+
+def test_files_with_one_copy_are_repaired_first(cluster):
+    """Server 2 has no space for the new files, and server 1 loses its disk and has space for a third."""
+    mebibyte, exhausted_bytes = 1 << 20, 256 << 20
+    content = os.urandom(mebibyte // 4)
+    for index in range(1500):
+        (cluster.mounts[0] / f"old{index}").write_bytes(content)
+    cluster.wait_for_heal()
+    cluster.set_store_option("capacity_bytes", exhausted_bytes)
+    with cluster.kill_temporarily(2):
+        for index in range(20):
+            (cluster.mounts[0] / f"new{index}").write_bytes(content)
+    wait_until(lambda: cluster.get_heal_status()["servers"][2]["pending_files"] == 20, "the records")
+    cluster.set_store_option("capacity_bytes", exhausted_bytes + 128 * mebibyte)
+    with cluster.kill_temporarily(1):
+        cluster.control_server("wipe", 1)
+
+    def has_stopped_copying():
+        status = cluster.get_heal_status()["servers"][1]
+        return 0 < status["pending_files"] < 1200 and status["bytes_per_second"] == 0
+
+    wait_until(has_stopped_copying, "a full disk on server 1")
+    cluster.control_server("kill", 0)
+    assert all((cluster.mounts[1] / f"new{index}").read_bytes() == content for index in range(20))
