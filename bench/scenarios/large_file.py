@@ -98,7 +98,7 @@ def run_scenario(scenario: Scenario) -> None:
     with closing(SparseFile(cluster.mounts[0] / "large")) as file:
         cluster.control_server("kill", VICTIM)
         os.ftruncate(file.descriptor, FILE_BYTES)
-        file.write_ranges(range_offsets, MIB)
+        file.write_ranges(sorted(range_offsets), MIB)
         file.write_ranges(block_offsets, BLOCK_BYTES)
         data_bytes = file.count_data_bytes()
         scenario.record("data_bytes", data_bytes)

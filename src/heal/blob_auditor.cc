@@ -47,11 +47,13 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAct
   Replica& replica = context_.replica;
   const PrefetchHandle prefetched_rows = co_await replica.store.Prefetch({Table::kAudits}, GetKeys(rows));
   const PrefetchHandle prefetched_records = co_await replica.records.Prefetch(GetKeys(rows));
+  const bool has_space = replica.store.GetSpaceLevel() != SpaceLevel::kExhausted;
   std::vector<Key> small_keys;
   for (const Row& row : rows) {
     const auto audit_row = DecodeTrusted<AuditRow>(row.value);
     const bool is_small = !audit_row.may_have_garbage && audit_row.file_bytes <= kMaxSmallFileBytes;
-    if (is_small && replica.records.GetAudits().Find(row.key) && locked_small_files_.insert(row.key).second)
+    if (has_space && is_small && replica.records.GetAudits().Find(row.key) &&
+        locked_small_files_.insert(row.key).second)
       small_keys.push_back(row.key);
   }
   ReplicaOrder order = context_.GetPeers().OrderReplicas(context_.scheduler.DrawRandom());

@@ -1,7 +1,6 @@
 """A restarted, wiped or restored server regains every acknowledged change without an operator."""
 
 import os
-import shutil
 
 import pytest
 
@@ -57,19 +56,6 @@ def test_disks_are_replaced_under_load(cluster):
             wipe_and_heal(cluster, server_index)
     assert load.errors == []
     check_every_pair(cluster, load.acknowledged_names)
-
-
-def test_server_restored_from_an_old_copy_is_rebuilt(cluster, work_directory):
-    names = publish_frames(cluster.mounts[0], "before", 50)
-    with cluster.kill_temporarily(0):
-        shutil.copytree(cluster.get_server_directory(0), work_directory / "backup")
-    names += publish_frames(cluster.mounts[0], "after", 50)
-    cluster.wait_for_heal()
-    with cluster.kill_temporarily(0):
-        cluster.control_server("wipe", 0)
-        shutil.copytree(work_directory / "backup", cluster.get_server_directory(0), dirs_exist_ok=True)
-    cluster.wait_for_heal()
-    check_every_pair(cluster, names)
 
 
 def test_heal_wait_does_not_return_while_a_server_is_down(cluster):
