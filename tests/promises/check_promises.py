@@ -1,0 +1,102 @@
+"""Records the calls of clients on real mounts, and checks the promises of mendfs against the record."""
+
+import argparse
+import multiprocessing
+import re
+import sys
+import tempfile
+from pathlib import Path
+
+from availability_checks import load_faults
+from call_log import load_calls
+from client_workload import read_back_tree, run_client
+from record_check import check_record, report_verdict
+from tree_layout import create_tree
+
+
+def parse_recorder_id(text: str) -> str:
+    if not re.fullmatch(r"[A-Za-z0-9_-]{1,24}", text):
+        raise argparse.ArgumentTypeError(f"{text!r} is not 1 to 24 characters from A-Z a-z 0-9 _ -")
+    return text
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    run = commands.add_parser("run", help="record and check a local cluster under faults; needs root")
+    run.set_defaults(function=run_local_check)
+    run.add_argument("size", choices=["small", "full"], help="full is longer and also asserts latencies")
+    run.add_argument("--duration", type=float, help="seconds; every fault occurs at least once")
+    run.add_argument("--directory", type=Path, help="a new directory that keeps the records and the logs")
+
+    record = commands.add_parser("record", help="run clients on one mount")
+    record.set_defaults(function=record_clients)
+    read_back = commands.add_parser("read-back", help="read the whole tree, once, after all recorders")
+    read_back.set_defaults(function=record_read_back)
+    for command in (record, read_back):
+        command.add_argument("mount_point", type=Path)
+        command.add_argument("--tree", default="promises", help="a directory name that no earlier run used")
+        command.add_argument("--records", type=Path, default=Path("."), help="the output directory")
+    record.add_argument("id", type=parse_recorder_id, help="unique among the recorders of a run")
+    record.add_argument("duration", type=float, help="seconds; a file RECORDS/stop ends it earlier")
+    record.add_argument("--clients", type=int, default=4, help="the number of processes")
+    for command in (run, record):
+        command.add_argument("--seed", type=int, default=1)
+
+    check = commands.add_parser("check", help="check the merged records")
+    check.set_defaults(function=check_directory)
+    check.add_argument("records", type=Path, help="searched recursively for *.calls")
+    check.add_argument("--clock-offset", type=float, required=True,
+                       help="a bound in seconds on the difference between any two recorders' clocks")
+    check.add_argument("--faults", type=Path, help="fault intervals, needed to check availability")
+    check.add_argument("--assert-latency", action="store_true")
+    return parser.parse_args()
+
+
+def run_local_check(arguments: argparse.Namespace) -> int:
+    sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
+    from local_run import RunSize, run_locally
+
+    if arguments.size == "full":
+        size = RunSize(3, 4, 5, duration_seconds=300, long_fault_seconds=13, asserts_latency=True)
+    else:
+        size = RunSize(2, 3, 3, duration_seconds=0, long_fault_seconds=2, asserts_latency=False)
+    size.duration_seconds = arguments.duration or size.duration_seconds
+    with tempfile.TemporaryDirectory(prefix="mendfs-promises-") as directory:
+        return report_verdict(run_locally(arguments.directory or Path(directory), size, arguments.seed))
+
+
+def record_clients(arguments: argparse.Namespace) -> int:
+    tree = arguments.mount_point / arguments.tree
+    if not arguments.mount_point.is_mount():
+        sys.exit(f"{arguments.mount_point} is not a mount point")
+    if not tree.exists():
+        create_tree(tree, arguments.id)
+    arguments.records.mkdir(parents=True, exist_ok=True)
+    processes = [multiprocessing.Process(target=run_client, args=(
+        tree, arguments.records, f"{arguments.id}-{index}", arguments.duration, arguments.seed))
+        for index in range(arguments.clients)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    return 1 if any(process.exitcode for process in processes) else 0
+
+
+def record_read_back(arguments: argparse.Namespace) -> int:
+    read_back_tree(arguments.mount_point / arguments.tree, arguments.records)
+    return 0
+
+
+def check_directory(arguments: argparse.Namespace) -> int:
+    calls = load_calls(arguments.records.rglob("*.calls"), arguments.clock_offset)
+    faults = load_faults(arguments.faults) if arguments.faults else None
+    verdict = check_record(calls, faults, arguments.assert_latency)
+    verdict.figures["clock_offset"] = arguments.clock_offset
+    return report_verdict(verdict)
+
+
+if __name__ == "__main__":
+    parsed_arguments = parse_arguments()
+    sys.exit(parsed_arguments.function(parsed_arguments))

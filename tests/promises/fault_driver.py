@@ -1,0 +1,129 @@
+"""Injects faults into a local cluster, one after another, and logs their intervals."""
+
+import dataclasses
+import json
+import os
+import random
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from availability_checks import Fault
+from local_cluster import Cluster, kill_processes
+
+
+def get_recorder_id(mount_index: int) -> str:
+    return f"mount{mount_index}"
+
+
+class FaultDriver:
+    def __init__(self, cluster: Cluster, fault_path: Path, seed: int, long_fault_seconds: float) -> None:
+        self._cluster = cluster
+        self._fault_path = fault_path
+        self._random = random.Random(seed)
+        self._long_fault_seconds = long_fault_seconds
+
+    def run_faults(self, duration_seconds: float) -> None:
+        """Runs shuffled rounds of all faults, at least one, and leaves every process running."""
+        faults: list[Callable[[], None]] = [
+            self._kill_minority, self._freeze_minority, self._wipe_minority, self._restart_in_turn,
+            self._stop_one_quorum, self._stop_every_quorum, self.kill_everything, self._kill_mount,
+            self._freeze_mount]
+        deadline = time.monotonic() + duration_seconds
+        is_first_round = True
+        while is_first_round or time.monotonic() < deadline:
+            for inject_fault in self._random.sample(faults, len(faults)):
+                if is_first_round or time.monotonic() < deadline:
+                    time.sleep(self._random.uniform(2, 2 + self._long_fault_seconds / 4))
+                    inject_fault()
+            is_first_round = False
+
+    def kill_everything(self) -> None:
+        with self._log_fault("quorum", "kill every server and mount"):
+            kill_processes(self._cluster.list_process_ids())
+            self._cluster.start()
+
+    @contextmanager
+    def _log_fault(self, kind: str, description: str, mount_index: int | None = None) -> Iterator[None]:
+        start = time.time()
+        print(f"{start:.3f} {description} (load average {os.getloadavg()[0]:.0f})", flush=True)
+        yield
+        clients = [] if mount_index is None else [get_recorder_id(mount_index)]
+        with self._fault_path.open("a") as file:
+            print(json.dumps(dataclasses.asdict(Fault(kind, start, time.time(), clients, description))),
+                  file=file)
+
+    def _wait_randomly(self) -> None:
+        time.sleep(self._long_fault_seconds * self._random.choice([0.03, 0.1, 0.3, 1]))
+
+    def _choose_servers(self, count_per_set: int) -> list[int]:
+        return [3 * set_index + member for set_index in range(self._cluster.set_count)
+                for member in self._random.sample(range(3), count_per_set)]
+
+    @contextmanager
+    def _stop_servers(self, servers: list[int], freezes: bool) -> Iterator[None]:
+        """Returns once the servers vote again, which can be before they are repaired."""
+        self._cluster.control_server("pause" if freezes else "kill", *servers)
+        yield
+        if freezes:
+            self._cluster.control_server("resume", *servers)
+        self._cluster.start()
+
+    def _kill_minority(self) -> None:
+        servers = self._choose_servers(1)
+        with self._log_fault("server", f"kill servers {servers}"):
+            with self._stop_servers(servers, freezes=False):
+                self._wait_randomly()
+            self._cluster.wait_for_heal()
+
+    def _freeze_minority(self) -> None:
+        servers = self._choose_servers(1)
+        with self._log_fault("server", f"freeze servers {servers}"):
+            with self._stop_servers(servers, freezes=True):
+                self._wait_randomly()
+
+    def _wipe_minority(self) -> None:
+        servers = self._choose_servers(1)
+        with self._log_fault("server", f"wipe servers {servers}"):
+            with self._stop_servers(servers, freezes=False):
+                self._cluster.control_server("wipe", *servers)
+            self._cluster.wait_for_heal()
+
+    def _restart_in_turn(self) -> None:
+        """Each quorum includes a server that has just missed changes."""
+        with self._log_fault("server", "restart the members of each set in turn"):
+            for member in self._random.sample(range(3), 3):
+                with self._stop_servers(list(range(member, self._cluster.server_count, 3)), freezes=False):
+                    time.sleep(0.5)
+
+    def _stop_one_quorum(self) -> None:
+        set_index = self._random.randrange(self._cluster.set_count)
+        servers, freezes = self._choose_servers(2)[2 * set_index:][:2], self._random.random() < 0.5
+        with self._log_fault("quorum", f"stop servers {servers}, freezes={freezes}"):
+            with self._stop_servers(servers, freezes):
+                self._wait_randomly()
+
+    def _stop_every_quorum(self) -> None:
+        servers, freezes = self._choose_servers(2), self._random.random() < 0.5
+        with self._log_fault("quorum", f"stop servers {servers}, freezes={freezes}"):
+            with self._stop_servers(servers, freezes), self._log_fault("outage", "no set has a quorum"):
+                time.sleep(self._long_fault_seconds)
+
+    def _kill_mount(self) -> None:
+        index = self._random.randrange(len(self._cluster.mounts))
+        with self._log_fault("client", f"kill mount {index}", index):
+            kill_processes([self._cluster.get_process_id("mount", index)])
+            self._wait_randomly()
+            self._cluster.start()
+
+    def _freeze_mount(self) -> None:
+        index = self._random.randrange(len(self._cluster.mounts))
+        process_id = self._cluster.get_process_id("mount", index)
+        with self._log_fault("freeze", f"freeze mount {index}", index):
+            os.kill(process_id, signal.SIGSTOP)
+            try:
+                self._wait_randomly()
+            finally:
+                os.kill(process_id, signal.SIGCONT)

@@ -1,0 +1,45 @@
+"""Runs every check on a merged record, and prints the result."""
+
+import json
+from collections import Counter
+
+from availability_checks import Fault, check_errors, check_latencies, check_outages
+from call_log import Call
+from content_checks import check_cells, check_logs
+from namespace_checks import check_frame_names, check_listings, check_modes, check_toggles
+from verdict import Verdict
+
+PRINTED_VIOLATION_LIMIT = 4
+# A run that gives one of these checks nothing to examine proves nothing about it, and fails.
+REQUIRED_PROMISES = ["durability", "names", "rename_sources", "whole_frames", "open_files", "exclusive_names",
+                     "directory_moves", "directory_modes", "listings", "files", "atomic_writes",
+                     "no_unwritten_zeros", "appends"]
+
+
+def check_record(calls: list[Call], faults: list[Fault] | None, asserts_latency: bool) -> Verdict:
+    """Requires `calls` in order of start time, and lowers their deadlines."""
+    verdict = Verdict()
+    for check in [check_frame_names, check_toggles, check_modes, check_listings, check_cells, check_logs]:
+        check(calls, verdict)
+    check_errors(calls, faults, verdict)
+    if faults is not None:
+        check_outages(calls, faults, asserts_latency, verdict)
+        check_latencies(calls, faults, asserts_latency, verdict)
+        verdict.figures["faults"] = Counter(fault.kind for fault in faults)
+    verdict.figures["calls"] = len(calls)
+    verdict.figures["errors"] = Counter(call.error for call in calls if call.error)
+    return verdict
+
+
+def report_verdict(verdict: Verdict) -> int:
+    """Prints the first violations and a last line of JSON. Returns the exit status."""
+    for promise in REQUIRED_PROMISES:
+        if not verdict.check_counts[promise]:
+            verdict.require(False, "coverage", f"the record has no observation for {promise}")
+    for promise, violations in verdict.violations.items():
+        for violation in violations[:PRINTED_VIOLATION_LIMIT]:
+            print(f"VIOLATION of {promise}: {violation}")
+    violation_counts = {promise: len(violations) for promise, violations in verdict.violations.items()}
+    print(json.dumps({"passed": not violation_counts, "violations": violation_counts, **verdict.figures,
+                      "checks": verdict.check_counts}, separators=(",", ":")))
+    return 1 if violation_counts else 0

@@ -1,0 +1,33 @@
+"""The recorder and the checker on real mounts."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from local_cluster import Cluster, parse_report, run_command
+
+COMMAND = [sys.executable, Path(__file__).with_name("check_promises.py")]
+
+
+@pytest.mark.timeout(600)
+def test_promises_hold_under_every_fault():
+    report = parse_report(run_command(*COMMAND, "run", "small", timeout_seconds=590))
+    assert report["passed"] and report["checks"]["quorum"] > 0
+
+
+def test_separate_recorders_are_merged_and_a_lost_frame_is_found(tmp_path):
+    records = tmp_path / "records"
+    with Cluster(tmp_path / "cluster", set_count=2, mount_count=2) as cluster:
+        recorders = [subprocess.Popen([*COMMAND, "record", mount, f"node{index}", "6", "--records", records])
+                     for index, mount in enumerate(cluster.mounts)]
+        assert [recorder.wait() for recorder in recorders] == [0, 0]
+        run_command(*COMMAND, "read-back", cluster.mounts[0], "--records", records)
+        assert parse_report(run_command(*COMMAND, "check", records, "--clock-offset", 0.001))["passed"]
+
+        next(cluster.mounts[0].glob("promises/shots/*/hot.exr")).unlink()
+        (records / "read-back.calls").unlink()
+        run_command(*COMMAND, "read-back", cluster.mounts[0], "--records", records)
+    result = run_command(*COMMAND, "check", records, "--clock-offset", 0.001, check=False)
+    assert result.returncode == 1 and parse_report(result)["violations"] == {"durability": 1}
