@@ -166,6 +166,7 @@ class Workload:
         file_path, directory_path = (f"{self._get_shot(4)}/{name}{TOGGLE_SUFFIX}" for name in ["file", "dir"])
         actions: list[Callable[[], object]] = [
             lambda: mount.create_frame(file_path, self._create_token(), 200, 1),
+            lambda: mount.rename_path(file_path, f"{file_path}.{self._create_token()}{SHARED_FRAME_SUFFIX}"),
             lambda: mount.unlink_file(file_path), lambda: mount.get_size(file_path),
             lambda: mount.make_directory(directory_path), lambda: mount.remove_directory(directory_path),
             lambda: mount.get_size(directory_path)]
@@ -202,7 +203,9 @@ class Workload:
         index = self._random.choice(INDEXES)
         path = MODE_DIRECTORIES[index]
         if is_change_window(index) and self._random.random() < 0.3:
-            self._mount.set_mode(path, 0o700 | self._random.randrange(0o100))
+            # The group and the others get the same search permission.
+            mode = 0o700 | self._random.randrange(0o100) & 0o066 | self._random.choice([0, 0o011])
+            self._mount.set_mode(path, mode)
         self._mount.get_mode(path)
         self._mount.get_size(f"{path}/anchor")
         if os.geteuid() == 0:

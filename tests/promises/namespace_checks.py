@@ -101,12 +101,24 @@ def get_toggle_step(call: Call) -> ToggleStep | None:
     """The state is True if the name exists, or if a moved directory is at its second path."""
     present_state = MOVED_PATHS[call.path][1] if call.path in MOVED_PATHS else True
     if call.error in ("ENOENT", "EEXIST"):
-        return ToggleStep(call, present_state == (call.error == "EEXIST"), False)
+        return ToggleStep(call, present_state == (call.error == "EEXIST"), False, call.deadline)
     if call.operation == "stat" and not call.error:
-        return ToggleStep(call, present_state, False)
+        return ToggleStep(call, present_state, False, call.deadline)
     if call.operation in ("create", "mkdir", "unlink", "rmdir", "rename") and call.may_have_applied():
-        return ToggleStep(call, present_state != (call.operation in ("create", "mkdir")), True)
+        return ToggleStep(call, present_state != (call.operation in ("create", "mkdir")), True, call.deadline)
     return None
+
+
+def excuse_identical_renames(steps: list[ToggleStep]) -> None:
+    """Linux answers a rename itself, with success, if an identical one commits between its two lookups."""
+    renames = (step for step in steps if step.is_change and step.call.operation == "rename")
+    groups = group_by(renames, lambda step: (step.call.path, step.call.arguments["destination"]))
+    for group in groups.values():
+        longest_step = group[0]
+        for step in group[1:]:
+            if step.call.start <= longest_step.call.deadline:
+                step.deadline = longest_step.deadline = math.inf
+            longest_step = max(longest_step, step, key=lambda step: step.call.deadline)
 
 
 def check_toggles(calls: list[Call], verdict: Verdict) -> None:
@@ -114,6 +126,7 @@ def check_toggles(calls: list[Call], verdict: Verdict) -> None:
     groups = group_by(toggle_calls, lambda call: MOVED_PATHS.get(call.path, [call.path])[0])
     for path, path_calls in groups.items():
         steps = [step for step in map(get_toggle_step, path_calls) if step]
+        excuse_identical_renames(steps)
         impossible_steps = set(find_impossible_steps(steps))
         for step in steps:
             verdict.require(step not in impossible_steps,

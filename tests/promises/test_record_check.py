@@ -118,6 +118,11 @@ RECORD_CASES = {
                                "", "EROFS"),
     "two exclusive creates": ("exclusive_names", lambda error: [
         make_call(start, "create", TOGGLE, error=error * (start - 1)) for start in (1, 2)], "EEXIST", ""),
+    "two claims of one source": ("exclusive_names", lambda destination: [
+        make_call(1, "create", TOGGLE), make_call(2, "rename", TOGGLE, destination="shots/0/a.shared"),
+        make_call(2, "rename", TOGGLE, destination=destination)], "shots/0/a.shared", "shots/0/b.shared"),
+    "repeated rename": ("exclusive_names", lambda start: [make_call(1, "create", TOGGLE)] + [
+        make_call(time, "rename", TOGGLE, destination="shots/0/a.shared") for time in (2, start)], 2, 3),
     "old directory name": ("directory_moves", lambda path: [
         make_call(1, "rename", "moved/0.a", destination="moved/0.b"), make_call(2, "stat", path, 0)],
         "moved/0.b/anchor", "moved/0.a/anchor"),
@@ -210,7 +215,7 @@ def test_toggle_check_agrees_with_exhaustive_search():
         calls = generate_calls(generator, lambda *_: generator.random() < 0.5)
         is_valid = search_orders(calls, False, lambda state, call: (
             state != (call.operation == "write") if state == call.result else None))
-        steps = [ToggleStep(call, call.result, call.operation == "write") for call in calls]
+        steps = [ToggleStep(call, call.result, call.operation == "write", call.deadline) for call in calls]
         assert is_valid == (not find_impossible_steps(steps)), list(map(str, calls))
         outcomes.add(is_valid)
     assert outcomes == {False, True}

@@ -11,7 +11,7 @@ MOVED_DIRECTORIES = [("moved/0.a", "moved/0.b"), ("moved/1.a", "moved/1.b"), ("m
 MODE_DIRECTORIES = [f"modes/{index}" for index in INDEXES]
 # Names with this suffix are created exclusively and removed by many clients, again and again.
 TOGGLE_SUFFIX = ".toggle"
-# The destination of renames from a shared temporary name.
+# The destination of renames from a shared name.
 SHARED_FRAME_SUFFIX = ".shared"
 
 
