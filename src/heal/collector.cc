@@ -58,12 +58,21 @@ Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
 Task<> SettleAbandonedChanges(HealContext& context) {
   Replica& replica = context.replica;
   const TimePoint boot_time = context.scheduler.GetTime();
+  // No client can renew an orphan while the set has no quorum, so the lifetime restarts after an outage.
+  TimePoint outage_time = boot_time;
   TaskGroup settles(context.scheduler);
   while (true) {
+    const TimePoint sleep_time = context.scheduler.GetTime();
     co_await context.scheduler.Sleep(replica.timing.server_settle_delay / kSweepsPerDelay);
+    const TimePoint now = context.scheduler.GetTime();
+    const bool was_frozen = now - sleep_time > replica.timing.server_settle_delay;
+    if (was_frozen || !context.GetPeers().HasQuorum()) outage_time = now;
+    const bool keeps_orphans = now - outage_time < replica.timing.orphan_lifetime;
     for (TableCursor cursor(replica.store, Table::kUnsettled, kBatchSize); !cursor.IsAtEnd();) {
       for (Row& row : co_await cursor.ReadBatch()) {
-        if (!IsDue(replica, row.key, DecodeTrusted<UnsettledRow>(row.value), boot_time)) continue;
+        const auto unsettled = DecodeTrusted<UnsettledRow>(row.value);
+        if ((unsettled.is_orphan && keeps_orphans) || !IsDue(replica, row.key, unsettled, boot_time))
+          continue;
         co_await settles.WaitUntilBelow(kMaxConcurrentSettles);
         settles.Spawn(SettleIfDue(context, std::move(row.key), boot_time));
       }

@@ -3,6 +3,7 @@
 import errno
 import os
 import time
+from contextlib import ExitStack
 
 import pytest
 
@@ -11,6 +12,7 @@ from local_cluster import get_error_code, wait_until
 
 QUORUM_TIMEOUT_SECONDS = 5
 LEASE_SECONDS = 1
+ORPHAN_LIFETIME_SECONDS = 10
 
 
 def exercise_file_system(first, second):
@@ -96,7 +98,6 @@ def test_single_stale_member_serves_no_read(cluster):
 
 @pytest.mark.sanitized
 def test_replaced_open_file_stays_readable(cluster):
-    orphan_lifetime_seconds = 10
     first, second = cluster.mounts
     content = os.urandom(3 << 20)
     (first / "frame").write_bytes(content)
@@ -104,5 +105,22 @@ def test_replaced_open_file_stays_readable(cluster):
         (first / "frame.tmp").write_bytes(b"replacement")
         (first / "frame.tmp").rename(first / "frame")
         assert (second / "frame").read_bytes() == b"replacement"
-        time.sleep(2 * orphan_lifetime_seconds)
+        time.sleep(2 * ORPHAN_LIFETIME_SECONDS)
         assert file.read() == content
+
+
+@pytest.mark.parametrize("stop_action, start_action", [("kill", "start"), ("pause", "resume")])
+def test_unlinked_open_file_outlasts_a_long_outage(cluster, stop_action, start_action):
+    paths = [cluster.mounts[0] / f"frame{index}" for index in range(20)]
+    with ExitStack() as stack:
+        files = [stack.enter_context(path.open("w+b", buffering=0)) for path in paths]
+        for path, file in zip(paths, files):
+            file.write(b"content")
+            path.unlink()
+        time.sleep(1)
+        cluster.control_server(stop_action, 1, 2)
+        time.sleep(2 * ORPHAN_LIFETIME_SECONDS)
+        cluster.control_server(start_action, 1, 2)
+        cluster.wait_for_heal()
+        time.sleep(ORPHAN_LIFETIME_SECONDS / 2)
+        assert [os.pread(file.fileno(), 100, 0) for file in files] == [b"content"] * len(files)
