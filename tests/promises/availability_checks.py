@@ -61,13 +61,14 @@ def is_posix_outcome(call: Call) -> bool:
 
 def is_excused(call: Call, faults: list[Fault]) -> bool:
     """Whether a fault allows the call's unavailability error, or its ESTALE on a descriptor."""
-    start, freeze_seconds, other_seconds = call.start, FREEZE_TIMEOUT_SECONDS, 0
     if call.error == "ESTALE":
         start = call.arguments["opened"]
-        freeze_seconds = other_seconds = OPEN_FILE_TIMEOUT_SECONDS
-    return any(fault.kind != "server" and fault.affects(call) and fault.overlaps(start, call.end)
-               and fault.end - fault.start >= (freeze_seconds if fault.kind == "freeze" else other_seconds)
-               for fault in faults)
+        minimum_durations = {"client": OPEN_FILE_TIMEOUT_SECONDS, "freeze": OPEN_FILE_TIMEOUT_SECONDS}
+    else:
+        start = call.start
+        minimum_durations = {"quorum": 0, "outage": 0, "client": 0, "freeze": FREEZE_TIMEOUT_SECONDS}
+    return any(fault.end - fault.start >= minimum_durations.get(fault.kind, math.inf)
+               and fault.affects(call) and fault.overlaps(start, call.end) for fault in faults)
 
 
 def check_errors(calls: list[Call], faults: list[Fault] | None, verdict: Verdict) -> None:

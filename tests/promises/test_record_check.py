@@ -155,6 +155,7 @@ def test_eio_may_apply_later_or_never_but_is_not_undone():
     ("availability", {"error": "EIO"}, Fault("quorum", 0, 19), Fault("quorum", 0, 10)),
     ("availability", {"error": "ENOTCONN"}, Fault("client", 0, 30, ["node"]), Fault("client", 0, 30, ["x"])),
     ("open_files", {"error": "ESTALE", "opened": 0}, Fault("freeze", 1, 9), Fault("freeze", 1, 5)),
+    ("open_files", {"error": "ESTALE", "opened": 0}, Fault("client", 1, 9), Fault("quorum", 1, 19)),
     ("quorum", {}, Fault("quorum", 0, 30), Fault("outage", 0, 30)),
     ("refusal_time", {"error": "EROFS", "duration": 9}, Fault("outage", 0, 26), Fault("outage", 0, 30)),
     ("latency", {"duration": 0.21}, Fault("quorum", 0, 30), Fault("server", 0, 30)),
