@@ -5,7 +5,7 @@ import math
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from call_log import UNAVAILABILITY_ERRORS, Call
+from call_log import READ_BACK_CLIENT, UNAVAILABILITY_ERRORS, Call
 from namespace_checks import MOVED_PATHS
 from tree_layout import TOGGLE_SUFFIX
 from verdict import Verdict
@@ -112,7 +112,7 @@ def check_latencies(calls: list[Call], faults: list[Fault], asserts_latency: boo
     healthy_calls, degraded_calls = [], []
     for call in calls:
         kinds = {fault.kind for fault in faults if fault.overlaps(call.start, call.end)}
-        if not kinds:
+        if not kinds and call.client != READ_BACK_CLIENT:
             healthy_calls.append(call)
         elif kinds == {"server"}:
             degraded_calls.append(call)
