@@ -12,6 +12,8 @@ struct Timing {
   Duration operation_timeout = 20s;
   // A read also asks the third replica after this long.
   Duration hedge_delay = 10ms;
+  // A small accept goes to the third replica after this long, together with the others of that interval.
+  Duration third_replica_delay = 2ms;
   // A round is retried after this long. Must exceed lease_duration, for which an accept may be withheld.
   Duration round_timeout = 2s;
   // Must be equal on all servers. A grant tells the client its duration.

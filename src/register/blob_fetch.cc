@@ -17,7 +17,7 @@ constexpr int kRepairHedgeFactor = 100;
 
 GatherPlan MakePlan(ReplicaSet& set, BlobFetchOptions options) {
   GatherPlan plan{set.OrderReplicas(set.GetCluster().scheduler.DrawRandom()), 1, kReplicaCount,
-                  options.is_repair ? kRepairHedgeFactor : kHedgeFactor};
+                  (options.is_repair ? kRepairHedgeFactor : kHedgeFactor) * set.GetTiming().hedge_delay};
   if (options.excluded_replica) {
     plan.total_count =
         std::ranges::remove(plan.order, *options.excluded_replica).begin() - plan.order.begin();

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxKeyCount = 65536;
 constexpr size_t kMaxAuthorCount = 128;
 constexpr size_t kMaxCombinedCount = 32;
+// Above this size, batching saves little beside the cost of the bytes.
+constexpr size_t kMaxDeferredBlobBytes = size_t{64} << 10U;
 
 Result<> KeepValue(Proposal& /*proposal*/) { return {}; }
 
@@ -199,7 +201,7 @@ void Proposer::TakeSubmissions(Round& round) {
 }
 
 Task<> Proposer::LockKey(Round& round) {
-  const size_t replica_index = round.set.OrderReplicas(HashBytes(round.key))[0];
+  const size_t replica_index = round.set.OrderVoters()[0];
   round.lock_replica = replica_index;
   const TimePoint deadline = cluster_.scheduler.GetTime() + cluster_.timing.round_timeout;
   const Outcome<bool> has_waited =
@@ -211,8 +213,7 @@ Task<> Proposer::AcquireKey(Round& round) {
   round.state.ownership.reset();
   const Ballot ballot = MakeBallot(round.key);
   Call call(round.set, ReadRequest{.key = round.key, .ballot = ballot});
-  co_await call.Gather({round.set.OrderReplicas(HashBytes(round.key))},
-                       [&] { return FindBase(call.replies).is_chosen; });
+  co_await call.Gather({round.set.OrderVoters()}, [&] { return FindBase(call.replies).is_chosen; });
   if (call.CountStatus(Status::kPreempted) > 0) MarkContended(round.state);
   const bool is_repair = !round.submissions.empty() && round.submissions.front().is_repair;
   if (!HasErrorCode(co_await AdoptBase(round, ballot, call.replies, is_repair), ENOENT)) co_return;
@@ -291,8 +292,16 @@ Task<bool> Proposer::ProposeChange(Round& round, Ownership ownership, bool is_co
 }
 
 Task<Proposer::AcceptResult> Proposer::SendAccept(Round& round, AcceptRequest request) {
+  const bool is_small = std::ranges::all_of(
+      request.blobs, [](const Buffer& blob) { return blob.GetSize() <= kMaxDeferredBlobBytes; });
+  const GatherPlan plan{.order = round.set.OrderVoters(),
+                        .initial_count = is_small && request.predecessor ? kQuorumSize : kReplicaCount,
+                        .hedge_delay = cluster_.timing.third_replica_delay};
   Call call(round.set, std::move(request));
-  if (co_await call.GatherQuorum({.initial_count = kReplicaCount})) co_return AcceptResult::kChosen;
+  if (co_await call.GatherQuorum(plan)) {
+    call.SendLaterToRemainingReplicas();
+    co_return AcceptResult::kChosen;
+  }
   const size_t preempted_count = call.CountStatus(Status::kPreempted);
   const size_t guard_count = call.CountStatus(Status::kGuardClosed);
   const size_t full_count = call.CountStatus(Status::kNoSpace);

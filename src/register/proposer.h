@@ -37,6 +37,8 @@ class Proposer {
   // Runs the prepare round of the next update ahead of time, unless the key is owned or contended.
   void StartPrepare(const Key& key);
 
+  bool HasRecentlyUsed(const Key& key) { return keys_.Find(key) != nullptr; }
+
   // Owns a new key without a prepare. REQUIRES: every other ballot on the key is above `ballot`.
   void AssumeOwnership(const Key& key, Ballot ballot, Clock horizon = 0);
   // Takes ownership if two of the replies to a read promised `ballot` on a key without a record.

@@ -90,11 +90,13 @@ Task<Result<SnapshotPointer>> Reader::Read(const Key& key, ReadOptions options) 
     const ReadRequest request = MakeRequest(key, key_hash, options);
     Call call(set, request);
     const ReadReply* result = nullptr;
-    // Clients spread over the replicas, so that a hot key loads all three.
-    co_await call.Gather({set.OrderReplicas(key_hash + proposer_.GetId())}, [&] {
-      result = rule.FindResult(call.replies);
-      return result != nullptr;
-    });
+    // The third voter lags on keys that are being written. Other reads spread over all three replicas.
+    const bool is_being_written = request.ballot || proposer_.HasRecentlyUsed(key);
+    co_await call.Gather(
+        {is_being_written ? set.OrderVoters() : set.OrderReplicas(key_hash + proposer_.GetId())}, [&] {
+          result = rule.FindResult(call.replies);
+          return result != nullptr;
+        });
     if (result == nullptr) {
       if (call.CountStatus(Status::kOk) >= kQuorumSize) rule.FinishPoll(std::move(call.replies));
       if (rule.GetPollCount() == kPollCountBeforeRepair) co_return co_await ReadByRepair(key);

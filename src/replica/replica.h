@@ -16,6 +16,8 @@ struct Replica {
   Identity identity;
   RecordTable records{scheduler, store, identity, timing};
   ReplicaCounters counters;
+  // Until this time clients prefer the peers, because this replica has just learned a batch of records.
+  TimePoint catch_up_expiry = TimePoint::min();
 
   // Whatever was read from the store may leave the process after this.
   Task<> WaitUntilDurable() { return store.WaitUntilDurable(store.GetPosition()); }

@@ -21,6 +21,12 @@ void CallBase::Send(size_t replica_index) {
       set_.GetChannel(replica_index).Send(request_) ? Status::kPending : Status::kUnreachable;
 }
 
+void CallBase::SendLaterToRemainingReplicas() {
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (statuses_[index] == Status::kUnsent) set_.GetChannel(index).SendLater(request_);
+  }
+}
+
 void CallBase::HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder) {
   if (statuses_[replica_index] != Status::kPending) return;
   Status status = header.status;
@@ -54,7 +60,8 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
   const Timing& timing = set_.GetTiming();
   TimePoint now = scheduler_.GetTime();
   const TimePoint deadline = now + timing.round_timeout;
-  TimePoint hedge_time = now + plan.hedge_factor * timing.hedge_delay;
+  const Duration hedge_delay = plan.hedge_delay.value_or(timing.hedge_delay);
+  TimePoint hedge_time = now + hedge_delay;
   size_t sent_count = 0;
   while (!is_sufficient()) {
     const size_t pending_count = CountStatus(Status::kPending);
@@ -62,11 +69,13 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
         pending_count == 0 || pending_count + CountStatus(Status::kOk) < plan.initial_count;
     if (sent_count < plan.total_count && (needs_replica || now >= hedge_time)) {
       Send(plan.order[sent_count++]);
-      hedge_time = now + plan.hedge_factor * timing.hedge_delay;
+      hedge_time = now + hedge_delay;
       continue;
     }
     if (pending_count == 0 || now >= deadline) co_return false;
-    if (!co_await replica_finished_.Wait(now + timing.hedge_delay)) {
+    const TimePoint wake_time =
+        std::min(now + timing.hedge_delay, sent_count < plan.total_count ? hedge_time : kNoDeadline);
+    if (!co_await replica_finished_.Wait(wake_time)) {
       // Two answers were not sufficient. A retry makes progress without the silent third replica.
       if (!ProbePendingReplicas() && CountAnswers() >= kQuorumSize) co_return is_sufficient();
     }

@@ -15,9 +15,9 @@ namespace mendfs {
 
 struct GatherPlan {
   ReplicaOrder order{0, 1, 2};
-  size_t initial_count = kQuorumSize;  // The leading replicas of `order` that are asked at once.
-  size_t total_count = kReplicaCount;  // The others up to this count follow a failure or the hedge delay.
-  int hedge_factor = 1;                // Multiplies the hedge delay.
+  size_t initial_count = kQuorumSize;   // The leading replicas of `order` that are asked at once.
+  size_t total_count = kReplicaCount;   // The others up to this count follow a failure or the hedge delay.
+  std::optional<Duration> hedge_delay;  // Overrides Timing::hedge_delay.
 };
 
 class CallBase {
@@ -32,6 +32,9 @@ class CallBase {
   // Waits for one replica, in any epoch, while it answers pings; with `needs_responsive`, while it answers
   // them promptly.
   Task<Status> AskReplica(size_t replica_index, TimePoint deadline, bool needs_responsive);
+
+  // Hands the request to the replicas that have not been asked, without waiting for them.
+  void SendLaterToRemainingReplicas();
 
   Status GetStatus(size_t replica_index) const { return statuses_[replica_index]; }
   size_t CountStatus(Status status) const { return std::ranges::count(statuses_, status); }

@@ -19,6 +19,26 @@ Channel::Channel(ReplicaSet& set, size_t replica_index, std::string address)
       address_(std::move(address)) {}
 
 bool Channel::Send(const Fragments& request) {
+  SendDeferredRequests();
+  return SendNow(request);
+}
+
+void Channel::SendLater(Fragments request) {
+  deferred_requests_.push_back(std::move(request));
+  if (deferral_timer_.IsEmpty()) deferral_timer_.Spawn(SendDeferredRequestsAfterDelay());
+}
+
+Task<> Channel::SendDeferredRequestsAfterDelay() {
+  co_await scheduler_.Sleep(set_.GetTiming().third_replica_delay);
+  SendDeferredRequests();
+}
+
+void Channel::SendDeferredRequests() {
+  for (const Fragments& request : deferred_requests_) SendNow(request);
+  deferred_requests_.clear();
+}
+
+bool Channel::SendNow(const Fragments& request) {
   if (GetSilence() > set_.GetTiming().hedge_delay) Probe();
   return GetSilence() < set_.GetTiming().round_timeout / 2 && HasQueueSpace() && Transmit(request);
 }
@@ -96,6 +116,7 @@ void Channel::HandleMessage(Buffer message) {
   silence_start_ = scheduler_.GetTime();
   connect_backoff_ = Duration::zero();
   is_full_ = header->is_full;
+  is_catching_up_ = header->is_catching_up;
   if (header->id != kUnsolicitedId && outstanding_count_ > 0) --outstanding_count_;
   if (header->id == kPingId) is_ping_outstanding_ = false;
   RecordStatus(header->status);

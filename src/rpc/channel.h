@@ -20,6 +20,8 @@ class Channel final : public ConnectionHandler {
 
   // Returns false if the replica cannot take a request now. Never blocks, and keeps the queue bounded.
   bool Send(const Fragments& request);
+  // Sends the request within Timing::third_replica_delay, and before any later one. Its reply is ignored.
+  void SendLater(Fragments request);
   // Best effort: sends only on an existing connection.
   void SendOneWay(const Request& request);
   // Pings the replica if it is silent or failing, and replaces a connection that has been silent for long.
@@ -33,6 +35,7 @@ class Channel final : public ConnectionHandler {
   std::optional<TimePoint> GetFailureTime() const;
   bool HasQueueSpace() const;
   bool IsFull() const { return is_full_; }
+  bool IsCatchingUp() const { return is_catching_up_; }
   bool IsConnected() const { return connection_ != nullptr; }
   const std::string& GetAddress() const { return address_; }
   const Error& GetLastError() const { return last_error_; }
@@ -41,6 +44,9 @@ class Channel final : public ConnectionHandler {
   void HandleMessage(Buffer message) override;
   void HandleClose(const Error& error) override;
 
+  bool SendNow(const Fragments& request);
+  void SendDeferredRequests();
+  Task<> SendDeferredRequestsAfterDelay();
   bool Transmit(const Fragments& request);
   void RecordStatus(Status status);
   // For how long a reply has been due.
@@ -53,13 +59,16 @@ class Channel final : public ConnectionHandler {
   size_t outstanding_count_ = 0;
   bool is_ping_outstanding_ = false;
   bool is_full_ = false;
+  bool is_catching_up_ = false;
   TimePoint silence_start_;
   TimePoint next_ping_time_ = TimePoint::min();
   TimePoint next_connect_time_ = TimePoint::min();
   Duration connect_backoff_{};
   std::optional<TimePoint> failure_time_;
   Error last_error_;
+  std::vector<Fragments> deferred_requests_;
   std::unique_ptr<Connection> connection_;
+  TaskScope deferral_timer_;
 };
 
 }  // namespace mendfs

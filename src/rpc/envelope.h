@@ -28,6 +28,7 @@ struct ReplyHeader {
   Clock clock = 0;
   Epoch epoch = 0;
   bool is_full = false;
+  bool is_catching_up = false;  // The replica is learning records that it missed.
 };
 
 using Fragments = std::vector<Buffer>;

@@ -25,18 +25,17 @@ void ReplicaSet::MergeMembership(const Membership& membership) {
 }
 
 ReplicaOrder ReplicaSet::OrderReplicas(uint64_t hash) {
-  ReplicaOrder order{};
-  size_t responsive_count = 0;
-  size_t unresponsive_index = kReplicaCount;
+  std::array<std::pair<int, size_t>, kReplicaCount> ranks;
   for (size_t step = 0; step < kReplicaCount; ++step) {
-    const size_t index = (hash % kReplicaCount + step) % kReplicaCount;
-    if (channels_[index].IsResponsive()) {
-      order[responsive_count++] = index;
-    } else {
-      order[--unresponsive_index] = index;
-      channels_[index].Probe();
-    }
+    Channel& channel = channels_[(hash % kReplicaCount + step) % kReplicaCount];
+    const bool is_responsive = channel.IsResponsive();
+    if (!is_responsive) channel.Probe();
+    ranks[step] = {is_responsive ? static_cast<int>(channel.IsCatchingUp()) : 2, step};
   }
+  std::ranges::sort(ranks);
+  ReplicaOrder order{};
+  std::ranges::transform(ranks, order.begin(),
+                         [hash](auto rank) { return (hash % kReplicaCount + rank.second) % kReplicaCount; });
   return order;
 }
 

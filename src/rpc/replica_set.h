@@ -29,8 +29,11 @@ class ReplicaSet {
   void ObserveEpoch(Epoch epoch) { epoch_ = std::max(epoch_, epoch); }
   void MergeMembership(const Membership& membership);
 
-  // Rotates the replicas by `hash` and moves the unresponsive ones to the end.
+  // Rotates the replicas by `hash`, and moves back those that are catching up and then the unresponsive ones.
   ReplicaOrder OrderReplicas(uint64_t hash);
+  // The order in which all clients ask for votes. The first two replicas therefore agree, and the third one
+  // can take its accepts in batches.
+  ReplicaOrder OrderVoters() { return OrderReplicas(set_index_); }
   // Two replicas are not known to be failing and can take requests.
   bool HasQuorum() const;
   // Fails with EROFS once two replicas have been failing for the quorum timeout.

@@ -61,7 +61,8 @@ ReplyHeader Server::MakeReplyHeader() {
   Identity& identity = replica_.identity;
   return {.clock = identity.GetClock().Tick(),
           .epoch = identity.IsVoting() ? identity.GetEpoch() : 0,
-          .is_full = replica_.store.GetSpaceLevel() != SpaceLevel::kAvailable};
+          .is_full = replica_.store.GetSpaceLevel() != SpaceLevel::kAvailable,
+          .is_catching_up = replica_.scheduler.GetTime() < replica_.catch_up_expiry};
 }
 
 Status Server::CheckRequest(const Caller& caller, const Request& request) const {
