@@ -35,6 +35,15 @@ Task<Result<FileId>> AllocateFileId(Session& session, const Key& entry_key, cons
   co_return file_id;
 }
 
+std::optional<Intent> PredictRename(Session& session, const Location& location, const Link& link) {
+  const std::optional<std::string_view> final_name = PredictFinalName(location.name);
+  if (!final_name || !S_ISREG(link.type)) return std::nullopt;
+  Key commit_key = MakeEntryKey(location.directory_id, *final_name);
+  // Other clients can read the name only through the commit key.
+  if (!session.cluster.GetSetOfKey(commit_key).HasQuorum()) return std::nullopt;
+  return Intent{session.proposer.MakeOperationId(), std::move(commit_key)};
+}
+
 }  // namespace
 
 Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
@@ -53,6 +62,7 @@ Task<Result<Attributes>> Create(Session& session, const Credentials& credentials
   creation.inode.size = file.symlink_target.size();
   if (link.IsDirectory()) creation.inode.parent_id = location.directory_id;
 
+  std::optional<Intent> intent = PredictRename(session, location, link);
   session.proposer.AssumeOwnership(MakeInodeKey(file_id), creation.ballot);
   CO_RETURN_IF_ERROR(co_await UpdateEntry(
       session, key, std::nullopt, [&](Proposal& proposal, const Entry& entry) -> Result<> {
@@ -64,10 +74,12 @@ Task<Result<Attributes>> Create(Session& session, const Credentials& credentials
         Entry& created = ModifyEntry(session, proposal);
         created.link = link;
         created.creation = creation;
+        proposal.Modify().intent = intent;
         return {};
       }));
   const Attributes attributes = MakeAttributes(file_id, creation.inode);
   session.local_creations.emplace(file_id, LocalCreation{key, std::move(creation)});
+  session.recent_names.Add(key, {link, std::move(intent)});
   session.settle_queue.AddCreation(file_id);
   co_return attributes;
 }

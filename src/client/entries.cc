@@ -23,10 +23,12 @@ Result<> CheckName(std::string_view name) {
   return {};
 }
 
-// Returns a snapshot whose link stood at some time during the call, or null if the link had moved away.
+}  // namespace
+
 Task<Result<SnapshotPointer>> FollowIntents(Session& session, const Key& key, SnapshotPointer snapshot) {
   Retry retry(session.cluster);
   while (const std::optional<Intent> intent = snapshot->value.intent) {
+    if (session.recent_names.IsPrediction(key, *intent)) break;
     CountBranch("reader met an intent");
     CO_ASSIGN_OR_RETURN(const SnapshotPointer commit, co_await session.reader.Read(intent->commit_key));
     if (commit->value.GetEntry().FindReceipt(intent->id) != nullptr) co_return nullptr;
@@ -39,8 +41,6 @@ Task<Result<SnapshotPointer>> FollowIntents(Session& session, const Key& key, Sn
   }
   co_return snapshot;
 }
-
-}  // namespace
 
 Task<Result<InodePointer>> OpenParent(Session& session, const Credentials& credentials,
                                       const Location& location) {
@@ -81,8 +81,9 @@ Task<Result<>> UpdateEntry(Session& session, const Key& key, std::optional<Opera
     const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
       const Entry& entry = proposal.GetValue().GetEntry();
       created_file_id = entry.creation && entry.link ? entry.link->file_id : 0;
-      if (!proposal.GetValue().intent && !needs_materialization(entry) &&
-          entry.receipts.size() < kMaxReceiptCount) {
+      const std::optional<Intent>& intent = proposal.GetValue().intent;
+      if ((!intent || session.recent_names.WithdrawPrediction(key, *intent)) &&
+          !needs_materialization(entry) && entry.receipts.size() < kMaxReceiptCount) {
         return mutator(proposal, entry);
       }
       blocking_value = proposal.GetValue();
@@ -93,7 +94,7 @@ Task<Result<>> UpdateEntry(Session& session, const Key& key, std::optional<Opera
     if (const Entry& entry = blocking_value.GetEntry(); entry.creation && needs_materialization(entry)) {
       CO_RETURN_IF_ERROR(co_await Materialize(session, key, created_file_id, *entry.creation));
       materialized_file_id = created_file_id;
-    } else if (blocking_value.intent) {
+    } else if (blocking_value.intent && !session.recent_names.IsPrediction(key, *blocking_value.intent)) {
       CO_RETURN_IF_ERROR(co_await ResolveIntent(session, key, *blocking_value.intent, own_id));
     } else {
       CO_RETURN_IF_ERROR(co_await SettleValue(session, key, blocking_value));
@@ -107,6 +108,7 @@ Task<Result<>> UpdateEntry(Session& session, const Key& key, std::optional<Opera
 Entry& ModifyEntry(Session& session, Proposal& proposal) {
   auto& entry = proposal.Modify().GetOrCreate<Entry>();
   entry.creation.reset();
+  proposal.Modify().intent.reset();
   entry.change_time = session.scheduler.GetWallTime();
   return entry;
 }

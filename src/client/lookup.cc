@@ -1,9 +1,41 @@
 // Resolves one name.
+#include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "client/entries.h"
+#include "client/materialize.h"
 #include "client/operations.h"
 
 namespace mendfs {
+namespace {
+
+// Reads the inode that a recently created name probably links to, beside the read of the name.
+class InodePrefetch {
+ public:
+  InodePrefetch(Session& session, const Location& location) : reads_(session.scheduler) {
+    const RecentNames::Name* name =
+        session.recent_names.Find(MakeEntryKey(location.directory_id, location.name));
+    if (name == nullptr || !IsKnownMaterialized(session, name->link.file_id) ||
+        session.settle_queue.Affects(name->link.file_id))
+      return;
+    file_id_ = name->link.file_id;
+    reads_.Spawn(Read(session));
+  }
+
+  // Returns null unless the prefetch has read this file.
+  Task<InodePointer> Finish(FileId file_id) {
+    co_await reads_.WaitUntilBelow(1);
+    co_return file_id == file_id_ ? std::exchange(inode_, nullptr) : nullptr;
+  }
+
+ private:
+  Task<> Read(Session& session) { inode_ = (co_await ReadInode(session, file_id_)).value_or(nullptr); }
+
+  FileId file_id_ = 0;
+  InodePointer inode_;
+  TaskGroup reads_;
+};
+
+}  // namespace
 
 Task<Result<DirectoryEntry>> LookUpEntry(Session& session, const Credentials& credentials,
                                          const Location& location, LookupPurpose purpose) {
@@ -22,9 +54,12 @@ Task<Result<DirectoryEntry>> LookUpEntry(Session& session, const Credentials& cr
 
 Task<Result<Attributes>> LookUp(Session& session, const Credentials& credentials, const Location& location,
                                 LookupPurpose purpose) {
+  InodePrefetch prefetch(session, location);
   for (FileId deleted_file_id = 0;;) {
-    CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
-                        co_await LookUpEntry(session, credentials, location, purpose));
+    const Result<DirectoryEntry> result = co_await LookUpEntry(session, credentials, location, purpose);
+    const InodePointer prefetched = co_await prefetch.Finish(result ? result->file_id : 0);
+    CO_ASSIGN_OR_RETURN(const DirectoryEntry entry, result);
+    if (prefetched != nullptr) co_return MakeAttributes(entry.file_id, *prefetched);
     if (entry.file_id == deleted_file_id) {
       co_return MakeError(IsDotName(location.name) ? ENOENT : EIO, "{:?} names the deleted file {}",
                           location.name, entry.file_id);

@@ -2,14 +2,15 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "client/entries.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
 
 // An empty register is either new or deleted. Deletion raises the fence above the creation's clock, and so
-// does any later tombstone drop on the set; in that case the entry tells, because it sheds the creation
-// first.
+// does any later tombstone drop on the set. The entry then tells: no file is deleted while its creation's
+// link stands.
 Task<Result<>> MaterializeKey(Session& session, Key key, const Key& entry_key, FileId file_id,
                               const Creation& creation) {
   Clock fence_limit = creation.ballot.clock;
@@ -28,7 +29,9 @@ Task<Result<>> MaterializeKey(Session& session, Key key, const Key& entry_key, F
     });
     if (!HasErrorCode(result, ESTALE)) co_return MarkNotApplied(result);
     CountBranch("late materialization checks the entry");
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session.reader.Read(entry_key));
+    CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await session.reader.Read(entry_key));
+    CO_ASSIGN_OR_RETURN(snapshot, co_await FollowIntents(session, entry_key, snapshot));
+    if (snapshot == nullptr) co_return {};
     const Entry& entry = snapshot->value.GetEntry();
     if (!entry.creation || !entry.link || entry.link->file_id != file_id) co_return {};
     fence_limit = fence + 1;

@@ -1,6 +1,7 @@
 // Rename, within and across sets: an intent on the source, and then the commit on the destination.
 #include "base/test_hooks.h"
 #include "client/commit.h"
+#include "client/materialize.h"
 #include "client/operations.h"
 #include "client/permissions.h"
 #include "client/settle.h"
@@ -77,27 +78,47 @@ Task<Result<>> PrepareCommit(const RenameRequest& request, const Intent& intent,
   co_return {};
 }
 
+// The source's link, held in place by a chosen intent.
+struct HeldLink {
+  Link link;
+  Intent intent;
+  bool is_new_file = false;
+};
+
+Task<Result<HeldLink>> HoldSourceLink(const RenameRequest& request) {
+  Session& session = request.session;
+  if (session.recent_names.PredictsRename(request.source_key, request.destination_key)) {
+    const FileId file_id = session.recent_names.Find(request.source_key)->link.file_id;
+    CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
+    const auto prediction = session.recent_names.TakePrediction(request.source_key, request.destination_key);
+    if (prediction && prediction->first.file_id == file_id) {
+      CountBranch("predicted rename");
+      co_return HeldLink{prediction->first, prediction->second, session.local_creations.erase(file_id) > 0};
+    }
+  }
+  HeldLink held{.intent = {.commit_key = request.destination_key}};
+  const auto add_intent = [&](Proposal& proposal, const Entry& entry) -> Result<> {
+    if (!entry.link) return MakeError(ENOENT);
+    RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, W_OK));
+    held.link = *entry.link;
+    held.is_new_file = entry.creation && session.local_creations.contains(held.link.file_id);
+    held.intent.id = session.proposer.MakeOperationId();
+    ModifyEntry(session, proposal);
+    proposal.Modify().intent = held.intent;
+    return {};
+  };
+  CO_RETURN_IF_ERROR(
+      MarkNotApplied(co_await UpdateEntry(session, request.source_key, std::nullopt, add_intent)));
+  co_return held;
+}
+
 Task<Result<>> AttemptRename(const RenameRequest& request) {
   Session& session = request.session;
   // An intent whose commit key is unreachable would make the source unreadable too.
   CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(request.destination_key).WaitForQuorum());
   session.proposer.StartPrepare(request.destination_key);
-  Intent intent{.commit_key = request.destination_key};
-  Link link;
-  bool is_new_file = false;
-  const auto add_intent = [&](Proposal& proposal, const Entry& entry) -> Result<> {
-    if (!entry.link) return MakeError(ENOENT);
-    RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, W_OK));
-    link = *entry.link;
-    is_new_file = entry.creation && session.local_creations.contains(link.file_id);
-    intent.id = session.proposer.MakeOperationId();
-    ModifyEntry(session, proposal);
-    proposal.Modify().intent = intent;
-    return {};
-  };
-  CO_RETURN_IF_ERROR(
-      MarkNotApplied(co_await UpdateEntry(session, request.source_key, std::nullopt, add_intent)));
-
+  CO_ASSIGN_OR_RETURN(HeldLink held, co_await HoldSourceLink(request));
+  auto& [link, intent, is_new_file] = held;
   if (link.IsDirectory()) link.id = intent.id;
   // The change time of a file that was created a moment ago is current enough to save an update of its inode.
   const FileId renamed_file_id = is_new_file && !link.IsDirectory() ? 0 : link.file_id;

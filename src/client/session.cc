@@ -10,6 +10,7 @@ Session::Session(Scheduler& scheduler, Network& network, ClusterMap cluster_map,
       proposer(cluster),
       reader(cluster, proposer),
       file_ids(cluster, proposer),
+      recent_names(scheduler, timing.ownership_lifetime),
       open_files(*this),
       file_locks(*this),
       settle_queue(*this) {

@@ -13,6 +13,7 @@
 #include "client/file_id_allocator.h"
 #include "client/file_locks.h"
 #include "client/open_files.h"
+#include "client/recent_names.h"
 #include "client/settle_queue.h"
 #include "register/proposer.h"
 #include "register/reader.h"
@@ -52,6 +53,7 @@ class Session {
   FenceDelay fence_delay{cluster};
   FileIdAllocator file_ids;
   absl::flat_hash_map<FileId, LocalCreation> local_creations;
+  RecentNames recent_names;
   ExpiringMap<std::shared_ptr<const Extents>> pages;  // By blob key.
   ExpiringMap<CachedSummary> directory_summaries;     // By inode key.
   absl::flat_hash_set<FileId> merging_files;

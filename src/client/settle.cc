@@ -16,8 +16,10 @@ Task<Result<>> ClearIntent(Session& session, Key key, OperationId id, bool is_co
     if (!intent || intent->id != id) return {};
     Value& value = proposal.Modify();
     value.intent.reset();
-    if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed)
+    if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed) {
       entry->link.reset();
+      entry->creation.reset();
+    }
     if (auto* inode = std::get_if<Inode>(&value.content); inode != nullptr && !is_committed)
       std::erase(inode->link_ids, id);
     return {};
@@ -156,8 +158,11 @@ Task<Result<>> FinishCreation(Session& session, const Key& entry_key, FileId fil
   CO_RETURN_IF_ERROR(co_await Materialize(session, entry_key, file_id, creation));
   co_return co_await session.proposer.Update(entry_key, [&](Proposal& proposal) -> Result<> {
     const Entry& entry = proposal.GetValue().GetEntry();
-    if (entry.creation && entry.link && entry.link->file_id == file_id)
-      proposal.Modify().GetOrCreate<Entry>().creation.reset();
+    if (!entry.creation || !entry.link || entry.link->file_id != file_id) return {};
+    Value& value = proposal.Modify();
+    value.GetOrCreate<Entry>().creation.reset();
+    if (value.intent && session.recent_names.WithdrawPrediction(entry_key, *value.intent))
+      value.intent.reset();
     return {};
   });
 }

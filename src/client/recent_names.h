@@ -1,0 +1,44 @@
+// The names that this session has just created. A name that looks temporary is created together with the
+// intent of its likely rename, which then needs only the commit round. A wrong prediction costs nothing: the
+// intent is replaced or removed by an accept that is due anyway.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "base/expiring_map.h"
+#include "protocol/value.h"
+
+namespace mendfs {
+
+// Returns NAME for ".NAME.SUFFIX", "NAME.tmp*", "NAME.temp*" and "NAME.part*".
+std::optional<std::string_view> PredictFinalName(std::string_view name);
+
+class RecentNames {
+ public:
+  struct Name {
+    Link link;
+    std::optional<Intent> intent;  // For which no commit has been sent.
+    bool is_withdrawn = false;     // No commit will be sent.
+  };
+
+  RecentNames(Scheduler& scheduler, Duration lifetime) : scheduler_(scheduler), lifetime_(lifetime) {}
+
+  void Add(const Key& key, Name name);
+  // Only a hint: another client may have changed the entry. Valid until a suspension.
+  const Name* Find(const Key& key) { return names_.Find(key); }
+  // True if `intent` is this session's prediction, and so has not committed.
+  bool IsPrediction(const Key& key, const Intent& intent);
+  // Like IsPrediction, and ensures that the intent never commits, so that the caller may remove it unfenced.
+  bool WithdrawPrediction(const Key& key, const Intent& intent);
+  bool PredictsRename(const Key& key, const Key& destination_key);
+  // Hands the link and the intent over to the rename that was predicted.
+  std::optional<std::pair<Link, Intent>> TakePrediction(const Key& key, const Key& destination_key);
+
+ private:
+  Scheduler& scheduler_;
+  Duration lifetime_;
+  ExpiringMap<Name> names_;
+};
+
+}  // namespace mendfs
