@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "client/close_directory.h"
+#include "client/directory_summary.h"
 #include "client/permissions.h"
 #include "client/settle.h"
 #include "rpc/retry.h"
@@ -32,6 +33,8 @@ class Commit {
     if (change_.is_directory) {
       // Parent ids and link counts of directories follow before the call returns. Servers cover a failure.
       std::ignore = co_await SettleReceipts(session_, change_.key, {&receipt, 1});
+      InvalidateDirectorySummary(session_, GetFileId(change_.key));
+      for (const Key& key : receipt.intent_keys) InvalidateDirectorySummary(session_, GetFileId(key));
     } else {
       session_.settle_queue.AddReceipt(change_.key, std::move(receipt));
     }

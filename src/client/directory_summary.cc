@@ -10,8 +10,7 @@ namespace {
 constexpr size_t kMaxCachedSummaryCount = 4096;
 
 Task<> AddShard(Session& session, Key guard_key, ShardSummary& summary) {
-  if (!session.cluster.GetSetOfKey(guard_key).HasQuorum()) co_return;
-  const Result<SnapshotPointer> guard = co_await session.reader.Read(guard_key);
+  const Result<SnapshotPointer> guard = co_await session.reader.Read(guard_key, {.is_optional = true});
   if (!guard) co_return;
   summary.change_time = std::max(summary.change_time, (*guard)->shard.change_time);
   summary.subdirectory_count += (*guard)->shard.subdirectory_count;
@@ -35,8 +34,28 @@ Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id) {
     reads.Spawn(AddShard(session, guard_key, loaded.summary));
   co_await reads.WaitUntilBelow(1);
   CachedSummary* current = session.directory_summaries.Find(key);
-  if (current != nullptr && current->load_id == loaded.load_id) *current = loaded;
+  if (current != nullptr && current->load_id == loaded.load_id) {
+    // Includes the changes that this session has made during the load.
+    loaded.summary.change_time = std::max(loaded.summary.change_time, current->summary.change_time);
+    *current = loaded;
+  }
   co_return loaded.summary;
+}
+
+std::optional<ShardSummary> FindDirectorySummary(Session& session, FileId directory_id) {
+  const CachedSummary* cached = session.directory_summaries.Find(MakeInodeKey(directory_id));
+  return cached != nullptr && session.scheduler.GetTime() < cached->expiry ? std::optional(cached->summary)
+                                                                           : std::nullopt;
+}
+
+void RecordEntryChange(Session& session, FileId directory_id, WallTime change_time) {
+  if (CachedSummary* cached = session.directory_summaries.Find(MakeInodeKey(directory_id))) {
+    cached->summary.change_time = std::max(cached->summary.change_time, change_time);
+  }
+}
+
+void InvalidateDirectorySummary(Session& session, FileId directory_id) {
+  session.directory_summaries.Erase(MakeInodeKey(directory_id));
 }
 
 void ApplyDirectorySummary(const ShardSummary& summary, const Inode& directory, Attributes& attributes) {

@@ -9,6 +9,12 @@ namespace mendfs {
 // have no quorum.
 Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id);
 
+// Returns the summary if that needs no round.
+std::optional<ShardSummary> FindDirectorySummary(Session& session, FileId directory_id);
+// Keeps a cached summary current through a change by this session.
+void RecordEntryChange(Session& session, FileId directory_id, WallTime change_time);
+void InvalidateDirectorySummary(Session& session, FileId directory_id);
+
 void ApplyDirectorySummary(const ShardSummary& summary, const Inode& directory, Attributes& attributes);
 
 }  // namespace mendfs

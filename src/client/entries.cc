@@ -1,6 +1,7 @@
 #include "client/entries.h"
 
 #include "base/test_hooks.h"
+#include "client/directory_summary.h"
 #include "client/materialize.h"
 #include "client/permissions.h"
 #include "client/settle.h"
@@ -75,21 +76,27 @@ Task<Result<>> UpdateEntry(Session& session, const Key& key, std::optional<Opera
     return entry.creation && entry.link && entry.link->file_id != materialized_file_id &&
            !IsKnownMaterialized(session, entry.link->file_id);
   };
-  Result<> outcome = co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
+  co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
     Value blocking_value;
     FileId created_file_id = 0;
+    WallTime change_time = 0;
     const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
       const Entry& entry = proposal.GetValue().GetEntry();
       created_file_id = entry.creation && entry.link ? entry.link->file_id : 0;
       const std::optional<Intent>& intent = proposal.GetValue().intent;
       if ((!intent || session.recent_names.WithdrawPrediction(key, *intent)) &&
           !needs_materialization(entry) && entry.receipts.size() < kMaxReceiptCount) {
-        return mutator(proposal, entry);
+        RETURN_IF_ERROR(mutator(proposal, entry));
+        change_time = proposal.GetValue().GetEntry().change_time;
+        return {};
       }
       blocking_value = proposal.GetValue();
       return MakeError(EAGAIN);
     });
-    if (result) session.local_creations.erase(created_file_id);
+    if (result) {
+      session.local_creations.erase(created_file_id);
+      RecordEntryChange(session, GetFileId(key), change_time);
+    }
     if (!HasErrorCode(result, EAGAIN)) co_return result;
     if (const Entry& entry = blocking_value.GetEntry(); entry.creation && needs_materialization(entry)) {
       CO_RETURN_IF_ERROR(co_await Materialize(session, key, created_file_id, *entry.creation));
@@ -101,8 +108,6 @@ Task<Result<>> UpdateEntry(Session& session, const Key& key, std::optional<Opera
     }
     co_return result;
   });
-  session.directory_summaries.Erase(MakeInodeKey(GetFileId(key)));
-  co_return outcome;
 }
 
 Entry& ModifyEntry(Session& session, Proposal& proposal) {

@@ -31,7 +31,7 @@ struct LocalCreation {
 struct CachedSummary {
   ShardSummary summary;
   TimePoint expiry = TimePoint::min();
-  OperationId load_id;  // Of the latest load. A change by this session erases it.
+  OperationId load_id;  // Of the latest load.
 };
 
 class Session {

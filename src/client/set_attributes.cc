@@ -75,7 +75,7 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
   };
   Result<> result = co_await (changes.size ? EditFile : UpdateInode)(session, file_id, update);
   if (HasErrorCode(result, EINPROGRESS)) {
-    session.directory_summaries.Erase(MakeInodeKey(file_id));
+    InvalidateDirectorySummary(session, file_id);
     summary = co_await LoadDirectorySummary(session, file_id);
     result = co_await UpdateInode(session, file_id, update);
   }

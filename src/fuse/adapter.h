@@ -9,8 +9,11 @@
 #include <utility>
 
 #include "base/task_group.h"
+#include "client/lease_export.h"
 #include "client/operations.h"
 #include "client/session.h"
+
+struct fuse_session;
 
 namespace mendfs::fuse {
 
@@ -46,11 +49,15 @@ class HandleTable {
 };
 
 struct Adapter {
-  Adapter(Scheduler& scheduler, Session& session)
-      : scheduler(scheduler), session(session), requests(scheduler) {}
+  Adapter(Scheduler& scheduler, Session& session);
 
   Scheduler& scheduler;
   Session& session;
+  fuse_session* kernel = nullptr;  // Null unless mounted.
+  LeaseExport leases;
+  // By thread id. The kernel checks the mode of a file that it has just created, within the same system call,
+  // so the thread's next request is answered from here if it asks for those attributes.
+  absl::flat_hash_map<pid_t, Attributes> created_files;
   HandleTable<OpenFile> open_files;
   HandleTable<OpenDirectory> open_directories;
   // Set once the kernel's INIT request has been answered.

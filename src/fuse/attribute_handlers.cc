@@ -10,15 +10,25 @@
 namespace mendfs::fuse {
 namespace {
 
-Result<> ReplyAttributes(const Request& request, const Result<Attributes>& attributes) {
-  return attributes.map([&request](const Attributes& value) {
+Result<> ReplyAttributes(const Request& request, const Result<Attributes>& attributes,
+                         Duration timeout = {}) {
+  return attributes.map([&](const Attributes& value) {
     const struct stat status = ConvertToStat(value);
-    fuse_reply_attr(request.handle, &status, /*attr_timeout=*/0);
+    fuse_reply_attr(request.handle, &status, ConvertToSeconds(timeout));
   });
 }
 
 Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo /*info*/) {
-  co_return ReplyAttributes(request, co_await GetAttributes(request.session, ConvertToFileId(node_id)));
+  const FileId file_id = ConvertToFileId(node_id);
+  if (request.created_file && request.created_file->file_id == file_id)
+    co_return ReplyAttributes(request, *request.created_file);
+  auto leased = request.adapter.leases.ExportAttributes(file_id);
+  if (!leased) {
+    const Result<Attributes> attributes = co_await GetAttributes(request.session, file_id);
+    leased = request.adapter.leases.ExportAttributes(file_id);
+    if (!leased) co_return ReplyAttributes(request, attributes);
+  }
+  co_return ReplyAttributes(request, leased->attributes, leased->timeout);
 }
 
 Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat status, int field_mask,
@@ -28,12 +38,6 @@ Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat s
       request, co_await SetAttributes(request.session, request.credentials, ConvertToFileId(node_id),
                                       ConvertToChanges(status, field_mask), info.has_value(),
                                       MakeLockFence(request, node_id, info)));
-}
-
-Task<Result<>> HandleAccess(Request& request, fuse_ino_t node_id, int access_mask) {
-  CO_RETURN_IF_ERROR(
-      co_await CheckAccess(request.session, request.credentials, ConvertToFileId(node_id), access_mask));
-  co_return request.ReplyEmpty({});
 }
 
 Task<Result<>> HandleReadlink(Request& request, fuse_ino_t node_id) {
@@ -46,9 +50,9 @@ Task<Result<>> HandleReadlink(Request& request, fuse_ino_t node_id) {
 }  // namespace
 
 void AddAttributeHandlers(fuse_lowlevel_ops& operations) {
-  operations.getattr = DispatchRequest<HandleGetattr, RequestKind::kRead>;
+  // The permission check of a change starts with getattr, and must fail with EROFS if there is no quorum.
+  operations.getattr = DispatchRequest<HandleGetattr, RequestKind::kChange>;
   operations.setattr = DispatchRequest<HandleSetattr, RequestKind::kChange>;
-  operations.access = DispatchRequest<HandleAccess, RequestKind::kRead>;
   operations.readlink = DispatchRequest<HandleReadlink, RequestKind::kRead>;
 }
 

@@ -3,6 +3,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include "base/scheduler.h"
 #include "client/session.h"
 #include "mendfs/types.h"
 
@@ -14,6 +15,7 @@ inline fuse_ino_t ConvertToNodeId(FileId file_id) { return file_id == kRootId ? 
 
 struct stat ConvertToStat(const Attributes& attributes);
 // The timeouts are zero, so the kernel caches neither the name nor the attributes.
+inline double ConvertToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 fuse_entry_param ConvertToEntry(const Attributes& attributes);
 // `field_mask` combines the FUSE_SET_ATTR flags. Times saturate at the limits of WallTime.
 AttributeChanges ConvertToChanges(const struct stat& status, unsigned field_mask);

@@ -70,7 +70,8 @@ void ReplyOpenFile(const Request& request, FileId file_id, bool needs_flush, con
 
 Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   const FileId file_id = ConvertToFileId(node_id);
-  CO_RETURN_IF_ERROR(co_await OpenExistingFile(request, file_id, *info));
+  // The kernel has checked the permissions, against current attributes.
+  if (HasFlag(*info, O_TRUNC)) CO_RETURN_IF_ERROR(co_await OpenExistingFile(request, file_id, *info));
   ReplyOpenFile(request, file_id, /*needs_flush=*/true,
                 [&](const auto* reply) { return fuse_reply_open(request.handle, reply); });
   co_return {};
@@ -89,6 +90,9 @@ Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string nam
   const Location location{ConvertToFileId(parent), std::move(name)};
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await CreateOrOpenFile(request, location, mode, *info));
   const fuse_entry_param entry = ConvertToEntry(attributes);
+  // A thread of another PID namespace has no id.
+  if (const pid_t thread_id = fuse_req_ctx(request.handle)->pid)
+    request.adapter.created_files[thread_id] = attributes;
   ReplyOpenFile(request, attributes.file_id, NeedsFlush(info->flags),
                 [&](const auto* reply) { return fuse_reply_create(request.handle, &entry, reply); });
   co_return {};

@@ -19,7 +19,8 @@ namespace {
 
 std::vector<std::string> BuildArguments(const MountOptions& options) {
   std::vector<std::string> arguments = {
-      "mendfs", fmt::format("-ofsname=mendfs,subtype=mendfs,noatime,max_read={}", kMaxAtomicBytes)};
+      "mendfs",
+      fmt::format("-ofsname=mendfs,subtype=mendfs,noatime,default_permissions,max_read={}", kMaxAtomicBytes)};
   if (geteuid() == 0) arguments.emplace_back("-oallow_other");
   for (const std::string& option : options.fuse_options) arguments.push_back("-o" + option);
   return arguments;
@@ -72,6 +73,7 @@ Result<std::unique_ptr<KernelConnection>> KernelConnection::Mount(Adapter& adapt
   const int descriptor = connection->GetDescriptor();
   MENDFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   MENDFS_CHECK(fuse_session_custom_io(session, &GetDeviceIo(), descriptor) == 0);
+  adapter.kernel = session;
   return connection;
 }
 

@@ -21,8 +21,16 @@ Result<> ReplyEntry(const Request& request, const Result<Attributes>& attributes
 Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string name) {
   // The kernel looks a name up before it creates it, and does not say so.
   const Location location{ConvertToFileId(parent), std::move(name)};
-  co_return ReplyEntry(
-      request, co_await LookUp(request.session, request.credentials, location, LookupPurpose::kCreate));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await LookUp(request.session, request.credentials,
+                                                                   location, LookupPurpose::kCreate));
+  LeaseExport& leases = request.adapter.leases;
+  const auto leased = leases.ExportAttributes(attributes.file_id);
+  fuse_entry_param entry = ConvertToEntry(leased ? leased->attributes : attributes);
+  if (leased) entry.attr_timeout = ConvertToSeconds(leased->timeout);
+  if (S_ISDIR(attributes.mode))
+    entry.entry_timeout = ConvertToSeconds(leases.ExportDirectoryEntry(location, attributes.file_id));
+  fuse_reply_entry(request.handle, &entry);
+  co_return {};
 }
 
 Task<Result<>> CreateAndReply(Request& request, fuse_ino_t parent, std::string name, NewFile file) {

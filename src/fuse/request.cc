@@ -31,7 +31,10 @@ Request::Request(Adapter& adapter, fuse_req_t handle)
       handle(handle),
       credentials{.user_id = fuse_req_ctx(handle)->uid,
                   .group_id = fuse_req_ctx(handle)->gid,
-                  .has_supplementary_group = [this](uint32_t id) { return HasSupplementaryGroup(id); }} {}
+                  .has_supplementary_group = [this](uint32_t id) { return HasSupplementaryGroup(id); }} {
+  if (auto created = adapter.created_files.extract(fuse_req_ctx(handle)->pid))
+    created_file = created.mapped();
+}
 
 void Request::ReplyError(const Error& error, RequestKind kind) const {
   // The program sees only the errno, so the cause of a cluster failure goes to the log.

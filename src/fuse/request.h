@@ -36,6 +36,8 @@ class Request {
   // Freed by the reply.
   fuse_req_t handle;
   Credentials credentials;
+  // Set if the previous request of the calling thread created this file.
+  std::optional<Attributes> created_file;
 
  private:
   bool HasSupplementaryGroup(uint32_t group_id);

@@ -44,13 +44,14 @@ ShardSummary MergeShardSummaries(const ReadReplies& replies) {
 }  // namespace
 
 Reader::Reader(ClusterClient& cluster, Proposer& proposer) : cluster_(cluster), proposer_(proposer) {
-  cluster_.handle_recall = [this](const Key& key) { HandleRecall(key); };
+  cluster_.handle_recall = [this](const Key& key) { return HandleRecall(key); };
 }
 
-void Reader::HandleRecall(const Key& key) {
+TimePoint Reader::HandleRecall(const Key& key) {
   CountBranch("lease recalled");
   leased_values_.Erase(key);
   ++GetBucket(HashBytes(key)).recall_count;
+  return handle_recall ? handle_recall(key) : TimePoint::min();
 }
 
 SnapshotPointer Reader::FindLeasedValue(const Key& key) {
@@ -66,7 +67,7 @@ ReadRequest Reader::MakeRequest(const Key& key, uint64_t key_hash, ReadOptions o
   if (options.is_cacheable) {
     const auto short_hash = static_cast<uint32_t>(key_hash >> 32U);
     const bool is_repeated = std::exchange(GetBucket(key_hash).last_read_hash, short_hash) == short_hash;
-    request.lease_wish = is_repeated ? LeaseWish::kIfStable : LeaseWish::kIfDirectory;
+    request.lease_wish = is_repeated || options.renews_lease ? LeaseWish::kIfStable : LeaseWish::kIfDirectory;
   }
   if (options.prepares_if_unused) {
     request.ballot = proposer_.MakeBallot(key);
@@ -76,13 +77,16 @@ ReadRequest Reader::MakeRequest(const Key& key, uint64_t key_hash, ReadOptions o
 }
 
 Task<Result<SnapshotPointer>> Reader::Read(const Key& key, ReadOptions options) {
-  if (SnapshotPointer snapshot = options.is_cacheable ? FindLeasedValue(key) : nullptr) co_return snapshot;
+  if (SnapshotPointer snapshot =
+          options.is_cacheable && !options.renews_lease ? FindLeasedValue(key) : nullptr)
+    co_return snapshot;
   ReplicaSet& set = cluster_.GetSetOfKey(key);
   const uint64_t key_hash = HashBytes(key);
   ReadRule rule;
   Epoch rule_epoch = set.GetEpoch();
   Retry retry(cluster_);
   do {
+    if (options.is_optional && !set.HasQuorum()) break;
     CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
     if (std::exchange(rule_epoch, set.GetEpoch()) != set.GetEpoch()) rule = {};
     const TimePoint start_time = cluster_.scheduler.GetTime();

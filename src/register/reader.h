@@ -28,6 +28,10 @@ struct ReadOptions {
   bool is_cacheable = false;
   // If the key is unused, the read doubles as the prepare round of the next update.
   bool prepares_if_unused = false;
+  // Asks the replicas even if the value is held under a lease.
+  bool renews_lease = false;
+  // Fails at once if the set is known to have no quorum.
+  bool is_optional = false;
 };
 
 class Reader {
@@ -37,7 +41,12 @@ class Reader {
   // Repairs the register if its replicas keep disagreeing. Fails with EROFS without a quorum.
   Task<Result<SnapshotPointer>> Read(const Key& key, ReadOptions options = {});
 
+  // Returns null unless the key is held under a lease.
+  SnapshotPointer FindLeasedValue(const Key& key);
   Task<> ReleaseLeases();
+
+  // Optional, for a cache above this one. See ClusterClient::handle_recall.
+  std::function<TimePoint(const Key& key)> handle_recall;
 
  private:
   static constexpr size_t kBucketCount = 1024;
@@ -48,8 +57,7 @@ class Reader {
     uint32_t last_read_hash = 0;
   };
 
-  SnapshotPointer FindLeasedValue(const Key& key);
-  void HandleRecall(const Key& key);
+  TimePoint HandleRecall(const Key& key);
   Bucket& GetBucket(uint64_t key_hash) { return buckets_[key_hash % kBucketCount]; }
   ReadRequest MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options);
   Task<Result<SnapshotPointer>> ReadByRepair(const Key& key);

@@ -40,8 +40,9 @@ class ClusterClient {
   const ClusterMap map;
   const Timing timing;
   LogicalClock clock;
-  // Must invalidate whatever is cached under the key's lease before it returns.
-  std::function<void(const Key& key)> handle_recall;
+  // Invalidates whatever is cached under the key's lease. If some of it stays in use, returns until when, and
+  // is called again then.
+  std::function<TimePoint(const Key& key)> handle_recall;
 
  private:
   std::vector<std::unique_ptr<ReplicaSet>> sets_;

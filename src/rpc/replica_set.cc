@@ -93,10 +93,9 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   cluster_.clock.Observe(header.clock);
   ObserveEpoch(header.epoch);
   if (header.id == kUnsolicitedId) {
-    if (Result<Key> key = decoder.DecodeNext<Key>()) {
-      if (cluster_.handle_recall) cluster_.handle_recall(*key);
-      channels_[replica_index].SendOneWay(ReleaseLeasesRequest{{std::move(*key)}});
-    }
+    Result<Key> key = decoder.DecodeNext<Key>();
+    if (key && IsValidKey(*key) && cluster_.handle_recall)
+      lease_releases_.Spawn(ReleaseLease(replica_index, std::move(*key)));
   } else if (header.id == kPingId) {
     if (header.status != Status::kOk) return;
     if (const Result<Membership> membership = decoder.DecodeNext<Membership>()) MergeMembership(*membership);
@@ -104,6 +103,13 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
     call->second->HandleReply(replica_index, header, decoder);
   }
   if (header.epoch > membership_.GetEpoch()) channels_[replica_index].SendPing();
+}
+
+Task<> ReplicaSet::ReleaseLease(size_t replica_index, Key key) {
+  for (TimePoint time; (time = cluster_.handle_recall(key)) > cluster_.scheduler.GetTime();) {
+    co_await cluster_.scheduler.SleepUntil(time);
+  }
+  channels_[replica_index].SendOneWay(ReleaseLeasesRequest{{std::move(key)}});
 }
 
 void ReplicaSet::HandleDisconnect(size_t replica_index) {

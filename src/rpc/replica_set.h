@@ -47,6 +47,7 @@ class ReplicaSet {
   friend class Channel;
 
   void HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
+  Task<> ReleaseLease(size_t replica_index, Key key);
   void HandleDisconnect(size_t replica_index);
   // When the second replica began to fail, or kNoDeadline.
   TimePoint GetQuorumLossTime() const;
@@ -58,6 +59,7 @@ class ReplicaSet {
   RequestId last_request_id_ = kPingId;
   absl::btree_map<RequestId, CallBase*> calls_;
   std::array<Channel, kReplicaCount> channels_;
+  TaskScope lease_releases_;
 };
 
 }  // namespace mendfs

@@ -1,0 +1,52 @@
+// Lets a cache outside the session, the kernel's, keep entries and attributes within the session's leases.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "client/operations.h"
+
+namespace mendfs {
+
+class LeaseExport {
+ public:
+  struct CacheableAttributes {
+    Attributes attributes;
+    Duration timeout;
+  };
+
+  // `invalidate_attributes` must take effect before it returns. Entries are never invalidated, because the
+  // kernel needs a lock for that which the changing call may hold. A recall waits until they have timed out.
+  LeaseExport(Session& session, std::function<void(FileId)> invalidate_attributes);
+  LeaseExport(const LeaseExport&) = delete;
+  LeaseExport& operator=(const LeaseExport&) = delete;
+  ~LeaseExport();
+
+  // Counts a lookup that found a directory. Returns for how long its result may be cached from now on. That
+  // is zero unless the name is looked up often, so that the removal of an ordinary directory is not delayed.
+  Duration ExportDirectoryEntry(const Location& location, FileId directory_id);
+  // Returns the current attributes if the session holds them under a lease.
+  std::optional<CacheableAttributes> ExportAttributes(FileId file_id);
+
+ private:
+  struct EntryState {
+    int lookup_count = 0;
+    TimePoint hold_time = TimePoint::min();  // The lease must not be released before this time.
+  };
+
+  // Renews a lease that is about to end, so that a busy path never waits for a renewal.
+  Duration GetTimeout(const Key& key, const Snapshot& snapshot);
+  Task<> RenewLease(Key key);
+  TimePoint HandleRecall(const Key& key);
+
+  Session& session_;
+  std::function<void(FileId)> invalidate_attributes_;
+  Duration max_timeout_;
+  // The kernel starts a timeout when the calling thread runs again, which must be within this time.
+  Duration margin_;
+  ExpiringMap<EntryState> entries_;
+  absl::flat_hash_set<Key> renewing_keys_;
+  TaskScope renewals_;
+};
+
+}  // namespace mendfs
