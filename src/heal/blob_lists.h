@@ -28,6 +28,7 @@ inline size_t SumBlobBytes(std::span<const BlobId> ids) {
 
 inline void StoreHealedBlob(Replica& replica, std::string_view blob_key, Buffer bytes) {
   ++replica.counters.healed_blob_count;
+  replica.MarkCatchingUp();
   replica.counters.healed_bytes += bytes.GetSize();
   replica.store.PutBlob(blob_key, std::move(bytes));
 }

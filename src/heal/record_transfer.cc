@@ -49,6 +49,7 @@ bool InstallRecord(Replica& replica, ReceivedRecord& received) {
   for (size_t index = 0; index < kReplicaCount; ++index) holders[index] = fetched.holders[index];
   if (replica.records.StoreLearned(key, fetched.record, value, holders, has_blobs)) {
     ++replica.counters.learned_record_count;
+    replica.MarkCatchingUp();
   } else if (replica.records.LoadState(key).version != fetched.record.version) {
     return false;
   }

@@ -16,8 +16,10 @@ struct Replica {
   Identity identity;
   RecordTable records{scheduler, store, identity, timing};
   ReplicaCounters counters;
-  // Until this time clients prefer the peers, because this replica has just learned a batch of records.
+  // Until this time clients prefer the peers, because this replica is being repaired.
   TimePoint catch_up_expiry = TimePoint::min();
+
+  void MarkCatchingUp() { catch_up_expiry = scheduler.GetTime() + 2 * timing.digest_interval; }
 
   // Whatever was read from the store may leave the process after this.
   Task<> WaitUntilDurable() { return store.WaitUntilDurable(store.GetPosition()); }

@@ -203,15 +203,18 @@ Task<> Workload::RunSingleOperation(Client& client) {
 
 // The temporary name is often one that another client uses too.
 Task<> Workload::RunFramePublication(Client& client) {
-  const Location temporary{DrawDirectoryId(), random_.DrawOneOf({"t", "u", "v"})};
+  // Creating one of the last three names predicts a rename onto "a", "a" or "t" in the same directory.
+  const Location temporary{random_.DrawChance(0.5) ? kRootId : DrawDirectoryId(),
+                           random_.DrawOneOf<const char*>({"t", "u", "v", "a.tmp", ".a.1", "t.part"})};
   const Operation* creation = co_await Execute(client, {.type = kCreate, .location = temporary});
   if (creation->attributes) {
     co_await Execute(client, {.type = kWrite,
                               .file_id = creation->attributes->file_id,
                               .bytes = DrawBytes(options_.max_write_bytes)});
   }
-  co_await Execute(client,
-                   MakeRename(temporary, random_.DrawChance(0.7) ? Location{kRootId, "a"} : DrawLocation()));
+  if (random_.DrawChance(0.1)) co_return;
+  const Location final_location{random_.DrawChance(0.5) ? kRootId : temporary.directory_id, "a"};
+  co_await Execute(client, MakeRename(temporary, random_.DrawChance(0.7) ? final_location : DrawLocation()));
 }
 
 // Concurrent swaps rename two names onto each other.
