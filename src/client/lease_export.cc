@@ -13,7 +13,7 @@ constexpr int kMinLookupCount = 32;
 
 }  // namespace
 
-LeaseExport::LeaseExport(Session& session, std::function<void(FileId)> invalidate_attributes)
+LeaseExport::LeaseExport(Session& session, std::function<bool(FileId)> invalidate_attributes)
     : session_(session),
       invalidate_attributes_(std::move(invalidate_attributes)),
       max_timeout_(session.cluster.timing.lease_duration / 10),
@@ -24,17 +24,30 @@ LeaseExport::LeaseExport(Session& session, std::function<void(FileId)> invalidat
 LeaseExport::~LeaseExport() { session_.reader.handle_recall = nullptr; }
 
 TimePoint LeaseExport::HandleRecall(const Key& key) {
-  if (GetKind(key) == KeyKind::kInode) invalidate_attributes_(GetFileId(key));
-  EntryState* entry = entries_.Find(key);
-  if (entry == nullptr) return TimePoint::min();
-  entry->lookup_count = 0;
-  return entry->hold_time;
+  KeyState* state = keys_.Find(key);
+  if (state == nullptr) return TimePoint::min();
+  state->lookup_count = 0;
+  if (GetKind(key) != KeyKind::kInode) return state->hold_time;
+  if (invalidate_attributes_(GetFileId(key))) return TimePoint::min();
+  return std::min(state->hold_time, session_.scheduler.GetTime() + session_.cluster.timing.hedge_delay);
 }
 
-Duration LeaseExport::GetTimeout(const Key& key, const Snapshot& snapshot) {
-  const Duration timeout = snapshot.lease_expiry - session_.scheduler.GetTime() - margin_;
-  if (timeout < 2 * max_timeout_ && renewing_keys_.insert(key).second) renewals_.Spawn(RenewLease(key));
-  return std::clamp(timeout, Duration::zero(), max_timeout_);
+LeaseExport::KeyState& LeaseExport::TouchKey(const Key& key) {
+  const TimePoint now = session_.scheduler.GetTime();
+  // A state outlives its hold time, and its count starts again after a pause in the lookups.
+  keys_.Evict(now, max_timeout_ + margin_, SIZE_MAX, SIZE_MAX,
+              [now](const Key&, const KeyState& state) { return state.hold_time <= now; });
+  return keys_.Touch(key, now);
+}
+
+Duration LeaseExport::HoldLease(const Key& key, const Snapshot& snapshot) {
+  const TimePoint now = session_.scheduler.GetTime();
+  const Duration available = snapshot.lease_expiry - now - margin_;
+  const Duration timeout = std::clamp(available, Duration::zero(), max_timeout_);
+  KeyState& state = TouchKey(key);
+  if (timeout > Duration::zero()) state.hold_time = std::max(state.hold_time, now + timeout + margin_);
+  if (available < 2 * max_timeout_ && renewing_keys_.insert(key).second) renewals_.Spawn(RenewLease(key));
+  return timeout;
 }
 
 Task<> LeaseExport::RenewLease(Key key) {
@@ -43,24 +56,16 @@ Task<> LeaseExport::RenewLease(Key key) {
 }
 
 Duration LeaseExport::ExportDirectoryEntry(const Location& location, FileId directory_id) {
-  const TimePoint now = session_.scheduler.GetTime();
-  // An entry outlives its hold time, and its count starts again after a pause in the lookups.
-  entries_.Evict(now, max_timeout_ + margin_, SIZE_MAX, SIZE_MAX,
-                 [](const Key&, const EntryState&) { return true; });
   const Key key = MakeEntryKey(location.directory_id, location.name);
-  EntryState& entry = entries_.Touch(key, now);
+  KeyState& entry = TouchKey(key);
   entry.lookup_count = std::min(entry.lookup_count + 1, kMinLookupCount);
   const SnapshotPointer snapshot =
       entry.lookup_count == kMinLookupCount ? session_.reader.FindLeasedValue(key) : nullptr;
   if (snapshot == nullptr) return {};
   const std::optional<Link>& link = snapshot->value.GetEntry().link;
-  const Duration timeout =
-      link && link->file_id == directory_id ? GetTimeout(key, *snapshot) : Duration::zero();
-  if (timeout > Duration::zero()) {
-    CountBranch("directory entry exported");
-    entry.hold_time = std::max(entry.hold_time, now + timeout + margin_);
-  }
-  return timeout;
+  if (!link || link->file_id != directory_id) return {};
+  CountBranch("directory entry exported");
+  return HoldLease(key, *snapshot);
 }
 
 std::optional<LeaseExport::CacheableAttributes> LeaseExport::ExportAttributes(FileId file_id) {
@@ -76,7 +81,7 @@ std::optional<LeaseExport::CacheableAttributes> LeaseExport::ExportAttributes(Fi
   } else if (session_.settle_queue.Affects(file_id)) {
     return std::nullopt;
   }
-  return CacheableAttributes{attributes, GetTimeout(key, *snapshot)};
+  return CacheableAttributes{attributes, HoldLease(key, *snapshot)};
 }
 
 }  // namespace mendfs

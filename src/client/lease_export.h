@@ -15,9 +15,10 @@ class LeaseExport {
     Duration timeout;
   };
 
-  // `invalidate_attributes` must take effect before it returns. Entries are never invalidated, because the
-  // kernel needs a lock for that which the changing call may hold. A recall waits until they have timed out.
-  LeaseExport(Session& session, std::function<void(FileId)> invalidate_attributes);
+  // `invalidate_attributes` takes effect before it returns, or returns false if the cache does not know the
+  // file yet. Entries are never invalidated, because the kernel needs a lock for that which the changing call
+  // may hold. A recall waits until they have timed out.
+  LeaseExport(Session& session, std::function<bool(FileId)> invalidate_attributes);
   LeaseExport(const LeaseExport&) = delete;
   LeaseExport& operator=(const LeaseExport&) = delete;
   ~LeaseExport();
@@ -29,22 +30,23 @@ class LeaseExport {
   std::optional<CacheableAttributes> ExportAttributes(FileId file_id);
 
  private:
-  struct EntryState {
+  struct KeyState {
     int lookup_count = 0;
     TimePoint hold_time = TimePoint::min();  // The lease must not be released before this time.
   };
 
-  // Renews a lease that is about to end, so that a busy path never waits for a renewal.
-  Duration GetTimeout(const Key& key, const Snapshot& snapshot);
+  KeyState& TouchKey(const Key& key);
+  // Returns the timeout. Renews a lease that is about to end, so that a busy path never waits for a renewal.
+  Duration HoldLease(const Key& key, const Snapshot& snapshot);
   Task<> RenewLease(Key key);
   TimePoint HandleRecall(const Key& key);
 
   Session& session_;
-  std::function<void(FileId)> invalidate_attributes_;
+  std::function<bool(FileId)> invalidate_attributes_;
   Duration max_timeout_;
   // The kernel starts a timeout when the calling thread runs again, which must be within this time.
   Duration margin_;
-  ExpiringMap<EntryState> entries_;
+  ExpiringMap<KeyState> keys_;
   absl::flat_hash_set<Key> renewing_keys_;
   TaskScope renewals_;
 };

@@ -11,8 +11,8 @@ Adapter::Adapter(Scheduler& scheduler, Session& session)
              [this](FileId file_id) {
                // A negative offset leaves the pages alone, so the kernel takes no lock that a request may
                // hold.
-               if (kernel != nullptr)
-                 fuse_lowlevel_notify_inval_inode(kernel, ConvertToNodeId(file_id), -1, 0);
+               return kernel == nullptr ||
+                      fuse_lowlevel_notify_inval_inode(kernel, ConvertToNodeId(file_id), -1, 0) == 0;
              }),
       requests(scheduler) {}
 
