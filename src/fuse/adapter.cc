@@ -4,8 +4,9 @@
 
 namespace mendfs::fuse {
 
-Adapter::Adapter(Scheduler& scheduler, Session& session)
-    : scheduler(scheduler),
+Adapter::Adapter(EventLoop& loop, Session& session)
+    : scheduler(loop),
+      output_threads(loop.GetOutputThreads()),
       session(session),
       leases(session,
              [this](FileId file_id) {

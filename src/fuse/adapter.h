@@ -12,6 +12,8 @@
 #include "client/lease_export.h"
 #include "client/operations.h"
 #include "client/session.h"
+#include "runtime/event_loop.h"
+#include "runtime/output_threads.h"
 
 struct fuse_session;
 
@@ -49,9 +51,10 @@ class HandleTable {
 };
 
 struct Adapter {
-  Adapter(Scheduler& scheduler, Session& session);
+  Adapter(EventLoop& loop, Session& session);
 
   Scheduler& scheduler;
+  OutputThreads& output_threads;
   Session& session;
   fuse_session* kernel = nullptr;  // Null unless mounted.
   LeaseExport leases;
