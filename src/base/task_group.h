@@ -22,8 +22,6 @@ class TaskGroup {
     children_.Spawn(RunChild(std::move(task)));
   }
 
-  size_t GetRunningCount() const { return running_count_; }
-
   Task<> WaitUntilBelow(size_t running_limit) {
     while (running_count_ >= running_limit) co_await child_finished_.Wait();
   }

@@ -4,9 +4,8 @@
 
 namespace mendfs::fuse {
 
-Adapter::Adapter(EventLoop& loop, Session& session)
-    : scheduler(loop),
-      output_threads(loop.GetOutputThreads()),
+Adapter::Adapter(Scheduler& scheduler, Session& session)
+    : scheduler(scheduler),
       session(session),
       leases(session,
              [this](FileId file_id) {

@@ -12,8 +12,6 @@
 #include "client/lease_export.h"
 #include "client/operations.h"
 #include "client/session.h"
-#include "runtime/event_loop.h"
-#include "runtime/output_threads.h"
 
 struct fuse_session;
 
@@ -51,10 +49,9 @@ class HandleTable {
 };
 
 struct Adapter {
-  Adapter(EventLoop& loop, Session& session);
+  Adapter(Scheduler& scheduler, Session& session);
 
   Scheduler& scheduler;
-  OutputThreads& output_threads;
   Session& session;
   fuse_session* kernel = nullptr;  // Null unless mounted.
   LeaseExport leases;

@@ -26,7 +26,6 @@ Result<> ServeRequests(EventLoop& loop, fuse::Adapter& adapter, fuse::KernelConn
       outcome = connection.ReceiveRequest();
       if (outcome != fuse::ReceiveOutcome::kStartedRequest) break;
     }
-    adapter.output_threads.SetSaturated(adapter.requests.GetRunningCount() >= 4);
     if (!outcome || outcome == fuse::ReceiveOutcome::kUnmounted) {
       loop.Stop();
     } else if (adapter.is_initialized && on_mounted) {
@@ -45,7 +44,6 @@ Result<> MountAndServe(EventLoop& loop, Session& session, const MountOptions& op
   Result<> result = ServeRequests(loop, adapter, *connection, options.on_mounted);
   adapter.is_stopping = true;
   loop.RunUntilComplete(adapter.requests.WaitUntilBelow(1));
-  adapter.output_threads.Join();
   return result;
 }
 

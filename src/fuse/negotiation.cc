@@ -24,9 +24,6 @@ constexpr unsigned kMaxBackgroundRequests = 256;
 // FUSE_DIRECT_IO_ALLOW_MMAP in flags2, which Debian 12's headers lack.
 constexpr uint32_t kDirectIoAllowsMmap = 1U << (36U - 32U);
 
-// A larger reply costs more to copy than to write.
-constexpr size_t kMaxHandOffBytes = 16U << 10U;
-
 ssize_t ReadDevice(int descriptor, void* buffer, size_t size, void* /*adapter*/) {
   return read(descriptor, buffer, size);
 }
@@ -38,26 +35,10 @@ void AmendInitReply(fuse_init_out& reply) {
   reply.max_pages = kMaxRequestPages;
 }
 
-// A reply fails only if the mount has been aborted, so nobody needs its result.
-ssize_t HandOffReply(OutputThreads& threads, int descriptor, std::span<const iovec> parts) {
-  std::string reply;
-  for (const iovec& part : parts) reply.append(static_cast<const char*>(part.iov_base), part.iov_len);
-  const ssize_t size = std::ssize(reply);
-  threads.Submit([descriptor, reply = std::move(reply)] {
-    std::ignore = write(descriptor, reply.data(), reply.size());
-  });
-  return size;
-}
-
-ssize_t WriteDevice(int descriptor, iovec* parts, int part_count, void* user_data) {
-  Adapter& adapter = *static_cast<Adapter*>(user_data);
-  const bool is_first_reply = !std::exchange(adapter.is_initialized, true);
+ssize_t WriteDevice(int descriptor, iovec* parts, int part_count, void* adapter) {
+  const bool is_first_reply = !std::exchange(static_cast<Adapter*>(adapter)->is_initialized, true);
   if (is_first_reply && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     AmendInitReply(*static_cast<fuse_init_out*>(parts[1].iov_base));
-  }
-  const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
-  if (adapter.output_threads.IsSaturated() && header.unique != 0 && header.len <= kMaxHandOffBytes) {
-    return HandOffReply(adapter.output_threads, descriptor, std::span(parts, part_count));
   }
   return writev(descriptor, parts, part_count);
 }

@@ -23,8 +23,6 @@ class ByteStream {
   virtual Result<ReadOutput> Read(std::span<char> output) = 0;
   // Returns true if everything is sent. Otherwise the caller waits for the socket and calls again.
   virtual Result<bool> Write(SendQueue& queue) = 0;
-  // Write may run on another thread, beside Read.
-  virtual bool AllowsConcurrentWrite() const { return false; }
 };
 
 class PlainStream final : public ByteStream {
@@ -33,7 +31,6 @@ class PlainStream final : public ByteStream {
 
   Result<ReadOutput> Read(std::span<char> output) override;
   Result<bool> Write(SendQueue& queue) override;
-  bool AllowsConcurrentWrite() const override { return true; }
 
  private:
   int socket_;

@@ -61,8 +61,6 @@ TimePoint EventLoop::GetTime() const { return TimePoint(ReadClock(CLOCK_BOOTTIME
 
 WallTime EventLoop::GetWallTime() const { return ReadClock(CLOCK_REALTIME).count(); }
 
-OutputThreads& EventLoop::GetOutputThreads() { return reactor_->GetOutputThreads(); }
-
 void EventLoop::Run() {
   RunUntil([this] { return std::exchange(is_stop_requested_, false); });
 }

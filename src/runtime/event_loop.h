@@ -16,7 +16,6 @@
 
 namespace mendfs {
 
-class OutputThreads;
 class Reactor;
 
 // Destruction ends the callbacks, and is allowed inside one. It does not close the descriptor.
@@ -65,8 +64,6 @@ class EventLoop final : public Scheduler {
   // REQUIRES: `descriptor` supports epoll, has no other watch, and stays open until the watch is destroyed.
   [[nodiscard]] std::unique_ptr<DescriptorWatch> WatchReadable(int descriptor,
                                                                std::function<void()> callback);
-
-  OutputThreads& GetOutputThreads();
 
   // For src/runtime only.
   Reactor& GetReactor() { return *reactor_; }

@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "base/scheduler.h"
-#include "runtime/output_threads.h"
 
 namespace mendfs {
 
@@ -28,7 +27,6 @@ class Reactor {
 
   asio::io_context& GetContext() { return context_; }
   asio::signal_set& GetSignalSet();
-  OutputThreads& GetOutputThreads() { return output_threads_; }
 
   // Every Asio completion handler must be wrapped, so that the tasks that it notifies are run.
   template <typename Handler>
@@ -67,7 +65,6 @@ class Reactor {
   TimePoint armed_deadline_ = kNoDeadline;
   const std::function<bool()>* is_finished_ = nullptr;
   bool is_turn_requested_ = false;
-  OutputThreads output_threads_;  // They post to context_.
 };
 
 }  // namespace mendfs

@@ -15,9 +15,6 @@ constexpr size_t kMaxReadBytesPerTurn = 1U << 20U;
 // A message that lacks at least this much is received in place, not through the shared buffer.
 constexpr size_t kMinDirectReadBytes = 16 * 1024;
 
-// Copying this much into a socket takes longer than a hand-off, and the copies for three replicas overlap.
-constexpr size_t kMinHandOffBytes = 256U << 10U;
-
 // Shared with its pending Asio handlers. After Close it uses nothing outside itself.
 class MessageSocket final : public FlushTarget, public std::enable_shared_from_this<MessageSocket> {
   // The handler keeps this object alive, and does nothing after Close. It ignores Asio's error code: the next
@@ -46,7 +43,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   }
 
   void SetHandler(ConnectionHandler& handler) { handler_ = &handler; }
-  size_t GetQueuedBytes() const { return send_queue_.GetSize() + writing_bytes_; }
+  size_t GetQueuedBytes() const { return send_queue_.GetSize(); }
   Role GetRole() const { return role_; }
 
   void Send(std::span<const Buffer> fragments) {
@@ -59,36 +56,14 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
     is_closed_ = true;
     unlink();
     setup_scope_.CancelAll();
-    if (!is_writing_) socket_.reset();
+    socket_.reset();
     send_queue_ = {};
     parser_ = {};
   }
 
   void Flush() override {
-    if (writing_queue_.GetSize() == 0) std::swap(writing_queue_, send_queue_);
-    writing_bytes_ = writing_queue_.GetSize();
-    OutputThreads& threads = context_.reactor.GetOutputThreads();
-    auto self = shared_from_this();
-    if (!socket_->stream->AllowsConcurrentWrite() ||
-        (!threads.IsSaturated() && writing_bytes_ < kMinHandOffBytes)) {
-      FinishWrite(socket_->stream->Write(writing_queue_));
-      return;
-    }
-    is_writing_ = true;
-    threads.Submit([&reactor = context_.reactor, self = std::move(self)]() mutable {
-      Result<bool> is_sent = self->socket_->stream->Write(self->writing_queue_);
-      reactor.Post([self = std::move(self), is_sent = std::move(is_sent)] { self->FinishWrite(is_sent); });
-    });
-  }
-
- private:
-  void FinishWrite(const Result<bool>& is_sent) {
-    is_writing_ = false;
-    if (is_closed_) {
-      socket_.reset();
-      return;
-    }
-    writing_bytes_ = writing_queue_.GetSize();
+    const auto self = shared_from_this();
+    const Result<bool> is_sent = socket_->stream->Write(send_queue_);
     if (!is_sent) {
       Fail(is_sent.error());
       return;
@@ -100,13 +75,13 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
                                    RequestFlush();
                                  }));
     }
-    if (send_queue_.GetSize() > 0) RequestFlush();
     if (is_read_paused_ && !HasBackPressure()) {
       is_read_paused_ = false;
       PostRead();
     }
   }
 
+ private:
   Task<> RunSetup() {
     Result<AuthenticatedSocket> socket = co_await ConnectAndAuthenticate(context_, peer_address_);
     if (socket) {
@@ -118,10 +93,10 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   }
 
   void RequestFlush() {
-    if (socket_ && !is_write_blocked_ && !is_writing_) context_.reactor.RequestFlush(*this);
+    if (socket_ && !is_write_blocked_) context_.reactor.RequestFlush(*this);
   }
 
-  bool HasBackPressure() const { return is_accepted_ && GetQueuedBytes() > kBackPressureBytes; }
+  bool HasBackPressure() const { return is_accepted_ && send_queue_.GetSize() > kBackPressureBytes; }
 
   void WaitForInput() {
     socket_->socket.async_wait(Tcp::socket::wait_read, MakeHandler([this] { ReadInput(); }));
@@ -178,10 +153,6 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   bool is_write_blocked_ = false;
   ConnectionHandler* handler_ = nullptr;
   std::optional<AuthenticatedSocket> socket_;
-  // While true, an output thread owns writing_queue_ and uses the socket.
-  bool is_writing_ = false;
-  size_t writing_bytes_ = 0;
-  SendQueue writing_queue_;  // Precedes send_queue_.
   SendQueue send_queue_;
   FrameParser parser_;
   TaskScope setup_scope_;
