@@ -1,6 +1,7 @@
 #include "runtime/reactor.h"
 
 #include <boost/asio/executor_work_guard.hpp>
+#include <thread>
 
 #include "base/result.h"
 
@@ -16,13 +17,26 @@ void Reactor::RunUntil(const std::function<bool()>& is_finished) {
   const auto work_guard = asio::make_work_guard(context_);
   context_.restart();
   RequestTurn();
-  context_.run();
+  while (!context_.stopped()) RunHandlers();
   is_finished_ = nullptr;
+}
+
+void Reactor::RunHandlers() {
+  const TimePoint start_time = scheduler_.GetTime();
+  if (is_turn_requested_ || !poll_policy_.ShouldPoll(start_time)) {
+    context_.run_one();
+  } else if (context_.poll() == 0) {
+    std::this_thread::yield();
+    const TimePoint now = scheduler_.GetTime();
+    poll_policy_.RecordYield(now, now - start_time);
+  }
 }
 
 // The turn is queued behind the handlers of the current poll, so it sees all of their messages.
 void Reactor::RequestTurn() {
-  if (!std::exchange(is_turn_requested_, true)) asio::post(context_, [this] { RunTurn(); });
+  if (std::exchange(is_turn_requested_, true)) return;
+  turn_start_time_ = scheduler_.GetTime();
+  asio::post(context_, [this] { RunTurn(); });
 }
 
 void Reactor::RunTurn() {
@@ -39,6 +53,7 @@ void Reactor::RunTurn() {
   }
   const TimePoint deadline = scheduler_.GetNextDeadline();
   const TimePoint now = scheduler_.GetTime();
+  poll_policy_.RecordTurn(turn_start_time_, now);
   if (deadline <= now) {
     Post([] {});  // Unlike RequestTurn, this lets the handlers of the next poll run before the next turn.
   } else if (deadline < armed_deadline_) {

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/scheduler.h"
+#include "runtime/poll_policy.h"
 
 namespace mendfs {
 
@@ -54,6 +55,7 @@ class Reactor {
  private:
   void RequestTurn();
   void RunTurn();
+  void RunHandlers();
   void ArmTimer(TimePoint deadline, TimePoint now);
 
   Scheduler& scheduler_;
@@ -65,6 +67,8 @@ class Reactor {
   TimePoint armed_deadline_ = kNoDeadline;
   const std::function<bool()>* is_finished_ = nullptr;
   bool is_turn_requested_ = false;
+  TimePoint turn_start_time_;
+  PollPolicy poll_policy_;
 };
 
 }  // namespace mendfs
