@@ -72,10 +72,10 @@ def test_readdirplus_lists_current_attributes(cluster, mount_point):
         assert {entry.name: entry.stat().st_size for entry in os.scandir(mount_point)} == expected_sizes
 
 
-def test_default_permissions_enforces_the_mode_of_a_fifo(cluster, mount_point):
-    with run_mount(cluster, mount_point, "default_permissions"):
-        os.mkfifo(mount_point / "fifo", 0o644)
-        with switch_user(60001):
-            os.close(os.open(mount_point / "fifo", os.O_RDONLY | os.O_NONBLOCK))
-            with expect_errno(errno.EACCES):
-                os.open(mount_point / "fifo", os.O_RDWR)
+def test_mode_of_a_fifo_is_enforced(cluster):
+    fifo = cluster.mounts[0] / "fifo"
+    os.mkfifo(fifo, 0o644)
+    with switch_user(60001):
+        os.close(os.open(fifo, os.O_RDONLY | os.O_NONBLOCK))
+        with expect_errno(errno.EACCES):
+                            os.open(fifo, os.O_RDWR)

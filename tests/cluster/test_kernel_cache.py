@@ -1,0 +1,86 @@
+"""What a kernel has cached under a lease never outlives a change through another mount."""
+
+import errno
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from posix_support import expect_errno, switch_user
+
+ROUND_COUNT = 5
+
+
+def resolve_repeatedly(path):
+    """Enough lookups for the mount to let the kernel cache each directory of the path."""
+    for _ in range(100):
+        path.stat()
+
+
+def count_requests(cluster, action):
+    """The daemon reads each request of the kernel with one read call."""
+    process_id = cluster.get_process_id("mount", 0)
+
+    def read_call_count():
+        return int(Path(f"/proc/{process_id}/io").read_text().split("syscr:")[1].split()[0])
+
+    start_count = read_call_count()
+    action()
+    return read_call_count() - start_count
+
+
+def test_busy_directory_is_resolved_by_the_kernel(cluster):
+    path = cluster.mounts[0] / "a" / "b" / "c"
+    path.mkdir(parents=True)
+    resolve_repeatedly(path)
+    # Uncached, each of the 100 calls takes three lookups.
+    assert min(count_requests(cluster, lambda: resolve_repeatedly(path)) for _ in range(ROUND_COUNT)) < 100
+
+
+@pytest.mark.sanitized
+def test_renamed_directory_is_gone_at_once(directories):
+    reader, writer = directories
+    (writer / "0").mkdir()
+    for index in range(ROUND_COUNT):
+        resolve_repeatedly(reader / str(index))
+        (writer / str(index)).rename(writer / str(index + 1))
+        with expect_errno(errno.ENOENT):
+            (reader / str(index)).stat()
+
+
+@pytest.mark.sanitized
+def test_revoked_search_permission_applies_at_once(directories):
+    reader, writer = directories
+    (writer / "inner").mkdir()
+    for _ in range(ROUND_COUNT):
+        writer.chmod(0o755)
+        with switch_user(60001):
+            resolve_repeatedly(reader / "inner")
+        writer.chmod(0o700)
+        with switch_user(60001), expect_errno(errno.EACCES):
+            (reader / "inner").stat()
+
+
+def test_size_of_a_leased_file_is_current(directories):
+    reader, writer = directories
+    (writer / "file").write_bytes(b"old")
+    time.sleep(2.5)  # A file is leased once it has been unchanged for two seconds.
+    with open(reader / "file", "rb") as file:
+        for _ in range(100):
+            assert os.fstat(file.fileno()).st_size == 3
+        os.truncate(writer / "file", 10)
+        assert os.fstat(file.fileno()).st_size == 10
+
+
+def test_cache_of_a_frozen_mount_ends_with_its_lease(cluster):
+    reader, writer = cluster.mounts
+    (writer / "old").mkdir()
+    resolve_repeatedly(reader / "old")
+    os.kill(cluster.get_process_id("mount", 0), signal.SIGSTOP)
+    try:
+        (writer / "old").rename(writer / "new")
+    finally:
+        os.kill(cluster.get_process_id("mount", 0), signal.SIGCONT)
+    assert not (reader / "old").exists()
