@@ -8,14 +8,16 @@ from pathlib import Path
 
 import pytest
 
+from local_cluster import wait_until
 from posix_support import expect_errno, switch_user
 
+CALL_COUNT = 100
 ROUND_COUNT = 5
 
 
 def resolve_repeatedly(path):
     """Enough lookups for the mount to let the kernel cache each directory of the path."""
-    for _ in range(100):
+    for _ in range(CALL_COUNT):
         path.stat()
 
 
@@ -31,33 +33,30 @@ def count_requests(cluster, action):
     return read_call_count() - start_count
 
 
-def test_busy_directory_is_resolved_by_the_kernel(cluster):
-    path = cluster.mounts[0] / "a" / "b" / "c"
-    path.mkdir(parents=True)
-    resolve_repeatedly(path)
-    # Uncached, each of the 100 calls takes three lookups.
-    assert min(count_requests(cluster, lambda: resolve_repeatedly(path)) for _ in range(ROUND_COUNT)) < 100
+def wait_until_cached(cluster, path):
+    """Uncached, each call takes at least one request. A new directory has no lease until it is settled."""
+    wait_until(lambda: count_requests(cluster, lambda: resolve_repeatedly(path)) < CALL_COUNT // 2,
+               f"the kernel caches {path}", interval_seconds=0)
 
 
 @pytest.mark.sanitized
-def test_renamed_directory_is_gone_at_once(directories):
-    reader, writer = directories
+def test_renamed_directory_is_gone_at_once(cluster):
+    reader, writer = cluster.mounts
     (writer / "0").mkdir()
     for index in range(ROUND_COUNT):
-        resolve_repeatedly(reader / str(index))
+        wait_until_cached(cluster, reader / str(index))
         (writer / str(index)).rename(writer / str(index + 1))
         with expect_errno(errno.ENOENT):
             (reader / str(index)).stat()
 
 
 @pytest.mark.sanitized
-def test_revoked_search_permission_applies_at_once(directories):
-    reader, writer = directories
+def test_revoked_search_permission_applies_at_once(cluster):
+    reader, writer = cluster.mounts
     (writer / "inner").mkdir()
     for _ in range(ROUND_COUNT):
         writer.chmod(0o755)
-        with switch_user(60001):
-            resolve_repeatedly(reader / "inner")
+        wait_until_cached(cluster, reader / "inner")
         writer.chmod(0o700)
         with switch_user(60001), expect_errno(errno.EACCES):
             (reader / "inner").stat()
@@ -68,7 +67,7 @@ def test_size_of_a_leased_file_is_current(directories):
     (writer / "file").write_bytes(b"old")
     time.sleep(2.5)  # A file is leased once it has been unchanged for two seconds.
     with open(reader / "file", "rb") as file:
-        for _ in range(100):
+        for _ in range(CALL_COUNT):
             assert os.fstat(file.fileno()).st_size == 3
         os.truncate(writer / "file", 10)
         assert os.fstat(file.fileno()).st_size == 10
@@ -77,7 +76,7 @@ def test_size_of_a_leased_file_is_current(directories):
 def test_cache_of_a_frozen_mount_ends_with_its_lease(cluster):
     reader, writer = cluster.mounts
     (writer / "old").mkdir()
-    resolve_repeatedly(reader / "old")
+    wait_until_cached(cluster, reader / "old")
     os.kill(cluster.get_process_id("mount", 0), signal.SIGSTOP)
     try:
         (writer / "old").rename(writer / "new")
