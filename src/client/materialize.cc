@@ -82,7 +82,9 @@ bool IsKnownMaterialized(const Session& session, FileId file_id) {
 
 void MarkMaterialized(Session& session, FileId file_id) {
   const auto local = session.local_creations.find(file_id);
-  if (local != session.local_creations.end()) local->second.is_materialized = true;
+  if (local == session.local_creations.end() || std::exchange(local->second.is_materialized, true)) return;
+  // The directory is in use, and its entry gets no lease before it is settled.
+  if (S_ISDIR(local->second.creation.inode.mode)) session.settle_queue.ExpediteCreation(file_id);
 }
 
 void DeleteContent(Session& session, Proposal& proposal) {

@@ -37,6 +37,11 @@ void SettleQueue::AddCreation(FileId file_id) {
   work_added_.NotifyAll();
 }
 
+void SettleQueue::ExpediteCreation(FileId file_id) {
+  creations_.emplace_front(TimePoint::min(), file_id);
+  work_added_.NotifyAll();
+}
+
 Task<> SettleQueue::Run() {
   while (true) {
     if (receipts_.empty() && creations_.empty()) co_await work_added_.Wait();

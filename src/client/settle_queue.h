@@ -23,6 +23,8 @@ class SettleQueue {
   void AddReceipt(const Key& commit_key, Receipt receipt);
   // Gives a write and a rename time to do the work of the creation first.
   void AddCreation(FileId file_id);
+  // Settles a queued creation with the next batch.
+  void ExpediteCreation(FileId file_id);
 
   // A queued receipt changes the attributes of this file, or is stored in this directory.
   bool Affects(FileId file_id) const { return receipt_counts_.contains(file_id); }
