@@ -1,0 +1,91 @@
+"""The content of the data directories in fixtures/, and the program that writes a new one.
+
+After a change of the disk format, add a fixture and keep the old ones:
+
+    python3 tests/cluster/released_format.py tests/cluster/fixtures/format-N.tar.xz
+"""
+
+import os
+import signal
+import stat
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from local_cluster import Cluster, run_command
+
+FRAME_COUNT = 600
+PIECE_COUNT = 100
+PIECE_STRIDE = 1 << 30
+MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
+
+
+def make_content(label: str, size: int) -> bytes:
+    return (f"{label};".encode() * size)[:size]
+
+
+def write_tree(root: Path) -> None:
+    (root / "shot" / "empty").mkdir(parents=True)
+    for index in range(FRAME_COUNT):
+        (root / "shot" / f"{index}.tmp").write_bytes(make_content(f"frame {index}", 100 + index))
+        (root / "shot" / f"{index}.tmp").rename(root / "shot" / f"{index}.exr")
+    with open(root / "sparse", "wb", buffering=0) as file:
+        for index in range(PIECE_COUNT):
+            os.pwrite(file.fileno(), make_content(f"piece {index}", 64), index * PIECE_STRIDE)
+    os.link(root / "shot" / "0.exr", root / "hard link")
+    os.symlink("shot/1.exr", root / "symbolic link")
+    os.mkfifo(root / "fifo")
+    os.setxattr(root / "sparse", "user.color", b"ACEScg")
+    os.chown(root / "sparse", 1234, 5678)
+    os.chmod(root / "sparse", 0o640)
+    os.utime(root / "sparse", ns=(MODIFICATION_TIME_NS, MODIFICATION_TIME_NS))
+
+
+def write_owed_changes(root: Path) -> None:
+    (root / "large").write_bytes(make_content("large", 1_500_000))
+    (root / "shot" / "2.exr").unlink()
+    (root / "shot" / "empty").rename(root / "moved")
+
+
+def check_tree(root: Path) -> None:
+    assert sorted(os.listdir(root)) == [
+        "fifo", "hard link", "large", "moved", "shot", "sparse", "symbolic link"]
+    assert {path.name: path.read_bytes() for path in (root / "shot").iterdir()} == {
+        f"{index}.exr": make_content(f"frame {index}", 100 + index)
+        for index in range(FRAME_COUNT) if index != 2}
+    with open(root / "sparse", "rb", buffering=0) as file:
+        for index in range(PIECE_COUNT - 1):
+            expected = make_content(f"piece {index}", 64) + bytes(64)
+            assert os.pread(file.fileno(), 128, index * PIECE_STRIDE) == expected
+    status = (root / "sparse").stat()
+    assert (status.st_mode, status.st_uid, status.st_gid) == (stat.S_IFREG | 0o640, 1234, 5678)
+    assert status.st_mtime_ns == MODIFICATION_TIME_NS
+    assert os.getxattr(root / "sparse", "user.color") == b"ACEScg"
+    assert (root / "hard link").samefile(root / "shot" / "0.exr")
+    assert os.readlink(root / "symbolic link") == "shot/1.exr"
+    assert (root / "fifo").is_fifo()
+    assert (root / "large").read_bytes() == make_content("large", 1_500_000)
+    assert os.listdir(root / "moved") == []
+
+
+def write_fixture(archive: Path) -> None:
+    """Leaves rows in the index and in the log, changes that server 2 has missed, and an unclean shutdown."""
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = Cluster(Path(directory) / "cluster")
+        with cluster:
+            cluster.set_store_option("memory_bytes", 1 << 20)
+        with cluster:
+            write_tree(cluster.mounts[0])
+            cluster.wait_for_heal()
+            cluster.control_server("kill", 2)
+            write_owed_changes(cluster.mounts[0])
+            time.sleep(0.3)
+            for server_index in (0, 1):
+                os.kill(cluster.get_process_id("server", server_index), signal.SIGKILL)
+        run_command("tar", "--create", "--xz", "--sparse", "--exclude=LOG*", "--file", archive.resolve(),
+                    "--directory", cluster.directory, "cluster.toml", "servers")
+
+
+if __name__ == "__main__":
+    write_fixture(Path(sys.argv[1]))
