@@ -24,6 +24,7 @@ enum class SafetyRule : uint8_t {
   kGuardRefusesAccepts,
   kMoveChecksAncestors,
   kAcceptWaitsForLeases,
+  kCacheChecksVersion,
   kLearnerCopiesBothPeers,
 };
 

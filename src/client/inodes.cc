@@ -29,13 +29,17 @@ uint64_t CountAllocatedBytes(const Inode& inode) {
 
 }  // namespace
 
-Task<Result<InodePointer>> ReadInode(Session& session, FileId file_id) {
+Task<Result<SnapshotPointer>> ReadInodeSnapshot(Session& session, FileId file_id) {
   CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
   CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
                       co_await session.reader.Read(MakeInodeKey(file_id), {.is_cacheable = true}));
-  const Inode* inode = snapshot->value.FindInode();
-  if (inode == nullptr) co_return MakeDeletedError(file_id);
-  co_return InodePointer(snapshot, inode);
+  if (snapshot->value.FindInode() == nullptr) co_return MakeDeletedError(file_id);
+  co_return snapshot;
+}
+
+Task<Result<InodePointer>> ReadInode(Session& session, FileId file_id) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadInodeSnapshot(session, file_id));
+  co_return InodePointer(snapshot, snapshot->value.FindInode());
 }
 
 Task<Result<>> UpdateInode(Session& session, FileId file_id,

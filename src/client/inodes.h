@@ -11,7 +11,8 @@ namespace mendfs {
 
 using InodePointer = std::shared_ptr<const Inode>;
 
-// Both fail with ESTALE if the inode has been deleted.
+// These three fail with ESTALE if the inode has been deleted.
+Task<Result<SnapshotPointer>> ReadInodeSnapshot(Session& session, FileId file_id);
 Task<Result<InodePointer>> ReadInode(Session& session, FileId file_id);
 // The mutator calls ModifyInode to change the inode.
 Task<Result<>> UpdateInode(Session& session, FileId file_id,

@@ -55,14 +55,15 @@ Task<Result<Extents>> LoadExtents(Session& session, const Key& inode_key, const 
 }
 
 Task<Result<>> ReadContent(Session& session, FileId file_id, const LockFence& fence,
-                           absl::FunctionRef<Task<Result<>>(const Inode&)> load_blobs) {
+                           absl::FunctionRef<Task<Result<>>(const SnapshotPointer&)> load_blobs) {
   Retry retry(session.cluster, session.cluster.timing.quorum_timeout);
   std::string failed_map;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id));
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadInodeSnapshot(session, file_id));
+    const Inode* inode = snapshot->value.FindInode();
     CO_RETURN_IF_ERROR(CheckRegularFile(*inode));
     CO_RETURN_IF_ERROR(fence.Check(*inode));
-    const Result<> result = co_await load_blobs(*inode);
+    const Result<> result = co_await load_blobs(snapshot);
     if (result) co_return result;
     // A blob is also missing once a newer map has replaced it, so it is lost only if the map stays the same.
     const std::string map = Encode(inode->extent_map);

@@ -23,6 +23,6 @@ Task<Result<Extents>> LoadExtents(Session& session, const Key& inode_key, const 
 // Runs `load_blobs` on the inode of a regular file, and again on a newer inode if it fails like FetchBlobs.
 // Fails with EIO if a blob of the current map is unreadable.
 Task<Result<>> ReadContent(Session& session, FileId file_id, const LockFence& fence,
-                           absl::FunctionRef<Task<Result<>>(const Inode&)> load_blobs);
+                           absl::FunctionRef<Task<Result<>>(const SnapshotPointer&)> load_blobs);
 
 }  // namespace mendfs

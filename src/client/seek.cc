@@ -32,12 +32,14 @@ Task<Result<uint64_t>> FindOffset(Session& session, Key key, const Inode& inode,
 Task<Result<uint64_t>> Seek(Session& session, FileId file_id, uint64_t offset, SeekTarget target) {
   uint64_t size = 0;
   uint64_t found_offset = 0;
-  CO_RETURN_IF_ERROR(co_await ReadContent(session, file_id, {}, [&](const Inode& inode) -> Task<Result<>> {
-    size = inode.size;
-    CO_ASSIGN_OR_RETURN(found_offset,
-                        co_await FindOffset(session, MakeInodeKey(file_id), inode, offset, target));
-    co_return {};
-  }));
+  CO_RETURN_IF_ERROR(
+      co_await ReadContent(session, file_id, {}, [&](const SnapshotPointer& snapshot) -> Task<Result<>> {
+        const Inode& inode = *snapshot->value.FindInode();
+        size = inode.size;
+        CO_ASSIGN_OR_RETURN(found_offset,
+                            co_await FindOffset(session, MakeInodeKey(file_id), inode, offset, target));
+        co_return {};
+      }));
   if (offset >= size || (target == SeekTarget::kData && found_offset == size)) co_return MakeError(ENXIO);
   co_return found_offset;
 }

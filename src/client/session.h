@@ -13,6 +13,7 @@
 #include "client/file_id_allocator.h"
 #include "client/file_locks.h"
 #include "client/open_files.h"
+#include "client/read_cache.h"
 #include "client/recent_names.h"
 #include "client/settle_queue.h"
 #include "register/proposer.h"
@@ -57,6 +58,7 @@ class Session {
   ExpiringMap<std::shared_ptr<const Extents>> pages;  // By blob key.
   ExpiringMap<CachedSummary> directory_summaries;     // By inode key.
   absl::flat_hash_set<FileId> merging_files;
+  ReadCache read_cache{*this};
   OpenFiles open_files;
   FileLocks file_locks;
   SettleQueue settle_queue;

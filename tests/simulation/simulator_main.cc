@@ -39,6 +39,7 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"GuardRefusesAccepts", kGuardRefusesAccepts},
     {"MoveChecksAncestors", kMoveChecksAncestors},
     {"AcceptWaitsForLeases", kAcceptWaitsForLeases},
+    {"CacheChecksVersion", kCacheChecksVersion},
     {"LearnerCopiesBothPeers", kLearnerCopiesBothPeers},
 };
 
