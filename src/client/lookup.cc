@@ -44,6 +44,7 @@ Task<Result<DirectoryEntry>> LookUpEntry(Session& session, const Credentials& cr
     co_return DirectoryEntry{location.name,
                              location.name == "." ? location.directory_id : directory->parent_id, S_IFDIR};
   }
+  session.listing_prefetcher.RecordLookup(location.directory_id, location.name);
   const ReadOptions options{.is_cacheable = true, .prepares_if_unused = purpose == LookupPurpose::kCreate};
   CO_ASSIGN_OR_RETURN(
       const std::optional<Link> link,

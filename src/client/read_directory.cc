@@ -107,10 +107,12 @@ Task<Result<std::vector<DirectoryEntry>>> ReadPage(Session& session, FileId dire
 
 Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(Session& session, FileId directory_id,
                                                         DirectoryCursor& cursor) {
+  const bool is_first_page = cursor.shard_index == 0 && cursor.next_name.empty();
   std::vector<DirectoryEntry> entries;
   while (entries.empty() && cursor.shard_index < GetShardCount(directory_id)) {
     CO_ASSIGN_OR_RETURN(entries, co_await ReadPage(session, directory_id, cursor));
   }
+  session.listing_prefetcher.RecordListing(directory_id, entries, is_first_page);
   co_return entries;
 }
 

@@ -12,6 +12,7 @@
 #include "client/fence_delay.h"
 #include "client/file_id_allocator.h"
 #include "client/file_locks.h"
+#include "client/listing_prefetcher.h"
 #include "client/open_files.h"
 #include "client/read_cache.h"
 #include "client/recent_names.h"
@@ -59,6 +60,7 @@ class Session {
   ExpiringMap<CachedSummary> directory_summaries;     // By inode key.
   absl::flat_hash_set<FileId> merging_files;
   ReadCache read_cache{*this};
+  ListingPrefetcher listing_prefetcher{*this};
   OpenFiles open_files;
   FileLocks file_locks;
   SettleQueue settle_queue;

@@ -64,7 +64,13 @@ struct ReadReply {
   ShardSummary shard;  // For a guard key.
 };
 
-enum class LeaseWish : uint8_t { kNone, kIfDirectory, kIfStable };
+// Each wish includes the earlier ones.
+enum class LeaseWish : uint8_t {
+  kNone,
+  kIfDirectory,
+  kIfStable,  // Unchanged for two lease durations.
+  kIfIdle,    // Unchanged for a tenth of the lease duration. Covers absent names too.
+};
 
 // A read, or with a ballot a prepare.
 struct ReadRequest {

@@ -297,6 +297,7 @@ Task<Proposer::AcceptResult> Proposer::SendAccept(Round& round, AcceptRequest re
   const GatherPlan plan{.order = round.set.OrderVoters(),
                         .initial_count = is_small && request.predecessor ? kQuorumSize : kReplicaCount,
                         .hedge_delay = cluster_.timing.third_replica_delay};
+  if (prepare_accept) prepare_accept(round.key);
   Call call(round.set, std::move(request));
   if (co_await call.GatherQuorum(plan)) {
     call.SendLaterToRemainingReplicas();

@@ -46,6 +46,8 @@ class Proposer {
 
   // Called when a guard refuses an entry. Decides the guard and returns true if the directory is removed.
   std::function<Task<Result<bool>>(Key guard_key)> resolve_guard;
+  // Called before each accept is sent. It returns this client's lease, which saves the round of a recall.
+  std::function<void(const Key& key)> prepare_accept;
 
  private:
   enum class AcceptResult : uint8_t { kChosen, kRefused, kUnknown };

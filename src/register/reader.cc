@@ -14,6 +14,8 @@ namespace {
 
 // A reader that took a ballot at the first disagreement would starve the writers of a hot key.
 constexpr size_t kPollCountBeforeRepair = 4;
+// Above the number of lookups that the kernel makes for one name while a frame is published.
+constexpr uint16_t kBusyRepeatCount = 7;
 constexpr size_t kMaxLeasedValueCount = 16384;
 // The client ends a lease early by 1/kLeaseMarginDivisor, which bounds the tolerated clock rate error.
 constexpr int kLeaseMarginDivisor = 20;
@@ -45,13 +47,23 @@ ShardSummary MergeShardSummaries(const ReadReplies& replies) {
 
 Reader::Reader(ClusterClient& cluster, Proposer& proposer) : cluster_(cluster), proposer_(proposer) {
   cluster_.handle_recall = [this](const Key& key) { return HandleRecall(key); };
+  proposer_.prepare_accept = [this](const Key& key) { ReleaseLease(key); };
 }
 
 TimePoint Reader::HandleRecall(const Key& key) {
   CountBranch("lease recalled");
   leased_values_.Erase(key);
-  ++GetBucket(HashBytes(key)).recall_count;
+  Bucket& bucket = GetBucket(HashBytes(key));
+  ++bucket.recall_count;
+  bucket.repeat_count = 0;
   return handle_recall ? handle_recall(key) : TimePoint::min();
+}
+
+void Reader::ReleaseLease(const Key& key) {
+  if (leased_values_.Find(key) == nullptr) return;
+  CountBranch("lease released before an own change");
+  for (size_t index = 0; index < kReplicaCount; ++index)
+    cluster_.GetSetOfKey(key).StartLeaseRelease(index, key);
 }
 
 SnapshotPointer Reader::FindLeasedValue(const Key& key) {
@@ -62,13 +74,19 @@ SnapshotPointer Reader::FindLeasedValue(const Key& key) {
   return snapshot != nullptr && now < (*snapshot)->lease_expiry ? *snapshot : nullptr;
 }
 
+LeaseWish Reader::ChooseLeaseWish(uint64_t key_hash, bool expects_reuse) {
+  Bucket& bucket = GetBucket(key_hash);
+  const auto short_hash = static_cast<uint16_t>(key_hash >> 32U);
+  const bool is_repeated = std::exchange(bucket.last_read_hash, short_hash) == short_hash;
+  bucket.repeat_count = is_repeated ? std::min<uint16_t>(bucket.repeat_count + 1, kBusyRepeatCount) : 0;
+  if (bucket.repeat_count == kBusyRepeatCount) return LeaseWish::kIfIdle;
+  return is_repeated || expects_reuse ? LeaseWish::kIfStable : LeaseWish::kIfDirectory;
+}
+
 ReadRequest Reader::MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options) {
   ReadRequest request{.key = key};
-  if (options.is_cacheable) {
-    const auto short_hash = static_cast<uint32_t>(key_hash >> 32U);
-    const bool is_repeated = std::exchange(GetBucket(key_hash).last_read_hash, short_hash) == short_hash;
-    request.lease_wish = is_repeated || options.renews_lease ? LeaseWish::kIfStable : LeaseWish::kIfDirectory;
-  }
+  if (options.is_cacheable)
+    request.lease_wish = ChooseLeaseWish(key_hash, options.expects_reuse || options.renews_lease);
   if (options.prepares_if_unused) {
     request.ballot = proposer_.MakeBallot(key);
     request.is_promise_optional = true;

@@ -24,8 +24,10 @@ struct Snapshot {
 using SnapshotPointer = std::shared_ptr<const Snapshot>;
 
 struct ReadOptions {
-  // Asks for a lease on directories and on keys that this client reads repeatedly.
+  // Asks for a lease. The more often this client reads the key, the more recently it may have changed.
   bool is_cacheable = false;
+  // Counts a first read as a repeated one.
+  bool expects_reuse = false;
   // If the key is unused, the read doubles as the prepare round of the next update.
   bool prepares_if_unused = false;
   // Asks the replicas even if the value is held under a lease.
@@ -49,16 +51,19 @@ class Reader {
   std::function<TimePoint(const Key& key)> handle_recall;
 
  private:
-  static constexpr size_t kBucketCount = 1024;
+  static constexpr size_t kBucketCount = 2048;
 
   // Approximate state for all keys with the same hash.
   struct Bucket {
     uint32_t recall_count = 0;
-    uint32_t last_read_hash = 0;
+    uint16_t last_read_hash = 0;
+    uint16_t repeat_count = 0;  // Consecutive reads of that key after the first, since the last recall.
   };
 
   TimePoint HandleRecall(const Key& key);
   Bucket& GetBucket(uint64_t key_hash) { return buckets_[key_hash % kBucketCount]; }
+  void ReleaseLease(const Key& key);
+  LeaseWish ChooseLeaseWish(uint64_t key_hash, bool expects_reuse);
   ReadRequest MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options);
   Task<Result<SnapshotPointer>> ReadByRepair(const Key& key);
 

@@ -27,11 +27,14 @@ Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) const 
   return ballot < state.promise ? Status::kPreempted : Status::kOk;
 }
 
-bool Acceptor::IsLeasable(const KeyState& state, LeaseWish wish) const {
-  if (wish == LeaseWish::kNone || state.traits.is_tombstone || state.traits.is_unsettled) return false;
-  return state.traits.is_directory ||
-         (wish == LeaseWish::kIfStable &&
-          state.change_time < replica_.scheduler.GetTime() - 2 * replica_.timing.lease_duration);
+bool Acceptor::IsLeasable(const KeyState& state, const ReadRequest& request) const {
+  const LeaseWish wish = request.lease_wish;
+  if (wish == LeaseWish::kNone || state.traits.is_unsettled) return false;
+  if (state.traits.is_tombstone && (wish != LeaseWish::kIfIdle || GetKind(request.key) != KeyKind::kEntry)) return false;
+  if (state.traits.is_directory || wish == LeaseWish::kIfDirectory) return state.traits.is_directory;
+  const Duration lease_duration = replica_.timing.lease_duration;
+  const Duration min_age = wish == LeaseWish::kIfStable ? 2 * lease_duration : lease_duration / 10;
+  return state.change_time < replica_.scheduler.GetTime() - min_age;
 }
 
 Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::HolderId holder) {
@@ -55,7 +58,7 @@ Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::
     }
   }
   if (state.version.HasRecord()) reply.record = replica_.records.LoadRecord(request.key);
-  if (IsLeasable(state, request.lease_wish))
+  if (IsLeasable(state, request))
     reply.lease_nanoseconds = leases_.Grant(request.key, holder).count();
   if (GetKind(request.key) == KeyKind::kGuard) reply.shard = replica_.records.LoadShard(request.key);
   co_await replica_.store.WaitUntilDurable(position);

@@ -22,7 +22,7 @@ class Acceptor {
  private:
   Status CheckBallot(const KeyState& state, const Ballot& ballot) const;
   Status CheckAccept(const AcceptRequest& request, const Value& value);
-  bool IsLeasable(const KeyState& state, LeaseWish wish) const;
+  bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
 
   Replica& replica_;
   LeaseTable& leases_;

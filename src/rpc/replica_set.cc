@@ -94,8 +94,7 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   ObserveEpoch(header.epoch);
   if (header.id == kUnsolicitedId) {
     Result<Key> key = decoder.DecodeNext<Key>();
-    if (key && IsValidKey(*key) && cluster_.handle_recall)
-      lease_releases_.Spawn(ReleaseLease(replica_index, std::move(*key)));
+    if (key && IsValidKey(*key)) StartLeaseRelease(replica_index, std::move(*key));
   } else if (header.id == kPingId) {
     if (header.status != Status::kOk) return;
     if (const Result<Membership> membership = decoder.DecodeNext<Membership>()) MergeMembership(*membership);
@@ -103,6 +102,10 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
     call->second->HandleReply(replica_index, header, decoder);
   }
   if (header.epoch > membership_.GetEpoch()) channels_[replica_index].SendPing();
+}
+
+void ReplicaSet::StartLeaseRelease(size_t replica_index, Key key) {
+  if (cluster_.handle_recall) lease_releases_.Spawn(ReleaseLease(replica_index, std::move(key)));
 }
 
 Task<> ReplicaSet::ReleaseLease(size_t replica_index, Key key) {

@@ -1,0 +1,39 @@
+// Speeds up programs that look up names in the order of a listing, as `ls -l`, `du` and `rm -r` do, by reading
+// the next entries and inodes under leases. A lookup never uses the listing itself.
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "base/expiring_map.h"
+#include "base/task.h"
+#include "protocol/keys.h"
+
+namespace mendfs {
+
+class Session;
+
+class ListingPrefetcher {
+ public:
+  explicit ListingPrefetcher(Session& session) : session_(session) {}
+
+  void RecordListing(FileId directory_id, std::span<const DirectoryEntry> entries, bool is_first_page);
+  void RecordLookup(FileId directory_id, std::string_view name);
+
+ private:
+  struct Listing {
+    std::deque<DirectoryEntry> entries;  // Those after the latest lookup.
+    size_t prefetched_count = 0;         // The leading entries that have been prefetched.
+    size_t lookup_count = 0;
+  };
+
+  void EvictListings();
+  Task<> PrefetchKey(Key key);
+
+  Session& session_;
+  ExpiringMap<Listing> listings_;  // By inode key.
+  size_t running_count_ = 0;
+  TaskScope prefetches_;
+};
+
+}  // namespace mendfs
