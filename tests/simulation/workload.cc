@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <set>
 #include <utility>
 
@@ -43,13 +44,16 @@ Workload::Workload(Simulation& simulation, SimulatedCluster& cluster, const Scen
                                &Workload::RunSwap,
                                &Workload::RunDirectoryMove,
                                &Workload::RunOpenHandle,
+                               &Workload::RunListingWithLookups,
+                               &Workload::RunPolling,
+                               &Workload::RunSequentialRead,
                                &Workload::RunScatteredWrites};
   }(std::make_index_sequence<kOperationTypeCount>());
   action_weights_ = DrawWeights(random_, actions_.size());
   if (random_.DrawChance(0.25)) {
     // Without operations on names, all clients keep working on the first few files.
     std::fill_n(action_weights_.begin(), static_cast<size_t>(kGetAttributes), 0);
-    std::fill(action_weights_.begin() + kOperationTypeCount, action_weights_.end() - 1, 0);
+    std::fill(action_weights_.begin() + kOperationTypeCount, action_weights_.end() - 2, 0);
     action_weights_[static_cast<size_t>(kWrite)] += 3;
     action_weights_[static_cast<size_t>(kRead)] += 1;
   }
@@ -64,6 +68,13 @@ Workload::~Workload() {
 }
 
 void Workload::StartClient(Client& client) {
+  const uint64_t block_bytes = std::bit_ceil(options_.max_write_bytes) / random_.DrawOneOf<uint64_t>({1, 8});
+  client.process.GetSession().read_cache.limits = {
+      .block_bytes = block_bytes,
+      .min_readahead_bytes = 2 * block_bytes,
+      .max_chunk_bytes = 4 * block_bytes,
+      .max_readahead_bytes = 16 * block_bytes,
+      .capacity_bytes = random_.DrawOneOf<uint64_t>({8, 1024}) * block_bytes};
   for (auto& [file_id, file] : new_files_) {
     if (file.creator == &client) file.creator = nullptr;
   }
@@ -247,6 +258,43 @@ Task<> Workload::RunOpenHandle(Client& client) {
       co_await Execute(client, {.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes});
   if (read->error_code == ESTALE && had_link && fault_level_ == FaultLevel::kNone && availability_) {
     availability_ = MakeViolation(EAGAIN, "an open file was deleted", *read);
+  }
+}
+
+// The lookups follow the order of the listing, which starts the prefetch of the later names.
+Task<> Workload::RunListingWithLookups(Client& client) {
+  const FileId directory_id = DrawDirectoryId();
+  const Operation* listing = co_await Execute(client, {.type = kList, .location = {directory_id}});
+  for (const DirectoryEntry& entry : listing->entries) {
+    const Location location{directory_id, entry.name};
+    co_await Execute(client, {.type = kLookUp, .location = location});
+    if (random_.DrawChance(0.1)) co_await Execute(client, {.type = kUnlink, .location = location});
+  }
+}
+
+// Repeated lookups take a lease even on a name that is absent or has changed recently.
+Task<> Workload::RunPolling(Client& client) {
+  const Location location = DrawLocation();
+  const size_t lookup_count = random_.DrawBetween(8, 16);
+  operation_limit_ += lookup_count - 2;
+  for (size_t index = 0; index < lookup_count; ++index) {
+    co_await Execute(client,
+                     {.type = kLookUp, .location = location, .length = static_cast<uint32_t>(index % 2)});
+    co_await client.process.host.Sleep(random_.DrawDuration(10us, 1ms));
+  }
+}
+
+// Consecutive reads start the readahead.
+Task<> Workload::RunSequentialRead(Client& client) {
+  Operation request = DrawOperation(kRead);
+  if (request.type != kRead) {
+    co_await Execute(client, request);
+    co_return;
+  }
+  request.length = random_.DrawBetween(1, options_.max_write_bytes);
+  for (size_t count = random_.DrawBetween(2, 12); count > 0; --count, request.offset += request.length) {
+    const Operation* read = co_await Execute(client, request);
+    if (read->bytes.size() < request.length) break;
   }
 }
 

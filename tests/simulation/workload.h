@@ -62,6 +62,9 @@ class Workload {
   Task<> RunSwap(Client& client);
   Task<> RunDirectoryMove(Client& client);
   Task<> RunOpenHandle(Client& client);
+  Task<> RunListingWithLookups(Client& client);
+  Task<> RunPolling(Client& client);
+  Task<> RunSequentialRead(Client& client);
   Task<> RunScatteredWrites(Client& client);
 
   Operation DrawOperation(OperationType type);
