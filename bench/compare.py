@@ -26,6 +26,7 @@ INPUT_AGE_SECONDS = 2.5  # Lets the background work that follows the creation of
 
 SYSTEMS: dict[str, Callable[[Path, argparse.Namespace], System]] = {
     "mendfs": lambda directory, arguments: Mendfs(directory, arguments.mendfs),
+    "mendfs-buffered": lambda directory, arguments: Mendfs(directory, arguments.mendfs, "-obuffered_writes"),
     "baseline": lambda directory, arguments: Mendfs(directory, arguments.baseline),
     "gluster": lambda directory, _: Peer(directory, "gluster.sh", "tuned"),
     "moosefs": lambda directory, _: Peer(directory, "moosefs.sh", "default"),

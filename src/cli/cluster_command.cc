@@ -12,6 +12,7 @@ struct ClusterArguments {
   std::filesystem::path directory;
   std::optional<size_t> set_count;
   std::optional<size_t> mount_count;
+  std::string mount_options = "rw";
   size_t server_index = 0;
   uint32_t timeout_seconds = 300;
 };
@@ -27,7 +28,8 @@ Result<> StartCluster(const ClusterArguments& arguments) {
                      *arguments.set_count, set_count, arguments.directory.string());
   }
   const size_t mount_count = arguments.mount_count.value_or(is_new ? 1 : cluster.CountMountPoints());
-  RETURN_IF_ERROR(cluster.Start(mount_count, std::chrono::seconds(arguments.timeout_seconds)));
+  RETURN_IF_ERROR(
+      cluster.Start(mount_count, arguments.mount_options, std::chrono::seconds(arguments.timeout_seconds)));
   fmt::print("{} servers are running.\nconfig: {}\n", set_count * kReplicaCount, config_path.string());
   for (size_t index = 0; index < mount_count; ++index) {
     fmt::print("mount:  {}\n", cluster.GetMountPoint(index).string());
@@ -62,6 +64,8 @@ void AddClusterCommand(CLI::App& app) {
       ->check(CLI::Range(1, 1024));
   start.add_option("--mounts", arguments->mount_count, "Mounts, at DIR/mounts/0..; default: 1, or as before")
       ->check(CLI::Range(0, 1024));
+  start.add_option("-o", arguments->mount_options,
+                   "Comma-separated options for the mounts that this call starts");
   start.add_option("--timeout", arguments->timeout_seconds, "Fail if not ready after this many seconds")
       ->capture_default_str();
   SetAction(start, [arguments] { return StartCluster(*arguments); });

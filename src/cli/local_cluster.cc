@@ -85,14 +85,14 @@ size_t LocalCluster::CountMountPoints() const {
   return count;
 }
 
-Result<> LocalCluster::Start(size_t mount_count, Duration timeout) const {
+Result<> LocalCluster::Start(size_t mount_count, const std::string& mount_options, Duration timeout) const {
   const TimePoint deadline = steady_clock::now() + timeout;
   std::vector<Service> servers;
   std::vector<Service> mounts;
   servers.reserve(config_.servers.size());
   mounts.reserve(mount_count);
   for (size_t index = 0; index < config_.servers.size(); ++index) servers.push_back(DescribeServer(index));
-  for (size_t index = 0; index < mount_count; ++index) mounts.push_back(DescribeMount(index));
+  for (size_t index = 0; index < mount_count; ++index) mounts.push_back(DescribeMount(index, mount_options));
   RETURN_IF_ERROR(StartServices(std::move(servers), deadline));
   RETURN_IF_ERROR(WaitForVoters(deadline));
   return StartServices(std::move(mounts), deadline);
@@ -168,12 +168,13 @@ LocalCluster::Service LocalCluster::DescribeServer(size_t server_index) const {
           [this, server_index] { return IsListening(config_.GetServerAddress(server_index)); }};
 }
 
-LocalCluster::Service LocalCluster::DescribeMount(size_t mount_index) const {
+LocalCluster::Service LocalCluster::DescribeMount(size_t mount_index, const std::string& options) const {
   const std::filesystem::path mount_point = GetMountPoint(mount_index);
-  const auto start = [this, mount_point](const ManagedProcess& process) -> Result<> {
+  const auto start = [this, mount_point, options](const ManagedProcess& process) -> Result<> {
     RETURN_IF_ERROR(DetachMount(mount_point));
     create_directories(mount_point);
-    return process.Start({"mount", "--foreground", "--config", GetConfigPath(directory_), mount_point});
+    return process.Start(
+        {"mount", "--foreground", "--config", GetConfigPath(directory_), "-o", options, mount_point});
   };
   const auto is_ready = [mount_point] {
     struct statvfs statistics{};

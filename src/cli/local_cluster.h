@@ -26,7 +26,7 @@ class LocalCluster {
   size_t CountMountPoints() const;
 
   // Starts or resumes what is not running. Returns once every server votes and every mount answers.
-  Result<> Start(size_t mount_count, Duration timeout) const;
+  Result<> Start(size_t mount_count, const std::string& mount_options, Duration timeout) const;
   Result<> Stop() const;
 
   // REQUIRES for these: `server_index` is in range.
@@ -44,7 +44,7 @@ class LocalCluster {
   static Result<> StartServices(std::vector<Service> services, TimePoint deadline);
   ManagedProcess GetMountProcess(size_t mount_index) const;
   Service DescribeServer(size_t server_index) const;
-  Service DescribeMount(size_t mount_index) const;
+  Service DescribeMount(size_t mount_index, const std::string& options) const;
   Result<> WaitForVoters(TimePoint deadline) const;
 
   std::filesystem::path directory_;  // Canonical.

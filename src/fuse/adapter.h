@@ -12,6 +12,7 @@
 #include "client/lease_export.h"
 #include "client/operations.h"
 #include "client/session.h"
+#include "client/write_buffer.h"
 
 struct fuse_session;
 
@@ -20,6 +21,9 @@ namespace mendfs::fuse {
 struct OpenFile {
   std::shared_ptr<void> keep_open;
   bool needs_flush = true;
+  std::shared_ptr<BufferedWriter> writer;  // Null unless the mount buffers writes.
+
+  Result<> GetWriteResult() const { return writer != nullptr ? writer->result : Result<>(); }
 };
 
 // A directory offset is the index of an entry in the listing, in which "." is 0 and ".." is 1.
@@ -58,6 +62,11 @@ struct Adapter {
   // By thread id. The kernel checks the mode of a file that it has just created, within the same system call,
   // so the thread's next request is answered from here if it asks for those attributes.
   absl::flat_hash_map<pid_t, Attributes> created_files;
+  // "-o buffered_writes" makes fsync and close the acknowledgment, which saves a disk round for each small
+  // write. It is off because a crash of the client then loses writes that have returned. Turn it on where
+  // programs write in small pieces and check close. See journal/render-night.md.
+  bool buffers_writes = false;
+  WriteBuffer write_buffer{session};
   HandleTable<OpenFile> open_files;
   HandleTable<OpenDirectory> open_directories;
   // Set once the kernel's INIT request has been answered.

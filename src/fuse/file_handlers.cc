@@ -61,8 +61,10 @@ Task<Result<Attributes>> CreateOrOpenFile(Request& request, const Location& loca
 template <typename SendReply>
 void ReplyOpenFile(const Request& request, FileId file_id, bool needs_flush, const SendReply& send_reply) {
   fuse_file_info info = {};
-  info.fh = request.adapter.open_files.Add(
-      {.keep_open = request.session.KeepOpen(file_id), .needs_flush = needs_flush});
+  auto writer = request.adapter.buffers_writes ? std::make_shared<BufferedWriter>(file_id) : nullptr;
+  needs_flush |= writer != nullptr;
+  info.fh =
+      request.adapter.open_files.Add({request.session.KeepOpen(file_id), needs_flush, std::move(writer)});
   info.direct_io = 1;
   info.noflush = needs_flush ? 0 : 1;
   if (send_reply(&info) != 0) request.adapter.open_files.Remove(info.fh);
@@ -115,18 +117,38 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
 Task<Result<>> WriteAndReply(Request& request, fuse_ino_t node_id, FileInfo info,
                              std::optional<uint64_t> offset, Buffer bytes) {
   const size_t length = bytes.GetSize();
+  co_await request.adapter.write_buffer.Flush(ConvertToFileId(node_id));
   CO_RETURN_IF_ERROR(co_await Write(request.session, request.credentials, ConvertToFileId(node_id), offset,
                                     std::move(bytes), MakeLockFence(request, node_id, info)));
   fuse_reply_write(request.handle, length);
   co_return {};
 }
 
+Task<Result<>> ReplyBufferedWrite(Request& request, Result<> result, size_t length) {
+  CO_RETURN_IF_ERROR(result);
+  co_await request.adapter.write_buffer.WaitForSpace();
+  fuse_reply_write(request.handle, length);
+  co_return {};
+}
+
 Task<Result<>> HandleWrite(Request& request, fuse_ino_t node_id, const char* bytes, size_t length,
                            off_t offset, FileInfo info) {
+  const std::shared_ptr<BufferedWriter>& writer = request.adapter.open_files.Get(info->fh).writer;
+  if (writer != nullptr && info->writepage == 0 && !HasFlag(*info, O_APPEND | O_DIRECT | O_DSYNC)) {
+    return ReplyBufferedWrite(
+        request,
+        request.adapter.write_buffer.AddWrite(writer, request.credentials, offset, {bytes, length},
+                                              MakeLockFence(request, node_id, info)),
+        length);
+  }
   // For an append, `offset` is the size that the kernel saw last. A mapped page is written where it belongs.
   const bool is_append = HasFlag(*info, O_APPEND) && info->writepage == 0;
   return WriteAndReply(request, node_id, info, is_append ? std::nullopt : std::optional<uint64_t>(offset),
                        Buffer::Copy({bytes, length}));
+}
+
+Task<Result<>> HandleFsync(Request& request, fuse_ino_t /*node_id*/, int /*is_data_only*/, FileInfo info) {
+  co_return request.ReplyEmpty(request.adapter.open_files.Get(info->fh).GetWriteResult());
 }
 
 // Without this handler the kernel would copy from its page cache, which may be out of date.
@@ -143,12 +165,13 @@ Task<Result<>> HandleCopyFileRange(Request& request, fuse_ino_t source_node_id, 
 
 }  // namespace
 
-void AddFileHandlers(fuse_lowlevel_ops& operations) {
+void AddFileHandlers(fuse_lowlevel_ops& operations, bool buffers_writes) {
+  if (buffers_writes) operations.fsync = DispatchRequest<HandleFsync, RequestKind::kChange>;
   operations.open = DispatchOpen;
   operations.create = DispatchRequest<HandleCreate, RequestKind::kChange>;
   operations.release = DispatchRequest<HandleRelease, RequestKind::kRead>;
   operations.read = DispatchRequest<HandleRead, RequestKind::kRead>;
-  operations.write = DispatchRequest<HandleWrite, RequestKind::kChange>;
+  operations.write = DispatchRequest<HandleWrite, RequestKind::kWrite>;
   operations.copy_file_range = DispatchRequest<HandleCopyFileRange, RequestKind::kChange>;
 }
 

@@ -1,5 +1,5 @@
 // The request handlers, by topic. A request without a handler gets ENOSYS, after which the kernel stops
-// sending it. That is the intent for fsync and fsyncdir: every change is durable when it returns.
+// sending it. That is the intent for fsync and fsyncdir, unless the mount buffers writes.
 #pragma once
 
 #include <fuse_lowlevel.h>
@@ -10,7 +10,7 @@ void AddNameHandlers(fuse_lowlevel_ops& operations);
 void AddAttributeHandlers(fuse_lowlevel_ops& operations);
 void AddExtendedAttributeHandlers(fuse_lowlevel_ops& operations);
 void AddSpaceHandlers(fuse_lowlevel_ops& operations);
-void AddFileHandlers(fuse_lowlevel_ops& operations);
+void AddFileHandlers(fuse_lowlevel_ops& operations, bool buffers_writes);
 void AddDirectoryHandlers(fuse_lowlevel_ops& operations, bool uses_readdirplus);
 
 }  // namespace mendfs::fuse

@@ -26,6 +26,14 @@ std::vector<std::string> BuildArguments(const MountOptions& options) {
   return arguments;
 }
 
+// Removes the option `name` from `arguments`. Returns true if it was present.
+bool TakeFlag(fuse_args& arguments, const char* name) {
+  int is_present = 0;
+  const std::array<fuse_opt, 2> options = {{{name, 0, 1}, FUSE_OPT_END}};
+  fuse_opt_parse(&arguments, &is_present, options.data(), nullptr);
+  return is_present != 0;
+}
+
 // Returns null after libfuse has printed the option that it rejects.
 fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
   fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
@@ -34,18 +42,17 @@ fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
   // "-o readdirplus" sends attributes with each listing, which saves the lookups of `ls -l` if the kernel
   // caches entries. It is off because the kernel discards them at a zero timeout; turn it on together with
   // nonzero timeouts. See journal/fuse-adapter.md.
-  int uses_readdirplus = 0;
-  const std::array<fuse_opt, 2> own_options = {{{"readdirplus", 0, 1}, FUSE_OPT_END}};
-  fuse_opt_parse(&arguments, &uses_readdirplus, own_options.data(), nullptr);
+  const bool uses_readdirplus = TakeFlag(arguments, "readdirplus");
+  adapter.buffers_writes = TakeFlag(arguments, "buffered_writes");
 
   fuse_lowlevel_ops operations = {.init = NegotiateCapabilities};
   AddNameHandlers(operations);
   AddAttributeHandlers(operations);
   AddExtendedAttributeHandlers(operations);
   AddSpaceHandlers(operations);
-  AddFileHandlers(operations);
+  AddFileHandlers(operations, adapter.buffers_writes);
   AddLockHandlers(operations);
-  AddDirectoryHandlers(operations, uses_readdirplus != 0);
+  AddDirectoryHandlers(operations, uses_readdirplus);
   fuse_session* session = fuse_session_new(&arguments, &operations, sizeof(operations), &adapter);
   fuse_opt_free_args(&arguments);
   return session;

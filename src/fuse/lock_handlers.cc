@@ -69,7 +69,7 @@ Task<Result<>> HandleFlock(Request& request, fuse_ino_t node_id, FileInfo info, 
 
 Task<Result<>> HandleFlush(Request& request, fuse_ino_t node_id, FileInfo info) {
   co_await request.session.file_locks.CloseDescriptor(MakeCaller(node_id, *info));
-  co_return request.ReplyEmpty({});
+  co_return request.ReplyEmpty(request.adapter.open_files.Get(info->fh).GetWriteResult());
 }
 
 }  // namespace

@@ -44,6 +44,7 @@ Result<> MountAndServe(EventLoop& loop, Session& session, const MountOptions& op
   Result<> result = ServeRequests(loop, adapter, *connection, options.on_mounted);
   adapter.is_stopping = true;
   loop.RunUntilComplete(adapter.requests.WaitUntilBelow(1));
+  loop.RunUntilComplete(adapter.write_buffer.FlushAll());
   return result;
 }
 

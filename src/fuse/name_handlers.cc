@@ -18,11 +18,20 @@ Result<> ReplyEntry(const Request& request, const Result<Attributes>& attributes
   });
 }
 
+Task<Result<Attributes>> LookUpAfterWrites(Request& request, const Location& location) {
+  WriteBuffer& buffer = request.adapter.write_buffer;
+  if (!buffer.IsEmpty()) {
+    CO_ASSIGN_OR_RETURN(const DirectoryEntry entry, co_await LookUpEntry(request.session, request.credentials,
+                                                                         location, LookupPurpose::kCreate));
+    co_await buffer.Flush(entry.file_id);
+  }
+  co_return co_await LookUp(request.session, request.credentials, location, LookupPurpose::kCreate);
+}
+
 Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string name) {
   // The kernel looks a name up before it creates it, and does not say so.
   const Location location{ConvertToFileId(parent), std::move(name)};
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await LookUp(request.session, request.credentials,
-                                                                   location, LookupPurpose::kCreate));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await LookUpAfterWrites(request, location));
   LeaseExport& leases = request.adapter.leases;
   const auto leased = leases.ExportAttributes(attributes.file_id);
   fuse_entry_param entry = ConvertToEntry(leased ? leased->attributes : attributes);
@@ -46,7 +55,7 @@ Task<Result<>> HandleMkdir(Request& request, fuse_ino_t parent, const char* name
   return CreateAndReply(request, parent, name, {.mode = S_IFDIR | mode});
 }
 
-Task<Result<>> HandleSymlink(Request& request, const char* target, fuse_ino_t parent, const char* name) {
+Task<Result<>> HandleSymlink(Request& request, fuse_ino_t parent, const char* name, const char* target) {
   return CreateAndReply(request, parent, name, {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target});
 }
 
@@ -54,6 +63,10 @@ Task<Result<>> HandleLink(Request& request, fuse_ino_t node_id, fuse_ino_t paren
   const Location location{ConvertToFileId(parent), std::move(name)};
   co_return ReplyEntry(request, co_await CreateHardLink(request.session, request.credentials,
                                                         ConvertToFileId(node_id), location));
+}
+
+void DispatchSymlink(fuse_req_t handle, const char* target, fuse_ino_t parent, const char* name) {
+  DispatchRequest<HandleSymlink, RequestKind::kChange>(handle, parent, name, target);
 }
 
 template <auto Remove>
@@ -79,7 +92,7 @@ void AddNameHandlers(fuse_lowlevel_ops& operations) {
   operations.lookup = DispatchRequest<HandleLookup, RequestKind::kChange>;
   operations.mknod = DispatchRequest<HandleMknod, RequestKind::kChange>;
   operations.mkdir = DispatchRequest<HandleMkdir, RequestKind::kChange>;
-  operations.symlink = DispatchRequest<HandleSymlink, RequestKind::kChange>;
+  operations.symlink = DispatchSymlink;
   operations.link = DispatchRequest<HandleLink, RequestKind::kChange>;
   operations.unlink = DispatchRequest<HandleRemove<Unlink>, RequestKind::kChange>;
   operations.rmdir = DispatchRequest<HandleRemove<RemoveDirectory>, RequestKind::kChange>;

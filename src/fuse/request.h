@@ -10,6 +10,7 @@
 #include "base/task.h"
 #include "client/credentials.h"
 #include "fuse/adapter.h"
+#include "fuse/conversions.h"
 
 namespace mendfs::fuse {
 
@@ -19,6 +20,8 @@ enum class RequestKind : uint8_t {
   kChange,
   // Changes nothing, so a missing quorum is EIO.
   kRead,
+  // Like kChange, but does not first wait for the buffered writes of the file.
+  kWrite,
 };
 
 class Request {
@@ -59,16 +62,21 @@ T CopyArgument(T argument) {
 }
 
 template <auto Handler, typename... Arguments>
-Task<> ServeRequest(Adapter& adapter, fuse_req_t handle, RequestKind kind, Arguments... arguments) {
+Task<> ServeRequest(Adapter& adapter, fuse_req_t handle, RequestKind kind, fuse_ino_t node_id,
+                    Arguments... arguments) {
   Request request(adapter, handle);
-  const Result<> result = co_await Handler(request, CopyArgument(arguments)...);
+  Task<Result<>> task = Handler(request, node_id, CopyArgument(arguments)...);
+  const FileId file_id = ConvertToFileId(node_id);
+  if (kind != RequestKind::kWrite && adapter.write_buffer.HasWrites(file_id))
+    co_await adapter.write_buffer.Flush(file_id);
+  const Result<> result = co_await task;
   if (!result) request.ReplyError(result.error(), kind);
 }
 
 }  // namespace detail
 
 // The libfuse callback for `Task<Result<>> Handler(Request&, arguments...)`. The handler either replies or
-// returns an error. A `const char*` argument is valid only until the handler first suspends.
+// returns an error. A `const char*` argument is valid only in a handler that is not itself a coroutine.
 template <auto Handler, RequestKind Kind, typename... Arguments>
 void DispatchRequest(fuse_req_t handle, Arguments... arguments) {
   Adapter& adapter = *static_cast<Adapter*>(fuse_req_userdata(handle));

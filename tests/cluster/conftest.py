@@ -31,8 +31,8 @@ def check_logs(cluster):
 def start_cluster(work_directory):
     """Returns a function that starts a cluster, which is stopped and checked for crashes after the test."""
     with ExitStack() as stack:
-        def start(set_count=1, mount_count=2, name="cluster"):
-            cluster = Cluster(work_directory / name, set_count, mount_count)
+        def start(set_count=1, mount_count=2, name="cluster", mount_options="rw"):
+            cluster = Cluster(work_directory / name, set_count, mount_count, mount_options)
             stack.callback(check_logs, cluster)
             return stack.enter_context(cluster)
 

@@ -77,7 +77,9 @@ def kill_processes(process_ids: list[int]) -> None:
 class Cluster:
     """A context manager around `mendfs cluster up` and `down`. It does not delete the directory."""
 
-    def __init__(self, directory: Path, set_count: int = 1, mount_count: int = 1) -> None:
+    def __init__(self, directory: Path, set_count: int = 1, mount_count: int = 1,
+                 mount_options: str = "rw") -> None:
+        self.mount_options = mount_options
         self.directory = directory
         self.set_count = set_count
         self.server_count = 3 * set_count
@@ -96,7 +98,8 @@ class Cluster:
         self.stop()
 
     def start(self) -> None:
-        run_mendfs("cluster", "up", self.directory, "--sets", self.set_count, "--mounts", len(self.mounts))
+        run_mendfs("cluster", "up", self.directory, "--sets", self.set_count, "--mounts", len(self.mounts),
+                   "-o", self.mount_options)
 
     def stop(self) -> None:
         run_mendfs("cluster", "down", self.directory)

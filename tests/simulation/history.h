@@ -53,7 +53,7 @@ struct Operation {
   RenameMode mode = RenameMode::kReplace;
   FileId file_id = 0;   // A result of kLookUpEntry.
   uint64_t offset = 0;  // The size for kTruncate. A result of kAppend.
-  uint32_t length = 0;  // The shard count for kMakeDirectory.
+  uint32_t length = 0;  // The shard count for kMakeDirectory. The piece size for a buffered kWrite.
   uint32_t permissions = 0;
   std::string bytes;  // A result of kRead.
 

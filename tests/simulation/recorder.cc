@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "client/operations.h"
+#include "client/write_buffer.h"
 
 namespace mendfs {
 namespace {
@@ -74,6 +75,19 @@ Task<Result<>> ExecuteByName(Session& session, uint32_t user_id, Operation& oper
   }
 }
 
+// The pieces are added without a suspension, so they join into one atomic write.
+Task<Result<>> ExecuteBufferedWrite(Session& session, const Operation& operation) {
+  WriteBuffer buffer(session);
+  const auto writer = std::make_shared<BufferedWriter>(operation.file_id);
+  const std::string_view bytes = operation.bytes;
+  for (size_t offset = 0; offset < bytes.size(); offset += operation.length) {
+    CO_RETURN_IF_ERROR(
+        buffer.AddWrite(writer, {}, operation.offset + offset, bytes.substr(offset, operation.length), {}));
+  }
+  co_await buffer.Flush(operation.file_id);
+  co_return writer->result;
+}
+
 Task<Result<>> ExecuteByFileId(Session& session, Operation& operation) {
   const Credentials root;
   const FileId file_id = operation.file_id;
@@ -96,6 +110,7 @@ Task<Result<>> ExecuteByFileId(Session& session, Operation& operation) {
       co_return {};
     }
     default: {
+      if (operation.length > 0) co_return co_await ExecuteBufferedWrite(session, operation);
       const auto offset = operation.type == kWrite ? std::optional(operation.offset) : std::nullopt;
       co_return StoreValue(co_await Write(session, root, file_id, offset, Buffer::Copy(operation.bytes)),
                            operation.offset);

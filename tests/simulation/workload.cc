@@ -183,6 +183,8 @@ void Workload::DrawFileArguments(Operation& operation) {
   if (operation.type == kWrite || operation.type == kAppend) {
     operation.bytes = DrawBytes(options_.max_write_bytes);
   }
+  if (operation.type == kWrite && random_.DrawChance(0.2))
+    operation.length = 1 + (operation.bytes.size() / 3);
   if (operation.type == kPunchHole) operation.length = random_.DrawBetween(1, options_.max_write_bytes);
   if (operation.type == kRead) {
     operation.length = random_.DrawChance(0.7) ? kMaxAtomicBytes : options_.max_write_bytes;

@@ -1,0 +1,82 @@
+#include "client/write_buffer.h"
+
+#include "base/test_hooks.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxBufferedBytes = size_t{64} << 20U;
+// Added to the size of each write, which bounds their number and the time that a flush takes.
+constexpr size_t kWriteOverheadBytes = size_t{16} << 10U;
+// A write waits this long for others to join it.
+constexpr Duration kMaxDelay = 100ms;
+
+}  // namespace
+
+Result<> WriteBuffer::AddWrite(const std::shared_ptr<BufferedWriter>& writer, const Credentials& credentials,
+                               uint64_t offset, std::string_view bytes, const LockFence& fence) {
+  RETURN_IF_ERROR(writer->result);
+  std::shared_ptr<File>& file = files_[writer->file_id];
+  const bool is_new = file == nullptr;
+  if (is_new) file = std::make_shared<File>(session_.scheduler);
+  const auto can_join = [&](const PendingWrite& last) {
+    return !last.is_sealed && last.writer == writer && last.user_id == credentials.user_id &&
+           last.offset + last.bytes.size() == offset && last.bytes.size() + bytes.size() <= kMaxAtomicBytes;
+  };
+  if (!is_new && can_join(file->writes.back())) {
+    CountBranch("buffered writes joined");
+  } else {
+    if (!is_new) SealLastWrite(*file);
+    file->writes.push_back(
+        {writer, credentials.user_id, fence, offset, {}, session_.scheduler.GetTime() + kMaxDelay});
+    buffered_bytes_ += kWriteOverheadBytes;
+  }
+  file->writes.back().bytes.append(bytes);
+  buffered_bytes_ += bytes.size();
+  if (file->writes.back().bytes.size() == kMaxAtomicBytes) SealLastWrite(*file);
+  if (is_new) tasks_.Spawn(ApplyWrites(writer->file_id, file));
+  return {};
+}
+
+Task<> WriteBuffer::WaitForSpace() {
+  while (buffered_bytes_ > kMaxBufferedBytes) co_await write_finished_.Wait();
+}
+
+void WriteBuffer::SealLastWrite(File& file) {
+  file.writes.back().is_sealed = true;
+  file.sealed.NotifyAll();
+}
+
+Task<> WriteBuffer::Flush(FileId file_id) {
+  if (!HasWrites(file_id)) co_return;
+  const std::shared_ptr<File> file = files_.at(file_id);
+  SealLastWrite(*file);
+  const uint64_t target_count = file->finished_count + file->writes.size();
+  while (file->finished_count < target_count) co_await write_finished_.Wait();
+}
+
+Task<> WriteBuffer::FlushAll() {
+  while (!files_.empty()) co_await write_finished_.Wait();
+}
+
+Task<> WriteBuffer::ApplyWrites(FileId file_id, std::shared_ptr<File> file) {
+  while (!file->writes.empty()) {
+    PendingWrite& write = file->writes.front();
+    if (!write.is_sealed) co_await file->sealed.Wait(write.deadline);
+    write.is_sealed = true;
+    const size_t size = write.bytes.size();
+    if (write.writer->result) {
+      const Result<uint64_t> result =
+          co_await Write(session_, {.user_id = write.user_id}, file_id, write.offset,
+                         Buffer::Adopt(std::move(write.bytes)), write.fence);
+      if (!result) write.writer->result = tl::unexpected(result.error());
+    }
+    buffered_bytes_ -= size + kWriteOverheadBytes;
+    file->writes.pop_front();
+    ++file->finished_count;
+    write_finished_.NotifyAll();
+  }
+  files_.erase(file_id);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,68 @@
+// Write-behind: joins consecutive writes, and applies the writes of each file in order in the background.
+// The other operations do not see buffered writes, so their callers must call Flush first.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "client/operations.h"
+
+namespace mendfs {
+
+// One open file description.
+struct BufferedWriter {
+  FileId file_id = 0;
+  // The first failure. It is permanent, and the later writes of this writer are discarded.
+  Result<> result;
+};
+
+class WriteBuffer {
+ public:
+  explicit WriteBuffer(Session& session) : session_(session), write_finished_(session.scheduler) {}
+
+  // Copies `bytes` at once. The caller should then await WaitForSpace. Fails with an earlier write's error.
+  // REQUIRES: at most kMaxAtomicBytes, and a Flush between writes under different locks.
+  Result<> AddWrite(const std::shared_ptr<BufferedWriter>& writer, const Credentials& credentials,
+                    uint64_t offset, std::string_view bytes, const LockFence& fence);
+  Task<> WaitForSpace();
+
+  bool IsEmpty() const { return files_.empty(); }
+  bool HasWrites(FileId file_id) const { return files_.contains(file_id); }
+  // Returns when every write to the file that was added before the call is durable or has failed.
+  Task<> Flush(FileId file_id);
+  Task<> FlushAll();
+
+ private:
+  struct PendingWrite {
+    std::shared_ptr<BufferedWriter> writer;
+    uint32_t user_id = 0;
+    LockFence fence;
+    uint64_t offset = 0;
+    std::string bytes;
+    TimePoint deadline;
+    bool is_sealed = false;  // Takes no more bytes.
+  };
+
+  struct File {
+    explicit File(Scheduler& scheduler) : sealed(scheduler) {}
+
+    std::deque<PendingWrite> writes;  // The first one may be in flight.
+    uint64_t finished_count = 0;
+    Signal sealed;
+  };
+
+  static void SealLastWrite(File& file);
+  Task<> ApplyWrites(FileId file_id, std::shared_ptr<File> file);
+
+  Session& session_;
+  absl::flat_hash_map<FileId, std::shared_ptr<File>> files_;
+  size_t buffered_bytes_ = 0;
+  Signal write_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace mendfs
