@@ -84,7 +84,7 @@ def measure_until_failure(system: System, workloads: list[Workload], settings: S
 
 
 def run_comparison(arguments: argparse.Namespace, workloads: list[Workload], directory: Path) -> Results:
-    settings = Settings(arguments.tools, arguments.duration, arguments.max_mib * MIB)
+    settings = Settings(arguments.tools.resolve(), arguments.duration, arguments.max_mib * MIB)
     results: Results = {workload.name: {name: [] for name in arguments.systems} for workload in workloads}
     for run_index in range(arguments.runs):
         for system_name in arguments.systems:

@@ -83,7 +83,7 @@ class System(ABC):
 class Mendfs(System):
     def __init__(self, directory: Path, executable: Path, *up_options: str) -> None:
         super().__init__(directory)
-        self.executable = executable
+        self.executable = executable.resolve()
         self.up_options = up_options
 
     def start(self) -> None:
