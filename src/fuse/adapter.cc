@@ -1,6 +1,6 @@
 #include "fuse/adapter.h"
 
-#include "fuse/conversions.h"
+#include <fuse_lowlevel.h>
 
 namespace mendfs::fuse {
 
@@ -11,8 +11,12 @@ Adapter::Adapter(Scheduler& scheduler, Session& session)
              [this](FileId file_id) {
                // A negative offset leaves the pages alone, so the kernel takes no lock that a request may
                // hold.
-               return kernel == nullptr ||
-                      fuse_lowlevel_notify_inval_inode(kernel, ConvertToNodeId(file_id), -1, 0) == 0;
+               bool is_invalidated = true;
+               for (const NodeId node_id : nodes.GetNodeIds(file_id)) {
+                 if (kernel != nullptr && fuse_lowlevel_notify_inval_inode(kernel, node_id, -1, 0) != 0)
+                   is_invalidated = false;
+               }
+               return is_invalidated;
              }),
       requests(scheduler) {}
 

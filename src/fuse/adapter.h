@@ -13,6 +13,7 @@
 #include "client/operations.h"
 #include "client/session.h"
 #include "client/write_buffer.h"
+#include "fuse/node_table.h"
 
 struct fuse_session;
 
@@ -67,6 +68,7 @@ struct Adapter {
   // programs write in small pieces and check close. See journal/render-night.md.
   bool buffers_writes = false;
   WriteBuffer write_buffer{session};
+  NodeTable nodes;
   HandleTable<OpenFile> open_files;
   HandleTable<OpenDirectory> open_directories;
   // Set once the kernel's INIT request has been answered.

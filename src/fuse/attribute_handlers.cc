@@ -19,7 +19,7 @@ Result<> ReplyAttributes(const Request& request, const Result<Attributes>& attri
 }
 
 Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo /*info*/) {
-  const FileId file_id = ConvertToFileId(node_id);
+  const FileId file_id = request.GetFileId(node_id);
   if (request.created_file && request.created_file->file_id == file_id)
     co_return ReplyAttributes(request, *request.created_file);
   auto leased = request.adapter.leases.ExportAttributes(file_id);
@@ -35,14 +35,14 @@ Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat s
                              FileInfo info) {
   // The kernel passes a file handle only for ftruncate, and has checked that it is open for writing.
   co_return ReplyAttributes(
-      request, co_await SetAttributes(request.session, request.credentials, ConvertToFileId(node_id),
+      request, co_await SetAttributes(request.session, request.credentials, request.GetFileId(node_id),
                                       ConvertToChanges(status, field_mask), info.has_value(),
                                       MakeLockFence(request, node_id, info)));
 }
 
 Task<Result<>> HandleReadlink(Request& request, fuse_ino_t node_id) {
   CO_ASSIGN_OR_RETURN(const std::string target,
-                      co_await ReadSymlink(request.session, ConvertToFileId(node_id)));
+                      co_await ReadSymlink(request.session, request.GetFileId(node_id)));
   fuse_reply_readlink(request.handle, target.c_str());
   co_return {};
 }

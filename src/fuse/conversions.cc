@@ -41,7 +41,7 @@ struct stat ConvertToStat(const Attributes& attributes) {
 }
 
 fuse_entry_param ConvertToEntry(const Attributes& attributes) {
-  return {.ino = ConvertToNodeId(attributes.file_id), .attr = ConvertToStat(attributes)};
+  return {.ino = attributes.file_id, .attr = ConvertToStat(attributes)};
 }
 
 AttributeChanges ConvertToChanges(const struct stat& status, unsigned field_mask) {

@@ -9,10 +9,6 @@
 
 namespace mendfs::fuse {
 
-// The node id is the file id, except that FUSE fixes the node id of the root.
-inline FileId ConvertToFileId(fuse_ino_t node_id) { return node_id == FUSE_ROOT_ID ? kRootId : node_id; }
-inline fuse_ino_t ConvertToNodeId(FileId file_id) { return file_id == kRootId ? FUSE_ROOT_ID : file_id; }
-
 struct stat ConvertToStat(const Attributes& attributes);
 // The timeouts are zero, so the kernel caches neither the name nor the attributes.
 inline double ConvertToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }

@@ -87,7 +87,7 @@ Task<> AddAttributes(Session& session, ListedEntry& entry) {
 Task<> AddAllAttributes(Adapter& adapter, std::vector<ListedEntry>& entries) {
   TaskGroup reads(adapter.scheduler);
   for (ListedEntry& entry : entries) {
-    if (entry.name == "." || entry.name == "..") continue;
+    if (S_ISDIR(entry.parameters.attr.st_mode)) continue;  // Only a lookup assigns its node id.
     co_await reads.WaitUntilBelow(kMaxConcurrentAttributeReads);
     reads.Spawn(AddAttributes(adapter.session, entry));
   }
@@ -100,7 +100,7 @@ Task<Result<>> HandleReaddir(Request& request, fuse_ino_t node_id, size_t capaci
                              FileInfo info) {
   const EntryEncoder encode_entry = IncludesAttributes ? fuse_add_direntry_plus : EncodePlainEntry;
   OpenDirectory& directory = request.adapter.open_directories.Get(info->fh);
-  CO_RETURN_IF_ERROR(co_await SeekListing(request.session, ConvertToFileId(node_id), directory, offset));
+  CO_RETURN_IF_ERROR(co_await SeekListing(request.session, request.GetFileId(node_id), directory, offset));
   std::vector<ListedEntry> entries = SelectEntries(request, directory, offset, capacity, encode_entry);
   if (IncludesAttributes) co_await AddAllAttributes(request.adapter, entries);
 
@@ -115,7 +115,7 @@ Task<Result<>> HandleReaddir(Request& request, fuse_ino_t node_id, size_t capaci
 }
 
 Task<Result<>> HandleOpendir(Request& request, fuse_ino_t node_id, FileInfo info) {
-  const FileId directory_id = ConvertToFileId(node_id);
+  const FileId directory_id = request.GetFileId(node_id);
   CO_RETURN_IF_ERROR(co_await CheckAccess(request.session, request.credentials, directory_id, R_OK));
   info->fh = request.adapter.open_directories.Add({.keep_open = request.session.KeepOpen(directory_id)});
   if (fuse_reply_open(request.handle, &*info) != 0) request.adapter.open_directories.Remove(info->fh);

@@ -28,14 +28,14 @@ Result<> ReplyBytes(const Request& request, std::string_view bytes, size_t capac
 Task<Result<>> HandleGetxattr(Request& request, fuse_ino_t node_id, std::string name, size_t capacity) {
   CO_ASSIGN_OR_RETURN(const std::string value,
                       co_await GetExtendedAttribute(request.session, request.credentials,
-                                                    ConvertToFileId(node_id), std::move(name)));
+                                                    request.GetFileId(node_id), std::move(name)));
   co_return ReplyBytes(request, value, capacity);
 }
 
 Task<Result<>> HandleListxattr(Request& request, fuse_ino_t node_id, size_t capacity) {
   CO_ASSIGN_OR_RETURN(
       const std::vector<std::string> names,
-      co_await ListExtendedAttributes(request.session, request.credentials, ConvertToFileId(node_id)));
+      co_await ListExtendedAttributes(request.session, request.credentials, request.GetFileId(node_id)));
   std::string list;
   for (const std::string& name : names) list.append(name).push_back('\0');
   co_return ReplyBytes(request, list, capacity);
@@ -44,7 +44,7 @@ Task<Result<>> HandleListxattr(Request& request, fuse_ino_t node_id, size_t capa
 Task<Result<>> SetAndReply(Request& request, fuse_ino_t node_id, std::string name,
                            std::optional<std::string> value, ExistenceCondition condition) {
   co_return request.ReplyEmpty(co_await SetExtendedAttribute(request.session, request.credentials,
-                                                             ConvertToFileId(node_id), std::move(name),
+                                                             request.GetFileId(node_id), std::move(name),
                                                              std::move(value), condition));
 }
 

@@ -71,7 +71,7 @@ void ReplyOpenFile(const Request& request, FileId file_id, bool needs_flush, con
 }
 
 Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
-  const FileId file_id = ConvertToFileId(node_id);
+  const FileId file_id = request.GetFileId(node_id);
   // The kernel has checked the permissions, against current attributes.
   if (HasFlag(*info, O_TRUNC)) CO_RETURN_IF_ERROR(co_await OpenExistingFile(request, file_id, *info));
   ReplyOpenFile(request, file_id, /*needs_flush=*/true,
@@ -89,7 +89,7 @@ void DispatchOpen(fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* info) {
 
 Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
                             FileInfo info) {
-  const Location location{ConvertToFileId(parent), std::move(name)};
+  const Location location{request.GetFileId(parent), std::move(name)};
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await CreateOrOpenFile(request, location, mode, *info));
   const fuse_entry_param entry = ConvertToEntry(attributes);
   // A thread of another PID namespace has no id.
@@ -101,13 +101,13 @@ Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string nam
 }
 
 Task<Result<>> HandleRelease(Request& request, fuse_ino_t node_id, FileInfo info) {
-  co_await request.session.file_locks.CloseDescription(ConvertToFileId(node_id), info->fh);
+  co_await request.session.file_locks.CloseDescription(request.GetFileId(node_id), info->fh);
   request.adapter.open_files.Remove(info->fh);
   co_return request.ReplyEmpty({});
 }
 
 Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset, FileInfo info) {
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(request.session, ConvertToFileId(node_id), offset,
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(request.session, request.GetFileId(node_id), offset,
                                                         length, MakeLockFence(request, node_id, info)));
   const std::string_view view = bytes.GetView();
   fuse_reply_buf(request.handle, view.data(), view.size());
@@ -117,8 +117,8 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
 Task<Result<>> WriteAndReply(Request& request, fuse_ino_t node_id, FileInfo info,
                              std::optional<uint64_t> offset, Buffer bytes) {
   const size_t length = bytes.GetSize();
-  co_await request.adapter.write_buffer.Flush(ConvertToFileId(node_id));
-  CO_RETURN_IF_ERROR(co_await Write(request.session, request.credentials, ConvertToFileId(node_id), offset,
+  co_await request.adapter.write_buffer.Flush(request.GetFileId(node_id));
+  CO_RETURN_IF_ERROR(co_await Write(request.session, request.credentials, request.GetFileId(node_id), offset,
                                     std::move(bytes), MakeLockFence(request, node_id, info)));
   fuse_reply_write(request.handle, length);
   co_return {};
@@ -155,7 +155,7 @@ Task<Result<>> HandleFsync(Request& request, fuse_ino_t /*node_id*/, int /*is_da
 Task<Result<>> HandleCopyFileRange(Request& request, fuse_ino_t source_node_id, off_t source_offset,
                                    FileInfo source_info, fuse_ino_t node_id, off_t offset, FileInfo info,
                                    size_t length, int /*flags*/) {
-  CO_ASSIGN_OR_RETURN(Buffer bytes, co_await Read(request.session, ConvertToFileId(source_node_id),
+  CO_ASSIGN_OR_RETURN(Buffer bytes, co_await Read(request.session, request.GetFileId(source_node_id),
                                                   source_offset, std::min<size_t>(length, kMaxAtomicBytes),
                                                   MakeLockFence(request, source_node_id, source_info)));
   if (bytes.GetSize() > 0) co_return co_await WriteAndReply(request, node_id, info, offset, std::move(bytes));

@@ -9,7 +9,7 @@ namespace mendfs::fuse {
 namespace {
 
 LockCaller MakeCaller(fuse_ino_t node_id, const fuse_file_info& info) {
-  return {.file_id = ConvertToFileId(node_id), .description_id = info.fh, .owner_id = info.lock_owner};
+  return {.file_id = node_id, .description_id = info.fh, .owner_id = info.lock_owner};
 }
 
 LockMode SelectMode(bool is_shared, bool is_exclusive) {

@@ -11,11 +11,22 @@
 namespace mendfs::fuse {
 namespace {
 
-Result<> ReplyEntry(const Request& request, const Result<Attributes>& attributes) {
-  return attributes.map([&request](const Attributes& value) {
-    const fuse_entry_param entry = ConvertToEntry(value);
-    fuse_reply_entry(request.handle, &entry);
-  });
+// Every reply that gives the kernel a directory node must come from here.
+void ReplyEntry(const Request& request, const NodeLocation& location, fuse_entry_param entry) {
+  NodeTable& nodes = request.adapter.nodes;
+  if (S_ISDIR(entry.attr.st_mode)) entry.ino = nodes.AddDirectoryReference(location, entry.attr.st_ino);
+  if (fuse_reply_entry(request.handle, &entry) != 0) nodes.DropReferences(entry.ino, 1);
+}
+
+Result<> ReplyNewEntry(const Request& request, const NodeLocation& location,
+                       const Result<Attributes>& attributes) {
+  return attributes.map(
+      [&](const Attributes& value) { ReplyEntry(request, location, ConvertToEntry(value)); });
+}
+
+void HandleForget(fuse_req_t handle, fuse_ino_t node_id, uint64_t reference_count) {
+  static_cast<Adapter*>(fuse_req_userdata(handle))->nodes.DropReferences(node_id, reference_count);
+  fuse_reply_none(handle);
 }
 
 Task<Result<Attributes>> LookUpAfterWrites(Request& request, const Location& location) {
@@ -30,7 +41,7 @@ Task<Result<Attributes>> LookUpAfterWrites(Request& request, const Location& loc
 
 Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string name) {
   // The kernel looks a name up before it creates it, and does not say so.
-  const Location location{ConvertToFileId(parent), std::move(name)};
+  const Location location{request.GetFileId(parent), std::move(name)};
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await LookUpAfterWrites(request, location));
   LeaseExport& leases = request.adapter.leases;
   const auto leased = leases.ExportAttributes(attributes.file_id);
@@ -38,13 +49,14 @@ Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string nam
   if (leased) entry.attr_timeout = ConvertToSeconds(leased->timeout);
   if (S_ISDIR(attributes.mode))
     entry.entry_timeout = ConvertToSeconds(leases.ExportDirectoryEntry(location, attributes.file_id));
-  fuse_reply_entry(request.handle, &entry);
+  ReplyEntry(request, {parent, location.name}, entry);
   co_return {};
 }
 
 Task<Result<>> CreateAndReply(Request& request, fuse_ino_t parent, std::string name, NewFile file) {
-  const Location location{ConvertToFileId(parent), std::move(name)};
-  co_return ReplyEntry(request, co_await Create(request.session, request.credentials, location, file));
+  const Location location{request.GetFileId(parent), std::move(name)};
+  co_return ReplyNewEntry(request, {parent, location.name},
+                          co_await Create(request.session, request.credentials, location, file));
 }
 
 Task<Result<>> HandleMknod(Request& request, fuse_ino_t parent, const char* name, mode_t mode, dev_t device) {
@@ -60,9 +72,10 @@ Task<Result<>> HandleSymlink(Request& request, fuse_ino_t parent, const char* na
 }
 
 Task<Result<>> HandleLink(Request& request, fuse_ino_t node_id, fuse_ino_t parent, std::string name) {
-  const Location location{ConvertToFileId(parent), std::move(name)};
-  co_return ReplyEntry(request, co_await CreateHardLink(request.session, request.credentials,
-                                                        ConvertToFileId(node_id), location));
+  const Location location{request.GetFileId(parent), std::move(name)};
+  co_return ReplyNewEntry(
+      request, {parent, location.name},
+      co_await CreateHardLink(request.session, request.credentials, request.GetFileId(node_id), location));
 }
 
 void DispatchSymlink(fuse_req_t handle, const char* target, fuse_ino_t parent, const char* name) {
@@ -71,18 +84,20 @@ void DispatchSymlink(fuse_req_t handle, const char* target, fuse_ino_t parent, c
 
 template <auto Remove>
 Task<Result<>> HandleRemove(Request& request, fuse_ino_t parent, std::string name) {
-  const Location location{ConvertToFileId(parent), std::move(name)};
+  const Location location{request.GetFileId(parent), std::move(name)};
   co_return request.ReplyEmpty(co_await Remove(request.session, request.credentials, location));
 }
 
 Task<Result<>> HandleRename(Request& request, fuse_ino_t source_parent, std::string source_name,
                             fuse_ino_t destination_parent, std::string destination_name, unsigned flags) {
   if (flags != 0 && flags != RENAME_NOREPLACE) co_return MakeError(EINVAL);
-  const Location source{ConvertToFileId(source_parent), std::move(source_name)};
-  const Location destination{ConvertToFileId(destination_parent), std::move(destination_name)};
+  const Location source{request.GetFileId(source_parent), std::move(source_name)};
+  const Location destination{request.GetFileId(destination_parent), std::move(destination_name)};
   const RenameMode mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
-  co_return request.ReplyEmpty(
-      co_await Rename(request.session, request.credentials, source, destination, mode));
+  const Result<> result = co_await Rename(request.session, request.credentials, source, destination, mode);
+  if (result)
+    request.adapter.nodes.MoveNode({source_parent, source.name}, {destination_parent, destination.name});
+  co_return request.ReplyEmpty(result);
 }
 
 }  // namespace
@@ -90,6 +105,7 @@ Task<Result<>> HandleRename(Request& request, fuse_ino_t source_parent, std::str
 void AddNameHandlers(fuse_lowlevel_ops& operations) {
   // A lookup may be the first step of a create, which must fail with EROFS if there is no quorum.
   operations.lookup = DispatchRequest<HandleLookup, RequestKind::kChange>;
+  operations.forget = HandleForget;
   operations.mknod = DispatchRequest<HandleMknod, RequestKind::kChange>;
   operations.mkdir = DispatchRequest<HandleMkdir, RequestKind::kChange>;
   operations.symlink = DispatchSymlink;

@@ -30,6 +30,7 @@ class Request {
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
 
+  FileId GetFileId(fuse_ino_t node_id) const { return adapter.nodes.GetFileId(node_id); }
   void ReplyError(const Error& error, RequestKind kind) const;
   // Passes on an error. Otherwise replies with success and no data.
   Result<> ReplyEmpty(const Result<>& result) const;
@@ -66,7 +67,7 @@ Task<> ServeRequest(Adapter& adapter, fuse_req_t handle, RequestKind kind, fuse_
                     Arguments... arguments) {
   Request request(adapter, handle);
   Task<Result<>> task = Handler(request, node_id, CopyArgument(arguments)...);
-  const FileId file_id = ConvertToFileId(node_id);
+  const FileId file_id = request.GetFileId(node_id);
   if (kind != RequestKind::kWrite && adapter.write_buffer.HasWrites(file_id))
     co_await adapter.write_buffer.Flush(file_id);
   const Result<> result = co_await task;

@@ -18,7 +18,7 @@ Task<Result<>> HandleFallocate(Request& request, fuse_ino_t node_id, unsigned mo
   const AllocateOptions options{.keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0,
                                 .makes_hole = (mode & kHoleModes) != 0};
   co_return request.ReplyEmpty(co_await Allocate(request.session, request.credentials,
-                                                 ConvertToFileId(node_id), offset, length, options,
+                                                 request.GetFileId(node_id), offset, length, options,
                                                  MakeLockFence(request, node_id, info)));
 }
 
@@ -27,7 +27,7 @@ Task<Result<>> HandleLseek(Request& request, fuse_ino_t node_id, off_t offset, i
                            FileInfo /*info*/) {
   const SeekTarget target = whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
   CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
-                      co_await Seek(request.session, ConvertToFileId(node_id), offset, target));
+                      co_await Seek(request.session, request.GetFileId(node_id), offset, target));
   fuse_reply_lseek(request.handle, static_cast<off_t>(found_offset));
   co_return {};
 }

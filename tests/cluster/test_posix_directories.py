@@ -87,6 +87,33 @@ def test_inode_number_survives_rename_and_link(directories):
     assert (first / "link").stat().st_nlink == 1
 
 
+def test_directory_moved_by_another_mount_is_not_stale(directories):
+    first, second = directories
+    (first / "old/shot/layer").mkdir(parents=True)
+    (first / "new").mkdir()
+    descriptor = os.open(second / "old/shot/layer", os.O_RDONLY)
+    try:
+        (first / "old/shot").rename(first / "new/shot")
+        (second / "new/shot/layer").rename(second / "old/layer")
+        (first / "old/layer").rename(first / "new/layer")
+        (second / "new/layer").rename(second / "old/layer")
+        (second / "old/layer/frame").touch()
+        assert os.listdir(descriptor) == ["frame"]
+        assert os.fstat(descriptor).st_ino == (second / "old/layer").stat().st_ino
+    finally:
+        os.close(descriptor)
+
+
+def test_working_directory_follows_a_move_by_its_own_mount(directories, monkeypatch):
+    first = directories[0]
+    (first / "old/shot/layer").mkdir(parents=True)
+    (first / "new").mkdir()
+    monkeypatch.chdir(first / "old/shot/layer")
+    (first / "old/shot").rename(first / "new/shot")
+    assert (first / "new/shot/layer").is_dir()
+    assert os.getcwd() == str(first / "new/shot/layer")
+
+
 def test_removed_directory_gives_enoent(directories):
     first, second = directories
     (first / "directory").mkdir()

@@ -1,0 +1,53 @@
+# The black-box promise check
+
+The simulator leaves out the kernel, FUSE, TCP and RocksDB. This check was written from the documents alone, and sees only
+system calls. Two of its three findings are in the kernel's path, where the simulator cannot look.
+
+## The checker
+
+| Option | Result |
+|---|---|
+| A general search for a linearization | Not built. 20 clients on one name and dozens of EIO results that stay pending make a failing history exponential, and the answer would be "gave up". |
+| Shape the workload so that each object has a polynomial test | Chosen. Registers with unique values (zones), two-state names (earliest deadline first), logs (monotonic length) and listings (lifetimes). |
+
+The first two algorithms agree with an exhaustive search on 5,000 random histories each. A rename writes two registers that
+share its deadline, which checks the single commit point without a model of the whole tree.
+
+Clients agree on directories and on change windows through the wall clock, so they need no coordination on several machines.
+A client works relative to a descriptor of the tree: after a mount is detached, a path would give a false ENOENT.
+
+A wrong guess: the first run showed 676 stale permissions. The probe had changed its user but kept group 0, so the group's bit
+applied, not the others'.
+
+## Finding 1: ESTALE by name after another mount moved a directory
+
+16 of 395,418 calls, renames and stats, in a run of 180 s. It is also deterministic: mount B looks at `p/d`, mount A moves it
+to `q/d`, and `rename("q/d", "p/e")` on B fails with ESTALE on every attempt. The daemon never returns that error. A directory
+has one dentry, so the kernel must move the old one, and only *tries* the rename mutex and the old parent's lock. A
+rename holds the first itself, and any create holds the second.
+
+| Option | Result |
+|---|---|
+| Invalidate the old entry before the reply | Not built: that needs the old parent's lock, which the caller may hold, and cannot drop a busy dentry. |
+| Change the node's generation | Not built: the kernel marks the old inode bad, which breaks working directories. |
+| A node id for each parent under which the kernel knows the directory | Chosen (`fuse/node_table`). No ESTALE by name in any later run. |
+
+The price is a table of the directories in the kernel's cache, and that `..` of an old descriptor no longer follows a move by
+another mount. Before, it followed only once something had looked up the new path.
+
+## Finding 2: an outage deleted open files
+
+After 13 s without a quorum, reads of replaced files gave ESTALE although no client had been frozen. Clients could not renew
+the orphans, and the surviving server's 10 s had run out when the quorum returned. The lifetime now restarts after a server
+has lacked a quorum or has been frozen, as the timeout of file locks already did.
+
+## Finding 3: identical renames both succeed
+
+Three mounts created one temporary name exclusively and renamed it to one final name. 225 creates succeeded, and 290 renames.
+The daemons' debug logs show exactly 225 successful RENAME requests. In the other 65, the file moved between the kernel's two
+lookups, both returned the same inode, and the kernel answered by itself. No data is affected.
+
+A lookup does not say that it belongs to a rename. A node id for each name of a file would avoid it, but would split the
+kernel's inode, and with it mappings and hard links. Reading the caller's system call from `/proc` needs privileges and the
+caller's PID namespace. Neither was built; the limit is documented. The checker lets a rename be void only if it overlaps
+an identical one, and the workload also races renames of one source to different destinations, where it is strict.
