@@ -76,7 +76,7 @@ def move_to_small_file_system(scenario: Scenario, server_index: int, size: int) 
 
 
 def run_scenario(scenario: Scenario) -> None:
-    # A server reserves 512 MiB of it.
+    # A store that was created on a large disk reserves 512 MiB of it.
     capacity_bytes = (512 + scenario.choose_amount(192, 1024)) * MIB
     cluster = scenario.start_cluster()
     unlimited_config = cluster.config.read_text()

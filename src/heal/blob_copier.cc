@@ -77,6 +77,7 @@ Task<> BlobCopier::CopyInBackground(const Key& key, Version referrer, std::vecto
 
 Task<ReadBlobsRequest::Reply> BlobCopier::HandleRepairRead(const ReadBlobsRequest& request) {
   std::vector<std::string> blob_keys;
+  blob_keys.reserve(request.ranges.size());
   for (const BlobRange& range : request.ranges) blob_keys.push_back(MakeBlobKey(request.key, range.blob));
   co_return co_await context_.replica.store.ReadBlobsForRepair(std::move(blob_keys));
 }
@@ -100,6 +101,8 @@ Task<Result<>> BlobCopier::CopyRange(const Key& key, Version referrer, std::span
   const BlobFetchOptions options{.is_repair = true, .excluded_replica = replica.identity.GetReplicaIndex()};
   CO_ASSIGN_OR_RETURN(std::vector<Buffer> blobs,
                       co_await FetchWholeBlobs(context_.GetPeers(), key, blob_ids, options));
+  // The other ranges in flight can exceed the reserve of a small disk.
+  if (replica.store.GetSpaceLevel() == SpaceLevel::kExhausted) co_return MakeError(ENOSPC);
   const KeyState& state = replica.records.LoadState(key);
   if (state.traits.is_tombstone) co_return {};
   // The file has changed meanwhile, so the blobs may have become garbage.

@@ -20,17 +20,16 @@ def test_scenario(name):
 
 def test_files_with_one_copy_are_repaired_first(cluster):
     """Server 2 has no space for the new files, and server 1 loses its disk and has space for a third."""
-    mebibyte, exhausted_bytes = 1 << 20, 256 << 20
+    mebibyte = 1 << 20
     content = os.urandom(mebibyte // 4)
     for index in range(1500):
         (cluster.mounts[0] / f"old{index}").write_bytes(content)
     cluster.wait_for_heal()
-    cluster.set_store_option("capacity_bytes", exhausted_bytes)
+    cluster.set_store_option("capacity_bytes", 128 * mebibyte)
     with cluster.kill_temporarily(2):
         for index in range(20):
             (cluster.mounts[0] / f"new{index}").write_bytes(content)
     wait_until(lambda: cluster.get_heal_status()["servers"][2]["pending_files"] == 20, "the records")
-    cluster.set_store_option("capacity_bytes", exhausted_bytes + 128 * mebibyte)
     with cluster.kill_temporarily(1):
         cluster.control_server("wipe", 1)
 

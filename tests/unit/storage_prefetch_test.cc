@@ -1,0 +1,62 @@
+// The store's batch reads for repair.
+#include <gtest/gtest.h>
+
+#include "storage_fixture.h"
+
+namespace mendfs {
+namespace {
+
+class StoragePrefetchTest : public ::testing::Test, public SimulatedStore {
+ public:
+  using SimulatedStore::Run;
+
+  void SetUp() override { ASSERT_EQ(Reopen(), 0); }
+
+  // Writes enough for a checkpoint, which moves the earlier rows to the index.
+  void FlushRows() {
+    for (int index = 0; index < 200; ++index) {
+      store->PutBlob("filler", Buffer::Copy(MakeBytes(index, 8000)));
+      Sync();
+    }
+    Sleep(5s);
+  }
+};
+
+TEST_F(StoragePrefetchTest, PrefetchedRowsNeverHideLaterChanges) {
+  for (const char* key : {"erased", "kept", "replaced"}) store->Insert(Table::kRecords, key, "old");
+  FlushRows();
+  const PrefetchHandle handle =
+      Run(store->Prefetch({Table::kRecords}, {"added", "erased", "kept", "replaced"}));
+  ASSERT_NE(handle, nullptr);
+  store->Insert(Table::kRecords, "added", "new");
+  store->Erase(Table::kRecords, "erased");
+  store->Replace(Table::kRecords, "replaced", "new");
+  for (int flush_count = 0; flush_count < 2; ++flush_count, FlushRows()) {
+    EXPECT_EQ(store->Get(Table::kRecords, "added"), "new");
+    EXPECT_EQ(store->Get(Table::kRecords, "erased"), std::nullopt);
+    EXPECT_EQ(store->Get(Table::kRecords, "kept"), "old");
+    EXPECT_EQ(store->Get(Table::kRecords, "replaced"), "new");
+  }
+}
+
+TEST_F(StoragePrefetchTest, RepairReadsReturnOnlyVerifiedBlobs) {
+  const std::string large = MakeBytes(1, 100'000);
+  store->PutBlob("damaged", Buffer::Copy(large + "marker"));
+  store->PutBlob("large", Buffer::Copy(large));
+  store->PutBlob("small", Buffer::Copy("bytes"));
+  Sync();
+  for (auto& [number, segment] : disk.GetImage().segments) {
+    if (const size_t offset = segment.bytes.find("marker"); offset != std::string::npos)
+      segment.bytes[offset] ^= 1;
+  }
+  store->PutBlob("unwritten", Buffer::Copy("fresh"));
+  std::vector<std::string> contents;
+  for (const auto& blob :
+       Run(store->ReadBlobsForRepair({"absent", "damaged", "large", "small", "unwritten"})))
+    contents.emplace_back(blob ? blob->GetView() : "none");
+  EXPECT_EQ(contents, (std::vector<std::string>{"none", "none", large, "bytes", "fresh"}));
+  EXPECT_EQ(lost_blobs, std::vector<std::string>{"damaged"});
+}
+
+}  // namespace
+}  // namespace mendfs
