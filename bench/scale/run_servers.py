@@ -31,7 +31,7 @@ class Server:
     def start_process(self) -> None:
         with (self.arguments.output / f"server-{self.index}.log").open("ab") as log:
             self.process = subprocess.Popen([self.arguments.binary, "server", *self.selection], stderr=log)
-        (self.arguments.directory / f"{self.index}.pid").write_text(str(self.process.pid))
+        (self.arguments.directory / f"{self.index}.pid").write_text(f"{self.process.pid}\n")
 
     def restart_if_due(self) -> None:
         if self.process.poll() is None:

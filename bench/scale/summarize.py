@@ -84,8 +84,8 @@ def main() -> None:
     print_record(totals)
     start = round(min(report["start_unix_seconds"] for report in reports))
     for begin, end in arguments.window:
-        row = {"window": [begin, end], **summarize_clients(reports, start + begin, start + end),
-               **summarize_servers(samples_by_host, start + begin, start + end)}
+        row: Record = {"window": [begin, end], **summarize_clients(reports, start + begin, start + end),
+                       **summarize_servers(samples_by_host, start + begin, start + end)}
         print_record({**row, "publishes_per_server_core": row["publishes_per_second"] / row["server_cores"]})
     sys.exit(1 if totals["error_count"] > 0 else 0)
 

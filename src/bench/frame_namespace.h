@@ -18,6 +18,7 @@ class FrameNamespace {
   static Result<FrameNamespace> Create(const Client& client, const PublishBenchmarkOptions& options);
 
   const std::string& GetRootPath() const { return root_path_; }
+  size_t GetSetCount() const { return cluster_map_.set_addresses.size(); }
 
   // Returns the path of `stem` in a directory. With options.set_index, a suffix makes it hash to that set.
   std::string MakePath(size_t directory_index, std::string_view stem) const;

@@ -18,6 +18,8 @@ constexpr size_t kRetainedFrameCount = 8;
 constexpr uint64_t kMaxSampleFrames = 2000;
 constexpr uint64_t kMaxSampleBytes = 512U << 20U;
 constexpr Duration kDelayAfterError = 10ms;
+// Random lookups then reach 98% of the servers.
+constexpr size_t kWarmUpLookupsPerSet = 6;
 
 std::discrete_distribution<size_t> MakeZipfDistribution(size_t count) {
   return {count, 0.5, count + 0.5, [](double rank) { return 1 / rank; }};
@@ -35,7 +37,15 @@ Worker::Worker(Workload& workload, const Client& verifier)
   random_generator_.seed(seed);
 }
 
-Task<> Worker::WarmUp(const Client& client) const { co_await client.Stat(workload_.names.GetRootPath()); }
+Task<> Worker::WarmUp(const Client& client) {
+  co_await client.Stat(workload_.names.GetRootPath());
+  for (size_t index = 0; index < kWarmUpLookupsPerSet * workload_.names.GetSetCount(); ++index) {
+    if (std::chrono::system_clock::now().time_since_epoch() + 1s > Seconds(options_.start_unix_seconds))
+      break;
+    const size_t directory_index = random_generator_() % options_.directory_count;
+    co_await client.Stat(workload_.names.MakePath(directory_index, std::to_string(random_generator_())));
+  }
+}
 
 template <typename T>
 Task<Result<T>> Worker::MeasureCall(std::string_view call_name, const std::string& path,

@@ -31,8 +31,8 @@ class Worker {
   // `verifier` must be a session that does not publish.
   Worker(Workload& workload, const Client& verifier);
 
-  // Opens the connections of `client`, so that the measurement includes no handshake.
-  Task<> WarmUp(const Client& client) const;
+  // Opens connections of `client`: to the root's set, and to the others while --start-at leaves time.
+  Task<> WarmUp(const Client& client);
   // Publishes one frame after another until the run ends.
   Task<> RunPublisher(const Client& client);
   // Verifies frames of the sample until none is left.
