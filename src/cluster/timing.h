@@ -10,7 +10,7 @@ struct Timing {
   Duration quorum_timeout = 5s;
   // An operation fails after this long in total, whatever delays it.
   Duration operation_timeout = 20s;
-  // A read also asks the third replica after this long.
+  // A read also asks the third replica after this long, or later if the whole set is slow.
   Duration hedge_delay = 10ms;
   // A small accept goes to the third replica after this long, together with the others of that interval.
   Duration third_replica_delay = 2ms;

@@ -60,7 +60,7 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
   const Timing& timing = set_.GetTiming();
   TimePoint now = scheduler_.GetTime();
   const TimePoint deadline = now + timing.round_timeout;
-  const Duration hedge_delay = plan.hedge_delay.value_or(timing.hedge_delay);
+  const Duration hedge_delay = plan.hedge_delay.value_or(set_.GetHedgeDelay());
   TimePoint hedge_time = now + hedge_delay;
   size_t sent_count = 0;
   while (!is_sufficient()) {
@@ -74,7 +74,7 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
     }
     if (pending_count == 0 || now >= deadline) co_return false;
     const TimePoint wake_time =
-        std::min(now + timing.hedge_delay, sent_count < plan.total_count ? hedge_time : kNoDeadline);
+        std::min(now + set_.GetHedgeDelay(), sent_count < plan.total_count ? hedge_time : kNoDeadline);
     if (!co_await replica_finished_.Wait(wake_time)) {
       // Two answers were not sufficient. A retry makes progress without the silent third replica.
       if (!ProbePendingReplicas() && CountAnswers() >= kQuorumSize) co_return is_sufficient();
@@ -86,7 +86,7 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
 
 Task<Status> CallBase::AskReplica(size_t replica_index, TimePoint deadline, bool needs_responsive) {
   const Duration probe_interval =
-      needs_responsive ? set_.GetTiming().hedge_delay : set_.GetTiming().round_timeout / 8;
+      needs_responsive ? set_.GetHedgeDelay() : set_.GetTiming().round_timeout / 8;
   required_epoch_.reset();
   Send(replica_index);
   while (statuses_[replica_index] == Status::kPending) {

@@ -17,7 +17,7 @@ struct GatherPlan {
   ReplicaOrder order{0, 1, 2};
   size_t initial_count = kQuorumSize;   // The leading replicas of `order` that are asked at once.
   size_t total_count = kReplicaCount;   // The others up to this count follow a failure or the hedge delay.
-  std::optional<Duration> hedge_delay;  // Overrides Timing::hedge_delay.
+  std::optional<Duration> hedge_delay;  // Overrides ReplicaSet::GetHedgeDelay.
 };
 
 class CallBase {

@@ -9,6 +9,7 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20U;
+constexpr int kAveragedReplyCount = 4;
 
 }  // namespace
 
@@ -39,7 +40,7 @@ void Channel::SendDeferredRequests() {
 }
 
 bool Channel::SendNow(const Fragments& request) {
-  if (GetSilence() > set_.GetTiming().hedge_delay) Probe();
+  if (GetSilence() > set_.GetHedgeDelay()) Probe();
   return GetSilence() < set_.GetTiming().round_timeout / 2 && HasQueueSpace() && Transmit(request);
 }
 
@@ -60,14 +61,14 @@ bool Channel::Transmit(const Fragments& request) {
 void Channel::Probe() {
   const Timing& timing = set_.GetTiming();
   if (GetSilence() > 2 * timing.round_timeout) HandleClose({ETIMEDOUT, "the server does not answer"});
-  const bool is_suspect = failure_time_ || GetSilence() >= timing.hedge_delay;
+  const bool is_suspect = failure_time_ || GetSilence() >= set_.GetHedgeDelay();
   if (is_suspect && scheduler_.GetTime() >= next_ping_time_) SendPing();
 }
 
 void Channel::SendPing() {
   if (is_ping_outstanding_) return;
   is_ping_outstanding_ = Transmit(EncodeRequest(kPingId, PingRequest{}));
-  next_ping_time_ = scheduler_.GetTime() + set_.GetTiming().hedge_delay;
+  next_ping_time_ = scheduler_.GetTime() + set_.GetHedgeDelay();
 }
 
 void Channel::SetAddress(const std::string& address) {
@@ -76,9 +77,7 @@ void Channel::SetAddress(const std::string& address) {
   HandleClose({ECONNRESET, "the server was replaced"});
 }
 
-bool Channel::IsResponsive() const {
-  return !failure_time_ && GetSilence() < 3 * set_.GetTiming().hedge_delay;
-}
+bool Channel::IsResponsive() const { return !failure_time_ && GetSilence() < 3 * set_.GetHedgeDelay(); }
 
 std::optional<TimePoint> Channel::GetFailureTime() const {
   if (!failure_time_ && GetSilence() >= set_.GetTiming().round_timeout / 2) return silence_start_;
@@ -113,6 +112,10 @@ void Channel::HandleMessage(Buffer message) {
     HandleClose({EBADMSG, "the server sent a malformed reply"});
     return;
   }
+  // The bound keeps one stall, such as a pause of this process, from dominating the average.
+  const Duration silence = std::min(GetSilence(), 2 * set_.GetHedgeDelay());
+  average_silence_ += (silence - average_silence_) / kAveragedReplyCount;
+  set_.UpdateHedgeDelay();
   silence_start_ = scheduler_.GetTime();
   connect_backoff_ = Duration::zero();
   is_full_ = header->is_full;

@@ -33,6 +33,8 @@ class Channel final : public ConnectionHandler {
   bool IsResponsive() const;
   // Since when the replica has been unreachable or not voting, if it is.
   std::optional<TimePoint> GetFailureTime() const;
+  // How long a due reply has recently taken, counted from the previous message.
+  Duration GetAverageSilence() const { return average_silence_; }
   bool HasQueueSpace() const;
   bool IsFull() const { return is_full_; }
   bool IsCatchingUp() const { return is_catching_up_; }
@@ -61,6 +63,7 @@ class Channel final : public ConnectionHandler {
   bool is_full_ = false;
   bool is_catching_up_ = false;
   TimePoint silence_start_;
+  Duration average_silence_{};
   TimePoint next_ping_time_ = TimePoint::min();
   TimePoint next_connect_time_ = TimePoint::min();
   Duration connect_backoff_{};

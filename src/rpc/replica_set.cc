@@ -10,6 +10,7 @@ namespace mendfs {
 ReplicaSet::ReplicaSet(ClusterClient& cluster, size_t set_index)
     : cluster_(cluster),
       set_index_(set_index),
+      hedge_delay_(cluster.timing.hedge_delay),
       channels_{Channel(*this, 0, cluster.map.set_addresses[set_index][0]),
                 Channel(*this, 1, cluster.map.set_addresses[set_index][1]),
                 Channel(*this, 2, cluster.map.set_addresses[set_index][2])} {}
@@ -113,6 +114,14 @@ Task<> ReplicaSet::ReleaseLease(size_t replica_index, Key key) {
     co_await cluster_.scheduler.SleepUntil(time);
   }
   channels_[replica_index].SendOneWay(ReleaseLeasesRequest{{std::move(key)}});
+}
+
+// The median ignores one slow replica, which is the case that hedging exists for.
+void ReplicaSet::UpdateHedgeDelay() {
+  std::array<Duration, kReplicaCount> silences;
+  std::ranges::transform(channels_, silences.begin(), &Channel::GetAverageSilence);
+  std::ranges::sort(silences);
+  hedge_delay_ = std::max(GetTiming().hedge_delay, std::min(3 * silences[1], GetTiming().round_timeout / 16));
 }
 
 void ReplicaSet::HandleDisconnect(size_t replica_index) {

@@ -24,6 +24,9 @@ class ReplicaSet {
 
   ClusterClient& GetCluster() const { return cluster_; }
   const Timing& GetTiming() const;
+  // After this long, a silent replica is pinged and another one is asked. It grows with the latency of the
+  // set, because hedges and pings feed congestion. See journal/scale.md.
+  Duration GetHedgeDelay() const { return hedge_delay_; }
   Channel& GetChannel(size_t replica_index) { return channels_[replica_index]; }
   Epoch GetEpoch() const { return epoch_; }
   void ObserveEpoch(Epoch epoch) { epoch_ = std::max(epoch_, epoch); }
@@ -50,12 +53,14 @@ class ReplicaSet {
 
   void HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
   Task<> ReleaseLease(size_t replica_index, Key key);
+  void UpdateHedgeDelay();
   void HandleDisconnect(size_t replica_index);
   // When the second replica began to fail, or kNoDeadline.
   TimePoint GetQuorumLossTime() const;
 
   ClusterClient& cluster_;
   size_t set_index_;
+  Duration hedge_delay_;
   Epoch epoch_ = 0;
   Membership membership_;
   RequestId last_request_id_ = kPingId;
