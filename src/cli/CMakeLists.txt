@@ -10,4 +10,5 @@ target_link_libraries(mendfs PRIVATE mendfs_admin mendfs_bench mendfs_config men
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   find_package(mimalloc REQUIRED)
   target_link_libraries(mendfs PRIVATE mimalloc)
+  target_compile_definitions(mendfs PRIVATE MENDFS_USES_MIMALLOC)
 endif()

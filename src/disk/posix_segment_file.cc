@@ -13,6 +13,8 @@ namespace {
 
 // The file is allocated in this many steps, so that a small store takes little space.
 constexpr uint64_t kAllocationStepCount = 32;
+// A write of this size allocates its own blocks, which costs less than a separate call.
+constexpr size_t kMinLargeWriteBytes = size_t{512} << 10U;
 // The first write to an allocated block changes the extent tree, which the sync then has to write too. While
 // writes are small, each such write also zeroes the blocks of the next ones. See journal/storage-log-io.md.
 constexpr uint64_t kMaxSmallWriteBytes = uint64_t{16} << 10U;
@@ -28,8 +30,8 @@ class PosixSegmentFile final : public SegmentFile {
 
   Result<> Write(uint64_t offset, std::string_view bytes) override {
     const uint64_t end = offset + bytes.size();
-
-    if (end > allocated_end_ && end < size_) RETURN_IF_ERROR(AllocateAhead(offset, end));
+    const bool allocates_ahead = bytes.size() < kMinLargeWriteBytes && end > allocated_end_ && end < size_;
+    if (allocates_ahead) RETURN_IF_ERROR(AllocateAhead(offset, end));
     const uint64_t zero_bytes = GetZeroFillBytes(offset, end);
     RecordWrite(bytes.size(), end + zero_bytes);
     return file_.Write(offset, bytes, {zeros.data(), zero_bytes});

@@ -1,6 +1,7 @@
 // Raw memory for the disk format: fixed-size structures, checksums and block-aligned buffers.
 #pragma once
 
+#include <sys/mman.h>
 #include <xxhash.h>
 
 #include <cstdlib>
@@ -43,14 +44,20 @@ class AlignedBuffer {
   // Returns `size` uninitialized bytes and invalidates the previous ones. REQUIRES: whole blocks.
   std::span<char> Allocate(size_t size) {
     if (size > capacity_) {
-      bytes_.reset(static_cast<char*>(std::aligned_alloc(kBlockBytes, size)));
+      const size_t alignment = size >= kHugePageBytes / 4 ? kHugePageBytes : kBlockBytes;
+      capacity_ = (size + alignment - 1) / alignment * alignment;
+      bytes_.reset(static_cast<char*>(std::aligned_alloc(alignment, capacity_)));
       MENDFS_CHECK(bytes_);
-      capacity_ = size;
+      if (alignment == kHugePageBytes) madvise(bytes_.get(), capacity_, MADV_HUGEPAGE);
     }
     return {bytes_.get(), size};
   }
 
  private:
+  // Direct I/O pins and maps each page, so huge pages save CPU and disk requests. See
+  // journal/large-frames.md.
+  static constexpr size_t kHugePageBytes = size_t{2} << 20U;
+
   struct Deleter {
     void operator()(char* bytes) const { std::free(bytes); }
   };

@@ -82,9 +82,10 @@ class LogStore final : public Store {
       if (location.size == 0) co_return MakeError(ENOENT);
       if (offset >= location.size || length == 0) co_return Buffer();
       if (const Buffer* bytes = core_.log.FindUnwrittenBlob(location)) co_return bytes->Slice(offset, length);
-      auto read = [&volume = *volume_, key, location, offset,
-                   size = std::min(length, location.size - offset)] {
-        return ReadBlobRange(volume, key, location, offset, size);
+      auto read = [&volume = *volume_, key, location, offset, size = std::min(length, location.size - offset),
+                   is_first_read = offset == 0 && length >= location.size && RecordWholeRead(location)] {
+        return is_first_read ? ReadBlobOnce(volume, key, location)
+                             : ReadBlobRange(volume, key, location, offset, size);
       };
       Result<Buffer> bytes = co_await volume_->RunJob(WorkQueue::kForeground, std::move(read));
       if (bytes || !IsDamage(bytes.error())) co_return bytes;
@@ -138,6 +139,13 @@ class LogStore final : public Store {
   }
 
  private:
+  // Returns true if the blob has not been read recently. Only a repeated read is worth filling the page
+  // cache.
+  bool RecordWholeRead(const BlobLocation& location) {
+    const uint64_t hash = ComputeChecksum(AsBytes(location), 0);
+    return std::exchange(recent_read_hashes_[hash % recent_read_hashes_.size()], hash) != hash;
+  }
+
   Task<> ReadInOneJob(std::span<const std::string> keys, std::span<std::optional<Buffer>> output) {
     std::vector<StoredBlob> blobs;
     for (const std::string& key : keys) {
@@ -173,6 +181,7 @@ class LogStore final : public Store {
 
   std::unique_ptr<Volume> volume_;
   StoreCore core_;
+  std::array<uint64_t, 4096> recent_read_hashes_{};
   SpaceMonitor space_{core_};
   Checkpointer checkpointer_{core_, space_};
   Compactor compactor_{core_, space_};
