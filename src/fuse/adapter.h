@@ -15,6 +15,7 @@
 #include "client/write_buffer.h"
 #include "fuse/node_table.h"
 
+struct fuse_buf;
 struct fuse_session;
 
 namespace mendfs::fuse {
@@ -58,7 +59,8 @@ struct Adapter {
 
   Scheduler& scheduler;
   Session& session;
-  fuse_session* kernel = nullptr;  // Null unless mounted.
+  fuse_session* kernel = nullptr;      // Null unless mounted.
+  fuse_buf* request_buffer = nullptr;  // Holds the request that is being dispatched.
   LeaseExport leases;
   // By thread id. The kernel checks the mode of a file that it has just created, within the same system call,
   // so the thread's next request is answered from here if it asks for those attributes.

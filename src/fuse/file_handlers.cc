@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <string>
 #include <utility>
 
@@ -124,6 +125,12 @@ Task<Result<>> WriteAndReply(Request& request, fuse_ino_t node_id, FileInfo info
   co_return {};
 }
 
+// A large write keeps the memory of its request, and libfuse allocates anew for the next one.
+Buffer TakeRequestBytes(Adapter& adapter, std::string_view bytes) {
+  if (bytes.size() < kMaxAtomicBytes / 2) return Buffer::Copy(bytes);
+  return {std::shared_ptr<void>(std::exchange(adapter.request_buffer->mem, nullptr), std::free), bytes};
+}
+
 Task<Result<>> ReplyBufferedWrite(Request& request, Result<> result, size_t length) {
   CO_RETURN_IF_ERROR(result);
   co_await request.adapter.write_buffer.WaitForSpace();
@@ -144,7 +151,7 @@ Task<Result<>> HandleWrite(Request& request, fuse_ino_t node_id, const char* byt
   // For an append, `offset` is the size that the kernel saw last. A mapped page is written where it belongs.
   const bool is_append = HasFlag(*info, O_APPEND) && info->writepage == 0;
   return WriteAndReply(request, node_id, info, is_append ? std::nullopt : std::optional<uint64_t>(offset),
-                       Buffer::Copy({bytes, length}));
+                       TakeRequestBytes(request.adapter, {bytes, length}));
 }
 
 Task<Result<>> HandleFsync(Request& request, fuse_ino_t /*node_id*/, int /*is_data_only*/, FileInfo info) {

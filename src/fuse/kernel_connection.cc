@@ -81,6 +81,7 @@ Result<std::unique_ptr<KernelConnection>> KernelConnection::Mount(Adapter& adapt
   MENDFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   MENDFS_CHECK(fuse_session_custom_io(session, &GetDeviceIo(), descriptor) == 0);
   adapter.kernel = session;
+  adapter.request_buffer = &connection->buffer_;
   return connection;
 }
 
