@@ -127,6 +127,7 @@ Task<Result<Attributes>> PublishFile(Session& session, const Credentials& creden
 struct DirectoryCursor {
   uint32_t shard_index = 0;
   std::string next_name;
+  bool is_large = false;  // A shard has not fit in its first page.
 };
 
 // Returns the next entries, without "." and "..", and advances `cursor`. An empty result ends the listing.

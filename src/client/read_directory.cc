@@ -73,21 +73,21 @@ Task<Result<>> ResolveCandidate(Session& session, const Key& key, SnapshotPointe
 
 Task<Result<std::vector<DirectoryEntry>>> ReadPage(Session& session, FileId directory_id,
                                                    DirectoryCursor& cursor) {
-  const bool is_within_shard = !cursor.next_name.empty();
-  std::vector<ShardPage> pages(is_within_shard ? 1 : GetShardCount(directory_id) - cursor.shard_index);
+  std::vector<ShardPage> pages(cursor.is_large ? 1 : GetShardCount(directory_id) - cursor.shard_index);
   TaskGroup steps(session.scheduler);
   for (uint32_t index = 0; index < pages.size(); ++index) {
     steps.Spawn(ScanShard(session, MakeGuardKey(directory_id, cursor.shard_index + index), cursor.next_name,
-                          is_within_shard ? kMaxBatchCount : kFirstPageRowCount, pages[index]));
+                          cursor.is_large ? kMaxBatchCount : kFirstPageRowCount, pages[index]));
   }
   CO_RETURN_IF_ERROR(co_await steps.Join());
 
-  DirectoryCursor next_cursor{cursor.shard_index};
+  DirectoryCursor next_cursor{.shard_index = cursor.shard_index, .is_large = cursor.is_large};
   std::vector<std::pair<Key, SnapshotPointer>> candidates;
   for (ShardPage& page : pages) {
     std::ranges::move(page.candidates, std::back_inserter(candidates));
     if (page.next_key) {
       next_cursor.next_name = GetName(*page.next_key);
+      next_cursor.is_large = true;
       break;
     }
     ++next_cursor.shard_index;

@@ -3,6 +3,9 @@
 
 #include <sys/mman.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Redirects XXH3 to the widest vector instructions. The results are equal.
+#endif
 
 #include <cstdlib>
 #include <cstring>

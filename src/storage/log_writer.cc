@@ -14,6 +14,7 @@ constexpr uint64_t kLargeBatchBytes = uint64_t{4} << 20U;
 constexpr uint64_t kMaxSubmittedBatchBytes = uint64_t{128} << 10U;
 // Recovery cannot tell rot in the last batch from a torn write, so an idle log ends with an empty batch.
 constexpr Duration kTailSealDelay = 100ms;
+constexpr Duration kIdleBufferLifetime = 2s;
 constexpr size_t kMaxReservedRecordBytes = size_t{256} << 10U;
 
 }  // namespace
@@ -88,11 +89,12 @@ Task<> LogWriter::SealBatches() {
     if (ShouldSeal()) {
       co_await scheduler_.Yield();
       SealBatch();
-    } else if (is_tail_sealed_ || !sealed_.empty()) {
+    } else if (!sealed_.empty() || (is_tail_sealed_ && free_buffers_.empty())) {
       co_await seal_needed_.Wait();
+    } else if (is_tail_sealed_) {
+      if (!co_await seal_needed_.Wait(scheduler_.GetTime() + kIdleBufferLifetime)) free_buffers_.clear();
     } else if (!co_await seal_needed_.Wait(scheduler_.GetTime() + kTailSealDelay)) {
       QueueOpenBatch();
-      free_buffers_.clear();
     }
   }
 }
