@@ -2,6 +2,7 @@
 
 import json
 import math
+import posixpath
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -18,6 +19,8 @@ RECOVERY_SECONDS = 2
 OPEN_FILE_TIMEOUT_SECONDS = 7
 FREEZE_TIMEOUT_SECONDS = 30
 LATENCY_LIMIT_SECONDS = 0.2
+# The documented delay of a change to a directory whose name some kernel has cached.
+CACHED_NAME_DELAY_SECONDS = 0.35
 # The documented "about 6 s", with a margin of a quarter.
 REFUSAL_LIMIT_SECONDS = 7.5
 
@@ -108,8 +111,23 @@ def check_outages(calls: list[Call], faults: list[Fault], asserts_latency: bool,
     verdict.figures["max_refusal_ms"] = round(1000 * longest_wait)
 
 
+def can_wait_for_cached_name(call: Call, directory_changes: list[Call]) -> bool:
+    """Whether the call overlaps a directory's rename or removal, and needs a kernel lock that it holds."""
+    def shares_lock(change: Call) -> bool:
+        if change.operation == "rmdir":
+            paths = [call.path, call.arguments.get("destination", "")]
+            return any(posixpath.dirname(path) == posixpath.dirname(change.path) for path in paths)
+        return call.operation == "rename" or call.path.startswith(("moved/", "modes/"))
+
+    return any(change.start < call.end and call.start < change.end and shares_lock(change)
+               for change in directory_changes)
+
+
 def check_latencies(calls: list[Call], faults: list[Fault], asserts_latency: bool, verdict: Verdict) -> None:
     healthy_calls, degraded_calls = [], []
+    slow_directory_changes = [
+        call for call in calls if LATENCY_LIMIT_SECONDS < call.end - call.start < math.inf
+        and (call.operation == "rmdir" or call.operation == "rename" and call.path in MOVED_PATHS)]
     for call in calls:
         kinds = {fault.kind for fault in faults if fault.overlaps(call.start, call.end)}
         if not kinds and call.client != READ_BACK_CLIENT:
@@ -117,7 +135,9 @@ def check_latencies(calls: list[Call], faults: list[Fault], asserts_latency: boo
         elif kinds == {"server"}:
             degraded_calls.append(call)
             if asserts_latency:
-                verdict.require(call.end - call.start <= LATENCY_LIMIT_SECONDS, "latency",
-                                "the call took over 200 ms during a server's failure or repair", call)
+                excess = call.end - call.start - LATENCY_LIMIT_SECONDS
+                verdict.require(excess <= 0 or excess <= CACHED_NAME_DELAY_SECONDS
+                                and can_wait_for_cached_name(call, slow_directory_changes),
+                                "latency", "over 200 ms during a server's failure or repair", call)
     verdict.figures["healthy"] = summarize_latencies(healthy_calls)
     verdict.figures["server_fault_or_repair"] = summarize_latencies(degraded_calls)

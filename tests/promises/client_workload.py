@@ -44,7 +44,7 @@ class Workload:
             self._publish_hot_frame: 10, self._publish_own_frame: 6, self._publish_shared_name: 4,
             self._read_hot_frame: 12, self._read_listed_frame: 3, self._read_held_frame: 2,
             self._unlink_own_frame: 2, self._list_shot: 1, self._use_cells: 12, self._use_log: 8,
-            self._toggle_name: 6, self._use_idle_file: 10, self._use_idle_name: 6,
+            self._toggle_name: 6, self._use_idle_file: 10, self._use_idle_name: 6, self._use_idle_toggle: 6,
             self._use_moved_directory: 10, self._use_mode_directory: 10}
 
     def run_step(self) -> None:
@@ -183,12 +183,25 @@ class Workload:
             self._change_cells(self._idle_files[index])
         for _ in range(2):
             self._mount.read_cells(self._idle_files[index])
+        self._mount.get_size(self._idle_files[index].path)
 
     def _use_idle_name(self) -> None:
         index = self._random.choice(INDEXES)
         if is_change_window(index) and self._random.random() < 0.3:
             self._publish_frame(f"idle/{index}.exr")
         self._observe_name(f"idle/{index}.exr")
+
+    def _use_idle_toggle(self) -> None:
+        index = self._random.choice(INDEXES)
+        path = f"idle/{index}{TOGGLE_SUFFIX}"
+        if is_change_window(index) and self._random.random() < 0.3:
+            try:
+                self._mount.unlink_file(path)
+            except FileNotFoundError:
+                self._mount.create_frame(path, self._create_token(), 200, 1)
+        for _ in range(3):
+            with suppress(FileNotFoundError):
+                self._mount.get_size(path)
 
     def _use_moved_directory(self) -> None:
         index = self._random.choice(INDEXES)

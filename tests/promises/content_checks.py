@@ -4,7 +4,7 @@ import itertools
 
 from call_log import Call
 from payload import HOLE
-from recorded_mount import CELL_COUNT
+from recorded_mount import CELL_COUNT, get_cell_size
 from register_check import Register, check_registers
 from verdict import Verdict, group_by
 
@@ -20,7 +20,7 @@ def check_read_is_atomic(call: Call, ranges: dict[str, range], verdict: Verdict)
 
 def check_cells(calls: list[Call], verdict: Verdict) -> None:
     """Each cell is a register. A cell past the end of the file counts as a hole."""
-    cell_calls = (call for call in calls if call.operation in ("write_cells", "truncate", "read_cells"))
+    cell_calls = (call for call in calls if call.path.endswith(".cells"))
     for path, path_calls in group_by(cell_calls, lambda call: call.path).items():
         registers = [Register(f"cell {index} of {path}", "files", HOLE, "no_unwritten_zeros")
                      for index in range(CELL_COUNT)]
@@ -40,6 +40,9 @@ def check_cells(calls: list[Call], verdict: Verdict) -> None:
                 check_read_is_atomic(call, ranges, verdict)
                 for register, cell in zip(registers, itertools.chain(call.result, itertools.repeat(HOLE))):
                     register.add_read(cell, call)
+            elif call.operation == "stat" and not call.error:
+                for register in registers[call.result // get_cell_size(path):]:
+                    register.add_read(HOLE, call)
         check_registers(registers, verdict)
 
 

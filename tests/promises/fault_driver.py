@@ -13,6 +13,9 @@ from pathlib import Path
 from availability_checks import Fault
 from local_cluster import Cluster, kill_processes
 
+# Longer than the quorum timeout, so that calls are refused, and than the lifetime of an orphan.
+OUTAGE_SECONDS = 13
+
 
 def get_recorder_id(mount_index: int) -> str:
     return f"mount{mount_index}"
@@ -109,7 +112,7 @@ class FaultDriver:
         servers, freezes = self._choose_servers(2), self._random.random() < 0.5
         with self._log_fault("quorum", f"stop servers {servers}, freezes={freezes}"):
             with self._stop_servers(servers, freezes), self._log_fault("outage", "no set has a quorum"):
-                time.sleep(self._long_fault_seconds)
+                time.sleep(OUTAGE_SECONDS)
 
     def _kill_mount(self) -> None:
         index = self._random.randrange(len(self._cluster.mounts))

@@ -109,6 +109,8 @@ RECORD_CASES = {
                                                              read_cells(start, HOLE, HOLE)], 1, 3),
     "zeros of an old truncate": ("no_unwritten_zeros", lambda start: [
         make_call(start, "truncate", CELLS, count=1), write_cells(2, "a"), read_cells(4, "a@0", HOLE)], 3, 1),
+    "old file size": ("no_unwritten_zeros", lambda size: [write_cells(1, "a"),
+                                                          make_call(2, "stat", CELLS, size)], 1400, 700),
     "torn read": ("atomic_writes", lambda cell: [write_cells(1, "a", duration=9), read_cells(3, "a@0", cell),
                                                  write_cells(2, "b", duration=9)], "a@1", "b@1"),
     "reordered appends": ("appends", lambda tokens: append_twice() + [read_log(3, *tokens)], "ab", "ba"),
@@ -164,6 +166,15 @@ def test_only_the_right_fault_excuses_a_result(promise, call_options, excusing_f
     call = make_call(20, "append", LOG, token="a", **call_options)
     assert find_violations([call], [excusing_fault]) == set()
     assert find_violations([call], [other_fault]) == {promise}
+
+
+def test_only_the_rename_of_a_directory_gets_the_delay_of_a_cached_name():
+    def check_rename(duration, *other_calls):
+        rename = make_call(1, "rename", "moved/0.a", duration=duration, destination="moved/0.b")
+        return find_violations([rename, *other_calls], [Fault("server", 0, 9)])
+
+    assert check_rename(0.5) == set()
+    assert check_rename(0.6) == check_rename(0.5, write_cells(1, "a", duration=0.3)) == {"latency"}
 
 
 def test_empty_record_fails():
