@@ -1,0 +1,116 @@
+// The rounds that leases, prefetching and readahead save, counted in simulated time, and their coherence.
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "client/operations.h"
+#include "support/simulated_cluster.h"
+
+namespace mendfs {
+namespace {
+
+// The simulated network takes between half of its delay and all of it.
+constexpr Duration kDelay = 1ms;
+constexpr Duration kRoundTrip = kDelay * 3 / 2;
+
+class ClientCachingTest : public testing::Test {
+ protected:
+  void RunScenario(Task<Result<>> scenario) {
+    const auto run = [&]() -> Task<> {
+      const Result<> result = co_await scenario;
+      EXPECT_TRUE(result) << FormatError(result.error());
+    };
+    ASSERT_TRUE(simulation_.Run(run(), 1h));
+  }
+
+  Task<Result<FileId>> CreateFile(std::string name, std::string content) {
+    CO_ASSIGN_OR_RETURN(const Attributes file,
+                        co_await Create(writer_, {}, {kRootId, name}, {.mode = S_IFREG}));
+    for (size_t offset = 0; offset < content.size(); offset += kMaxAtomicBytes) {
+      const Buffer bytes = Buffer::Copy(std::string_view(content).substr(offset, kMaxAtomicBytes));
+      CO_RETURN_IF_ERROR(co_await Write(writer_, {}, file.file_id, offset, bytes));
+    }
+    co_return file.file_id;
+  }
+
+  // Lets the files become stable, and starts the count of rounds.
+  Task<> WaitUntilStable() {
+    co_await writer_.scheduler.Sleep(5s);
+    start_time_ = reader_.scheduler.GetTime();
+  }
+
+  int64_t CountRounds() const { return (reader_.scheduler.GetTime() - start_time_) / kRoundTrip; }
+
+  Simulation simulation_{1};
+  SimulatedCluster cluster_{simulation_, {.network = {.delay = kDelay}}};
+  SimulatedClient& reading_client_ = cluster_.AddClient("reader");
+  Session& reader_ = reading_client_.GetSession();
+  Session& writer_ = cluster_.AddClient("writer").GetSession();
+  TimePoint start_time_;
+};
+
+TEST_F(ClientCachingTest, AbsentNameIsLeasedUntilItIsCreated) {
+  const auto scenario = [&]() -> Task<Result<>> {
+    co_await WaitUntilStable();
+    for (int count = 0; count < 1000; ++count) {
+      EXPECT_TRUE(HasErrorCode(co_await LookUp(reader_, {}, {kRootId, "frame"}), ENOENT));
+    }
+    EXPECT_LT(CountRounds(), 30);
+    reading_client_.host.SetFrozen(true);
+    CO_RETURN_IF_ERROR(co_await CreateFile("frame", ""));
+    reading_client_.host.SetFrozen(false);
+    CO_RETURN_IF_ERROR(co_await LookUp(reader_, {}, {kRootId, "frame"}));
+    co_return {};
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(ClientCachingTest, LookupsInListingOrderShareRounds) {
+  constexpr int kFileCount = 3000;
+  const auto scenario = [&]() -> Task<Result<>> {
+    for (int index = 0; index < kFileCount; ++index)
+      CO_RETURN_IF_ERROR(co_await CreateFile(std::to_string(index), ""));
+    co_await WaitUntilStable();
+    int lookup_count = 0;
+    for (DirectoryCursor cursor; lookup_count < kFileCount;) {
+      CO_ASSIGN_OR_RETURN(const auto entries, co_await ReadDirectory(reader_, kRootId, cursor));
+      if (entries.empty()) break;
+      for (const DirectoryEntry& entry : entries) {
+        CO_ASSIGN_OR_RETURN(const Attributes file, co_await LookUp(reader_, {}, {kRootId, entry.name}));
+        EXPECT_EQ(file.file_id, entry.file_id);
+        ++lookup_count;
+      }
+    }
+    EXPECT_EQ(lookup_count, kFileCount);
+    EXPECT_LT(CountRounds(), kFileCount / 10);
+    co_return {};
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(ClientCachingTest, SmallSequentialReadsShareRoundsAndSeeOverwrites) {
+  constexpr uint32_t kPieceBytes = 1000;
+  constexpr size_t kPieceCount = 3000;
+  const auto scenario = [&]() -> Task<Result<>> {
+    std::string content;
+    for (size_t index = 0; index < kPieceCount; ++index)
+      content.append(kPieceBytes, static_cast<char>(index));
+    CO_ASSIGN_OR_RETURN(const FileId file_id, co_await CreateFile("frame", content));
+    co_await WaitUntilStable();
+    for (size_t offset = 0; offset < content.size(); offset += kPieceBytes) {
+      CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(reader_, file_id, offset, kPieceBytes));
+      EXPECT_EQ(bytes.GetView(), content.substr(offset, kPieceBytes)) << "offset " << offset;
+    }
+    EXPECT_LT(CountRounds(), kPieceCount / 50);
+    reading_client_.host.SetFrozen(true);
+    CO_RETURN_IF_ERROR(co_await Write(writer_, {}, file_id, 0, Buffer::Copy("new")));
+    reading_client_.host.SetFrozen(false);
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(reader_, file_id, 0, 3));
+    EXPECT_EQ(bytes.GetView(), "new");
+    co_return {};
+  };
+  RunScenario(scenario());
+}
+
+}  // namespace
+}  // namespace mendfs
