@@ -83,15 +83,16 @@ Task<std::optional<Key>> CopyPage(HealContext& context, Key begin, std::optional
   co_return next_key;
 }
 
+bool IsVoting(const PeerMonitor& monitor, size_t peer_index) {
+  const std::optional<PeerHeader>& header = monitor.GetHeader(peer_index);
+  return header && header->state == ReplicaState::kVoting;
+}
+
 // Returns the index of the sole survivor if this replica copies it, and otherwise once both peers vote.
 Task<std::optional<size_t>> WaitForSources(const Identity& identity, PeerMonitor& monitor) {
   const auto [next_index, previous_index] = identity.GetPeerIndexes();
-  const auto is_voting = [&](size_t index) {
-    const std::optional<PeerHeader>& header = monitor.GetHeader(index);
-    return header && header->state == ReplicaState::kVoting;
-  };
-  while (!is_voting(next_index) || !is_voting(previous_index)) {
-    if (is_voting(previous_index) && monitor.GetHeader(previous_index)->is_sole_survivor)
+  while (!IsVoting(monitor, next_index) || !IsVoting(monitor, previous_index)) {
+    if (IsVoting(monitor, previous_index) && monitor.GetHeader(previous_index)->is_sole_survivor)
       co_return previous_index;
     co_await monitor.WaitForHeader();
   }
@@ -122,16 +123,43 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
   replica.records.RaiseFloorToClock();
 }
 
+Task<> RequestBarrier(HealContext& context, size_t peer_index) {
+  const HealBarrierRequest request{HealStage::kRecords, context.replica.identity.GetReplicaIndex()};
+  while (!co_await CallReplica(context.GetPeers(), peer_index, request))
+    co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
+}
+
+// Recovery takes rot in the last batch of the log for a torn write, so this replica may have lost changes
+// that it acknowledged. Each is on one peer, and is safe once the other peer has it too. The peers are a
+// quorum meanwhile; if they are not, this replica must vote at once. See journal/protocol-review.md.
+Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor) {
+  const Timing& timing = context.replica.timing;
+  const std::array<size_t, 2> peer_indexes = context.replica.identity.GetPeerIndexes();
+  const auto is_voting = [&](size_t peer_index) { return IsVoting(monitor, peer_index); };
+  const TimePoint deadline = context.scheduler.GetTime() + timing.operation_timeout;
+  TaskScope barriers;
+  for (const size_t peer_index : peer_indexes) {
+    if (std::ranges::all_of(peer_indexes, is_voting)) barriers.Spawn(RequestBarrier(context, peer_index));
+  }
+  while (!barriers.IsEmpty() && std::ranges::all_of(peer_indexes, is_voting) &&
+         context.scheduler.GetTime() < deadline)
+    co_await context.scheduler.Sleep(timing.hedge_delay);
+}
+
 }  // namespace
 
 Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor) {
   Replica& replica = context.replica;
-  if (replica.identity.GetMetadata().is_learner) co_await CopyRegisters(context, monitor);
+  const bool is_learner = replica.identity.GetMetadata().is_learner;
+  if (is_learner) co_await CopyRegisters(context, monitor);
   // The leases that an earlier boot or incarnation granted must expire first.
   co_await context.scheduler.Sleep(replica.timing.lease_duration);
   co_await monitor.WaitForPeers(replica.identity.IsSoleSurvivor() ? 0 : 1, [](const PeerHeader& header) {
     return header.state <= ReplicaState::kVoting;
   });
+  if (!is_learner) co_await WaitUntilPeersAgree(context, monitor);
+  // The peers' clocks also cover a ceiling that was in a discarded batch.
+  if (IsEnabled(SafetyRule::kCeilingAfterRestart)) replica.records.RaiseFloorToClock();
   replica.identity.StartVoting();
   spdlog::info("voting in epoch {}", replica.identity.GetEpoch());
 }

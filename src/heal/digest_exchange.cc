@@ -32,8 +32,9 @@ Task<> DigestExchange::Run(size_t peer_index) {
   }
 }
 
-Task<bool> DigestExchange::BringPeersUpToDate() {
+Task<bool> DigestExchange::BringPeersUpToDate(std::optional<size_t> excluded_replica) {
   for (const size_t peer_index : context_.replica.identity.GetPeerIndexes()) {
+    if (peer_index == excluded_replica) continue;
     while (is_sweeping_[peer_index]) co_await sweep_finished_.Wait();
     if (!co_await RunSweep(peer_index, kNoDeadline)) co_return false;
   }

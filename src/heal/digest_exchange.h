@@ -15,7 +15,7 @@ class DigestExchange {
 
   Task<> Run(size_t peer_index);
   // See HealStage::kRecords. Returns false if a peer is unreachable or a repair failed.
-  Task<bool> BringPeersUpToDate();
+  Task<bool> BringPeersUpToDate(std::optional<size_t> excluded_replica);
 
   Task<Outcome<DigestReply>> HandleDigest(const DigestRequest& request);
 

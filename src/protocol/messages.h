@@ -271,6 +271,8 @@ enum class HealStage : uint8_t {
 struct HealBarrierRequest {
   using Reply = EmptyReply;
   HealStage stage = HealStage::kRecords;
+  // For kRecords: leaves out this replica, which does not vote yet.
+  std::optional<uint8_t> excluded_replica;
 };
 
 // Announces a replaced machine.

@@ -86,7 +86,7 @@ Task<Outcome<ListAuditsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
 
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const HealBarrierRequest& request) {
   const bool is_complete = request.stage == HealStage::kRecords
-                               ? co_await digests_.BringPeersUpToDate()
+                               ? co_await digests_.BringPeersUpToDate(request.excluded_replica)
                                : co_await blob_auditor_.CopyAllMissingBlobs();
   co_await replica_.WaitUntilDurable();
   if (!is_complete) co_return tl::unexpected(Status::kBusy);
