@@ -2,6 +2,7 @@
 // An aggregate is encoded as its fields in declaration order, so changing a field changes a format version.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <boost/pfr/core.hpp>
 #include <cereal/cereal.hpp>
@@ -125,6 +126,19 @@ void load(Decoder& decoder, cereal::SizeTag<T>& tag) {
   decoder(size);
   decoder.RequireBytes(size);
   tag.size = size;
+}
+
+// Grows with the decoded elements. cereal would allocate the claimed count first, which can take a hundred
+// times the size of the input.
+template <typename T>
+  requires(!std::is_arithmetic_v<T>)
+void load(Decoder& decoder, std::vector<T>& elements) {
+  constexpr size_t kMaxReservedCount = 1024;
+  cereal::size_type count = 0;
+  decoder(cereal::make_size_tag(count));
+  elements.clear();
+  elements.reserve(std::min<size_t>(count, kMaxReservedCount));
+  while (elements.size() < count) decoder(elements.emplace_back());
 }
 
 inline void save(Encoder& encoder, const Buffer& buffer) {

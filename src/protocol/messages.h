@@ -20,6 +20,8 @@ namespace mendfs {
 // Limits of one request or reply.
 inline constexpr size_t kMaxBatchBytes = size_t{8} << 20U;
 inline constexpr size_t kMaxBatchCount = 1024;
+// Of an encoded Value. Any reply that carries one fits in a message.
+inline constexpr size_t kMaxValueBytes = size_t{4} << 20U;
 
 enum class Status : uint8_t {
   kOk,

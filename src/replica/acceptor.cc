@@ -10,6 +10,8 @@ namespace {
 
 // Clients do not wait for the slowest replica, so only the replica itself can bound its queue.
 constexpr size_t kMaxUnsyncedBlobBytes = size_t{256} << 20U;
+// About 13 days. Bounds a jump of the clock in the upper half of its range.
+constexpr Clock kMaxLateClockStep = Clock{1} << 50U;
 
 bool IsWellFormed(const AcceptRequest& request, const Value& value) {
   const auto has_size = [](const Buffer& bytes, const BlobId& id) {
@@ -22,7 +24,9 @@ bool IsWellFormed(const AcceptRequest& request, const Value& value) {
 }  // namespace
 
 Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) const {
-  if (ballot.clock > kMaxClock) return Status::kMalformed;
+  // Every process adopts the highest clock that it sees, so one ballot near kMaxClock would stop the cluster.
+  const Clock limit = std::max(replica_.identity.GetMetadata().ceiling, kMaxClock / 2) + kMaxLateClockStep;
+  if (ballot.clock > std::min(limit, kMaxClock)) return Status::kMalformed;
   if (ballot.epoch != replica_.identity.GetEpoch()) return Status::kWrongEpoch;
   return ballot < state.promise ? Status::kPreempted : Status::kOk;
 }

@@ -17,6 +17,14 @@ bool HasValidFields(const RequestType& request) {
   return true;
 }
 
+bool HasValidFields(const AcceptRequest& request) {
+  return IsValidKey(request.key) && request.record.value.size() <= kMaxValueBytes;
+}
+
+bool HasValidFields(const FetchRequest& request) {
+  return request.keys.size() <= kMaxBatchCount && std::ranges::all_of(request.keys, IsValidKey);
+}
+
 bool HasValidFields(const ScanRequest& request) {
   return !request.guard_key || IsValidKey(*request.guard_key);
 }
