@@ -29,7 +29,7 @@ enum class Status : uint8_t {
   kWrongEpoch,   // The request and the replica are in different epochs.
   kGuardClosed,  // The directory of the entry is being removed, is removed, or is unknown to the replica.
   kNoSpace,
-  kBusy,        // Too many bytes await the disk.
+  kBusy,        // Too many requests or bytes are in flight.
   kStarting,    // The replica will vote once a peer has checked it.
   kRebuilding,  // The replica does not vote until it has copied its peers.
   kMalformed,

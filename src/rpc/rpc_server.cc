@@ -1,6 +1,33 @@
 #include "rpc/rpc_server.h"
 
+#include <algorithm>
+
 namespace mendfs {
+namespace {
+
+constexpr size_t kMaxReservedBytesPerConnection = size_t{256} << 20U;
+constexpr size_t kMaxReservedBytes = size_t{1} << 30U;
+
+// The memory that a request can hold while it waits. Requests that never wait are never refused.
+size_t EstimateRequestBytes(const Request& request, size_t message_bytes) {
+  constexpr size_t kCoroutineBytes = 4096;
+  constexpr size_t kTypicalRowBytes = 256;
+  if (std::holds_alternative<PingRequest>(request) || std::holds_alternative<UnlockRequest>(request) ||
+      std::holds_alternative<ReleaseLeasesRequest>(request) ||
+      std::holds_alternative<StatusRequest>(request)) {
+    return 0;
+  }
+  size_t reply_bytes = 0;
+  if (const auto* scan = std::get_if<ScanRequest>(&request)) {
+    reply_bytes = kTypicalRowBytes * std::min<size_t>(scan->row_limit, kMaxBatchCount);
+  } else if (const auto* read = std::get_if<ReadBlobsRequest>(&request)) {
+    for (const BlobRange& range : read->ranges)
+      reply_bytes += read->is_repair ? range.blob.size : range.length;
+  }
+  return kCoroutineBytes + message_bytes + std::min(reply_bytes, kMaxBatchBytes);
+}
+
+}  // namespace
 
 class RpcServer::Endpoint final : public ConnectionHandler {
  public:
@@ -11,11 +38,16 @@ class RpcServer::Endpoint final : public ConnectionHandler {
 
   void Send(const Fragments& message) { connection_->Send(message); }
 
+  size_t reserved_bytes = 0;
+
  private:
   void HandleMessage(Buffer message) override {
     if (Result<RequestEnvelope> envelope = DecodeRequest(message)) {
-      server_.handle_request_({id_, envelope->id, connection_->GetRemoteRole()},
-                              std::move(envelope->request));
+      const Caller caller{id_, envelope->id, connection_->GetRemoteRole(),
+                          EstimateRequestBytes(envelope->request, message.GetSize())};
+      reserved_bytes += caller.reserved_bytes;
+      server_.reserved_bytes_ += caller.reserved_bytes;
+      server_.handle_request_(caller, std::move(envelope->request));
     } else {
       const RequestId request_id = OpenMessage(message).DecodeNext<RequestId>().value_or(kUnsolicitedId);
       Send(EncodeMessage(ReplyHeader{.id = request_id, .status = Status::kMalformed}));
@@ -42,6 +74,18 @@ Result<> RpcServer::Listen(Network& network, const std::string& address) {
     endpoints_.emplace(id, std::make_unique<Endpoint>(*this, id, std::move(connection)));
   }));
   return {};
+}
+
+bool RpcServer::HasCapacity(const Caller& caller) const {
+  if (caller.reserved_bytes == 0 || reserved_bytes_ <= kMaxReservedBytesPerConnection) return true;
+  return reserved_bytes_ <= kMaxReservedBytes &&
+         endpoints_.at(caller.connection_id)->reserved_bytes <= kMaxReservedBytesPerConnection;
+}
+
+void RpcServer::FinishRequest(const Caller& caller) {
+  reserved_bytes_ -= caller.reserved_bytes;
+  if (const auto endpoint = endpoints_.find(caller.connection_id); endpoint != endpoints_.end())
+    endpoint->second->reserved_bytes -= caller.reserved_bytes;
 }
 
 void RpcServer::Send(ConnectionId connection_id, const Fragments& message) {

@@ -19,6 +19,7 @@ struct Caller {
   ConnectionId connection_id = 0;
   RequestId request_id = 0;
   Role role = Role::kClient;
+  size_t reserved_bytes = 0;  // Counted against the limits of RpcServer until the reply.
 };
 
 class RpcServer {
@@ -30,9 +31,13 @@ class RpcServer {
 
   Result<> Listen(Network& network, const std::string& address);
 
-  // Does nothing if the caller expects no reply or has disconnected.
+  // False if the requests in flight, on the caller's connection or on all, reserve too much memory.
+  bool HasCapacity(const Caller& caller) const;
+
+  // Must be called once per request. Sends nothing if the caller expects no reply or has disconnected.
   template <typename Reply>
   void SendReply(const Caller& caller, ReplyHeader header, const Outcome<Reply>& outcome) {
+    FinishRequest(caller);
     if (caller.request_id == kUnsolicitedId) return;
     header.id = caller.request_id;
     header.status = outcome ? Status::kOk : outcome.error();
@@ -44,7 +49,10 @@ class RpcServer {
  private:
   class Endpoint;
 
+  void FinishRequest(const Caller& caller);
+
   RequestHandler handle_request_;
+  size_t reserved_bytes_ = 0;
   ConnectionId last_connection_id_ = 0;
   absl::btree_map<ConnectionId, std::unique_ptr<Endpoint>> endpoints_;
   std::unique_ptr<Listener> listener_;

@@ -68,6 +68,7 @@ ReplyHeader Server::MakeReplyHeader() {
 Status Server::CheckRequest(const Caller& caller, const Request& request) const {
   if (!IsWellFormed(request)) return Status::kMalformed;
   if (NeedsAdminKey(request) && caller.role != Role::kAdmin) return Status::kForbidden;
+  if (!rpc_server_.HasCapacity(caller)) return Status::kBusy;
   if (!NeedsVotingReplica(request) || replica_.identity.IsVoting()) return Status::kOk;
   return replica_.identity.GetState() <= ReplicaState::kVoting ? Status::kStarting : Status::kRebuilding;
 }
