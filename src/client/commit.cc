@@ -21,6 +21,7 @@ class Commit {
 
   Task<Result<>> Run() {
     Receipt& receipt = change_.receipt;
+    const TimePoint start_time = session_.scheduler.GetTime();
     const Result<> result =
         co_await RetryWhile(session_.cluster, kNeedsDisplacementCheck, [this] { return Attempt(); });
     if (!result) {
@@ -28,6 +29,10 @@ class Commit {
       closed_guard_keys_.insert(closed_guard_keys_.end(), receipt.intent_keys.begin(),
                                 receipt.intent_keys.end());
       co_await WithdrawIntents(session_, closed_guard_keys_, receipt.id);
+      if (result.error().code == ECANCELED) {
+        co_await session_.scheduler.Sleep(
+            session_.fence_delay.DrawBackOff(session_.scheduler.GetTime() - start_time));
+      }
       co_return result.error().code == kIsSameFile ? Result<>() : result;
     }
     if (change_.is_directory) {

@@ -9,6 +9,7 @@ namespace mendfs {
 
 // With a fixed delay, contenders whose changes take longer than it fence each other until they time out. The
 // delay therefore doubles whenever a change of this session is fenced, and resets once that has stopped.
+// Its limit bounds the wait for a dead client. At the limit, the fenced session backs off instead.
 class FenceDelay {
  public:
   explicit FenceDelay(ClusterClient& cluster) : cluster_(cluster) {}
@@ -17,13 +18,22 @@ class FenceDelay {
     return cluster_.scheduler.GetTime() < reset_time_ ? raised_delay_ : cluster_.timing.lock_duration;
   }
 
+  // How long to pause after a fenced attempt that took `attempt_duration`, so that a contender can finish.
+  Duration DrawBackOff(Duration attempt_duration) const {
+    if (Get() < kMaxFactor * cluster_.timing.lock_duration) return {};
+    return cluster_.scheduler.DrawDuration(
+        std::min(kBackOffFactor * attempt_duration, cluster_.timing.round_timeout));
+  }
+
   void Raise() {
     raised_delay_ = std::min(2 * Get(), kMaxFactor * cluster_.timing.lock_duration);
-    reset_time_ = cluster_.scheduler.GetTime() + kMaxFactor * raised_delay_;
+    reset_time_ = cluster_.scheduler.GetTime() + kResetFactor * raised_delay_;
   }
 
  private:
-  static constexpr int kMaxFactor = 8;
+  static constexpr int kMaxFactor = 3;
+  static constexpr int kResetFactor = 20;
+  static constexpr int kBackOffFactor = 8;
 
   ClusterClient& cluster_;
   Duration raised_delay_{};
