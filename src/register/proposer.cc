@@ -169,7 +169,8 @@ Task<Result<bool>> Proposer::RunAttempt(Round& round) {
   const bool must_prepare = !round.state.ownership;
   if (must_prepare && cluster_.scheduler.GetTime() < round.state.contention_expiry) co_await LockKey(round);
   if (!round.attempt) TakeSubmissions(round);
-  const bool is_confirmed = must_prepare || round.submissions.front().is_repair;
+  const bool is_confirmed =
+      must_prepare || (!round.submissions.empty() && round.submissions.front().is_repair);
   if (is_confirmed) co_await AcquireKey(round);
   std::optional<Ownership> ownership = std::exchange(round.state.ownership, std::nullopt);
   if (!ownership) co_return false;
