@@ -24,7 +24,8 @@ Result<Membership> PlanReplacement(const HealSummary& summary, size_t server_ind
   if (const ServerBacklog& server = summary.servers[server_index]; server.IsVoting()) {
     return MakeError(EBUSY, "server {} still votes at {}; stop it first", server_index, server.address);
   }
-  member = {member.generation + 1, address};
+  // The old machine may be starting a rebuild, which takes the next generation.
+  member = {member.generation + 2, address};
   return membership;
 }
 
