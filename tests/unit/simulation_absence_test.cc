@@ -3,45 +3,20 @@
 
 #include <string>
 
-#include "simulation/final_check.h"
-#include "simulation/history_checker.h"
-#include "support/simulated_cluster.h"
+#include "unit/simulation_fixture.h"
 
 namespace mendfs {
 namespace {
 
 using enum OperationType;
 
-class SimulatedAbsenceTest : public testing::Test {
+class SimulatedAbsenceTest : public testing::Test, public DirectedRun {
  protected:
-  Task<FileId> Execute(Operation request) {
-    const Operation* operation = co_await recorder_.Execute(client_.GetSession(), std::move(request));
-    EXPECT_EQ(operation->error_code, 0) << FormatCall(*operation);
-    co_return operation->attributes.value_or(Attributes{}).file_id;
-  }
-
   Task<> PublishFrame(const std::string& name, std::string bytes) {
     const FileId file_id = co_await Execute({.type = kCreate, .location = {kRootId, "temporary"}});
     co_await Execute({.type = kWrite, .file_id = file_id, .bytes = std::move(bytes)});
     co_await Execute({.type = kRename, .location = {kRootId, "temporary"}, .destination = {kRootId, name}});
   }
-
-  Task<> RunAndCheck(Task<> scenario) {
-    co_await scenario;
-    const Result<> result = co_await RunFinalCheck(client_.GetSession(), recorder_);
-    EXPECT_TRUE(result) << result.error().message;
-  }
-
-  void ExpectCorrectRun(Task<> scenario) {
-    ASSERT_TRUE(simulation_.Run(RunAndCheck(std::move(scenario)), 3h));
-    const Result<> result = CheckHistory(recorder_.GetHistory(), kRootId);
-    EXPECT_TRUE(result) << result.error().message;
-  }
-
-  Simulation simulation_{1};
-  SimulatedCluster cluster_{simulation_, {}};
-  SimulatedClient& client_ = cluster_.AddClient("client", Role::kAdmin);
-  Recorder recorder_{simulation_};
 };
 
 TEST_F(SimulatedAbsenceTest, NoDeletedNameReturnsAfterTwoHours) {

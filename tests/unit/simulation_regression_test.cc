@@ -1,0 +1,197 @@
+// Scripted reproductions of protocol bugs. Unlike a seed, they survive changes to the schedule.
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "base/task_group.h"
+#include "unit/simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+using enum OperationType;
+
+constexpr Timing kTiming;
+
+class SimulatedRegressionTest : public testing::Test, public DirectedRun {
+ protected:
+  // Flips a bit in every stored copy of `bytes`.
+  void CorruptBytes(size_t server_index, std::string_view bytes) {
+    size_t corrupted_count = 0;
+    for (auto& [number, segment] : GetServer(server_index).disk.GetImage().segments) {
+      for (size_t offset = 0; (offset = segment.bytes.find(bytes)) != std::string::npos; ++corrupted_count)
+        segment.bytes[offset] ^= 1;
+    }
+    EXPECT_GT(corrupted_count, 0);
+  }
+
+  void SetDiskLatency(Duration max_latency) {
+    for (SimulatedServer& server : cluster_.servers) server.disk.SetMaxLatency(max_latency);
+  }
+
+  // Drops what the client has sent to the server while it was blocked.
+  void KillAndUnblock(SimulatedClient& client, std::initializer_list<size_t> server_indexes) {
+    client.Restart(CrashType::kPowerLoss);
+    cluster_.fabric.ResetConnections(client.host);
+    for (const size_t index : server_indexes) cluster_.fabric.Unblock(client.host, GetServer(index).host);
+  }
+
+  Task<> ExecuteContended(SimulatedClient& client, Operation request) {
+    const Operation* operation = co_await Record(client, std::move(request));
+    EXPECT_FALSE(IsAvailabilityError(operation->error_code)) << FormatCall(*operation);
+  }
+
+  SimulatedClient& other_ = cluster_.AddClient("other");
+};
+
+TEST_F(SimulatedRegressionTest, WriteSurvivesRotInTheLastBatchOfOneHolder) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await MakeFile({kRootId, "file"}, "old");
+    co_await Sleep(2s);
+    cluster_.fabric.Block(other_.host, GetServer(2).host);
+    cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
+    co_await Execute(other_, {.type = kWrite, .file_id = file_id, .bytes = "acknowledged"});
+    GetServer(0).Crash(CrashType::kProcess);
+    CorruptBytes(0, "acknowledged");
+    KillAndUnblock(other_, {2});
+    GetServer(0).Start();
+
+    // The reader's only quorum is the server that has lost the write and the one that has missed it.
+    cluster_.fabric.Block(other_.host, GetServer(1).host);
+    const auto poll = [&]() -> Task<> {
+      while (true) {
+        co_await Record(other_, {.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes});
+        co_await other_.host.Sleep(50ms);
+      }
+    };
+    other_.tasks.Spawn(poll());
+    co_await Sleep(3s);
+    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
+    co_await Sleep(3s);
+    EXPECT_GT(std::ranges::count(recorder_.GetHistory(), "acknowledged", &Operation::bytes), 1);
+    KillAndUnblock(other_, {1});
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRegressionTest, KeyStaysWritableAfterTheOnlyCopyOfAnUnchosenBlobRots) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await MakeFile({kRootId, "file"}, "old");
+    co_await Sleep(1s);
+    co_await Execute(other_, {.type = kWrite, .file_id = file_id, .bytes = "owned"});
+    for (const size_t index : {1, 2}) {
+      cluster_.fabric.Block(other_.host, GetServer(index).host);
+      cluster_.fabric.Block(GetServer(0).host, GetServer(index).host);
+    }
+    other_.tasks.Spawn(Record(other_, {.type = kWrite, .file_id = file_id, .bytes = "unchosen"}));
+    co_await Sleep(300ms);
+    KillAndUnblock(other_, {1, 2});
+    CorruptBytes(0, "unchosen");
+    co_await Execute({.type = kAppend, .file_id = file_id, .bytes = "new"});
+    for (const size_t index : {1, 2}) cluster_.fabric.Unblock(GetServer(0).host, GetServer(index).host);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRegressionTest, ServerWaitsForSpaceToOpenItsStore) {
+  const auto scenario = [&]() -> Task<> {
+    SimulatedServer& server = GetServer(0);
+    server.Crash(CrashType::kProcess);
+    server.disk.SetCapacity(0);
+    server.Start();
+    co_await Sleep(10s);
+    EXPECT_TRUE(server.IsRunning());
+    server.disk.SetCapacity(SimulatedDiskOptions().capacity_bytes);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRegressionTest, FragmentedFileIsReadableFromSlowDisks) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await MakeFile({kRootId, "file"}, "x");
+    for (uint64_t index = 0; index < 1000; ++index)
+      co_await Execute({.type = kWrite, .file_id = file_id, .offset = 2 * index, .bytes = "y"});
+    co_await Sleep(5s);
+    SetDiskLatency(300ms);
+    co_await Execute({.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes});
+    SetDiskLatency(1ms);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRegressionTest, MergeDeclinesAnOwnedInodeThatIsOlderThanItsBase) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await MakeFile({kRootId, "file"}, "x");
+    // Each client's write starts a merge, while the other client keeps adding edits.
+    for (int round = 0; round < 20; ++round) {
+      TaskGroup writes(client_.host);
+      for (int index = 0; index < 30; ++index) {
+        writes.Spawn(ExecuteContended(index % 10 == 0 ? client_ : other_,
+                                      {.type = kAppend, .file_id = file_id, .bytes = "y"}));
+        co_await writes.WaitUntilBelow(2);
+      }
+      co_await writes.WaitUntilBelow(1);
+    }
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRegressionTest, PublishFailsWithErofsIfItsUnnamedFileExpires) {
+  const auto scenario = [&]() -> Task<> {
+    int chunk_count = 0;
+    const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
+      if (++chunk_count == 7) {
+        other_.host.SetFrozen(true);
+        co_await Sleep(3 * kTiming.orphan_lifetime);
+        other_.host.SetFrozen(false);
+      }
+      co_return Buffer::Copy(chunk_count < 8 ? "chunk" : "");
+    };
+    const Result<Attributes> result = co_await PublishFile(other_.GetSession(), {}, {kRootId, "file"}, 0644,
+                                                           RenameMode::kReplace, read_content);
+    EXPECT_TRUE(HasErrorCode(result, EROFS));
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRegressionTest, ContendedChangesOfDirectoriesFinishOnSlowDisks) {
+  constexpr int kClientCount = 5;
+  const auto scenario = [&]() -> Task<> {
+    std::vector<SimulatedClient*> clients;
+    for (int index = 0; index < kClientCount; ++index)
+      clients.push_back(&cluster_.AddClient(fmt::format("c{}", index)));
+    for (int round = 0; round < 20; ++round) {
+      const Location target{kRootId, fmt::format("target{}", round)};
+      const Location shared_source{kRootId, fmt::format("source{}", round)};
+      co_await MakeDirectory(target, kDefaultShardCount);
+      co_await MakeDirectory(shared_source);
+      SetDiskLatency(60ms);
+      TaskGroup changes(client_.host);
+      for (SimulatedClient* client : clients) {
+        changes.Spawn(ExecuteContended(
+            *client, round % 2 == 0
+                         ? Operation{.type = kRemoveDirectory, .location = target}
+                         : Operation{.type = kRename, .location = shared_source, .destination = target}));
+      }
+      co_await changes.WaitUntilBelow(1);
+      SetDiskLatency(1ms);
+    }
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRegressionTest, DeadClientDelaysAContendedNameByLessThan200Milliseconds) {
+  const auto scenario = [&]() -> Task<> {
+    const Operation creation{.type = kCreate, .location = {kRootId, "frame.tmp"}};
+    co_await Execute(other_, creation);  // Leaves the intent of a predicted rename.
+    other_.Restart(CrashType::kPowerLoss);
+    for (int index = 0; index < 10; ++index) client_.GetSession().fence_delay.Raise();
+    const Duration start_time = simulation_.GetTrueTime();
+    co_await Execute({.type = kUnlink, .location = creation.location});
+    EXPECT_LT(simulation_.GetTrueTime() - start_time, 200ms);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+}  // namespace
+}  // namespace mendfs

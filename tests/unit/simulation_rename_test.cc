@@ -1,0 +1,112 @@
+// Interrupts renames at every step of their protocol.
+#include <gtest/gtest.h>
+
+#include "unit/simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+using enum OperationType;
+
+// Below the least network delay, so that no message is skipped.
+constexpr Duration kTimeStep = 40us;
+
+enum class RenameKind : uint8_t { kFile, kPredicted, kDirectoryMove, kOverDirectory };
+
+class InterruptedRename : public DirectedRun {
+ public:
+  explicit InterruptedRename(size_t set_count = 2)
+      : DirectedRun({.set_count = set_count, .disk = {.max_latency = 50us}}) {}
+
+  // Kills the renamer after `delay`, and then reads and changes both names at once.
+  Task<> KillRenamer(RenameKind kind, Duration delay) {
+    const Operation rename = co_await PrepareRename(kind);
+    renamer_.tasks.Spawn(RenameAndSettle(rename));
+    co_await Sleep(delay);
+    was_interrupted = !renamer_.tasks.IsEmpty();
+    renamer_.Restart(CrashType::kPowerLoss);
+    for (const Location& location : {rename.destination, rename.location, rename.destination})
+      co_await Record(client_, {.type = kLookUp, .location = location});
+    if (delay / kTimeStep % 2 == 0) co_return;  // The servers settle.
+    const Operation* retry = co_await Record(client_, rename);
+    EXPECT_TRUE(retry->error_code == 0 || retry->error_code == ENOENT) << FormatOutcome(*retry);
+  }
+
+  // Stops one set after `delay`, until the rename returns.
+  Task<> StopSet(size_t set_index, Duration delay) {
+    const Operation rename = co_await PrepareRename(RenameKind::kDirectoryMove);
+    const FileId moved_id = co_await Execute({.type = kLookUp, .location = rename.location});
+    const Operation* result = nullptr;
+    const auto run_rename = [&]() -> Task<> { result = co_await Record(renamer_, rename); };
+    renamer_.tasks.Spawn(run_rename());
+    co_await Sleep(delay);
+    was_interrupted = result == nullptr;
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      GetServer(set_index * kReplicaCount + index).Crash(CrashType::kProcess);
+    while (result == nullptr) co_await Sleep(100ms);
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    if (result->error_code != 0) co_return;
+    Result<DirectoryEntry> parent = MakeError(EROFS);
+    while (!parent) parent = co_await LookUpEntry(client_.GetSession(), {}, {moved_id, ".."});
+    EXPECT_EQ(parent->file_id, rename.destination.directory_id);
+  }
+
+  bool was_interrupted = false;
+
+ private:
+  Task<Operation> PrepareRename(RenameKind kind) {
+    const FileId directory_id = co_await MakeDirectory({kRootId, "directory"});
+    Operation rename{
+        .type = kRename, .location = {kRootId, "source"}, .destination = {directory_id, "frame"}};
+    if (kind == RenameKind::kPredicted) rename.location = {directory_id, "frame.tmp"};
+    const bool is_file = kind == RenameKind::kFile || kind == RenameKind::kPredicted;
+    if (is_file) co_await MakeFile(rename.destination, "old");
+    if (kind == RenameKind::kOverDirectory) co_await MakeDirectory(rename.destination);
+    if (!is_file) co_await MakeDirectory(rename.location);
+    co_await client_.GetSession().Drain();
+    if (!is_file) co_return rename;
+    const FileId file_id = co_await Execute(renamer_, {.type = kCreate, .location = rename.location});
+    co_await Execute(renamer_, {.type = kWrite, .file_id = file_id, .bytes = "new"});
+    co_return rename;
+  }
+
+  Task<> RenameAndSettle(Operation rename) {
+    co_await Execute(renamer_, std::move(rename));
+    co_await renamer_.GetSession().Drain();
+  }
+
+  SimulatedClient& renamer_ = cluster_.AddClient("renamer");
+};
+
+class SimulatedRenameTest : public testing::TestWithParam<RenameKind> {};
+
+TEST_P(SimulatedRenameTest, IsAtomicIfTheClientDiesAtAnyStep) {
+  int step_count = 0;
+  for (bool was_interrupted = true; was_interrupted && !HasFailure(); ++step_count) {
+    SCOPED_TRACE(step_count);
+    InterruptedRename run;
+    run.ExpectCorrectRun(run.KillRenamer(GetParam(), step_count * kTimeStep));
+    was_interrupted = run.was_interrupted;
+  }
+  EXPECT_GT(step_count, 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, SimulatedRenameTest,
+                         testing::Values(RenameKind::kFile, RenameKind::kPredicted,
+                                         RenameKind::kDirectoryMove, RenameKind::kOverDirectory));
+
+TEST(SimulatedMoveTest, ParentIsCurrentOnceTheMoveHasSucceeded) {
+  constexpr size_t kSetCount = 3;
+  for (size_t set_index = 0; set_index < kSetCount; ++set_index) {
+    bool was_interrupted = true;
+    for (Duration delay{}; was_interrupted && !HasFailure(); delay += 2 * kTimeStep) {
+      SCOPED_TRACE(fmt::format("set {}, {} us", set_index, delay / 1us));
+      InterruptedRename run(kSetCount);
+      run.ExpectCorrectRun(run.StopSet(set_index, delay));
+      was_interrupted = run.was_interrupted;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace mendfs
