@@ -31,9 +31,17 @@ def check_no_vote(scenario: Scenario) -> None:
 def rebuild_with_peer_reboot(scenario: Scenario, data_bytes: int) -> None:
     firewall = Firewall(scenario, VICTIM)
     # The blob copy stops before its end, so that the reboot falls within it on any machine.
-    with firewall.drop_packets(match_repair_after(data_bytes * 3 // 4)):
+    limit = match_repair_after(data_bytes // 3)
+
+    def is_voting() -> bool:
+        if scenario.get_server_status(VICTIM)["state"] == "voting":
+            return True
+        firewall.replace_rules(limit)  # The copy of the records must not use up the quota.
+        return False
+
+    with firewall.drop_packets(limit):
         firewall.start_server()
-        scenario.wait_until_voting(VICTIM)
+        wait_until(is_voting, "the copy of the records", 300)
         scenario.cluster.control_server("kill", 1)
         time.sleep(1)
         scenario.start_server(1)

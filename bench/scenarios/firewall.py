@@ -40,12 +40,18 @@ class Firewall:
     def has_dropped_packets() -> bool:
         return re.search("packets [1-9]", run_nft("list chain ip scenario faults")) is not None
 
+    @staticmethod
+    def replace_rules(*matches: str) -> None:
+        """Also restarts each quota."""
+        rules = [f"add rule ip scenario faults {match} counter drop" for match in matches]
+        run_nft("\n".join(["flush chain ip scenario faults", *rules]))
+
     @contextmanager
     def drop_packets(self, *matches: str) -> Iterator[None]:
-        run_nft("\n".join(f"add rule ip scenario faults {match} counter drop" for match in matches))
+        self.replace_rules(*matches)
         yield
         assert self.has_dropped_packets(), f"{matches} matched nothing"
-        run_nft("flush chain ip scenario faults")
+        self.replace_rules()
 
 
 def match_repair_after(byte_count: int) -> str:

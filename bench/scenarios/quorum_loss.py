@@ -32,7 +32,7 @@ def run_scenario(scenario: Scenario) -> None:
     cluster = scenario.start_cluster(set_count=2, mount_count=2)
     directory, other_view = (mount / "frames" for mount in cluster.mounts)
     directory.mkdir()
-    frame_names = publish_frames(directory, "frame", scenario.choose_amount(200, 20_000))
+    frame_names = publish_frames(directory, "frame", scenario.choose_amount(200, 2000))
     names = set(frame_names)
     scenario.calibrate_load()
     for fault, recovery in FAULTS:

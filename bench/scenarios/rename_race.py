@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from local_cluster import kill_processes
-from scenario import Scenario, pass_on_priority
+from scenario import Scenario
 from workers import Timings, repeat_in_threads
 
 OBSERVER_COUNT = 2
@@ -98,13 +98,11 @@ class Race:
         time.sleep(random.uniform(0, 0.1))
         if fault_index % 8 == 0:
             kill_processes([server_id])
-            self.scenario.start_server(server_index)
             cluster.start()
         elif fault_index % 2 == 0:
             self.kill_counts[mount_index] += 1
             kill_processes([mount_id])
             cluster.start()
-            pass_on_priority(cluster.get_process_id("mount", mount_index))
             self.kill_counts[mount_index] += 1
         else:
             # Starts no process meanwhile: it would block when it closes the descriptors of a frozen mount.

@@ -13,7 +13,8 @@ from operator import itemgetter
 from pathlib import Path
 from typing import Any, TypeVar
 
-from local_cluster import MENDFS_BINARY, Cluster, parse_report, run_command, run_mendfs, wait_until
+from local_cluster import (MENDFS_BINARY, Cluster, ServerAction, parse_report, run_command, run_mendfs,
+                           wait_until)
 
 MAX_LATENCY_MS = 200
 LOAD_SHARE = 0.7
@@ -26,6 +27,20 @@ TIMEOUT_SECONDS = 1800
 MIB = 1 << 20
 
 Choice = TypeVar("Choice")
+
+
+class PrioritizedCluster(Cluster):
+    """Every process that it starts gets the niceness of the scenario."""
+
+    def start(self) -> None:
+        super().start()
+        for process_id in self.list_process_ids():
+            pass_on_priority(process_id)
+
+    def control_server(self, action: ServerAction, *server_indexes: int) -> None:
+        super().control_server(action, *server_indexes)
+        for server_index in server_indexes if action == "start" else ():
+            pass_on_priority(self.get_process_id("server", server_index))
 
 
 class Scenario:
@@ -71,10 +86,8 @@ class Scenario:
             raise OSError(f"{self.directory} has {free_bytes} free bytes; expected {byte_count:.0f}")
 
     def start_cluster(self, set_count: int = 1, mount_count: int = 1) -> Cluster:
-        self.cluster = Cluster(self.directory / "cluster", set_count, mount_count)
+        self.cluster = PrioritizedCluster(self.directory / "cluster", set_count, mount_count)
         self.cleanups.enter_context(self.cluster)
-        for process_id in self.cluster.list_process_ids():
-            pass_on_priority(process_id)
         return self.cluster
 
     def start_server(self, server_index: int, *command_prefix: object) -> None:
