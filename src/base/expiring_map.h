@@ -1,12 +1,13 @@
 // A hash map whose entries leave in a deterministic order some time after their last use.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstddef>
-#include <string>
+#include <memory>
 #include <string_view>
 
+#include "base/key_index.h"
 #include "base/scheduler.h"
 #include "base/task.h"
 
@@ -16,33 +17,39 @@ namespace mendfs {
 template <typename T>
 class ExpiringMap {
  public:
+  ExpiringMap() = default;
+  ExpiringMap(const ExpiringMap&) = delete;
+  ExpiringMap& operator=(const ExpiringMap&) = delete;
+  ~ExpiringMap() { use_order_.clear_and_dispose(std::default_delete<Node>()); }
+
   T* Find(std::string_view key) {
-    const auto node = nodes_.find(ToKey(key));
-    return node == nodes_.end() ? nullptr : &node->second.value;
+    Node* node = index_.Find(HashedKey(key));
+    return node == nullptr ? nullptr : &node->value;
   }
 
   // Inserts a default value if the key is absent, and records `now` as its last use.
   T& Touch(std::string_view key, TimePoint now, bool* is_inserted = nullptr) {
-    const auto [position, is_new] = nodes_.try_emplace(ToKey(key));
-    if (is_inserted != nullptr) *is_inserted = is_new;
-    position->second.key = &position->first;
-    MoveToBack(position->second, now);
-    return position->second.value;
+    Node& node = index_.FindOrInsert(HashedKey(key), [key] { return new Node(key); });
+    if (is_inserted != nullptr) *is_inserted = !node.is_linked();
+    MoveToBack(node, now);
+    return node.value;
   }
 
-  void Erase(std::string_view key) { nodes_.erase(ToKey(key)); }
-  size_t GetSize() const { return nodes_.size(); }
+  void Erase(std::string_view key) {
+    if (Node* node = index_.Find(HashedKey(key))) EraseNode(node);
+  }
+  size_t GetSize() const { return index_.GetSize(); }
 
   // Offers the least recently used entries to try_evict(key, value) while they are older than `lifetime` or
   // the map exceeds `max_size`. An entry for which it returns false counts as used now.
   template <typename TryEvict>
   void Evict(TimePoint now, Duration lifetime, size_t max_size, size_t max_visit_count,
              const TryEvict& try_evict) {
-    for (size_t visit_count = std::min(max_visit_count, nodes_.size()); visit_count > 0; --visit_count) {
+    for (size_t visit_count = std::min(max_visit_count, GetSize()); visit_count > 0; --visit_count) {
       Node& node = use_order_.front();
-      if (now - node.use_time < lifetime && nodes_.size() <= max_size) return;
-      if (try_evict(*node.key, node.value)) {
-        nodes_.erase(nodes_.find(*node.key));
+      if (now - node.use_time < lifetime && GetSize() <= max_size) return;
+      if (try_evict(node.GetKey(), node.value)) {
+        EraseNode(&node);
       } else {
         MoveToBack(node, now);
       }
@@ -51,12 +58,18 @@ class ExpiringMap {
 
  private:
   struct Node : AutoUnlinkHook {
-    const std::string* key = nullptr;
+    explicit Node(std::string_view key) : key(key.begin(), key.end()) {}
+    std::string_view GetKey() const { return {key.data(), key.size()}; }
+
     TimePoint use_time;
+    absl::InlinedVector<char, 64> key;  // Usually inline, which saves each lookup a cache miss.
     T value{};
   };
 
-  static absl::string_view ToKey(std::string_view key) { return {key.data(), key.size()}; }
+  void EraseNode(Node* node) {
+    index_.Erase(HashedKey(node->GetKey()));
+    delete node;
+  }
 
   void MoveToBack(Node& node, TimePoint now) {
     node.unlink();
@@ -64,8 +77,8 @@ class ExpiringMap {
     use_order_.push_back(node);
   }
 
-  IntrusiveList<Node> use_order_;
-  absl::node_hash_map<std::string, Node> nodes_;
+  IntrusiveList<Node> use_order_;  // Owns the nodes.
+  KeyIndex<Node> index_;
 };
 
 }  // namespace mendfs

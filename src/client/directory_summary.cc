@@ -23,7 +23,7 @@ Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id) {
   const TimePoint now = session.scheduler.GetTime();
   const Duration lifetime = session.cluster.timing.lease_duration;
   session.directory_summaries.Evict(now, lifetime, kMaxCachedSummaryCount, 2,
-                                    [](const Key&, const CachedSummary&) { return true; });
+                                    [](std::string_view, const CachedSummary&) { return true; });
   CachedSummary& cached = session.directory_summaries.Touch(key, now);
   if (now < cached.expiry) co_return cached.summary;
 

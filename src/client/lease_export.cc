@@ -36,7 +36,7 @@ LeaseExport::KeyState& LeaseExport::TouchKey(const Key& key) {
   const TimePoint now = session_.scheduler.GetTime();
   // A state outlives its hold time, and its count starts again after a pause in the lookups.
   keys_.Evict(now, max_timeout_ + margin_, SIZE_MAX, SIZE_MAX,
-              [now](const Key&, const KeyState& state) { return state.hold_time <= now; });
+              [now](std::string_view, const KeyState& state) { return state.hold_time <= now; });
   return keys_.Touch(key, now);
 }
 

@@ -70,7 +70,7 @@ Proposer::Proposer(ClusterClient& cluster) : cluster_(cluster), id_(cluster.sche
 Proposer::KeyState& Proposer::TouchKey(const Key& key) {
   const TimePoint now = cluster_.scheduler.GetTime();
   keys_.Evict(now, cluster_.timing.ownership_lifetime, kMaxKeyCount, 2,
-              [](const Key&, const KeyState& state) { return !state.is_busy; });
+              [](std::string_view, const KeyState& state) { return !state.is_busy; });
   KeyState& state = keys_.Touch(key, now);
   if (!state.is_busy && (now >= state.ownership_expiry || now < state.contention_expiry))
     state.ownership.reset();

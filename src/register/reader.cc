@@ -69,7 +69,7 @@ void Reader::ReleaseLease(const Key& key) {
 SnapshotPointer Reader::FindLeasedValue(const Key& key) {
   const TimePoint now = cluster_.scheduler.GetTime();
   leased_values_.Evict(now, cluster_.timing.lease_duration, kMaxLeasedValueCount, 2,
-                       [](const Key&, const SnapshotPointer&) { return true; });
+                       [](std::string_view, const SnapshotPointer&) { return true; });
   const SnapshotPointer* snapshot = leased_values_.Find(key);
   return snapshot != nullptr && now < (*snapshot)->lease_expiry ? *snapshot : nullptr;
 }
@@ -154,8 +154,8 @@ Task<Result<SnapshotPointer>> Reader::ReadByRepair(const Key& key) {
 Task<> Reader::ReleaseLeases() {
   std::map<size_t, std::vector<Key>> keys_by_set;
   leased_values_.Evict(cluster_.scheduler.GetTime(), {}, 0, SIZE_MAX,
-                       [&](const Key& key, const SnapshotPointer&) {
-                         keys_by_set[cluster_.map.GetSetIndex(GetSlot(key))].push_back(key);
+                       [&](std::string_view key, const SnapshotPointer&) {
+                         keys_by_set[cluster_.map.GetSetIndex(GetSlot(key))].emplace_back(key);
                          return true;
                        });
   for (Bucket& bucket : buckets_) ++bucket.recall_count;

@@ -21,7 +21,7 @@ LeaseTable::LeaseTable(Scheduler& scheduler, Duration duration,
 
 void LeaseTable::EvictExpired(size_t max_visit_count) {
   leases_.Evict(scheduler_.GetTime(), duration_, SIZE_MAX, max_visit_count,
-                [](const Key&, const Leases& leases) { return leases.waiting_change_count == 0; });
+                [](std::string_view, const Leases& leases) { return leases.waiting_change_count == 0; });
 }
 
 Duration LeaseTable::Grant(const Key& key, HolderId holder) {

@@ -86,7 +86,7 @@ Task<PrefetchHandle> RecordTable::Prefetch(std::vector<Key> keys) {
 
 void RecordTable::EvictStates(size_t max_visit_count) {
   const LogPosition durable_position = store_.GetDurablePosition();
-  const auto try_evict = [&](const Key& /*key*/, const KeyState& state) {
+  const auto try_evict = [&](std::string_view /*key*/, const KeyState& state) {
     if (state.position > durable_position) return false;
     // A promise that equals the record's ballot survives in the record.
     if (state.promise > state.version.ballot && IsEnabled(SafetyRule::kFloorAfterEviction)) {
