@@ -13,18 +13,16 @@ struct CheckpointHeader {
   StoreTotals totals;
 };
 
-RecordType GetRecordType(const Overlay::Entry& entry) {
-  if (entry.is_erased) return RecordType::kErase;
-  return entry.exists_below ? RecordType::kReplace : RecordType::kInsert;
-}
-
 void AppendSortedChanges(TableId table, const Overlay& overlay, std::vector<IndexChange>& changes) {
-  const size_t first = changes.size();
-  overlay.VisitEntries([&](const Overlay::Entry& entry) {
-    changes.push_back({static_cast<char>(table), entry.GetKey()});
-    if (!entry.is_erased) changes.back().value = entry.value;
-  });
-  std::ranges::sort(std::span(changes).subspan(first), {}, &IndexChange::key);
+  // Three words reach into the names, so that the sort seldom loads an entry.
+  std::vector<Overlay::SortKey<3>> keys;
+  keys.reserve(overlay.GetEntryCount());
+  overlay.VisitEntries([&](const Overlay::Entry& entry) { keys.emplace_back(entry.GetKey(), &entry); });
+  std::ranges::sort(keys, std::less());
+  for (const auto& key : keys) {
+    changes.push_back({static_cast<char>(table), key.key});
+    if (!key.entry->is_erased) changes.back().value = key.entry->GetValue();
+  }
 }
 
 Result<> LoadSegments(Index& index, SegmentTable& segments) {
@@ -39,17 +37,18 @@ Result<> LoadSegments(Index& index, SegmentTable& segments) {
 
 }  // namespace
 
-Checkpoint::Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_limit)
+Checkpoint::Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_bytes)
     : checkpoint_row_(AsBytes(CheckpointHeader{cursor, state.totals})) {
   for (TableId table = 0; table < static_cast<TableId>(kRowTableCount); ++table) {
     TableLayers& layers = state.tables[table];
-    if (IsWorkTable(table) && layers.active->GetEntryCount() <= carry_limit) {
-      layers.active->VisitEntries([&](const Overlay::Entry& entry) {
-        AppendRecord({GetRecordType(entry), table, entry.GetKey(), entry.value}, checkpoint_row_);
+    std::shared_ptr<Overlay> overlay = std::exchange(layers.active, std::make_shared<Overlay>());
+    if (IsWorkTable(table) && overlay->GetPayloadBytes() <= carry_bytes) {
+      overlay->VisitEntries([&](const Overlay::Entry& entry) {
+        AppendRecord({entry.GetRecordType(), table, entry.GetKey(), entry.GetValue()}, checkpoint_row_);
+        layers.active->Apply(entry.GetRecordType(), entry.GetKey(), entry.GetValue());
       });
     } else {
-      layers.frozen = std::exchange(layers.active, std::make_shared<Overlay>());
-      overlays_[table] = layers.frozen;
+      overlays_[table] = layers.frozen = std::move(overlay);
     }
   }
   const auto& segments = state.segments.GetSegments();

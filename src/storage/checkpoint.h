@@ -20,9 +20,9 @@ constexpr bool IsWorkTable(TableId table) {
 class Checkpoint {
  public:
   // Freezes the overlays of `state`, whose next batch starts at `cursor`. The overlay of a work table with at
-  // most `carry_limit` entries stays active and is copied into the checkpoint row instead, which keeps
+  // most `carry_bytes` of payload is copied into the checkpoint row and the new overlay instead, which keeps
   // short-lived rows and their tombstones out of the index. REQUIRES: no overlay is frozen.
-  Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_limit);
+  Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_bytes);
 
   // Blocks. REQUIRES: the log is durable up to the cursor.
   Result<> Commit(Index& index) const;

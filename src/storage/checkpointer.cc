@@ -11,15 +11,8 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kBacklogPollInterval = 10ms;
 // The delay of each batch, per multiple of the overlay limit beyond the second.
 constexpr Duration kBackPressureDelay = 20ms;
-// The overlay limit divided by this is the number of entries that a work table may carry.
-constexpr uint64_t kBytesPerCarriedEntry = 4096;
-
-// Freeing it at once stalls the scheduler's thread, and so does freeing it on another thread, because the
-// allocator hands the blocks back to this one. See journal/storage-overlay.md.
-Task<> FreeOverlay(Scheduler& scheduler, std::shared_ptr<Overlay> overlay) {
-  while (overlay.use_count() > 1) co_await scheduler.Sleep(1ms);  // A scan still reads it.
-  co_await overlay->FreeEntries(scheduler);
-}
+// The overlay limit divided by this is the payload that a work table may carry.
+constexpr uint64_t kCarryDivisor = 64;
 
 }  // namespace
 
@@ -46,8 +39,7 @@ bool Checkpointer::IsCheckpointDue() {
 Task<Result<>> Checkpointer::WriteCheckpoint() {
   CountBranch("store writes a checkpoint");
   const LogCursor cursor = core_.log.SealBatch();
-  auto checkpoint =
-      std::make_shared<Checkpoint>(core_.state, cursor, GetOverlayLimit() / kBytesPerCarriedEntry);
+  auto checkpoint = std::make_shared<Checkpoint>(core_.state, cursor, GetOverlayLimit() / kCarryDivisor);
   co_await core_.log.WaitUntilDurable(cursor.position - 1);
   TaskScope back_pressure;
   back_pressure.Spawn(ApplyBackPressure());
@@ -61,9 +53,7 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
   back_pressure.CancelAll();
   core_.log.SetWriteDelay({});
   core_.checkpoint_segment = cursor.segment;
-  for (std::shared_ptr<Overlay>& overlay : core_.tables.TakeFrozenOverlays()) {
-    tasks_.Spawn(FreeOverlay(core_.scheduler, std::move(overlay)));
-  }
+  core_.tables.DropFrozenOverlays();
   co_return {};
 }
 

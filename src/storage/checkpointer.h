@@ -21,7 +21,6 @@ class Checkpointer {
 
   StoreCore& core_;
   const SpaceMonitor& space_;
-  TaskScope tasks_;
 };
 
 }  // namespace mendfs

@@ -23,6 +23,7 @@ bool IsWellFormed(const LogRecord& record) {
     case RecordType::kInsert:
     case RecordType::kReplace:
     case RecordType::kErase:
+    case RecordType::kAppend:
       return record.table < kTableCount;
     case RecordType::kAddToCounter:
       return record.table < kCounterCount && record.value.size() == sizeof(int64_t);

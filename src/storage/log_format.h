@@ -56,6 +56,7 @@ enum class RecordType : uint8_t {
   kExtendSegment,   // `value` is a SegmentExtent.
   kDropSegment,     // `value` is a SegmentNumber.
   kSetScrubCursor,  // `value` is a SegmentNumber.
+  kAppend,          // Extends a row that has changed since the latest checkpoint, or that it carried.
 };
 
 struct LogRecord {

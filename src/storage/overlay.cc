@@ -1,54 +1,67 @@
 #include "storage/overlay.h"
 
-#include <absl/hash/hash.h>
-
-#include <boost/endian/conversion.hpp>
+#include <algorithm>
 
 namespace mendfs {
+namespace {
 
-Overlay::SortKey::SortKey(std::string_view key, const Entry* entry) : key(key), entry(entry) {
-  key.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix));
-  boost::endian::big_to_native_inplace(prefix);
-}
+constexpr size_t kMinBlockBytes = size_t{4} << 10U;
+constexpr size_t kMaxBlockBytes = size_t{128} << 10U;
 
-Overlay::HashedKey Overlay::HashKey(std::string_view key) {
-  return {absl::Hash<std::string_view>()(key), key};
+}  // namespace
+
+RecordType Overlay::Entry::GetRecordType() const {
+  if (is_erased) return RecordType::kErase;
+  return exists_below ? RecordType::kReplace : RecordType::kInsert;
 }
 
 bool Overlay::Apply(RecordType type, std::string_view key, std::string_view value) {
-  const HashedKey hashed_key = HashKey(key);
+  const HashedKey hashed_key(key);
   bool is_new = false;
-  const auto slot = entries_.lazy_emplace(hashed_key, [&](const auto& construct) {
+  Entry& entry = entries_.FindOrInsert(hashed_key, [&] {
     is_new = true;
-    construct(Slot{hashed_key.hash, std::make_unique_for_overwrite<Entry>()});
-  });
-  Entry& entry = *slot->entry;
-  if (is_new) {
-    entry.key.assign(key.begin(), key.end());
-    entry.is_erased = true;
-    entry.exists_below = type != RecordType::kInsert;
     payload_bytes_ += key.size();
-  }
-  const bool is_consistent = is_new || entry.is_erased == (type == RecordType::kInsert);
-  payload_bytes_ += value.size() - entry.value.size();
+    char* memory = Allocate(sizeof(Entry) + key.size());
+    std::ranges::copy(key, memory + sizeof(Entry));
+    return new (memory)
+        Entry{.key_size = static_cast<uint16_t>(key.size()), .exists_below = type != RecordType::kInsert};
+  });
+  const bool is_consistent =
+      is_new ? type != RecordType::kAppend : entry.is_erased == (type == RecordType::kInsert);
+  WriteValue(entry, type == RecordType::kAppend ? entry.value_size : 0, value);
   if (type != RecordType::kErase) {
-    entry.value.assign(value);
     if (std::exchange(entry.is_erased, false)) AddRow(entry);
     return is_consistent;
   }
   if (!std::exchange(entry.is_erased, true)) RemoveRow(entry);
-  if (entry.exists_below) {
-    std::string().swap(entry.value);
-  } else {
-    payload_bytes_ -= key.size();
-    entries_.erase(slot);
+  if (!entry.exists_below) {
+    payload_bytes_ -= key.size() + entry.value_size;
+    entries_.Erase(hashed_key);
   }
   return is_consistent;
 }
 
-const Overlay::Entry* Overlay::Find(std::string_view key) const {
-  const auto slot = entries_.find(HashKey(key));
-  return slot == entries_.end() ? nullptr : slot->entry.get();
+char* Overlay::Allocate(size_t size) {
+  size = (size + alignof(Entry) - 1) / alignof(Entry) * alignof(Entry);
+  if (size > free_space_.size()) {
+    const size_t block_size = std::max(size, std::clamp(allocated_bytes_, kMinBlockBytes, kMaxBlockBytes));
+    blocks_.push_back(std::make_unique_for_overwrite<char[]>(block_size));  // NOLINT(*-avoid-c-arrays)
+    free_space_ = {blocks_.back().get(), block_size};
+  }
+  allocated_bytes_ += size;
+  return std::exchange(free_space_, free_space_.subspan(size)).data();
+}
+
+void Overlay::WriteValue(Entry& entry, size_t offset, std::string_view bytes) {
+  const size_t size = offset + bytes.size();
+  if (size > entry.value_capacity) {
+    entry.value_capacity = static_cast<uint32_t>(std::max(size, size_t{2} * entry.value_capacity));
+    const std::string_view kept = entry.GetValue().substr(0, offset);
+    entry.value = Allocate(entry.value_capacity);
+    std::ranges::copy(kept, entry.value);
+  }
+  std::ranges::copy(bytes, entry.value + offset);
+  payload_bytes_ += size - std::exchange(entry.value_size, static_cast<uint32_t>(size));
 }
 
 bool Overlay::SortRows(size_t row_limit) {
@@ -56,17 +69,9 @@ bool Overlay::SortRows(size_t row_limit) {
     Entry* entry = unsorted_.back();
     unsorted_.pop_back();
     entry->unsorted_index = kSorted;
-    sorted_.insert(SortKey(entry->GetKey(), entry));
+    sorted_.insert(SortKey<1>(entry->GetKey(), entry));
   }
   return unsorted_.empty();
-}
-
-Task<> Overlay::FreeEntries(Scheduler& scheduler) {
-  constexpr size_t kStepEntryCount = 512;
-  for (auto slot = entries_.begin(); slot != entries_.end();) {
-    entries_.erase(slot++);
-    if (entries_.size() % kStepEntryCount == 0) co_await scheduler.Yield();
-  }
 }
 
 void Overlay::AddRow(Entry& entry) {
@@ -76,7 +81,7 @@ void Overlay::AddRow(Entry& entry) {
 
 void Overlay::RemoveRow(const Entry& entry) {
   if (entry.unsorted_index == kSorted) {
-    sorted_.erase(SortKey(entry.GetKey()));
+    sorted_.erase(SortKey<1>(entry.GetKey()));
     return;
   }
   unsorted_.back()->unsorted_index = entry.unsorted_index;

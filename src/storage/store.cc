@@ -43,6 +43,13 @@ class LogStore final : public Store {
   void Erase(Table table, std::string_view key) override {
     Mutate({RecordType::kErase, static_cast<TableId>(table), key});
   }
+  void Append(Table table, std::string_view key, std::string_view bytes) override {
+    if (core_.state.tables[static_cast<TableId>(table)].active->Find(HashedKey(key)) != nullptr) {
+      Mutate({RecordType::kAppend, static_cast<TableId>(table), key, bytes});
+    } else {
+      Replace(table, key, Get(table, key).value_or("").append(bytes));
+    }
+  }
   uint64_t GetRowCount(Table table) const override {
     return core_.state.totals.row_counts[static_cast<TableId>(table)];
   }

@@ -81,6 +81,8 @@ class Store {
   virtual void Insert(Table table, std::string_view key, std::string_view value) = 0;   // REQUIRES: absent.
   virtual void Replace(Table table, std::string_view key, std::string_view value) = 0;  // REQUIRES: present.
   virtual void Erase(Table table, std::string_view key) = 0;                            // REQUIRES: present.
+  // Extends the value of a row, and logs only `bytes`. REQUIRES: present.
+  virtual void Append(Table table, std::string_view key, std::string_view bytes) = 0;
   virtual uint64_t GetRowCount(Table table) const = 0;
 
   // Returns the first `row_limit` rows of `range` in key order; fewer only at the end of the range. Each

@@ -47,6 +47,7 @@ bool StoreState::Apply(const LogRecord& record) {
     case RecordType::kInsert:
     case RecordType::kReplace:
     case RecordType::kErase:
+    case RecordType::kAppend:
       return ApplyRowChange(*this, record);
     case RecordType::kChangeBlob:
       return ApplyBlobChange(*this, record.key, FromBytes<BlobChange>(record.value));

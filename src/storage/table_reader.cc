@@ -30,8 +30,8 @@ std::vector<Row> MergeLayers(const TableLayers& layers, const KeyRange& range, s
     std::vector<Row> upper_rows;
     overlay->VisitRows(range, [&](const Overlay::Entry& entry) {
       if (rows.size() >= row_limit && entry.GetKey() > rows[row_limit - 1].key) return false;
-      if (overlay == layers.active.get() || layers.active->Find(entry.GetKey()) == nullptr) {
-        upper_rows.push_back({std::string(entry.GetKey()), entry.value});
+      if (overlay == layers.active.get() || layers.active->Find(HashedKey(entry.GetKey())) == nullptr) {
+        upper_rows.push_back({std::string(entry.GetKey()), std::string(entry.GetValue())});
       }
       return upper_rows.size() < row_limit;
     });
@@ -54,7 +54,7 @@ bool TableReader::HasRowsBelowActive(TableId table) const {
 
 std::optional<std::string> TableReader::Get(TableId table, std::string_view key) {
   if (const Overlay::Entry* entry = state_.tables[table].Find(key)) {
-    return entry->is_erased ? std::nullopt : std::optional(entry->value);
+    return entry->is_erased ? std::nullopt : std::optional<std::string>(entry->GetValue());
   }
   if (!HasRowsBelowActive(table)) return std::nullopt;
   for (PrefetchedRows& rows : prefetched_) {
@@ -135,16 +135,13 @@ Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers,
   co_return std::move(*page);
 }
 
-std::vector<std::shared_ptr<Overlay>> TableReader::TakeFrozenOverlays() {
-  std::vector<std::shared_ptr<Overlay>> overlays;
+void TableReader::DropFrozenOverlays() {
   ++index_generation_;
   prefetched_.clear();
   for (size_t table = 0; table < kRowTableCount; ++table) {
-    if (!state_.tables[table].frozen) continue;
-    overlays.push_back(std::exchange(state_.tables[table].frozen, nullptr));
-    if (overlays.back()->GetRowCount() > 0) index_floors_[table].clear();
+    const std::shared_ptr<Overlay> overlay = std::exchange(state_.tables[table].frozen, nullptr);
+    if (overlay && overlay->GetRowCount() > 0) index_floors_[table].clear();
   }
-  return overlays;
 }
 
 }  // namespace mendfs

@@ -23,8 +23,8 @@ class TableReader {
   Task<std::vector<Row>> Scan(TableId table, KeyRange range, size_t row_limit);
   Task<PrefetchHandle> Prefetch(std::vector<TableId> tables, std::vector<std::string> keys);
 
-  // Removes and returns the frozen overlays, which the index now holds.
-  std::vector<std::shared_ptr<Overlay>> TakeFrozenOverlays();
+  // Removes the frozen overlays, which the index now holds.
+  void DropFrozenOverlays();
   // While this is unchanged, what the index returned is current for the keys that no overlay has.
   uint64_t GetIndexGeneration() const { return index_generation_; }
 

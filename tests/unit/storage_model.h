@@ -63,6 +63,12 @@ struct StoreModel {
       return;
     }
     const uint64_t value_seed = random.Draw();
+    if (rows.contains(key) && value_seed % 4 == 0) {
+      const std::string bytes = MakeBytes(value_seed, value_seed / 4 % 40);
+      rows[key] += bytes;
+      if (store != nullptr) store->Append(table, key, bytes);
+      return;
+    }
     const auto [row, is_new] = rows.insert_or_assign(key, MakeBytes(value_seed, random.DrawBelow(300)));
     if (store != nullptr) (store->*(is_new ? &Store::Insert : &Store::Replace))(table, key, row->second);
   }
