@@ -12,6 +12,7 @@
 #include <mutex>
 
 #include "disk/file.h"
+#include "disk/key_filter.h"
 
 namespace mendfs {
 namespace {
@@ -115,10 +116,14 @@ class RocksDbIndex final : public Index {
     rocksdb::DB* database = nullptr;
     RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, directory_, &database)));
     database_.reset(database);
+    uint64_t key_count = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
+    filter_.emplace([this](const auto& visit) { return VisitKeys(visit); }, key_count, cache_bytes / 2);
     return {};
   }
 
   Result<std::optional<std::string>> Get(char table, std::string_view key) override {
+    if (!filter_->MayContain(table, key)) return std::nullopt;
     thread_local std::string index_key;
     index_key.assign(1, table).append(key);
     std::string value;
@@ -168,7 +173,8 @@ class RocksDbIndex final : public Index {
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
-    return ConvertStatus(database_->IngestExternalFile({path}, options));
+    return filter_->AddKeys(changes,
+                            [&] { return ConvertStatus(database_->IngestExternalFile({path}, options)); });
   }
 
   bool IsBacklogged() override {
@@ -201,6 +207,17 @@ class RocksDbIndex final : public Index {
     return end <= limit;
   }
 
+  bool VisitKeys(const std::function<bool(char table, std::string_view key)>& visit) {
+    rocksdb::ReadOptions options;
+    options.total_order_seek = true;
+    options.fill_cache = false;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    for (iterator->SeekToFirst(); iterator->Valid(); iterator->Next()) {
+      if (!visit(iterator->key()[0], iterator->key().ToStringView().substr(1))) return false;
+    }
+    return iterator->status().ok();
+  }
+
   Result<> CheckLiveFiles() {
     std::vector<std::string> names;
     uint64_t manifest_bytes = 0;
@@ -219,6 +236,7 @@ class RocksDbIndex final : public Index {
   const rocksdb::ReadOptions read_options_;
   std::shared_ptr<ErrorListener> listener_ = std::make_shared<ErrorListener>();
   std::unique_ptr<rocksdb::DB> database_;
+  std::optional<KeyFilter> filter_;
 };
 
 }  // namespace
