@@ -2,6 +2,8 @@
 // An aggregate is encoded as its fields in declaration order, so changing a field changes a format version.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bit>
 #include <boost/pfr/core.hpp>
@@ -24,13 +26,22 @@ namespace mendfs {
 
 static_assert(std::endian::native == std::endian::little, "integers are encoded in little-endian order");
 
+using Fragments = absl::InlinedVector<Buffer, 2>;
+
 // A Buffer field is encoded as its size. Its bytes are a payload, which travels uncopied after the fields.
 class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
  public:
-  Encoder() : OutputArchive(this) { fields.reserve(256); }
+  Encoder() : OutputArchive(this) {}
 
-  std::string fields;
-  std::vector<Buffer> payloads;
+  void WriteBytes(const void* bytes, size_t size) {
+    const size_t offset = fields.size();
+    fields.resize(offset + size);
+    std::copy_n(static_cast<const char*>(bytes), size, fields.data() + offset);
+  }
+  std::string_view GetFields() const { return {fields.data(), fields.size()}; }
+
+  fmt::basic_memory_buffer<char, 1024> fields;
+  Fragments payloads;
 };
 
 class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
@@ -56,7 +67,8 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
 
   void ReadBytes(void* output, size_t size) {
     RequireBytes(size);
-    fields_.remove_prefix(fields_.copy(static_cast<char*>(output), size));
+    std::copy_n(fields_.data(), size, static_cast<char*>(output));
+    fields_.remove_prefix(size);
   }
 
   Buffer ReadPayload(size_t size) {
@@ -74,7 +86,7 @@ template <typename T>
 std::string Encode(const T& value) {
   Encoder encoder;
   encoder(value);
-  return std::move(encoder.fields);
+  return std::string(encoder.GetFields());
 }
 
 template <typename T>
@@ -94,7 +106,7 @@ T DecodeTrusted(std::string_view bytes) {
 template <typename T>
   requires std::is_arithmetic_v<T>
 void save(Encoder& encoder, const T& value) {
-  encoder.fields.append(reinterpret_cast<const char*>(&value), sizeof(value));
+  encoder.WriteBytes(&value, sizeof(value));
 }
 
 template <typename T>
@@ -107,7 +119,7 @@ void load(Decoder& decoder, T& value) {
 
 template <typename T>
 void save(Encoder& encoder, const cereal::BinaryData<T>& bytes) {
-  encoder.fields.append(reinterpret_cast<const char*>(bytes.data), bytes.size);
+  encoder.WriteBytes(bytes.data, bytes.size);
 }
 
 template <typename T>

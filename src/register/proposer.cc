@@ -84,7 +84,8 @@ void Proposer::MarkContended(KeyState& state) const {
 void Proposer::AssumeOwnership(const Key& key, Ballot ballot, Clock horizon) {
   KeyState& state = TouchKey(key);
   if (state.is_busy || (state.ownership && state.ownership->ballot > ballot)) return;
-  state.ownership = Ownership{ballot, {}, {.fence = horizon, .horizon = horizon}};
+  state.ownership =
+      std::make_unique<Ownership>(ballot, Version(), Value{.fence = horizon, .horizon = horizon});
   state.ownership_expiry = cluster_.scheduler.GetTime() + cluster_.timing.ownership_lifetime;
 }
 
@@ -172,7 +173,7 @@ Task<Result<bool>> Proposer::RunAttempt(Round& round) {
   const bool is_confirmed =
       must_prepare || (!round.submissions.empty() && round.submissions.front().is_repair);
   if (is_confirmed) co_await AcquireKey(round);
-  std::optional<Ownership> ownership = std::exchange(round.state.ownership, std::nullopt);
+  std::unique_ptr<Ownership> ownership = std::move(round.state.ownership);
   if (!ownership) co_return false;
   if (round.attempt && IsEnabled(SafetyRule::kRetryChecksAuthors)) {
     // A version at or above the attempt is chosen now, so its authors decide the attempt for good.
@@ -188,7 +189,7 @@ Task<Result<bool>> Proposer::RunAttempt(Round& round) {
     }
   }
   round.attempt.reset();
-  co_return co_await ProposeChange(round, std::move(*ownership), is_confirmed);
+  co_return co_await ProposeChange(round, std::move(ownership), is_confirmed);
 }
 
 void Proposer::TakeSubmissions(Round& round) {
@@ -232,40 +233,41 @@ Task<Result<>> Proposer::AdoptBase(Round& round, Ballot ballot, const ReadReplie
                                    bool must_rewrite) {
   const Base base = FindBase(promises);
   if (base.reply == nullptr) co_return {};
-  Ownership ownership{ballot, base.reply->record.version};
-  CO_ASSIGN_OR_RETURN(ownership.value, DecodeReplyValue(round.key, *base.reply, base.horizon));
-  const bool must_revert = round.is_directory_removed && !ownership.value.IsTombstone();
-  if (must_revert) RevertUnchosenChange(ownership.value);
-  const bool must_supersede_attempt = round.attempt && round.attempt->first > ownership.version;
+  auto ownership = std::make_unique<Ownership>(ballot, base.reply->record.version);
+  CO_ASSIGN_OR_RETURN(ownership->value, DecodeReplyValue(round.key, *base.reply, base.horizon));
+  const bool must_revert = round.is_directory_removed && !ownership->value.IsTombstone();
+  if (must_revert) RevertUnchosenChange(ownership->value);
+  const bool must_supersede_attempt = round.attempt && round.attempt->first > ownership->version;
   if (!base.is_chosen || must_revert || must_supersede_attempt || must_rewrite) {
     // The blobs of a chosen value are on two disks already.
-    if (base.is_chosen || !IsEnabled(SafetyRule::kRepairCarriesBlobs)) ownership.value.new_blobs.clear();
+    if (base.is_chosen || !IsEnabled(SafetyRule::kRepairCarriesBlobs)) ownership->value.new_blobs.clear();
     co_return co_await RewriteValue(round, std::move(ownership));
   }
   round.state.ownership = std::move(ownership);
   co_return {};
 }
 
-Task<Result<>> Proposer::RewriteValue(Round& round, Ownership ownership) {
+Task<Result<>> Proposer::RewriteValue(Round& round, std::unique_ptr<Ownership> ownership) {
   CountBranch("value rewritten");
   AcceptRequest request{.key = round.key, .frees_blobs = true};
-  EraseOverwrittenBlobs(ownership.value);
-  if (!ownership.value.new_blobs.empty()) {
+  EraseOverwrittenBlobs(ownership->value);
+  if (!ownership->value.new_blobs.empty()) {
     CountBranch("rewrite carries blobs");
     CO_ASSIGN_OR_RETURN(request.blobs,
-                        co_await FetchWholeBlobs(round.set, round.key, ownership.value.new_blobs));
+                        co_await FetchWholeBlobs(round.set, round.key, ownership->value.new_blobs));
   }
-  ownership.version = ownership.GetNextVersion();
-  request.record = {ownership.version, Encode(ownership.value)};
+  ownership->version = ownership->GetNextVersion();
+  request.record = {ownership->version, Encode(ownership->value)};
   if (co_await SendAccept(round, std::move(request)) == AcceptResult::kChosen) {
     round.state.ownership = std::move(ownership);
   }
   co_return {};
 }
 
-Task<bool> Proposer::ProposeChange(Round& round, Ownership ownership, bool is_confirmed) {
-  const Version version = ownership.GetNextVersion();
-  Proposal proposal(ownership.value, ownership.version, version, {round.is_directory_removed, round.is_full});
+Task<bool> Proposer::ProposeChange(Round& round, std::unique_ptr<Ownership> ownership, bool is_confirmed) {
+  const Version version = ownership->GetNextVersion();
+  Proposal proposal(ownership->value, ownership->version, version,
+                    {round.is_directory_removed, round.is_full});
   auto submission = round.submissions.begin();
   for (; submission != round.submissions.end() && proposal.blob_bytes_ < kMaxBatchBytes / 2; ++submission) {
     submission->result = submission->mutator(proposal);
@@ -278,16 +280,16 @@ Task<bool> Proposer::ProposeChange(Round& round, Ownership ownership, bool is_co
     co_return is_confirmed || std::ranges::all_of(round.submissions, will_retry);
   }
   const OperationId author = MakeOperationId();
-  AddAuthor(ownership.value, author);
+  AddAuthor(ownership->value, author);
   const AcceptResult result = co_await SendAccept(round, {.key = round.key,
-                                                          .record = {version, Encode(ownership.value)},
-                                                          .predecessor = ownership.version,
+                                                          .record = {version, Encode(ownership->value)},
+                                                          .predecessor = ownership->version,
                                                           .blobs = std::move(proposal.blobs_),
                                                           .frees_blobs = proposal.frees_blobs_,
                                                           .needs_space = proposal.needs_space_});
   if (result == AcceptResult::kUnknown) round.attempt = {version, author};
   if (result != AcceptResult::kChosen) co_return false;
-  ownership.version = version;
+  ownership->version = version;
   round.state.ownership = std::move(ownership);
   co_return true;
 }

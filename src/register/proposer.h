@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -74,7 +75,7 @@ class Proposer {
   struct KeyState {
     IntrusiveList<Submission> queue;
     bool is_busy = false;
-    std::optional<Ownership> ownership;
+    std::unique_ptr<Ownership> ownership;
     TimePoint ownership_expiry;
     TimePoint contention_expiry = TimePoint::min();
   };
@@ -105,9 +106,9 @@ class Proposer {
   Task<> AcquireKey(Round& round);
   // Both fail with ENOENT if no replica has the blobs that a rewrite must carry.
   Task<Result<>> AdoptBase(Round& round, Ballot ballot, const ReadReplies& promises, bool must_rewrite);
-  Task<Result<>> RewriteValue(Round& round, Ownership ownership);
+  Task<Result<>> RewriteValue(Round& round, std::unique_ptr<Ownership> ownership);
   // `is_confirmed`: a round trip that began after the submissions arrived has shown the owned value.
-  Task<bool> ProposeChange(Round& round, Ownership ownership, bool is_confirmed);
+  Task<bool> ProposeChange(Round& round, std::unique_ptr<Ownership> ownership, bool is_confirmed);
   Task<AcceptResult> SendAccept(Round& round, AcceptRequest request);
   void AddAuthor(Value& value, OperationId author) const;
   void MarkContended(KeyState& state) const;

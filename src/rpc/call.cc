@@ -11,7 +11,7 @@ CallBase::CallBase(ReplicaSet& set, const Request& request)
       required_epoch_(set.GetEpoch()),
       request_(EncodeRequest(id_, request)),
       replica_finished_(scheduler_) {
-  set_.calls_.emplace_hint(set_.calls_.end(), id_, this);
+  set_.calls_.emplace(id_, this);
 }
 
 CallBase::~CallBase() { set_.calls_.erase(id_); }

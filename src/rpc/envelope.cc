@@ -8,7 +8,7 @@ Fragments FinishMessage(Encoder& encoder) {
   const auto field_bytes = static_cast<uint32_t>(encoder.fields.size() - sizeof(uint32_t));
   std::memcpy(encoder.fields.data(), &field_bytes, sizeof(field_bytes));
   Fragments fragments = std::move(encoder.payloads);
-  fragments.insert(fragments.begin(), Buffer::Adopt(std::move(encoder.fields)));
+  fragments.insert(fragments.begin(), Buffer::Copy(encoder.GetFields()));
   return fragments;
 }
 

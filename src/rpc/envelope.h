@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "base/buffer.h"
 #include "base/codec.h"
@@ -30,8 +29,6 @@ struct ReplyHeader {
   bool is_full = false;
   bool is_catching_up = false;  // The replica is learning records that it missed.
 };
-
-using Fragments = std::vector<Buffer>;
 
 Fragments FinishMessage(Encoder& encoder);
 

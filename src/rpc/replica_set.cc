@@ -1,6 +1,7 @@
 #include "rpc/replica_set.h"
 
 #include <algorithm>
+#include <map>
 
 #include "rpc/call.h"
 #include "rpc/cluster_client.h"
@@ -125,7 +126,8 @@ void ReplicaSet::UpdateHedgeDelay() {
 }
 
 void ReplicaSet::HandleDisconnect(size_t replica_index) {
-  for (const auto& [id, call] : calls_) call->Finish(replica_index, Status::kUnreachable);
+  for (const auto& [id, call] : std::map(calls_.begin(), calls_.end()))
+    call->Finish(replica_index, Status::kUnreachable);
 }
 
 }  // namespace mendfs

@@ -1,7 +1,7 @@
 // A client's view of one replica set: three channels, the epoch, and the calls in flight.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <cstddef>
@@ -64,7 +64,7 @@ class ReplicaSet {
   Epoch epoch_ = 0;
   Membership membership_;
   RequestId last_request_id_ = kPingId;
-  absl::btree_map<RequestId, CallBase*> calls_;
+  absl::flat_hash_map<RequestId, CallBase*> calls_;
   std::array<Channel, kReplicaCount> channels_;
   TaskScope lease_releases_;
 };

@@ -78,10 +78,11 @@ TEST(CodecTest, SlicesPayloadsWithoutCopyingAndBoundsTheirSizes) {
   EXPECT_EQ(encoder.payloads.size(), 2);
 
   const Buffer payloads = Buffer::Copy("abcde");
-  const CodecPayloads decoded = Decoder(encoder.fields, payloads).DecodeNext<CodecPayloads>().value();
+  const CodecPayloads decoded = Decoder(encoder.GetFields(), payloads).DecodeNext<CodecPayloads>().value();
   EXPECT_EQ(decoded.first.GetView().data(), payloads.GetView().data());
   EXPECT_EQ(decoded.second.GetView(), "de");
-  EXPECT_TRUE(HasErrorCode(Decoder(encoder.fields, payloads.Slice(1)).DecodeNext<CodecPayloads>(), EBADMSG));
+  EXPECT_TRUE(
+      HasErrorCode(Decoder(encoder.GetFields(), payloads.Slice(1)).DecodeNext<CodecPayloads>(), EBADMSG));
 }
 
 }  // namespace
