@@ -61,6 +61,8 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
     }
   }
 
+  bool IsAtEnd() const { return fields_.empty(); }
+
   void RequireBytes(size_t size) const {
     if (size > fields_.size()) throw cereal::Exception("a length exceeds the input");
   }

@@ -19,6 +19,8 @@ constexpr uint64_t kMaxRangeCount = 256;
 // Most disagreements are accepts in flight, or end when the other peer proves the version chosen.
 constexpr int kDigestCountBeforeRepair = 3;
 constexpr size_t kMaxConcurrentRepairs = 16;
+// Enough to keep up with the accepts while each round trip takes several long turns.
+constexpr size_t kMaxConcurrentDeferredBatches = 16;
 
 }  // namespace
 
@@ -32,7 +34,46 @@ Task<> DigestExchange::Run(size_t peer_index) {
   }
 }
 
+Task<> DigestExchange::ReportDeferredKeys() {
+  const Duration interval = context_.replica.timing.digest_interval;
+  TaskGroup digests(context_.scheduler);
+  while (true) {
+    co_await context_.scheduler.Sleep(context_.scheduler.DrawDuration(interval));
+    const auto batch_indexes = context_.replica.records.GetDeferredKeys().SealBatches();
+    co_await context_.scheduler.Sleep(interval / 2);
+    for (const DeferredKeys::BatchIndex batch_index : batch_indexes) {
+      digests.Spawn(ReportDeferredBatch(batch_index));
+      co_await digests.WaitUntilBelow(kMaxConcurrentDeferredBatches);
+    }
+    co_await digests.WaitUntilBelow(1);
+  }
+}
+
+Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index) {
+  RecordTable& records = context_.replica.records;
+  std::array<std::vector<Target>, kReplicaCount> targets;
+  for (const Key& key : records.GetDeferredKeys().LoadBatch(batch_index)) {
+    const KeyState& state = records.LoadState(key);
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (state.pending_peers[index]) targets[index].push_back({key, state.version});
+    }
+  }
+  const auto send_digest = [&](size_t peer_index) -> Task<> {
+    co_await SendDigest(peer_index, targets[peer_index]);
+  };
+  TaskGroup digests(context_.scheduler);
+  for (const size_t peer_index : context_.replica.identity.GetPeerIndexes())
+    digests.Spawn(send_digest(peer_index));
+  co_await digests.WaitUntilBelow(1);
+  records.RetireDeferredBatch(batch_index);
+}
+
 Task<bool> DigestExchange::BringPeersUpToDate(std::optional<size_t> excluded_replica) {
+  RecordTable& records = context_.replica.records;
+  for (const DeferredKeys::BatchIndex batch_index : records.GetDeferredKeys().SealBatches()) {
+    records.RetireDeferredBatch(batch_index);
+    co_await context_.scheduler.Yield();
+  }
   for (const size_t peer_index : context_.replica.identity.GetPeerIndexes()) {
     if (peer_index == excluded_replica) continue;
     while (is_sweeping_[peer_index]) co_await sweep_finished_.Wait();

@@ -14,6 +14,8 @@ class DigestExchange {
   explicit DigestExchange(HealContext& context) : context_(context), sweep_finished_(context.scheduler) {}
 
   Task<> Run(size_t peer_index);
+  // Reports each deferred key once. Only the keys on which a peer disagrees reach the pending tables.
+  Task<> ReportDeferredKeys();
   // See HealStage::kRecords. Returns false if a peer is unreachable or a repair failed.
   Task<bool> BringPeersUpToDate(std::optional<size_t> excluded_replica);
 
@@ -42,6 +44,8 @@ class DigestExchange {
   Task<bool> SendDigest(size_t peer_index, std::vector<Target>& targets);
   // Takes up to one digest of the sweep's lagging keys.
   Task<> RepairLaggingKeys(Sweep& sweep);
+
+  Task<> ReportDeferredBatch(DeferredKeys::BatchIndex batch_index);
 
   HealContext& context_;
   std::array<bool, kReplicaCount> is_sweeping_{};

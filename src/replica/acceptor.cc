@@ -69,8 +69,7 @@ Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::
   co_return reply;
 }
 
-Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value) {
-  const KeyState& state = replica_.records.LoadState(request.key);
+Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state) {
   if (const Status status = CheckBallot(state, request.record.version.ballot); status != Status::kOk)
     return status;
   if (request.record.version <= state.version) return Status::kPreempted;
@@ -90,16 +89,18 @@ Task<Outcome<EmptyReply>> Acceptor::Accept(const AcceptRequest& request) {
   replica_.records.EvictStates(2);
   const Result<Value> value = DecodeValue(request.key, request.record.value);
   if (!value || !IsWellFormed(request, *value)) co_return tl::unexpected(Status::kMalformed);
-  Status status = CheckAccept(request, *value);
+  KeyState* state = &replica_.records.LoadState(request.key);
+  Status status = CheckAccept(request, *value, *state);
   if (status == Status::kOk && leases_.HasLeases(request.key) &&
       IsEnabled(SafetyRule::kAcceptWaitsForLeases)) {
     co_await leases_.Recall(request.key);
-    status = replica_.identity.IsVoting() ? CheckAccept(request, *value) : Status::kRebuilding;
+    state = &replica_.records.LoadState(request.key);
+    status = replica_.identity.IsVoting() ? CheckAccept(request, *value, *state) : Status::kRebuilding;
   }
   if (status != Status::kOk) co_return tl::unexpected(status);
 
   replica_.identity.CoverClock(request.record.version.ballot.clock);
-  replica_.records.StoreAccepted(request, *value);
+  replica_.records.StoreAccepted(request, *value, *state);
   size_t blob_bytes = 0;
   for (const Buffer& blob : request.blobs) blob_bytes += blob.GetSize();
   unsynced_blob_bytes_ += blob_bytes;

@@ -21,8 +21,8 @@ class Acceptor {
 
  private:
   Status CheckBallot(const KeyState& state, const Ballot& ballot) const;
-  Status CheckAccept(const AcceptRequest& request, const Value& value);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
+  Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);
 
   Replica& replica_;
   LeaseTable& leases_;

@@ -16,10 +16,12 @@ ValueTraits GetTraits(const Value& value) {
   const std::optional<Link>& link = value.GetEntry().link;
   return {.is_tombstone = value.IsTombstone(),
           .is_unsettled = value.IsUnsettled(),
+          .is_orphan = value.IsOrphan(),
           .has_intent = value.intent.has_value(),
           .has_locks = inode != nullptr && !inode->lock_holders.empty(),
           .is_directory = inode != nullptr ? S_ISDIR(inode->mode) : link && link->IsDirectory(),
-          .file_bytes = inode != nullptr ? inode->GetAllocatedBytes() : 0};
+          .file_bytes = inode != nullptr ? inode->GetAllocatedBytes() : 0,
+          .entry_time = value.GetEntry().change_time};
 }
 
 bool HasBlobs(const Value& value) {
@@ -34,8 +36,18 @@ RecordTable::RecordTable(Scheduler& scheduler, Store& store, Identity& identity,
       store_(store),
       identity_(identity),
       timing_(timing),
-      audits_(store, scheduler.DrawRandom()) {
+      audits_(store, scheduler.DrawRandom()),
+      deferred_keys_(store),
+      eviction_time_(scheduler.GetTime()) {
   if (IsEnabled(SafetyRule::kCeilingAfterRestart)) RaiseFloorToClock();
+  for (const DeferredKeys::BatchIndex batch_index : deferred_keys_.SealBatches()) {
+    for (const Key& key : deferred_keys_.LoadBatch(batch_index)) {
+      KeyState& state = LoadState(key);
+      state.pending_peers.set().reset(identity_.GetReplicaIndex());
+      state.is_deferred = true;
+      CountIfDeferred(state, 1);
+    }
+  }
 }
 
 void RecordTable::RaiseFloorToClock() { floor_ = {identity_.GetEpoch(), identity_.GetClock().Tick(), 0}; }
@@ -49,8 +61,28 @@ Table RecordTable::GetPendingTable(size_t peer_index) const {
 }
 
 PeerBacklog RecordTable::GetBacklog(size_t peer_index) const {
-  return {store_.GetRowCount(GetPendingTable(peer_index)),
-          static_cast<uint64_t>(store_.GetCounter(kFirstPendingBytesCounter + GetPeerRank(peer_index)))};
+  const PeerBacklog& deferred = deferred_totals_.backlogs[peer_index];
+  return {deferred.key_count + store_.GetRowCount(GetPendingTable(peer_index)),
+          deferred.file_bytes + store_.GetCounter(kFirstPendingBytesCounter + GetPeerRank(peer_index))};
+}
+
+uint64_t RecordTable::GetUnsettledCount() const {
+  return deferred_totals_.unsettled_count + store_.GetRowCount(Table::kUnsettled);
+}
+
+uint64_t RecordTable::GetTombstoneCount() const {
+  return deferred_totals_.tombstone_count + store_.GetRowCount(Table::kTombstones);
+}
+
+void RecordTable::CountIfDeferred(const KeyState& state, int sign) {
+  if (!state.is_deferred) return;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (!state.pending_peers[index]) continue;
+    deferred_totals_.backlogs[index].key_count += sign;
+    deferred_totals_.backlogs[index].file_bytes += sign * state.traits.file_bytes;
+  }
+  if (state.traits.is_unsettled) deferred_totals_.unsettled_count += sign;
+  if (state.traits.is_tombstone && state.pending_peers.none()) deferred_totals_.tombstone_count += sign;
 }
 
 Record RecordTable::LoadRecord(const Key& key) {
@@ -65,12 +97,13 @@ ShardSummary RecordTable::LoadShard(const Key& guard_key) {
 
 KeyState& RecordTable::LoadState(const Key& key) {
   bool is_new = false;
-  KeyState& state = states_.Touch(key, scheduler_.GetTime(), &is_new);
+  KeyState& state = states_.Touch(key, eviction_time_, &is_new);
   if (!is_new) return state;
   const Record record = LoadRecord(key);
   state.version = state.chain_start = record.version;
   state.promise = std::max(floor_, record.version.ballot);
   if (!record.version.HasRecord()) return state;
+  state.change_time = scheduler_.GetTime() - identity_.GetClock().GetAge(record.version.ballot.clock);
   state.traits = GetTraits(DecodeTrusted<Value>(record.value));
   for (const size_t peer_index : identity_.GetPeerIndexes()) {
     const Table table = GetPendingTable(peer_index);
@@ -87,14 +120,15 @@ Task<PrefetchHandle> RecordTable::Prefetch(std::vector<Key> keys) {
 void RecordTable::EvictStates(size_t max_visit_count) {
   const LogPosition durable_position = store_.GetDurablePosition();
   const auto try_evict = [&](std::string_view /*key*/, const KeyState& state) {
-    if (state.position > durable_position) return false;
+    if (state.position > durable_position || state.is_deferred) return false;
     // A promise that equals the record's ballot survives in the record.
     if (state.promise > state.version.ballot && IsEnabled(SafetyRule::kFloorAfterEviction)) {
       floor_ = std::max(floor_, state.promise);
     }
     return true;
   };
-  states_.Evict(scheduler_.GetTime(), timing_.promise_lifetime, kMaxStateCount, max_visit_count, try_evict);
+  eviction_time_ = scheduler_.GetTime();
+  states_.Evict(eviction_time_, timing_.promise_lifetime, kMaxStateCount, max_visit_count, try_evict);
 }
 
 bool RecordTable::IsKnownChosen(const Key& key, const Version& version) {
@@ -103,8 +137,11 @@ bool RecordTable::IsKnownChosen(const Key& key, const Version& version) {
                                   : state.chain_start <= version && version < state.version;
 }
 
-void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value) {
-  KeyState& state = LoadState(request.key);
+void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value, KeyState& state) {
+  if (!state.is_deferred && state.pending_peers.none() && !state.traits.is_unsettled) {
+    state.is_deferred = deferred_keys_.Add(request.key);
+    CountIfDeferred(state, 1);
+  }
   const bool is_successor = request.predecessor == state.version;
   if (!is_successor) state.chain_start = request.record.version;
   const bool may_have_garbage = request.frees_blobs || (!is_successor && state.version.HasRecord());
@@ -139,19 +176,22 @@ void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& rec
   } else {
     store_.Insert(Table::kRecords, key, Encode(record));
   }
+  CountIfDeferred(state, -1);
   const ValueTraits previous = std::exchange(state.traits, GetTraits(value));
   state.version = record.version;
   state.promise = std::max(state.promise, record.version.ballot);
   state.change_time = scheduler_.GetTime();
   state.position = store_.GetPosition();
   SetPendingPeers(key, state, pending_peers, previous.file_bytes);
-  UpdateUnsettledRow(key, previous.is_unsettled, value);
+  CountIfDeferred(state, 1);
+  UpdateUnsettledRow(key, previous.is_unsettled, state);
   if (state.traits.has_locks && !previous.has_locks) store_.Insert(Table::kLockedFiles, key, {});
   if (previous.has_locks && !state.traits.has_locks) store_.Erase(Table::kLockedFiles, key);
   if (GetKind(key) == KeyKind::kEntry) {
     const int subdirectory_change =
         static_cast<int>(state.traits.is_directory) - static_cast<int>(previous.is_directory);
-    UpdateShard(GetGuardKey(key), {value.GetEntry().change_time, subdirectory_change});
+    if (subdirectory_change != 0 || state.traits.entry_time > previous.entry_time)
+      UpdateShard(GetGuardKey(key), {state.traits.entry_time, subdirectory_change});
   } else if (GetKind(key) == KeyKind::kGuard) {
     UpdateShard(key, {});
   }
@@ -159,8 +199,10 @@ void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& rec
 
 void RecordTable::SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers,
                                   uint64_t previous_file_bytes) {
+  const ReplicaMask previous_peers = std::exchange(state.pending_peers, pending_peers);
+  if (state.is_deferred) return;
   for (const size_t peer_index : identity_.GetPeerIndexes()) {
-    const bool was_pending = state.pending_peers[peer_index];
+    const bool was_pending = previous_peers[peer_index];
     const bool is_pending = pending_peers[peer_index];
     if (is_pending && !was_pending) store_.Insert(GetPendingTable(peer_index), key, {});
     if (was_pending && !is_pending) store_.Erase(GetPendingTable(peer_index), key);
@@ -169,7 +211,6 @@ void RecordTable::SetPendingPeers(const Key& key, KeyState& state, ReplicaMask p
     if (change != 0)
       store_.AddToCounter(kFirstPendingBytesCounter + GetPeerRank(peer_index), static_cast<int64_t>(change));
   }
-  state.pending_peers = pending_peers;
   const bool is_held_by_all =
       pending_peers.none() || (state.IsChosen() && !IsEnabled(SafetyRule::kDropNeedsAllReplicas));
   if (state.traits.is_tombstone && is_held_by_all) {
@@ -180,15 +221,16 @@ void RecordTable::SetPendingPeers(const Key& key, KeyState& state, ReplicaMask p
   }
 }
 
-void RecordTable::UpdateUnsettledRow(const Key& key, bool was_unsettled, const Value& value) {
-  if (!value.IsUnsettled()) {
+void RecordTable::UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state) {
+  if (state.is_deferred) return;
+  if (!state.traits.is_unsettled) {
     if (was_unsettled) store_.Erase(Table::kUnsettled, key);
     return;
   }
   // Only an inode's time restarts with each change, which is how an open orphan stays alive.
   if (was_unsettled && GetKind(key) != KeyKind::kInode) return;
-  const std::string row = Encode(
-      UnsettledRow{identity_.GetBootId(), scheduler_.GetTime().time_since_epoch().count(), value.IsOrphan()});
+  const std::string row = Encode(UnsettledRow{
+      identity_.GetBootId(), scheduler_.GetTime().time_since_epoch().count(), state.traits.is_orphan});
   if (was_unsettled) {
     store_.Replace(Table::kUnsettled, key, row);
   } else {
@@ -214,8 +256,27 @@ void RecordTable::UpdateShard(const Key& guard_key, ShardSummary change) {
 bool RecordTable::ClearPendingMark(const Key& key, const Version& version, size_t peer_index) {
   KeyState& state = LoadState(key);
   if (state.version != version || !state.pending_peers[peer_index]) return false;
+  CountIfDeferred(state, -1);
   SetPendingPeers(key, state, ReplicaMask(state.pending_peers).reset(peer_index), state.traits.file_bytes);
+  CountIfDeferred(state, 1);
   return true;
+}
+
+void RecordTable::RetireDeferredBatch(DeferredKeys::BatchIndex batch_index) {
+  const LogPosition durable_position = store_.GetDurablePosition();
+  for (const Key& key : deferred_keys_.LoadBatch(batch_index)) {
+    KeyState& state = LoadState(key);
+    CountIfDeferred(state, -1);
+    state.is_deferred = false;
+    SetPendingPeers(key, state, std::exchange(state.pending_peers, {}), 0);
+    UpdateUnsettledRow(key, false, state);
+    // The state holds nothing that the record lacks. Forgetting it now keeps the map within the CPU's cache.
+    if (state.pending_peers.none() && state.promise == state.version.ballot &&
+        state.position <= durable_position) {
+      states_.Erase(key);
+    }
+  }
+  deferred_keys_.RemoveBatch(batch_index);
 }
 
 bool RecordTable::IsOldTombstone(const Row& row) {

@@ -1,5 +1,5 @@
 // A replica's registers. Storing a record also updates, in the same disk write, everything derived from it:
-// the pending marks of both peers, the work tables and the shard summary.
+// the pending marks of both peers, the work tables and the shard summary. See DeferredKeys for the fast path.
 #pragma once
 
 #include <array>
@@ -11,6 +11,7 @@
 #include "cluster/timing.h"
 #include "protocol/messages.h"
 #include "replica/audit_table.h"
+#include "replica/deferred_keys.h"
 #include "replica/identity.h"
 #include "storage/store.h"
 
@@ -20,10 +21,12 @@ namespace mendfs {
 struct ValueTraits {
   bool is_tombstone = true;
   bool is_unsettled = false;
+  bool is_orphan = false;
   bool has_intent = false;
   bool has_locks = false;
   bool is_directory = false;  // The inode of a directory, or an entry that links to one.
   uint64_t file_bytes = 0;
+  WallTime entry_time = 0;
 };
 
 // By replica index.
@@ -34,6 +37,7 @@ struct KeyState {
   Version version;
   ValueTraits traits;
   ReplicaMask pending_peers;  // The peers that are not known to hold `version`.
+  bool is_deferred = false;   // DeferredKeys lists the key, which has no pending or unsettled row.
   Ballot promise;             // No lower ballot is accepted.
   TimePoint promise_time = TimePoint::min();
   TimePoint change_time = TimePoint::min();
@@ -63,18 +67,23 @@ class RecordTable {
   bool IsKnownChosen(const Key& key, const Version& version);
   Table GetPendingTable(size_t peer_index) const;
   PeerBacklog GetBacklog(size_t peer_index) const;
+  uint64_t GetUnsettledCount() const;
+  uint64_t GetTombstoneCount() const;
   AuditTable& GetAudits() { return audits_; }
+  DeferredKeys& GetDeferredKeys() { return deferred_keys_; }
   // Keeps LoadState and LoadRecord from waiting for the index. Skips the keys that are in recent use.
   Task<PrefetchHandle> Prefetch(std::vector<Key> keys);
 
   // REQUIRES: the acceptor's rules admit the request, and `value` is its decoded value.
-  void StoreAccepted(const AcceptRequest& request, const Value& value);
+  void StoreAccepted(const AcceptRequest& request, const Value& value, KeyState& state);
   // Installs a chosen record that `holders` hold, unless the local one is as high. Returns true if it did.
   // With `has_blobs`, the caller stores the missing blobs of the value before it suspends.
   bool StoreLearned(const Key& key, const Record& record, const Value& value, ReplicaMask holders,
                     bool has_blobs = false);
   // Records that the peer durably holds `version`. Returns true if that cleared a mark.
   bool ClearPendingMark(const Key& key, const Version& version, size_t peer_index);
+  // Writes the rows that the keys of the batch still need, and removes the batch.
+  void RetireDeferredBatch(DeferredKeys::BatchIndex batch_index);
   void UpdateShard(const Key& guard_key, ShardSummary change);
   // Drops the tombstones of these rows of Table::kTombstones that are old enough. Returns false at the first
   // that is not. REQUIRES: Identity::AreAllVoting.
@@ -86,11 +95,20 @@ class RecordTable {
   void EvictStates(size_t max_visit_count);
 
  private:
+  // What the deferred keys would add to the tables.
+  struct DeferredTotals {
+    std::array<PeerBacklog, kReplicaCount> backlogs;
+    uint64_t unsettled_count = 0;
+    uint64_t tombstone_count = 0;
+  };
+
   void StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
                    ReplicaMask pending_peers);
   void SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers,
                        uint64_t previous_file_bytes);
-  void UpdateUnsettledRow(const Key& key, bool was_unsettled, const Value& value);
+  void UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state);
+  // Adds a deferred state to deferred_totals_ (sign 1) or subtracts it (sign -1).
+  void CountIfDeferred(const KeyState& state, int sign);
   size_t GetPeerRank(size_t peer_index) const;
 
   Scheduler& scheduler_;
@@ -98,7 +116,10 @@ class RecordTable {
   Identity& identity_;
   const Timing& timing_;
   AuditTable audits_;
-  Ballot floor_;  // The promise of every key that has no state in memory.
+  DeferredKeys deferred_keys_;
+  DeferredTotals deferred_totals_;
+  TimePoint eviction_time_;  // Of the latest EvictStates. Precise enough as the time of a use.
+  Ballot floor_;             // The promise of every key that has no state in memory.
   ExpiringMap<KeyState> states_;
 };
 

@@ -39,6 +39,7 @@ Result<> Server::Start(Network& network, const std::string& listen_address) {
 Task<> Server::RunHealers() {
   co_await AdmitReplica(heal_context_, peer_monitor_);
   for (const size_t peer_index : replica_.identity.GetPeerIndexes()) tasks_.Spawn(digests_.Run(peer_index));
+  tasks_.Spawn(digests_.ReportDeferredKeys());
   tasks_.Spawn(blob_auditor_.Run());
   tasks_.Spawn(blob_auditor_.PrioritizeSingleCopies());
   tasks_.Spawn(SettleAbandonedChanges(heal_context_));

@@ -30,8 +30,9 @@ enum class Table : uint8_t {
   kUnsettled,        // Register keys with an intent, a receipt or an unlinked inode.
   kTombstones,       // Queue of tombstones that all replicas hold.
   kLockedFiles,      // Inode keys with flock or fcntl locks.
+  kDeferredKeys,     // Batches of register keys whose rows in the pending and unsettled tables are deferred.
 };
-inline constexpr size_t kTableCount = 9;
+inline constexpr size_t kTableCount = 10;
 inline constexpr size_t kCounterCount = 8;
 
 // Numbers the batches of the log from 1, across restarts.
