@@ -17,6 +17,8 @@ enum class SafetyRule : uint8_t {
   kRepairCarriesBlobs,
   kLearnNeedsChosen,
   kDropNeedsAllReplicas,
+  kDropChecksOverwrites,
+  kRestartMarksDeferredKeys,
   kFreeNeedsChosen,
   kCommitChecksFence,
   kReaderFollowsIntent,

@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kBatchSize = 256;
 constexpr size_t kMaxConcurrentSettles = 256;
-constexpr ptrdiff_t kDropsPerStep = 32;
 constexpr int kSweepsPerDelay = 4;
 
 // The replicas take turns, so that a key is normally settled by one of them.
@@ -40,17 +39,15 @@ Task<Result<>> SettleIfDue(HealContext& context, Key key, TimePoint boot_time) {
 // Returns false once a tombstone must stay.
 Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
   Replica& replica = context.replica;
-  std::vector<Key> keys;
+  const size_t young_count =
+      std::erase_if(rows, [&](const Row& row) { return !replica.records.IsOldEnoughToDrop(row); });
+  const PrefetchHandle prefetched = co_await replica.records.PrefetchTombstones(rows);
   for (const Row& row : rows) {
-    if (replica.records.IsOldTombstone(row)) keys.push_back(row.key.substr(sizeof(Clock)));
-  }
-  const PrefetchHandle prefetched = co_await replica.records.Prefetch(std::move(keys));
-  for (auto next = rows.begin(); next != rows.end();) {
     co_await context.pacer.WaitForStep();
-    const auto first = std::exchange(next, next + std::min(kDropsPerStep, rows.end() - next));
-    if (!replica.identity.AreAllVoting() || !replica.records.DropTombstones({first, next})) co_return false;
+    if (!replica.identity.AreAllVoting()) co_return false;
+    replica.records.DropTombstones(row);
   }
-  co_return true;
+  co_return young_count == 0;
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ namespace mendfs {
 // The store's counters.
 inline constexpr size_t kFirstPendingBytesCounter = 0;  // And the next one, for the second peer.
 inline constexpr size_t kAuditBytesCounter = 2;
+inline constexpr size_t kTombstoneCounter = 3;
 
 struct AuditRow {
   uint64_t token = 0;  // Changes at every marking, so that an audit clears only what it has examined.

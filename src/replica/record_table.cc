@@ -38,12 +38,14 @@ RecordTable::RecordTable(Scheduler& scheduler, Store& store, Identity& identity,
       timing_(timing),
       audits_(store, scheduler.DrawRandom()),
       deferred_keys_(store),
+      tombstones_(store, identity),
       eviction_time_(scheduler.GetTime()) {
   if (IsEnabled(SafetyRule::kCeilingAfterRestart)) RaiseFloorToClock();
   for (const DeferredKeys::BatchIndex batch_index : deferred_keys_.SealBatches()) {
     for (const Key& key : deferred_keys_.LoadBatch(batch_index)) {
       KeyState& state = LoadState(key);
-      state.pending_peers.set().reset(identity_.GetReplicaIndex());
+      if (IsEnabled(SafetyRule::kRestartMarksDeferredKeys))
+        state.pending_peers.set().reset(identity_.GetReplicaIndex());
       state.is_deferred = true;
       CountIfDeferred(state, 1);
     }
@@ -71,7 +73,7 @@ uint64_t RecordTable::GetUnsettledCount() const {
 }
 
 uint64_t RecordTable::GetTombstoneCount() const {
-  return deferred_totals_.tombstone_count + store_.GetRowCount(Table::kTombstones);
+  return deferred_totals_.tombstone_count + tombstones_.GetCount();
 }
 
 void RecordTable::CountIfDeferred(const KeyState& state, int sign) {
@@ -172,6 +174,8 @@ bool RecordTable::StoreLearned(const Key& key, const Record& record, const Value
 void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
                               ReplicaMask pending_peers) {
   if (state.version.HasRecord()) {
+    if (state.traits.is_tombstone && IsEnabled(SafetyRule::kDropChecksOverwrites))
+      tombstones_.RecordOverwrite(key);
     store_.Replace(Table::kRecords, key, Encode(record));
   } else {
     store_.Insert(Table::kRecords, key, Encode(record));
@@ -184,6 +188,7 @@ void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& rec
   state.position = store_.GetPosition();
   SetPendingPeers(key, state, pending_peers, previous.file_bytes);
   CountIfDeferred(state, 1);
+  tombstones_.Flush();
   UpdateUnsettledRow(key, previous.is_unsettled, state);
   if (state.traits.has_locks && !previous.has_locks) store_.Insert(Table::kLockedFiles, key, {});
   if (previous.has_locks && !state.traits.has_locks) store_.Erase(Table::kLockedFiles, key);
@@ -213,12 +218,7 @@ void RecordTable::SetPendingPeers(const Key& key, KeyState& state, ReplicaMask p
   }
   const bool is_held_by_all =
       pending_peers.none() || (state.IsChosen() && !IsEnabled(SafetyRule::kDropNeedsAllReplicas));
-  if (state.traits.is_tombstone && is_held_by_all) {
-    // The clock has observed both peers' reports, so it is above every promise that predates their
-    // tombstones.
-    store_.Insert(Table::kTombstones, EncodeBigEndian(identity_.GetClock().Tick()) + key,
-                  Encode(state.version));
-  }
+  if (state.traits.is_tombstone && is_held_by_all) tombstones_.Add(key, state.version);
 }
 
 void RecordTable::UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state) {
@@ -259,6 +259,7 @@ bool RecordTable::ClearPendingMark(const Key& key, const Version& version, size_
   CountIfDeferred(state, -1);
   SetPendingPeers(key, state, ReplicaMask(state.pending_peers).reset(peer_index), state.traits.file_bytes);
   CountIfDeferred(state, 1);
+  tombstones_.Flush();
   return true;
 }
 
@@ -276,35 +277,57 @@ void RecordTable::RetireDeferredBatch(DeferredKeys::BatchIndex batch_index) {
       states_.Erase(key);
     }
   }
+  tombstones_.Flush();
   deferred_keys_.RemoveBatch(batch_index);
 }
 
-bool RecordTable::IsOldTombstone(const Row& row) {
-  return identity_.GetClock().GetAge(DecodeBigEndian(row.key)) >= timing_.history_lifetime;
+bool RecordTable::IsOldEnoughToDrop(const Row& row) {
+  return identity_.GetClock().GetAge(TombstoneQueue::GetClock(row)) >= timing_.history_lifetime;
 }
 
-bool RecordTable::DropTombstones(std::span<const Row> rows) {
-  Clock horizon = 0;
-  const auto young_row =
-      std::ranges::find_if_not(rows, [this](const Row& row) { return IsOldTombstone(row); });
-  for (const Row& row : std::ranges::subrange(rows.begin(), young_row)) {
-    const Key key = row.key.substr(sizeof(Clock));
-    KeyState& state = LoadState(key);
-    if (state.version == DecodeTrusted<Version>(row.value)) {
-      // The tombstone is the only proof that the remaining blobs are garbage.
-      if (GetKind(key) == KeyKind::kInode && audits_.Find(key)) continue;
-      CountBranch("tombstone dropped");
-      horizon = DecodeBigEndian(row.key);
-      state.traits.is_tombstone = false;
-      SetPendingPeers(key, state, {}, 0);
-      floor_ = std::max({floor_, state.promise, Ballot{identity_.GetEpoch(), horizon, 0}});
-      store_.Erase(Table::kRecords, key);
-      states_.Erase(key);
+Task<PrefetchHandle> RecordTable::PrefetchTombstones(std::span<const Row> rows) {
+  std::vector<Key> keys;
+  for (const Row& row : rows) {
+    for (Tombstone& tombstone : TombstoneQueue::DecodeRow(row)) {
+      if (!tombstones_.IsUnchanged(tombstone.key, row)) keys.push_back(std::move(tombstone.key));
     }
-    store_.Erase(Table::kTombstones, row.key);
   }
-  if (horizon != 0) identity_.RaiseHorizon(horizon);
-  return young_row == rows.end();
+  return Prefetch(std::move(keys));
+}
+
+KeyState& RecordTable::LoadQueuedState(const Tombstone& tombstone, const Row& row) {
+  if (!tombstones_.IsUnchanged(tombstone.key, row) || !IsEnabled(SafetyRule::kDropNeedsAllReplicas))
+    return LoadState(tombstone.key);
+  bool is_new = false;
+  KeyState& state = states_.Touch(tombstone.key, eviction_time_, &is_new);
+  if (is_new) {
+    CountBranch("tombstone known without a read");
+    state.version = state.chain_start = tombstone.version;
+    state.promise = std::max(floor_, tombstone.version.ballot);
+  }
+  return state;
+}
+
+void RecordTable::DropTombstones(const Row& row) {
+  const Clock horizon = TombstoneQueue::GetClock(row);
+  std::vector<Tombstone> tombstones = TombstoneQueue::DecodeRow(row);
+  const size_t previous_count = tombstones.size();
+  std::erase_if(tombstones, [&](const Tombstone& tombstone) {
+    const Key& key = tombstone.key;
+    KeyState& state = LoadQueuedState(tombstone, row);
+    if (state.version != tombstone.version) return true;
+    // The tombstone is the only proof that the remaining blobs are garbage.
+    if (GetKind(key) == KeyKind::kInode && audits_.Find(key)) return false;
+    CountBranch("tombstone dropped");
+    state.traits.is_tombstone = false;
+    SetPendingPeers(key, state, {}, 0);
+    floor_ = std::max({floor_, state.promise, Ballot{identity_.GetEpoch(), horizon, 0}});
+    store_.Erase(Table::kRecords, key);
+    states_.Erase(key);
+    if (horizon > identity_.GetMetadata().horizon) identity_.RaiseHorizon(horizon);
+    return true;
+  });
+  tombstones_.ShrinkRow(row, previous_count, tombstones);
 }
 
 }  // namespace mendfs

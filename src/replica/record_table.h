@@ -13,6 +13,7 @@
 #include "replica/audit_table.h"
 #include "replica/deferred_keys.h"
 #include "replica/identity.h"
+#include "replica/tombstone_queue.h"
 #include "storage/store.h"
 
 namespace mendfs {
@@ -85,10 +86,12 @@ class RecordTable {
   // Writes the rows that the keys of the batch still need, and removes the batch.
   void RetireDeferredBatch(DeferredKeys::BatchIndex batch_index);
   void UpdateShard(const Key& guard_key, ShardSummary change);
-  // Drops the tombstones of these rows of Table::kTombstones that are old enough. Returns false at the first
-  // that is not. REQUIRES: Identity::AreAllVoting.
-  bool DropTombstones(std::span<const Row> rows);
-  bool IsOldTombstone(const Row& row);
+  // The next three take rows of Table::kTombstones.
+  bool IsOldEnoughToDrop(const Row& row);
+  // Keeps DropTombstones from waiting for the index.
+  Task<PrefetchHandle> PrefetchTombstones(std::span<const Row> rows);
+  // REQUIRES: IsOldEnoughToDrop and Identity::AreAllVoting.
+  void DropTombstones(const Row& row);
   // Refuses every ballot that an earlier boot or incarnation of this replica may have promised.
   void RaiseFloorToClock();
   // Forgets keys that have been unused for the promise lifetime.
@@ -109,6 +112,8 @@ class RecordTable {
   void UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state);
   // Adds a deferred state to deferred_totals_ (sign 1) or subtracts it (sign -1).
   void CountIfDeferred(const KeyState& state, int sign);
+  // Like LoadState for a tombstone that `row` lists, and usually without a read.
+  KeyState& LoadQueuedState(const Tombstone& tombstone, const Row& row);
   size_t GetPeerRank(size_t peer_index) const;
 
   Scheduler& scheduler_;
@@ -118,6 +123,7 @@ class RecordTable {
   AuditTable audits_;
   DeferredKeys deferred_keys_;
   DeferredTotals deferred_totals_;
+  TombstoneQueue tombstones_;
   TimePoint eviction_time_;  // Of the latest EvictStates. Precise enough as the time of a use.
   Ballot floor_;             // The promise of every key that has no state in memory.
   ExpiringMap<KeyState> states_;

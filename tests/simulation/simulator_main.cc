@@ -36,6 +36,8 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"CommitChecksFence", kCommitChecksFence},
     {"ReaderFollowsIntent", kReaderFollowsIntent},
     {"ReaderRereadsSource", kReaderRereadsSource},
+    {"DropChecksOverwrites", kDropChecksOverwrites},
+    {"RestartMarksDeferredKeys", kRestartMarksDeferredKeys},
     {"GuardRefusesAccepts", kGuardRefusesAccepts},
     {"MoveChecksAncestors", kMoveChecksAncestors},
     {"AcceptWaitsForLeases", kAcceptWaitsForLeases},
