@@ -87,6 +87,7 @@ class Scenario:
 
     def start_cluster(self, set_count: int = 1, mount_count: int = 1) -> Cluster:
         self.cluster = PrioritizedCluster(self.directory / "cluster", set_count, mount_count)
+        self.server_count = 3 * set_count
         self.cleanups.enter_context(self.cluster)
         return self.cluster
 
@@ -118,6 +119,34 @@ class Scenario:
     def make_publish_command(self, *options: object) -> list[str]:
         return [str(argument) for argument in (
             MENDFS_BINARY, "bench", "publish", "--config", self.cluster.config, "--json", *options)]
+
+    def measure_publishing(self, phase: str, *options: object) -> dict[str, Any]:
+        """Runs the publish benchmark, and records its rate and the processor time of each publish."""
+        start_seconds = self.read_server_cpu_seconds()
+        report = parse_report(run_command(*self.make_publish_command(*options), timeout_seconds=86400))
+        server_seconds = self.read_server_cpu_seconds() - start_seconds
+        self.record(phase, {"publishes_per_second": round(report["publishes_per_second"]),
+                            "server_cpu_us": round(1e6 * server_seconds / report["publish_count"]),
+                            "client_cpu_us": round(report["cpu_microseconds_per_publish"]),
+                            "p99_ms": round(report["p99_ms"], 1), "load_average": round(os.getloadavg()[0])})
+        return report
+
+    def read_server_cpu_seconds(self) -> float:
+        statuses = [Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+                    for process_id in self.list_server_process_ids()]
+        return sum(int(status[11]) + int(status[12]) for status in statuses) / os.sysconf("SC_CLK_TCK")
+
+    def read_server_memory_mib(self, counter_name: str) -> int:
+        """Returns the largest value of a counter in /proc/PID/status."""
+        return max(read_process_counter(process_id, "status", counter_name) // 1024
+                   for process_id in self.list_server_process_ids())
+
+    def list_server_process_ids(self) -> list[int]:
+        return [self.cluster.get_process_id("server", index) for index in range(self.server_count)]
+
+    def measure_disk_bytes(self) -> int:
+        # du reports a file that is deleted during its walk as an error.
+        return int(run_command("du", "-sB1", self.cluster.directory, check=False).stdout.split()[0])
 
     def calibrate_load(self) -> None:
         """Measures the peak of the healthy cluster, and its latency at the load that run_load offers."""

@@ -8,7 +8,7 @@ import pytest
 from local_cluster import REPOSITORY, parse_report, run_command, wait_until
 
 SCENARIO_NAMES = ["large-file", "rename-race", "backlog", "half-healed", "server-fault", "disk-loss",
-                  "corruption", "full-disk", "quorum-loss"]
+                  "corruption", "full-disk", "quorum-loss", "large-set", "steady-unlink"]
 
 
 @pytest.mark.timeout(600)
