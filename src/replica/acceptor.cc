@@ -84,23 +84,27 @@ Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, c
   return unsynced_blob_bytes_ > kMaxUnsyncedBlobBytes ? Status::kBusy : Status::kOk;
 }
 
+Status Acceptor::TryAccept(const AcceptRequest& request, bool has_recalled_leases) {
+  const Result<Value> value = DecodeValue(request.key, request.record.value);
+  if (!value || !IsWellFormed(request, *value)) return Status::kMalformed;
+  KeyState& state = replica_.records.LoadState(request.key);
+  if (const Status status = CheckAccept(request, *value, state); status != Status::kOk) return status;
+  if (!has_recalled_leases && leases_.HasLeases(request.key) && IsEnabled(SafetyRule::kAcceptWaitsForLeases))
+    return Status::kPending;
+  replica_.identity.CoverClock(request.record.version.ballot.clock);
+  replica_.records.StoreAccepted(request, *value, state);
+  return Status::kOk;
+}
+
 Task<Outcome<EmptyReply>> Acceptor::Accept(const AcceptRequest& request) {
   ++replica_.counters.accept_count;
   replica_.records.EvictStates(2);
-  const Result<Value> value = DecodeValue(request.key, request.record.value);
-  if (!value || !IsWellFormed(request, *value)) co_return tl::unexpected(Status::kMalformed);
-  KeyState* state = &replica_.records.LoadState(request.key);
-  Status status = CheckAccept(request, *value, *state);
-  if (status == Status::kOk && leases_.HasLeases(request.key) &&
-      IsEnabled(SafetyRule::kAcceptWaitsForLeases)) {
+  Status status = TryAccept(request, false);
+  if (status == Status::kPending) {
     co_await leases_.Recall(request.key);
-    state = &replica_.records.LoadState(request.key);
-    status = replica_.identity.IsVoting() ? CheckAccept(request, *value, *state) : Status::kRebuilding;
+    status = replica_.identity.IsVoting() ? TryAccept(request, true) : Status::kRebuilding;
   }
   if (status != Status::kOk) co_return tl::unexpected(status);
-
-  replica_.identity.CoverClock(request.record.version.ballot.clock);
-  replica_.records.StoreAccepted(request, *value, *state);
   size_t blob_bytes = 0;
   for (const Buffer& blob : request.blobs) blob_bytes += blob.GetSize();
   unsynced_blob_bytes_ += blob_bytes;

@@ -22,6 +22,8 @@ class Acceptor {
  private:
   Status CheckBallot(const KeyState& state, const Ballot& ballot) const;
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
+  // Returns kPending, and stores nothing, if the key's leases must be recalled first.
+  Status TryAccept(const AcceptRequest& request, bool has_recalled_leases);
   Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);
 
   Replica& replica_;

@@ -31,7 +31,8 @@ LogWriter::LogWriter(Scheduler& scheduler, Volume& volume, FailureLatch& failure
       durable_position_(store.cursor.position - 1),
       seal_needed_(scheduler),
       write_possible_(scheduler),
-      batch_synced_(scheduler) {
+      batch_synced_(scheduler),
+      position_synced_{Signal(scheduler), Signal(scheduler)} {
   tasks_.Spawn(SealBatches());
   tasks_.Spawn(WriteBatches());
 }
@@ -59,7 +60,7 @@ void LogWriter::EndSegment() {
 }
 
 Task<> LogWriter::WaitUntilDurable(LogPosition position) {
-  while (durable_position_ < position || failure_.HasFailed()) co_await batch_synced_.Wait();
+  while (durable_position_ < position || failure_.HasFailed()) co_await position_synced_[position % 2].Wait();
 }
 
 std::string_view LogWriter::SealedBatch::Encode(uint64_t store_id) {
@@ -117,6 +118,7 @@ Task<> LogWriter::WriteBatches() {
     ++durable_position_;
     ++sync_count_;
     written_bytes_ += sealed->bytes.size();
+    position_synced_[durable_position_ % 2].NotifyAll();
     batch_synced_.NotifyAll();
     seal_needed_.NotifyOne();
     if (sealed->batch.GetHeader().ends_segment != 0) {

@@ -1,6 +1,7 @@
 // Group commit: collects mutations into batches, and writes and syncs one batch at a time.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -80,6 +81,8 @@ class LogWriter {
   Signal seal_needed_;
   Signal write_possible_;
   Signal batch_synced_;
+  // By the parity of the position, so that a sync does not wake those who wait for the next batch.
+  std::array<Signal, 2> position_synced_;
   TaskScope tasks_;
 };
 
