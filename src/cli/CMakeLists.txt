@@ -4,11 +4,4 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(mendfs ${sources})
 target_compile_definitions(mendfs PRIVATE MENDFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(mendfs PRIVATE mendfs_admin mendfs_bench mendfs_config mendfs_disk mendfs_fuse mendfs_monitor mendfs_runtime
-                                     mendfs_server CLI11::CLI11)
-
-# The sanitizers replace malloc themselves.
-if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-  find_package(mimalloc REQUIRED)
-  target_link_libraries(mendfs PRIVATE mimalloc)
-  target_compile_definitions(mendfs PRIVATE MENDFS_USES_MIMALLOC)
-endif()
+                                     mendfs_server mendfs_allocator CLI11::CLI11)

@@ -8,10 +8,6 @@
 
 #include "cli/command.h"
 
-#ifdef MENDFS_USES_MIMALLOC
-#include <mimalloc.h>
-#endif
-
 namespace {
 
 constexpr int kUsageExitStatus = 2;
@@ -24,19 +20,9 @@ void RaiseDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// By default, freed memory returns to the kernel after 25 ms, so that most buffers of 1 MiB fault in again.
-void ConfigureAllocator() {
-#ifdef MENDFS_USES_MIMALLOC
-  constexpr int kDecommitDelayMilliseconds = 2000;
-  mi_option_set(mi_option_decommit_delay, kDecommitDelayMilliseconds);
-  mi_option_set(mi_option_segment_decommit_delay, kDecommitDelayMilliseconds);
-#endif
-}
-
 }  // namespace
 
 int main(int argc, char** argv) {
-  ConfigureAllocator();
   RaiseDescriptorLimit();
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_color_sink_mt>()};

@@ -19,8 +19,7 @@ if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   add_simulation_test(seeds --count 300)
   return()
 endif()
-find_package(mimalloc REQUIRED)
-target_link_libraries(simulator PRIVATE mimalloc)
+target_link_libraries(simulator PRIVATE mendfs_allocator)
 add_simulation_test(seeds --count 5000)
 
 # Without any one safety rule, some seed must fail. The search stops at the first.
