@@ -116,8 +116,11 @@ Task<Result<>> Worker::PublishFrame(const Client& client, const Frame& frame) {
         co_await MeasureCall("publish", frame.path, client.PublishFile(frame.path, std::move(content))));
     co_return {};
   }
-  const std::string path =
-      workload_.names.MakePath(frame.directory_index, fmt::format("tmp{:016x}", random_generator_()));
+  const std::string_view final_name = std::string_view(frame.path).substr(frame.path.rfind('/') + 1);
+  const std::string path = workload_.names.MakePath(
+      frame.directory_index, options_.uses_random_names
+                                 ? fmt::format("tmp{:016x}", random_generator_())
+                                 : fmt::format("{}.tmp{:016x}", final_name, random_generator_()));
   CO_ASSIGN_OR_RETURN(const FileHandle file, co_await MeasureCall("create", path, client.Create(path)));
   CO_RETURN_IF_ERROR(co_await MeasureCall("write", path, client.Write(file, 0, std::move(content))));
   CO_RETURN_IF_ERROR(co_await MeasureCall("close", path, client.Close(file)));

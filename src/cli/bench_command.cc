@@ -33,6 +33,8 @@ Result<> RunBenchmark(BenchArguments arguments) {
 void AddWorkloadOptions(CLI::App& command, PublishBenchmarkOptions& options) {
   command.add_flag("--unlink", options.unlinks_frames, "Remove frames at the rate of publishing");
   command.add_flag("--publish-file", options.uses_publish_file, "Use one PublishFile call for each frame");
+  command.add_flag("--random-names", options.uses_random_names,
+                   "Use temporary names that do not reveal the final name, instead of NAME.tmpN");
   command.add_option("--count", options.frame_count, "Publish this many frames and ignore --duration");
   command.add_option("--rate", options.rate_per_second, "Offer this many publishes per second (open loop)");
   command.add_option("--set", options.set_index, "Use only names that hash to this replica set");
