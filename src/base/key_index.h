@@ -23,6 +23,7 @@ template <typename Node>
 class KeyIndex {
  public:
   Node* Find(const HashedKey& key) const {
+    slots_.prefetch(key);
     const auto slot = slots_.find(key);
     return slot == slots_.end() ? nullptr : slot->node;
   }
@@ -30,6 +31,7 @@ class KeyIndex {
   // Inserts the Node* that make_node() returns if the key is absent.
   template <typename MakeNode>
   Node& FindOrInsert(const HashedKey& key, const MakeNode& make_node) {
+    slots_.prefetch(key);
     return *slots_.lazy_emplace(key, [&](const auto& construct) { construct(key.hash, make_node()); })->node;
   }
 

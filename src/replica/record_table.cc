@@ -10,6 +10,8 @@ namespace {
 
 // About 250 bytes each.
 constexpr size_t kMaxStateCount = 262144;
+// A state without a promise of its own is only a cache, and a small map misses the CPU's cache less often.
+constexpr int kStateLifetimeDivisor = 8;
 
 ValueTraits GetTraits(const Value& value) {
   const Inode* inode = value.FindInode();
@@ -124,13 +126,15 @@ void RecordTable::EvictStates(size_t max_visit_count) {
   const auto try_evict = [&](std::string_view /*key*/, const KeyState& state) {
     if (state.position > durable_position || state.is_deferred) return false;
     // A promise that equals the record's ballot survives in the record.
-    if (state.promise > state.version.ballot && IsEnabled(SafetyRule::kFloorAfterEviction)) {
-      floor_ = std::max(floor_, state.promise);
-    }
+    if (state.promise == state.version.ballot) return true;
+    if (state.promise_time > eviction_time_ - timing_.promise_lifetime && states_.GetSize() <= kMaxStateCount)
+      return false;
+    if (IsEnabled(SafetyRule::kFloorAfterEviction)) floor_ = std::max(floor_, state.promise);
     return true;
   };
   eviction_time_ = scheduler_.GetTime();
-  states_.Evict(eviction_time_, timing_.promise_lifetime, kMaxStateCount, max_visit_count, try_evict);
+  states_.Evict(eviction_time_, timing_.promise_lifetime / kStateLifetimeDivisor, kMaxStateCount,
+                max_visit_count, try_evict);
 }
 
 bool RecordTable::IsKnownChosen(const Key& key, const Version& version) {

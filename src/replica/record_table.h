@@ -94,7 +94,7 @@ class RecordTable {
   void DropTombstones(const Row& row);
   // Refuses every ballot that an earlier boot or incarnation of this replica may have promised.
   void RaiseFloorToClock();
-  // Forgets keys that have been unused for the promise lifetime.
+  // Forgets unused keys, but not a promise within its lifetime.
   void EvictStates(size_t max_visit_count);
 
  private:
