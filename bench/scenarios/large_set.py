@@ -17,7 +17,7 @@ MEASURED_SECONDS = 60
 
 
 def publish_files(scenario: Scenario, phase: str, *options: object) -> int:
-    report = scenario.measure_publishing(phase, "--size", FILE_BYTES, "--clients", scenario.choose(64, 512),
+    report = scenario.measure_publishing(phase, "--size", FILE_BYTES, "--clients", scenario.choose(64, 2048),
                                          *options)
     return int(report["publish_count"])
 
