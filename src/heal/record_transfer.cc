@@ -77,6 +77,7 @@ Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const Fetch
       fetched.holders[index] = !state.pending_peers[index];
     byte_count += fetched.record.value.size();
     if (state.traits.file_bytes == 0 || state.traits.file_bytes > kMaxSmallFileBytes) return;
+    if (!fetched.record.version.HasRecord()) return;  // The store has failed, and the reply is never sent.
     for (const BlobId& id : ListSmallFileBlobs(DecodeTrusted<Value>(fetched.record.value))) {
       blob_keys.push_back(MakeBlobKey(key, id));
       fetched.blobs.emplace_back();
