@@ -215,13 +215,21 @@ Task<> Proposer::AcquireKey(Round& round) {
   round.state.ownership.reset();
   const Ballot ballot = MakeBallot(round.key);
   Call call(round.set, ReadRequest{.key = round.key, .ballot = ballot});
-  co_await call.Gather({round.set.OrderVoters()}, [&] { return FindBase(call.replies).is_chosen; });
+  // The third promise may save a rewrite, but a wait for a slow disk would outlast the lock.
+  const TimePoint deadline = round.needs_all_promises
+                                 ? kNoDeadline
+                                 : cluster_.scheduler.GetTime() + cluster_.timing.lock_duration / 4;
+  co_await call.Gather({round.set.OrderVoters()}, [&] {
+    const Base base = FindBase(call.replies);
+    return base.is_chosen || (base.reply != nullptr && cluster_.scheduler.GetTime() >= deadline);
+  });
   if (call.CountStatus(Status::kPreempted) > 0) MarkContended(round.state);
   const bool is_repair = !round.submissions.empty() && round.submissions.front().is_repair;
   if (!HasErrorCode(co_await AdoptBase(round, ballot, call.replies, is_repair), ENOENT)) co_return;
   // The highest version is on one replica, which has lost its blobs. The other two are a quorum by
   // themselves.
   CountBranch("unchosen value without blobs superseded");
+  round.needs_all_promises = true;
   const ReadReply* const highest = FindBase(call.replies).reply;
   for (std::optional<ReadReply>& reply : call.replies) {
     if (reply && &*reply == highest) reply.reset();

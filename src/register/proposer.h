@@ -91,6 +91,7 @@ class Proposer {
     bool is_directory_removed = false;
     bool is_guard_closed = false;
     bool is_full = false;
+    bool needs_all_promises = false;
     std::optional<size_t> lock_replica;
   };
 
