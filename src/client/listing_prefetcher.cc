@@ -21,7 +21,7 @@ constexpr size_t kMaxRunningCount = 8 * kMaxDistance;
 
 void ListingPrefetcher::EvictListings() {
   listings_.Evict(session_.scheduler.GetTime(), kLifetimeInLeases * session_.cluster.timing.lease_duration,
-                  kMaxListingCount, SIZE_MAX, [](const Key&, const Listing&) { return true; });
+                  kMaxListingCount, SIZE_MAX, [](std::string_view, const Listing&) { return true; });
 }
 
 void ListingPrefetcher::RecordListing(FileId directory_id, std::span<const DirectoryEntry> entries,
@@ -40,7 +40,8 @@ void ListingPrefetcher::RecordLookup(FileId directory_id, std::string_view name)
   Listing* listing = listings_.Find(directory_key);
   if (listing == nullptr) return;
   std::deque<DirectoryEntry>& entries = listing->entries;
-  const auto candidates_end = entries.begin() + static_cast<ptrdiff_t>(std::min(entries.size(), kMaxSkippedCount));
+  const auto candidates_end =
+      entries.begin() + static_cast<ptrdiff_t>(std::min(entries.size(), kMaxSkippedCount));
   const auto match = std::ranges::find(entries.begin(), candidates_end, name, &DirectoryEntry::name);
   if (match == candidates_end) return;
   listings_.Touch(directory_key, session_.scheduler.GetTime());
