@@ -51,3 +51,10 @@ A lookup does not say that it belongs to a rename. A node id for each name of a 
 kernel's inode, and with it mappings and hard links. Reading the caller's system call from `/proc` needs privileges and the
 caller's PID namespace. Neither was built; the limit is documented. The checker lets a rename be void only if it overlaps
 an identical one, and the workload also races renames of one source to different destinations, where it is strict.
+
+## Latency
+
+Every `full` run failed `latency`, at load averages of 80 to 155 on 32 cores; calls without any fault exceeded 200 ms too. One
+run with server faults only, on tmpfs and before the kernel cached names, had a maximum of 169 ms in 161,643 calls at a load
+average of 144. Once the kernel cached names, the rename of a busy directory took its documented 0.35 s, and held the kernel's
+rename mutex meanwhile, so renames between other directories on that mount waited too. The check now allows that delay.
