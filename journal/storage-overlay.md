@@ -48,4 +48,5 @@ more files. The lookup row misses its goal of 25,000 a second.
 Frozen overlays were first freed on a worker thread, to spare the scheduler's. The scheduler's thread then stalled for 64
 to 260 ms, most of it outside system calls and next to the allocator's `madvise` calls: mimalloc hands blocks back to the
 thread that allocated them, which processes them all at once. Freeing 512 entries per turn on the scheduler's thread brought
-the longest stall of the same run from 168 ms to 16 ms, and to 2 ms with less load.
+the longest stall of the same run from 168 ms to 16 ms, and to 2 ms with less load. Entries now come from large blocks, which
+are freed at once (see `publish-cpu.md`).

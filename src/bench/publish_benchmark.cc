@@ -43,11 +43,11 @@ Result<> CheckOptions(const PublishBenchmarkOptions& options) {
   return CheckRange("--interval", options.interval_seconds, 0.01, 1'000'000);
 }
 
-// Fewer threads make larger batches. A local cluster needs most of the cores for its servers.
+// Fewer threads make larger batches. A local cluster needs half of the cores for its servers.
 PublishBenchmarkOptions DeriveDefaults(PublishBenchmarkOptions options) {
   if (options.thread_count == 0) {
     const size_t clients_per_thread = options.frame_bytes >= kLargeFrameBytes ? 2 : 16;
-    const size_t thread_limit = std::max(1U, std::thread::hardware_concurrency() / 4);
+    const size_t thread_limit = std::max(1U, std::thread::hardware_concurrency() / 2);
     options.thread_count = std::clamp<size_t>(options.client_count / clients_per_thread, 1, thread_limit);
     if (options.session_count > 0)
       options.thread_count = std::min(options.thread_count, options.session_count);
