@@ -67,7 +67,10 @@ class PublishDuringFailure(Publish):
             load = executor.submit(self.publish_frames, system, settings, "--duration", 5, "--rate", rate)
             for action in ("kill", "start"):
                 time.sleep(1)
-                system.control(action, 0)
+                try:
+                    system.control(action, 0)
+                except RuntimeError as error:
+                    raise WorkloadError(f"failed to {action} server 0: {error}") from error
             report = load.result().parse_report()
         system.refresh_process_ids()
         return Sample(report["p99_ms"], details=report | {"healthy_p99_ms": healthy["p99_ms"]})

@@ -69,10 +69,10 @@ CONFIG
   start_stopped_servers
 }
 
-start_stopped_servers() {
-  run_cli volume start "$VOLUME" force
-  wait_until 60 are_bricks_online
-}
+try_start_bricks() { run_cli volume start "$VOLUME" force && (wait_until 5 are_bricks_online); }
+
+# glusterd starts no brick that it still believes to be running, so the request is repeated.
+start_stopped_servers() { wait_until 60 try_start_bricks; }
 
 # usage: start_mount MOUNT_POINT LOG_PATH
 start_mount() {
