@@ -58,6 +58,13 @@ void ListingPrefetcher::RecordLookup(FileId directory_id, std::string_view name)
   }
 }
 
+void ListingPrefetcher::RecordUnlink(FileId directory_id) {
+  const Listing* listing = listings_.Find(MakeInodeKey(directory_id));
+  if (listing == nullptr || listing->prefetched_count == 0) return;
+  CountBranch("unlink of a listed name prepared");
+  session_.proposer.StartPrepare(MakeEntryKey(directory_id, listing->entries.front().name));
+}
+
 Task<> ListingPrefetcher::PrefetchKey(Key key) {
   ++running_count_;
   std::ignore = co_await session_.reader.Read(key, {.is_cacheable = true, .expects_reuse = true});

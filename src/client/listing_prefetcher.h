@@ -1,5 +1,5 @@
-// Speeds up programs that look up names in the order of a listing, as `ls -l`, `du` and `rm -r` do, by reading
-// the next entries and inodes under leases. A lookup never uses the listing itself.
+// Speeds up programs that look up names in the order of a listing, as `ls -l`, `du` and `rm -r` do, by
+// reading the next entries and inodes under leases. A lookup never uses the listing itself.
 #pragma once
 
 #include <deque>
@@ -19,6 +19,8 @@ class ListingPrefetcher {
 
   void RecordListing(FileId directory_id, std::span<const DirectoryEntry> entries, bool is_first_page);
   void RecordLookup(FileId directory_id, std::string_view name);
+  // Runs the prepare round for the next listed name, which `rm -r` removes next.
+  void RecordUnlink(FileId directory_id);
 
  private:
   struct Listing {

@@ -25,6 +25,7 @@ Task<Result<>> RemoveName(Session& session, const Credentials& credentials, cons
 }  // namespace
 
 Task<Result<>> Unlink(Session& session, const Credentials& credentials, const Location& location) {
+  session.listing_prefetcher.RecordUnlink(location.directory_id);
   return RemoveName(session, credentials, location, false);
 }
 

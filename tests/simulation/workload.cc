@@ -267,11 +267,13 @@ Task<> Workload::RunOpenHandle(Client& client) {
 Task<> Workload::RunListingWithLookups(Client& client) {
   const FileId directory_id = DrawDirectoryId();
   const Operation* listing = co_await Execute(client, {.type = kList, .location = {directory_id}});
+  const double unlink_probability = random_.DrawOneOf({0.0, 0.1, 1.0});
   for (const DirectoryEntry& entry : listing->entries) {
     if (entry.name.size() > 1) continue;  // Belongs to the lock workload, which shares the cluster.
     const Location location{directory_id, entry.name};
     co_await Execute(client, {.type = kLookUp, .location = location});
-    if (random_.DrawChance(0.1)) co_await Execute(client, {.type = kUnlink, .location = location});
+    if (random_.DrawChance(unlink_probability))
+      co_await Execute(client, {.type = kUnlink, .location = location});
   }
 }
 

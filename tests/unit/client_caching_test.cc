@@ -88,6 +88,25 @@ TEST_F(ClientCachingTest, LookupsInListingOrderShareRounds) {
   RunScenario(scenario());
 }
 
+TEST_F(ClientCachingTest, UnlinksInListingOrderDoNotWaitForPrepares) {
+  constexpr int kFileCount = 200;
+  const auto scenario = [&]() -> Task<Result<>> {
+    for (int index = 0; index < kFileCount; ++index)
+      CO_RETURN_IF_ERROR(co_await CreateFile(std::to_string(index), ""));
+    co_await WaitUntilStable();
+    DirectoryCursor cursor;
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await ReadDirectory(reader_, kRootId, cursor));
+    EXPECT_EQ(entries.size(), kFileCount);
+    for (const DirectoryEntry& entry : entries) {
+      CO_RETURN_IF_ERROR(co_await LookUp(reader_, {}, {kRootId, entry.name}));
+      CO_RETURN_IF_ERROR(co_await Unlink(reader_, {}, {kRootId, entry.name}));
+    }
+    EXPECT_LT(CountRounds(), 2 * kFileCount);
+    co_return {};
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(ClientCachingTest, SmallSequentialReadsShareRoundsAndSeeOverwrites) {
   constexpr uint32_t kPieceBytes = 1000;
   constexpr size_t kPieceCount = 3000;
