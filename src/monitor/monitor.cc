@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "monitor/chart_history.h"
 #include "monitor/document_server.h"
-#include "monitor/history.h"
 #include "monitor/prometheus.h"
 #include "page_assets.h"
 
@@ -14,7 +14,7 @@ Task<Result<>> RunMonitor(Session& session, const Config& config, MonitorOptions
   server.SetDocument("/", "text/html; charset=utf-8", kPageHtml);
   server.SetDocument("/page.css", "text/css; charset=utf-8", kPageCss);
   server.SetDocument("/page.js", "text/javascript; charset=utf-8", kPageJavaScript);
-  History history;
+  ChartHistory history;
   const auto publish = [&](const HealSummary& summary) {
     Report report = MakeStatusReport(config, summary);
     report["history"] = history.GetPoints();

@@ -1,4 +1,4 @@
-#include "monitor/history.h"
+#include "monitor/chart_history.h"
 
 #include <numeric>
 
@@ -39,7 +39,7 @@ Report EstimateQuantileMilliseconds(const BucketCounts& counts, double quantile)
 
 }  // namespace
 
-void History::AddPoint(WallTime time, const HealSummary& earlier, const HealSummary& later) {
+void ChartHistory::AddPoint(WallTime time, const HealSummary& earlier, const HealSummary& later) {
   const BucketCounts reads = CountRequests(earlier, later, &ReplicaCounters::read_latency);
   const BucketCounts writes = CountRequests(earlier, later, &ReplicaCounters::accept_latency);
   uint64_t lagging_count = 0;

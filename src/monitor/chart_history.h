@@ -7,7 +7,7 @@
 
 namespace mendfs {
 
-class History {
+class ChartHistory {
  public:
   // Adds one point for the interval between the summaries, and drops the oldest beyond a fixed count.
   void AddPoint(WallTime time, const HealSummary& earlier, const HealSummary& later);
