@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "cli/admin_client.h"
+#include "cli/command_client.h"
 #include "cli/terminal.h"
 
 namespace mendfs {
@@ -29,7 +29,7 @@ Task<> ShowProgress(const FileClient& client) {
 
 Result<> RunFileAction(const std::filesystem::path& config_path,
                        const std::function<Task<Result<>>(FileClient&)>& action) {
-  ASSIGN_OR_RETURN(const auto connection, AdminClient::Connect(config_path, Role::kClient));
+  ASSIGN_OR_RETURN(const auto connection, CommandClient::Connect(config_path, Role::kClient));
   FileClient client{connection->session,
                     {geteuid(), getegid(), [](uint32_t group_id) { return group_member(group_id) != 0; }}};
   TaskScope progress;

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "cli/cluster_creation.h"
 #include "cli/command.h"
-#include "cli/formatting.h"
 #include "runtime/address.h"
 
 namespace mendfs {

@@ -2,8 +2,8 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/fsck.h"
-#include "cli/admin_client.h"
 #include "cli/command.h"
+#include "cli/command_client.h"
 
 namespace mendfs {
 namespace {
@@ -37,7 +37,8 @@ void PrintText(const FsckReport& report) {
 }
 
 Result<> CheckCluster(const FsckArguments& arguments) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<AdminClient> client, AdminClient::Connect(arguments.config_path));
+  ASSIGN_OR_RETURN(const std::unique_ptr<CommandClient> client,
+                   CommandClient::Connect(arguments.config_path));
   ASSIGN_OR_RETURN(const FsckReport report, client->loop.RunUntilComplete(RunFsck(client->session)));
   (arguments.prints_json ? PrintJson : PrintText)(report);
   if (report.problem_count > 0) throw CLI::RuntimeError(1);

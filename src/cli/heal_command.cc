@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "admin/wait_for_heal.h"
-#include "cli/admin_client.h"
 #include "cli/command.h"
+#include "cli/command_client.h"
 #include "cli/terminal.h"
 #include "monitor/reports.h"
 
@@ -62,7 +62,7 @@ void PrintStatusAsText(const HealSummary& summary) {
 }
 
 Result<> PrintHealStatus(const HealArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(arguments.config_path));
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   ASSIGN_OR_RETURN(const HealSummary summary,
                    client->loop.RunUntilComplete(SampleHealSummary(client->session, kRateInterval)));
   arguments.prints_json ? fmt::print("{}\n", SerializeReport(MakeHealReport(summary)))
@@ -97,7 +97,7 @@ Task<> ShowProgress(Session& session) {
 }
 
 Result<> RunHealWait(const HealArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(arguments.config_path));
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   EventLoop& loop = client->loop;
   TaskScope tasks;
   tasks.Spawn(ShowProgress(client->session));

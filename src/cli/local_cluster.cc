@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "admin/heal_summary.h"
-#include "cli/admin_client.h"
-#include "cli/formatting.h"
+#include "cli/cluster_creation.h"
+#include "cli/command_client.h"
 #include "cli/host.h"
 
 namespace mendfs {
@@ -184,7 +184,7 @@ LocalCluster::Service LocalCluster::DescribeMount(size_t mount_index, const std:
 }
 
 Result<> LocalCluster::WaitForVoters(TimePoint deadline) const {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(GetConfigPath(directory_)));
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(GetConfigPath(directory_)));
   while (true) {
     ASSIGN_OR_RETURN(const HealSummary summary,
                      client->loop.RunUntilComplete(FetchHealSummary(client->session)));

@@ -1,6 +1,6 @@
 // mendfs monitor.
-#include "cli/admin_client.h"
 #include "cli/command.h"
+#include "cli/command_client.h"
 #include "monitor/monitor.h"
 
 namespace mendfs {
@@ -12,7 +12,7 @@ struct MonitorArguments {
 };
 
 Result<> ServeMonitor(const MonitorArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(arguments.config_path, Role::kClient));
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path, Role::kClient));
   client->loop.StopOnTerminationSignals();
   return client->loop.RunUntilStopped(RunMonitor(client->session, client->config, arguments.options))
       .value_or(Result<>());

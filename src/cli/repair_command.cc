@@ -1,7 +1,7 @@
 // mendfs repair.
 #include "admin/repair_tree.h"
-#include "cli/admin_client.h"
 #include "cli/command.h"
+#include "cli/command_client.h"
 #include "cli/terminal.h"
 
 namespace mendfs {
@@ -13,7 +13,7 @@ struct RepairArguments {
 };
 
 Result<> RunRepair(const RepairArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(arguments.config_path));
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   size_t problem_count = 0;
   const auto report_problem = [&](const std::string& path, std::string_view problem) {
     ++problem_count;

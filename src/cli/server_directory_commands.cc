@@ -1,6 +1,6 @@
 // mendfs server adopt, mendfs server recover.
 #include "admin/heal_summary.h"
-#include "cli/admin_client.h"
+#include "cli/command_client.h"
 #include "cli/server_selection.h"
 #include "cli/server_subcommands.h"
 #include "cli/terminal.h"
@@ -51,7 +51,7 @@ Result<> AdoptDirectory(const ServerSelection& selection) {
 }
 
 Result<> CheckPeersAreLost(const ServerSelection& selection) {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(selection.config_path));
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(selection.config_path));
   ASSIGN_OR_RETURN(const HealSummary summary,
                    client->loop.RunUntilComplete(FetchHealSummary(client->session)));
   for (const size_t index : GetPeerServerIndexes(selection.server_index)) {

@@ -6,7 +6,7 @@
 #include "admin/replace_server.h"
 #include "admin/wait_for_heal.h"
 #include "base/task_group.h"
-#include "cli/admin_client.h"
+#include "cli/command_client.h"
 #include "cli/server_selection.h"
 #include "cli/server_subcommands.h"
 
@@ -27,7 +27,7 @@ struct CheckStopArguments {
 };
 
 Result<> ReplaceServer(const ReplaceArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(arguments.config_path));
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   const size_t index = arguments.server_index;
   RETURN_IF_ERROR(CheckServerIndex(client->config, index));
   ASSIGN_OR_RETURN(const HealSummary summary,
@@ -56,7 +56,7 @@ Task<Result<>> WaitForSet(ReplicaSet& set, size_t set_index, std::set<size_t>& u
   co_return {};
 }
 
-Result<> CheckRemainingServers(AdminClient& client, const HealSummary& summary,
+Result<> CheckRemainingServers(CommandClient& client, const HealSummary& summary,
                                const std::set<size_t>& server_indexes) {
   for (const size_t index : server_indexes) {
     RETURN_IF_ERROR(CheckServerIndex(client.config, index));
@@ -79,7 +79,7 @@ Result<> CheckRemainingServers(AdminClient& client, const HealSummary& summary,
 
 // A backlog is never empty under load, so the heal barrier decides whether the peers hold everything.
 Result<> CheckStop(const CheckStopArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(arguments.config_path));
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   ASSIGN_OR_RETURN(const HealSummary summary,
                    client->loop.RunUntilComplete(FetchHealSummary(client->session)));
   RETURN_IF_ERROR(CheckRemainingServers(*client, summary, arguments.server_indexes));

@@ -2,8 +2,8 @@
 #include <array>
 
 #include "admin/health.h"
-#include "cli/admin_client.h"
 #include "cli/command.h"
+#include "cli/command_client.h"
 #include "cli/terminal.h"
 #include "monitor/reports.h"
 
@@ -63,7 +63,7 @@ void PrintServers(const Config& config, const HealSummary& summary, const Assess
 }
 
 Result<> PrintStatus(const StatusArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::Connect(arguments.config_path, Role::kClient));
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path, Role::kClient));
   ASSIGN_OR_RETURN(const HealSummary summary,
                    client->loop.RunUntilComplete(SampleHealSummary(client->session, kSampleInterval)));
   const Assessment assessment = AssessHealth(summary);

@@ -136,7 +136,7 @@ std::string QuotePath(const fs::path& path, const fs::path& base_directory) {
   return QuoteString(relative_path.empty() || *relative_path.begin() == ".." ? path : relative_path);
 }
 
-std::string FormatServer(const Config& config, size_t index, const fs::path& base_directory) {
+std::string FormatServerLine(const Config& config, size_t index, const fs::path& base_directory) {
   const ServerConfig& server = config.servers[index];
   std::string text = "address = " + QuoteString(config.GetServerAddress(index));
   if (!server.failure_domain.empty()) text += ", failure_domain = " + QuoteString(server.failure_domain);
@@ -155,7 +155,7 @@ std::string FormatConfig(const Config& config, const fs::path& base_directory) {
   for (size_t set_index = 0; set_index < config.cluster_map.set_addresses.size(); ++set_index) {
     text += fmt::format("\n[[sets]]  # set {}\nservers = [\n", set_index);
     for (size_t index = 0; index < kReplicaCount; ++index) {
-      text += FormatServer(config, set_index * kReplicaCount + index, base_directory);
+      text += FormatServerLine(config, set_index * kReplicaCount + index, base_directory);
     }
     text += "]\n";
   }

@@ -1,4 +1,4 @@
-#include "cli/formatting.h"
+#include "cli/cluster_creation.h"
 
 #include "disk/posix_disk.h"
 #include "runtime/event_loop.h"

@@ -12,11 +12,11 @@
 
 namespace mendfs {
 
-struct AdminClient {
-  static Result<std::unique_ptr<AdminClient>> Connect(const std::filesystem::path& config_path,
-                                                      Role role = Role::kAdmin);
+struct CommandClient {
+  static Result<std::unique_ptr<CommandClient>> Connect(const std::filesystem::path& config_path,
+                                                        Role role = Role::kAdmin);
 
-  AdminClient(Config config, NetworkOptions options)
+  CommandClient(Config config, NetworkOptions options)
       : config(std::move(config)),
         network(loop, std::move(options)),
         session(loop, network, this->config.cluster_map) {}
