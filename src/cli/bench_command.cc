@@ -67,7 +67,7 @@ void AddBenchCommand(CLI::App& app) {
       *bench.add_subcommand("publish", "Create, write, close and rename frames, and verify them");
   publish.footer("Exits with status 1 if a call or a verification failed.");
   AddConfigOption(publish, arguments->options.config_path);
-  publish.add_flag("--json", arguments->prints_json, "Print the result as one line of JSON");
+  AddJsonFlag(publish, arguments->prints_json);
   AddWorkloadOptions(publish, arguments->options);
   SetAction(publish, [arguments] { return RunBenchmark(*arguments); });
 }

@@ -34,4 +34,8 @@ void AddConfigOption(CLI::App& command, std::filesystem::path& config_path) {
       ->required();
 }
 
+void AddJsonFlag(CLI::App& command, bool& prints_json) {
+  command.add_flag("--json", prints_json, "Print one line of JSON");
+}
+
 }  // namespace mendfs

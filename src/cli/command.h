@@ -22,5 +22,6 @@ void AddRegisteredCommands(CLI::App& app);
 void SetAction(CLI::App& command, std::function<Result<>()> action);
 
 void AddConfigOption(CLI::App& command, std::filesystem::path& config_path);
+void AddJsonFlag(CLI::App& command, bool& prints_json);
 
 }  // namespace mendfs

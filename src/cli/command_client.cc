@@ -9,9 +9,15 @@ Result<std::unique_ptr<CommandClient>> CommandClient::Connect(const std::filesys
   return std::make_unique<CommandClient>(std::move(config), std::move(options));
 }
 
-Task<> StopAfter(EventLoop& loop, Duration timeout) {
-  co_await loop.Sleep(timeout);
-  loop.Stop();
+std::optional<Result<>> CommandClient::RunWithTimeout(Task<Result<>> task,
+                                                      std::optional<uint32_t> timeout_seconds) {
+  const auto stop_after = [this](Duration timeout) -> Task<> {
+    co_await loop.Sleep(timeout);
+    loop.Stop();
+  };
+  TaskScope timer;
+  if (timeout_seconds) timer.Spawn(stop_after(std::chrono::seconds(*timeout_seconds)));
+  return loop.RunUntilStopped(std::move(task));
 }
 
 }  // namespace mendfs

@@ -3,8 +3,9 @@
 
 #include <filesystem>
 #include <memory>
-#include <string_view>
+#include <optional>
 
+#include "admin/heal_summary.h"
 #include "client/session.h"
 #include "config/config.h"
 #include "runtime/event_loop.h"
@@ -21,13 +22,15 @@ struct CommandClient {
         network(loop, std::move(options)),
         session(loop, network, this->config.cluster_map) {}
 
+  Result<HealSummary> FetchSummary() { return loop.RunUntilComplete(FetchHealSummary(session)); }
+
+  // Cancels `task` and returns nothing after `timeout_seconds`. Without that argument there is no limit.
+  std::optional<Result<>> RunWithTimeout(Task<Result<>> task, std::optional<uint32_t> timeout_seconds);
+
   const Config config;
   EventLoop loop;
   TcpNetwork network;
   Session session;
 };
-
-// Makes RunUntilStopped return after `timeout`.
-Task<> StopAfter(EventLoop& loop, Duration timeout);
 
 }  // namespace mendfs

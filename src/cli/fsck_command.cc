@@ -1,9 +1,9 @@
 // mendfs fsck.
-#include <nlohmann/json.hpp>
 
 #include "admin/fsck.h"
 #include "cli/command.h"
 #include "cli/command_client.h"
+#include "monitor/reports.h"
 
 namespace mendfs {
 namespace {
@@ -14,18 +14,18 @@ struct FsckArguments {
 };
 
 void PrintJson(const FsckReport& report) {
-  nlohmann::ordered_json problems = nlohmann::ordered_json::array();
+  Report problems = Report::array();
   for (const FsckProblem& problem : report.problems) {
     problems.push_back({{"key", FormatKey(problem.key)}, {"description", problem.description}});
   }
-  const nlohmann::ordered_json summary = {{"problem_count", report.problem_count},
-                                          {"file_count", report.file_count},
-                                          {"directory_count", report.directory_count},
-                                          {"blob_count", report.blob_count},
-                                          {"orphan_count", report.orphan_count},
-                                          {"tombstone_count", report.tombstone_count},
-                                          {"problems", problems}};
-  fmt::print("{}\n", summary.dump());
+  const Report summary = {{"problem_count", report.problem_count},
+                          {"file_count", report.file_count},
+                          {"directory_count", report.directory_count},
+                          {"blob_count", report.blob_count},
+                          {"orphan_count", report.orphan_count},
+                          {"tombstone_count", report.tombstone_count},
+                          {"problems", problems}};
+  fmt::print("{}\n", SerializeReport(summary));
 }
 
 void PrintText(const FsckReport& report) {
@@ -49,11 +49,10 @@ void AddFsckCommand(CLI::App& app) {
   const auto arguments = std::make_shared<FsckArguments>();
   CLI::App& command = *app.add_subcommand("fsck", "Compare the replicas and check the namespace, online");
   command.footer(
-      "Changes nothing, and exits with status 1 if it finds a problem. Every server must be voting. A repair "
-      "that\n"
-      "is still owed counts as a problem, so run `mendfs heal wait` first.");
+      "Changes nothing, and exits with status 1 if it finds a problem. Every server must be voting.\n"
+      "A repair that is still owed counts as a problem, so run `mendfs heal wait` first.");
   AddConfigOption(command, arguments->config_path);
-  command.add_flag("--json", arguments->prints_json, "Print one line of JSON");
+  AddJsonFlag(command, arguments->prints_json);
   SetAction(command, [arguments] { return CheckCluster(*arguments); });
 }
 

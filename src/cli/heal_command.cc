@@ -65,8 +65,11 @@ Result<> PrintHealStatus(const HealArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   ASSIGN_OR_RETURN(const HealSummary summary,
                    client->loop.RunUntilComplete(SampleHealSummary(client->session, kRateInterval)));
-  arguments.prints_json ? fmt::print("{}\n", SerializeReport(MakeHealReport(summary)))
-                        : PrintStatusAsText(summary);
+  if (arguments.prints_json) {
+    fmt::print("{}\n", SerializeReport(MakeHealReport(summary)));
+  } else {
+    PrintStatusAsText(summary);
+  }
   return {};
 }
 
@@ -98,15 +101,13 @@ Task<> ShowProgress(Session& session) {
 
 Result<> RunHealWait(const HealArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
-  EventLoop& loop = client->loop;
-  TaskScope tasks;
-  tasks.Spawn(ShowProgress(client->session));
-  if (arguments.timeout_seconds)
-    tasks.Spawn(StopAfter(loop, std::chrono::seconds(*arguments.timeout_seconds)));
-  const std::optional<Result<>> result = loop.RunUntilStopped(WaitForHeal(client->session));
-  tasks.CancelAll();
+  TaskScope progress;
+  progress.Spawn(ShowProgress(client->session));
+  const std::optional<Result<>> result =
+      client->RunWithTimeout(WaitForHeal(client->session), arguments.timeout_seconds);
+  progress.CancelAll();
   if (!result) {
-    ASSIGN_OR_RETURN(const HealSummary summary, loop.RunUntilComplete(FetchHealSummary(client->session)));
+    ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
     return MakeError(ETIMEDOUT, "not healed after {} s: {}", *arguments.timeout_seconds,
                      summary.IsHealthy() ? FormatTotals(summary) : summary.DescribeFirstProblem());
   }
@@ -122,7 +123,7 @@ void AddHealCommand(CLI::App& app) {
 
   CLI::App& status = *heal.add_subcommand("status", "Show what each server lacks and how fast it catches up");
   AddConfigOption(status, arguments->config_path);
-  status.add_flag("--json", arguments->prints_json, "Print one line of JSON");
+  AddJsonFlag(status, arguments->prints_json);
   SetAction(status, [arguments] { return PrintHealStatus(*arguments); });
 
   CLI::App& wait =

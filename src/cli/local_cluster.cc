@@ -186,8 +186,7 @@ LocalCluster::Service LocalCluster::DescribeMount(size_t mount_index, const std:
 Result<> LocalCluster::WaitForVoters(TimePoint deadline) const {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(GetConfigPath(directory_)));
   while (true) {
-    ASSIGN_OR_RETURN(const HealSummary summary,
-                     client->loop.RunUntilComplete(FetchHealSummary(client->session)));
+    ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
     if (summary.IsHealthy()) return {};
     for (size_t index = 0; index < config_.servers.size(); ++index) {
       if (const ManagedProcess process = GetServerProcess(index); !process.FindProcessId()) {

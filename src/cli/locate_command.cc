@@ -70,7 +70,7 @@ void AddLocateCommand(CLI::App& app) {
   CLI::App& locate =
       *app.add_subcommand("locate", "Show which servers hold a name and its data, and their states");
   locate.add_option("PATH", arguments->path, "A path from the root of the file system")->required();
-  locate.add_flag("--json", arguments->prints_json, "Print one line of JSON");
+  AddJsonFlag(locate, arguments->prints_json);
   SetFileAction(locate, [arguments](FileClient& client) -> Task<Result<>> {
     co_return AddPath(arguments->path, co_await LocatePath(client, *arguments));
   });

@@ -52,8 +52,7 @@ Result<> AdoptDirectory(const ServerSelection& selection) {
 
 Result<> CheckPeersAreLost(const ServerSelection& selection) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(selection.config_path));
-  ASSIGN_OR_RETURN(const HealSummary summary,
-                   client->loop.RunUntilComplete(FetchHealSummary(client->session)));
+  ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
   for (const size_t index : GetPeerServerIndexes(selection.server_index)) {
     const Result<ServerStatus>& status = summary.servers[index].status;
     if (!status || status->state > ReplicaState::kVoting) continue;
@@ -71,11 +70,12 @@ void DescribeLoss(Store& store, size_t server_index) {
   fmt::print(
       "Server {0} holds {3} records and {4} of file data.\n"
       "Recovery from it loses:\n"
-      "  - every change that only servers {1} and {2} acknowledged: all that server {0} had not caught up on "
-      "after\n"
-      "    an absence, and possibly the last second before the failure. No record of these changes is left.\n"
-      "  - data of at most {5} files ({6}) that it had not finished copying. Reads of that data fail with "
-      "EIO.\n",
+      "  - every change that only servers {1} and {2} acknowledged: all that server {0} had not caught up "
+      "on\n"
+      "    after an absence, and possibly the last second before the failure. No record of these changes\n"
+      "    is left.\n"
+      "  - data of at most {5} files ({6}) that it had not finished copying. Reads of that data fail\n"
+      "    with EIO.\n",
       server_index, first_peer, second_peer, store.GetRowCount(Table::kRecords),
       FormatBytes(store.GetStatistics().blob_bytes), store.GetRowCount(Table::kAudits),
       FormatBytes(store.GetCounter(kAuditBytesCounter)));

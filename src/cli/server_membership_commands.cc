@@ -30,8 +30,7 @@ Result<> ReplaceServer(const ReplaceArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   const size_t index = arguments.server_index;
   RETURN_IF_ERROR(CheckServerIndex(client->config, index));
-  ASSIGN_OR_RETURN(const HealSummary summary,
-                   client->loop.RunUntilComplete(FetchHealSummary(client->session)));
+  ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
   ASSIGN_OR_RETURN(const Membership membership, PlanReplacement(summary, index, arguments.address));
 
   // Saving validates the address and the failure domain, so it comes before the irreversible step.
@@ -80,8 +79,7 @@ Result<> CheckRemainingServers(CommandClient& client, const HealSummary& summary
 // A backlog is never empty under load, so the heal barrier decides whether the peers hold everything.
 Result<> CheckStop(const CheckStopArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
-  ASSIGN_OR_RETURN(const HealSummary summary,
-                   client->loop.RunUntilComplete(FetchHealSummary(client->session)));
+  ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
   RETURN_IF_ERROR(CheckRemainingServers(*client, summary, arguments.server_indexes));
   std::set<size_t> unhealed_sets;
   TaskGroup barriers(client->loop);
@@ -90,9 +88,7 @@ Result<> CheckStop(const CheckStopArguments& arguments) {
     if (summary.servers[index].IsVoting())
       barriers.Spawn(WaitForSet(client->session.cluster.GetSet(set_index), set_index, unhealed_sets));
   }
-  TaskScope timer;
-  timer.Spawn(StopAfter(client->loop, std::chrono::seconds(arguments.timeout_seconds)));
-  const std::optional<Result<>> result = client->loop.RunUntilStopped(barriers.Join());
+  const std::optional<Result<>> result = client->RunWithTimeout(barriers.Join(), arguments.timeout_seconds);
   if (!result) {
     return MakeError(EBUSY, "set {} is still being repaired after {} s; see `mendfs heal status`",
                      fmt::join(unhealed_sets, ", "), arguments.timeout_seconds);

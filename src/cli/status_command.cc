@@ -84,7 +84,7 @@ void AddStatusCommand(CLI::App& app) {
   status.footer(
       "Exit status: 0 healthy, 3 degraded, 4 a set is unavailable, 1 or 2 the command itself failed.");
   AddConfigOption(status, arguments->config_path);
-  status.add_flag("--json", arguments->prints_json, "Print one line of JSON");
+  AddJsonFlag(status, arguments->prints_json);
   status.add_flag("--all", arguments->lists_all, "In a large cluster, list the servers of healthy sets too");
   SetAction(status, [arguments] { return PrintStatus(*arguments); });
 }
