@@ -8,6 +8,7 @@
 #include "base/task_group.h"
 #include "cli/file_client.h"
 #include "client/entries.h"
+#include "config/files.h"
 
 namespace mendfs {
 namespace {
@@ -23,15 +24,6 @@ struct GetArguments {
   fs::path destination = ".";
   bool is_recursive = false;
 };
-
-Result<> WriteAll(int descriptor, std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t count = write(descriptor, bytes.data(), bytes.size());
-    if (count < 0) return MakeError(errno, "cannot write the destination");
-    bytes.remove_prefix(count);
-  }
-  return {};
-}
 
 class Download {
  public:
@@ -87,7 +79,7 @@ class Download {
       CO_ASSIGN_OR_RETURN(const Buffer bytes, *chunks.front());
       if (bytes.GetSize() < std::min<uint64_t>(size - write_offset, kMaxAtomicBytes))
         co_return MakeError(EIO, "the file was truncated during the copy");
-      CO_RETURN_IF_ERROR(WriteAll(descriptor, bytes.GetView()));
+      CO_RETURN_IF_ERROR(WriteAll(descriptor, bytes.GetView(), "the destination"));
       write_offset += bytes.GetSize();
       client_.transferred_bytes += bytes.GetSize();
     }

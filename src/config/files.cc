@@ -24,6 +24,15 @@ Result<std::string> ReadSmallFile(const std::filesystem::path& path, size_t max_
   return content;
 }
 
+Result<> WriteAll(int descriptor, std::string_view bytes, std::string_view description) {
+  while (!bytes.empty()) {
+    const ssize_t byte_count = write(descriptor, bytes.data(), bytes.size());
+    if (byte_count < 0) return MakeError(errno, "cannot write {}", description);
+    bytes.remove_prefix(byte_count);
+  }
+  return {};
+}
+
 Result<> WriteFileAtomically(const std::filesystem::path& path, std::string_view content, mode_t permissions,
                              RenameMode mode) {
   const auto make_error = [&] { return MakeError(errno, "cannot write {}", path.native()); };
@@ -38,11 +47,7 @@ Result<> WriteFileAtomically(const std::filesystem::path& path, std::string_view
     close(file);
     unlink(temporary_path.c_str());
   };
-  while (!content.empty()) {
-    const ssize_t byte_count = write(file, content.data(), content.size());
-    if (byte_count < 0) return make_error();
-    content.remove_prefix(byte_count);
-  }
+  RETURN_IF_ERROR(WriteAll(file, content, path.native()));
   const auto install = mode == RenameMode::kReplace ? std::rename : link;
   if (fchmod(file, permissions) != 0 || fsync(file) != 0 ||
       install(temporary_path.c_str(), path.c_str()) != 0 || fsync(directory) != 0) {

@@ -15,6 +15,9 @@ namespace mendfs {
 // Fails with EFBIG above `max_bytes`.
 Result<std::string> ReadSmallFile(const std::filesystem::path& path, size_t max_bytes);
 
+// Continues after a short write. An error names `description`.
+Result<> WriteAll(int descriptor, std::string_view bytes, std::string_view description);
+
 // After a crash, `path` has its old or its new content. With RenameMode::kNoReplace, fails with EEXIST.
 Result<> WriteFileAtomically(const std::filesystem::path& path, std::string_view content, mode_t permissions,
                              RenameMode mode);
