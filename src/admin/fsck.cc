@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "admin/fsck_cursor.h"
 #include "admin/fsck_findings.h"
 #include "admin/fsck_namespace.h"
+#include "admin/referenced_blobs.h"
 #include "base/task_group.h"
-#include "client/pages.h"
 
 namespace mendfs {
 namespace {
@@ -67,7 +68,7 @@ class Pass {
     namespace_.AddRecord(key, newest.version, *value);
     CountValue(newest.version, *value);
     if (const char* leftover = FindLeftover(*value)) report(fmt::format("{} was never cleaned up", leftover));
-    const Result<std::vector<BlobId>> referenced_ids = co_await ListReferencedBlobs(key, *value);
+    const Result<std::set<BlobId>> referenced_ids = co_await ListReferencedBlobs(key, *value);
     if (!referenced_ids) report("a page of the extent map is unreadable");
     if (referenced_ids) findings_.report.blob_count += referenced_ids->size();
     for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -100,7 +101,7 @@ class Pass {
   }
 
   static const char* FindDifference(const ReplicaContent& replica, const Record& newest, const Value& value,
-                                    const Result<std::vector<BlobId>>& referenced_ids) {
+                                    const Result<std::set<BlobId>>& referenced_ids) {
     // Replicas drop a tombstone independently.
     if (replica.record.version.HasRecord() || !value.IsTombstone()) {
       if (replica.record.version != newest.version) return "lacks the newest version";
@@ -112,20 +113,10 @@ class Pass {
                                                             : nullptr;
   }
 
-  // Returns sorted, distinct ids.
-  Task<Result<std::vector<BlobId>>> ListReferencedBlobs(const Key& key, const Value& value) {
-    std::vector<BlobId> ids;
-    const Inode* inode = value.FindInode();
-    if (inode == nullptr) co_return ids;
-    const ExtentMap& map = inode->extent_map;
-    for (const Page& page : map.pages) ids.push_back(page.blob);
-    for (size_t index = 0; index < map.GetPageCount(); ++index) {
-      CO_ASSIGN_OR_RETURN(const Extents extents,
-                          co_await LoadExtents(session_, key, map, map.GetPageRange(index)));
-      for (const Extent& extent : extents) ids.push_back(extent.blob.value_or(BlobId{}));
-    }
-    std::ranges::sort(ids);
-    ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  Task<Result<std::set<BlobId>>> ListReferencedBlobs(const Key& key, const Value& value) {
+    std::set<BlobId> ids;
+    if (const Inode* inode = value.FindInode())
+      CO_RETURN_IF_ERROR(co_await CollectReferencedBlobs(session_, key, inode->extent_map, ids));
     co_return ids;
   }
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/referenced_blobs.h"
 #include "base/task_group.h"
 #include "client/inodes.h"
-#include "client/pages.h"
 #include "rpc/call.h"
 
 namespace mendfs {
@@ -28,18 +28,9 @@ std::string_view DescribeCopy(const Outcome<ReadReply>& reply, const Version& hi
 Task<bool> ListBlobs(Session& session, FileId file_id, std::set<BlobId>& blob_ids) {
   const Result<InodePointer> inode = co_await ReadInode(session, file_id);
   if (!inode) co_return false;
-  const ExtentMap& map = (*inode)->extent_map;
-  for (size_t index = 0; index < map.GetPageCount(); ++index) {
-    if (!map.pages.empty()) blob_ids.insert(map.pages[index].blob);
-    const Result<Extents> extents =
-        co_await LoadExtents(session, MakeInodeKey(file_id), map, map.GetPageRange(index));
-    if (!extents) co_return false;
-    for (const Extent& extent : *extents) {
-      if (blob_ids.size() >= kMaxCheckedBlobCount) co_return false;
-      if (extent.blob) blob_ids.insert(*extent.blob);
-    }
-  }
-  co_return true;
+  const Result<> result = co_await CollectReferencedBlobs(
+      session, MakeInodeKey(file_id), (*inode)->extent_map, blob_ids, kMaxCheckedBlobCount);
+  co_return result.has_value();
 }
 
 Task<> CountMissingBlobs(Session& session, Key key, const std::set<BlobId>& blob_ids, ReplicaCopy& copy) {
