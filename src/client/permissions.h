@@ -23,6 +23,9 @@ bool IsRemovalRestricted(const Credentials& credentials, const Inode& directory)
 // Clears the setuid bit, and the setgid bit of a group-executable file.
 void ClearPrivilegeBits(Inode& inode);
 
+// Only root and the members of the file's group may set its setgid bit.
+void ClearSetgidUnlessMember(const Credentials& credentials, Inode& inode);
+
 // Returns the inode of a new file in `directory`, with its owner, mode and times set.
 Inode MakeInode(const Credentials& credentials, const Inode& directory, uint32_t mode, WallTime time);
 

@@ -7,6 +7,9 @@
 namespace mendfs {
 namespace {
 
+// An internal result of the mutator: the file is a directory, whose shard summary must be loaded first.
+constexpr int kNeedsSummary = EINPROGRESS;
+
 Result<> CheckOwnership(const Credentials& credentials, const Inode& inode, const AttributeChanges& changes) {
   if (IsRoot(credentials)) return {};
   const auto is_explicit = [](std::optional<WallTime> time) { return time && *time != kCurrentTime; };
@@ -47,9 +50,7 @@ void ApplyChanges(const Credentials& credentials, Proposal& proposal, const Attr
   inode.group_id = changes.group_id.value_or(inode.group_id);
   if (changes.mode) {
     inode.mode = (inode.mode & S_IFMT) | (*changes.mode & ALLPERMS);
-    const bool loses_setgid =
-        (inode.mode & S_ISGID) != 0 && !IsRoot(credentials) && !IsGroupMember(credentials, inode.group_id);
-    if (loses_setgid) inode.mode &= ~static_cast<uint32_t>(S_ISGID);
+    ClearSetgidUnlessMember(credentials, inode);
   }
   if (changes.access_time) inode.access_time = resolve_time(*changes.access_time);
   if (changes.modification_time) inode.modification_time = resolve_time(*changes.modification_time);
@@ -65,7 +66,7 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {
     RETURN_IF_ERROR(fence.Check(inode));
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
-    if (S_ISDIR(inode.mode) && !summary) return MakeError(EINPROGRESS);
+    if (S_ISDIR(inode.mode) && !summary) return MakeError(kNeedsSummary);
     ApplyChanges(credentials, proposal, changes, session.scheduler.GetWallTime());
     attributes = MakeAttributes(file_id, inode);
     if (summary && changes.modification_time)
@@ -74,7 +75,7 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
     return {};
   };
   Result<> result = co_await (changes.size ? EditFile : UpdateInode)(session, file_id, update);
-  if (HasErrorCode(result, EINPROGRESS)) {
+  if (HasErrorCode(result, kNeedsSummary)) {
     InvalidateDirectorySummary(session, file_id);
     summary = co_await LoadDirectorySummary(session, file_id);
     result = co_await UpdateInode(session, file_id, update);
