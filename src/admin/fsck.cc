@@ -14,8 +14,7 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxConcurrentSets = 16;
-// A rename can hide a file from one pass, and then changes its inode. Only the third pass is sure to see
-// that.
+// A rename can hide a file from one pass and change its inode only later, by the third pass at the latest.
 constexpr int kMinPassCountForProblem = 3;
 // Each replica gets a turn to settle a change, and a settled receipt may leave work on another key.
 constexpr int kSettleDelayCount = 6;

@@ -12,8 +12,7 @@ namespace mendfs {
 struct ReplicaCopy {
   size_t server_index = 0;
   std::string address;
-  // current, behind, absent, rebuilding, starting or unreachable. Current is the highest version that
-  // answered.
+  // current (the highest version that answered), behind, absent, rebuilding, starting or unreachable.
   std::string_view state;
   std::optional<size_t> missing_blob_count;
 };

@@ -11,8 +11,7 @@ namespace mendfs {
 Result<> CheckPeersVote(const HealSummary& summary, size_t server_index);
 
 // Returns the membership in which the server has `address`, and its earlier incarnation no vote. Fails with
-// EBUSY if a peer does not vote or the old machine still does. Changes nothing if it has that address
-// already.
+// EBUSY if a peer does not vote or the old machine still does. Idempotent.
 Result<Membership> PlanReplacement(const HealSummary& summary, size_t server_index,
                                    const std::string& address);
 

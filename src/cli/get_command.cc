@@ -30,8 +30,7 @@ class Download {
   explicit Download(FileClient& client)
       : client_(client), session_(client.session), files_(session_.scheduler) {}
 
-  // An empty `path` means the standard output. Opens the destination only once the source is known to be
-  // readable.
+  // An empty `path` means the standard output. Opens the destination only if the source is readable.
   Task<Result<>> GetFile(FileId file_id, fs::path path, int open_flags) {
     const std::shared_ptr<void> handle = session_.KeepOpen(file_id);
     CO_ASSIGN_OR_RETURN(const Attributes attributes,

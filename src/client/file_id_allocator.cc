@@ -5,8 +5,7 @@
 namespace mendfs {
 namespace {
 
-// A serial number is: block count of the allocator (25 bits), allocator (8 bits), index in the block (14
-// bits).
+// A serial number is: block number (25 bits), allocator (8 bits), index in the block (14 bits).
 constexpr uint64_t kBlockSize = 1U << 14U;
 constexpr uint64_t kMaxBlockCount = (1U << 25U) - 1;
 

@@ -1,8 +1,7 @@
 // The file system operations by file id. Each is linearizable, and durable when it returns.
 // Besides the POSIX errors: EROFS (no quorum, not applied), EIO (outcome unknown, or data unreadable) and
 // ESTALE (the file id names a file that was unlinked and, with no open handle, has been deleted).
-// A file id must come from a call on the same session: until a lookup, a new inode may exist only in its
-// entry.
+// A file id must come from the same session: until a lookup, a new inode may exist only in its entry.
 #pragma once
 
 #include <functional>
@@ -93,8 +92,7 @@ Task<Result<std::string>> GetExtendedAttribute(Session& session, const Credentia
                                                FileId file_id, std::string name);
 Task<Result<std::vector<std::string>>> ListExtendedAttributes(Session& session,
                                                               const Credentials& credentials, FileId file_id);
-// Removes the attribute if `value` is std::nullopt. Fails with EEXIST or ENODATA if `condition` does not
-// hold.
+// Removes the attribute if `value` is std::nullopt. Fails with EEXIST or ENODATA if `condition` is false.
 Task<Result<>> SetExtendedAttribute(Session& session, const Credentials& credentials, FileId file_id,
                                     std::string name, std::optional<std::string> value,
                                     ExistenceCondition condition);

@@ -13,8 +13,7 @@ namespace {
 // The walk to the root can only cycle after the move lock was lost, and then the commit is fenced.
 constexpr int kMaxDirectoryDepth = 65536;
 
-// Takes over from the previous move only after that is decided and settled. Returns the move's sequence
-// number.
+// Waits until the previous move is decided and settled. Returns the sequence number of the new move.
 Task<Result<uint64_t>> TakeMoveLock(Session& session, const Intent& intent) {
   uint64_t sequence = 0;
   CO_RETURN_IF_ERROR(

@@ -9,8 +9,7 @@ Adapter::Adapter(Scheduler& scheduler, Session& session)
       session(session),
       leases(session,
              [this](FileId file_id) {
-               // A negative offset leaves the pages alone, so the kernel takes no lock that a request may
-               // hold.
+               // A negative offset skips the pages, whose locks a request may hold.
                bool is_invalidated = true;
                for (const NodeId node_id : nodes.GetNodeIds(file_id)) {
                  if (kernel != nullptr && fuse_lowlevel_notify_inval_inode(kernel, node_id, -1, 0) != 0)

@@ -1,4 +1,3 @@
-// Conversions between the types of the client operations and those of libfuse.
 #include "fuse/conversions.h"
 
 #include <algorithm>

@@ -10,8 +10,10 @@
 namespace mendfs::fuse {
 
 struct stat ConvertToStat(const Attributes& attributes);
-// The timeouts are zero, so the kernel caches neither the name nor the attributes.
+
 inline double ConvertToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// The timeouts are zero, so the kernel caches neither the name nor the attributes.
 fuse_entry_param ConvertToEntry(const Attributes& attributes);
 // `field_mask` combines the FUSE_SET_ATTR flags. Times saturate at the limits of WallTime.
 AttributeChanges ConvertToChanges(const struct stat& status, unsigned field_mask);

@@ -17,6 +17,7 @@ namespace {
 
 // A seek within this many entries is exact. One further back lists again from the start and counts entries.
 constexpr size_t kMaxWindowEntries = 16384;
+constexpr uint64_t kDotEntryCount = 2;
 constexpr size_t kMaxConcurrentAttributeReads = 64;
 
 Task<Result<>> RestartListing(Session& session, FileId directory_id, OpenDirectory& directory) {
@@ -34,7 +35,7 @@ Task<Result<>> SeekListing(Session& session, FileId directory_id, OpenDirectory&
   }
   // "." and ".." alone do not end the loop, which saves a request for each small directory.
   while (!directory.is_complete &&
-         std::max<uint64_t>(offset, 2) >= directory.window_offset + directory.window.size()) {
+         std::max(offset, kDotEntryCount) >= directory.window_offset + directory.window.size()) {
     for (; directory.window.size() > kMaxWindowEntries; ++directory.window_offset)
       directory.window.pop_front();
     DirectoryCursor cursor = directory.cursor;

@@ -1,4 +1,3 @@
-// A mounted libfuse session.
 #include "fuse/kernel_connection.h"
 
 #include <fcntl.h>

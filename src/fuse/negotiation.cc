@@ -1,4 +1,3 @@
-// The FUSE features and request sizes that a mount agrees on with the kernel.
 #include "fuse/negotiation.h"
 
 #include <linux/fuse.h>

@@ -1,4 +1,3 @@
-// The node ids under which the kernel knows directories.
 #include "fuse/node_table.h"
 
 #include <algorithm>

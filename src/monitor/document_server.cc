@@ -29,8 +29,7 @@ DocumentServer::DocumentServer() : server_(std::make_unique<httplib::Server>()) 
     if (request.method != "GET" && request.method != "HEAD") {
       response.status = kMethodNotAllowed;
     } else if (const auto document = FindDocument(request.path)) {
-      // A content provider bypasses the library's Brotli compression, which takes seconds for a large
-      // cluster.
+      // A content provider bypasses httplib's Brotli compression, which takes seconds for a large cluster.
       response.set_content_provider(document->content.size(), document->content_type,
                                     [document](size_t offset, size_t length, httplib::DataSink& sink) {
                                       return offset <= document->content.size() &&
