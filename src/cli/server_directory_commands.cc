@@ -70,10 +70,9 @@ void DescribeLoss(Store& store, size_t server_index) {
   fmt::print(
       "Server {0} holds {3} records and {4} of file data.\n"
       "Recovery from it loses:\n"
-      "  - every change that only servers {1} and {2} acknowledged: all that server {0} had not caught up "
-      "on\n"
-      "    after an absence, and possibly the last second before the failure. No record of these changes\n"
-      "    is left.\n"
+      "  - every change that only servers {1} and {2} acknowledged: all that server {0} had not\n"
+      "    caught up on after an absence, and possibly the last second before the failure. No record of\n"
+      "    these changes is left.\n"
       "  - data of at most {5} files ({6}) that it had not finished copying. Reads of that data fail\n"
       "    with EIO.\n",
       server_index, first_peer, second_peer, store.GetRowCount(Table::kRecords),
