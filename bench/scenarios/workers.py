@@ -3,9 +3,11 @@
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
+
+from local_cluster import run_until_exit
 
 
 @dataclass
@@ -25,18 +27,10 @@ class Timings:
 @contextmanager
 def repeat_in_threads(operations: Sequence[Callable[[], object]]) -> Iterator[None]:
     """Each operation runs at least once. Its first exception ends its thread and is raised at the exit."""
-    stop_event = threading.Event()
-
-    def repeat(operation: Callable[[], object]) -> None:
+    def repeat(operation: Callable[[], object], stop_event: threading.Event) -> None:
         operation()
         while not stop_event.is_set():
             operation()
 
-    with ThreadPoolExecutor(len(operations)) as executor:
-        futures = [executor.submit(repeat, operation) for operation in operations]
-        try:
-            yield
-        finally:
-            stop_event.set()
-    for future in futures:
-        future.result()
+    with run_until_exit([partial(repeat, operation) for operation in operations]):
+        yield

@@ -5,9 +5,10 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
-from local_cluster import wait_until
+from local_cluster import run_until_exit, wait_until
 
 
 def generate_content(name: str) -> bytes:
@@ -47,16 +48,9 @@ class PublishLoad:
 
     @contextmanager
     def run_threads(self, mounts: list[Path], prefix: str, thread_count: int = 8) -> Iterator[None]:
-        stop_event = threading.Event()
-        with ThreadPoolExecutor(thread_count) as executor:
-            futures = [executor.submit(self._publish_until, stop_event, mounts[index % len(mounts)],
-                                       f"{prefix}{index}") for index in range(thread_count)]
-            try:
-                yield
-            finally:
-                stop_event.set()
-        for future in futures:
-            future.result()
+        with run_until_exit([partial(self._publish_until, mounts[index % len(mounts)], f"{prefix}{index}")
+                             for index in range(thread_count)]):
+            yield
 
     def wait_for_frames(self, count: int) -> None:
         """Waits for count more acknowledgments. Raises the first error, if there is one."""
@@ -65,7 +59,7 @@ class PublishLoad:
         if self.errors:
             raise self.errors[0]
 
-    def _publish_until(self, stop_event: threading.Event, mount: Path, prefix: str) -> None:
+    def _publish_until(self, mount: Path, prefix: str, stop_event: threading.Event) -> None:
         sequence = 0
         while not stop_event.is_set():
             sequence += 1

@@ -6,8 +6,10 @@ import re
 import select
 import signal
 import subprocess
+import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Literal
@@ -49,6 +51,20 @@ def wait_until(condition: Callable[[], object], description: str, timeout_second
         if time.monotonic() > deadline:
             raise TimeoutError(f"not reached within {timeout_seconds} s: {description}")
         time.sleep(interval_seconds)
+
+
+@contextmanager
+def run_until_exit(workers: Sequence[Callable[[threading.Event], object]]) -> Iterator[None]:
+    """Runs each worker in a thread. The exit sets their event, joins them and raises their exceptions."""
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(len(workers)) as executor:
+        futures = [executor.submit(worker, stop_event) for worker in workers]
+        try:
+            yield
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
 
 
 def get_error_code(operation: Callable[[], object]) -> int:
