@@ -59,7 +59,7 @@ Later, on a newer version:
 7. The first read of a large blob bypasses the page cache, and a second one fills it. Frames are read once, and textures by
    everyone. Server CPU for reading 256 MiB went from 525 ms (one run) to 342 ms (two runs), together with change 5.
 
-Changes 1 and 3 cost memory: a server held 61 MB four seconds after the 64-thread run.
+The memory returns: a server held 61 MB four seconds after a 64-thread run, and 32 MB fifteen seconds after another.
 
 ## Wrong guesses
 

@@ -21,7 +21,8 @@ alternating runs each; peers: one run each, at other times. "After" includes the
 | one texture, 16 readers, MB/s | 694; 154 | 5,156; 2,046 | 938 | 5,584 | 8,211 |
 
 Only the peer without caches lets a read see every earlier change. mkdir and `rm -r` each wait for one disk round, which took
-about 4 ms on that machine; they show no gain there.
+about 4 ms on that machine; they show no gain there. Server CPU for each removed file was 2.4 ms with the changes below
+alone, and 7.7 ms on a later version, idle time included. The event loop's polling is the suspect; that was not isolated.
 
 ## What each change gains
 
