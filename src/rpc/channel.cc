@@ -58,11 +58,11 @@ bool Channel::Transmit(const Fragments& request) {
   return true;
 }
 
-void Channel::Probe() {
+void Channel::Probe(bool pings_healthy_replica) {
   const Timing& timing = set_.GetTiming();
   if (GetSilence() > 2 * timing.round_timeout) HandleClose({ETIMEDOUT, "the server does not answer"});
   const bool is_suspect = failure_time_ || GetSilence() >= set_.GetHedgeDelay();
-  if (is_suspect && scheduler_.GetTime() >= next_ping_time_) SendPing();
+  if ((is_suspect || pings_healthy_replica) && scheduler_.GetTime() >= next_ping_time_) SendPing();
 }
 
 void Channel::SendPing() {

@@ -25,7 +25,7 @@ class Channel final : public ConnectionHandler {
   // Best effort: sends only on an existing connection.
   void SendOneWay(const Request& request);
   // Pings the replica if it is silent or failing, and replaces a connection that has been silent for long.
-  void Probe();
+  void Probe(bool pings_healthy_replica = false);
   void SendPing();
   void SetAddress(const std::string& address);
 

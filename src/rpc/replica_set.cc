@@ -72,7 +72,8 @@ Task<Result<>> ReplicaSet::WaitForQuorum() {
     if (waited >= (has_lost_quorum ? outage_timeout : GetTiming().operation_timeout)) {
       co_return MakeNoQuorumError();
     }
-    for (Channel& channel : channels_) channel.Probe();
+    // The remaining replica may know a new address of one of the others.
+    for (Channel& channel : channels_) channel.Probe(/*pings_healthy_replica=*/has_lost_quorum);
     const Duration interval = std::clamp(waited / 4, GetTiming().hedge_delay / 10, GetTiming().hedge_delay);
     co_await cluster_.scheduler.Sleep(interval);
     waited += interval;
