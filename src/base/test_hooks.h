@@ -1,6 +1,8 @@
 // Observation and mutation points for the simulator. Without installed hooks each costs one branch.
 #pragma once
 
+#include <algorithm>
+#include <cstddef>
 #include <cstdint>
 #include <string_view>
 
@@ -28,6 +30,7 @@ enum class SafetyRule : uint8_t {
   kAcceptWaitsForLeases,
   kCacheChecksVersion,
   kLearnerCopiesBothPeers,
+  kRecallWaitsForKernel,
 };
 
 class TestHooks {
@@ -35,11 +38,18 @@ class TestHooks {
   virtual ~TestHooks() = default;
   virtual bool IsDisabled(SafetyRule rule) const = 0;
   virtual void CountBranch(std::string_view name) = 0;
+
+  size_t max_scan_row_count = SIZE_MAX;
 };
 
 inline thread_local TestHooks* test_hooks = nullptr;
 
 inline bool IsEnabled(SafetyRule rule) { return test_hooks == nullptr || !test_hooks->IsDisabled(rule); }
+
+// Lets small runs reach the second page of a scan.
+inline size_t LimitScanRowCount(size_t row_count) {
+  return test_hooks == nullptr ? row_count : std::min(row_count, test_hooks->max_scan_row_count);
+}
 
 // Records that a rare branch was reached. `name` is a string literal.
 inline void CountBranch(std::string_view name) {

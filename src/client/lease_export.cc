@@ -25,7 +25,7 @@ LeaseExport::~LeaseExport() { session_.reader.handle_recall = nullptr; }
 
 TimePoint LeaseExport::HandleRecall(const Key& key) {
   KeyState* state = keys_.Find(key);
-  if (state == nullptr) return TimePoint::min();
+  if (state == nullptr || !IsEnabled(SafetyRule::kRecallWaitsForKernel)) return TimePoint::min();
   state->lookup_count = 0;
   if (GetKind(key) != KeyKind::kInode) return state->hold_time;
   if (invalidate_attributes_(GetFileId(key))) return TimePoint::min();

@@ -34,7 +34,8 @@ Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) const 
 bool Acceptor::IsLeasable(const KeyState& state, const ReadRequest& request) const {
   const LeaseWish wish = request.lease_wish;
   if (wish == LeaseWish::kNone || state.traits.is_unsettled) return false;
-  if (state.traits.is_tombstone && (wish != LeaseWish::kIfIdle || GetKind(request.key) != KeyKind::kEntry)) return false;
+  if (state.traits.is_tombstone && (wish != LeaseWish::kIfIdle || GetKind(request.key) != KeyKind::kEntry))
+    return false;
   if (state.traits.is_directory || wish == LeaseWish::kIfDirectory) return state.traits.is_directory;
   const Duration lease_duration = replica_.timing.lease_duration;
   const Duration min_age = wish == LeaseWish::kIfStable ? 2 * lease_duration : lease_duration / 10;
@@ -62,8 +63,7 @@ Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::
     }
   }
   if (state.version.HasRecord()) reply.record = replica_.records.LoadRecord(request.key);
-  if (IsLeasable(state, request))
-    reply.lease_nanoseconds = leases_.Grant(request.key, holder).count();
+  if (IsLeasable(state, request)) reply.lease_nanoseconds = leases_.Grant(request.key, holder).count();
   if (GetKind(request.key) == KeyKind::kGuard) reply.shard = replica_.records.LoadShard(request.key);
   co_await replica_.store.WaitUntilDurable(position);
   co_return reply;
@@ -116,7 +116,7 @@ Task<Outcome<EmptyReply>> Acceptor::Accept(const AcceptRequest& request) {
 Task<Outcome<ScanReply>> Acceptor::Scan(const ScanRequest& request) {
   ScanReply reply;
   if (request.guard_key) reply.guard = replica_.records.LoadRecord(*request.guard_key);
-  const size_t row_limit = std::clamp<size_t>(request.row_limit, 1, kMaxBatchCount);
+  const size_t row_limit = std::clamp<size_t>(request.row_limit, 1, LimitScanRowCount(kMaxBatchCount));
   std::vector<Row> rows =
       co_await replica_.store.Scan(Table::kRecords, {request.begin, request.end}, row_limit);
   size_t byte_count = 0;

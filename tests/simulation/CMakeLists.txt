@@ -17,10 +17,12 @@ endfunction()
 add_simulation_test(regression_seeds --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   add_simulation_test(seeds --count 300)
+  add_simulation_test(locks --locks --count 50)
   return()
 endif()
 target_link_libraries(simulator PRIVATE mendfs_allocator)
 add_simulation_test(seeds --count 5000)
+add_simulation_test(locks --locks --count 1000)
 
 # Without any one safety rule, some seed must fail. The search stops at the first.
 file(STRINGS ${PROJECT_SOURCE_DIR}/src/base/test_hooks.h rules REGEX "^  k[A-Za-z]+,$")

@@ -51,6 +51,8 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"separate peers", &FaultInjector::SeparatePeers, false},
       {"roll back", &FaultInjector::RollBackDisk, true, DiskDamage::kEndsWithRebuild},
       {"skew a clock", &FaultInjector::SkewClock, true},
+      {"pause all clients", &FaultInjector::PauseAllClients, false},
+      {"replace a machine", &FaultInjector::ReplaceMachine, true, DiskDamage::kEndsWithRebuild},
   };
   return kFaultTypes;
 }
@@ -59,14 +61,24 @@ bool FaultInjector::AreUnknownOutcomesAtLimit() const {
   return std::ranges::count_if(history_, HasUnknownOutcome) >= kMaxUnknownOutcomeCount;
 }
 
+std::vector<uint32_t> FaultInjector::DrawFaultWeights() {
+  if (scenario_.workload.focus != Focus::kOneFile) return DrawWeights(random_, GetFaultTypes().size());
+  const auto fault = random_.DrawOneOf(
+      {&FaultInjector::PauseAllClients, &FaultInjector::PauseAllClients, &FaultInjector::SeparatePeers});
+  std::vector<uint32_t> weights;
+  for (const FaultType& type : GetFaultTypes()) weights.push_back(type.inject == fault ? 1 : 0);
+  return weights;
+}
+
 Task<> FaultInjector::Run() {
   SimulatedHost& host = administrator_.host;
-  const std::vector<uint32_t> weights = DrawWeights(random_, GetFaultTypes().size());
+  const std::vector<uint32_t> weights = DrawFaultWeights();
   const Duration max_interval = scenario_.max_fault_interval;
   while (!workload_.IsFinished()) {
     co_await host.Sleep(random_.DrawDuration(max_interval / 20, max_interval));
     if (scenario_.fault_level == FaultLevel::kNone || AreUnknownOutcomesAtLimit()) continue;
-    co_await active_faults_.WaitUntilBelow(kMaxActiveFaultCount);
+    co_await active_faults_.WaitUntilBelow(
+        scenario_.workload.focus == Focus::kOneFile ? 1 : kMaxActiveFaultCount);
     if (random_.DrawChance(0.5)) {
       co_await trigger_.Wait(host.GetTime() + scenario_.workload.max_pause);
       co_await host.Sleep(random_.DrawDuration(10us, 3ms));

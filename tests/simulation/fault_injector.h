@@ -43,11 +43,13 @@ class FaultInjector {
     bool is_impaired = false;
     // A server whose disk is being rebuilt, or may hold damage that nothing has detected.
     std::optional<size_t> damaged_server_index;
+    std::optional<size_t> replaced_server_index;
     uint64_t damage_count = 0;
     bool is_being_damaged = false;
   };
 
   static const std::vector<FaultType>& GetFaultTypes();
+  std::vector<uint32_t> DrawFaultWeights();
   bool AreUnknownOutcomesAtLimit() const;
   Task<> InjectFault(const FaultType& type, size_t server_index);
   Waiter WaitForFaultDuration();
@@ -80,6 +82,9 @@ class FaultInjector {
   Task<> FlapLinks(size_t server_index);
   Task<> SeparatePeers(size_t server_index);
   Task<> RollBackDisk(size_t server_index);
+  Task<> PauseAllClients(size_t server_index);
+  Task<> ReplaceMachine(size_t server_index);
+  Task<Result<>> AnnounceNewAddress(size_t server_index, const std::string& address);
 
   Simulation& simulation_;
   Random& random_;

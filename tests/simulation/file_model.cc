@@ -14,7 +14,7 @@ namespace {
 bool IsObserved(const Operation& operation, const FileModel::State& state) {
   if (operation.attributes) {
     return operation.attributes->size == state.bytes.size() &&
-           operation.attributes->mode == (S_IFREG | state.permissions);
+           operation.attributes->mode == (state.type | state.permissions);
   }
   const size_t offset = std::min(operation.offset, state.bytes.size());
   return std::string_view(state.bytes).substr(offset, operation.length) == operation.bytes;

@@ -1,4 +1,4 @@
-// The reference model of one regular file: its bytes and permission bits.
+// The reference model of one regular file or symbolic link: its bytes and permission bits.
 #pragma once
 
 #include <cstdint>
@@ -14,6 +14,7 @@ struct FileModel {
 
     std::string bytes;
     uint32_t permissions = 0;
+    uint32_t type = 0;  // The S_IFMT bits, which never change.
   };
 
   // A step checks the attributes that its operation returned, or else the bytes that it read.

@@ -62,7 +62,8 @@ class TreeReader {
       unread_directories_.push_back(file_id);
       co_return {};
     }
-    CO_RETURN_IF_ERROR(co_await Execute({.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes}));
+    const OperationType type = S_ISLNK(lookup->attributes->mode) ? kReadSymlink : kRead;
+    CO_RETURN_IF_ERROR(co_await Execute({.type = type, .file_id = file_id, .length = kMaxAtomicBytes}));
     co_return {};
   }
 
@@ -95,7 +96,8 @@ Task<Result<>> CheckWorkTablesAreEmpty(Session& session) {
 
 Task<Result<>> WaitUntilIdle(Session& session) {
   const Timing& timing = session.cluster.timing;
-  const Duration cleanup_duration = kReplicaCount * timing.server_settle_delay + timing.orphan_lifetime + timing.history_lifetime;
+  const Duration cleanup_duration =
+      kReplicaCount * timing.server_settle_delay + timing.orphan_lifetime + timing.history_lifetime;
   const TimePoint deadline = session.scheduler.GetTime() + kMaxCleanupCount * cleanup_duration;
   while (true) {
     Result<> result = co_await CheckWorkTablesAreEmpty(session);
@@ -125,7 +127,7 @@ Task<Result<FsckReport>> CheckConsistency(Session& session) {
 Task<Result<>> RunFinalCheck(Session& session, Recorder& recorder) {
   Result<> result = co_await CheckReplicas(session);
   // The scan may be the first to touch a damaged row, so that the server rebuilds, and a client may have
-// been about to settle its last change.
+  // been about to settle its last change.
   if (HasErrorCode(result, EAGAIN)) result = co_await CheckReplicas(session);
   CO_RETURN_IF_ERROR(result);
   co_return co_await TreeReader(session, recorder).ReadTree();

@@ -10,8 +10,9 @@ namespace mendfs {
 namespace {
 
 constexpr std::array<std::string_view, kOperationTypeCount> kOperationNames = {
-    "create", "mkdir",   "publish", "link",     "unlink", "rmdir", "rename", "lookup", "lookup_entry",
-    "list",   "getattr", "chmod",   "truncate", "punch",  "read",  "write",  "append"};
+    "create", "mkdir",  "symlink",      "publish", "link",    "unlink", "rmdir",
+    "rename", "lookup", "lookup_entry", "list",    "getattr", "chmod",  "truncate",
+    "punch",  "read",   "readlink",     "write",   "append"};
 
 std::string FormatLocation(const Location& location) {
   return fmt::format("{:x}/{}", location.directory_id, location.name);
@@ -34,6 +35,7 @@ std::string FormatArguments(const Operation& operation) {
   switch (operation.type) {
     case OperationType::kMakeDirectory:
       return fmt::format("{} shards {}", location, operation.length);
+    case OperationType::kMakeSymlink:
     case OperationType::kPublish:
       return fmt::format("{} {}{}", location, FormatBytes(operation.bytes), mode);
     case OperationType::kLink:
@@ -41,6 +43,7 @@ std::string FormatArguments(const Operation& operation) {
     case OperationType::kRename:
       return fmt::format("{} to {}{}", location, FormatLocation(operation.destination), mode);
     case OperationType::kGetAttributes:
+    case OperationType::kReadSymlink:
       return fmt::format("{:x}", operation.file_id);
     case OperationType::kSetPermissions:
       return fmt::format("{:x} {:o}", operation.file_id, operation.permissions);
@@ -66,7 +69,8 @@ bool IsByFileId(OperationType type) { return type >= OperationType::kGetAttribut
 
 bool IsMutation(OperationType type) {
   using enum OperationType;
-  return type != kLookUp && type != kLookUpEntry && type != kList && type != kGetAttributes && type != kRead;
+  return type != kLookUp && type != kLookUpEntry && type != kList && type != kGetAttributes &&
+         type != kRead && type != kReadSymlink;
 }
 
 bool IsAvailabilityError(int error_code) {
@@ -99,7 +103,8 @@ std::string FormatOutcome(const Operation& operation) {
                         attributes->mode, attributes->size);
   }
   if (operation.type == OperationType::kLookUpEntry) text += fmt::format(" id {:x}", operation.file_id);
-  if (operation.type == OperationType::kRead) text += " " + FormatBytes(operation.bytes);
+  if (operation.type == OperationType::kRead || operation.type == OperationType::kReadSymlink)
+    text += " " + FormatBytes(operation.bytes);
   if (operation.type == OperationType::kAppend) text += fmt::format(" at {}", operation.offset);
   for (const DirectoryEntry& entry : operation.entries) {
     text += fmt::format(" {}={:x}", entry.name, entry.file_id);

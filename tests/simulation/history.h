@@ -18,6 +18,7 @@ namespace mendfs {
 enum class OperationType : uint8_t {
   kCreate,
   kMakeDirectory,
+  kMakeSymlink,
   kPublish,
   kLink,
   kUnlink,
@@ -31,10 +32,11 @@ enum class OperationType : uint8_t {
   kTruncate,
   kPunchHole,
   kRead,
+  kReadSymlink,
   kWrite,
   kAppend,
 };
-inline constexpr size_t kOperationTypeCount = 17;
+inline constexpr size_t kOperationTypeCount = 19;
 
 // The position of a call or a return in the true order of events.
 using EventIndex = uint64_t;
@@ -55,7 +57,7 @@ struct Operation {
   uint64_t offset = 0;  // The size for kTruncate. A result of kAppend.
   uint32_t length = 0;  // The shard count for kMakeDirectory. The piece size for a buffered kWrite.
   uint32_t permissions = 0;
-  std::string bytes;  // A result of kRead.
+  std::string bytes;  // A result of kRead and kReadSymlink.
 
   int error_code = EIO;
   std::optional<Attributes> attributes;

@@ -1,11 +1,14 @@
 #include "simulation/history_checker.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "simulation/file_model.h"
+#include "simulation/hot_name_checker.h"
 #include "simulation/linearizability.h"
 #include "simulation/namespace_model.h"
 
@@ -38,11 +41,16 @@ class HistoryChecker {
   Result<> Check() {
     for (const Operation& operation : history_) RETURN_IF_ERROR(RegisterIdentifiers(operation));
     for (const Operation& operation : history_) RETURN_IF_ERROR(AddSteps(operation));
-    RETURN_IF_ERROR(CheckSteps("names", NamespaceModel(traits_), std::move(name_steps_), {}));
+    if (const auto hot_name = name_indexes_.find(std::string(kHotName)); hot_name != name_indexes_.end()) {
+      RETURN_IF_ERROR(CheckHotName(name_steps_, {.name_index = hot_name->second}));
+    } else {
+      RETURN_IF_ERROR(CheckSteps("names", NamespaceModel(traits_), std::move(name_steps_), {}));
+    }
     for (auto& [node, steps] : file_steps_) {
       const Operation& creation = history_[node - 1];
+      const uint32_t type = creation.type == kMakeSymlink ? S_IFLNK : S_IFREG;
       RETURN_IF_ERROR(
-          CheckSteps("content", FileModel(), std::move(steps), {creation.bytes, creation.permissions}));
+          CheckSteps("content", FileModel(), std::move(steps), {creation.bytes, creation.permissions, type}));
     }
     return {};
   }
@@ -81,7 +89,10 @@ class HistoryChecker {
     if (operation.attributes && !IsByFileId(operation.type))
       AddFileStep(operation.attributes->file_id, {&operation, false});
     if (operation.type == kList) return AddListingSteps(operation);
-    if (!IsByFileId(operation.type)) {
+    if (operation.location.name == "..") {
+      if (!MayOverlapMove(operation))
+        name_steps_.emplace_back(MakeNameStep(operation)).type = StepType::kLookUpParent;
+    } else if (!IsByFileId(operation.type)) {
       name_steps_.push_back(MakeNameStep(operation));
     } else if (operation.error_code == ESTALE) {
       name_steps_.push_back(
@@ -92,6 +103,15 @@ class HistoryChecker {
       AddFileStep(operation.file_id, {&operation, IsMutation(operation.type)});
     }
     return {};
+  }
+
+  // ".." follows a move at some time before the move returns, and not at its commit point.
+  bool MayOverlapMove(const Operation& lookup) const {
+    return std::ranges::any_of(history_, [&](const Operation& other) {
+      return other.type == kRename && other.location.directory_id != other.destination.directory_id &&
+             other.call_index < lookup.return_index &&
+             (HasUnknownOutcome(other) || other.return_index > lookup.call_index);
+    });
   }
 
   void AddFileStep(FileId file_id, FileModel::Step step) {

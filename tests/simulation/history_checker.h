@@ -6,6 +6,9 @@
 
 namespace mendfs {
 
+// A history that uses this name must satisfy the requirement of CheckHotName.
+inline constexpr std::string_view kHotName = "hot";
+
 // Fails with EILSEQ if no sequential order explains `history`, and with E2BIG if the search reached its
 // limit. The message names the first operation without an explanation.
 Result<> CheckHistory(const History& history, FileId root_id);

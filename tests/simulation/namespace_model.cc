@@ -76,6 +76,11 @@ bool NamespaceModel::IsObserved(Node observed, std::optional<Node> actual) const
 bool NamespaceModel::Apply(const Step& step, State& state) const {
   if (step.type == StepType::kObserveUnlinked) return !state.IsLinked(step.node);
 
+  if (step.type == StepType::kLookUpParent) {
+    const Node directory = step.name.directory;
+    return !state.IsLinked(directory) ||
+           (step.error_code == 0 && state.FindParent(directory).value_or(kRootNode) == step.node);
+  }
   const ErrorCodes errors = GetErrors(step, state);
   if (step.error_code != 0) {
     // Link counts lag, so a link to a file that has just lost its last name may fail or succeed.

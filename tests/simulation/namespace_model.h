@@ -55,6 +55,7 @@ class NamespaceModel {
     kRemoveDirectory,
     kRename,
     kLookUp,
+    kLookUpParent,
     kObserveUnlinked,
 
   };

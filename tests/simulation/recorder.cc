@@ -53,6 +53,11 @@ Task<Result<>> ExecuteByName(Session& session, uint32_t user_id, Operation& oper
           .shard_count = operation.length};
       co_return StoreValue(co_await Create(session, credentials, location, file), operation.attributes);
     }
+    case kMakeSymlink:
+      co_return StoreValue(
+          co_await Create(session, credentials, location,
+                          {.mode = S_IFLNK | operation.permissions, .symlink_target = operation.bytes}),
+          operation.attributes);
     case kPublish:
       co_return co_await ExecutePublish(session, credentials, operation);
     case kLink:
@@ -103,6 +108,8 @@ Task<Result<>> ExecuteByFileId(Session& session, Operation& operation) {
     case kPunchHole:
       co_return co_await Allocate(session, root, file_id, operation.offset, operation.length,
                                   {.keeps_size = true, .makes_hole = true});
+    case kReadSymlink:
+      co_return StoreValue(co_await ReadSymlink(session, file_id), operation.bytes);
     case kRead: {
       CO_ASSIGN_OR_RETURN(const Buffer bytes,
                           co_await Read(session, file_id, operation.offset, operation.length));
@@ -120,13 +127,17 @@ Task<Result<>> ExecuteByFileId(Session& session, Operation& operation) {
 
 }  // namespace
 
-Task<const Operation*> Recorder::Execute(Session& session, Operation request) {
+Task<const Operation*> Recorder::Execute(Session& session, Operation request, KernelCache* kernel) {
   Operation& operation = history_.emplace_back(std::move(request));
   operation.number = history_.size();
   operation.call_index = next_event_index_++;
   if (simulation_.IsTracing()) simulation_.Trace("CALL {}", FormatCall(operation));
-  const Result<> result = co_await (IsByFileId(operation.type) ? ExecuteByFileId(session, operation)
-                                                               : ExecuteByName(session, user_id_, operation));
+  Result<> result;
+  if (kernel == nullptr || !kernel->Answer(operation)) {
+    result = co_await (IsByFileId(operation.type) ? ExecuteByFileId(session, operation)
+                                                  : ExecuteByName(session, user_id_, operation));
+    if (kernel != nullptr) kernel->Fill(operation);
+  }
   operation.return_index = next_event_index_++;
   operation.error_code = result ? 0 : result.error().code;
   if (simulation_.IsTracing()) {

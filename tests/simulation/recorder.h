@@ -6,6 +6,7 @@
 #include "base/task.h"
 #include "client/session.h"
 #include "simulation/history.h"
+#include "simulation/kernel_cache.h"
 #include "support/simulation.h"
 
 namespace mendfs {
@@ -17,7 +18,7 @@ class Recorder {
       : simulation_(simulation), user_id_(user_id) {}
 
   // Returns the recorded operation with its outcome. If cancelled, the outcome stays unknown.
-  Task<const Operation*> Execute(Session& session, Operation request);
+  Task<const Operation*> Execute(Session& session, Operation request, KernelCache* kernel = nullptr);
 
   const History& GetHistory() const { return history_; }
 

@@ -27,6 +27,7 @@ class Run final : public TestHooks {
         recorder_(simulation_, simulation_.GetRandom().DrawBelow(2)) {
     cluster_.fabric.format_message = MessageFormatter();
     if (options.is_tracing) simulation_.Trace("{}", FormatScenario(scenario_));
+    max_scan_row_count = scenario_.max_scan_row_count;
     test_hooks = this;
   }
 
@@ -89,7 +90,8 @@ class Run final : public TestHooks {
     TaskGroup online_check(administrator_.host);
     if (scenario_.fault_level == FaultLevel::kNone) online_check.Spawn(CheckConsistencyUnderLoad());
     TaskScope monitor;
-    if (simulation_.GetRandom().DrawChance(0.5)) monitor.Spawn(MonitorRedundancy(injector));
+    if (scenario_.workload.focus == Focus::kOneFile || simulation_.GetRandom().DrawChance(0.5))
+      monitor.Spawn(MonitorRedundancy(injector));
     co_await injector.Run();
     is_workload_finished_ = true;
 

@@ -41,7 +41,8 @@ SimulatedClusterOptions DrawCluster(Random& random, FaultLevel fault_level) {
 }
 
 WorkloadOptions DrawWorkload(Random& random, const Timing& timing) {
-  return {.client_count = random.DrawOneOf<size_t>({1, 2, 2, 3, 3, 4, 5}),
+  return {.has_kernel_caches = random.DrawChance(0.3),
+          .client_count = random.DrawOneOf<size_t>({1, 2, 2, 3, 3, 4, 5}),
           .tasks_per_client = random.DrawOneOf<size_t>({1, 1, 2}),
           .operation_count = random.DrawOneOf<size_t>({20, 60, 60, 150}),
           .name_count = random.DrawBetween(2, 5),
@@ -49,6 +50,31 @@ WorkloadOptions DrawWorkload(Random& random, const Timing& timing) {
           .max_write_bytes = random.DrawOneOf<size_t>({8, 100, 100, 5000}),
           .pause_probability = random.DrawOneOf({0.02, 0.1, 0.5}),
           .max_pause = random.DrawOneOf<Duration>({1ms, timing.round_timeout, timing.history_lifetime * 2})};
+}
+
+void FocusOnHotName(Scenario& scenario) {
+  scenario.workload = {.focus = Focus::kHotName,
+                       .client_count = 20,
+                       .operation_count = 150,
+                       .max_write_bytes = 8,
+                       .pause_probability = 0.1,
+                       .max_pause = 1ms};
+}
+
+void FocusOnOneFile(Random& random, Scenario& scenario) {
+  scenario.cluster.set_count = 1;
+  Timing& timing = scenario.cluster.timing;
+  timing.lease_duration = 2ms;
+  timing.lock_duration = 1ms;
+  timing.promise_lifetime = random.DrawOneOf({3ms, 200ms});
+  timing.ownership_lifetime = 1s;
+  scenario.workload = {.focus = Focus::kOneFile,
+                       .client_count = random.DrawBetween(2, 3),
+                       .operation_count = 60,
+                       .max_write_bytes = 8,
+                       .pause_probability = 0.8,
+                       .max_pause = 20ms};
+  scenario.max_fault_interval = 40ms;
 }
 
 }  // namespace
@@ -62,6 +88,12 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
   scenario.max_fault_interval = random.DrawDuration(3ms, 100ms);
   scenario.max_fault_duration =
       random.DrawOneOf<Duration>({5ms, timing.round_timeout, timing.history_lifetime * 2});
+  scenario.max_scan_row_count = random.DrawOneOf<size_t>({2, 5, SIZE_MAX, SIZE_MAX, SIZE_MAX, SIZE_MAX});
+  if (random.DrawChance(0.02)) {
+    FocusOnHotName(scenario);
+  } else if (scenario.fault_level == FaultLevel::kUnrestricted && random.DrawChance(0.2)) {
+    FocusOnOneFile(random, scenario);
+  }
   return scenario;
 }
 

@@ -19,7 +19,15 @@ enum class FaultLevel : uint8_t {
   kUnrestricted,
 };
 
+enum class Focus : uint8_t {
+  kGeneral,
+  kHotName,  // Twenty clients rename their files onto one name.
+  kOneFile,  // A few clients change one file, and the faults separate the steps of their rounds.
+};
+
 struct WorkloadOptions {
+  Focus focus = Focus::kGeneral;
+  bool has_kernel_caches = false;
   size_t client_count = 1;
   size_t tasks_per_client = 1;
   size_t operation_count = 0;
@@ -38,6 +46,7 @@ struct Scenario {
   FaultLevel fault_level = FaultLevel::kNone;
   Duration max_fault_interval{};
   Duration max_fault_duration{};
+  size_t max_scan_row_count = SIZE_MAX;
 };
 
 Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level);

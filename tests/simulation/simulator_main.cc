@@ -43,6 +43,7 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"AcceptWaitsForLeases", kAcceptWaitsForLeases},
     {"CacheChecksVersion", kCacheChecksVersion},
     {"LearnerCopiesBothPeers", kLearnerCopiesBothPeers},
+    {"RecallWaitsForKernel", kRecallWaitsForKernel},
 };
 
 const std::map<std::string, FaultLevel> kFaultLevelsByName = {{"none", FaultLevel::kNone},

@@ -38,6 +38,25 @@ Workload::Workload(Simulation& simulation, SimulatedCluster& cluster, const Scen
       mutation_started_(mutation_started),
       operation_limit_(options_.operation_count),
       allows_scattered_writes_(random_.DrawChance(0.1)) {
+  DrawActions();
+  for (size_t index = 0; index < options_.client_count; ++index) {
+    clients_.push_back({cluster.AddClient(fmt::format("c{}", index))});
+  }
+  for (Client& client : clients_) StartClient(client);
+}
+
+void Workload::DrawActions() {
+  if (options_.focus == Focus::kHotName) {
+    actions_ = {&Workload::RunHotNamePublication, &Workload::RunHotNameLookup};
+    action_weights_ = {2, 1};
+    return;
+  }
+  if (options_.focus == Focus::kOneFile) {
+    actions_ = {random_.DrawOneOf<Action>({&Workload::RunOverwrite, &Workload::RunSingleOperation<kAppend>}),
+                &Workload::RunSingleOperation<kRead>};
+    action_weights_ = {5, 1};
+    return;
+  }
   actions_ = [&]<size_t... kTypes>(std::index_sequence<kTypes...>) {
     return std::vector<Action>{&Workload::RunSingleOperation<static_cast<OperationType>(kTypes)>...,
                                &Workload::RunFramePublication,
@@ -46,6 +65,7 @@ Workload::Workload(Simulation& simulation, SimulatedCluster& cluster, const Scen
                                &Workload::RunOpenHandle,
                                &Workload::RunListingWithLookups,
                                &Workload::RunPolling,
+                               &Workload::RunBusyPath,
                                &Workload::RunSequentialRead,
                                &Workload::RunScatteredWrites};
   }(std::make_index_sequence<kOperationTypeCount>());
@@ -57,10 +77,6 @@ Workload::Workload(Simulation& simulation, SimulatedCluster& cluster, const Scen
     action_weights_[static_cast<size_t>(kWrite)] += 3;
     action_weights_[static_cast<size_t>(kRead)] += 1;
   }
-  for (size_t index = 0; index < options_.client_count; ++index) {
-    clients_.push_back({cluster.AddClient(fmt::format("c{}", index))});
-  }
-  for (Client& client : clients_) StartClient(client);
 }
 
 Workload::~Workload() {
@@ -78,8 +94,11 @@ void Workload::StartClient(Client& client) {
   for (auto& [file_id, file] : new_files_) {
     if (file.creator == &client) file.creator = nullptr;
   }
+  const auto kernel =
+      options_.has_kernel_caches ? std::make_shared<KernelCache>(client.process.GetSession()) : nullptr;
+  client.kernel = kernel;
   for (size_t index = 0; index < options_.tasks_per_client; ++index) {
-    client.process.tasks.Spawn(RunTask(client));
+    client.process.tasks.Spawn(RunTask(client, kernel));
   }
 }
 
@@ -87,7 +106,7 @@ bool Workload::IsFinished() const {
   return std::ranges::all_of(clients_, [](const Client& client) { return client.process.tasks.IsEmpty(); });
 }
 
-Task<> Workload::RunTask(Client& client) {
+Task<> Workload::RunTask(Client& client, std::shared_ptr<KernelCache> /*kernel*/) {
   while (HasOperationsLeft()) {
     const bool pauses = random_.DrawChance(options_.pause_probability);
     co_await client.process.host.Sleep(pauses ? random_.DrawDuration(10us, options_.max_pause) : 0us);
@@ -110,7 +129,9 @@ Task<const Operation*> Workload::Execute(Client& client, Operation request) {
     new_files_.erase(file_id);
   }
   if (IsMutation(request.type)) mutation_started_.NotifyAll();
-  const Operation* operation = co_await recorder_.Execute(client.process.GetSession(), std::move(request));
+  const std::shared_ptr<KernelCache> kernel = client.kernel.lock();
+  const Operation* operation =
+      co_await recorder_.Execute(client.process.GetSession(), std::move(request), kernel.get());
   const bool is_excused = fault_level_ == FaultLevel::kUnrestricted || client.was_frozen;
   if (IsAvailabilityError(operation->error_code) && !is_excused && availability_) {
     availability_ = MakeViolation(EAGAIN, "an operation failed although every set had a quorum", *operation);
@@ -148,7 +169,7 @@ void Workload::UpdateWorkingSets(const Operation& operation) {
   if (S_ISDIR(operation.attributes->mode)) {
     AddBounded(directories_, {file_id, operation.location}, size_limit);
   } else {
-    AddBounded(files_, file_id, size_limit);
+    AddBounded(S_ISLNK(operation.attributes->mode) ? symlinks_ : files_, file_id, size_limit);
   }
 }
 
@@ -192,6 +213,12 @@ void Workload::DrawFileArguments(Operation& operation) {
 }
 
 Operation Workload::DrawOperation(OperationType type) {
+  if (type == kReadSymlink) {
+    if (symlinks_.empty()) return DrawOperation(kMakeSymlink);
+    return {.type = type, .file_id = random_.DrawElement(symlinks_), .length = kMaxAtomicBytes};
+  }
+  if (type == kLookUpEntry && random_.DrawChance(0.3))
+    return {.type = type, .location = {DrawDirectoryId(), ".."}};
   const bool needs_file = IsByFileId(type) || type == kLink;
   if (needs_file && files_.empty()) return DrawOperation(random_.DrawOneOf({kCreate, kLookUp}));
   Operation operation{.type = type, .permissions = static_cast<uint32_t>(random_.DrawBelow(01000))};
@@ -201,6 +228,7 @@ Operation Workload::DrawOperation(OperationType type) {
   if (random_.DrawChance(0.2)) operation.mode = RenameMode::kNoReplace;
   if (type == kRename) operation.destination = DrawLocation();
   if (type == kPublish && random_.DrawChance(0.9)) operation.bytes = DrawBytes(options_.max_write_bytes);
+  if (type == kMakeSymlink) operation.bytes = DrawBytes(100);
   if (type == kMakeDirectory) operation.length = random_.DrawOneOf<uint32_t>({0, 1, 1, 1, 2, 2, 4});
   if (type == kLookUp || type == kLookUpEntry) operation.length = random_.DrawChance(0.2) ? 1 : 0;
   if (type == kRemoveDirectory && !directories_.empty() && random_.DrawChance(0.7)) {
@@ -246,7 +274,10 @@ Task<> Workload::RunDirectoryMove(Client& client) {
   }
   const Location destination =
       random_.DrawChance(0.2) ? random_.DrawElement(directories_).location : DrawLocation();
-  co_await Execute(client, MakeRename(random_.DrawElement(directories_).location, destination));
+  const Directory moved = random_.DrawElement(directories_);
+  co_await Execute(client, MakeRename(moved.location, destination));
+  if (random_.DrawChance(0.3))
+    co_await Execute(client, {.type = kLookUpEntry, .location = {moved.file_id, ".."}});
 }
 
 Task<> Workload::RunOpenHandle(Client& client) {

@@ -20,6 +20,7 @@ class Workload {
     SimulatedClient& process;
     // Whether the client has been frozen, which may make its own operations time out.
     bool was_frozen = false;
+    std::weak_ptr<KernelCache> kernel;  // The client's tasks own it.
   };
 
   // `mutation_started` is notified at the call of each mutation, so that faults can aim at it.
@@ -51,7 +52,8 @@ class Workload {
     Location location;
   };
 
-  Task<> RunTask(Client& client);
+  void DrawActions();
+  Task<> RunTask(Client& client, std::shared_ptr<KernelCache> kernel);
   bool HasOperationsLeft() const { return recorder_.GetHistory().size() < operation_limit_; }
   Task<const Operation*> Execute(Client& client, Operation request);
   void UpdateWorkingSets(const Operation& operation);
@@ -66,6 +68,10 @@ class Workload {
   Task<> RunPolling(Client& client);
   Task<> RunSequentialRead(Client& client);
   Task<> RunScatteredWrites(Client& client);
+  Task<> RunBusyPath(Client& client);
+  Task<> RunHotNamePublication(Client& client);
+  Task<> RunHotNameLookup(Client& client);
+  Task<> RunOverwrite(Client& client);
 
   Operation DrawOperation(OperationType type);
   void DrawFileArguments(Operation& operation);
@@ -84,9 +90,12 @@ class Workload {
   std::vector<uint32_t> action_weights_;
   size_t operation_limit_;
   bool allows_scattered_writes_;
+  size_t remaining_busy_path_count_ = 2;
+  size_t source_name_count_ = 0;
   size_t unread_change_count_ = 0;
   uint8_t last_fill_byte_ = 0;
   WorkingSet<FileId> files_;
+  WorkingSet<FileId> symlinks_;
   WorkingSet<Directory> directories_;
   WorkingSet<Location> occupied_locations_;
   // Files whose ids only the creating session may use yet: any other must look the name up first.

@@ -46,6 +46,15 @@ void SimulatedServer::Crash(CrashType type) {
   }
 }
 
+void SimulatedServer::TakeOver(SimulatedServer& other) {
+  Crash(CrashType::kProcess);
+  other.Crash(CrashType::kPowerLoss);
+  disk.Wipe();
+  disk.RestoreSnapshot(other.disk.TakeSnapshot(), SimulatedDisk::RestoreMode::kBlockLevel);
+  options_ = other.options_;
+  Start();
+}
+
 SimulatedClient::SimulatedClient(SimulatedHost& host, NetworkFabric& fabric, Role role,
                                  ClusterMap cluster_map, Timing timing)
     : host(host),
@@ -64,7 +73,7 @@ void SimulatedClient::Restart(CrashType type) {
 }
 
 SimulatedCluster::SimulatedCluster(Simulation& simulation, const SimulatedClusterOptions& options)
-    : fabric(simulation), simulation_(simulation), cluster_map_{"simulated"}, timing_(options.timing) {
+    : fabric(simulation), simulation_(simulation), cluster_map_{"simulated"}, options_(options) {
   fabric.conditions = options.network;
   const size_t server_count = options.set_count * kReplicaCount;
   cluster_map_.set_addresses.resize(options.set_count);
@@ -73,7 +82,7 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, const SimulatedCluste
   }
   for (size_t index = 0; index < server_count; ++index) {
     const NodeOptions node_options{
-        .cluster_map = cluster_map_, .server_index = index, .timing = timing_, .store = options.store};
+        .cluster_map = cluster_map_, .server_index = index, .timing = options.timing, .store = options.store};
     SimulatedServer& server = servers.emplace_back(simulation, fabric, node_options, options.disk);
     MENDFS_CHECK(simulation.Run(FormatServer(server), 1min));
   }
@@ -81,7 +90,20 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, const SimulatedCluste
 }
 
 SimulatedClient& SimulatedCluster::AddClient(std::string name, Role role) {
-  return clients_.emplace_back(simulation_.AddHost(std::move(name)), fabric, role, cluster_map_, timing_);
+  return clients_.emplace_back(simulation_.AddHost(std::move(name)), fabric, role, cluster_map_,
+                               options_.timing);
+}
+
+SimulatedServer& SimulatedCluster::AddReplacement(size_t server_index, const std::string& address) {
+  NodeOptions options{.cluster_map = cluster_map_,
+                      .server_index = server_index,
+                      .timing = options_.timing,
+                      .store = options_.store};
+  options.cluster_map.set_addresses[server_index / kReplicaCount].at(server_index % kReplicaCount) = address;
+  SimulatedServer& server =
+      replacements_.emplace_back(simulation_, fabric, std::move(options), options_.disk);
+  server.Start();
+  return server;
 }
 
 }  // namespace mendfs

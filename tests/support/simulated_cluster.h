@@ -33,6 +33,8 @@ class SimulatedServer {
   // Does nothing if the server is running.
   void Start();
   void Crash(CrashType type);
+  // Ends this machine, and continues as a restart of `other`, with its disk and address.
+  void TakeOver(SimulatedServer& other);
 
   bool IsRunning() const { return !process_.IsEmpty(); }
   // Set if RunNode ever returned.
@@ -80,6 +82,8 @@ class SimulatedCluster {
 
   // The client lives as long as the cluster.
   SimulatedClient& AddClient(std::string name, Role role = Role::kClient);
+  // Starts a further machine with an empty disk, which is not in `servers`.
+  SimulatedServer& AddReplacement(size_t server_index, const std::string& address);
 
   NetworkFabric fabric;
   std::deque<SimulatedServer> servers;
@@ -87,7 +91,8 @@ class SimulatedCluster {
  private:
   Simulation& simulation_;
   ClusterMap cluster_map_;
-  Timing timing_;
+  SimulatedClusterOptions options_;
+  std::deque<SimulatedServer> replacements_;
   std::deque<SimulatedClient> clients_;
 };
 

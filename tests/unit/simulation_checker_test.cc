@@ -71,6 +71,49 @@ TEST_F(HistoryCheckerTest, RejectsStaleRead) {
   EXPECT_FALSE(IsAccepted());
 }
 
+TEST_F(HistoryCheckerTest, RejectsReplacedFileUnderTheHotName) {
+  const FileId first_id = AddFile({kRoot, "a"});
+  const FileId second_id = AddFile({kRoot, "b"});
+  Operation& first_rename = AddRename("a", "hot");
+  first_rename.return_index = AddRename("b", "hot").return_index + 1;
+  AddLookUp("hot", first_id);
+  EXPECT_TRUE(IsAccepted());
+  AddLookUp("hot", second_id);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, RejectsAbsentHotName) {
+  AddFile({kRoot, "a"});
+  AddRename("a", "hot", EIO);
+  AddLookUp("hot", 0);
+  EXPECT_TRUE(IsAccepted());
+  AddLookUp("hot", 1);
+  EXPECT_TRUE(IsAccepted());
+  AddLookUp("hot", 0);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, RejectsSourceThatOutlivesItsRenameOntoTheHotName) {
+  const FileId file_id = AddFile({kRoot, "a"});
+  AddRename("a", "hot");
+  AddLookUp("a", 0);
+  EXPECT_TRUE(IsAccepted());
+  AddLookUp("a", file_id);
+  EXPECT_FALSE(IsAccepted());
+}
+
+TEST_F(HistoryCheckerTest, RejectsOldParentAfterAMoveHasReturned) {
+  const FileId moved_id = AddFile({kRoot, "a"}, kMakeDirectory);
+  const FileId parent_id = AddFile({kRoot, "b"}, kMakeDirectory);
+  Operation& move = Add({.type = kRename, .location = {kRoot, "a"}, .destination = {parent_id, "a"}});
+  const Operation old_parent{.type = kLookUpEntry, .location = {moved_id, ".."}, .file_id = kRoot};
+  move.return_index = Add(old_parent).return_index + 1;
+  Add({.type = kLookUpEntry, .location = {moved_id, ".."}, .file_id = parent_id});
+  EXPECT_TRUE(IsAccepted());
+  Add(old_parent);
+  EXPECT_FALSE(IsAccepted());
+}
+
 TEST_F(HistoryCheckerTest, RejectsUnwrittenZeros) {
   const FileId file_id = AddFile({kRoot, "a"});
   AddWrite(file_id, "ab");

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "admin/replace_server.h"
 #include "base/task_group.h"
 #include "unit/simulation_fixture.h"
 
@@ -89,6 +90,22 @@ TEST_F(SimulatedRegressionTest, KeyStaysWritableAfterTheOnlyCopyOfAnUnchosenBlob
     CorruptBytes(0, "unchosen");
     co_await Execute({.type = kAppend, .file_id = file_id, .bytes = "new"});
     for (const size_t index : {1, 2}) cluster_.fabric.Unblock(GetServer(0).host, GetServer(index).host);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRegressionTest, IdleClientFindsAReplacedServerWhileAnotherOneIsDown) {
+  const auto scenario = [&]() -> Task<> {
+    co_await Execute(other_, {.type = kPublish, .location = {kRootId, "file"}});
+    co_await other_.GetSession().Drain();
+    GetServer(0).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await AnnounceReplacement(client_.GetSession(), 0, {{Member{1, "new:1"}}}));
+    GetServer(0).TakeOver(cluster_.AddReplacement(0, "new:1"));
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Sleep(2s);
+    co_await Execute(other_, {.type = kLookUp, .location = {kRootId, "file"}});
+    GetServer(1).Start();
   };
   ExpectCorrectRun(scenario());
 }

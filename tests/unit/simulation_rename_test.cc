@@ -34,8 +34,13 @@ class InterruptedRename : public DirectedRun {
 
   // Stops one set after `delay`, until the rename returns.
   Task<> StopSet(size_t set_index, Duration delay) {
-    const Operation rename = co_await PrepareRename(RenameKind::kDirectoryMove);
+    Operation rename = co_await PrepareRename(RenameKind::kDirectoryMove);
     const FileId moved_id = co_await Execute({.type = kLookUp, .location = rename.location});
+    // The move can then commit while the set of the inode is down.
+    const auto get_set = [&](const Key& key) { return &client_.GetSession().cluster.GetSetOfKey(key); };
+    while (get_set(MakeEntryKey(rename.destination.directory_id, rename.destination.name)) ==
+           get_set(MakeInodeKey(moved_id)))
+      rename.destination.name += 'x';
     const Operation* result = nullptr;
     const auto run_rename = [&]() -> Task<> { result = co_await Record(renamer_, rename); };
     renamer_.tasks.Spawn(run_rename());
@@ -44,11 +49,12 @@ class InterruptedRename : public DirectedRun {
     for (size_t index = 0; index < kReplicaCount; ++index)
       GetServer(set_index * kReplicaCount + index).Crash(CrashType::kProcess);
     while (result == nullptr) co_await Sleep(100ms);
+    // The other sets are frozen, so that their servers do not settle the move before the lookup.
+    for (SimulatedServer& server : cluster_.servers) server.host.SetFrozen(server.IsRunning());
     for (SimulatedServer& server : cluster_.servers) server.Start();
-    if (result->error_code != 0) co_return;
-    Result<DirectoryEntry> parent = MakeError(EROFS);
-    while (!parent) parent = co_await LookUpEntry(client_.GetSession(), {}, {moved_id, ".."});
-    EXPECT_EQ(parent->file_id, rename.destination.directory_id);
+    co_await Sleep(2s);
+    co_await Record(client_, {.type = kLookUpEntry, .location = {moved_id, ".."}});
+    for (SimulatedServer& server : cluster_.servers) server.host.SetFrozen(false);
   }
 
   bool was_interrupted = false;
