@@ -69,7 +69,7 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
 
   void ReadBytes(void* output, size_t size) {
     RequireBytes(size);
-    std::copy_n(fields_.data(), size, static_cast<char*>(output));
+    std::copy_n(fields_.begin(), size, static_cast<char*>(output));
     fields_.remove_prefix(size);
   }
 
