@@ -62,7 +62,7 @@ checkpoint would then have to write all of them at once.
 
 **Tombstones.** Every temporary name leaves one, and the drop read it back from RocksDB to see that it was unchanged. A table of
 overwrite clocks, by key hash, now proves that without a read. Keeping the tombstones in memory for their 30 s was rejected by
-estimate: 190 MB at the goal.
+estimate: 190 MB at the goal. Without the table's updates, the simulator's second seed breaks an invariant of the store.
 
 **Key filter.** A publish looks up four absent keys, and RocksDB probes one filter per table file for each. The rebuild of the
 single filter reads the whole index, in the background, after each start and each doubling.

@@ -47,7 +47,8 @@ def run_scenario(scenario: Scenario) -> None:
                                 "--publish-file", "--raced-share", 0)
     scenario.record("published_files", file_count)
     publish_files(scenario, "full", *duration)
-    ratio = scenario.figures["full"]["publishes_per_second"] / scenario.figures["empty"]["publishes_per_second"]
+    full_rate, empty_rate = (scenario.figures[phase]["publishes_per_second"] for phase in ("full", "empty"))
+    ratio = full_rate / empty_rate
     scenario.record("rate_ratio", ratio)
     scenario.check_target(ratio >= MIN_RATE_RATIO, f"{MIN_RATE_RATIO} of the empty set's rate")
     check_memory(scenario, "peak_memory_mib", "VmHWM", MAX_MEMORY_MIB)

@@ -19,7 +19,6 @@ enum class SafetyRule : uint8_t {
   kRepairCarriesBlobs,
   kLearnNeedsChosen,
   kDropNeedsAllReplicas,
-  kDropChecksOverwrites,
   kRestartMarksDeferredKeys,
   kFreeNeedsChosen,
   kCommitChecksFence,

@@ -178,8 +178,7 @@ bool RecordTable::StoreLearned(const Key& key, const Record& record, const Value
 void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
                               ReplicaMask pending_peers) {
   if (state.version.HasRecord()) {
-    if (state.traits.is_tombstone && IsEnabled(SafetyRule::kDropChecksOverwrites))
-      tombstones_.RecordOverwrite(key);
+    if (state.traits.is_tombstone) tombstones_.RecordOverwrite(key);
     store_.Replace(Table::kRecords, key, Encode(record));
   } else {
     store_.Insert(Table::kRecords, key, Encode(record));

@@ -36,7 +36,6 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"CommitChecksFence", kCommitChecksFence},
     {"ReaderFollowsIntent", kReaderFollowsIntent},
     {"ReaderRereadsSource", kReaderRereadsSource},
-    {"DropChecksOverwrites", kDropChecksOverwrites},
     {"RestartMarksDeferredKeys", kRestartMarksDeferredKeys},
     {"GuardRefusesAccepts", kGuardRefusesAccepts},
     {"MoveChecksAncestors", kMoveChecksAncestors},
