@@ -118,6 +118,7 @@ Task<bool> DigestExchange::RunSweep(size_t peer_index, TimePoint change_time_lim
 
 Task<> DigestExchange::ReportBatch(Sweep& sweep, std::vector<Key> keys) {
   RecordTable& records = context_.replica.records;
+  co_await context_.pacer.WaitForAdmission(keys.size() / 2);
   // Also serves the fetch with which the peer reacts to the digest.
   const PrefetchHandle prefetched = co_await records.Prefetch(keys);
   std::vector<Target> targets;

@@ -65,6 +65,7 @@ bool InstallRecord(Replica& replica, ReceivedRecord& received) {
 
 Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const FetchRequest& request) {
   Replica& replica = context.replica;
+  co_await context.pacer.WaitForAdmission(request.keys.size());
   const PrefetchHandle prefetched = co_await replica.records.Prefetch(request.keys);
   FetchRequest::Reply reply;
   std::vector<std::string> blob_keys;
