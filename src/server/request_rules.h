@@ -13,6 +13,7 @@ bool NeedsVotingReplica(const Request& request);
 template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !std::is_same_v<RequestType, StatusRequest> && !std::is_same_v<RequestType, HelloRequest> &&
-    !std::is_same_v<RequestType, MergeMembershipRequest>;
+    !std::is_same_v<RequestType, MergeMembershipRequest> &&
+    !std::is_same_v<RequestType, ReleaseLeasesRequest> && !std::is_same_v<RequestType, UnlockRequest>;
 
 }  // namespace mendfs
