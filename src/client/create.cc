@@ -45,10 +45,8 @@ std::optional<Intent> PredictRename(Session& session, const Location& location, 
   return Intent{session.proposer.MakeOperationId(), std::move(commit_key)};
 }
 
-}  // namespace
-
-Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
-                                const NewFile& file) {
+Task<Result<Attributes>> AttemptCreate(Session& session, const Credentials& credentials,
+                                       const Location& location, const NewFile& file) {
   CO_RETURN_IF_ERROR(CheckNewFile(file));
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) co_return MakeError(EEXIST);
@@ -63,6 +61,9 @@ Task<Result<Attributes>> Create(Session& session, const Credentials& credentials
   creation.inode.size = file.symlink_target.size();
   if (link.IsDirectory()) creation.inode.parent_id = location.directory_id;
 
+  // A pointer entry, like the destination of a rename, fits in the reserve of a full set.
+  ReplicaSet& file_set = session.cluster.GetSetOfKey(MakeInodeKey(file_id));
+  const bool needs_space = &file_set == &session.cluster.GetSetOfKey(key);
   std::optional<Intent> intent = PredictRename(session, location, link);
   session.proposer.AssumeOwnership(MakeInodeKey(file_id), creation.ballot);
   CO_RETURN_IF_ERROR(co_await UpdateEntry(
@@ -71,7 +72,7 @@ Task<Result<Attributes>> Create(Session& session, const Credentials& credentials
         if (entry.link) return MakeError(EEXIST);
         RETURN_IF_ERROR(CheckPermission(credentials, *directory, W_OK));
         if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsRoot(credentials)) return MakeError(EPERM);
-        RETURN_IF_ERROR(proposal.RequireSpace());
+        if (needs_space) RETURN_IF_ERROR(proposal.RequireSpace());
         Entry& created = ModifyEntry(session, proposal);
         created.link = link;
         created.creation = creation;
@@ -84,6 +85,16 @@ Task<Result<Attributes>> Create(Session& session, const Credentials& credentials
   session.recent_names.Add(key, {link, std::move(intent)});
   session.settle_queue.AddCreation(file_id);
   co_return attributes;
+}
+
+}  // namespace
+
+Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
+                                const NewFile& file) {
+  Result<Attributes> result = co_await AttemptCreate(session, credentials, location, file);
+  // The refusal has shown that the set is full, so the second attempt places the file elsewhere if it can.
+  if (HasErrorCode(result, ENOSPC)) result = co_await AttemptCreate(session, credentials, location, file);
+  co_return result;
 }
 
 }  // namespace mendfs

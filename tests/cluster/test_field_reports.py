@@ -53,19 +53,12 @@ def test_racing_creates_on_a_full_set_agree_on_one_inode(start_cluster):
     cluster = start_cluster(2, 4)
     restart_with_capacity(cluster, [3, 4, 5], RESERVE_BYTES - MEBIBYTE)
 
-    def create_unless_full(path):
-        try:
-            return create_and_get_inode_number(path)
-        except OSError as error:
-            assert error.errno == errno.ENOSPC and not path.exists()
-            return None
-
     outcomes = []
     with ThreadPoolExecutor(len(cluster.mounts)) as executor:
         for index in range(100):
             paths = [mount / f"frame{index}" for mount in cluster.mounts]
-            outcomes.append(set(executor.map(create_unless_full, paths)))
-    assert all(len(outcome) == 1 for outcome in outcomes) and any(outcome != {None} for outcome in outcomes)
+            outcomes.append(set(executor.map(create_and_get_inode_number, paths)))
+    assert all(len(outcome) == 1 for outcome in outcomes)
     check_cluster(cluster)
 
 
