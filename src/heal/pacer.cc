@@ -13,7 +13,7 @@ constexpr Duration kMaxStep = 5ms;
 // Turns of this length admit one key in a microsecond. The interval grows with the square of the length.
 constexpr Duration kReferenceTurn = 100us;
 // About a tenth of a saturated server.
-constexpr Duration kMaxKeyInterval = 100us;
+constexpr Duration kMaxKeyInterval = 200us;
 constexpr int kAveragedTurnCount = 8;
 
 }  // namespace

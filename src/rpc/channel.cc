@@ -116,6 +116,7 @@ void Channel::HandleMessage(Buffer message) {
   const Duration silence = std::min(GetSilence(), 2 * set_.GetHedgeDelay());
   average_silence_ += (silence - average_silence_) / kAveragedReplyCount;
   set_.UpdateHedgeDelay();
+  if (GetFailureTime()) recovery_expiry_ = scheduler_.GetTime() + set_.GetTiming().round_timeout;
   silence_start_ = scheduler_.GetTime();
   connect_backoff_ = Duration::zero();
   is_full_ = header->is_full;

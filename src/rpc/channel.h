@@ -37,7 +37,8 @@ class Channel final : public ConnectionHandler {
   Duration GetAverageSilence() const { return average_silence_; }
   bool HasQueueSpace() const;
   bool IsFull() const { return is_full_; }
-  bool IsCatchingUp() const { return is_catching_up_; }
+  // The replica says so, or has only just answered again and may not know yet what it has missed.
+  bool IsCatchingUp() const { return is_catching_up_ || scheduler_.GetTime() < recovery_expiry_; }
   bool IsConnected() const { return connection_ != nullptr; }
   const std::string& GetAddress() const { return address_; }
   const Error& GetLastError() const { return last_error_; }
@@ -63,6 +64,7 @@ class Channel final : public ConnectionHandler {
   bool is_full_ = false;
   bool is_catching_up_ = false;
   TimePoint silence_start_;
+  TimePoint recovery_expiry_ = TimePoint::min();
   Duration average_silence_{};
   TimePoint next_ping_time_ = TimePoint::min();
   TimePoint next_connect_time_ = TimePoint::min();
