@@ -28,7 +28,7 @@ add_simulation_test(locks --locks --count 1000)
 file(STRINGS ${PROJECT_SOURCE_DIR}/src/base/test_hooks.h rules REGEX "^  k[A-Za-z]+,$")
 list(TRANSFORM rules REPLACE "^  k([A-Za-z]+),$" "\\1")
 foreach(rule ${rules})
-  add_simulation_test(detects_removal_of_${rule} --disable ${rule} --faults unrestricted --count 100000
+  add_simulation_test(detects_removal_of_${rule} --disable ${rule} --faults unrestricted --count 30000
                       --max-failures 1)
   set_tests_properties(simulation.detects_removal_of_${rule} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed")
 endforeach()

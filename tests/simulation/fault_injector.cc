@@ -12,6 +12,8 @@ namespace {
 constexpr ptrdiff_t kMaxUnknownOutcomeCount = 12;
 constexpr size_t kMaxActiveFaultCount = 4;
 constexpr int kFlapCount = 5;
+// Progress is promised only once the faults stop, so they must stop well before the time limit of a run.
+constexpr Duration kMaxInjectionTime = 50s;
 
 }  // namespace
 
@@ -77,6 +79,7 @@ Task<> FaultInjector::Run() {
   while (!workload_.IsFinished()) {
     co_await host.Sleep(random_.DrawDuration(max_interval / 20, max_interval));
     if (scenario_.fault_level == FaultLevel::kNone || AreUnknownOutcomesAtLimit()) continue;
+    if (simulation_.GetTrueTime() > kMaxInjectionTime) continue;
     co_await active_faults_.WaitUntilBelow(
         scenario_.workload.focus == Focus::kOneFile ? 1 : kMaxActiveFaultCount);
     if (random_.DrawChance(0.5)) {

@@ -27,7 +27,7 @@ class InterruptedRename : public DirectedRun {
     renamer_.Restart(CrashType::kPowerLoss);
     for (const Location& location : {rename.destination, rename.location, rename.destination})
       co_await Record(client_, {.type = kLookUp, .location = location});
-    if (delay / kTimeStep % 2 == 0) co_return;  // The servers settle.
+    if (delay / kTimeStep % 2 == 0) co_return co_await ExpectServersToSettle(rename);
     const Operation* retry = co_await Record(client_, rename);
     EXPECT_TRUE(retry->error_code == 0 || retry->error_code == ENOENT) << FormatOutcome(*retry);
   }
@@ -74,6 +74,17 @@ class InterruptedRename : public DirectedRun {
     const FileId file_id = co_await Execute(renamer_, {.type = kCreate, .location = rename.location});
     co_await Execute(renamer_, {.type = kWrite, .file_id = file_id, .bytes = "new"});
     co_return rename;
+  }
+
+  // The bound is that of docs/guarantees.md.
+  Task<> ExpectServersToSettle(const Operation& rename) {
+    co_await Sleep(10s);
+    for (const Key& key :
+         {MakeEntryKey(rename.location.directory_id, rename.location.name),
+          MakeEntryKey(rename.destination.directory_id, rename.destination.name), MakeMoveLockKey()}) {
+      EXPECT_FALSE((co_await client_.GetSession().reader.Read(key)).value()->value.IsUnsettled())
+          << FormatKey(key);
+    }
   }
 
   Task<> RenameAndSettle(Operation rename) {
