@@ -31,8 +31,9 @@ uint64_t CountAllocatedBytes(const Inode& inode) {
 
 Task<Result<SnapshotPointer>> ReadInodeSnapshot(Session& session, FileId file_id) {
   CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
-                      co_await session.reader.Read(MakeInodeKey(file_id), {.is_cacheable = true, .expects_reuse = true}));
+  CO_ASSIGN_OR_RETURN(
+      const SnapshotPointer snapshot,
+      co_await session.reader.Read(MakeInodeKey(file_id), {.is_cacheable = true, .expects_reuse = true}));
   if (snapshot->value.FindInode() == nullptr) co_return MakeDeletedError(file_id);
   co_return snapshot;
 }

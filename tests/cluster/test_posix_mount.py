@@ -78,4 +78,4 @@ def test_mode_of_a_fifo_is_enforced(cluster):
     with switch_user(60001):
         os.close(os.open(fifo, os.O_RDONLY | os.O_NONBLOCK))
         with expect_errno(errno.EACCES):
-                            os.open(fifo, os.O_RDWR)
+            os.open(fifo, os.O_RDWR)
