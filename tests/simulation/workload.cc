@@ -312,8 +312,8 @@ Task<> Workload::RunListingWithLookups(Client& client) {
 Task<> Workload::RunPolling(Client& client) {
   const Location location = DrawLocation();
   const size_t lookup_count = random_.DrawBetween(8, 16);
-  operation_limit_ += lookup_count - 2;
   for (size_t index = 0; index < lookup_count; ++index) {
+    if (index >= 2) ++operation_limit_;  // Not in advance, because the client may be killed.
     co_await Execute(client,
                      {.type = kLookUp, .location = location, .length = static_cast<uint32_t>(index % 2)});
     co_await client.process.host.Sleep(random_.DrawDuration(10us, 1ms));
