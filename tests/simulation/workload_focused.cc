@@ -38,9 +38,9 @@ Task<> Workload::RunHotNamePublication(Client& client) {
 Task<> Workload::RunHotNameLookup(Client& client) {
   const Operation* lookup =
       co_await Execute(client, {.type = kLookUp, .location = {kRootId, std::string(kHotName)}});
-  if (lookup->attributes)
-    co_await Execute(client,
-                     {.type = kRead, .file_id = lookup->attributes->file_id, .length = kMaxAtomicBytes});
+  if (!lookup->attributes) co_return;
+  co_await Execute(client,
+                   {.type = kRead, .file_id = lookup->attributes->file_id, .length = kMaxAtomicBytes});
 }
 
 // Replaces all or most of the content, which makes the earlier blobs garbage.

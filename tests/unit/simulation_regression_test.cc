@@ -175,6 +175,7 @@ TEST_F(SimulatedRegressionTest, ContendedChangesOfDirectoriesFinishOnSlowDisks) 
   constexpr int kClientCount = 5;
   const auto scenario = [&]() -> Task<> {
     std::vector<SimulatedClient*> clients;
+    clients.reserve(kClientCount);
     for (int index = 0; index < kClientCount; ++index)
       clients.push_back(&cluster_.AddClient(fmt::format("c{}", index)));
     for (int round = 0; round < 20; ++round) {
