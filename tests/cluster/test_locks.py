@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import multiprocessing
 import os
 import signal
 import sqlite3
@@ -10,7 +11,7 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 
 import pytest
@@ -188,17 +189,23 @@ def test_two_flock_upgrades_do_not_deadlock(paths):
             assert len(list(pool.map(upgrade, [first, second], timeout=60))) == 2
 
 
-@pytest.mark.parametrize("api", LOCK_APIS)
-def test_a_signal_interrupts_a_wait(paths, api):
+def wait_for_lock_until_signal(descriptor, api):
     def raise_timeout(*_):
         raise TimeoutError
 
-    with open_descriptor(paths[0]) as holder, open_descriptor(paths[1]) as waiter, ExitStack() as stack:
+    signal.signal(signal.SIGALRM, raise_timeout)
+    signal.setitimer(signal.ITIMER_REAL, 0.3)
+    set_lock(descriptor, EXCLUSIVE, api, is_blocking=True)
+
+
+@pytest.mark.parametrize("api", LOCK_APIS)
+def test_a_signal_interrupts_a_wait(paths, api):
+    """A child process waits: signal handlers need the main thread, which pytest-xdist does not guarantee."""
+    with (open_descriptor(paths[0]) as holder, open_descriptor(paths[1]) as waiter,
+          ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool):
         set_lock(holder, EXCLUSIVE, api)
-        stack.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, raise_timeout))
-        threading.Timer(0.3, signal.pthread_kill, [threading.get_ident(), signal.SIGUSR1]).start()
         with pytest.raises(TimeoutError):
-            set_lock(waiter, EXCLUSIVE, api, is_blocking=True)
+            pool.submit(wait_for_lock_until_signal, waiter, api).result()
         set_lock(holder, UNLOCKED, api)
         time.sleep(0.3)
         assert not is_locked(paths[0], api), "the interrupted request was granted later"
