@@ -17,6 +17,8 @@ constexpr size_t kPollCountBeforeRepair = 4;
 // Above the number of lookups that the kernel makes for one name while a frame is published.
 constexpr uint16_t kBusyRepeatCount = 7;
 constexpr size_t kMaxLeasedValueCount = 16384;
+// A leased value is remembered for this many lease durations.
+constexpr int kRetainedLeaseCount = 4;
 // The client ends a lease early by 1/kLeaseMarginDivisor, which bounds the tolerated clock rate error.
 constexpr int kLeaseMarginDivisor = 20;
 
@@ -68,10 +70,10 @@ void Reader::ReleaseLease(const Key& key) {
 
 SnapshotPointer Reader::FindLeasedValue(const Key& key) {
   const TimePoint now = cluster_.scheduler.GetTime();
-  leased_values_.Evict(now, cluster_.timing.lease_duration, kMaxLeasedValueCount, 2,
-                       [](std::string_view, const SnapshotPointer&) { return true; });
-  const SnapshotPointer* snapshot = leased_values_.Find(key);
-  return snapshot != nullptr && now < (*snapshot)->lease_expiry ? *snapshot : nullptr;
+  leased_values_.Evict(now, kRetainedLeaseCount * cluster_.timing.lease_duration, kMaxLeasedValueCount, 2,
+                       [](std::string_view, const LeasedValue&) { return true; });
+  const LeasedValue* value = leased_values_.Find(key);
+  return value != nullptr && now < value->snapshot->lease_expiry ? value->snapshot : nullptr;
 }
 
 LeaseWish Reader::ChooseLeaseWish(uint64_t key_hash, bool expects_reuse) {
@@ -98,6 +100,31 @@ Task<Result<SnapshotPointer>> Reader::Read(const Key& key, ReadOptions options) 
   if (SnapshotPointer snapshot =
           options.is_cacheable && !options.renews_lease ? FindLeasedValue(key) : nullptr)
     co_return snapshot;
+  const bool has_expired =
+      options.is_cacheable && !options.renews_lease && leased_values_.Find(key) != nullptr;
+  co_return co_await (has_expired ? RenewLease(key, options) : ReadReplicas(key, options));
+}
+
+// Without this, the reads of the root would grow with the concurrency of every client and with the latency
+// that they cause. See journal/scale.md.
+Task<Result<SnapshotPointer>> Reader::RenewLease(const Key& key, ReadOptions options) {
+  std::weak_ptr<Renewal>& current_renewal = leased_values_.Find(key)->renewal;
+  if (!current_renewal.expired()) {
+    CountBranch("read waited for the renewal of a lease");
+    Signal& finished = current_renewal.lock()->finished;
+    co_await finished.Wait(cluster_.scheduler.GetTime() + cluster_.timing.lease_duration);
+    if (SnapshotPointer snapshot = FindLeasedValue(key)) co_return snapshot;
+    co_return co_await ReadReplicas(key, options);
+  }
+  const std::shared_ptr<Renewal> renewal(new Renewal{Signal(cluster_.scheduler)});
+  current_renewal = renewal;
+  Result<SnapshotPointer> snapshot = co_await ReadReplicas(key, options);
+  const bool is_lease_refused = snapshot && (*snapshot)->lease_expiry == TimePoint::min();
+  if (is_lease_refused && FindLeasedValue(key) == nullptr) leased_values_.Erase(key);
+  co_return snapshot;
+}
+
+Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions options) {
   ReplicaSet& set = cluster_.GetSetOfKey(key);
   const uint64_t key_hash = HashBytes(key);
   ReadRule rule;
@@ -130,7 +157,7 @@ Task<Result<SnapshotPointer>> Reader::Read(const Key& key, ReadOptions options) 
     const Duration lease_duration = GetLeaseDuration(call.replies, snapshot->version);
     if (lease_duration > Duration::zero() && GetBucket(key_hash).recall_count == recall_count) {
       snapshot->lease_expiry = start_time + lease_duration;
-      leased_values_.Touch(key, cluster_.scheduler.GetTime()) = snapshot;
+      leased_values_.Touch(key, cluster_.scheduler.GetTime()).snapshot = snapshot;
     }
     if (request.ballot) proposer_.AdoptPromises(key, *request.ballot, call.replies);
     co_return snapshot;
@@ -154,7 +181,7 @@ Task<Result<SnapshotPointer>> Reader::ReadByRepair(const Key& key) {
 Task<> Reader::ReleaseLeases() {
   std::map<size_t, std::vector<Key>> keys_by_set;
   leased_values_.Evict(cluster_.scheduler.GetTime(), {}, 0, SIZE_MAX,
-                       [&](std::string_view key, const SnapshotPointer&) {
+                       [&](std::string_view key, const LeasedValue&) {
                          keys_by_set[cluster_.map.GetSetIndex(GetSlot(key))].emplace_back(key);
                          return true;
                        });

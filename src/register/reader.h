@@ -60,16 +60,29 @@ class Reader {
     uint16_t repeat_count = 0;  // Consecutive reads of that key after the first, since the last recall.
   };
 
+  struct Renewal {
+    ~Renewal() { finished.NotifyAll(); }
+    Signal finished;
+  };
+
+  // Outlives its lease for a while, so that concurrent reads share one renewal.
+  struct LeasedValue {
+    SnapshotPointer snapshot;
+    std::weak_ptr<Renewal> renewal;
+  };
+
   TimePoint HandleRecall(const Key& key);
   Bucket& GetBucket(uint64_t key_hash) { return buckets_[key_hash % kBucketCount]; }
   void ReleaseLease(const Key& key);
   LeaseWish ChooseLeaseWish(uint64_t key_hash, bool expects_reuse);
   ReadRequest MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options);
+  Task<Result<SnapshotPointer>> RenewLease(const Key& key, ReadOptions options);
+  Task<Result<SnapshotPointer>> ReadReplicas(const Key& key, ReadOptions options);
   Task<Result<SnapshotPointer>> ReadByRepair(const Key& key);
 
   ClusterClient& cluster_;
   Proposer& proposer_;
-  ExpiringMap<SnapshotPointer> leased_values_;
+  ExpiringMap<LeasedValue> leased_values_;
   std::array<Bucket, kBucketCount> buckets_{};
 };
 
