@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Runs the servers that a configuration assigns to one host, and samples their CPU time and memory."""
 
 import argparse

@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Merges the reports of concurrent `mendfs bench publish` processes and the samples of run_servers.py."""
 
 import argparse

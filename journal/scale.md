@@ -1,0 +1,54 @@
+# Scaling to 4,000 clients
+
+docs/scale.md has the final figures and the hardware. Unless stated, each number here is one run.
+
+## One machine
+
+240 servers and 384 sessions ran on 32 cores at a load average of up to 295. `fsck` and all 9,810 read-backs passed, and
+74 calls timed out, so the rates meant nothing. The counters did: the median server had served 508 reads, the root's
+servers 6,100 and the busiest 16,659. A server held at most 45 MiB, with about 200 connections on average.
+
+## The collapse
+
+The first run on 120 machines with two servers each gave 8,400 publishes/s, with a p99 of 3 s and most machines idle.
+
+**The workload was part of it.** With the default 5% of raced frames, the hottest name would get 240 renames/s at
+100,000/s, and a contended rename takes several round trips of 3 ms. Without races the run gave 20,000/s. Later runs use 0.2%.
+
+**Hedges and pings fed congestion.** Both started after a fixed 10 ms, so once a set was slower than that, each request drew
+a third read and one or more pings. 800 sessions on 12 overloaded servers, two runs each:
+
+| option | publishes/s | p99, ms |
+|---|---|---|
+| fixed 10 ms | 4,303 and 4,186 | 318 and 347 |
+| no hedge or ping until one replica has answered (not kept) | 4,826 and 4,564 | 291 and 358 |
+| three times the median replica's average silence, from 10 to 125 ms (kept) | 6,083 and 6,006 | 216 and 222 |
+
+The first two alternated. The third ran afterwards on the same machines, a few commits later. The stateless option missed
+the pings that other calls send, which were still 40% of all messages. The cost of the choice is that a frozen replica of
+an already slow set is passed over later. A wrong turn: TCP counters suggested 95 segments a publish, but they seem to
+include the tunnel's own connections.
+
+**Lease renewals made hot sets.** An entry and its inode share a set, and each client renews both every second on two
+replicas. Every concurrent operation of a client also did that by itself, so a slow set got more reads: 65,000/s, against
+a median of 2,500. Now the operations wait for one renewal. On 240 machines:
+
+| closed loop | before | after |
+|---|---|---|
+| one directory with 128 shards | 42,000/s for 5 s, then 18,700 | 101,700 |
+| 100 shared directories with 16 shards | 75,400 | 50,000 |
+
+The second row got worse, and there was no budget to repeat it. Both runs were bound by a few saturated machines, and
+236 GB of large frames had been written between them, so the cause is unknown. The root's reads at 36,000 publishes/s fell
+only from 13,300 to 11,000 a second.
+
+## What remains
+
+- Renewals still cost 4 reads a second for each client and shared directory. Not tried: longer leases for directories,
+  which lengthen the stall after a restart or a frozen client; a directory's inode on another set than its entry, which
+  halves the peak but doubles the sets that a path depends on.
+- On a saturated set, contenders give up the FIFO lock and preempt each other with a backoff of at most 20 ms. In two such
+  runs, 11 and 20 operations failed; the first error named the file id allocator both times.
+- A value remembers 128 authors, so a racer that is delayed behind 128 others gets EIO.
+- Polling hides the CPU cost of a lightly loaded server. Compare cluster sizes at saturation, with equal machines.
+- Connecting was no lasting problem: in a cold start of 4,000 clients, the first 8 s ran at 75% of the later rate.
