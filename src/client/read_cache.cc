@@ -113,7 +113,10 @@ ReadCache::ChunkPointer ReadCache::FindOrLoadChunk(FileId file_id, const Snapsho
   auto next = chunks_.upper_bound({file_id, range.begin});
   while (next != chunks_.end() && next->first.first == file_id && next->second->range.begin < range.end) {
     const ChunkPointer chunk = next++->second;
-    if (chunk->version != snapshot->version && IsEnabled(SafetyRule::kCacheChecksVersion)) {
+    // Even without the rule, CoverRange cannot advance past an old chunk that ends within a block.
+    const bool has_partial_block = chunk->range.end % limits.block_bytes != 0;
+    if (chunk->version != snapshot->version &&
+        (IsEnabled(SafetyRule::kCacheChecksVersion) || has_partial_block)) {
       EraseChunk(*chunk);
     } else if (chunk->range.begin > range.begin) {
       range.end = chunk->range.begin;
