@@ -15,7 +15,7 @@
 #include "client/write_buffer.h"
 #include "fuse/node_table.h"
 
-struct fuse_buf;
+struct fuse_buf;  // NOLINT(readability-identifier-naming)
 struct fuse_session;
 
 namespace mendfs::fuse {
