@@ -21,6 +21,7 @@ void AddRegisteredCommands(CLI::App& app);
 // with a status and no message, it throws CLI::RuntimeError.
 void SetAction(CLI::App& command, std::function<Result<>()> action);
 
+// REQUIRES: no other command uses `config_path`. CLI11 applies MENDFS_CONFIG to the commands not chosen too.
 void AddConfigOption(CLI::App& command, std::filesystem::path& config_path);
 void AddJsonFlag(CLI::App& command, bool& prints_json);
 

@@ -118,14 +118,15 @@ Result<> RunHealWait(const HealArguments& arguments) {
 }
 
 void AddHealCommand(CLI::App& app) {
-  const auto arguments = std::make_shared<HealArguments>();
   CLI::App& heal = *app.add_subcommand("heal", "Observe the repair of missing copies")->require_subcommand(1);
 
+  const auto status_arguments = std::make_shared<HealArguments>();
   CLI::App& status = *heal.add_subcommand("status", "Show what each server lacks and how fast it catches up");
-  AddConfigOption(status, arguments->config_path);
-  AddJsonFlag(status, arguments->prints_json);
-  SetAction(status, [arguments] { return PrintHealStatus(*arguments); });
+  AddConfigOption(status, status_arguments->config_path);
+  AddJsonFlag(status, status_arguments->prints_json);
+  SetAction(status, [status_arguments] { return PrintHealStatus(*status_arguments); });
 
+  const auto arguments = std::make_shared<HealArguments>();
   CLI::App& wait =
       *heal.add_subcommand("wait", "Wait until every server holds all that was acknowledged so far");
   AddConfigOption(wait, arguments->config_path);

@@ -46,6 +46,14 @@ def test_invalid_input_names_the_cause(work_directory, command, exit_status, cau
     assert os.listdir(work_directory) == ["invalid.toml"]
 
 
+@pytest.mark.parametrize("command", ["heal status", "heal wait", "status", "server check-stop --index 0"])
+def test_config_option_overrides_the_environment(work_directory, monkeypatch, command):
+    monkeypatch.setenv("MENDFS_CONFIG", str(work_directory / "environment.toml"))
+    result = subprocess.run([MENDFS_BINARY, *command.split(), "--config", work_directory / "option.toml"],
+                            capture_output=True, text=True, timeout=60)
+    assert "option.toml" in result.stderr
+
+
 def test_format_spreads_each_set_over_three_failure_domains(work_directory):
     racks = "aaabbccde"
     servers = [f"host{index}.invalid:7000={rack}" for index, rack in enumerate(racks)]
