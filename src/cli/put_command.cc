@@ -31,8 +31,10 @@ class Upload {
   Task<Result<>> PutStream(int descriptor, const Location& location, uint32_t permissions,
                            size_t buffer_bytes) {
     const ContentSource read_content = [&] { return ReadChunk(descriptor, buffer_bytes); };
-    CO_RETURN_IF_ERROR(co_await PublishFile(client_.session, client_.credentials, location, permissions,
-                                            mode_, read_content));
+    const Result<Attributes> published = co_await PublishFile(client_.session, client_.credentials, location,
+                                                              permissions, mode_, read_content);
+    if (HasErrorCode(published, EEXIST)) co_return MakeError(EEXIST, "the destination exists");
+    CO_RETURN_IF_ERROR(published);
     ++client_.file_count;
     co_return {};
   }

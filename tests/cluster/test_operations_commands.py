@@ -139,7 +139,7 @@ def test_errors_name_the_cause(start_cluster, work_directory):
     for name in ["first", "second", "directory/file"]:
         (cluster.mounts[0] / name).write_text(name)
     expect_failure(cluster, "/absent (No such file", "put", "/absent", "/file")
-    expect_failure(cluster, "File exists", "put", "-n", cluster.config, "/first")
+    expect_failure(cluster, "the destination exists", "put", "-n", cluster.config, "/first")
     expect_failure(cluster, "Not a directory", "put", cluster.config, "/first/")
     expect_failure(cluster, "--recursive", "put", work_directory, "/")
     expect_failure(cluster, "--recursive", "get", "/directory", work_directory)
