@@ -1,6 +1,6 @@
 # File locks: where they live, who expires them, and what a close costs
 
-All times are medians from a local cluster of one set, on a 32-core machine at a load average of about 55.
+All times are medians from a local cluster of one set, on a 32-vCPU AMD EPYC virtual machine at a load average of about 55.
 
 ## The table is in the inode
 

@@ -1,6 +1,6 @@
 # The FUSE adapter
 
-All timings here are from one 32-core machine with a load average of 60 to 90 from other builds, on 4 sets.
+All timings here are from a 32-vCPU AMD EPYC virtual machine with a load average of 60 to 90 from other builds, on 4 sets.
 They compare options; they are not the speed of the system.
 
 ## Threads

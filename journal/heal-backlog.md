@@ -18,7 +18,7 @@ A published file is three records (inode, name, tombstone of the temporary name)
 The changes were measured together, not one by one: the machine's speed varied threefold from minute to minute.
 
 60,000 renamed files of 1 KiB, `memory_bytes` of 64 MiB so that the keys are in the index, no client load, alternating
-runs, load average 75 to 146 on 32 cores. Times are those of the event loop, per file.
+runs, load average 75 to 146 on a 32-vCPU AMD EPYC virtual machine. Times are those of the event loop, per file.
 
 | healer | files/s | each peer, us | returning server, us | one publish in the same run, us |
 |---|---|---|---|---|

@@ -13,7 +13,7 @@ milliseconds, and a publish crosses the loop about ten times.
 **Choice: 3** (`heal/pacer`). With a step `s` and a foreground utilization `u`, a turn lasts `s / (1 - u)` and repair gets
 the whole idle share, with no measurement. A step is 200 us. On a saturated server that share would be zero, while the
 requests themselves create digest work, so a step also lasts a quarter of the time that requests took in the turn.
-The step length has not been tuned: the latency of the shared machine was noise.
+The step length has not been tuned: the latency of the shared machine (32 AMD EPYC vCPUs) was noise.
 
 **Tried and removed: spreading the deletion of orphans** over its 750 ms period, on the guess that its bursts caused the
 healthy cluster's latency peaks. Two clusters ran side by side at 1,200 publishes/s, twice. Their p99 per second was the

@@ -2,7 +2,7 @@
 
 ## Problem
 
-On a quiet machine, 8 MiB frames through a mount ran at 22/s from one thread, with 165 ms of server CPU a frame, and at
+On a quiet 32-vCPU AMD EPYC virtual machine, 8 MiB frames through a mount ran at 22/s from one thread, with 165 ms of server CPU a frame, and at
 85/s from 64 threads, with 58 ms. The goals are 48/s, and 90% of the disk's bandwidth at 40 ms.
 
 The floor: a frame is 24 MiB on one disk of about 2.5 GB/s, or 10 ms. Each MiB is copied five times on its way to one

@@ -54,7 +54,7 @@ an identical one, and the workload also races renames of one source to different
 
 ## Latency
 
-Every `full` run failed `latency`, at load averages of 80 to 155 on 32 cores; calls without any fault exceeded 200 ms too. One
+Every `full` run failed `latency`, at load averages of 80 to 155 on 32 AMD EPYC vCPUs; calls without any fault exceeded 200 ms too. One
 run with server faults only, on tmpfs and before the kernel cached names, had a maximum of 169 ms in 161,643 calls at a load
 average of 144. Once the kernel cached names, the rename of a busy directory took its documented 0.35 s, and held the kernel's
 rename mutex meanwhile, so renames between other directories on that mount waited too. The check now allows that delay.

@@ -3,12 +3,12 @@
 ## Problem
 
 The goal is 100,000 publishes of 4 KiB a second on 12 servers, at 200 µs of server CPU over all replicas and 100 µs of client
-CPU. A quiet 32-core machine gave 31,000 a second, 370 µs and 215 µs. A server is one thread, so it has 40 µs for each publish
+CPU. A quiet 32-vCPU AMD EPYC virtual machine gave 31,000 a second, 370 µs and 215 µs. A server is one thread, so it has 40 µs for each publish
 of its set.
 
 ## Roofline
 
-One publish with a predicted rename, counted from the code. The unit costs are rough figures for this virtual machine.
+One publish with a predicted rename, counted from the code. The unit costs are rough figures for that machine.
 
 | resource | per publish | cost |
 |---|---|---|

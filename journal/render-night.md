@@ -5,7 +5,7 @@
 Apart from publishing, a farm stats paths, probes search paths, lists, removes, and reads frames and textures. At first every
 `read` cost a round for the inode and one for the bytes, and every lookup of a file two or more.
 
-All rates are from `bench/compare.py` on 32 cores with a load average of 70 to 190 from other work, which also shared the
+All rates are from `bench/compare.py` on 32 AMD EPYC vCPUs with a load average of 70 to 190 from other work, which also shared the
 disk. They moved by a factor of two between runs, so only large ratios and the round counts mean anything. mendfs: two
 alternating runs each; peers: one run each, at other times. "After" includes the kernel's caching of directories.
 

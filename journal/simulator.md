@@ -48,5 +48,5 @@ between their updates.
 A seed takes about 16 ms of one core, measured over 300 seeds with `perf` before the longer faults were added. No function
 has more than 8% of the profile.
 
-Over 400,000 seeds have run so far, across successive commits, on a shared machine. The run of a million seeds at one commit is
+Over 400,000 seeds have run so far, across successive commits, on a shared 32-vCPU AMD EPYC virtual machine. The run of a million seeds at one commit is
 still to do: `build/simulator --count 1000000`.

@@ -8,7 +8,7 @@ second.
 
 ## Options
 
-A throwaway program wrote and synced 2,000 blocks of 4 KiB, or 100 of 4 MiB, on an idle machine (32 vCPUs, Firecracker,
+A throwaway program wrote and synced 2,000 blocks of 4 KiB, or 100 of 4 MiB, on an idle machine (32 AMD EPYC vCPUs, Firecracker,
 ext4 without a journal). Three runs each, interleaved.
 
 | 4 KiB, on the calling thread | median latency, µs | CPU, µs |
@@ -33,7 +33,7 @@ The CPU of the last row leaves out the kernel worker that runs the sync.
 | direct | 1,830, 1,921, 2,596 | 200 to 313 |
 | buffered | 289, 322, 454 | 8,100 to 13,100 |
 
-The buffered figure is probably inflated by the first touch of guest memory, which is slow on this virtual machine.
+The buffered figure is probably inflated by the first touch of guest memory, which is slow on that virtual machine.
 
 ## Wrong guesses
 

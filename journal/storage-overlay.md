@@ -27,7 +27,7 @@ Only the last was built; the others were rejected by estimate.
 
 ## Measurements
 
-`store_benchmark`, one run each, on a machine shared with compilers (load average 37 to 80 on 32 vCPUs). CPU times include
+`store_benchmark`, one run each, on a machine shared with compilers (load average 37 to 80 on 32 AMD EPYC vCPUs). CPU times include
 the benchmark's own work and are inflated by that load. Wall times are pessimistic.
 
 | workload | per second | scheduler thread, µs | process, µs | peak RSS, MiB |

@@ -10,7 +10,7 @@ ALPN, so that the error can name both versions and the choice of encryption is a
 
 ## Cost of staying in TLS
 
-`transport_benchmark`, three alternating runs of 1 s each. The 32-core machine had a load average of 60, so CPU time per
+`transport_benchmark`, three alternating runs of 1 s each. The machine (32 AMD EPYC vCPUs) had a load average of 60, so CPU time per
 message is the figure to trust, and rates are lower bounds.
 
 | Load | Mode | Server µs | Client µs | Messages/s |

@@ -2,7 +2,7 @@
 
 **Problem.** One thread must handle 150,000 small messages a second, 4,000 mostly idle connections and 1 MiB payloads. A send
 on loopback costs several microseconds and a wake-up about 30, so the number of system calls matters more than anything
-else. All figures are from `transport_benchmark` on a shared, often overloaded 32-core virtual machine.
+else. All figures are from `transport_benchmark` on a shared, often overloaded 32-vCPU AMD EPYC virtual machine.
 
 ## The turn
 

@@ -40,7 +40,7 @@ Result<> StartCluster(const ClusterArguments& arguments) {
 void AddClusterCommand(CLI::App& app) {
   const auto arguments = std::make_shared<ClusterArguments>();
   CLI::App& group =
-      *app.add_subcommand("cluster", "Run a whole cluster on this machine")->require_subcommand(1);
+      *app.add_subcommand("cluster", "Run a whole cluster on one machine")->require_subcommand(1);
   const auto add_command = [&](const char* name, const char* description) -> CLI::App& {
     CLI::App& command = *group.add_subcommand(name, description);
     command.add_option("DIR", arguments->directory, "The cluster's directory")->required();

@@ -1,4 +1,4 @@
-// The mount table and the loopback ports of this machine.
+// The mount table and the loopback ports of the local host.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,4 @@
-// A cluster whose servers and mounts all run on this machine, below one directory.
+// A cluster whose servers and mounts all run on the local host, below one directory.
 #pragma once
 
 #include <cstddef>

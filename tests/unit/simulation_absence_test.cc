@@ -1,4 +1,4 @@
-// The long outages of the brief, at production timing, which random seeds scale down.
+// Long outages at production timing, which random seeds scale down.
 #include <gtest/gtest.h>
 
 #include <string>
