@@ -1,10 +1,10 @@
 // Lists a directory shard by shard, from two replicas each. A listing is complete or an error, never short.
 #include <algorithm>
-#include <map>
 
 #include "base/task_group.h"
 #include "client/entries.h"
 #include "client/operations.h"
+#include "protocol/scan_merge.h"
 #include "rpc/call.h"
 #include "rpc/retry.h"
 
@@ -21,23 +21,17 @@ struct ShardPage {
   std::optional<Key> next_key;
 };
 
-Result<ShardPage> MergeReplies(const std::vector<const ScanReply*>& replies) {
-  ShardPage page;
-  std::map<std::string_view, std::array<const Record*, kQuorumSize>> records;
-  for (size_t index = 0; index < kQuorumSize; ++index) {
-    const std::optional<Key>& next_key = replies[index]->next_key;
-    if (next_key && (!page.next_key || *next_key < *page.next_key)) page.next_key = next_key;
-    for (const ScanRow& row : replies[index]->rows) records[row.key][index] = &row.record;
-  }
-  for (const auto& [key, pair] : records) {
-    if (page.next_key && key >= *page.next_key) break;
-    const bool is_agreed = pair[0] != nullptr && pair[1] != nullptr && pair[0]->version == pair[1]->version;
-    for (const Record* record : std::span(pair).first(is_agreed ? 1 : kQuorumSize)) {
-      if (record == nullptr) continue;
-      ASSIGN_OR_RETURN(Value value, DecodeValue(key, record->value));
+Result<ShardPage> ListCandidates(const ScanReply& first, const ScanReply& second) {
+  const MergedScan merged = MergeScans(first, second);
+  ShardPage page{.next_key = merged.next_key};
+  for (const ScanRowPair& pair : merged.pairs) {
+    const bool is_agreed = pair.IsAgreed();
+    for (const ScanRow* row : {pair.first, is_agreed ? nullptr : pair.second}) {
+      if (row == nullptr) continue;
+      ASSIGN_OR_RETURN(Value value, DecodeValue(row->key, row->record.value));
       if (value.IsTombstone()) continue;
       page.candidates.emplace_back(
-          key, is_agreed ? std::make_shared<Snapshot>(record->version, std::move(value)) : nullptr);
+          row->key, is_agreed ? std::make_shared<Snapshot>(row->record.version, std::move(value)) : nullptr);
       break;
     }
   }
@@ -57,7 +51,7 @@ Task<Result<>> ScanShard(Session& session, Key guard_key, const std::string& fir
     for (const std::optional<ScanReply>& reply : call.replies) {
       if (reply) replies.push_back(&*reply);
     }
-    CO_ASSIGN_OR_RETURN(page, MergeReplies(replies));
+    CO_ASSIGN_OR_RETURN(page, ListCandidates(*replies[0], *replies[1]));
     co_return {};
   } while (co_await retry.BackOff());
   co_return set.MakeNoQuorumError();

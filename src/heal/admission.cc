@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "protocol/scan_merge.h"
 #include "rpc/call.h"
 
 namespace mendfs {
@@ -57,30 +57,23 @@ Task<std::optional<Key>> CopyPage(HealContext& context, Key begin, std::optional
   co_await steps.WaitUntilBelow(1);
   context.ObservePeerClocks();
 
-  std::optional<Key> next_key;
-  std::map<std::string_view, std::array<const ScanRow*, 2>> rows;
-  for (size_t rank = 0; rank < pages.size(); ++rank) {
-    if (const std::optional<Key>& key = pages[rank].next_key; key && (!next_key || *key < *next_key))
-      next_key = key;
-    for (const ScanRow& row : pages[rank].rows) rows[row.key][rank] = &row;
-  }
-  for (const auto& [key, pair] : rows) {
-    if (next_key && key >= *next_key) break;
+  const MergedScan merged = MergeScans(pages[0], pages[1]);
+  for (const ScanRowPair& pair : merged.pairs) {
     const auto [first, second] = pair;
-    if (first == nullptr || second == nullptr || first->record.version != second->record.version) {
+    if (!pair.IsAgreed()) {
       co_await steps.WaitUntilBelow(kMaxConcurrentReads);
-      steps.Spawn(CopyDisputedKey(context, Key(key)));
+      steps.Spawn(CopyDisputedKey(context, pair.GetKey()));
     } else {
       replica.records.StoreLearned(first->key, first->record, DecodeTrusted<Value>(first->record.value),
                                    ReplicaMask().set());
-      if (GetKind(key) == KeyKind::kGuard)
+      if (GetKind(first->key) == KeyKind::kGuard)
         replica.records.UpdateShard(first->key, {std::max(first->shard_time, second->shard_time)});
     }
     ++replica.counters.learned_record_count;
   }
   co_await steps.WaitUntilBelow(1);
-  replica.records.EvictStates(2 * rows.size());
-  co_return next_key;
+  replica.records.EvictStates(2 * merged.pairs.size());
+  co_return merged.next_key;
 }
 
 bool IsVoting(const PeerMonitor& monitor, size_t peer_index) {
