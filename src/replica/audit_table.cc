@@ -14,11 +14,7 @@ void AuditTable::Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage
   const std::optional<AuditRow> previous = Find(key);
   const std::string row = Encode(
       AuditRow{next_token_++, file_bytes, may_have_garbage || (previous && previous->may_have_garbage)});
-  if (previous) {
-    store_.Replace(Table::kAudits, key, row);
-  } else {
-    store_.Insert(Table::kAudits, key, row);
-  }
+  store_.InsertOrReplace(Table::kAudits, key, row, previous.has_value());
   store_.AddToCounter(kAuditBytesCounter,
                       static_cast<int64_t>(file_bytes - (previous ? previous->file_bytes : 0)));
 }

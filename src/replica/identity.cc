@@ -39,11 +39,8 @@ Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t
 }
 
 void SaveMetadata(Store& store, const ReplicaMetadata& metadata) {
-  if (store.Get(Table::kMetadata, kMetadataKey)) {
-    store.Replace(Table::kMetadata, kMetadataKey, Encode(metadata));
-  } else {
-    store.Insert(Table::kMetadata, kMetadataKey, Encode(metadata));
-  }
+  const bool is_present = store.Get(Table::kMetadata, kMetadataKey).has_value();
+  store.InsertOrReplace(Table::kMetadata, kMetadataKey, Encode(metadata), is_present);
 }
 
 Identity::Identity(Scheduler& scheduler, Store& store, const Timing& timing, ReplicaMetadata metadata,

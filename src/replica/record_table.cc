@@ -234,11 +234,7 @@ void RecordTable::UpdateUnsettledRow(const Key& key, bool was_unsettled, const K
   if (was_unsettled && GetKind(key) != KeyKind::kInode) return;
   const std::string row = Encode(UnsettledRow{
       identity_.GetBootId(), scheduler_.GetTime().time_since_epoch().count(), state.traits.is_orphan});
-  if (was_unsettled) {
-    store_.Replace(Table::kUnsettled, key, row);
-  } else {
-    store_.Insert(Table::kUnsettled, key, row);
-  }
+  store_.InsertOrReplace(Table::kUnsettled, key, row, was_unsettled);
 }
 
 void RecordTable::UpdateShard(const Key& guard_key, ShardSummary change) {
@@ -249,10 +245,8 @@ void RecordTable::UpdateShard(const Key& guard_key, ShardSummary change) {
            shard.subdirectory_count + change.subdirectory_count};
   if (shard.subdirectory_count == 0 && LoadState(guard_key).traits.is_tombstone) {
     if (row) store_.Erase(Table::kShards, guard_key);
-  } else if (has_changed && row) {
-    store_.Replace(Table::kShards, guard_key, Encode(shard));
   } else if (has_changed) {
-    store_.Insert(Table::kShards, guard_key, Encode(shard));
+    store_.InsertOrReplace(Table::kShards, guard_key, Encode(shard), row.has_value());
   }
 }
 

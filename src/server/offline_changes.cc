@@ -18,7 +18,7 @@ void AdvanceCounter(Store& store, const Key& key, uint64_t margin, const Ballot&
   Value value = row ? DecodeTrusted<Value>(DecodeTrusted<Record>(*row).value) : Value{};
   value.GetOrCreate<Counter>().count += margin;
   const std::string new_row = Encode(Record{{ballot, 1}, Encode(value)});
-  row ? store.Replace(Table::kRecords, key, new_row) : store.Insert(Table::kRecords, key, new_row);
+  store.InsertOrReplace(Table::kRecords, key, new_row, row.has_value());
 }
 
 }  // namespace

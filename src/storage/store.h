@@ -84,6 +84,9 @@ class Store {
   virtual void Erase(Table table, std::string_view key) = 0;                            // REQUIRES: present.
   // Extends the value of a row, and logs only `bytes`. REQUIRES: present.
   virtual void Append(Table table, std::string_view key, std::string_view bytes) = 0;
+  void InsertOrReplace(Table table, std::string_view key, std::string_view value, bool is_present) {
+    is_present ? Replace(table, key, value) : Insert(table, key, value);
+  }
   virtual uint64_t GetRowCount(Table table) const = 0;
 
   // Returns the first `row_limit` rows of `range` in key order; fewer only at the end of the range. Each
