@@ -27,6 +27,9 @@ struct ClusterMap {
   std::vector<std::array<std::string, kReplicaCount>> set_addresses;
 
   size_t GetSetIndex(Slot slot) const { return slot % set_addresses.size(); }
+  const std::string& GetServerAddress(size_t server_index) const {
+    return set_addresses[server_index / kReplicaCount][server_index % kReplicaCount];
+  }
 };
 
 }  // namespace mendfs

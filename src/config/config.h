@@ -33,7 +33,7 @@ struct Config {
   StoreOptions store;
 
   const std::string& GetServerAddress(size_t server_index) const {
-    return cluster_map.set_addresses[server_index / kReplicaCount][server_index % kReplicaCount];
+    return cluster_map.GetServerAddress(server_index);
   }
 
   // Reads the client key, and for Role::kAdmin (servers and administrative commands) the admin key too.

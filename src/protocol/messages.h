@@ -106,6 +106,12 @@ struct ReadBlobsRequest {
   Key key;
   std::vector<BlobRange> ranges;
   bool is_repair = false;  // The ranges are whole blobs, and a miss starts no on-access heal.
+
+  uint64_t CountReplyBytes() const {
+    uint64_t byte_count = 0;
+    for (const BlobRange& range : ranges) byte_count += is_repair ? range.blob.size : range.length;
+    return byte_count;
+  }
 };
 
 struct ScanRow {

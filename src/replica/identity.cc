@@ -58,9 +58,7 @@ Identity::Identity(Scheduler& scheduler, Store& store, const Timing& timing, Rep
   clock_.Observe(std::max(metadata_.ceiling, metadata_.horizon) + 1);
 }
 
-std::array<size_t, 2> Identity::GetPeerIndexes() const {
-  return {(GetReplicaIndex() + 1) % kReplicaCount, (GetReplicaIndex() + 2) % kReplicaCount};
-}
+std::array<size_t, 2> Identity::GetPeerIndexes() const { return GetPeerServerIndexes(GetReplicaIndex()); }
 
 void Identity::Save() { SaveMetadata(store_, metadata_); }
 

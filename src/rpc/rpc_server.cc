@@ -21,8 +21,7 @@ size_t EstimateRequestBytes(const Request& request, size_t message_bytes) {
   if (const auto* scan = std::get_if<ScanRequest>(&request)) {
     reply_bytes = kTypicalRowBytes * std::min<size_t>(scan->row_limit, kMaxBatchCount);
   } else if (const auto* read = std::get_if<ReadBlobsRequest>(&request)) {
-    for (const BlobRange& range : read->ranges)
-      reply_bytes += read->is_repair ? range.blob.size : range.length;
+    reply_bytes = read->CountReplyBytes();
   }
   return kCoroutineBytes + message_bytes + std::min(reply_bytes, kMaxBatchBytes);
 }

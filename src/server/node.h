@@ -22,9 +22,7 @@ struct NodeOptions {
   Timing timing;
   StoreOptions store;
 
-  const std::string& GetAdvertisedAddress() const {
-    return cluster_map.set_addresses[server_index / kReplicaCount][server_index % kReplicaCount];
-  }
+  const std::string& GetAdvertisedAddress() const { return cluster_map.GetServerAddress(server_index); }
 };
 
 // Makes `disk` a voting member of a new cluster. Fails with EEXIST if it already holds a replica.

@@ -35,11 +35,8 @@ bool HasValidFields(const DigestRequest& request) {
 }
 
 bool HasValidFields(const ReadBlobsRequest& request) {
-  uint64_t byte_count = 0;
-  for (const BlobRange& range : request.ranges)
-    byte_count += request.is_repair ? range.blob.size : range.length;
   return IsValidKey(request.key) && GetKind(request.key) == KeyKind::kInode &&
-         request.ranges.size() <= kMaxBatchCount && byte_count <= kMaxBatchBytes;
+         request.ranges.size() <= kMaxBatchCount && request.CountReplyBytes() <= kMaxBatchBytes;
 }
 
 }  // namespace
