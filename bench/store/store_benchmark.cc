@@ -60,7 +60,7 @@ class Benchmark {
     const double process_start = GetCpuSeconds(CLOCK_PROCESS_CPUTIME_ID);
     TaskGroup workers(loop_);
     for (size_t index = 0; index < options_.concurrency; ++index) workers.Spawn(RunWorker());
-    co_await workers.WaitUntilBelow(1);
+    co_await workers.WaitForAll();
     const auto count = static_cast<double>(latencies_.size());
     const double rate = count / ToMicroseconds(loop_.GetTime() - start) * 1e6;
     fmt::print("per_second={:.0f} blob_mb_per_second={:.0f} scheduler_us={:.1f} cpu_us={:.1f} ", rate,

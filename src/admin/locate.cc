@@ -60,7 +60,7 @@ Task<Placement> LocateKey(Session& session, Key key) {
   };
   TaskGroup reads(session.scheduler);
   for (size_t index = 0; index < kReplicaCount; ++index) reads.Spawn(read_copy(index));
-  co_await reads.WaitUntilBelow(1);
+  co_await reads.WaitForAll();
 
   Placement placement{session.cluster.map.GetSetIndex(GetSlot(key)), GetSlot(key)};
   for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -80,7 +80,7 @@ Task<Placement> LocateFile(Session& session, FileId file_id) {
   if (blob_ids.empty()) co_return placement;
   TaskGroup checks(session.scheduler);
   for (ReplicaCopy& copy : placement.copies) checks.Spawn(CountMissingBlobs(session, key, blob_ids, copy));
-  co_await checks.WaitUntilBelow(1);
+  co_await checks.WaitForAll();
   co_return placement;
 }
 

@@ -29,14 +29,14 @@ Task<std::vector<ServerReport>> GetServerStatuses(Session& session) {
   TaskGroup calls(session.scheduler);
   for (size_t index = 0; index < reports.size(); ++index)
     calls.Spawn(AskServer(session, index, reports[index]));
-  co_await calls.WaitUntilBelow(1);
+  co_await calls.WaitForAll();
   // The replies may have revealed the address of a replaced server.
   for (size_t index = 0; index < reports.size(); ++index) {
     const Channel& channel = session.cluster.GetSet(index / kReplicaCount).GetChannel(index % kReplicaCount);
     if (channel.GetAddress() != reports[index].address)
       calls.Spawn(AskServer(session, index, reports[index]));
   }
-  co_await calls.WaitUntilBelow(1);
+  co_await calls.WaitForAll();
   co_return reports;
 }
 

@@ -13,6 +13,9 @@
 
 namespace mendfs {
 
+// The `max_visit_count` for an eviction at each use. A use adds at most one entry, so a full map shrinks.
+inline constexpr size_t kEvictionsPerUse = 2;
+
 // References to values stay valid until their removal.
 template <typename T>
 class ExpiringMap {
@@ -54,6 +57,11 @@ class ExpiringMap {
         MoveToBack(node, now);
       }
     }
+  }
+
+  // The same for entries that may always leave.
+  void Evict(TimePoint now, Duration lifetime, size_t max_size, size_t max_visit_count) {
+    Evict(now, lifetime, max_size, max_visit_count, [](const std::string&, const T&) { return true; });
   }
 
  private:

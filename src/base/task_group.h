@@ -26,12 +26,15 @@ class TaskGroup {
     while (running_count_ >= running_limit) co_await child_finished_.Wait();
   }
 
+  // Like Join, but leaves the first error for a later Join.
+  Task<> WaitForAll() { return WaitUntilBelow(1); }
+
   // A child has failed since the previous Join.
   bool HasFailed() const { return !result_; }
 
   // Waits for all children. Returns the first error since the previous Join.
   Task<Result<>> Join() {
-    co_await WaitUntilBelow(1);
+    co_await WaitForAll();
     co_return std::exchange(result_, {});
   }
 

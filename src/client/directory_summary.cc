@@ -22,7 +22,7 @@ Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id) {
   const Key key = MakeInodeKey(directory_id);
   const TimePoint now = session.scheduler.GetTime();
   const Duration lifetime = session.cluster.timing.lease_duration;
-  session.directory_summaries.Evict(now, lifetime, kMaxCachedSummaryCount, 2,
+  session.directory_summaries.Evict(now, lifetime, kMaxCachedSummaryCount, kEvictionsPerUse,
                                     [](std::string_view, const CachedSummary&) { return true; });
   CachedSummary& cached = session.directory_summaries.Touch(key, now);
   if (now < cached.expiry) co_return cached.summary;
@@ -32,7 +32,7 @@ Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id) {
   TaskGroup reads(session.scheduler);
   for (const Key& guard_key : MakeGuardKeys(directory_id))
     reads.Spawn(AddShard(session, guard_key, loaded.summary));
-  co_await reads.WaitUntilBelow(1);
+  co_await reads.WaitForAll();
   CachedSummary* current = session.directory_summaries.Find(key);
   if (current != nullptr && current->load_id == loaded.load_id) {
     // Includes the changes that this session has made during the load.

@@ -205,7 +205,7 @@ Task<> FileLocks::CloseDescription(FileId file_id, uint64_t description_id) {
   for (const HolderPointer& holder : std::vector(GetHolders(file_id))) {
     if (holder->description_ids.erase(description_id) > 0) releases.Spawn(ReleaseHolder(file_id, holder));
   }
-  co_await releases.WaitUntilBelow(1);
+  co_await releases.WaitForAll();
 }
 
 Task<> FileLocks::ReleaseAll() {
@@ -213,7 +213,7 @@ Task<> FileLocks::ReleaseAll() {
   for (const auto& [file_id, holders] : std::map(holders_by_file_)) {
     for (const HolderPointer& holder : holders) releases.Spawn(ReleaseHolder(file_id, holder));
   }
-  co_await releases.WaitUntilBelow(1);
+  co_await releases.WaitForAll();
 }
 
 Task<> FileLocks::RenewPeriodically() {

@@ -32,7 +32,7 @@ Task<Result<Capacity>> GetCapacity(Session& session) {
   for (size_t set_index = 0; set_index < session.cluster.GetSetCount(); ++set_index) {
     calls.Spawn(AddSetCapacity(session.cluster.GetSet(set_index), capacity));
   }
-  co_await calls.WaitUntilBelow(1);
+  co_await calls.WaitForAll();
   if (capacity.total_bytes == 0) co_return MakeError(EROFS, "no server reported its capacity");
   co_return capacity;
 }

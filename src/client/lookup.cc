@@ -23,7 +23,7 @@ class InodePrefetch {
 
   // Returns null unless the prefetch has read this file.
   Task<InodePointer> Finish(FileId file_id) {
-    co_await reads_.WaitUntilBelow(1);
+    co_await reads_.WaitForAll();
     co_return file_id == file_id_ ? std::exchange(inode_, nullptr) : nullptr;
   }
 

@@ -49,7 +49,7 @@ Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileI
     if (!next_chunk) result = tl::unexpected(next_chunk.error());
     chunk = next_chunk.value_or(Buffer());
   }
-  co_await writes.WaitUntilBelow(1);
+  co_await writes.WaitForAll();
   co_return result;
 }
 

@@ -19,7 +19,8 @@ std::optional<std::string_view> PredictFinalName(std::string_view name) {
 
 void RecentNames::Add(const Key& key, Name name) {
   const TimePoint now = scheduler_.GetTime();
-  names_.Evict(now, lifetime_, kMaxNameCount, 2, [](std::string_view, const Name&) { return true; });
+  names_.Evict(now, lifetime_, kMaxNameCount, kEvictionsPerUse,
+               [](std::string_view, const Name&) { return true; });
   names_.Touch(key, now) = std::move(name);
 }
 

@@ -135,7 +135,7 @@ Task<Result<>> PlaceIntent(Session& session, const Key& key, const Intent& inten
 Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId id) {
   TaskGroup steps(session.scheduler);
   for (const Key& key : keys) steps.Spawn(ClearIntent(session, key, id, false));
-  co_await steps.WaitUntilBelow(1);
+  co_await steps.WaitForAll();
 }
 
 Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {

@@ -92,7 +92,7 @@ Task<> AddAllAttributes(Adapter& adapter, std::vector<ListedEntry>& entries) {
     co_await reads.WaitUntilBelow(kMaxConcurrentAttributeReads);
     reads.Spawn(AddAttributes(adapter.session, entry));
   }
-  co_await reads.WaitUntilBelow(1);
+  co_await reads.WaitForAll();
 }
 
 // The kernel sends one request at a time for each open directory.

@@ -43,7 +43,7 @@ Result<> MountAndServe(EventLoop& loop, Session& session, const MountOptions& op
   ASSIGN_OR_RETURN(const auto connection, fuse::KernelConnection::Mount(adapter, options));
   Result<> result = ServeRequests(loop, adapter, *connection, options.on_mounted);
   adapter.is_stopping = true;
-  loop.RunUntilComplete(adapter.requests.WaitUntilBelow(1));
+  loop.RunUntilComplete(adapter.requests.WaitForAll());
   loop.RunUntilComplete(adapter.write_buffer.FlushAll());
   return result;
 }

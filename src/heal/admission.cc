@@ -54,7 +54,7 @@ Task<std::optional<Key>> CopyPage(HealContext& context, Key begin, std::optional
                            begin, pages[rank]));
     }
   }
-  co_await steps.WaitUntilBelow(1);
+  co_await steps.WaitForAll();
   context.ObservePeerClocks();
 
   const MergedScan merged = MergeScans(pages[0], pages[1]);
@@ -71,8 +71,8 @@ Task<std::optional<Key>> CopyPage(HealContext& context, Key begin, std::optional
     }
     ++replica.counters.learned_record_count;
   }
-  co_await steps.WaitUntilBelow(1);
-  replica.records.EvictStates(2 * merged.pairs.size());
+  co_await steps.WaitForAll();
+  replica.records.EvictStates(kEvictionsPerUse * merged.pairs.size());
   co_return merged.next_key;
 }
 

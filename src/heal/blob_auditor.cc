@@ -40,7 +40,7 @@ Task<> BlobAuditor::SweepTable(TaskGroup& audits, FileAction action) {
     batches.Spawn(AuditBatch(co_await cursor.ReadBatch(), audits, action));
     co_await batches.WaitUntilBelow(kMaxConcurrentBatches);
   }
-  co_await batches.WaitUntilBelow(1);
+  co_await batches.WaitForAll();
 }
 
 Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAction action) {
@@ -62,7 +62,7 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAct
   for (const Key& key : small_keys) locked_small_files_.erase(key);
   for (Row& row : rows) {
     if (context_.pacer.IsStepOver()) co_await context_.pacer.WaitForStep();
-    replica.records.EvictStates(2);
+    replica.records.EvictStates(kEvictionsPerUse);
     if (std::ranges::binary_search(complete_keys, row.key))
       replica.records.GetAudits().Clear(row.key, DecodeTrusted<AuditRow>(row.value));
     if (!replica.records.GetAudits().Find(row.key)) continue;
@@ -103,7 +103,7 @@ Task<> BlobAuditor::AuditFilesQueuedByPeer(size_t peer_index) {
       audits.Spawn(CopyOnce(key));
     }
   }
-  co_await audits.WaitUntilBelow(1);
+  co_await audits.WaitForAll();
   has_priority_work_ = false;
   priority_ended_.NotifyAll();
 }
@@ -168,7 +168,7 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
     co_await pages.WaitUntilBelow(kMaxConcurrentPages);
     pages.Spawn(CopyBlobsOfPage(audit, map, index));
   }
-  co_await pages.WaitUntilBelow(1);
+  co_await pages.WaitForAll();
   co_return audit;
 }
 

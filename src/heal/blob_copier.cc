@@ -59,7 +59,7 @@ Task<bool> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer, std::s
     }
     if (!range.empty()) copies.Spawn(CopyInBackground(key, referrer, std::move(range)));
   }
-  co_await copies.WaitUntilBelow(1);
+  co_await copies.WaitForAll();
   co_return std::ranges::all_of(blob_keys,
                                 [&](const std::string& blob_key) { return store.HasBlob(blob_key); });
 }

@@ -75,7 +75,7 @@ Task<> SettleAbandonedChanges(HealContext& context) {
       }
       co_await context.pacer.WaitForStep();
     }
-    co_await settles.WaitUntilBelow(1);
+    co_await settles.WaitForAll();
   }
 }
 

@@ -45,7 +45,7 @@ Task<> DigestExchange::ReportDeferredKeys() {
       digests.Spawn(ReportDeferredBatch(batch_index));
       co_await digests.WaitUntilBelow(kMaxConcurrentDeferredBatches);
     }
-    co_await digests.WaitUntilBelow(1);
+    co_await digests.WaitForAll();
   }
 }
 
@@ -64,7 +64,7 @@ Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index)
   TaskGroup digests(context_.scheduler);
   for (const size_t peer_index : context_.replica.identity.GetPeerIndexes())
     digests.Spawn(send_digest(peer_index));
-  co_await digests.WaitUntilBelow(1);
+  co_await digests.WaitForAll();
   records.RetireDeferredBatch(batch_index);
 }
 
@@ -109,7 +109,7 @@ Task<bool> DigestExchange::RunSweep(size_t peer_index, TimePoint change_time_lim
       while (sweep.lagging.size() >= kDigestSize && !sweep.has_failed) co_await RepairLaggingKeys(sweep);
     }
   }
-  co_await digests.WaitUntilBelow(1);
+  co_await digests.WaitForAll();
   while (!sweep.lagging.empty() && !sweep.has_failed) co_await RepairLaggingKeys(sweep);
   is_sweeping_[peer_index] = false;
   sweep_finished_.NotifyAll();
@@ -123,7 +123,7 @@ Task<> DigestExchange::ReportBatch(Sweep& sweep, std::vector<Key> keys) {
   const PrefetchHandle prefetched = co_await records.Prefetch(keys);
   std::vector<Target> targets;
   const bool is_same_epoch = co_await context_.VisitInSteps(keys, [&](Key& key) {
-    records.EvictStates(2);
+    records.EvictStates(kEvictionsPerUse);
     const KeyState& state = records.LoadState(key);
     if (state.change_time < sweep.change_time_limit) targets.push_back({std::move(key), state.version});
   });
@@ -179,7 +179,7 @@ Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
     co_await repairs.WaitUntilBelow(kMaxConcurrentRepairs);
     repairs.Spawn(context_.GetSession().proposer.Repair(target.key));
   }
-  co_await repairs.WaitUntilBelow(1);
+  co_await repairs.WaitForAll();
   if (!co_await SendDigest(sweep.peer_index, targets)) sweep.has_failed = true;
   sweep.has_unrepaired_key |= !targets.empty();
 }
@@ -195,7 +195,7 @@ Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& req
   const PrefetchHandle prefetched = co_await replica.records.Prefetch(GetKeys(request.items));
   std::vector<Key> missing_keys;
   co_await context_.VisitInSteps(request.items, [&](const DigestItem& item) {
-    replica.records.EvictStates(2);
+    replica.records.EvictStates(kEvictionsPerUse);
     const bool is_learnable = item.is_chosen || !IsEnabled(SafetyRule::kLearnNeedsChosen);
     if (item.version > replica.records.LoadState(item.key).version && is_learnable)
       missing_keys.push_back(item.key);

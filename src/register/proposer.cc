@@ -69,7 +69,7 @@ Proposer::Proposer(ClusterClient& cluster) : cluster_(cluster), id_(cluster.sche
 
 Proposer::KeyState& Proposer::TouchKey(const Key& key) {
   const TimePoint now = cluster_.scheduler.GetTime();
-  keys_.Evict(now, cluster_.timing.ownership_lifetime, kMaxKeyCount, 2,
+  keys_.Evict(now, cluster_.timing.ownership_lifetime, kMaxKeyCount, kEvictionsPerUse,
               [](std::string_view, const KeyState& state) { return !state.is_busy; });
   KeyState& state = keys_.Touch(key, now);
   if (!state.is_busy && (now >= state.ownership_expiry || now < state.contention_expiry))

@@ -70,8 +70,8 @@ void Reader::ReleaseLease(const Key& key) {
 
 SnapshotPointer Reader::FindLeasedValue(const Key& key) {
   const TimePoint now = cluster_.scheduler.GetTime();
-  leased_values_.Evict(now, kRetainedLeaseCount * cluster_.timing.lease_duration, kMaxLeasedValueCount, 2,
-                       [](std::string_view, const LeasedValue&) { return true; });
+  leased_values_.Evict(now, kRetainedLeaseCount * cluster_.timing.lease_duration, kMaxLeasedValueCount,
+                       kEvictionsPerUse, [](std::string_view, const LeasedValue&) { return true; });
   const LeasedValue* value = leased_values_.Find(key);
   return value != nullptr && now < value->snapshot->lease_expiry ? value->snapshot : nullptr;
 }
@@ -197,7 +197,7 @@ Task<> Reader::ReleaseLeases() {
       if (set.GetChannel(index).IsConnected()) calls.Spawn(release(set, index, keys));
     }
   }
-  co_await calls.WaitUntilBelow(1);
+  co_await calls.WaitForAll();
 }
 
 }  // namespace mendfs

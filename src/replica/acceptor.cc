@@ -44,7 +44,7 @@ bool Acceptor::IsLeasable(const KeyState& state, const ReadRequest& request) con
 
 Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::HolderId holder) {
   ++replica_.counters.read_count;
-  replica_.records.EvictStates(2);
+  replica_.records.EvictStates(kEvictionsPerUse);
   const TimePoint now = replica_.scheduler.GetTime();
   KeyState& state = replica_.records.LoadState(request.key);
   ReadReply reply{.is_chosen = state.IsChosen(), .horizon = replica_.identity.GetMetadata().horizon};
@@ -98,7 +98,7 @@ Status Acceptor::TryAccept(const AcceptRequest& request, bool has_recalled_lease
 
 Task<Outcome<EmptyReply>> Acceptor::Accept(const AcceptRequest& request) {
   ++replica_.counters.accept_count;
-  replica_.records.EvictStates(2);
+  replica_.records.EvictStates(kEvictionsPerUse);
   Status status = TryAccept(request, false);
   if (status == Status::kPending) {
     co_await leases_.Recall(request.key);

@@ -25,7 +25,7 @@ void LeaseTable::EvictExpired(size_t max_visit_count) {
 }
 
 Duration LeaseTable::Grant(const Key& key, HolderId holder) {
-  EvictExpired(2);
+  EvictExpired(kEvictionsPerUse);
   if (leases_.GetSize() >= kMaxLeasedKeyCount) return {};
   const TimePoint now = scheduler_.GetTime();
   Leases& leases = leases_.Touch(key, now);

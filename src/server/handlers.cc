@@ -47,7 +47,7 @@ Task<Outcome<ReadBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
     co_await reads.WaitUntilBelow(kMaxConcurrentBlobReads);
     reads.Spawn(read_range(request.ranges[index], reply[index]));
   }
-  co_await reads.WaitUntilBelow(1);
+  co_await reads.WaitForAll();
   co_return reply;
 }
 

@@ -108,7 +108,7 @@ Task<> LogWriter::WriteBatches() {
       co_await write_possible_.Wait();
     }
     if (write_delay_ > Duration::zero()) co_await scheduler_.Sleep(write_delay_);
-    co_await encoding.WaitUntilBelow(1);
+    co_await encoding.WaitForAll();
     if (failure_.HasFailed()) co_return;
     if (sealed_.size() > 1) encoding.Spawn(EncodeAhead(sealed_[1]));
     const std::shared_ptr<SealedBatch> sealed = sealed_.front();

@@ -111,7 +111,7 @@ class LogStore final : public Store {
       const size_t count = std::min(kBlobsPerJob, keys.size() - index);
       reads.Spawn(ReadInOneJob({&keys[index], count}, {&blobs[index], count}));
     }
-    co_await reads.WaitUntilBelow(1);
+    co_await reads.WaitForAll();
     co_return blobs;
   }
 

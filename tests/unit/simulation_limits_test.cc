@@ -60,7 +60,7 @@ TEST_F(SimulatedLimitsTest, BoundsTheRepliesThatOneConnectionWaitsFor) {
     for (size_t index = 0; index < kRequestCount; ++index) reads.Spawn(read());
     co_await Sleep(1ms);
     EXPECT_EQ(co_await Send(cluster_.AddClient("other"), request), Status::kOk);
-    co_await reads.WaitUntilBelow(1);
+    co_await reads.WaitForAll();
     EXPECT_GT(refused_count, kRequestCount * 3 / 4);
     EXPECT_EQ(co_await Send(client_, request), Status::kOk);
     GetServer(0).disk.SetMaxLatency(1ms);

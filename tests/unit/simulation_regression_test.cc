@@ -147,7 +147,7 @@ TEST_F(SimulatedRegressionTest, MergeDeclinesAnOwnedInodeThatIsOlderThanItsBase)
                                       {.type = kAppend, .file_id = file_id, .bytes = "y"}));
         co_await writes.WaitUntilBelow(2);
       }
-      co_await writes.WaitUntilBelow(1);
+      co_await writes.WaitForAll();
     }
   };
   ExpectCorrectRun(scenario());
@@ -191,7 +191,7 @@ TEST_F(SimulatedRegressionTest, ContendedChangesOfDirectoriesFinishOnSlowDisks) 
                          ? Operation{.type = kRemoveDirectory, .location = target}
                          : Operation{.type = kRename, .location = shared_source, .destination = target}));
       }
-      co_await changes.WaitUntilBelow(1);
+      co_await changes.WaitForAll();
       SetDiskLatency(1ms);
     }
   };
