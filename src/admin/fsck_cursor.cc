@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/key_order.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -28,7 +29,8 @@ Task<Result<>> ReplicaCursor::Refill() {
   }
   if (blob_keys_.empty() && next_blob_key_) {
     CO_ASSIGN_OR_RETURN(auto keys, co_await AskReplica(ListBlobsRequest{*next_blob_key_}));
-    next_blob_key_ = keys.size() < kMaxBatchCount ? std::nullopt : std::optional(keys.back() + '\0');
+    next_blob_key_ =
+        keys.size() < kMaxBatchCount ? std::nullopt : std::optional(GetSuccessorKey(keys.back()));
     std::ranges::move(keys, std::back_inserter(blob_keys_));
   }
   co_return {};

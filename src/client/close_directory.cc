@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/key_order.h"
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "client/operations.h"

@@ -1,6 +1,7 @@
 // Lists a directory shard by shard, from two replicas each. A listing is complete or an error, never short.
 #include <algorithm>
 
+#include "base/key_order.h"
 #include "base/task_group.h"
 #include "client/entries.h"
 #include "client/operations.h"

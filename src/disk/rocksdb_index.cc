@@ -11,6 +11,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/key_order.h"
 #include "disk/file.h"
 #include "disk/key_filter.h"
 
@@ -201,10 +202,7 @@ class RocksDbIndex final : public Index {
   // Whether all keys in [begin, end) start with the first kPrefixBytes of `begin`.
   static bool IsWithinOnePrefix(std::string_view begin, std::string_view end) {
     if (begin.size() < kPrefixBytes) return false;
-    std::string limit(begin.substr(0, kPrefixBytes));
-    while (limit.back() == '\xff') limit.pop_back();
-    ++limit.back();
-    return end <= limit;
+    return end <= GetPrefixEnd(begin.substr(0, kPrefixBytes));
   }
 
   bool VisitKeys(const std::function<bool(char table, std::string_view key)>& visit) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/key_order.h"
 #include "base/test_hooks.h"
 #include "heal/blob_lists.h"
 #include "heal/record_transfer.h"
@@ -91,7 +92,7 @@ Task<> BlobAuditor::AuditFilesQueuedByPeer(size_t peer_index) {
   for (ListAuditsRequest request;;) {
     const Outcome<std::vector<Key>> keys = co_await CallReplica(context_.GetPeers(), peer_index, request);
     if (!keys || keys->empty() || keys->back() < request.begin) break;
-    request.begin = keys->back() + '\0';
+    request.begin = GetSuccessorKey(keys->back());
     const PrefetchHandle prefetched = co_await replica.store.Prefetch({Table::kAudits}, *keys);
     for (const Key& key : *keys) {
       if (context_.pacer.IsStepOver()) co_await context_.pacer.WaitForStep();
@@ -200,7 +201,7 @@ Task<bool> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
         replica.store.EraseBlob(blob_key);
     }
     if (blob_keys.size() < kBatchSize) co_return true;
-    range.begin = blob_keys.back() + '\0';
+    range.begin = GetSuccessorKey(blob_keys.back());
     co_await context_.pacer.WaitForStep();
   }
 }

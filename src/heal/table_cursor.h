@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/key_order.h"
 #include "storage/store.h"
 
 namespace mendfs {
@@ -17,7 +18,7 @@ class TableCursor {
   Task<std::vector<Row>> ReadBatch() {
     std::vector<Row> rows = co_await store_.Scan(table_, range_, batch_size_);
     is_at_end_ = rows.size() < batch_size_;
-    if (!rows.empty()) range_.begin = rows.back().key + '\0';
+    if (!rows.empty()) range_.begin = GetSuccessorKey(rows.back().key);
     co_return rows;
   }
 

@@ -77,12 +77,6 @@ Key GetGuardKey(std::string_view entry_key) { return ReplaceKind(entry_key, KeyK
 
 Key GetEntryPrefix(std::string_view guard_key) { return ReplaceKind(guard_key, KeyKind::kEntry); }
 
-std::string GetPrefixEnd(std::string_view prefix) {
-  std::string end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
-  end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
-  return end;
-}
-
 std::string MakeBlobKey(std::string_view inode_key, const BlobId& blob_id) {
   return Encode(blob_id).insert(0, inode_key);
 }

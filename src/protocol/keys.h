@@ -53,9 +53,6 @@ Key GetGuardKey(std::string_view entry_key);
 // The prefix of all entry keys under the guard.
 Key GetEntryPrefix(std::string_view guard_key);
 
-// Returns the first string above all that start with `prefix`. REQUIRES: some byte is below 0xff.
-std::string GetPrefixEnd(std::string_view prefix);
-
 // The store's key for a blob: the inode key and then the encoded id.
 std::string MakeBlobKey(std::string_view inode_key, const BlobId& blob_id);
 Key GetInodeKeyOfBlob(std::string_view blob_key);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/key_order.h"
 #include "base/test_hooks.h"
 
 namespace mendfs {
@@ -128,7 +129,7 @@ Task<Outcome<ScanReply>> Acceptor::Scan(const ScanRequest& request) {
     reply.rows.push_back({std::move(row.key), DecodeTrusted<Record>(row.value), shard_time});
   }
   if (rows.size() == row_limit || reply.rows.size() < rows.size())
-    reply.next_key = reply.rows.back().key + '\0';
+    reply.next_key = GetSuccessorKey(reply.rows.back().key);
   co_await replica_.WaitUntilDurable();
   co_return reply;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/key_order.h"
 #include "base/test_hooks.h"
 
 namespace mendfs {
@@ -194,7 +195,7 @@ Task<Result<>> Compactor::EvacuateByBlobTable(std::shared_ptr<SegmentReader> rea
     const uint64_t generation = core_.tables.GetIndexGeneration();
     std::vector<Row> rows = co_await core_.tables.Scan(kBlobTable, range, kStepBlobCount);
     if (rows.empty()) co_return {};
-    range.begin = rows.back().key + '\0';
+    range.begin = GetSuccessorKey(rows.back().key);
     std::vector<StoredBlob> blobs;
     for (Row& row : rows) {
       const auto location = FromBytes<BlobLocation>(row.value);

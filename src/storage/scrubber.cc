@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/key_order.h"
 #include "storage/segment_reader.h"
 
 namespace mendfs {
@@ -93,7 +94,7 @@ Task<Result<>> Scrubber::ScrubIndex() {
       for (const Row& row : page.rows) bytes += row.key.size() + row.value.size();
       co_await Pace(bytes);
       if (page.is_last) break;
-      range.begin = page.rows.back().key + '\0';
+      range.begin = GetSuccessorKey(page.rows.back().key);
     }
   }
   co_return {};

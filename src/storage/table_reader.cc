@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/key_order.h"
 #include "storage/checkpoint.h"
 
 namespace mendfs {
@@ -11,8 +12,6 @@ namespace {
 constexpr size_t kStepRowCount = 2048;
 // A short scan costs less than the two wake-ups of a job, so this many rows are read on the calling thread.
 constexpr size_t kInlineRowCount = 32;
-
-std::string GetNextKey(std::string_view key) { return std::string(key) + '\0'; }
 
 Task<> SortOverlays(Scheduler& scheduler, const TableLayers& layers) {
   // The step grows, so that it overtakes any rate of insertion.
@@ -98,13 +97,13 @@ Task<std::vector<Row>> TableReader::Scan(TableId table, KeyRange range, size_t r
       layers.frozen = nullptr;
     }
     co_await SortOverlays(scheduler_, layers);
-    const KeyRange step_range{range.begin, page.is_last ? range.end : GetNextKey(page.rows.back().key)};
+    const KeyRange step_range{range.begin, page.is_last ? range.end : GetSuccessorKey(page.rows.back().key)};
     std::erase_if(page.rows, [&layers](const Row& row) { return layers.Find(row.key) != nullptr; });
     std::vector<Row> merged = MergeLayers(layers, step_range, std::move(page.rows), step_limit);
     const bool is_step_full = merged.size() == step_limit;
     rows.insert(rows.end(), std::make_move_iterator(merged.begin()), std::make_move_iterator(merged.end()));
     if (!is_step_full && page.is_last) break;
-    range.begin = is_step_full ? GetNextKey(rows.back().key) : step_range.end;
+    range.begin = is_step_full ? GetSuccessorKey(rows.back().key) : step_range.end;
     if (step_limit == kStepRowCount && rows.size() < row_limit) co_await scheduler_.Yield();
   }
   co_return rows;
@@ -130,7 +129,8 @@ Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers,
   if (starts_at_floor && generation == index_generation_ && !page->rows.empty()) {
     const auto visible =
         std::ranges::find_if(page->rows, [&](const Row& row) { return !layers.Find(row.key); });
-    floor = std::max(floor, visible == page->rows.end() ? GetNextKey(page->rows.back().key) : visible->key);
+    floor =
+        std::max(floor, visible == page->rows.end() ? GetSuccessorKey(page->rows.back().key) : visible->key);
   }
   co_return std::move(*page);
 }
