@@ -12,11 +12,11 @@ constexpr uint64_t kMaxBlockCount = (1U << 25U) - 1;
 }  // namespace
 
 Slot FileIdAllocator::ChooseFileSlot(Slot entry_slot) {
-  if (cluster_.GetSetOfSlot(entry_slot).IsFitForNewFiles()) return entry_slot;
+  if (cluster_.GetSetOfSlot(entry_slot).AcceptsNewFiles()) return entry_slot;
   const uint64_t first_slot = cluster_.scheduler.DrawRandom() % kSlotCount;
   for (size_t step = 0; step < cluster_.GetSetCount(); ++step) {
     const auto slot = static_cast<Slot>((first_slot + step) % kSlotCount);
-    if (cluster_.GetSetOfSlot(slot).IsFitForNewFiles()) return slot;
+    if (cluster_.GetSetOfSlot(slot).AcceptsNewFiles()) return slot;
   }
   return entry_slot;
 }

@@ -77,7 +77,7 @@ Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Recei
 }
 
 // REQUIRES: the commit key has no receipt for the intent.
-bool IsAbortedForGood(const Intent& intent, const Snapshot& commit) {
+bool IsPermanentlyAborted(const Intent& intent, const Snapshot& commit) {
   const std::optional<Link>& link = commit.value.GetEntry().link;
   if (intent.required_link_id && (!link || link->id != *intent.required_link_id)) return true;
   // The fence of a key without a record differs between replicas, so it decides nothing.
@@ -105,7 +105,7 @@ Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& int
   std::optional<Receipt> receipt;
   if (const Receipt* found = commit->value.GetEntry().FindReceipt(intent.id)) {
     receipt = *found;
-  } else if (!IsAbortedForGood(intent, *commit)) {
+  } else if (!IsPermanentlyAborted(intent, *commit)) {
     const bool is_young = session.cluster.clock.GetAge(intent.id.clock) < session.fence_delay.Get();
     if (is_young && !(own_id && *own_id < intent.id)) co_return {};
     session.cluster.clock.Observe(intent.id.clock);

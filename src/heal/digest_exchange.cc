@@ -148,7 +148,7 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, std::vector<Target>& ta
   const Outcome<DigestReply> reply =
       co_await CallReplica(context_.GetPeers(), peer_index, std::move(request));
   if (!reply || reply->versions.size() != targets.size() || !replica.identity.IsFromPeer(reply->header) ||
-      !replica.identity.ObserveHeader(reply->header) || !replica.identity.IsFellowVoter(reply->header)) {
+      !replica.identity.ObserveHeader(reply->header) || !replica.identity.IsVoterInSameEpoch(reply->header)) {
     co_return false;
   }
   replica.identity.Save();
@@ -189,7 +189,7 @@ Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& req
   Identity& identity = replica.identity;
   const auto wrong_epoch = tl::unexpected(Status::kWrongEpoch);
   if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
-  if (!identity.ObserveHeader(request.header) || !identity.IsFellowVoter(request.header))
+  if (!identity.ObserveHeader(request.header) || !identity.IsVoterInSameEpoch(request.header))
     co_return wrong_epoch;
   const size_t peer_index = request.header.server_index % kReplicaCount;
   const PrefetchHandle prefetched = co_await replica.records.Prefetch(GetKeys(request.items));
@@ -201,7 +201,7 @@ Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& req
       missing_keys.push_back(item.key);
   });
   co_await FetchRecords(context_, peer_index, std::move(missing_keys));
-  if (!identity.IsFellowVoter(request.header)) co_return wrong_epoch;
+  if (!identity.IsVoterInSameEpoch(request.header)) co_return wrong_epoch;
 
   identity.Save();
   DigestReply reply;

@@ -33,7 +33,7 @@ Task<> PeerMonitor::Run(size_t peer_index) {
       if (is_peer_current) headers_[peer_index] = reply->header;
       header_received_.NotifyAll();
     }
-    const bool is_steady = reply && identity.IsFellowVoter(reply->header);
+    const bool is_steady = reply && identity.IsVoterInSameEpoch(reply->header);
     const Duration interval = replica.timing.digest_interval;
     co_await wake_.Wait(context_.scheduler.GetTime() +
                         (is_steady ? kSteadyHelloInterval * interval : interval / 2));

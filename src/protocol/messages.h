@@ -66,8 +66,8 @@ struct ReadReply {
   ShardSummary shard;  // For a guard key.
 };
 
-// Each wish includes the earlier ones.
-enum class LeaseWish : uint8_t {
+// Each condition includes the earlier ones.
+enum class LeaseCondition : uint8_t {
   kNone,
   kIfDirectory,
   kIfStable,  // Unchanged for two lease durations.
@@ -78,7 +78,7 @@ enum class LeaseWish : uint8_t {
 struct ReadRequest {
   using Reply = ReadReply;
   Key key;
-  LeaseWish lease_wish = LeaseWish::kNone;
+  LeaseCondition lease_condition = LeaseCondition::kNone;
   std::optional<Ballot> ballot;
   // Promise only if the key is unused, and otherwise just read.
   bool is_promise_optional = false;

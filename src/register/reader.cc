@@ -76,19 +76,19 @@ SnapshotPointer Reader::FindLeasedValue(const Key& key) {
   return value != nullptr && now < value->snapshot->lease_expiry ? value->snapshot : nullptr;
 }
 
-LeaseWish Reader::ChooseLeaseWish(uint64_t key_hash, bool expects_reuse) {
+LeaseCondition Reader::ChooseLeaseCondition(uint64_t key_hash, bool expects_reuse) {
   Bucket& bucket = GetBucket(key_hash);
   const auto short_hash = static_cast<uint16_t>(key_hash >> 32U);
   const bool is_repeated = std::exchange(bucket.last_read_hash, short_hash) == short_hash;
   bucket.repeat_count = is_repeated ? std::min<uint16_t>(bucket.repeat_count + 1, kBusyRepeatCount) : 0;
-  if (bucket.repeat_count == kBusyRepeatCount) return LeaseWish::kIfIdle;
-  return is_repeated || expects_reuse ? LeaseWish::kIfStable : LeaseWish::kIfDirectory;
+  if (bucket.repeat_count == kBusyRepeatCount) return LeaseCondition::kIfIdle;
+  return is_repeated || expects_reuse ? LeaseCondition::kIfStable : LeaseCondition::kIfDirectory;
 }
 
 ReadRequest Reader::MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options) {
   ReadRequest request{.key = key};
   if (options.is_cacheable)
-    request.lease_wish = ChooseLeaseWish(key_hash, options.expects_reuse || options.renews_lease);
+    request.lease_condition = ChooseLeaseCondition(key_hash, options.expects_reuse || options.renews_lease);
   if (options.prepares_if_unused) {
     request.ballot = proposer_.MakeBallot(key);
     request.is_promise_optional = true;

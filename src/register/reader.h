@@ -74,7 +74,7 @@ class Reader {
   TimePoint HandleRecall(const Key& key);
   Bucket& GetBucket(uint64_t key_hash) { return buckets_[key_hash % kBucketCount]; }
   void ReleaseLease(const Key& key);
-  LeaseWish ChooseLeaseWish(uint64_t key_hash, bool expects_reuse);
+  LeaseCondition ChooseLeaseCondition(uint64_t key_hash, bool expects_reuse);
   ReadRequest MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options);
   Task<Result<SnapshotPointer>> RenewLease(const Key& key, ReadOptions options);
   Task<Result<SnapshotPointer>> ReadReplicas(const Key& key, ReadOptions options);

@@ -33,13 +33,15 @@ Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) const 
 }
 
 bool Acceptor::IsLeasable(const KeyState& state, const ReadRequest& request) const {
-  const LeaseWish wish = request.lease_wish;
-  if (wish == LeaseWish::kNone || state.traits.is_unsettled) return false;
-  if (state.traits.is_tombstone && (wish != LeaseWish::kIfIdle || GetKind(request.key) != KeyKind::kEntry))
+  const LeaseCondition condition = request.lease_condition;
+  if (condition == LeaseCondition::kNone || state.traits.is_unsettled) return false;
+  if (state.traits.is_tombstone &&
+      (condition != LeaseCondition::kIfIdle || GetKind(request.key) != KeyKind::kEntry))
     return false;
-  if (state.traits.is_directory || wish == LeaseWish::kIfDirectory) return state.traits.is_directory;
+  if (state.traits.is_directory || condition == LeaseCondition::kIfDirectory)
+    return state.traits.is_directory;
   const Duration lease_duration = replica_.timing.lease_duration;
-  const Duration min_age = wish == LeaseWish::kIfStable ? 2 * lease_duration : lease_duration / 10;
+  const Duration min_age = condition == LeaseCondition::kIfStable ? 2 * lease_duration : lease_duration / 10;
   return state.change_time < replica_.scheduler.GetTime() - min_age;
 }
 

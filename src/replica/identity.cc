@@ -150,7 +150,7 @@ bool Identity::ObserveHeader(const PeerHeader& header) {
   return true;
 }
 
-bool Identity::IsFellowVoter(const PeerHeader& header) const {
+bool Identity::IsVoterInSameEpoch(const PeerHeader& header) const {
   return IsVoting() && header.state == ReplicaState::kVoting && header.membership.GetEpoch() == GetEpoch();
 }
 

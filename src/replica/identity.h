@@ -79,7 +79,7 @@ class Identity {
   // Learns from a peer's header. Returns false if the peer's disk is older than this replica has seen it.
   bool ObserveHeader(const PeerHeader& header);
   // The peer votes in this replica's epoch, and so does this replica.
-  bool IsFellowVoter(const PeerHeader& header) const;
+  bool IsVoterInSameEpoch(const PeerHeader& header) const;
   // Both peers have been seen voting in the current epoch, so no rebuild is copying this replica.
   bool AreAllVoting() const;
   // An operator declared both peers lost, and the second one has not begun its rebuild. Every quorum since

@@ -48,7 +48,7 @@ bool ReplicaSet::HasQuorum() const {
   return std::cmp_greater_equal(std::ranges::count_if(channels_, is_usable), kQuorumSize);
 }
 
-bool ReplicaSet::IsFitForNewFiles() const {
+bool ReplicaSet::AcceptsNewFiles() const {
   return GetQuorumLossTime() == kNoDeadline && std::ranges::none_of(channels_, &Channel::IsFull);
 }
 

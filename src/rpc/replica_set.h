@@ -42,7 +42,7 @@ class ReplicaSet {
   // Fails with EROFS once two replicas have been failing for the quorum timeout.
   Task<Result<>> WaitForQuorum();
   // A quorum is reachable and no replica is known to be full.
-  bool IsFitForNewFiles() const;
+  bool AcceptsNewFiles() const;
   // Calls ClusterClient::handle_recall, and then tells the replica.
   void StartLeaseRelease(size_t replica_index, Key key);
   tl::unexpected<Error> MakeNoQuorumError() const;
