@@ -10,14 +10,17 @@ namespace mendfs {
 namespace {
 
 constexpr int kMinLookupCount = 32;
+// Fractions of Timing::lease_duration.
+constexpr int kMaxTimeoutDivisor = 10;
+constexpr int kMarginDivisor = 4;
 
 }  // namespace
 
 LeaseExport::LeaseExport(Session& session, std::function<bool(FileId)> invalidate_attributes)
     : session_(session),
       invalidate_attributes_(std::move(invalidate_attributes)),
-      max_timeout_(session.cluster.timing.lease_duration / 10),
-      margin_(session.cluster.timing.lease_duration / 4) {
+      max_timeout_(session.cluster.timing.lease_duration / kMaxTimeoutDivisor),
+      margin_(session.cluster.timing.lease_duration / kMarginDivisor) {
   session_.reader.handle_recall = [this](const Key& key) { return HandleRecall(key); };
 }
 

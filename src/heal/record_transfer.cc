@@ -122,8 +122,7 @@ Task<std::vector<Key>> FetchRecords(HealContext& context, size_t peer_index, std
     replica.identity.Save();
     const bool is_same_epoch = co_await context.VisitInSteps(records, [&](ReceivedRecord& received) {
       // A replica learns only from its own fetches. A tombstone that all replicas held before the fetch began
-      // is not above the record, but one with a later clock could be, and the horizon covers the dropped
-      // ones.
+      // is not above the record, but one with a later clock could be, and the horizon covers the drops.
       if (replica.identity.GetMetadata().horizon >= start_clock) {
         CountBranch("fetch outdated by a tombstone drop");
       } else if (InstallRecord(replica, received)) {

@@ -226,8 +226,7 @@ Task<> Proposer::AcquireKey(Round& round) {
   if (call.CountStatus(Status::kPreempted) > 0) MarkContended(round.state);
   const bool is_repair = !round.submissions.empty() && round.submissions.front().is_repair;
   if (!HasErrorCode(co_await AdoptBase(round, ballot, call.replies, is_repair), ENOENT)) co_return;
-  // The highest version is on one replica, which has lost its blobs. The other two are a quorum by
-  // themselves.
+  // The highest version is on one replica, which has lost its blobs. The other two still form a quorum.
   CountBranch("unchosen value without blobs superseded");
   round.needs_all_promises = true;
   const ReadReply* const highest = FindBase(call.replies).reply;

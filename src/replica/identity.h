@@ -46,8 +46,7 @@ void SaveMetadata(Store& store, const ReplicaMetadata& metadata);
 
 class Identity {
  public:
-  // `handle_stop` receives ESTALE if the store must be rebuilt, and EIDRM if another machine replaced this
-  // one.
+  // `handle_stop` receives ESTALE if the store must be rebuilt, and EIDRM if this machine was replaced.
   Identity(Scheduler& scheduler, Store& store, const Timing& timing, ReplicaMetadata metadata,
            std::string address, std::function<void(Error)> handle_stop);
 

@@ -29,8 +29,7 @@ class CallBase {
   // Returns true as soon as `is_sufficient` holds, and false once no further reply is worth waiting for.
   // Only replies from the epoch in which the call began count as kOk, so that they are comparable.
   Task<bool> Gather(GatherPlan plan, absl::FunctionRef<bool()> is_sufficient);
-  // Waits for one replica, in any epoch, while it answers pings; with `needs_responsive`, while it answers
-  // them promptly.
+  // Waits for one replica, in any epoch, while it answers pings (promptly, with `needs_responsive`).
   Task<Status> AskReplica(size_t replica_index, TimePoint deadline, bool needs_responsive);
 
   // Hands the request to the replicas that have not been asked, without waiting for them.

@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20U;
 constexpr int kAveragedReplyCount = 4;
+// Multiples of the hedge delay.
+constexpr int kUnresponsiveSilenceFactor = 3;
+constexpr int kMaxConnectBackoffFactor = 20;
 
 }  // namespace
 
@@ -77,7 +80,9 @@ void Channel::SetAddress(const std::string& address) {
   HandleClose({ECONNRESET, "the server was replaced"});
 }
 
-bool Channel::IsResponsive() const { return !failure_time_ && GetSilence() < 3 * set_.GetHedgeDelay(); }
+bool Channel::IsResponsive() const {
+  return !failure_time_ && GetSilence() < kUnresponsiveSilenceFactor * set_.GetHedgeDelay();
+}
 
 std::optional<TimePoint> Channel::GetFailureTime() const {
   if (!failure_time_ && GetSilence() >= set_.GetTiming().round_timeout / 2) return silence_start_;
@@ -133,7 +138,7 @@ void Channel::HandleClose(const Error& error) {
   failure_time_ = GetFailureTime().value_or(now);
   last_error_ = error;
   next_connect_time_ = now + connect_backoff_ / 2 + scheduler_.DrawDuration(connect_backoff_ / 2);
-  connect_backoff_ = std::clamp(2 * connect_backoff_, hedge_delay, 20 * hedge_delay);
+  connect_backoff_ = std::clamp(2 * connect_backoff_, hedge_delay, kMaxConnectBackoffFactor * hedge_delay);
   outstanding_count_ = 0;
   is_ping_outstanding_ = false;
   connection_.reset();

@@ -25,7 +25,7 @@ class Retry {
     if (++retry_count_ > kImmediateRetryCount) {
       const int exponent = std::min(retry_count_ - kImmediateRetryCount, kMaxExponent);
       co_await cluster_.scheduler.Sleep(
-          cluster_.scheduler.DrawDuration(timing.hedge_delay * (1 << exponent) / 64));
+          cluster_.scheduler.DrawDuration(timing.hedge_delay * (1 << exponent) / kBaseDelayDivisor));
     }
     co_return true;
   }
@@ -33,6 +33,7 @@ class Retry {
  private:
   static constexpr int kImmediateRetryCount = 2;
   static constexpr int kMaxExponent = 7;
+  static constexpr int kBaseDelayDivisor = 64;  // Of the hedge delay.
 
   ClusterClient& cluster_;
   Duration remaining_time_;

@@ -17,8 +17,7 @@ Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options)
       co_await OpenStore(scheduler, disk, options.store, {[](std::string_view) {}, handle_failure}));
   CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
                       LoadMetadata(*store, options.cluster_map, options.server_index));
-  // A learner that has not yet chosen a generation holds nothing: the server was started before it was
-  // formatted.
+  // A learner without a generation holds nothing: the server was started before it was formatted.
   if (metadata.generation)
     co_return MakeError(EEXIST, "the directory already holds server {}", options.server_index);
   metadata.is_learner = false;

@@ -146,8 +146,7 @@ class LogStore final : public Store {
   }
 
  private:
-  // Returns true if the blob has not been read recently. Only a repeated read is worth filling the page
-  // cache.
+  // Returns true if the blob has not been read recently. Only a repeated read should fill the page cache.
   bool RecordWholeRead(const BlobLocation& location) {
     const uint64_t hash = ComputeChecksum(AsBytes(location), 0);
     return std::exchange(recent_read_hashes_[hash % recent_read_hashes_.size()], hash) != hash;

@@ -254,10 +254,7 @@ void SimulatedDisk::CutPower() {
   }
 }
 
-void SimulatedDisk::Wipe() {
-  RestoreSnapshot({}, RestoreMode::kBlockLevel);
-  has_set_aside_volume_ = false;
-}
+void SimulatedDisk::Wipe() { RestoreSnapshot({}, RestoreMode::kBlockLevel); }
 
 void SimulatedDisk::RestoreSnapshot(const Image& snapshot, RestoreMode mode) {
   CrashProcess();
@@ -319,14 +316,12 @@ Task<Result<std::unique_ptr<Volume>>> SimulatedDisk::OpenVolume() {
 Task<Result<>> SimulatedDisk::SetVolumeAside() {
   co_await WaitForLatency();
   Wipe();
-  has_set_aside_volume_ = true;
   co_await WaitForLatency();
   co_return {};
 }
 
 Task<Result<>> SimulatedDisk::DeleteSetAsideVolumes() {
   co_await WaitForLatency();
-  has_set_aside_volume_ = false;
   co_return {};
 }
 

@@ -82,7 +82,6 @@ class SimulatedDisk final : public Disk {
   void SetMaxLatency(Duration max_latency) { options_.max_latency = max_latency; }
 
   uint64_t GetUsedBytes() const;
-  bool HasSetAsideVolume() const { return has_set_aside_volume_; }
   // For faults at an exact location.
   Image& GetImage() { return image_; }
 
@@ -105,7 +104,6 @@ class SimulatedDisk final : public Disk {
   Image image_;
   bool is_open_ = false;
   bool fails_next_sync_ = false;
-  bool has_set_aside_volume_ = false;
 };
 
 }  // namespace mendfs
