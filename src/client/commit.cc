@@ -40,9 +40,10 @@ class Commit {
       const Result<> settled = co_await SettleReceipts(session_, change_.key, {&receipt, 1});
       InvalidateDirectorySummary(session_, GetFileId(change_.key));
       for (const Key& key : receipt.intent_keys) InvalidateDirectorySummary(session_, GetFileId(key));
-      if (!settled && receipt.move_sequence != 0)
+      if (!settled && receipt.move_sequence != 0) {
         co_return MakeError(EIO, "the directory has moved, and its '..' may not have: {}",
                             settled.error().message);
+      }
     } else {
       session_.settle_queue.AddReceipt(change_.key, std::move(receipt));
     }

@@ -112,9 +112,10 @@ Task<std::vector<Key>> FetchRecords(HealContext& context, size_t peer_index, std
     auto key = keys.begin();
     co_await context.VisitInSteps(*reply, [&](FetchedRecord& fetched) {
       std::optional<ReceivedRecord> received = CheckRecord(std::move(*key++), std::move(fetched));
-      if (received)
+      if (received) {
         std::ranges::copy(records.emplace_back(std::move(*received)).blob_keys,
                           std::back_inserter(blob_keys));
+      }
     });
     keys.erase(keys.begin(), key);
     const PrefetchHandle prefetched = co_await replica.store.PrefetchBlobKeys(std::move(blob_keys));

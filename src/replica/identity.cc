@@ -16,9 +16,9 @@ constexpr int kCeilingLeadsPerHistory = 30;
 }  // namespace
 
 Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t server_index) {
-  const ReplicaMetadata expected{.cluster_id = map.cluster_id,
-                                 .set_count = static_cast<uint32_t>(map.set_addresses.size()),
-                                 .server_index = static_cast<uint32_t>(server_index)};
+  ReplicaMetadata expected{.cluster_id = map.cluster_id,
+                           .set_count = static_cast<uint32_t>(map.set_addresses.size()),
+                           .server_index = static_cast<uint32_t>(server_index)};
   const std::optional<std::string> row = store.Get(Table::kMetadata, kMetadataKey);
   if (!row) return expected;
   ASSIGN_OR_RETURN(const auto format_version, Decode<uint32_t>(*row));

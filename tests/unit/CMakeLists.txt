@@ -10,4 +10,6 @@ foreach(build_file ${build_files})
   cmake_path(GET directory FILENAME module)
   target_link_libraries(unit_tests PRIVATE $<TARGET_NAME_IF_EXISTS:mendfs_${module}>)
 endforeach()
-gtest_discover_tests(unit_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
+# A DISABLED_ test is the body of a child process that another test starts.
+gtest_discover_tests(unit_tests TEST_FILTER "-*.DISABLED_*"
+                     DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
