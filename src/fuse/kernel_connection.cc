@@ -74,6 +74,7 @@ Result<std::unique_ptr<KernelConnection>> KernelConnection::Mount(Adapter& adapt
   std::unique_ptr<KernelConnection> connection(new KernelConnection(session));
   RaiseRequestPageLimit();
   if (fuse_session_mount(session, mount_point.c_str()) != 0) {
+    if (access("/dev/fuse", R_OK | W_OK) != 0) return MakeError(errno, "cannot open /dev/fuse");
     return MakeError(EIO, "libfuse cannot mount at {}", mount_point.string());
   }
   const int descriptor = connection->GetDescriptor();
