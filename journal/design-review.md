@@ -17,6 +17,7 @@ types could share a name. One such ODR violation had already happened. The revie
 | finding | change |
 |---|---|
 | `mendfs::History` was a class of the monitor and a type of the simulator, and `unit_tests` links both libraries | `ChartHistory` |
+| `mendfs::Operation` was a public class template and a struct of the simulator | `RecordedOperation`; `./dev lint` now fails if two headers define one name |
 | readdir and the learner each merged two replicas' scans, with the rule that the shorter reply ends the page | `protocol/scan_merge`, with a unit test |
 | fsck and locate each walked the pages of an extent map | `admin/referenced_blobs` |
 | create and chmod each had the setgid rule | `ClearSetgidUnlessMember` |

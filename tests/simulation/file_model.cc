@@ -11,7 +11,7 @@
 namespace mendfs {
 namespace {
 
-bool IsObserved(const Operation& operation, const FileModel::State& state) {
+bool IsObserved(const RecordedOperation& operation, const FileModel::State& state) {
   if (operation.attributes) {
     return operation.attributes->size == state.bytes.size() &&
            operation.attributes->mode == (state.type | state.permissions);
@@ -20,7 +20,7 @@ bool IsObserved(const Operation& operation, const FileModel::State& state) {
   return std::string_view(state.bytes).substr(offset, operation.length) == operation.bytes;
 }
 
-bool Mutate(const Operation& operation, FileModel::State& state) {
+bool Mutate(const RecordedOperation& operation, FileModel::State& state) {
   switch (operation.type) {
     case OperationType::kSetPermissions:
       state.permissions = operation.permissions;
@@ -51,7 +51,7 @@ uint64_t FileModel::State::GetHash() const {
 }
 
 bool FileModel::Apply(const Step& step, State& state) {
-  const Operation& operation = *step.operation;
+  const RecordedOperation& operation = *step.operation;
   if (!step.is_mutation) return IsObserved(operation, state);
   return Mutate(operation, state) && (!operation.attributes || IsObserved(operation, state));
 }

@@ -19,7 +19,7 @@ struct FileModel {
 
   // A step checks the attributes that its operation returned, or else the bytes that it read.
   struct Step {
-    const Operation* operation = nullptr;
+    const RecordedOperation* operation = nullptr;
     bool is_mutation = false;
   };
 

@@ -28,14 +28,14 @@ class TreeReader {
     while (!unread_directories_.empty()) {
       const FileId directory_id = unread_directories_.back();
       unread_directories_.pop_back();
-      CO_ASSIGN_OR_RETURN(const Operation* listing,
+      CO_ASSIGN_OR_RETURN(const RecordedOperation* listing,
                           co_await Execute({.type = kList, .location = {directory_id}}));
       for (const DirectoryEntry& entry : listing->entries) {
         CO_RETURN_IF_ERROR(co_await ReadEntry({directory_id, entry.name}));
       }
     }
     for (const auto& [file_id, link_count] : link_counts_) {
-      CO_ASSIGN_OR_RETURN(const Operation* status,
+      CO_ASSIGN_OR_RETURN(const RecordedOperation* status,
                           co_await Execute({.type = kGetAttributes, .file_id = file_id}));
       if (status->attributes->link_count == link_count) continue;
       co_return MakeViolation(
@@ -46,14 +46,15 @@ class TreeReader {
   }
 
  private:
-  Task<Result<const Operation*>> Execute(Operation request) {
-    const Operation* operation = co_await recorder_.Execute(session_, std::move(request));
+  Task<Result<const RecordedOperation*>> Execute(RecordedOperation request) {
+    const RecordedOperation* operation = co_await recorder_.Execute(session_, std::move(request));
     if (operation->error_code == 0) co_return operation;
     co_return MakeViolation(EAGAIN, "an operation failed after the heal", *operation);
   }
 
   Task<Result<>> ReadEntry(Location location) {
-    CO_ASSIGN_OR_RETURN(const Operation* lookup, co_await Execute({.type = kLookUp, .location = location}));
+    CO_ASSIGN_OR_RETURN(const RecordedOperation* lookup,
+                        co_await Execute({.type = kLookUp, .location = location}));
     const FileId file_id = lookup->attributes->file_id;
     if (++link_counts_[file_id] > 1) co_return {};
     if (S_ISDIR(lookup->attributes->mode)) {

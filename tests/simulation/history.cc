@@ -29,7 +29,7 @@ std::string FormatBytes(std::string_view bytes) {
   return fmt::format("[{}]", text);
 }
 
-std::string FormatArguments(const Operation& operation) {
+std::string FormatArguments(const RecordedOperation& operation) {
   std::string location = FormatLocation(operation.location);
   const std::string_view mode = operation.mode == RenameMode::kNoReplace ? " noreplace" : "";
   switch (operation.type) {
@@ -77,7 +77,7 @@ bool IsAvailabilityError(int error_code) {
   return error_code == EIO || error_code == EROFS || error_code == ENOSPC || error_code == EBUSY;
 }
 
-bool HasUnknownOutcome(const Operation& operation) {
+bool HasUnknownOutcome(const RecordedOperation& operation) {
   return IsMutation(operation.type) && operation.error_code == EIO;
 }
 
@@ -85,17 +85,17 @@ std::string_view GetOperationName(OperationType type) {
   return kOperationNames.at(static_cast<size_t>(type));
 }
 
-std::string FormatCall(const Operation& operation) {
+std::string FormatCall(const RecordedOperation& operation) {
   return fmt::format("#{} {} {}", operation.number, GetOperationName(operation.type),
                      FormatArguments(operation));
 }
 
-std::string_view FormatStatus(const Operation& operation) {
+std::string_view FormatStatus(const RecordedOperation& operation) {
   if (operation.return_index == kNoEvent) return "no return";
   return operation.error_code == 0 ? "ok" : strerrorname_np(operation.error_code);
 }
 
-std::string FormatOutcome(const Operation& operation) {
+std::string FormatOutcome(const RecordedOperation& operation) {
   std::string text(FormatStatus(operation));
   if (operation.error_code != 0) return text;
   if (const std::optional<Attributes>& attributes = operation.attributes) {
@@ -112,7 +112,7 @@ std::string FormatOutcome(const Operation& operation) {
   return text;
 }
 
-tl::unexpected<Error> MakeViolation(int code, std::string_view reason, const Operation& operation) {
+tl::unexpected<Error> MakeViolation(int code, std::string_view reason, const RecordedOperation& operation) {
   return MakeError(code, "{}: {} -> {}", reason, FormatCall(operation), FormatOutcome(operation));
 }
 

@@ -42,7 +42,7 @@ inline constexpr size_t kOperationTypeCount = 19;
 using EventIndex = uint64_t;
 inline constexpr EventIndex kNoEvent = UINT64_MAX;
 
-struct Operation {
+struct RecordedOperation {
   OperationType type = OperationType::kLookUp;
   // Counts from 1. A new file gets the number of its operation as its group id, which identifies the file
   // even if that operation never returns. The root has group id 0.
@@ -64,7 +64,7 @@ struct Operation {
   std::vector<DirectoryEntry> entries;
 };
 
-using History = std::deque<Operation>;
+using History = std::deque<RecordedOperation>;
 
 bool IsCreation(OperationType type);
 bool IsByFileId(OperationType type);
@@ -73,12 +73,12 @@ bool IsMutation(OperationType type);
 // state.
 bool IsAvailabilityError(int error_code);
 // Whether the operation may take effect at any time after its call, or never.
-bool HasUnknownOutcome(const Operation& operation);
+bool HasUnknownOutcome(const RecordedOperation& operation);
 
 std::string_view GetOperationName(OperationType type);
-std::string FormatCall(const Operation& operation);
-std::string_view FormatStatus(const Operation& operation);
-std::string FormatOutcome(const Operation& operation);
-tl::unexpected<Error> MakeViolation(int code, std::string_view reason, const Operation& operation);
+std::string FormatCall(const RecordedOperation& operation);
+std::string_view FormatStatus(const RecordedOperation& operation);
+std::string FormatOutcome(const RecordedOperation& operation);
+tl::unexpected<Error> MakeViolation(int code, std::string_view reason, const RecordedOperation& operation);
 
 }  // namespace mendfs

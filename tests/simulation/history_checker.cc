@@ -39,15 +39,15 @@ class HistoryChecker {
   }
 
   Result<> Check() {
-    for (const Operation& operation : history_) RETURN_IF_ERROR(RegisterIdentifiers(operation));
-    for (const Operation& operation : history_) RETURN_IF_ERROR(AddSteps(operation));
+    for (const RecordedOperation& operation : history_) RETURN_IF_ERROR(RegisterIdentifiers(operation));
+    for (const RecordedOperation& operation : history_) RETURN_IF_ERROR(AddSteps(operation));
     if (const auto hot_name = name_indexes_.find(std::string(kHotName)); hot_name != name_indexes_.end()) {
       RETURN_IF_ERROR(CheckHotName(name_steps_, {.name_index = hot_name->second}));
     } else {
       RETURN_IF_ERROR(CheckSteps("names", NamespaceModel(traits_), std::move(name_steps_), {}));
     }
     for (auto& [node, steps] : file_steps_) {
-      const Operation& creation = history_[node - 1];
+      const RecordedOperation& creation = history_[node - 1];
       const uint32_t type = creation.type == kMakeSymlink ? S_IFLNK : S_IFREG;
       RETURN_IF_ERROR(
           CheckSteps("content", FileModel(), std::move(steps), {creation.bytes, creation.permissions, type}));
@@ -57,7 +57,7 @@ class HistoryChecker {
 
  private:
   // Numbers the names, and checks that file ids and creating operations correspond one to one.
-  Result<> RegisterIdentifiers(const Operation& operation) {
+  Result<> RegisterIdentifiers(const RecordedOperation& operation) {
     traits_[operation.number].is_directory = operation.type == kMakeDirectory;
     for (const std::string& name : {operation.location.name, operation.destination.name}) {
       name_indexes_.try_emplace(name, name_indexes_.size());
@@ -84,7 +84,7 @@ class HistoryChecker {
     return {GetNode(location.directory_id), name_indexes_.at(location.name)};
   }
 
-  Result<> AddSteps(const Operation& operation) {
+  Result<> AddSteps(const RecordedOperation& operation) {
     if (IsAvailabilityError(operation.error_code) && !HasUnknownOutcome(operation)) return {};
     if (operation.attributes && !IsByFileId(operation.type))
       AddFileStep(operation.attributes->file_id, {&operation, false});
@@ -106,8 +106,8 @@ class HistoryChecker {
   }
 
   // ".." follows a move at some time before the move returns, and not at its commit point.
-  bool MayOverlapMove(const Operation& lookup) const {
-    return std::ranges::any_of(history_, [&](const Operation& other) {
+  bool MayOverlapMove(const RecordedOperation& lookup) const {
+    return std::ranges::any_of(history_, [&](const RecordedOperation& other) {
       return other.type == kRename && other.location.directory_id != other.destination.directory_id &&
              other.call_index < lookup.return_index &&
              (HasUnknownOutcome(other) || other.return_index > lookup.call_index);
@@ -119,7 +119,7 @@ class HistoryChecker {
     if (!traits_.at(node).is_directory) file_steps_[node].push_back(step);
   }
 
-  NamespaceModel::Step MakeNameStep(const Operation& operation) const {
+  NamespaceModel::Step MakeNameStep(const RecordedOperation& operation) const {
     const int error_code = HasUnknownOutcome(operation) ? 0 : operation.error_code;
     NamespaceModel::Step step{.operation = &operation,
                               .is_mutation = IsMutation(operation.type) && error_code == 0,
@@ -139,7 +139,7 @@ class HistoryChecker {
   }
 
   // A listing is not atomic: it counts as one lookup of every name, each at some instant of the call.
-  Result<> AddListingSteps(const Operation& operation) {
+  Result<> AddListingSteps(const RecordedOperation& operation) {
     if (operation.error_code != 0) return MakeViolation(EILSEQ, "unexpected error", operation);
     size_t listed_count = 0;
     for (const auto& [name, name_index] : name_indexes_) {

@@ -13,11 +13,11 @@ using StepType = NamespaceModel::StepType;
 
 // The rename of one file and the lookups that returned it. They are adjacent in every linearization.
 struct Cluster {
-  const Operation* rename = nullptr;
-  const Operation* last_called = nullptr;
+  const RecordedOperation* rename = nullptr;
+  const RecordedOperation* last_called = nullptr;
   EventIndex first_return = kNoEvent;
 
-  void Add(const Operation& operation) {
+  void Add(const RecordedOperation& operation) {
     if (last_called == nullptr || operation.call_index > last_called->call_index) last_called = &operation;
     if (!HasUnknownOutcome(operation)) first_return = std::min(first_return, operation.return_index);
   }
@@ -65,7 +65,7 @@ class HotNameChecker {
   }
 
   Result<> AddLookup(const Step& step) {
-    const Operation& lookup = *step.operation;
+    const RecordedOperation& lookup = *step.operation;
     if (step.error_code == ENOENT) {
       absence_.Add(lookup);
       return {};
@@ -79,7 +79,7 @@ class HotNameChecker {
   }
 
   Result<> CheckSource(const Step& step) const {
-    const Operation& lookup = *step.operation;
+    const RecordedOperation& lookup = *step.operation;
     const auto creation = creations_.find(step.name);
     if (creation == creations_.end() || creation->second->error_code != 0 ||
         lookup.call_index < creation->second->return_index)
@@ -93,7 +93,7 @@ class HotNameChecker {
   }
 
   Name hot_name_;
-  std::map<Name, const Operation*> creations_;
+  std::map<Name, const RecordedOperation*> creations_;
   std::map<Node, Cluster> clusters_;
   Cluster absence_;
 };

@@ -39,7 +39,7 @@ bool KernelCache::InvalidateAttributes(FileId file_id) {
   return true;
 }
 
-bool KernelCache::Answer(Operation& operation) {
+bool KernelCache::Answer(RecordedOperation& operation) {
   const TimePoint now = session_.scheduler.GetTime();
   const Location& location = operation.location;
   const std::optional<FileId> entry = FindValue(entries_, {location.directory_id, location.name}, now);
@@ -54,7 +54,7 @@ bool KernelCache::Answer(Operation& operation) {
   return operation.attributes.has_value();
 }
 
-void KernelCache::Fill(const Operation& operation) {
+void KernelCache::Fill(const RecordedOperation& operation) {
   if (!operation.attributes || (operation.type != kLookUp && operation.type != kGetAttributes)) return;
   const FileId file_id = operation.attributes->file_id;
   if (const auto leased = leases_.ExportAttributes(file_id))

@@ -16,9 +16,9 @@ class KernelCache {
   explicit KernelCache(Session& session);
 
   // Returns true if it has stored the result of a lookup or getattr in `operation`.
-  bool Answer(Operation& operation);
+  bool Answer(RecordedOperation& operation);
   // Caches the result of a successful operation for as long as LeaseExport allows.
-  void Fill(const Operation& operation);
+  void Fill(const RecordedOperation& operation);
 
  private:
   // The kernel sees a reply, and starts its timeout, when the calling thread runs again.

@@ -18,14 +18,14 @@ namespace mendfs {
 
 struct Counterexample {
   // The operation of the earliest step that no explored order explains.
-  const Operation* operation = nullptr;
+  const RecordedOperation* operation = nullptr;
   // False if the search stopped at its limit.
   bool is_proven = false;
 };
 
 // A Model has:
 //   State, with `uint64_t GetHash() const`;
-//   Step, with `const Operation* operation` and `bool is_mutation`;
+//   Step, with `const RecordedOperation* operation` and `bool is_mutation`;
 //   `bool Apply(const Step&, State&) const`, which returns whether the step's result is possible in the
 //   state. It changes the state only for a mutation. A mutation of unknown outcome is optional.
 //

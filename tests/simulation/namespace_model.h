@@ -61,7 +61,7 @@ class NamespaceModel {
   };
 
   struct Step {
-    const Operation* operation = nullptr;
+    const RecordedOperation* operation = nullptr;
     bool is_mutation = false;
     StepType type = StepType::kLookUp;
     Name name;

@@ -20,7 +20,8 @@ Result<> StoreValue(Result<T> result, Target& target) {
   return {};
 }
 
-Task<Result<>> ExecutePublish(Session& session, const Credentials& credentials, Operation& operation) {
+Task<Result<>> ExecutePublish(Session& session, const Credentials& credentials,
+                              RecordedOperation& operation) {
   Buffer remainder = Buffer::Copy(operation.bytes);
   const size_t chunk_bytes = 1 + operation.bytes.size() / (1 + operation.number % 3);
   const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
@@ -32,7 +33,7 @@ Task<Result<>> ExecutePublish(Session& session, const Credentials& credentials, 
                        operation.attributes);
 }
 
-Task<Result<>> ExecuteListing(Session& session, Operation& operation) {
+Task<Result<>> ExecuteListing(Session& session, RecordedOperation& operation) {
   for (DirectoryCursor cursor;;) {
     CO_ASSIGN_OR_RETURN(const auto page,
                         co_await ReadDirectory(session, operation.location.directory_id, cursor));
@@ -41,7 +42,7 @@ Task<Result<>> ExecuteListing(Session& session, Operation& operation) {
   }
 }
 
-Task<Result<>> ExecuteByName(Session& session, uint32_t user_id, Operation& operation) {
+Task<Result<>> ExecuteByName(Session& session, uint32_t user_id, RecordedOperation& operation) {
   const Credentials credentials{user_id, operation.number};
   const Location& location = operation.location;
   const LookupPurpose purpose = operation.length == 0 ? LookupPurpose::kRead : LookupPurpose::kCreate;
@@ -81,7 +82,7 @@ Task<Result<>> ExecuteByName(Session& session, uint32_t user_id, Operation& oper
 }
 
 // The pieces are added without a suspension, so they join into one atomic write.
-Task<Result<>> ExecuteBufferedWrite(Session& session, const Operation& operation) {
+Task<Result<>> ExecuteBufferedWrite(Session& session, const RecordedOperation& operation) {
   WriteBuffer buffer(session);
   const auto writer = std::make_shared<BufferedWriter>(operation.file_id);
   const std::string_view bytes = operation.bytes;
@@ -93,7 +94,7 @@ Task<Result<>> ExecuteBufferedWrite(Session& session, const Operation& operation
   co_return writer->result;
 }
 
-Task<Result<>> ExecuteByFileId(Session& session, Operation& operation) {
+Task<Result<>> ExecuteByFileId(Session& session, RecordedOperation& operation) {
   const Credentials root;
   const FileId file_id = operation.file_id;
   switch (operation.type) {
@@ -127,8 +128,9 @@ Task<Result<>> ExecuteByFileId(Session& session, Operation& operation) {
 
 }  // namespace
 
-Task<const Operation*> Recorder::Execute(Session& session, Operation request, KernelCache* kernel) {
-  Operation& operation = history_.emplace_back(std::move(request));
+Task<const RecordedOperation*> Recorder::Execute(Session& session, RecordedOperation request,
+                                                 KernelCache* kernel) {
+  RecordedOperation& operation = history_.emplace_back(std::move(request));
   operation.number = history_.size();
   operation.call_index = next_event_index_++;
   if (simulation_.IsTracing()) simulation_.Trace("CALL {}", FormatCall(operation));

@@ -18,7 +18,8 @@ class Recorder {
       : simulation_(simulation), user_id_(user_id) {}
 
   // Returns the recorded operation with its outcome. If cancelled, the outcome stays unknown.
-  Task<const Operation*> Execute(Session& session, Operation request, KernelCache* kernel = nullptr);
+  Task<const RecordedOperation*> Execute(Session& session, RecordedOperation request,
+                                         KernelCache* kernel = nullptr);
 
   const History& GetHistory() const { return history_; }
 

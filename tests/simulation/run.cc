@@ -55,7 +55,7 @@ class Run final : public TestHooks {
     }
     // A wrong answer is the more precise symptom.
     if (Result<> result = CheckHistory(recorder_.GetHistory(), kRootId); !result) verdict = std::move(result);
-    for (const Operation& operation : recorder_.GetHistory()) {
+    for (const RecordedOperation& operation : recorder_.GetHistory()) {
       ++event_counts_[fmt::format("operation {}: {}", GetOperationName(operation.type),
                                   FormatStatus(operation))];
     }
@@ -75,8 +75,9 @@ class Run final : public TestHooks {
       co_await fault_trigger_.Wait();
       co_await administrator_.host.Sleep(random.DrawDuration(100us, 20ms));
       const auto history = std::views::reverse(recorder_.GetHistory());
-      const auto write = std::ranges::find_if(
-          history, [](const Operation& operation) { return operation.type >= OperationType::kWrite; });
+      const auto write = std::ranges::find_if(history, [](const RecordedOperation& operation) {
+        return operation.type >= OperationType::kWrite;
+      });
       if (write == history.end()) continue;
       Result<> result = co_await CheckRedundancy(administrator_.GetSession(), write->file_id, waits_for_heal);
       if (!injector.HasDamagedDisk()) redundancy_ = std::move(result);

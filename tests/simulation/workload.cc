@@ -23,7 +23,7 @@ void AddBounded(std::deque<T>& values, T value, size_t size_limit) {
   if (values.size() > size_limit) values.pop_front();
 }
 
-Operation MakeRename(Location source, Location destination) {
+RecordedOperation MakeRename(Location source, Location destination) {
   return {.type = kRename, .location = std::move(source), .destination = std::move(destination)};
 }
 
@@ -119,18 +119,19 @@ Task<> Workload::RunTask(Client& client, std::shared_ptr<KernelCache> /*kernel*/
   }
 }
 
-Task<const Operation*> Workload::Execute(Client& client, Operation request) {
+Task<const RecordedOperation*> Workload::Execute(Client& client, RecordedOperation request) {
   for (const FileId file_id :
        {request.file_id, request.location.directory_id, request.destination.directory_id}) {
     const auto file = new_files_.find(file_id);
     if (file == new_files_.end() || file->second.creator == &client) continue;
-    const Operation* lookup = co_await Execute(client, {.type = kLookUp, .location = file->second.location});
+    const RecordedOperation* lookup =
+        co_await Execute(client, {.type = kLookUp, .location = file->second.location});
     if (IsAvailabilityError(lookup->error_code)) co_return lookup;
     new_files_.erase(file_id);
   }
   if (IsMutation(request.type)) mutation_started_.NotifyAll();
   const std::shared_ptr<KernelCache> kernel = client.kernel.lock();
-  const Operation* operation =
+  const RecordedOperation* operation =
       co_await recorder_.Execute(client.process.GetSession(), std::move(request), kernel.get());
   const bool is_excused = fault_level_ == FaultLevel::kUnrestricted || client.was_frozen;
   if (IsAvailabilityError(operation->error_code) && !is_excused && availability_) {
@@ -144,7 +145,7 @@ Task<const Operation*> Workload::Execute(Client& client, Operation request) {
 }
 
 // Only a file id that came with its attributes is used, because the checker identifies files by them.
-void Workload::UpdateWorkingSets(const Operation& operation) {
+void Workload::UpdateWorkingSets(const RecordedOperation& operation) {
   if (operation.error_code == ESTALE && IsByFileId(operation.type)) std::erase(files_, operation.file_id);
   if (operation.error_code == ENOENT && IsCreation(operation.type)) {
     std::erase_if(directories_, [&](const Directory& directory) {
@@ -198,7 +199,7 @@ std::string Workload::DrawBytes(size_t max_length) {
   return bytes;
 }
 
-void Workload::DrawFileArguments(Operation& operation) {
+void Workload::DrawFileArguments(RecordedOperation& operation) {
   operation.file_id = random_.DrawElement(files_);
   operation.offset = random_.DrawChance(0.3) ? 0 : random_.DrawBelow(options_.max_write_bytes * 3);
   if (operation.type == kWrite || operation.type == kAppend) {
@@ -212,7 +213,7 @@ void Workload::DrawFileArguments(Operation& operation) {
   }
 }
 
-Operation Workload::DrawOperation(OperationType type) {
+RecordedOperation Workload::DrawOperation(OperationType type) {
   if (type == kReadSymlink) {
     if (symlinks_.empty()) return DrawOperation(kMakeSymlink);
     return {.type = type, .file_id = random_.DrawElement(symlinks_), .length = kMaxAtomicBytes};
@@ -221,7 +222,7 @@ Operation Workload::DrawOperation(OperationType type) {
     return {.type = type, .location = {DrawDirectoryId(), ".."}};
   const bool needs_file = IsByFileId(type) || type == kLink;
   if (needs_file && files_.empty()) return DrawOperation(random_.DrawOneOf({kCreate, kLookUp}));
-  Operation operation{.type = type, .permissions = static_cast<uint32_t>(random_.DrawBelow(01000))};
+  RecordedOperation operation{.type = type, .permissions = static_cast<uint32_t>(random_.DrawBelow(01000))};
   if (needs_file) DrawFileArguments(operation);
   if (IsByFileId(type)) return operation;
   operation.location = IsCreation(type) || type == kLink ? DrawLocation() : DrawOccupiedLocation();
@@ -247,7 +248,7 @@ Task<> Workload::RunFramePublication(Client& client) {
   // Creating one of the last three names predicts a rename onto "a", "a" or "t" in the same directory.
   const Location temporary{random_.DrawChance(0.5) ? kRootId : DrawDirectoryId(),
                            random_.DrawOneOf<const char*>({"t", "u", "v", "a.tmp", ".a.1", "t.part"})};
-  const Operation* creation = co_await Execute(client, {.type = kCreate, .location = temporary});
+  const RecordedOperation* creation = co_await Execute(client, {.type = kCreate, .location = temporary});
   if (creation->attributes) {
     co_await Execute(client, {.type = kWrite,
                               .file_id = creation->attributes->file_id,
@@ -281,13 +282,13 @@ Task<> Workload::RunDirectoryMove(Client& client) {
 }
 
 Task<> Workload::RunOpenHandle(Client& client) {
-  const Operation* lookup = co_await Execute(client, DrawOperation(kLookUp));
+  const RecordedOperation* lookup = co_await Execute(client, DrawOperation(kLookUp));
   if (!lookup->attributes || !S_ISREG(lookup->attributes->mode)) co_return;
   const FileId file_id = lookup->attributes->file_id;
   const bool had_link = lookup->attributes->link_count > 0;
   const std::shared_ptr<void> handle = client.process.GetSession().KeepOpen(file_id);
   co_await client.process.host.Sleep(random_.DrawDuration(10us, options_.max_pause));
-  const Operation* read =
+  const RecordedOperation* read =
       co_await Execute(client, {.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes});
   if (read->error_code == ESTALE && had_link && fault_level_ == FaultLevel::kNone && availability_) {
     availability_ = MakeViolation(EAGAIN, "an open file was deleted", *read);
@@ -297,7 +298,7 @@ Task<> Workload::RunOpenHandle(Client& client) {
 // The lookups follow the order of the listing, which starts the prefetch of the later names.
 Task<> Workload::RunListingWithLookups(Client& client) {
   const FileId directory_id = DrawDirectoryId();
-  const Operation* listing = co_await Execute(client, {.type = kList, .location = {directory_id}});
+  const RecordedOperation* listing = co_await Execute(client, {.type = kList, .location = {directory_id}});
   const double unlink_probability = random_.DrawOneOf({0.0, 0.1, 1.0});
   for (const DirectoryEntry& entry : listing->entries) {
     if (entry.name.size() > 1) continue;  // Belongs to the lock workload, which shares the cluster.
@@ -322,14 +323,14 @@ Task<> Workload::RunPolling(Client& client) {
 
 // Consecutive reads start the readahead.
 Task<> Workload::RunSequentialRead(Client& client) {
-  Operation request = DrawOperation(kRead);
+  RecordedOperation request = DrawOperation(kRead);
   if (request.type != kRead) {
     co_await Execute(client, request);
     co_return;
   }
   request.length = random_.DrawBetween(1, options_.max_write_bytes);
   for (size_t count = random_.DrawBetween(2, 12); count > 0; --count, request.offset += request.length) {
-    const Operation* read = co_await Execute(client, request);
+    const RecordedOperation* read = co_await Execute(client, request);
     if (read->bytes.size() < request.length) break;
   }
 }
@@ -345,10 +346,10 @@ Task<> Workload::RunScatteredWrites(Client& client) {
   const auto write_count = random_.DrawOneOf<size_t>({50, 50, 120, 120, 700});
   operation_limit_ += write_count;
   for (size_t index = 0; index < write_count; ++index) {
-    const Operation* write = co_await Execute(client, {.type = kWrite,
-                                                       .file_id = file_id,
-                                                       .offset = random_.DrawBelow(write_count * 10),
-                                                       .bytes = DrawBytes(4)});
+    const RecordedOperation* write = co_await Execute(client, {.type = kWrite,
+                                                               .file_id = file_id,
+                                                               .offset = random_.DrawBelow(write_count * 10),
+                                                               .bytes = DrawBytes(4)});
     if (write->error_code != 0) break;
     if (index % 16 == 0) AddBounded(files_, file_id, options_.working_set_size);
   }

@@ -55,8 +55,8 @@ class Workload {
   void DrawActions();
   Task<> RunTask(Client& client, std::shared_ptr<KernelCache> kernel);
   bool HasOperationsLeft() const { return recorder_.GetHistory().size() < operation_limit_; }
-  Task<const Operation*> Execute(Client& client, Operation request);
-  void UpdateWorkingSets(const Operation& operation);
+  Task<const RecordedOperation*> Execute(Client& client, RecordedOperation request);
+  void UpdateWorkingSets(const RecordedOperation& operation);
 
   template <OperationType kType>
   Task<> RunSingleOperation(Client& client);
@@ -73,8 +73,8 @@ class Workload {
   Task<> RunHotNameLookup(Client& client);
   Task<> RunOverwrite(Client& client);
 
-  Operation DrawOperation(OperationType type);
-  void DrawFileArguments(Operation& operation);
+  RecordedOperation DrawOperation(OperationType type);
+  void DrawFileArguments(RecordedOperation& operation);
   FileId DrawDirectoryId();
   Location DrawLocation();
   Location DrawOccupiedLocation();

@@ -28,7 +28,7 @@ Task<> Workload::RunHotNamePublication(Client& client) {
   const Location hot_name{kRootId, std::string(kHotName)};
   const char* const infix = random_.DrawOneOf<const char*>({".tmp", "-"});  // The first predicts the rename.
   const Location source{kRootId, fmt::format("{}{}{}", kHotName, infix, ++source_name_count_)};
-  const Operation* creation = co_await Execute(client, {.type = kCreate, .location = source});
+  const RecordedOperation* creation = co_await Execute(client, {.type = kCreate, .location = source});
   if (!creation->attributes) co_return;
   co_await Execute(client, {.type = kWrite, .file_id = creation->attributes->file_id, .bytes = DrawBytes(8)});
   co_await Execute(client, {.type = kRename, .location = source, .destination = hot_name});
@@ -36,7 +36,7 @@ Task<> Workload::RunHotNamePublication(Client& client) {
 }
 
 Task<> Workload::RunHotNameLookup(Client& client) {
-  const Operation* lookup =
+  const RecordedOperation* lookup =
       co_await Execute(client, {.type = kLookUp, .location = {kRootId, std::string(kHotName)}});
   if (!lookup->attributes) co_return;
   co_await Execute(client,
@@ -45,7 +45,7 @@ Task<> Workload::RunHotNameLookup(Client& client) {
 
 // Replaces all or most of the content, which makes the earlier blobs garbage.
 Task<> Workload::RunOverwrite(Client& client) {
-  Operation write = DrawOperation(kWrite);
+  RecordedOperation write = DrawOperation(kWrite);
   write.offset = 0;
   if (write.type == kWrite) write.bytes.resize(options_.max_write_bytes, write.bytes.back());
   co_await Execute(client, std::move(write));

@@ -17,7 +17,7 @@ constexpr FileId kRoot = 1000;
 class HistoryCheckerTest : public testing::Test {
  protected:
   // Appends an operation that starts after all earlier ones have returned.
-  Operation& Add(Operation operation, int error_code = 0) {
+  RecordedOperation& Add(RecordedOperation operation, int error_code = 0) {
     operation.number = history_.size() + 1;
     operation.call_index = EventIndex{10} * operation.number;
     operation.return_index = operation.call_index + 1;
@@ -27,26 +27,27 @@ class HistoryCheckerTest : public testing::Test {
 
   // The id of a new file is the number of its operation.
   FileId AddFile(const Location& location, OperationType type = kCreate) {
-    Operation& operation = Add({.type = type, .location = location});
+    RecordedOperation& operation = Add({.type = type, .location = location});
     operation.attributes = {.file_id = operation.number, .mode = S_IFREG, .group_id = operation.number};
     return operation.number;
   }
 
-  Operation& AddLookUp(const std::string& name, FileId file_id) {
+  RecordedOperation& AddLookUp(const std::string& name, FileId file_id) {
     return Add({.type = kLookUpEntry, .location = {kRoot, name}, .file_id = file_id},
                file_id == 0 ? ENOENT : 0);
   }
 
-  Operation& AddRename(const std::string& source, const std::string& destination, int error_code = 0) {
+  RecordedOperation& AddRename(const std::string& source, const std::string& destination,
+                               int error_code = 0) {
     return Add({.type = kRename, .location = {kRoot, source}, .destination = {kRoot, destination}},
                error_code);
   }
 
-  Operation& AddWrite(FileId file_id, std::string bytes, int error_code = 0) {
+  RecordedOperation& AddWrite(FileId file_id, std::string bytes, int error_code = 0) {
     return Add({.type = kWrite, .file_id = file_id, .bytes = std::move(bytes)}, error_code);
   }
 
-  Operation& AddRead(FileId file_id, std::string bytes) {
+  RecordedOperation& AddRead(FileId file_id, std::string bytes) {
     return Add({.type = kRead, .file_id = file_id, .length = 100, .bytes = std::move(bytes)});
   }
 
@@ -74,7 +75,7 @@ TEST_F(HistoryCheckerTest, RejectsStaleRead) {
 TEST_F(HistoryCheckerTest, RejectsReplacedFileUnderTheHotName) {
   const FileId first_id = AddFile({kRoot, "a"});
   const FileId second_id = AddFile({kRoot, "b"});
-  Operation& first_rename = AddRename("a", "hot");
+  RecordedOperation& first_rename = AddRename("a", "hot");
   first_rename.return_index = AddRename("b", "hot").return_index + 1;
   AddLookUp("hot", first_id);
   EXPECT_TRUE(IsAccepted());
@@ -105,8 +106,8 @@ TEST_F(HistoryCheckerTest, RejectsSourceThatOutlivesItsRenameOntoTheHotName) {
 TEST_F(HistoryCheckerTest, RejectsOldParentAfterAMoveHasReturned) {
   const FileId moved_id = AddFile({kRoot, "a"}, kMakeDirectory);
   const FileId parent_id = AddFile({kRoot, "b"}, kMakeDirectory);
-  Operation& move = Add({.type = kRename, .location = {kRoot, "a"}, .destination = {parent_id, "a"}});
-  const Operation old_parent{.type = kLookUpEntry, .location = {moved_id, ".."}, .file_id = kRoot};
+  RecordedOperation& move = Add({.type = kRename, .location = {kRoot, "a"}, .destination = {parent_id, "a"}});
+  const RecordedOperation old_parent{.type = kLookUpEntry, .location = {moved_id, ".."}, .file_id = kRoot};
   move.return_index = Add(old_parent).return_index + 1;
   Add({.type = kLookUpEntry, .location = {moved_id, ".."}, .file_id = parent_id});
   EXPECT_TRUE(IsAccepted());
@@ -118,7 +119,7 @@ TEST_F(HistoryCheckerTest, RejectsUnwrittenZeros) {
   const FileId file_id = AddFile({kRoot, "a"});
   AddWrite(file_id, "ab");
   Add({.type = kTruncate, .file_id = file_id, .offset = 3});
-  Operation& read = AddRead(file_id, std::string("ab\0", 3));
+  RecordedOperation& read = AddRead(file_id, std::string("ab\0", 3));
   EXPECT_TRUE(IsAccepted());
   read.bytes = std::string(3, '\0');
   EXPECT_FALSE(IsAccepted());
@@ -165,7 +166,8 @@ TEST_F(HistoryCheckerTest, RejectsDirectoryCycle) {
   const FileId first = AddFile({kRoot, "a"}, kMakeDirectory);
   const FileId second = AddFile({kRoot, "b"}, kMakeDirectory);
   Add({.type = kRename, .location = {kRoot, "a"}, .destination = {second, "a"}});
-  Operation& cycle = Add({.type = kRename, .location = {kRoot, "b"}, .destination = {first, "b"}}, EINVAL);
+  RecordedOperation& cycle =
+      Add({.type = kRename, .location = {kRoot, "b"}, .destination = {first, "b"}}, EINVAL);
   EXPECT_TRUE(IsAccepted());
   cycle.error_code = 0;
   EXPECT_FALSE(IsAccepted());
@@ -173,7 +175,7 @@ TEST_F(HistoryCheckerTest, RejectsDirectoryCycle) {
 
 TEST_F(HistoryCheckerTest, RejectsRemovalOfNonEmptyDirectory) {
   AddFile({AddFile({kRoot, "a"}, kMakeDirectory), "b"});
-  Operation& removal = Add({.type = kRemoveDirectory, .location = {kRoot, "a"}}, ENOTEMPTY);
+  RecordedOperation& removal = Add({.type = kRemoveDirectory, .location = {kRoot, "a"}}, ENOTEMPTY);
   EXPECT_TRUE(IsAccepted());
   removal.error_code = 0;
   EXPECT_FALSE(IsAccepted());
@@ -181,7 +183,7 @@ TEST_F(HistoryCheckerTest, RejectsRemovalOfNonEmptyDirectory) {
 
 TEST_F(HistoryCheckerTest, RejectsShortAndRepetitiveListings) {
   const FileId file_id = AddFile({kRoot, "a"});
-  Operation& listing = Add({.type = kList, .location = {kRoot, ""}});
+  RecordedOperation& listing = Add({.type = kList, .location = {kRoot, ""}});
   EXPECT_FALSE(IsAccepted());
   listing.entries.push_back({"a", file_id});
   EXPECT_TRUE(IsAccepted());
@@ -191,7 +193,7 @@ TEST_F(HistoryCheckerTest, RejectsShortAndRepetitiveListings) {
 
 TEST_F(HistoryCheckerTest, AcceptsStaleHandleOnlyByIdOfUnlinkedFile) {
   const FileId file_id = AddFile({kRoot, "a"});
-  Operation& unlink = Add({.type = kUnlink, .location = {kRoot, "a"}});
+  RecordedOperation& unlink = Add({.type = kUnlink, .location = {kRoot, "a"}});
   Add({.type = kRead, .file_id = file_id}, ESTALE);
   EXPECT_TRUE(IsAccepted());
   unlink.error_code = EROFS;
@@ -202,7 +204,7 @@ TEST_F(HistoryCheckerTest, AcceptsStaleHandleOnlyByIdOfUnlinkedFile) {
 }
 
 TEST_F(HistoryCheckerTest, AttributesUnknownFileIdOnlyToCreationOfUnknownOutcome) {
-  Operation& creation = Add({.type = kCreate, .location = {kRoot, "a"}}, EIO);
+  RecordedOperation& creation = Add({.type = kCreate, .location = {kRoot, "a"}}, EIO);
   AddLookUp("a", 77);
   EXPECT_TRUE(IsAccepted());
   creation.error_code = EROFS;

@@ -32,17 +32,17 @@ class DirectedRun {
   }
 
  protected:
-  Task<const Operation*> Record(SimulatedClient& client, Operation request) {
+  Task<const RecordedOperation*> Record(SimulatedClient& client, RecordedOperation request) {
     return recorder_.Execute(client.GetSession(), std::move(request));
   }
 
   // Expects success. Returns the file id if the operation returns attributes.
-  Task<FileId> Execute(SimulatedClient& client, Operation request) {
-    const Operation* operation = co_await Record(client, std::move(request));
+  Task<FileId> Execute(SimulatedClient& client, RecordedOperation request) {
+    const RecordedOperation* operation = co_await Record(client, std::move(request));
     EXPECT_EQ(operation->error_code, 0) << FormatCall(*operation);
     co_return operation->attributes.value_or(Attributes{}).file_id;
   }
-  Task<FileId> Execute(Operation request) { return Execute(client_, std::move(request)); }
+  Task<FileId> Execute(RecordedOperation request) { return Execute(client_, std::move(request)); }
 
   // Both return once the file id is valid in every session.
   Task<FileId> MakeDirectory(Location location, uint32_t shard_count = 2) {

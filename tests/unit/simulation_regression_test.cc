@@ -37,8 +37,8 @@ class SimulatedRegressionTest : public testing::Test, public DirectedRun {
     for (const size_t index : server_indexes) cluster_.fabric.Unblock(client.host, GetServer(index).host);
   }
 
-  Task<> ExecuteContended(SimulatedClient& client, Operation request) {
-    const Operation* operation = co_await Record(client, std::move(request));
+  Task<> ExecuteContended(SimulatedClient& client, RecordedOperation request) {
+    const RecordedOperation* operation = co_await Record(client, std::move(request));
     EXPECT_FALSE(IsAvailabilityError(operation->error_code)) << FormatCall(*operation);
   }
 
@@ -69,7 +69,7 @@ TEST_F(SimulatedRegressionTest, WriteSurvivesRotInTheLastBatchOfOneHolder) {
     co_await Sleep(3s);
     cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
     co_await Sleep(3s);
-    EXPECT_GT(std::ranges::count(recorder_.GetHistory(), "acknowledged", &Operation::bytes), 1);
+    EXPECT_GT(std::ranges::count(recorder_.GetHistory(), "acknowledged", &RecordedOperation::bytes), 1);
     KillAndUnblock(other_, {1});
   };
   ExpectCorrectRun(scenario());
@@ -187,9 +187,10 @@ TEST_F(SimulatedRegressionTest, ContendedChangesOfDirectoriesFinishOnSlowDisks) 
       TaskGroup changes(client_.host);
       for (SimulatedClient* client : clients) {
         changes.Spawn(ExecuteContended(
-            *client, round % 2 == 0
-                         ? Operation{.type = kRemoveDirectory, .location = target}
-                         : Operation{.type = kRename, .location = shared_source, .destination = target}));
+            *client,
+            round % 2 == 0
+                ? RecordedOperation{.type = kRemoveDirectory, .location = target}
+                : RecordedOperation{.type = kRename, .location = shared_source, .destination = target}));
       }
       co_await changes.WaitForAll();
       SetDiskLatency(1ms);
@@ -200,7 +201,7 @@ TEST_F(SimulatedRegressionTest, ContendedChangesOfDirectoriesFinishOnSlowDisks) 
 
 TEST_F(SimulatedRegressionTest, DeadClientDelaysAContendedNameByLessThan200Milliseconds) {
   const auto scenario = [&]() -> Task<> {
-    const Operation creation{.type = kCreate, .location = {kRootId, "frame.tmp"}};
+    const RecordedOperation creation{.type = kCreate, .location = {kRootId, "frame.tmp"}};
     co_await Execute(other_, creation);  // Leaves the intent of a predicted rename.
     other_.Restart(CrashType::kPowerLoss);
     for (int index = 0; index < 10; ++index) client_.GetSession().fence_delay.Raise();

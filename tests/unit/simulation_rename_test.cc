@@ -20,7 +20,7 @@ class InterruptedRename : public DirectedRun {
 
   // Kills the renamer after `delay`, and then reads and changes both names at once.
   Task<> KillRenamer(RenameKind kind, Duration delay) {
-    const Operation rename = co_await PrepareRename(kind);
+    const RecordedOperation rename = co_await PrepareRename(kind);
     renamer_.tasks.Spawn(RenameAndSettle(rename));
     co_await Sleep(delay);
     was_interrupted = !renamer_.tasks.IsEmpty();
@@ -28,20 +28,20 @@ class InterruptedRename : public DirectedRun {
     for (const Location& location : {rename.destination, rename.location, rename.destination})
       co_await Record(client_, {.type = kLookUp, .location = location});
     if (delay / kTimeStep % 2 == 0) co_return co_await ExpectServersToSettle(rename);
-    const Operation* retry = co_await Record(client_, rename);
+    const RecordedOperation* retry = co_await Record(client_, rename);
     EXPECT_TRUE(retry->error_code == 0 || retry->error_code == ENOENT) << FormatOutcome(*retry);
   }
 
   // Stops one set after `delay`, until the rename returns.
   Task<> StopSet(size_t set_index, Duration delay) {
-    Operation rename = co_await PrepareRename(RenameKind::kDirectoryMove);
+    RecordedOperation rename = co_await PrepareRename(RenameKind::kDirectoryMove);
     const FileId moved_id = co_await Execute({.type = kLookUp, .location = rename.location});
     // The move can then commit while the set of the inode is down.
     const auto get_set = [&](const Key& key) { return &client_.GetSession().cluster.GetSetOfKey(key); };
     while (get_set(MakeEntryKey(rename.destination.directory_id, rename.destination.name)) ==
            get_set(MakeInodeKey(moved_id)))
       rename.destination.name += 'x';
-    const Operation* result = nullptr;
+    const RecordedOperation* result = nullptr;
     const auto run_rename = [&]() -> Task<> { result = co_await Record(renamer_, rename); };
     renamer_.tasks.Spawn(run_rename());
     co_await Sleep(delay);
@@ -60,9 +60,9 @@ class InterruptedRename : public DirectedRun {
   bool was_interrupted = false;
 
  private:
-  Task<Operation> PrepareRename(RenameKind kind) {
+  Task<RecordedOperation> PrepareRename(RenameKind kind) {
     const FileId directory_id = co_await MakeDirectory({kRootId, "directory"});
-    Operation rename{
+    RecordedOperation rename{
         .type = kRename, .location = {kRootId, "source"}, .destination = {directory_id, "frame"}};
     if (kind == RenameKind::kPredicted) rename.location = {directory_id, "frame.tmp"};
     const bool is_file = kind == RenameKind::kFile || kind == RenameKind::kPredicted;
@@ -77,7 +77,7 @@ class InterruptedRename : public DirectedRun {
   }
 
   // The bound is that of docs/guarantees.md.
-  Task<> ExpectServersToSettle(const Operation& rename) {
+  Task<> ExpectServersToSettle(const RecordedOperation& rename) {
     co_await Sleep(10s);
     for (const Key& key :
          {MakeEntryKey(rename.location.directory_id, rename.location.name),
@@ -87,7 +87,7 @@ class InterruptedRename : public DirectedRun {
     }
   }
 
-  Task<> RenameAndSettle(Operation rename) {
+  Task<> RenameAndSettle(RecordedOperation rename) {
     co_await Execute(renamer_, std::move(rename));
     co_await renamer_.GetSession().Drain();
   }
