@@ -4,7 +4,7 @@ docs/scale.md has the final figures and the hardware. Unless stated, each number
 
 ## One machine
 
-240 servers and 384 sessions ran on 32 cores at a load average of up to 295. `fsck` and all 9,810 read-backs passed, and
+240 servers and 384 sessions ran on 32 AMD EPYC vCPUs at a load average of up to 295. `fsck` and all 9,810 read-backs passed, and
 74 calls timed out, so the rates meant nothing. The counters did: the median server had served 508 reads, the root's
 servers 6,100 and the busiest 16,659. A server held at most 45 MiB, with about 200 connections on average.
 
@@ -38,7 +38,7 @@ a median of 2,500. Now the operations wait for one renewal. On 240 machines:
 | one directory with 128 shards | 42,000/s for 5 s, then 18,700 | 101,700 |
 | 100 shared directories with 16 shards | 75,400 | 50,000 |
 
-The second row got worse, and there was no budget to repeat it. Both runs were bound by a few saturated machines, and
+The second row got worse, and it was not repeated. Both runs were bound by a few saturated machines, and
 236 GB of large frames had been written between them, so the cause is unknown. The root's reads at 36,000 publishes/s fell
 only from 13,300 to 11,000 a second.
 
