@@ -30,9 +30,10 @@ TimePoint LeaseExport::HandleRecall(const Key& key) {
   KeyState* state = keys_.Find(key);
   if (state == nullptr || !IsEnabled(SafetyRule::kRecallWaitsForKernel)) return TimePoint::min();
   state->lookup_count = 0;
-  if (GetKind(key) != KeyKind::kInode) return state->hold_time;
-  if (invalidate_attributes_(GetFileId(key))) return TimePoint::min();
-  return std::min(state->hold_time, session_.scheduler.GetTime() + session_.cluster.timing.hedge_delay);
+  const TimePoint now = session_.scheduler.GetTime();
+  if (GetKind(key) != KeyKind::kInode || state->hold_time <= now) return state->hold_time;
+  if (invalidate_attributes_(GetFileId(key))) state->hold_time = TimePoint::min();
+  return std::min(state->hold_time, now + session_.cluster.timing.hedge_delay);
 }
 
 LeaseExport::KeyState& LeaseExport::TouchKey(const Key& key) {
@@ -81,6 +82,11 @@ std::optional<LeaseExport::CacheableAttributes> LeaseExport::ExportAttributes(Fi
     const std::optional<ShardSummary> summary = FindDirectorySummary(session_, file_id);
     if (!summary) return std::nullopt;
     ApplyDirectorySummary(*summary, *inode, attributes);
+    // An invalidation makes the kernel discard an answer that is on its way, and check the caller against the
+    // previous mode. New permissions are therefore first sent uncached, so that they need no invalidation.
+    const std::array permissions{inode->mode, inode->user_id, inode->group_id};
+    if (std::exchange(TouchKey(key).permissions, permissions) != permissions)
+      return CacheableAttributes{attributes, {}};
   } else if (session_.settle_queue.Affects(file_id)) {
     return std::nullopt;
   }

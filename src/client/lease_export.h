@@ -1,6 +1,7 @@
 // Lets a cache outside the session, the kernel's, keep entries and attributes within the session's leases.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 
@@ -32,7 +33,8 @@ class LeaseExport {
  private:
   struct KeyState {
     int lookup_count = 0;
-    TimePoint hold_time = TimePoint::min();  // The lease must not be released before this time.
+    std::optional<std::array<uint32_t, 3>> permissions;  // Mode, user and group of the latest answer.
+    TimePoint hold_time = TimePoint::min();              // The lease must not be released before this time.
   };
 
   KeyState& TouchKey(const Key& key);

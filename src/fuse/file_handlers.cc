@@ -73,8 +73,10 @@ void ReplyOpenFile(const Request& request, FileId file_id, bool needs_flush, con
 
 Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   const FileId file_id = request.GetFileId(node_id);
-  // The kernel has checked the permissions, against current attributes.
-  if (HasFlag(*info, O_TRUNC)) CO_RETURN_IF_ERROR(co_await OpenExistingFile(request, file_id, *info));
+  // The kernel has checked the permissions too, but against the previous mode if its answer raced with
+  // another.
+  if (request.credentials.user_id != 0 || HasFlag(*info, O_TRUNC))
+    CO_RETURN_IF_ERROR(co_await OpenExistingFile(request, file_id, *info));
   ReplyOpenFile(request, file_id, /*needs_flush=*/true,
                 [&](const auto* reply) { return fuse_reply_open(request.handle, reply); });
   co_return {};
