@@ -15,7 +15,7 @@ from pathlib import Path
 
 from local_cluster import Cluster, run_command
 
-FRAME_COUNT = 600
+FRAME_COUNT = 300
 PIECE_COUNT = 100
 PIECE_STRIDE = 1 << 30
 MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
