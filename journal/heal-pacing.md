@@ -37,3 +37,21 @@ ceiling. The change stays, because it spares the peers' disks and page caches.
 **Files with one copy.** No replica knows which blobs its peers lack, and a per-blob index would cost a row per blob. A
 replica with a long queue instead reads its peers' audit queues, and a file in both queues goes first. It is an
 overestimate, since the peer may only have garbage to free, but it costs nothing while the set is healthy.
+
+## Admission, measured on an idle machine
+
+The step alone was not enough. One set, 4 KiB frames in an open loop, one run each; the steady peak was 17,000/s.
+
+| pacing | offered | fault | p99 per second, ms: healthy → worst | repair took |
+|---|---|---|---|---|
+| steps only | 13,800 | frozen 3 s, then another killed | 16–36 → 5,900, still growing | 20 s |
+| steps only | 13,500 | frozen 3 s | 10–30 → 324 | about 5 s |
+| admission, at most 100 µs a key | 12,000 | killed 8 s | 23–32 → 79 | 18 s |
+| the same | 12,000 | wiped | 17–29 → 130 | 17 s |
+| the same | 12,000 | frozen 3 s | 17–31 → 372 | 8.5 s |
+
+A step bounds only the work inside it. Scans, decoding and index reads around it took as much again, so repair used over
+a third of each source, and the sources are the two voters. Bulk work is now admitted at an interval that grows with the
+square of the turn length. The frozen server was worse than the killed one because clients asked it first again as soon as
+it answered a ping; they now ask it last for 2 s. With that, the longest interval became 200 µs. The 200 ms bound and the
+rate of 50,000 files/s compete for one thread per server, and I chose the bound.
