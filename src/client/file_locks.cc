@@ -134,8 +134,9 @@ Task<FileLocks::Attempt> FileLocks::TrySetLock(LockCaller caller, FileLockReques
   CO_RETURN_IF_ERROR(MakeFence(caller).CheckKnownState());
   if (!holder) {
     if (request.lock.mode == LockMode::kUnlocked) co_return std::nullopt;
-    holder = std::make_shared<Holder>(LockGrant{session_.proposer.MakeOperationId()}, request.family,
-                                      caller.owner_id);
+    // The analyzer of clang-tidy 19 crashes on a parenthesized initializer of this aggregate.
+    holder = std::make_shared<Holder>(
+        Holder{LockGrant{session_.proposer.MakeOperationId()}, request.family, caller.owner_id});
     holders_by_file_[caller.file_id].push_back(holder);
   }
   holder->description_ids.insert(caller.description_id);
