@@ -27,7 +27,7 @@ const Block& GetRandomBlock() {
 // A few vector instructions per word keep the generator far faster than the system under test.
 std::string MakeFrameContent(uint64_t frame_id, std::string_view path, size_t size) {
   const uint64_t frame_seed = XXH3_64bits_withSeed(path.data(), path.size(), frame_id);
-  const Block& kRandomBlock = GetRandomBlock();
+  const Block& random_block = GetRandomBlock();
   std::string content;
   content.reserve(size);
   while (content.size() < size) {
@@ -35,7 +35,7 @@ std::string MakeFrameContent(uint64_t frame_id, std::string_view path, size_t si
     const XXH128_hash_t key = XXH3_128bits_withSeed(&offset, sizeof(offset), frame_seed);
     Block block;
     for (size_t index = 0; index < kBlockWords; ++index) {
-      block[index] = (kRandomBlock[index] + key.low64) ^ (key.high64 * (index + 1));
+      block[index] = (random_block[index] + key.low64) ^ (key.high64 * (index + 1));
     }
     if (offset == 0) block[0] = frame_id;
     content.append(reinterpret_cast<const char*>(block.data()), std::min(sizeof(block), size - offset));
