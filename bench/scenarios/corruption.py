@@ -5,6 +5,7 @@ import os
 import random
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from frames import find_damaged_frames, publish_frames
@@ -58,7 +59,9 @@ class Damage:
     def find_bytes(self, marker: bytes) -> list[tuple[Path, int]]:
         matches = []
         for path in self.list_files("*.segment"):
-            with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
+            # Under load, the server deletes segments after they were listed.
+            with (suppress(FileNotFoundError), path.open("rb") as file,
+                  mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content):
                 if (offset := content.find(marker)) >= 0:
                     matches.append((path, offset))
         assert matches, "the marker is in no segment"
