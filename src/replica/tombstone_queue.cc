@@ -22,8 +22,10 @@ uint64_t TombstoneQueue::GetCount() const { return store_.GetCounter(kTombstoneC
 void TombstoneQueue::Flush() {
   if (added_.empty()) return;
   // The clock has observed both peers' reports, so it is above every promise that predates their tombstones.
-  store_.Insert(Table::kTombstones,
-                EncodeBigEndian(identity_.GetClock().Tick()) + EncodeBigEndian(identity_.GetBootId()),
+  const Clock clock = identity_.GetClock().Tick();
+  // A restart of the whole set resumes the clock at the ceiling. A row above that would be dropped late.
+  identity_.CoverClock(clock);
+  store_.Insert(Table::kTombstones, EncodeBigEndian(clock) + EncodeBigEndian(identity_.GetBootId()),
                 Encode(added_));
   store_.AddToCounter(kTombstoneCounter, std::ssize(added_));
   added_.clear();
