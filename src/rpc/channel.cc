@@ -77,6 +77,9 @@ void Channel::SendPing() {
 void Channel::SetAddress(const std::string& address) {
   if (address == address_) return;
   address_ = address;
+  // The failures of the old address must neither delay the connection nor shorten the wait for a quorum.
+  connect_backoff_ = Duration::zero();
+  failure_time_ = scheduler_.GetTime();
   HandleClose({ECONNRESET, "the server was replaced"});
 }
 
