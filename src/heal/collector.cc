@@ -13,21 +13,57 @@ constexpr size_t kBatchSize = 256;
 constexpr size_t kMaxConcurrentSettles = 256;
 constexpr int kSweepsPerDelay = 4;
 
+// No client can renew an orphan while the set has no quorum, so the lifetime restarts after an outage. The
+// monitor runs apart from the sweep, which may be suspended anywhere during an outage or a freeze.
+class OutageMonitor {
+ public:
+  explicit OutageMonitor(HealContext& context) : context_(context) { poller_.Spawn(PollPeriodically()); }
+
+  TimePoint GetBootTime() const { return boot_time_; }
+  bool MustKeepOrphans() {
+    Poll();
+    return poll_time_ - outage_time_ < context_.replica.timing.orphan_lifetime;
+  }
+
+ private:
+  void Poll() {
+    const TimePoint now = context_.scheduler.GetTime();
+    const bool was_frozen = now - poll_time_ > context_.replica.timing.server_settle_delay;
+    if (was_frozen || !context_.GetPeers().HasQuorum()) outage_time_ = now;
+    poll_time_ = now;
+  }
+
+  Task<> PollPeriodically() {
+    while (true) {
+      co_await context_.scheduler.Sleep(context_.replica.timing.server_settle_delay / kSweepsPerDelay);
+      Poll();
+    }
+  }
+
+  HealContext& context_;
+  const TimePoint boot_time_ = context_.scheduler.GetTime();
+  TimePoint poll_time_ = boot_time_;
+  TimePoint outage_time_ = boot_time_;
+  TaskScope poller_;
+};
+
 // The replicas take turns, so that a key is normally settled by one of them.
-bool IsDue(Replica& replica, const Key& key, const UnsettledRow& row, TimePoint boot_time) {
-  const TimePoint start_time =
-      row.boot_id == replica.identity.GetBootId() ? TimePoint(Duration(row.start_nanoseconds)) : boot_time;
+bool IsDue(Replica& replica, const Key& key, const UnsettledRow& row, OutageMonitor& monitor) {
+  if (row.is_orphan && monitor.MustKeepOrphans()) return false;
+  const TimePoint start_time = row.boot_id == replica.identity.GetBootId()
+                                   ? TimePoint(Duration(row.start_nanoseconds))
+                                   : monitor.GetBootTime();
   const auto turn =
       static_cast<int>((HashBytes(key) % kReplicaCount + replica.identity.GetReplicaIndex()) % kReplicaCount);
   const Duration delay = row.is_orphan ? replica.timing.orphan_lifetime : replica.timing.server_settle_delay;
   return replica.scheduler.GetTime() - start_time >= delay + turn * replica.timing.server_settle_delay;
 }
 
-Task<Result<>> SettleIfDue(HealContext& context, Key key, TimePoint boot_time) {
+Task<Result<>> SettleIfDue(HealContext& context, Key key, OutageMonitor& monitor) {
   Replica& replica = context.replica;
   // The scanned row may be outdated, and an orphan that has changed since must not be deleted.
   const std::optional<std::string> row = replica.store.Get(Table::kUnsettled, key);
-  if (!row || !IsDue(replica, key, DecodeTrusted<UnsettledRow>(*row), boot_time)) co_return {};
+  if (!row || !IsDue(replica, key, DecodeTrusted<UnsettledRow>(*row), monitor)) co_return {};
   const Result<Value> value = Decode<Value>(replica.records.LoadRecord(key).value);
   if (value && value->IsOrphan() && !value->authors.empty()) {
     co_return co_await DeleteOrphan(context.GetSession(), key, value->authors.back());
@@ -54,24 +90,15 @@ Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
 
 Task<> SettleAbandonedChanges(HealContext& context) {
   Replica& replica = context.replica;
-  const TimePoint boot_time = context.scheduler.GetTime();
-  // No client can renew an orphan while the set has no quorum, so the lifetime restarts after an outage.
-  TimePoint outage_time = boot_time;
+  OutageMonitor monitor(context);
   TaskGroup settles(context.scheduler);
   while (true) {
-    const TimePoint sleep_time = context.scheduler.GetTime();
     co_await context.scheduler.Sleep(replica.timing.server_settle_delay / kSweepsPerDelay);
-    const TimePoint now = context.scheduler.GetTime();
-    const bool was_frozen = now - sleep_time > replica.timing.server_settle_delay;
-    if (was_frozen || !context.GetPeers().HasQuorum()) outage_time = now;
-    const bool keeps_orphans = now - outage_time < replica.timing.orphan_lifetime;
     for (TableCursor cursor(replica.store, Table::kUnsettled, kBatchSize); !cursor.IsAtEnd();) {
       for (Row& row : co_await cursor.ReadBatch()) {
-        const auto unsettled = DecodeTrusted<UnsettledRow>(row.value);
-        if ((unsettled.is_orphan && keeps_orphans) || !IsDue(replica, row.key, unsettled, boot_time))
-          continue;
+        if (!IsDue(replica, row.key, DecodeTrusted<UnsettledRow>(row.value), monitor)) continue;
         co_await settles.WaitUntilBelow(kMaxConcurrentSettles);
-        settles.Spawn(SettleIfDue(context, std::move(row.key), boot_time));
+        settles.Spawn(SettleIfDue(context, std::move(row.key), monitor));
       }
       co_await context.pacer.WaitForStep();
     }

@@ -123,6 +123,28 @@ TEST_F(SimulatedRegressionTest, ServerWaitsForSpaceToOpenItsStore) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(SimulatedRegressionTest, OpenOrphanSurvivesAFreezeDuringTheCollectorsSweep) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await MakeFile({kRootId, "file"}, "x");
+    const std::shared_ptr<void> handle = client_.GetSession().KeepOpen(file_id);
+    co_await Execute({.type = kUnlink, .location = {kRootId, "file"}});
+    // The deletion of another orphan suspends the sweep. Each freeze starts at another offset from it.
+    SetDiskLatency(300ms);
+    for (int index = 0; index < 40; ++index) {
+      co_await MakeFile({kRootId, "closed"}, "x");
+      co_await Execute({.type = kUnlink, .location = {kRootId, "closed"}});
+      co_await Sleep(kTiming.orphan_lifetime + index * 50ms);
+      for (SimulatedServer& server : cluster_.servers) server.host.SetFrozen(true);
+      co_await Sleep(2 * kTiming.orphan_lifetime + index * 90ms);
+      for (SimulatedServer& server : cluster_.servers) server.host.SetFrozen(false);
+      co_await Sleep(2 * kTiming.orphan_lifetime);
+    }
+    SetDiskLatency(1ms);
+    co_await Execute({.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes});
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(SimulatedRegressionTest, FragmentedFileIsReadableFromSlowDisks) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await MakeFile({kRootId, "file"}, "x");
