@@ -58,3 +58,17 @@ Every `full` run failed `latency`, at load averages of 80 to 155 on 32 AMD EPYC 
 run with server faults only, on tmpfs and before the kernel cached names, had a maximum of 169 ms in 161,643 calls at a load
 average of 144. Once the kernel cached names, the rename of a busy directory took its documented 0.35 s, and held the kernel's
 rename mutex meanwhile, so renames between other directories on that mount waited too. The check now allows that delay.
+
+## Finding 4: a freeze during the sweep deleted open files
+
+On idle machines, two of nine `full` runs lost open files after two servers of each set had been frozen for 13 s. The fix of
+finding 2 measured a freeze only across the collector's sleep. A freeze that began while the sweep was suspended went unnoticed.
+A monitor now polls apart from the sweep, and is asked for each orphan. The first regression test, with slow disks and freezes
+at 30 offsets, passed without the fix. It failed only once the sweep was waiting for the deletion of another orphan.
+
+## The allowance for busy directories
+
+It is wider than docs/guarantees.md. It excuses any directory rename or removal up to 550 ms, cached or not, so a delay that
+repair causes to one is invisible. It also excuses every overlapping rename, even on another mount, which shares no kernel lock.
+In one run it excused 372 of the 398 slow calls during server faults: 140 directory changes, 231 other calls on the same mount,
+and 1 on another mount. The proportions without faults were the same (76, 133 and 0 of 214), so it hid no effect of repair there.

@@ -29,3 +29,19 @@ should. The others are in the list of seeds.
 
 My wrong guess: for seed 237456 I first blamed unfair retries and nearly accepted EBUSY as documented behaviour. The trace showed
 lock replies arriving a hundred requests late.
+
+## Five million seeds
+
+| seed | symptom | cause | fix |
+|---|---|---|---|
+| 43235 | a tombstone outlived the cleanup deadline | Only ballots raised the clock's ceiling. A rebuild queued a tombstone on an idle set, a power cut on all rewound the clock by 1.1 s, and the row was in the future. | Queueing a tombstone covers its clock. |
+| 1405516, 1528193, 1699751, 3122964 | EROFS with one server down | The client learned a replaced server's address, but kept the old address's connection backoff and failure time. It took the outage for an old one, and gave up before it had tried the new address. | A new address resets both. |
+
+The second fix changes a seed's schedule from its first replacement on, so passing proved nothing. Applied only from the last
+address change, it made 1528193 and 1699751 pass with traces that were identical up to the failing call. The failures that
+remain are in docs/simulator.md.
+
+**The two harness changes, checked by someone other than their author.** Stopping faults after 50 s changes no safety check,
+and at the level `masked` a stalled operation still fails on its own timeout. It gives up only the demand that a workload ends
+under endless faults, which is not promised. None of 20,000 seeds was still running its workload at 50 s. A poller that survives
+raises the operation limit by as much as before, and a killed one only by the lookups that it began.
