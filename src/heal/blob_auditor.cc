@@ -139,11 +139,24 @@ Task<bool> BlobAuditor::CopyAllMissingBlobs() {
 
 Task<Result<>> BlobAuditor::CopyUntilComplete(Key key) {
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    if (!context_.replica.records.GetAudits().Find(key)) co_return {};
-    if (!locked_small_files_.contains(key) && (co_await CopyReferencedBlobs(key)).has_all_blobs) co_return {};
+    const std::optional<AuditRow> row = context_.replica.records.GetAudits().Find(key);
+    if (!row) co_return {};
+    if (!locked_small_files_.contains(key)) {
+      const Audit audit = co_await CopyReferencedBlobs(key);
+      // An overwrite that is never chosen would hide an acknowledged blob from the audit.
+      if (audit.has_all_blobs && (!row->may_have_garbage || co_await ConfirmChosen(audit))) co_return {};
+    }
     co_await context_.scheduler.Sleep(context_.replica.timing.hedge_delay * (1 << attempt_count) / 4);
   }
   co_return MakeError(EAGAIN);
+}
+
+Task<bool> BlobAuditor::ConfirmChosen(const Audit& audit) {
+  RecordTable& records = context_.replica.records;
+  if (records.IsKnownChosen(audit.key, audit.version)) co_return true;
+  const Result<SnapshotPointer> snapshot = co_await context_.GetSession().reader.Read(audit.key);
+  co_return (snapshot && (*snapshot)->version == audit.version) ||
+      records.IsKnownChosen(audit.key, audit.version);
 }
 
 Task<Result<Extents>> BlobAuditor::LoadPage(const Audit& audit, const BlobId& page_id) {

@@ -43,6 +43,8 @@ class BlobAuditor {
   Task<Result<>> CopyUntilComplete(Key key);
   Task<Audit> CopyReferencedBlobs(Key key);
   Task<> CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t page_index);
+  // Asks the set if this replica does not know yet.
+  Task<bool> ConfirmChosen(const Audit& audit);
   Task<Result<Extents>> LoadPage(const Audit& audit, const BlobId& page_id);
   // Returns false if the audited version is not known to be chosen.
   Task<bool> FreeUnreferencedBlobs(Audit& audit);
