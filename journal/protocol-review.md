@@ -27,8 +27,8 @@ A and B acknowledge a change that C misses. A crashes within 100 ms, and that ba
    A's state no longer matters. B and C are a quorum meanwhile, so the wait costs no availability.
 
 It runs on every restart. Detecting a discarded tail would need a flag that survives a second crash, and a zeroed header leaves no
-trace anyway. What remains is in docs/guarantees.md: B or C is not voting when A returns, as after a power cut on all. B's digests
-then close the gap within about a second of its return.
+trace anyway. It does not help if B or C is not voting when A returns, as after a power cut on all. torn-writes.md
+narrows that case to damage that zeroes a sector.
 
 ## The fence delay
 

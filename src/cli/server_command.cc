@@ -11,6 +11,8 @@
 namespace mendfs {
 namespace {
 
+constexpr Duration kShutdownTimeout = 1s;
+
 struct ServerArguments {
   ServerSelection selection;
   std::string listen_address;
@@ -28,8 +30,19 @@ Result<> RunServer(const ServerArguments& arguments) {
   loop.StopOnTerminationSignals();
   TcpNetwork network(loop, std::move(network_options));
   PosixDisk disk(loop, server.directory);
-  const std::optional<Error> error = loop.RunUntilStopped(RunNode(loop, network, disk, server.node_options));
+  Signal shutdown(loop);
+  std::optional<Error> error;
+  const auto run_node = [&]() -> Task<> {
+    error = co_await RunNode(loop, network, disk, server.node_options, &shutdown);
+    loop.Stop();
+  };
+  const auto wait_for_timeout = [&]() -> Task<> { co_await loop.Sleep(kShutdownTimeout); };
+  TaskScope tasks;
+  tasks.Spawn(run_node());
+  loop.Run();
   if (error) return tl::unexpected(*error);
+  shutdown.NotifyAll();
+  loop.RunUntilStopped(wait_for_timeout());
   spdlog::info("stopped by a signal");
   return {};
 }

@@ -17,13 +17,11 @@ struct RecoverArguments {
 };
 
 // Opens the replica of a stopped server, applies `change`, and waits until that is durable.
-Result<> ChangeStore(const SelectedServer& server, bool adopts_copy,
-                     const std::function<Result<>(Store&)>& change) {
+Result<> ChangeStore(const SelectedServer& server, const std::function<Result<>(Store&)>& change) {
   const auto no_replica = MakeError(ENOENT, "{} holds no replica", server.directory.string());
   if (!exists(server.directory) || is_empty(server.directory)) return no_replica;
 
   StoreOptions options = server.config.store;
-  options.adopts_copy = adopts_copy;
   options.scrub_bytes_per_second = 0;
   EventLoop loop;
   Error failure;
@@ -41,11 +39,11 @@ Result<> ChangeStore(const SelectedServer& server, bool adopts_copy,
 }
 
 Result<> AdoptDirectory(const ServerSelection& selection) {
-  ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(selection));
+  ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(selection));
+  server.config.store.adopts_copy = true;
   RETURN_IF_ERROR(server.config.MakeNetworkOptions(Role::kAdmin));
-  RETURN_IF_ERROR(ChangeStore(server, /*adopts_copy=*/true, [&](Store& store) {
-    return ForgetStoredAddresses(store, server.node_options);
-  }));
+  RETURN_IF_ERROR(
+      ChangeStore(server, [&](Store& store) { return ForgetStoredAddresses(store, server.node_options); }));
   fmt::print("Adopted {} as server {}.\n", server.directory.string(), selection.server_index);
   return {};
 }
@@ -81,10 +79,11 @@ void DescribeLoss(Store& store, size_t server_index) {
 }
 
 Result<> RecoverSet(const RecoverArguments& arguments) {
-  ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(arguments.selection));
+  ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(arguments.selection));
+  server.config.store.discards_corrupt_tail = arguments.accepts_data_loss;
   const size_t index = arguments.selection.server_index;
   RETURN_IF_ERROR(CheckPeersAreLost(arguments.selection));
-  RETURN_IF_ERROR(ChangeStore(server, /*adopts_copy=*/false, [&](Store& store) -> Result<> {
+  RETURN_IF_ERROR(ChangeStore(server, [&](Store& store) -> Result<> {
     DescribeLoss(store, index);
     if (!arguments.accepts_data_loss)
       return MakeError(ECANCELED, "nothing was changed; add --accept-data-loss to proceed");

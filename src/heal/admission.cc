@@ -122,7 +122,7 @@ Task<> RequestBarrier(HealContext& context, size_t peer_index) {
     co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
 }
 
-// Recovery takes rot in the last batch of the log for a torn write, so this replica may have lost changes
+// Recovery takes a zeroed sector in the last batch for a torn write, so this replica may have lost changes
 // that it acknowledged. Each is on one peer, and is safe once the other peer has it too. The peers are a
 // quorum meanwhile; if they are not, this replica must vote at once. See journal/protocol-review.md.
 Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor) {

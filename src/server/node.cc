@@ -30,8 +30,8 @@ struct Interruption {
   bool is_store_failure = false;
 };
 
-Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk,
-                              const NodeOptions& options) {
+Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk, const NodeOptions& options,
+                              Signal* shutdown) {
   std::optional<Interruption> interruption;
   Signal interrupted(scheduler);
   const auto interrupt = [&](Error error, bool is_store_failure) {
@@ -53,15 +53,23 @@ Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk
   Result<ReplicaMetadata> metadata = LoadMetadata(**store, options.cluster_map, options.server_index);
   if (!metadata) co_return Interruption{metadata.error()};
 
-  Server server(scheduler, network, **store, options, std::move(*metadata),
-                [&](Error error) { interrupt(std::move(error), false); });
-  if (const Result<> started = server.Start(network, GetListenAddress(options)); !started)
+  auto server = std::make_unique<Server>(scheduler, network, **store, options, std::move(*metadata),
+                                         [&](Error error) { interrupt(std::move(error), false); });
+  if (const Result<> started = server->Start(network, GetListenAddress(options)); !started)
     co_return Interruption{started.error()};
   spdlog::info("server {} listens on {}", options.server_index, GetListenAddress(options));
+  const auto wait_for_shutdown = [&]() -> Task<> {
+    co_await shutdown->Wait();
+    interrupt({ECANCELED}, false);
+  };
   TaskScope tasks;
   tasks.Spawn(
-      DeleteOldStoresWhenHealed(scheduler, disk, **store, server, options.timing.server_settle_delay));
+      DeleteOldStoresWhenHealed(scheduler, disk, **store, *server, options.timing.server_settle_delay));
+  if (shutdown != nullptr) tasks.Spawn(wait_for_shutdown());
   while (!interruption) co_await interrupted.Wait();
+  tasks.CancelAll();
+  server.reset();
+  if (interruption->error.code == ECANCELED) co_await (*store)->SealLog();
   co_return *interruption;
 }
 
@@ -85,9 +93,10 @@ Task<Result<>> WaitForVotingPeers(Scheduler& scheduler, Network& network, const 
 
 }  // namespace
 
-Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options) {
+Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options,
+                    Signal* shutdown) {
   while (true) {
-    const auto [error, is_store_failure] = co_await ServeStore(scheduler, network, disk, options);
+    const auto [error, is_store_failure] = co_await ServeStore(scheduler, network, disk, options, shutdown);
     if (error.code == EUCLEAN || error.code == ESTALE) {
       CountBranch("store replaced");
       spdlog::error("the store is unusable, and will be rebuilt once both peers vote: {}",

@@ -30,6 +30,8 @@ Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options)
 
 // Serves until cancelled, which is equivalent to a crash. An empty, corrupt or restored disk is rebuilt from
 // the peers. Returns only on an error that needs an operator. `network` must hold the admin key.
-Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options);
+// If `shutdown` is notified while the store is open, it stops serving, seals the log and returns ECANCELED.
+Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options,
+                    Signal* shutdown = nullptr);
 
 }  // namespace mendfs

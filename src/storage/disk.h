@@ -21,6 +21,8 @@ namespace mendfs {
 
 // Segment I/O is aligned to this size in offset, length and address.
 inline constexpr size_t kBlockBytes = 4096;
+// After a power cut, each sector of an unsynced write holds either its old or its new content.
+inline constexpr size_t kSectorBytes = 512;
 
 using SegmentNumber = uint64_t;
 

@@ -126,7 +126,8 @@ std::string_view Batch::Encode(uint64_t store_id, AlignedBuffer& buffer) const {
   char* output = std::ranges::copy(AsBytes(header), bytes.data()).out;
   for (const PendingBlob& blob : blobs_) output = EncodeBlob(blob.key_checksum, blob.bytes.GetView(), output);
   output = std::ranges::copy(records_, output).out;
-  std::fill(output, bytes.data() + bytes.size(), '\0');
+  // Recovery takes a sector of zeros for an unwritten one.
+  std::fill(output, bytes.data() + bytes.size(), '\xff');
   return {bytes.data(), bytes.size()};
 }
 

@@ -71,7 +71,7 @@ void AppendRecord(const LogRecord& record, std::string& records);
 // The result refers to `records`. Fails with EUCLEAN if a record is malformed.
 Result<std::vector<LogRecord>> ParseRecords(std::string_view records);
 
-// A batch is this header, the blobs, the records, and zeros up to the end of a block.
+// A batch is this header, the blobs, the records, and padding up to the end of a block.
 struct BatchHeader {
   uint64_t checksum = 0;
   LogPosition position = 0;  // 0 in a cold segment.

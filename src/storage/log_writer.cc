@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kLargeBatchBytes = uint64_t{4} << 20U;
 // Up to this size, encoding and submitting a batch costs the scheduler's thread about as much as a job does.
 constexpr uint64_t kMaxSubmittedBatchBytes = uint64_t{128} << 10U;
-// Recovery cannot tell rot in the last batch from a torn write, so an idle log ends with an empty batch.
+// Recovery takes a zeroed sector in the last batch for a torn write, so an idle log ends with an empty batch.
 constexpr Duration kTailSealDelay = 100ms;
 constexpr Duration kIdleBufferLifetime = 2s;
 constexpr size_t kMaxReservedRecordBytes = size_t{256} << 10U;
@@ -57,6 +57,12 @@ LogCursor LogWriter::SealBatch() {
 void LogWriter::EndSegment() {
   open_.EndSegment();
   QueueOpenBatch();
+}
+
+Task<> LogWriter::SealTail() {
+  SealBatch();
+  QueueOpenBatch();
+  return WaitUntilDurable(GetPosition());
 }
 
 Task<> LogWriter::WaitUntilDurable(LogPosition position) {

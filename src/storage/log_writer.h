@@ -28,6 +28,8 @@ class LogWriter {
   // Returns the cursor of the next batch.
   LogCursor SealBatch();
   void EndSegment();
+  // See Store::SealLog.
+  Task<> SealTail();
 
   // Back-pressure: waits this long before each write.
   void SetWriteDelay(Duration delay) { write_delay_ = delay; }

@@ -1,6 +1,7 @@
 #include "storage/recovery.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/test_hooks.h"
 #include "storage/checkpoint.h"
@@ -42,12 +43,40 @@ Result<> OpenOrCreateStore(Volume& volume, const StoreOptions& options, uint64_t
   return {};
 }
 
+// REQUIRES: `bytes` is not empty.
+bool IsAllZeros(std::string_view bytes) { return bytes.front() == 0 && bytes.starts_with(bytes.substr(1)); }
+
+// The log is written over zeros, and sectors are atomic. A torn write therefore damages a range only by
+// leaving one of its sectors zero or beyond the end of the file.
+Result<bool> MayBeTorn(SegmentReader& reader, uint64_t offset, uint64_t size) {
+  for (uint64_t begin = offset - offset % kSectorBytes; begin < offset + size; begin += kSectorBytes) {
+    ASSIGN_OR_RETURN(const std::string_view sector, reader.ReadBytes(begin, kSectorBytes));
+    if (sector.size() < kSectorBytes || IsAllZeros(sector)) return true;
+  }
+  return false;
+}
+
+// Returns false for an intact blob, and for one whose damage no torn write explains.
+Result<bool> HasTornChunk(SegmentReader& reader, const StoredBlob& blob) {
+  const uint64_t stored_size = GetStoredBlobSize(blob.location.size);
+  for (uint64_t index = 0; index * kStoredChunkBytes < stored_size; ++index) {
+    const uint64_t offset = blob.location.offset + index * kStoredChunkBytes;
+    const uint64_t size = std::min(kStoredChunkBytes, stored_size - index * kStoredChunkBytes);
+    ASSIGN_OR_RETURN(const std::string_view chunk, reader.ReadBytes(offset, size));
+    if (chunk.size() == size && DecodeBlobChunks(blob.key, index, chunk, nullptr)) continue;
+    ASSIGN_OR_RETURN(const bool may_be_torn, MayBeTorn(reader, offset, size));
+    if (may_be_torn) return true;
+  }
+  return false;
+}
+
 // A batch is written only after its predecessor was synced. So only the last one can be torn, and a valid
-// header proves that everything before it was once intact.
+// header proves that everything before it was once intact. See journal/torn-writes.md.
 class LogReplayer {
  public:
-  LogReplayer(Volume& volume, RecoveredStore& store, const std::vector<SegmentNumber>& files)
-      : volume_(volume), store_(store), files_(files) {}
+  LogReplayer(Volume& volume, RecoveredStore& store, const std::vector<SegmentNumber>& files,
+              bool discards_corrupt_tail)
+      : volume_(volume), store_(store), files_(files), discards_corrupt_tail_(discards_corrupt_tail) {}
 
   // Advances the store's state and cursor to the end of the log, and makes that end durable.
   Result<> Replay() {
@@ -55,7 +84,8 @@ class LogReplayer {
     RETURN_IF_ERROR(CheckNoLaterBatch());
     if (last_ && !is_last_synced) RETURN_IF_ERROR(SyncOrDiscardLastBatch());
     RETURN_IF_ERROR(ApplyLastBatch());
-    // An empty batch replaces the header of a torn one, and proves that the batch before it is not torn.
+    RETURN_IF_ERROR(ZeroDiscardedBlocks());
+    // An empty batch proves that the batch before it is not torn.
     const Batch seal(store_.cursor);
     AlignedBuffer buffer;
     ASSIGN_OR_RETURN(store_.current_file,
@@ -85,17 +115,32 @@ class LogReplayer {
       }
       SegmentReader& reader = GetReader(cursor.segment);
       const Result<BatchHeader> header = reader.ReadHeader(cursor.offset);
-      if (HasErrorCode(header, EUCLEAN)) return false;
+      if (HasErrorCode(header, EUCLEAN)) {
+        RETURN_IF_ERROR(CheckIsTorn(reader, cursor.offset, sizeof(BatchHeader)));
+        return false;
+      }
       RETURN_IF_ERROR(header);
       if (header->position != cursor.position) {
         return MakeError(EUCLEAN, "the log has batch {} instead of {}", header->position, cursor.position);
       }
       const Result<std::string_view> records = reader.ReadRecords(cursor.offset, *header);
-      if (HasErrorCode(records, EUCLEAN)) return true;
+      if (HasErrorCode(records, EUCLEAN)) {
+        RETURN_IF_ERROR(
+            CheckIsTorn(reader, cursor.offset + header->GetRecordsOffset(), header->record_bytes));
+        return true;
+      }
       RETURN_IF_ERROR(records);
       RETURN_IF_ERROR(ApplyLastBatch());
       last_ = {cursor, *header, std::string(*records)};
     }
+  }
+
+  // Fails with EUCLEAN unless a torn write explains the damage to this range of the batch at the cursor.
+  Result<> CheckIsTorn(SegmentReader& reader, uint64_t offset, uint64_t size) const {
+    ASSIGN_OR_RETURN(const bool may_be_torn, MayBeTorn(reader, offset, size));
+    if (may_be_torn || discards_corrupt_tail_) return {};
+    return MakeError(EUCLEAN, "batch {} in log segment {} is corrupt, and is not a torn write",
+                     store_.cursor.position, store_.cursor.segment);
   }
 
   Result<> ApplyLastBatch() {
@@ -117,7 +162,7 @@ class LogReplayer {
     if (block.size() < kBlockBytes) return MakeError(EUCLEAN, "log segment {} is truncated", cursor.segment);
     for (const SegmentNumber number : files_) {
       if (!IsLogSegment(number) || number < cursor.segment) continue;
-      RETURN_IF_ERROR(CheckNoBatchFrom(number, number == cursor.segment ? cursor.offset + kBlockBytes : 0));
+      RETURN_IF_ERROR(CheckNoBatchFrom(number, number == cursor.segment ? cursor.offset : 0));
     }
     return {};
   }
@@ -126,7 +171,10 @@ class LogReplayer {
     for (;; offset += kBlockBytes) {
       ASSIGN_OR_RETURN(const std::string_view block, GetReader(number).ReadBytes(offset, kBlockBytes));
       if (block.empty()) return {};
-      if (const auto header = ParseBatchHeader(block, store_.superblock.store_id, number, offset)) {
+      if (IsAllZeros(block)) continue;
+      discarded_blocks_[number].push_back(offset);
+      const auto header = ParseBatchHeader(block, store_.superblock.store_id, number, offset);
+      if (header && (number != store_.cursor.segment || offset != store_.cursor.offset)) {
         return MakeError(EUCLEAN, "batch {} in log segment {} is corrupt, and batch {} follows it",
                          store_.cursor.position, store_.cursor.segment, header->position);
       }
@@ -140,9 +188,9 @@ class LogReplayer {
     CollectBlobs(records, blobs);
     for (const StoredBlob& blob : blobs) {
       if (blob.location.segment != reader.GetNumber()) continue;
-      const Result<> result = reader.VerifyBlob(blob);
-      if (HasErrorCode(result, EUCLEAN)) return DiscardLastBatch();
-      RETURN_IF_ERROR(result);
+      // Any other damage loses only the blob, when it is next read or scrubbed.
+      ASSIGN_OR_RETURN(const bool is_torn, HasTornChunk(reader, blob));
+      if (is_torn) return DiscardLastBatch();
     }
     // After a failed sync, a later sync covers only what is written again.
     const uint64_t size = last_->header.GetBatchSize();
@@ -155,7 +203,24 @@ class LogReplayer {
   Result<> DiscardLastBatch() {
     CountBranch("recovery discards a batch with a torn blob");
     store_.cursor = last_->cursor;
+    for (uint64_t offset = 0; offset < last_->header.GetBatchSize(); offset += kBlockBytes)
+      discarded_blocks_[store_.cursor.segment].push_back(store_.cursor.offset + offset);
     last_.reset();
+    return {};
+  }
+
+  // Restores the zeros that MayBeTorn relies on. An interruption leaves the batch torn.
+  Result<> ZeroDiscardedBlocks() {
+    AlignedBuffer buffer;
+    const std::span<char> zeros = buffer.Allocate(kBlockBytes);
+    std::ranges::fill(zeros, '\0');
+    for (const auto& [number, offsets] : discarded_blocks_) {
+      CountBranch("recovery zeroes a torn batch");
+      ASSIGN_OR_RETURN(const auto file, volume_.OpenSegment(number, store_.superblock.segment_bytes));
+      for (const uint64_t offset : offsets)
+        RETURN_IF_ERROR(file->Write(offset, {zeros.data(), zeros.size()}));
+      RETURN_IF_ERROR(file->Sync());
+    }
     return {};
   }
 
@@ -169,8 +234,11 @@ class LogReplayer {
   Volume& volume_;
   RecoveredStore& store_;
   const std::vector<SegmentNumber>& files_;
+  bool discards_corrupt_tail_;
   std::optional<SegmentReader> reader_;
   std::optional<UnappliedBatch> last_;
+  // By segment, the offsets of the blocks after the end of the log that may not be zero.
+  std::map<SegmentNumber, std::vector<uint64_t>> discarded_blocks_;
 };
 
 // Deletes the files that a crash left behind, and notes the segments that have no file.
@@ -194,7 +262,7 @@ Result<RecoveredStore> RecoverStore(Volume& volume, const StoreOptions& options,
   ASSIGN_OR_RETURN(store.cursor, LoadCheckpoint(*store.index, store.state));
   store.checkpoint_segment = store.cursor.segment;
   ASSIGN_OR_RETURN(const std::vector<SegmentNumber> files, volume.ListSegments());
-  RETURN_IF_ERROR(LogReplayer(volume, store, files).Replay());
+  RETURN_IF_ERROR(LogReplayer(volume, store, files, options.discards_corrupt_tail).Replay());
   RETURN_IF_ERROR(ReconcileSegments(volume, files, store));
   ASSIGN_OR_RETURN(store.next_file, volume.OpenSegment(store.cursor.segment + kSegmentNumberStep,
                                                        store.superblock.segment_bytes));

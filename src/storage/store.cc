@@ -132,6 +132,7 @@ class LogStore final : public Store {
     return core_.failure.HasFailed() ? 0 : core_.log.GetDurablePosition();
   }
   Task<> WaitUntilDurable(LogPosition position) override { return core_.log.WaitUntilDurable(position); }
+  Task<> SealLog() override { return core_.log.SealTail(); }
 
   SpaceLevel GetSpaceLevel() const override { return space_.GetLevel(); }
   StoreStatistics GetStatistics() const override {

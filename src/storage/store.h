@@ -122,6 +122,8 @@ class Store {
   // After a failure of the store this never completes, for any position. Whatever was read from the store
   // may leave the process only after this call, because a failed Get or Scan looks like absence.
   virtual Task<> WaitUntilDurable(LogPosition position) = 0;
+  // Ends the log with an empty batch, so that recovery takes no damage to an earlier one for a torn write.
+  virtual Task<> SealLog() = 0;
 
   virtual SpaceLevel GetSpaceLevel() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
@@ -144,6 +146,8 @@ struct StoreOptions {
   uint64_t scrub_bytes_per_second = uint64_t{32} << 20U;
   // Takes a directory that was copied or moved to another file system as the original.
   bool adopts_copy = false;
+  // Discards a corrupt last batch of the log like a torn one, although it may have been acknowledged.
+  bool discards_corrupt_tail = false;
 };
 
 // Recovers the store on `disk`, or creates an empty one. Everything that it shows afterwards is durable.

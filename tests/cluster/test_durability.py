@@ -2,6 +2,8 @@
 
 import os
 import re
+import signal
+import struct
 from contextlib import suppress
 
 import pytest
@@ -31,6 +33,29 @@ def test_acknowledged_frames_survive_sigkill_of_every_process(start_cluster):
     assert set(final_names) >= set(names)
     assert find_damaged_frames(cluster.mounts[3], list(set(final_names) - set(names))) == []
     cluster.wait_for_heal()
+    assert not any("is not a torn write" in text for text in cluster.read_logs().values())
+
+
+def list_batch_sizes(directory):
+    """Returns the bytes of blobs and records in each batch of the log."""
+    sizes = []
+    for path in sorted(directory.glob("mendfs-store/segments/*[02468].segment")):
+        content, offset = path.read_bytes(), 0
+        while any(header := content[offset:offset + 40]):
+            sizes.append(sum(struct.unpack_from("<II", header, 24)))
+            offset += -(-(len(header) + sizes[-1]) // 4096) * 4096
+    return sizes
+
+
+def test_sigterm_under_load_seals_the_log(cluster):
+    load = PublishLoad()
+    with load.run_threads(cluster.mounts, "frame", thread_count=8):
+        load.wait_for_frames(100)
+        os.kill(cluster.get_process_id("server", 0), signal.SIGTERM)
+        wait_until(lambda: any("stopped by a signal" in text for text in cluster.read_logs().values()),
+                   "the shutdown of server 0")
+    *_, previous_size, last_size = list_batch_sizes(cluster.get_server_directory(0))
+    assert previous_size > 0 and last_size == 0
 
 
 def test_other_clients_finish_the_work_of_a_killed_mount(start_cluster):

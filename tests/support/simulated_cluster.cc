@@ -25,7 +25,7 @@ Task<> SimulatedServer::Run() {
   // A service manager restarts a server that met an I/O error while it opened its store.
   do {
     co_await host.Yield();
-    exit_error_ = co_await RunNode(host, network_, disk, options_);
+    exit_error_ = co_await RunNode(host, network_, disk, options_, &shutdown_);
   } while (exit_error_->code == EIO);
 }
 
@@ -44,6 +44,11 @@ void SimulatedServer::Crash(CrashType type) {
   } else {
     disk.CrashProcess();
   }
+}
+
+Task<> SimulatedServer::ShutDown() {
+  shutdown_.NotifyAll();
+  while (IsRunning()) co_await host.Sleep(1ms);
 }
 
 void SimulatedServer::TakeOver(SimulatedServer& other) {

@@ -33,6 +33,8 @@ class SimulatedServer {
   // Does nothing if the server is running.
   void Start();
   void Crash(CrashType type);
+  // As after SIGTERM.
+  Task<> ShutDown();
   // Ends this machine, and continues as a restart of `other`, with its disk and address.
   void TakeOver(SimulatedServer& other);
 
@@ -50,6 +52,7 @@ class SimulatedServer {
   SimulatedNetwork network_;
   NodeOptions options_;
   std::optional<Error> exit_error_;
+  Signal shutdown_{host};
   TaskScope process_;
 };
 

@@ -8,18 +8,14 @@
 namespace mendfs {
 namespace {
 
-constexpr uint64_t kSectorBytes = 512;
-
 struct BatchExtent {
   std::string* bytes;
   uint64_t offset;
   BatchHeader header;
 };
 
-// Appends the batches of `segment` that are certainly not the last synced batch of the log.
-void CollectSettledBatches(SegmentNumber number, SimulatedDisk::Segment& segment, uint64_t store_id,
-                           std::vector<BatchExtent>& batches) {
-  const size_t first = batches.size();
+void CollectSyncedBatches(SegmentNumber number, SimulatedDisk::Segment& segment, uint64_t store_id,
+                          std::vector<BatchExtent>& batches) {
   for (uint64_t offset = 0; offset < segment.bytes.size();) {
     const auto header =
         ParseBatchHeader(std::string_view(segment.bytes).substr(offset), store_id, number, offset);
@@ -28,7 +24,6 @@ void CollectSettledBatches(SegmentNumber number, SimulatedDisk::Segment& segment
     batches.push_back({&segment.bytes, offset, *header});
     offset += header->GetBatchSize();
   }
-  if (batches.size() > first && IsLogSegment(number)) batches.pop_back();
 }
 
 }  // namespace
@@ -272,7 +267,7 @@ bool SimulatedDisk::CorruptBatch(bool targets_blobs) {
   const auto store_id =
       FromBytes<uint64_t>(std::string_view(image_.superblock->bytes).substr(kStoreIdOffset));
   std::vector<BatchExtent> batches;
-  for (auto& [number, segment] : image_.segments) CollectSettledBatches(number, segment, store_id, batches);
+  for (auto& [number, segment] : image_.segments) CollectSyncedBatches(number, segment, store_id, batches);
   if (targets_blobs)
     std::erase_if(batches, [](const BatchExtent& batch) { return batch.header.blob_bytes == 0; });
   if (batches.empty()) return false;

@@ -68,7 +68,7 @@ class SimulatedDisk final : public Disk {
   Image TakeSnapshot() const { return image_; }
 
   // The faults below may be injected at any time. Those that return bool return false without a target.
-  // Flips one bit of a random blob, live or garbage, in a batch that a later synced batch follows.
+  // Flips one bit of a random blob, live or garbage, in a synced batch.
   bool CorruptBlob();
   // Flips one bit in the header or the records of such a batch.
   bool CorruptLog();

@@ -5,6 +5,7 @@
 
 #include "admin/replace_server.h"
 #include "base/task_group.h"
+#include "storage/bytes.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -26,6 +27,38 @@ class SimulatedRegressionTest : public testing::Test, public DirectedRun {
     EXPECT_GT(corrupted_count, 0);
   }
 
+  // Returns the first sector of the log block that holds `bytes`.
+  std::span<char> FindFirstSector(size_t server_index, std::string_view bytes) {
+    auto& segments = GetServer(server_index).disk.GetImage().segments;
+    const auto segment = std::ranges::find_if(
+        segments, [&](const auto& each) { return each.second.bytes.find(bytes) != std::string::npos; });
+    MENDFS_CHECK(segment != segments.end());
+    return {&segment->second.bytes[RoundDownToBlock(segment->second.bytes.find(bytes))], kSectorBytes};
+  }
+
+  // Afterwards only servers 0 and 1 hold the bytes "acknowledged", in their last batches.
+  Task<FileId> WriteWithoutServer2() {
+    const FileId file_id = co_await MakeFile({kRootId, "file"}, "old");
+    co_await Sleep(2s);
+    cluster_.fabric.Block(other_.host, GetServer(2).host);
+    cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
+    co_await Execute(other_, {.type = kWrite, .file_id = file_id, .bytes = "acknowledged"});
+    co_return file_id;
+  }
+
+  // Reads the file while only servers 0 and 2 run. `damage` stops server 0 and damages its disk.
+  Task<> RestartWithoutOtherHolder(Task<> damage) {
+    const FileId file_id = co_await WriteWithoutServer2();
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await damage;
+    KillAndUnblock(other_, {2});
+    GetServer(0).Start();
+    co_await Sleep(3s);
+    co_await Record(other_, {.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes});
+    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
+    GetServer(1).Start();
+  }
+
   void SetDiskLatency(Duration max_latency) {
     for (SimulatedServer& server : cluster_.servers) server.disk.SetMaxLatency(max_latency);
   }
@@ -45,15 +78,37 @@ class SimulatedRegressionTest : public testing::Test, public DirectedRun {
   SimulatedClient& other_ = cluster_.AddClient("other");
 };
 
-TEST_F(SimulatedRegressionTest, WriteSurvivesRotInTheLastBatchOfOneHolder) {
-  const auto scenario = [&]() -> Task<> {
-    const FileId file_id = co_await MakeFile({kRootId, "file"}, "old");
-    co_await Sleep(2s);
-    cluster_.fabric.Block(other_.host, GetServer(2).host);
-    cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
-    co_await Execute(other_, {.type = kWrite, .file_id = file_id, .bytes = "acknowledged"});
+TEST_F(SimulatedRegressionTest, WriteSurvivesRotInABlobOfTheLastBatchWhileTheOtherHolderIsDown) {
+  const auto damage = [&]() -> Task<> {
     GetServer(0).Crash(CrashType::kProcess);
     CorruptBytes(0, "acknowledged");
+    co_return;
+  };
+  ExpectCorrectRun(RestartWithoutOtherHolder(damage()));
+}
+
+TEST_F(SimulatedRegressionTest, WriteSurvivesRotInTheHeaderOfTheLastBatchWhileTheOtherHolderIsDown) {
+  const auto damage = [&]() -> Task<> {
+    GetServer(0).Crash(CrashType::kProcess);
+    FindFirstSector(0, "acknowledged")[0] ^= 1;
+    co_return;
+  };
+  ExpectCorrectRun(RestartWithoutOtherHolder(damage()));
+}
+
+TEST_F(SimulatedRegressionTest, WriteSurvivesAZeroedSectorAfterAShutdownWhileTheOtherHolderIsDown) {
+  const auto damage = [&]() -> Task<> {
+    co_await GetServer(0).ShutDown();
+    std::ranges::fill(FindFirstSector(0, "acknowledged"), '\0');
+  };
+  ExpectCorrectRun(RestartWithoutOtherHolder(damage()));
+}
+
+TEST_F(SimulatedRegressionTest, WriteSurvivesAZeroedSectorInTheLastBatchOfOneHolder) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await WriteWithoutServer2();
+    GetServer(0).Crash(CrashType::kProcess);
+    std::ranges::fill(FindFirstSector(0, "acknowledged"), '\0');
     KillAndUnblock(other_, {2});
     GetServer(0).Start();
 

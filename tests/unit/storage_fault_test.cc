@@ -71,12 +71,50 @@ TEST_F(StorageFaultTest, RotInSealedLastBatchIsCorruption) {
   EXPECT_EQ(Reopen(), EUCLEAN);
 }
 
-TEST_F(StorageFaultTest, DamageInUnsealedLastBatchIsTornWrite) {
-  store->Insert(Table::kRecords, "key", "value");
-  PutDurableBlob("blob", "marker");
+TEST_F(StorageFaultTest, RotInRecordsOfUnsealedLastBatchIsCorruption) {
+  // Only the padding distinguishes the last sector of these records from an unwritten one.
+  store->Insert(Table::kRecords, "key", "marker" + std::string(kSectorBytes, '\0'));
+  Sync();
   CorruptPattern("marker");
+  EXPECT_EQ(Reopen(), EUCLEAN);
+  options.discards_corrupt_tail = true;
   ASSERT_EQ(Reopen(), 0);
   EXPECT_TRUE(ReadContent() == StoreModel());
+}
+
+TEST_F(StorageFaultTest, RotInHeaderOfUnsealedLastBatchIsCorruption) {
+  PutDurableBlob("blob", "marker");
+  std::string& bytes = disk.GetImage().segments[0].bytes;
+  bytes[RoundDownToBlock(bytes.find("marker"))] ^= 1;
+  EXPECT_EQ(Reopen(), EUCLEAN);
+}
+
+TEST_F(StorageFaultTest, RotInBlobOfUnsealedLastBatchLosesOnlyThatBlob) {
+  store->Insert(Table::kRecords, "key", "value");
+  PutDurableBlob("blob", std::string(kBlobChunkBytes, '\0') + std::string(kSectorBytes, 'a') + "marker");
+  CorruptPattern("marker");
+  ASSERT_EQ(Reopen(), 0);
+  EXPECT_EQ(store->Get(Table::kRecords, "key"), "value");
+  EXPECT_TRUE(HasErrorCode(Run(store->ReadBlob("blob", 0, UINT32_MAX)), ENOENT));
+  EXPECT_THAT(lost_blobs, ElementsAre("blob"));
+}
+
+TEST_F(StorageFaultTest, ZeroSectorInUnsealedLastBatchIsTornWrite) {
+  store->Insert(Table::kRecords, "key", std::string(2 * kBlockBytes, 'r'));
+  PutDurableBlob("blob", std::string(kBlobChunkBytes + kBlockBytes, 'b'));
+  store.reset();
+  const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
+  const std::string& bytes = snapshot.segments.at(0).bytes;
+  for (size_t offset = RoundDownToBlock(bytes.find("bbbb")); offset < bytes.rfind("rrrr");
+       offset += kSectorBytes) {
+    SCOPED_TRACE(offset);
+    disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+    disk.GetImage().segments[0].bytes.replace(offset, kSectorBytes, kSectorBytes, '\0');
+    ASSERT_EQ(Reopen(), 0);
+    ASSERT_EQ(Reopen(), 0) << "the other sectors of the torn batch must not remain";
+    EXPECT_TRUE(ReadContent() == StoreModel());
+    store.reset();
+  }
 }
 
 TEST_F(StorageFaultTest, ScrubReplacesCorruptLogSegmentWithoutLoss) {
