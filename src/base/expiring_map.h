@@ -4,8 +4,10 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "base/key_index.h"
 #include "base/scheduler.h"
@@ -23,7 +25,7 @@ class ExpiringMap {
   ExpiringMap() = default;
   ExpiringMap(const ExpiringMap&) = delete;
   ExpiringMap& operator=(const ExpiringMap&) = delete;
-  ~ExpiringMap() { use_order_.clear_and_dispose(std::default_delete<Node>()); }
+  ~ExpiringMap() { queue_.clear_and_dispose(std::default_delete<Node>()); }
 
   T* Find(std::string_view key) {
     Node* node = index_.Find(HashedKey(key));
@@ -34,8 +36,18 @@ class ExpiringMap {
   T& Touch(std::string_view key, TimePoint now, bool* is_inserted = nullptr) {
     Node& node = index_.FindOrInsert(HashedKey(key), [key] { return new Node(key); });
     if (is_inserted != nullptr) *is_inserted = !node.is_linked();
-    MoveToBack(node, now);
+    if (!node.is_linked()) MoveToBack(node, now);
+    node.use_time = now;
     return node.value;
+  }
+
+  // Starts to load the entries of `items` into the processor's cache, all at the same time.
+  template <typename Items, typename GetKey = std::identity>
+  void Prefetch(const Items& items, GetKey get_key = {}) const {
+    std::vector<HashedKey> keys;
+    keys.reserve(items.size());
+    for (const auto& item : items) keys.emplace_back(std::invoke(get_key, item));
+    index_.Prefetch(keys);
   }
 
   void Erase(std::string_view key) {
@@ -43,15 +55,17 @@ class ExpiringMap {
   }
   size_t GetSize() const { return index_.GetSize(); }
 
-  // Offers the least recently used entries to try_evict(key, value) while they are older than `lifetime` or
-  // the map exceeds `max_size`. An entry for which it returns false counts as used now.
+  // Offers entries to try_evict(key, value) once they have been unused for one to two times `lifetime`, or
+  // while the map exceeds `max_size`. An entry for which it returns false counts as used now.
   template <typename TryEvict>
   void Evict(TimePoint now, Duration lifetime, size_t max_size, size_t max_visit_count,
              const TryEvict& try_evict) {
     for (size_t visit_count = std::min(max_visit_count, GetSize()); visit_count > 0; --visit_count) {
-      Node& node = use_order_.front();
-      if (now - node.use_time < lifetime && GetSize() <= max_size) return;
-      if (try_evict(node.GetKey(), node.value)) {
+      Node& node = queue_.front();
+      const bool is_full = GetSize() > max_size;
+      if (now - node.queue_time < lifetime && !is_full) return;
+      // A use does not move the node, which would touch both of its neighbours.
+      if ((is_full || now - node.use_time >= lifetime) && try_evict(node.GetKey(), node.value)) {
         EraseNode(&node);
       } else {
         MoveToBack(node, now);
@@ -69,6 +83,7 @@ class ExpiringMap {
     explicit Node(std::string_view key) : key(key.begin(), key.end()) {}
     std::string_view GetKey() const { return {key.data(), key.size()}; }
 
+    TimePoint queue_time;
     TimePoint use_time;
     absl::InlinedVector<char, 64> key;  // Usually inline, which saves each lookup a cache miss.
     T value{};
@@ -81,11 +96,11 @@ class ExpiringMap {
 
   void MoveToBack(Node& node, TimePoint now) {
     node.unlink();
-    node.use_time = now;
-    use_order_.push_back(node);
+    node.queue_time = node.use_time = now;
+    queue_.push_back(node);
   }
 
-  IntrusiveList<Node> use_order_;  // Owns the nodes.
+  IntrusiveList<Node> queue_;  // Owns the nodes.
   KeyIndex<Node> index_;
 };
 

@@ -5,6 +5,7 @@
 #include <absl/hash/hash.h>
 
 #include <cstddef>
+#include <span>
 #include <string_view>
 
 namespace mendfs {
@@ -35,6 +36,17 @@ class KeyIndex {
     return *slots_.lazy_emplace(key, [&](const auto& construct) { construct(key.hash, make_node()); })->node;
   }
 
+  // Overlaps the cache misses of later lookups.
+  void Prefetch(std::span<const HashedKey> keys) const {
+    constexpr size_t kCacheLineBytes = 64;
+    for (const HashedKey& key : keys) slots_.prefetch(key);
+    for (const HashedKey& key : keys) {
+      const auto slot = slots_.find(KeyHash{key.hash});
+      for (size_t offset = 0; slot != slots_.end() && offset < sizeof(Node); offset += kCacheLineBytes)
+        __builtin_prefetch(reinterpret_cast<const char*>(slot->node) + offset);
+    }
+  }
+
   void Erase(const HashedKey& key) { slots_.erase(key); }
   size_t GetSize() const { return slots_.size(); }
 
@@ -50,6 +62,9 @@ class KeyIndex {
     size_t hash;
     Node* node;
   };
+  struct KeyHash {
+    size_t hash;
+  };
   struct SlotHash {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
     size_t operator()(const auto& slot) const { return slot.hash; }
@@ -59,6 +74,7 @@ class KeyIndex {
     bool operator()(const Slot& slot, const HashedKey& other) const {
       return slot.hash == other.hash && slot.node->GetKey() == other.key;
     }
+    bool operator()(const Slot& slot, const KeyHash& other) const { return slot.hash == other.hash; }
     bool operator()(const Slot& slot, const Slot& other) const { return slot.node == other.node; }
   };
 

@@ -1,4 +1,4 @@
-// Time, randomness and the run queue of one thread. The event loop and the simulator both derive from it.
+// Time, randomness and the run queues of one thread. The event loop and the simulator both derive from it.
 #pragma once
 
 #include <boost/intrusive/set.hpp>
@@ -20,13 +20,22 @@ inline constexpr TimePoint kNoDeadline = TimePoint::max();
 
 class Scheduler;
 
+// A task keeps its priority across suspensions, and passes it on to the tasks that it spawns.
+enum class TaskPriority : uint8_t { kForeground, kBackground };
+
+// Background tasks together get one step in each turn. Its length is the longer of these two.
+struct BackgroundBudget {
+  Duration min_step = 200us;
+  double foreground_time_ratio = 0;  // Of the time since the previous step.
+};
+
 // A suspended coroutine that resumes at its deadline or when notified. co_await yields true if notified.
 class [[nodiscard]] Waiter
     : public AutoUnlinkHook,
       public boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  Waiter(Scheduler& scheduler, IntrusiveList<Waiter>* wait_list, TimePoint deadline)
-      : scheduler_(scheduler), wait_list_(wait_list), deadline_(deadline) {}
+  Waiter(Scheduler& scheduler, IntrusiveList<Waiter>* wait_list, TimePoint deadline, TaskPriority priority)
+      : scheduler_(scheduler), wait_list_(wait_list), deadline_(deadline), priority_(priority) {}
 
   // NOLINTBEGIN(readability-identifier-naming,readability-convert-member-functions-to-static)
   bool await_ready() const { return false; }
@@ -43,6 +52,7 @@ class [[nodiscard]] Waiter
   IntrusiveList<Waiter>* wait_list_;
   TimePoint deadline_;
   std::coroutine_handle<> handle_;
+  TaskPriority priority_;
   bool is_notified_ = false;
 };
 
@@ -59,14 +69,24 @@ class Scheduler {
   // Returns a uniformly distributed duration in [0, limit].
   Duration DrawDuration(Duration limit) { return Duration(DrawRandom() % (limit.count() + 1)); }
 
-  Waiter SleepUntil(TimePoint deadline) { return {*this, nullptr, deadline}; }
+  Waiter SleepUntil(TimePoint deadline) { return {*this, nullptr, deadline, priority_}; }
   Waiter Sleep(Duration duration) { return SleepUntil(GetTime() + duration); }
   // Resumes in the next turn, after the driver has polled for I/O.
   Waiter Yield() { return Sleep(Duration::zero()); }
 
-  // One turn: resumes the expired timers, and then every task that is or becomes ready.
+  // Resumes in a background step. The task and its callers then have the background priority.
+  Waiter SwitchToBackground() {
+    return {*this, &background_waiters_, kNoDeadline, TaskPriority::kBackground};
+  }
+  // True if a background task should yield.
+  bool IsStepOver() const { return priority_ == TaskPriority::kBackground && GetTime() >= step_end_; }
+  void SetBackgroundBudget(BackgroundBudget budget) { budget_ = budget; }
+
+  // The first half of a turn: expires timers, and resumes every foreground task that is or becomes ready.
   void RunReadyTasks();
-  // When the driver must call RunReadyTasks next: a past time if a task is ready, kNoDeadline if idle.
+  // The second half. A step that exceeds its budget shortens the following ones.
+  void RunBackgroundStep();
+  // When the driver must run the next turn: a past time if a task is ready, kNoDeadline if idle.
   TimePoint GetNextDeadline() const;
 
  private:
@@ -74,8 +94,15 @@ class Scheduler {
   friend class Waiter;
 
   void MakeReady(Waiter& waiter, bool is_notified);
+  void ResumeFirst(IntrusiveList<Waiter>& waiters);
 
-  IntrusiveList<Waiter> ready_waiters_;
+  TaskPriority priority_ = TaskPriority::kForeground;  // Of the running task.
+  BackgroundBudget budget_;
+  Duration step_debt_{};
+  TimePoint step_end_;
+  std::optional<TimePoint> backlog_time_;  // The end of the previous step, if it left tasks ready.
+  IntrusiveList<Waiter> foreground_waiters_;
+  IntrusiveList<Waiter> background_waiters_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
 };
 
@@ -84,7 +111,9 @@ class Signal {
  public:
   explicit Signal(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  Waiter Wait(TimePoint deadline = kNoDeadline) { return {scheduler_, &waiters_, deadline}; }
+  Waiter Wait(TimePoint deadline = kNoDeadline) {
+    return {scheduler_, &waiters_, deadline, scheduler_.priority_};
+  }
 
   void NotifyOne() {
     if (!waiters_.empty()) scheduler_.MakeReady(waiters_.front(), true);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstddef>
-#include <type_traits>
 #include <utility>
 
 #include "base/result.h"
@@ -11,7 +10,7 @@
 
 namespace mendfs {
 
-// Runs Task<> and Task<Result<T>> children and keeps the first error. Destruction cancels the children.
+// Runs children, and keeps the first error of those that return a Result. Destruction cancels the children.
 class TaskGroup {
  public:
   explicit TaskGroup(Scheduler& scheduler) : child_finished_(scheduler) {}
@@ -41,7 +40,7 @@ class TaskGroup {
  private:
   template <typename T>
   Task<> RunChild(Task<T> task) {
-    if constexpr (std::is_void_v<T>) {
+    if constexpr (!requires(T* output) { output->error(); }) {
       co_await task;
     } else if (T output = co_await task; !output && result_) {
       result_ = tl::unexpected(std::move(output.error()));

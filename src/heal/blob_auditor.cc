@@ -5,9 +5,9 @@
 #include "base/codec.h"
 #include "base/key_order.h"
 #include "base/test_hooks.h"
-#include "heal/blob_lists.h"
 #include "heal/record_transfer.h"
 #include "heal/table_cursor.h"
+#include "replica/blob_lists.h"
 #include "rpc/call.h"
 
 namespace mendfs {
@@ -37,7 +37,7 @@ Task<> BlobAuditor::SweepTable(TaskGroup& audits, FileAction action) {
   TaskGroup batches(context_.scheduler);
   for (TableCursor cursor(context_.replica.store, Table::kAudits, kBatchSize); !cursor.IsAtEnd();) {
     while (has_priority_work_) co_await priority_ended_.Wait();
-    co_await context_.pacer.WaitForStep();
+    if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
     batches.Spawn(AuditBatch(co_await cursor.ReadBatch(), audits, action));
     co_await batches.WaitUntilBelow(kMaxConcurrentBatches);
   }
@@ -48,6 +48,7 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAct
   Replica& replica = context_.replica;
   const PrefetchHandle prefetched_rows = co_await replica.store.Prefetch({Table::kAudits}, GetKeys(rows));
   const PrefetchHandle prefetched_records = co_await replica.records.Prefetch(GetKeys(rows));
+  if (action == &BlobAuditor::AuditInBackground) co_await FreeDeletedFiles(rows);
   const bool has_space = replica.store.GetSpaceLevel() != SpaceLevel::kExhausted;
   std::vector<Key> small_keys;
   for (const Row& row : rows) {
@@ -62,7 +63,7 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAct
   const std::vector<Key> complete_keys = co_await FetchRecords(context_, peer_index, small_keys);
   for (const Key& key : small_keys) locked_small_files_.erase(key);
   for (Row& row : rows) {
-    if (context_.pacer.IsStepOver()) co_await context_.pacer.WaitForStep();
+    if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
     replica.records.EvictStates(kEvictionsPerUse);
     if (std::ranges::binary_search(complete_keys, row.key))
       replica.records.GetAudits().Clear(row.key, DecodeTrusted<AuditRow>(row.value));
@@ -72,13 +73,36 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAct
   }
 }
 
+Task<> BlobAuditor::FreeDeletedFiles(std::vector<Row>& rows) {
+  Replica& replica = context_.replica;
+  std::vector<std::pair<Row, std::vector<BlobId>>> files;
+  std::vector<std::string> blob_keys;
+  std::erase_if(rows, [&](const Row& row) {
+    std::vector<BlobId> ids = AuditTable::DecodeDeletedBlobs(row.value);
+    if (ids.empty()) return false;
+    if (!replica.records.LoadState(row.key).IsChosen() && IsEnabled(SafetyRule::kFreeNeedsChosen))
+      return true;
+    for (const BlobId& id : ids) blob_keys.push_back(MakeBlobKey(row.key, id));
+    files.emplace_back(row, std::move(ids));
+    return true;
+  });
+  const PrefetchHandle prefetched = co_await replica.store.PrefetchBlobKeys(std::move(blob_keys));
+  co_await context_.VisitInSteps(files, [&](const auto& file) {
+    const auto& [row, ids] = file;
+    if (!replica.records.GetAudits().Clear(row.key, DecodeTrusted<AuditRow>(row.value))) return;
+    CountBranch("deleted file freed without a search");
+    for (const BlobId& id : ids) replica.store.EraseBlob(MakeBlobKey(row.key, id));
+  });
+}
+
 Task<> BlobAuditor::PrioritizeSingleCopies() {
   Replica& replica = context_.replica;
   for (Duration pause{};;) {
     co_await context_.scheduler.Sleep(replica.timing.digest_interval + pause);
     const TimePoint start_time = context_.scheduler.GetTime();
     // A shorter queue is audited all at once.
-    if (replica.store.GetRowCount(Table::kAudits) > kMaxConcurrentAudits) {
+    if (replica.store.GetRowCount(Table::kAudits) > kMaxConcurrentAudits &&
+        replica.store.GetCounter(kAuditBytesCounter) > 0) {
       for (const size_t peer_index : replica.identity.GetPeerIndexes())
         co_await AuditFilesQueuedByPeer(peer_index);
     }
@@ -95,21 +119,19 @@ Task<> BlobAuditor::AuditFilesQueuedByPeer(size_t peer_index) {
     request.begin = GetSuccessorKey(keys->back());
     const PrefetchHandle prefetched = co_await replica.store.Prefetch({Table::kAudits}, *keys);
     for (const Key& key : *keys) {
-      if (context_.pacer.IsStepOver()) co_await context_.pacer.WaitForStep();
+      if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
       const std::optional<AuditRow> row = replica.records.GetAudits().Find(key);
       if (!row || row->file_bytes == 0) continue;
       CountBranch("file with one copy is audited first");
       has_priority_work_ = true;
       co_await audits.WaitUntilBelow(kMaxConcurrentAudits);
-      audits.Spawn(CopyOnce(key));
+      audits.Spawn(CopyReferencedBlobs(key));
     }
   }
   co_await audits.WaitForAll();
   has_priority_work_ = false;
   priority_ended_.NotifyAll();
 }
-
-Task<> BlobAuditor::CopyOnce(Key key) { co_await CopyReferencedBlobs(std::move(key)); }
 
 Task<Result<>> BlobAuditor::AuditInBackground(Key key) {
   if (locked_small_files_.contains(key) || !background_keys_.insert(key).second) co_return {};
@@ -162,7 +184,7 @@ Task<bool> BlobAuditor::ConfirmChosen(const Audit& audit) {
 Task<Result<Extents>> BlobAuditor::LoadPage(const Audit& audit, const BlobId& page_id) {
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await context_.replica.store.ReadBlob(
                                               MakeBlobKey(audit.key, page_id), 0, page_id.size));
-  co_await context_.pacer.WaitForStep();
+  if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
   co_return DecodePage(bytes.GetView());
 }
 
@@ -215,7 +237,7 @@ Task<bool> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
     }
     if (blob_keys.size() < kBatchSize) co_return true;
     range.begin = GetSuccessorKey(blob_keys.back());
-    co_await context_.pacer.WaitForStep();
+    if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
   }
 }
 

@@ -36,9 +36,10 @@ class BlobAuditor {
 
   // Copies the small files of the batch together, and spawns `action` in `audits` for each other file.
   Task<> AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAction action);
+  // Removes the rows that list their blobs, and frees those of the files whose deletion is chosen.
+  Task<> FreeDeletedFiles(std::vector<Row>& rows);
   Task<> SweepTable(TaskGroup& audits, FileAction action);
   Task<> AuditFilesQueuedByPeer(size_t peer_index);
-  Task<> CopyOnce(Key key);
   Task<Result<>> AuditInBackground(Key key);
   Task<Result<>> CopyUntilComplete(Key key);
   Task<Audit> CopyReferencedBlobs(Key key);

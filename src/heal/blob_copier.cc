@@ -4,8 +4,8 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
-#include "heal/blob_lists.h"
 #include "register/blob_fetch.h"
+#include "replica/blob_lists.h"
 
 namespace mendfs {
 namespace {
@@ -48,7 +48,7 @@ Task<bool> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer, std::s
   const PrefetchHandle prefetched = co_await store.PrefetchBlobKeys(blob_keys);
   TaskGroup copies(context_.scheduler);
   for (auto next = blob_ids.begin(); next != blob_ids.end();) {
-    co_await context_.pacer.WaitForStep();
+    if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
     while (background_bytes_ >= GetBackgroundByteLimit()) co_await copy_finished_.Wait();
     std::vector<BlobId> range;
     for (size_t byte_count = 0; next != blob_ids.end() && range.size() < kMaxRangeBlobCount; ++next) {
@@ -108,7 +108,7 @@ Task<Result<>> BlobCopier::CopyRange(const Key& key, Version referrer, std::span
   // The file has changed meanwhile, so the blobs may have become garbage.
   if (state.version != referrer) replica.records.GetAudits().Mark(key, state.traits.file_bytes, true);
   for (size_t index = 0; index < blobs.size(); ++index) {
-    StoreHealedBlob(replica, MakeBlobKey(key, blob_ids[index]), std::move(blobs[index]));
+    replica.StoreHealedBlob(MakeBlobKey(key, blob_ids[index]), std::move(blobs[index]));
   }
   co_await replica.WaitUntilDurable();
   co_return {};

@@ -49,7 +49,8 @@ class OutageMonitor {
 
 // The replicas take turns, so that a key is normally settled by one of them.
 bool IsDue(Replica& replica, const Key& key, const UnsettledRow& row, OutageMonitor& monitor) {
-  if (row.is_orphan && monitor.MustKeepOrphans()) return false;
+  // The peers have settled most of what a replica that was away still lists.
+  if (replica.IsCatchingUp() || (row.is_orphan && monitor.MustKeepOrphans())) return false;
   const TimePoint start_time = row.boot_id == replica.identity.GetBootId()
                                    ? TimePoint(Duration(row.start_nanoseconds))
                                    : monitor.GetBootTime();
@@ -79,7 +80,7 @@ Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
       std::erase_if(rows, [&](const Row& row) { return !replica.records.IsOldEnoughToDrop(row); });
   const PrefetchHandle prefetched = co_await replica.records.PrefetchTombstones(rows);
   for (const Row& row : rows) {
-    co_await context.pacer.WaitForStep();
+    if (context.scheduler.IsStepOver()) co_await context.scheduler.Yield();
     if (!replica.identity.AreAllVoting()) co_return false;
     replica.records.DropTombstones(row);
   }
@@ -100,7 +101,7 @@ Task<> SettleAbandonedChanges(HealContext& context) {
         co_await settles.WaitUntilBelow(kMaxConcurrentSettles);
         settles.Spawn(SettleIfDue(context, std::move(row.key), monitor));
       }
-      co_await context.pacer.WaitForStep();
+      if (context.scheduler.IsStepOver()) co_await context.scheduler.Yield();
     }
     co_await settles.WaitForAll();
   }

@@ -51,14 +51,16 @@ Task<> DigestExchange::ReportDeferredKeys() {
 Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index) {
   RecordTable& records = context_.replica.records;
   std::array<std::vector<Target>, kReplicaCount> targets;
-  for (const Key& key : records.GetDeferredKeys().LoadBatch(batch_index)) {
+  const std::vector<Key> keys = records.GetDeferredKeys().LoadBatch(batch_index);
+  records.WarmStates(keys, std::identity());
+  for (const Key& key : keys) {
     const KeyState& state = records.LoadState(key);
     for (size_t index = 0; index < kReplicaCount; ++index) {
       if (state.pending_peers[index]) targets[index].push_back({key, state.version});
     }
   }
   const auto send_digest = [&](size_t peer_index) -> Task<> {
-    co_await SendDigest(peer_index, targets[peer_index]);
+    co_await SendDigest(peer_index, targets[peer_index], /*is_repair=*/false);
   };
   TaskGroup digests(context_.scheduler);
   for (const size_t peer_index : context_.replica.identity.GetPeerIndexes())
@@ -117,7 +119,6 @@ Task<bool> DigestExchange::RunSweep(size_t peer_index, TimePoint change_time_lim
 
 Task<> DigestExchange::ReportBatch(Sweep& sweep, std::vector<Key> keys) {
   RecordTable& records = context_.replica.records;
-  co_await context_.pacer.WaitForAdmission(keys.size() / 2);
   // Also serves the fetch with which the peer reacts to the digest.
   const PrefetchHandle prefetched = co_await records.Prefetch(keys);
   std::vector<Target> targets;
@@ -132,9 +133,9 @@ Task<> DigestExchange::ReportBatch(Sweep& sweep, std::vector<Key> keys) {
   std::ranges::move(targets, std::back_inserter(sweep.lagging));
 }
 
-Task<bool> DigestExchange::SendDigest(size_t peer_index, std::vector<Target>& targets) {
+Task<bool> DigestExchange::SendDigest(size_t peer_index, std::vector<Target>& targets, bool is_repair) {
   Replica& replica = context_.replica;
-  DigestRequest request;
+  DigestRequest request{.is_repair = is_repair};
   std::erase_if(targets, [&](const Target& target) {
     const KeyState& state = replica.records.LoadState(target.key);
     if (state.pending_peers[peer_index])
@@ -145,20 +146,22 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, std::vector<Target>& ta
   request.header = replica.identity.MakeHeader();
   co_await replica.WaitUntilDurable();
   const Outcome<DigestReply> reply =
-      co_await CallReplica(context_.GetPeers(), peer_index, std::move(request));
+      co_await CallReplica(context_.GetPeers(), peer_index, std::move(request), kNoDeadline, !is_repair);
   if (!reply || reply->versions.size() != targets.size() || !replica.identity.IsFromPeer(reply->header) ||
       !replica.identity.ObserveHeader(reply->header) || !replica.identity.IsVoterInSameEpoch(reply->header)) {
     co_return false;
   }
   replica.identity.Save();
+  std::vector<DigestItem> held_items;
+  held_items.reserve(targets.size());
   std::vector<Target> lagging;
-  auto version = reply->versions.begin();
-  const bool is_same_epoch = co_await context_.VisitInSteps(targets, [&](const Target& target) {
-    replica.records.ClearPendingMark(target.key, *version, peer_index);
-    if (*version++ < target.version) lagging.push_back(target);
-  });
-  if (is_same_epoch) targets = std::move(lagging);
-  co_return is_same_epoch;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (reply->versions[index] < targets[index].version) lagging.push_back(targets[index]);
+    held_items.push_back({std::move(targets[index].key), reply->versions[index]});
+  }
+  replica.records.ClearPendingMarks(held_items, peer_index);
+  targets = std::move(lagging);
+  co_return true;
 }
 
 Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
@@ -183,6 +186,17 @@ Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
   sweep.has_unrepaired_key |= !targets.empty();
 }
 
+Task<> DigestExchange::FetchMissingRecords(size_t peer_index, const std::vector<DigestItem>& items) {
+  RecordTable& records = context_.replica.records;
+  std::vector<Key> missing_keys;
+  co_await context_.VisitInSteps(items, [&](const DigestItem& item) {
+    records.EvictStates(kEvictionsPerUse);
+    const bool is_learnable = item.is_chosen || !IsEnabled(SafetyRule::kLearnNeedsChosen);
+    if (item.version > records.LoadState(item.key).version && is_learnable) missing_keys.push_back(item.key);
+  });
+  co_await FetchRecords(context_, peer_index, std::move(missing_keys));
+}
+
 Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& request) {
   Replica& replica = context_.replica;
   Identity& identity = replica.identity;
@@ -191,24 +205,13 @@ Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& req
   if (!identity.ObserveHeader(request.header) || !identity.IsVoterInSameEpoch(request.header))
     co_return wrong_epoch;
   const size_t peer_index = request.header.server_index % kReplicaCount;
+  if (request.is_repair) co_await context_.scheduler.SwitchToBackground();
   const PrefetchHandle prefetched = co_await replica.records.Prefetch(GetKeys(request.items));
-  std::vector<Key> missing_keys;
-  co_await context_.VisitInSteps(request.items, [&](const DigestItem& item) {
-    replica.records.EvictStates(kEvictionsPerUse);
-    const bool is_learnable = item.is_chosen || !IsEnabled(SafetyRule::kLearnNeedsChosen);
-    if (item.version > replica.records.LoadState(item.key).version && is_learnable)
-      missing_keys.push_back(item.key);
-  });
-  co_await FetchRecords(context_, peer_index, std::move(missing_keys));
+  if (request.is_repair) co_await FetchMissingRecords(peer_index, request.items);
   if (!identity.IsVoterInSameEpoch(request.header)) co_return wrong_epoch;
 
   identity.Save();
-  DigestReply reply;
-  const bool is_same_epoch = co_await context_.VisitInSteps(request.items, [&](const DigestItem& item) {
-    replica.records.ClearPendingMark(item.key, item.version, peer_index);
-    reply.versions.push_back(replica.records.LoadState(item.key).version);
-  });
-  if (!is_same_epoch) co_return wrong_epoch;
+  DigestReply reply{.versions = replica.records.ClearPendingMarks(request.items, peer_index)};
   reply.header = identity.MakeHeader();
   co_await replica.WaitUntilDurable();
   co_return reply;

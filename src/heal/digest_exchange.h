@@ -41,10 +41,11 @@ class DigestExchange {
   std::vector<KeyRange> PlanSweep(size_t peer_index) const;
   Task<> ReportBatch(Sweep& sweep, std::vector<Key> keys);
   // Sends one digest and removes the targets that the peer has reached. Returns false if it does not answer.
-  Task<bool> SendDigest(size_t peer_index, std::vector<Target>& targets);
+  Task<bool> SendDigest(size_t peer_index, std::vector<Target>& targets, bool is_repair = true);
   // Takes up to one digest of the sweep's lagging keys.
   Task<> RepairLaggingKeys(Sweep& sweep);
 
+  Task<> FetchMissingRecords(size_t peer_index, const std::vector<DigestItem>& items);
   Task<> ReportDeferredBatch(DeferredKeys::BatchIndex batch_index);
 
   HealContext& context_;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "client/session.h"
-#include "heal/pacer.h"
 #include "replica/replica.h"
 #include "rpc/cluster_client.h"
 
@@ -23,14 +22,14 @@ class HealContext {
   // Observes the clocks of all replies that have arrived from the peers.
   void ObservePeerClocks() { replica.identity.GetClock().Observe(peer_connections_.clock.Tick()); }
 
-  // Calls visit(item) for each item, and suspends between the steps of the pacer. Stops and returns false if
+  // Calls visit(item) for each item, and yields at the end of a background step. Stops and returns false if
   // the epoch changes or the replica stops voting.
   template <typename Items, typename Visit>
   Task<bool> VisitInSteps(Items& items, Visit visit) {
     const Epoch epoch = replica.identity.GetEpoch();
     for (auto& item : items) {
-      if (pacer.IsStepOver()) {
-        co_await pacer.WaitForStep();
+      if (scheduler.IsStepOver()) {
+        co_await scheduler.Yield();
         if (replica.identity.GetEpoch() != epoch || !replica.identity.IsVoting()) co_return false;
       }
       visit(item);
@@ -40,7 +39,6 @@ class HealContext {
 
   Replica& replica;
   Scheduler& scheduler;
-  Pacer pacer{scheduler, replica.timing.repair_step};
 
  private:
   ClusterClient peer_connections_;

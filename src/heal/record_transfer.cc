@@ -5,7 +5,7 @@
 
 #include "base/codec.h"
 #include "base/test_hooks.h"
-#include "heal/blob_lists.h"
+#include "replica/blob_lists.h"
 #include "rpc/call.h"
 
 namespace mendfs {
@@ -15,9 +15,7 @@ constexpr size_t kMaxReplyBytes = size_t{1} << 20U;
 
 // Returns the distinct blobs of a file without pages, if they total at most kMaxSmallFileBytes.
 std::vector<BlobId> ListSmallFileBlobs(const Value& value) {
-  const Inode* inode = value.FindInode();
-  if (inode == nullptr || !inode->extent_map.pages.empty()) return {};
-  std::vector<BlobId> ids = ListBlobIds(ResolveExtents({}, inode->extent_map.edits, {}));
+  std::vector<BlobId> ids = ListUnpagedBlobs(value);
   return SumBlobBytes(ids) <= kMaxSmallFileBytes ? ids : std::vector<BlobId>();
 }
 
@@ -56,7 +54,7 @@ bool InstallRecord(Replica& replica, ReceivedRecord& received) {
   for (size_t index = 0; has_blobs && index < blob_keys.size(); ++index) {
     CountBranch("blob travels with its record");
     if (!replica.store.HasBlob(blob_keys[index]))
-      StoreHealedBlob(replica, blob_keys[index], std::move(fetched.blobs[index]));
+      replica.StoreHealedBlob(blob_keys[index], std::move(fetched.blobs[index]));
   }
   return has_blobs;
 }
@@ -65,7 +63,6 @@ bool InstallRecord(Replica& replica, ReceivedRecord& received) {
 
 Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const FetchRequest& request) {
   Replica& replica = context.replica;
-  co_await context.pacer.WaitForAdmission(request.keys.size());
   const PrefetchHandle prefetched = co_await replica.records.Prefetch(request.keys);
   FetchRequest::Reply reply;
   std::vector<std::string> blob_keys;

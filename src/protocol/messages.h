@@ -240,11 +240,13 @@ struct DigestReply {
   std::vector<Version> versions;
 };
 
-// Reports durable versions. The receiver first fetches the chosen ones that it lacks.
+// Reports durable versions.
 struct DigestRequest {
   using Reply = DigestReply;
   PeerHeader header;
   std::vector<DigestItem> items;
+  // The receiver works in the background, and first fetches the chosen versions that it lacks.
+  bool is_repair = false;
 };
 
 struct FetchedRecord {

@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "protocol/keys.h"
 #include "storage/store.h"
@@ -24,10 +26,15 @@ class AuditTable {
  public:
   AuditTable(Store& store, uint64_t first_token) : store_(store), next_token_(first_token) {}
 
+  // All local blobs of a deleted file, if the value of its row lists them. They need no search.
+  static std::vector<BlobId> DecodeDeletedBlobs(std::string_view row_value);
+
   std::optional<AuditRow> Find(const Key& key);
-  void Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage);
-  // Does nothing if the file has been marked again since `row` was read.
-  void Clear(const Key& key, const AuditRow& row);
+  // `deleted_blobs` are those that the file referenced before its deletion.
+  void Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage,
+            std::span<const BlobId> deleted_blobs = {});
+  // Returns false, and does nothing, if the file has been marked again since `row` was read.
+  bool Clear(const Key& key, const AuditRow& row);
 
  private:
   Store& store_;

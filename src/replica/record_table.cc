@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/test_hooks.h"
+#include "replica/blob_lists.h"
 
 namespace mendfs {
 namespace {
@@ -11,7 +12,8 @@ namespace {
 // About 250 bytes each.
 constexpr size_t kMaxStateCount = 262144;
 // A state without a promise of its own is only a cache, and a small map misses the CPU's cache less often.
-constexpr int kStateLifetimeDivisor = 8;
+constexpr int kStateLifetimeDivisor = 10;
+constexpr size_t kMaxCachedValueBytes = 512;
 
 ValueTraits GetTraits(const Value& value) {
   const Inode* inode = value.FindInode();
@@ -90,6 +92,12 @@ void RecordTable::CountIfDeferred(const KeyState& state, int sign) {
 }
 
 Record RecordTable::LoadRecord(const Key& key) {
+  const KeyState* state = states_.Find(key);
+  if (state == nullptr || state->cached_value.empty()) return ReadRecord(key);
+  return {state->version, state->cached_value};
+}
+
+Record RecordTable::ReadRecord(const Key& key) {
   const std::optional<std::string> row = store_.Get(Table::kRecords, key);
   return row ? DecodeTrusted<Record>(*row) : Record{};
 }
@@ -103,12 +111,13 @@ KeyState& RecordTable::LoadState(const Key& key) {
   bool is_new = false;
   KeyState& state = states_.Touch(key, eviction_time_, &is_new);
   if (!is_new) return state;
-  const Record record = LoadRecord(key);
+  Record record = ReadRecord(key);
   state.version = state.chain_start = record.version;
   state.promise = std::max(floor_, record.version.ballot);
   if (!record.version.HasRecord()) return state;
   state.change_time = scheduler_.GetTime() - identity_.GetClock().GetAge(record.version.ballot.clock);
   state.traits = GetTraits(DecodeTrusted<Value>(record.value));
+  if (record.value.size() <= kMaxCachedValueBytes) state.cached_value = std::move(record.value);
   for (const size_t peer_index : identity_.GetPeerIndexes()) {
     const Table table = GetPendingTable(peer_index);
     state.pending_peers[peer_index] = store_.GetRowCount(table) > 0 && store_.Get(table, key).has_value();
@@ -117,6 +126,7 @@ KeyState& RecordTable::LoadState(const Key& key) {
 }
 
 Task<PrefetchHandle> RecordTable::Prefetch(std::vector<Key> keys) {
+  states_.Prefetch(keys);
   std::erase_if(keys, [this](const Key& key) { return states_.Find(key) != nullptr; });
   return store_.Prefetch({Table::kRecords, Table::kPendingNext, Table::kPendingPrevious}, std::move(keys));
 }
@@ -143,21 +153,31 @@ bool RecordTable::IsKnownChosen(const Key& key, const Version& version) {
                                   : state.chain_start <= version && version < state.version;
 }
 
+std::vector<BlobId> RecordTable::ListDeletedBlobs(const Key& key, const KeyState& state, const Value& value) {
+  if (state.traits.file_bytes == 0 || value.HasContent()) return {};
+  const Result<Value> previous = Decode<Value>(LoadRecord(key).value);
+  return previous ? ListUnpagedBlobs(*previous) : std::vector<BlobId>();
+}
+
 void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value, KeyState& state) {
-  if (!state.is_deferred && state.pending_peers.none() && !state.traits.is_unsettled) {
+  if (!state.is_deferred && state.pending_peers.none() &&
+      !(state.traits.is_unsettled && value.IsUnsettled())) {
     state.is_deferred = deferred_keys_.Add(request.key);
+    if (state.is_deferred && state.traits.is_unsettled) store_.Erase(Table::kUnsettled, request.key);
     CountIfDeferred(state, 1);
   }
+  if (value.IsOrphan() && !state.traits.is_orphan) ++created_orphan_count_;
   const bool is_successor = request.predecessor == state.version;
   if (!is_successor) state.chain_start = request.record.version;
   const bool may_have_garbage = request.frees_blobs || (!is_successor && state.version.HasRecord());
+  const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(request.key, state, value);
   StoreRecord(request.key, state, request.record, value,
               ReplicaMask().set().reset(identity_.GetReplicaIndex()));
   for (size_t index = 0; index < request.blobs.size(); ++index) {
     store_.PutBlob(MakeBlobKey(request.key, value.new_blobs[index]), request.blobs[index]);
   }
   if (GetKind(request.key) == KeyKind::kInode && (may_have_garbage || (!is_successor && HasBlobs(value)))) {
-    audits_.Mark(request.key, state.traits.file_bytes, may_have_garbage);
+    audits_.Mark(request.key, state.traits.file_bytes, may_have_garbage, deleted_blobs);
   }
 }
 
@@ -168,9 +188,10 @@ bool RecordTable::StoreLearned(const Key& key, const Record& record, const Value
   const bool had_record = state.version.HasRecord();
   state.chain_start = record.version;
   identity_.CoverClock(record.version.ballot.clock);
+  const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(key, state, value);
   StoreRecord(key, state, record, value, ~holders.set(identity_.GetReplicaIndex()));
   if (GetKind(key) == KeyKind::kInode && (had_record || (HasBlobs(value) && !has_blobs))) {
-    audits_.Mark(key, state.traits.file_bytes, had_record);
+    audits_.Mark(key, state.traits.file_bytes, had_record, deleted_blobs);
   }
   return true;
 }
@@ -186,6 +207,7 @@ void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& rec
   CountIfDeferred(state, -1);
   const ValueTraits previous = std::exchange(state.traits, GetTraits(value));
   state.version = record.version;
+  state.cached_value.clear();
   state.promise = std::max(state.promise, record.version.ballot);
   state.change_time = scheduler_.GetTime();
   state.position = store_.GetPosition();
@@ -250,19 +272,27 @@ void RecordTable::UpdateShard(const Key& guard_key, ShardSummary change) {
   }
 }
 
-bool RecordTable::ClearPendingMark(const Key& key, const Version& version, size_t peer_index) {
-  KeyState& state = LoadState(key);
-  if (state.version != version || !state.pending_peers[peer_index]) return false;
-  CountIfDeferred(state, -1);
-  SetPendingPeers(key, state, ReplicaMask(state.pending_peers).reset(peer_index), state.traits.file_bytes);
-  CountIfDeferred(state, 1);
+std::vector<Version> RecordTable::ClearPendingMarks(std::span<const DigestItem> items, size_t peer_index) {
+  states_.Prefetch(items, &DigestItem::key);
+  std::vector<Version> versions;
+  versions.reserve(items.size());
+  for (const DigestItem& item : items) {
+    KeyState& state = LoadState(item.key);
+    if (versions.emplace_back(state.version) != item.version || !state.pending_peers[peer_index]) continue;
+    CountIfDeferred(state, -1);
+    SetPendingPeers(item.key, state, ReplicaMask(state.pending_peers).reset(peer_index),
+                    state.traits.file_bytes);
+    CountIfDeferred(state, 1);
+  }
   tombstones_.Flush();
-  return true;
+  return versions;
 }
 
 void RecordTable::RetireDeferredBatch(DeferredKeys::BatchIndex batch_index) {
   const LogPosition durable_position = store_.GetDurablePosition();
-  for (const Key& key : deferred_keys_.LoadBatch(batch_index)) {
+  const std::vector<Key> keys = deferred_keys_.LoadBatch(batch_index);
+  states_.Prefetch(keys);
+  for (const Key& key : keys) {
     KeyState& state = LoadState(key);
     CountIfDeferred(state, -1);
     state.is_deferred = false;

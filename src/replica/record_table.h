@@ -45,6 +45,7 @@ struct KeyState {
   LogPosition position = 0;  // At which `version` is durable.
   // Each local version from this one on was replaced by an accept that named it as its chosen predecessor.
   Version chain_start;
+  std::string cached_value;  // Set if a small value was read from the store, where it may be cold.
 
   // This replica and a peer hold the version, or a peer has proved it chosen.
   bool IsChosen() const { return version.HasRecord() && pending_peers.count() < kReplicaCount - 1; }
@@ -62,6 +63,8 @@ class RecordTable {
   RecordTable(Scheduler& scheduler, Store& store, Identity& identity, const Timing& timing);
 
   KeyState& LoadState(const Key& key);
+  // Skips the processor's cache misses in the next LoadState of each key.
+  void WarmStates(const auto& items, auto get_key) const { states_.Prefetch(items, get_key); }
   Record LoadRecord(const Key& key);
   ShardSummary LoadShard(const Key& guard_key);
   // `version` must have been this replica's own at some time.
@@ -70,6 +73,8 @@ class RecordTable {
   PeerBacklog GetBacklog(size_t peer_index) const;
   uint64_t GetUnsettledCount() const;
   uint64_t GetTombstoneCount() const;
+  // The accepts that have made a file an orphan since the replica was opened.
+  uint64_t GetCreatedOrphanCount() const { return created_orphan_count_; }
   AuditTable& GetAudits() { return audits_; }
   DeferredKeys& GetDeferredKeys() { return deferred_keys_; }
   // Keeps LoadState and LoadRecord from waiting for the index. Skips the keys that are in recent use.
@@ -81,8 +86,8 @@ class RecordTable {
   // With `has_blobs`, the caller stores the missing blobs of the value before it suspends.
   bool StoreLearned(const Key& key, const Record& record, const Value& value, ReplicaMask holders,
                     bool has_blobs = false);
-  // Records that the peer durably holds `version`. Returns true if that cleared a mark.
-  bool ClearPendingMark(const Key& key, const Version& version, size_t peer_index);
+  // Records that the peer durably holds each version. Returns the local versions.
+  std::vector<Version> ClearPendingMarks(std::span<const DigestItem> items, size_t peer_index);
   // Writes the rows that the keys of the batch still need, and removes the batch.
   void RetireDeferredBatch(DeferredKeys::BatchIndex batch_index);
   void UpdateShard(const Key& guard_key, ShardSummary change);
@@ -107,6 +112,9 @@ class RecordTable {
 
   void StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
                    ReplicaMask pending_peers);
+  // Returns the blobs that `value` deletes, or none if that is not cheap to tell.
+  std::vector<BlobId> ListDeletedBlobs(const Key& key, const KeyState& state, const Value& value);
+  Record ReadRecord(const Key& key);
   void SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers,
                        uint64_t previous_file_bytes);
   void UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state);
@@ -124,6 +132,7 @@ class RecordTable {
   DeferredKeys deferred_keys_;
   DeferredTotals deferred_totals_;
   TombstoneQueue tombstones_;
+  uint64_t created_orphan_count_ = 0;
   TimePoint eviction_time_;  // Of the latest EvictStates. Precise enough as the time of a use.
   Ballot floor_;             // The promise of every key that has no state in memory.
   ExpiringMap<KeyState> states_;

@@ -20,6 +20,14 @@ struct Replica {
   TimePoint catch_up_expiry = TimePoint::min();
 
   void MarkCatchingUp() { catch_up_expiry = scheduler.GetTime() + 2 * timing.digest_interval; }
+  bool IsCatchingUp() const { return scheduler.GetTime() < catch_up_expiry; }
+
+  void StoreHealedBlob(std::string_view blob_key, Buffer bytes) {
+    ++counters.healed_blob_count;
+    counters.healed_bytes += bytes.GetSize();
+    MarkCatchingUp();
+    store.PutBlob(blob_key, std::move(bytes));
+  }
 
   // Whatever was read from the store may leave the process after this.
   Task<> WaitUntilDurable() { return store.WaitUntilDurable(store.GetPosition()); }

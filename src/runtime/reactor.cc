@@ -39,14 +39,20 @@ void Reactor::RequestTurn() {
   asio::post(context_, [this] { RunTurn(); });
 }
 
-void Reactor::RunTurn() {
-  is_turn_requested_ = false;
-  scheduler_.RunReadyTasks();
+void Reactor::FlushTargets() {
   while (!flush_targets_.empty()) {
     FlushTarget& target = flush_targets_.front();
     flush_targets_.pop_front();
     target.Flush();
   }
+}
+
+void Reactor::RunTurn() {
+  is_turn_requested_ = false;
+  scheduler_.RunReadyTasks();
+  FlushTargets();
+  scheduler_.RunBackgroundStep();
+  FlushTargets();
   if ((*is_finished_)()) {
     context_.stop();
     return;

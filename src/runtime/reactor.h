@@ -54,6 +54,7 @@ class Reactor {
 
  private:
   void RequestTurn();
+  void FlushTargets();
   void RunTurn();
   void RunHandlers();
   void ArmTimer(TimePoint deadline, TimePoint now);

@@ -24,9 +24,7 @@ Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const AcceptR
 }
 
 Task<Outcome<ScanReply>> Server::Handle(const Caller& /*caller*/, const ScanRequest& request) {
-  // Only a rebuild and fsck scan without an end. A scanned row costs a fraction of a lookup.
-  if (request.end.empty()) co_await heal_context_.pacer.WaitForAdmission(kMaxBatchCount / 8);
-  co_return co_await acceptor_.Scan(request);
+  return acceptor_.Scan(request);
 }
 
 Task<Outcome<ReadBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,

@@ -10,10 +10,17 @@ bool IsWellFormed(const Request& request);
 bool NeedsAdminKey(const Request& request);
 bool NeedsVotingReplica(const Request& request);
 
+template <typename RequestType, typename... Types>
+inline constexpr bool kIsAnyOf = (std::is_same_v<RequestType, Types> || ...);
+
 template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
-    !std::is_same_v<RequestType, StatusRequest> && !std::is_same_v<RequestType, HelloRequest> &&
-    !std::is_same_v<RequestType, MergeMembershipRequest> &&
-    !std::is_same_v<RequestType, ReleaseLeasesRequest> && !std::is_same_v<RequestType, UnlockRequest>;
+    !kIsAnyOf<RequestType, StatusRequest, HelloRequest, MergeMembershipRequest, ReleaseLeasesRequest,
+              UnlockRequest>;
+
+// A digest chooses its own priority.
+template <typename RequestType>
+inline constexpr bool kMayWaitForBackground =
+    kNeedsVotingReplica<RequestType> && !kIsAnyOf<RequestType, PingRequest, LockRequest, DigestRequest>;
 
 }  // namespace mendfs

@@ -38,13 +38,31 @@ Result<> Server::Start(Network& network, const std::string& listen_address) {
 
 Task<> Server::RunHealers() {
   co_await AdmitReplica(heal_context_, peer_monitor_);
-  for (const size_t peer_index : replica_.identity.GetPeerIndexes()) tasks_.Spawn(digests_.Run(peer_index));
   tasks_.Spawn(digests_.ReportDeferredKeys());
+  tasks_.Spawn(UpdateBackgroundBudget());
+  co_await replica_.scheduler.SwitchToBackground();
+  for (const size_t peer_index : replica_.identity.GetPeerIndexes()) tasks_.Spawn(digests_.Run(peer_index));
   tasks_.Spawn(blob_auditor_.Run());
   tasks_.Spawn(blob_auditor_.PrioritizeSingleCopies());
   tasks_.Spawn(SettleAbandonedChanges(heal_context_));
   tasks_.Spawn(DropOldTombstones(heal_context_));
   tasks_.Spawn(EvictExpiredLockHolders(heal_context_));
+}
+
+// Each orphan causes background work later, which must keep up even on a saturated server.
+Task<> Server::UpdateBackgroundBudget() {
+  constexpr double kMinTimeRatio = 0.125;
+  constexpr double kAcceptsPerDeletion = 4;  // The cost of a deletion.
+  const ReplicaCounters& counters = replica_.counters;
+  for (double orphan_share = 0;;) {
+    replica_.scheduler.SetBackgroundBudget(
+        {replica_.timing.repair_step, kMinTimeRatio + kAcceptsPerDeletion * orphan_share});
+    const uint64_t accept_count = counters.accept_count;
+    const uint64_t orphan_count = replica_.records.GetCreatedOrphanCount();
+    co_await replica_.scheduler.Sleep(replica_.timing.server_settle_delay);
+    orphan_share = static_cast<double>(replica_.records.GetCreatedOrphanCount() - orphan_count) /
+                   static_cast<double>(counters.accept_count - accept_count + 1);
+  }
 }
 
 // Requests evict as they go. This returns the memory of an idle server.
@@ -63,7 +81,7 @@ ReplyHeader Server::MakeReplyHeader() {
   return {.clock = identity.GetClock().Tick(),
           .epoch = identity.IsVoting() ? identity.GetEpoch() : 0,
           .is_full = replica_.store.GetSpaceLevel() != SpaceLevel::kAvailable,
-          .is_catching_up = replica_.scheduler.GetTime() < replica_.catch_up_expiry};
+          .is_catching_up = replica_.IsCatchingUp()};
 }
 
 Status Server::CheckRequest(const Caller& caller, const Request& request) const {
@@ -86,8 +104,15 @@ template <typename RequestType>
 Task<> Server::Serve(Caller caller, RequestType request) {
   const Identity& identity = replica_.identity;
   const Epoch epoch = identity.GetEpoch();
+  // Only healers and administrative commands hold the admin key.
+  if (kMayWaitForBackground<RequestType> && caller.role == Role::kAdmin)
+    co_await replica_.scheduler.SwitchToBackground();
+  const auto can_answer = [&] {
+    return !kNeedsVotingReplica<RequestType> || (identity.IsVoting() && identity.GetEpoch() == epoch);
+  };
   const TimePoint start_time = replica_.scheduler.GetTime();
-  Outcome<typename RequestType::Reply> outcome = co_await Handle(caller, request);
+  Outcome<typename RequestType::Reply> outcome = tl::unexpected(Status::kWrongEpoch);
+  if (can_answer()) outcome = co_await Handle(caller, request);
   if constexpr (std::is_same_v<RequestType, AcceptRequest>) {
     replica_.counters.accept_latency.Record(replica_.scheduler.GetTime() - start_time);
   } else if constexpr (std::is_same_v<RequestType, ReadRequest> ||
@@ -95,9 +120,7 @@ Task<> Server::Serve(Caller caller, RequestType request) {
     replica_.counters.read_latency.Record(replica_.scheduler.GetTime() - start_time);
   }
   // The header of a vote must name the epoch in which the vote was cast.
-  if (kNeedsVotingReplica<RequestType> && (!identity.IsVoting() || identity.GetEpoch() != epoch)) {
-    outcome = tl::unexpected(Status::kWrongEpoch);
-  }
+  if (!can_answer()) outcome = tl::unexpected(Status::kWrongEpoch);
   rpc_server_.SendReply(caller, MakeReplyHeader(), outcome);
 }
 

@@ -30,6 +30,7 @@ class Server {
   Task<> Serve(Caller caller, RequestType request);
   ReplyHeader MakeReplyHeader();
   Task<> RunHealers();
+  Task<> UpdateBackgroundBudget();
   Task<> EvictExpiredState();
 
   Task<Outcome<Membership>> Handle(const Caller& caller, const PingRequest& request) const;

@@ -69,6 +69,7 @@ void SimulatedHost::RunTurn() {
     callbacks_.extract(callbacks_.begin()).mapped()();
   }
   RunReadyTasks();
+  RunBackgroundStep();
   if (Random& random = simulation_.GetRandom();
       stall_probability_ > 0 && random.DrawChance(stall_probability_)) {
     busy_until_ += random.DrawDuration(max_stall_duration_ / 30, max_stall_duration_);

@@ -27,6 +27,7 @@ class TaskTest : public ::testing::Test, public Scheduler {
     while (GetNextDeadline() != kNoDeadline) {
       now = std::max(now, GetNextDeadline());
       RunReadyTasks();
+      RunBackgroundStep();
     }
   }
 
@@ -34,6 +35,12 @@ class TaskTest : public ::testing::Test, public Scheduler {
     co_await Sleep(delay);
     events.push_back(event);
     co_return MakeResult(error_code);
+  }
+
+  Task<> WorkInBackground(Duration duration, int event) {
+    co_await SwitchToBackground();
+    now += duration;
+    events.push_back(event);
   }
 
   // Records `event` if notified and its negation on timeout.
@@ -104,6 +111,38 @@ TEST_F(TaskTest, YieldResumesInTheNextTurn) {
   RunReadyTasks();
   EXPECT_THAT(events, ElementsAre(0));
   scope.CancelAll();
+}
+
+TEST_F(TaskTest, ChildOfBackgroundTaskRunsAfterForegroundTasks) {
+  const auto run = [this]() -> Task<> {
+    co_await SwitchToBackground();
+    scope.Spawn(RecordAfterSleep(1s, 1));
+  };
+  scope.Spawn(run());
+  RunBackgroundStep();
+  scope.Spawn(RecordAfterSleep(1s, 2));
+  RunUntilIdle();
+  EXPECT_THAT(events, ElementsAre(2, 1));
+}
+
+TEST_F(TaskTest, LongBackgroundStepShortensTheNextSteps) {
+  SetBackgroundBudget({.min_step = 1ms});
+  scope.Spawn(WorkInBackground(3500us, 1));
+  scope.Spawn(WorkInBackground(1ms, 2));
+  for (int turn = 0; turn < 3; ++turn) RunBackgroundStep();
+  EXPECT_THAT(events, ElementsAre(1));
+  RunBackgroundStep();
+  EXPECT_THAT(events, ElementsAre(1, 2));
+}
+
+TEST_F(TaskTest, BackgroundStepGrowsWithForegroundTime) {
+  SetBackgroundBudget({.min_step = 1ms, .foreground_time_ratio = 0.5});
+  for (int event = 1; event <= 5; ++event) scope.Spawn(WorkInBackground(1ms, event));
+  RunBackgroundStep();
+  EXPECT_THAT(events, ElementsAre(1));
+  now += 6ms;
+  RunBackgroundStep();
+  EXPECT_THAT(events, ElementsAre(1, 2, 3, 4));
 }
 
 TEST_F(TaskTest, SignalQueuesWaitersInOrderAndReportsTimeouts) {

@@ -1,11 +1,11 @@
-// Small operations on blobs that the healers share.
+// Lists the blobs that a file references.
 #pragma once
 
 #include <algorithm>
 #include <span>
 #include <vector>
 
-#include "replica/replica.h"
+#include "protocol/value.h"
 
 namespace mendfs {
 
@@ -20,17 +20,17 @@ inline std::vector<BlobId> ListBlobIds(const Extents& extents) {
   return ids;
 }
 
+// Returns all blobs of a file without pages, and none for any other value.
+inline std::vector<BlobId> ListUnpagedBlobs(const Value& value) {
+  const Inode* inode = value.FindInode();
+  if (inode == nullptr || !inode->extent_map.pages.empty()) return {};
+  return ListBlobIds(ResolveExtents({}, inode->extent_map.edits, {}));
+}
+
 inline size_t SumBlobBytes(std::span<const BlobId> ids) {
   size_t byte_count = 0;
   for (const BlobId& id : ids) byte_count += id.size;
   return byte_count;
-}
-
-inline void StoreHealedBlob(Replica& replica, std::string_view blob_key, Buffer bytes) {
-  ++replica.counters.healed_blob_count;
-  replica.MarkCatchingUp();
-  replica.counters.healed_bytes += bytes.GetSize();
-  replica.store.PutBlob(blob_key, std::move(bytes));
 }
 
 }  // namespace mendfs
