@@ -27,6 +27,7 @@ enum class SafetyRule : uint8_t {
   kGuardRefusesAccepts,
   kMoveChecksAncestors,
   kAcceptWaitsForLeases,
+  kRenewalChecksVersion,
   kCacheChecksVersion,
   kLearnerCopiesBothPeers,
   kRecallWaitsForKernel,

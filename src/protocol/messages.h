@@ -20,6 +20,7 @@ namespace mendfs {
 // Limits of one request or reply.
 inline constexpr size_t kMaxBatchBytes = size_t{8} << 20U;
 inline constexpr size_t kMaxBatchCount = 1024;
+inline constexpr size_t kMaxRenewalCount = 32;
 // Of an encoded Value. Any reply that carries one fits in a message.
 inline constexpr size_t kMaxValueBytes = size_t{4} << 20U;
 
@@ -63,7 +64,8 @@ struct ReadReply {
   bool is_promised = false;
   Clock horizon = 0;  // Without a record: at or above the history of every dropped tombstone.
   int64_t lease_nanoseconds = 0;
-  ShardSummary shard;  // For a guard key.
+  ShardSummary shard;                        // For a guard key.
+  std::vector<int64_t> renewal_nanoseconds;  // For each of ReadRequest::renewals; zero if it is refused.
 };
 
 // Each condition includes the earlier ones.
@@ -74,6 +76,12 @@ enum class LeaseCondition : uint8_t {
   kIfIdle,    // Unchanged for a tenth of the lease duration. Covers absent names too.
 };
 
+// Asks for a lease on a directory's inode or entry, if the replica still holds `version`.
+struct LeaseRenewal {
+  Key key;
+  Version version;
+};
+
 // A read, or with a ballot a prepare.
 struct ReadRequest {
   using Reply = ReadReply;
@@ -82,6 +90,7 @@ struct ReadRequest {
   std::optional<Ballot> ballot;
   // Promise only if the key is unused, and otherwise just read.
   bool is_promise_optional = false;
+  std::vector<LeaseRenewal> renewals;  // Of other keys of the set.
 };
 
 struct AcceptRequest {

@@ -16,22 +16,6 @@ namespace {
 constexpr size_t kPollCountBeforeRepair = 4;
 // Above the number of lookups that the kernel makes for one name while a frame is published.
 constexpr uint16_t kBusyRepeatCount = 7;
-constexpr size_t kMaxLeasedValueCount = 16384;
-// A leased value is remembered for this many lease durations.
-constexpr int kRetainedLeaseCount = 4;
-// The client ends a lease early by 1/kLeaseMarginDivisor, which bounds the tolerated clock rate error.
-constexpr int kLeaseMarginDivisor = 20;
-
-// Returns zero unless two replicas granted a lease on exactly `version`.
-Duration GetLeaseDuration(const ReadReplies& replies, const Version& version) {
-  std::array<int64_t, kReplicaCount> durations{};
-  std::ranges::transform(replies, durations.begin(), [&](const std::optional<ReadReply>& reply) {
-    return reply && reply->record.version == version ? reply->lease_nanoseconds : 0;
-  });
-  std::ranges::sort(durations);
-  const Duration duration(durations[kReplicaCount - kQuorumSize]);
-  return duration - duration / kLeaseMarginDivisor;
-}
 
 // Every acknowledged change of the shard is in the summary of one of two replicas.
 ShardSummary MergeShardSummaries(const ReadReplies& replies) {
@@ -47,14 +31,15 @@ ShardSummary MergeShardSummaries(const ReadReplies& replies) {
 
 }  // namespace
 
-Reader::Reader(ClusterClient& cluster, Proposer& proposer) : cluster_(cluster), proposer_(proposer) {
+Reader::Reader(ClusterClient& cluster, Proposer& proposer)
+    : cluster_(cluster), proposer_(proposer), leases_(cluster) {
   cluster_.handle_recall = [this](const Key& key) { return HandleRecall(key); };
   proposer_.prepare_accept = [this](const Key& key) { ReleaseLease(key); };
 }
 
 TimePoint Reader::HandleRecall(const Key& key) {
   CountBranch("lease recalled");
-  leased_values_.Erase(key);
+  leases_.Erase(key);
   Bucket& bucket = GetBucket(HashBytes(key));
   ++bucket.recall_count;
   bucket.repeat_count = 0;
@@ -62,18 +47,14 @@ TimePoint Reader::HandleRecall(const Key& key) {
 }
 
 void Reader::ReleaseLease(const Key& key) {
-  if (leased_values_.Find(key) == nullptr) return;
+  if (leases_.Find(key) == nullptr) return;
   CountBranch("lease released before an own change");
   for (size_t index = 0; index < kReplicaCount; ++index)
     cluster_.GetSetOfKey(key).StartLeaseRelease(index, key);
 }
 
 SnapshotPointer Reader::FindLeasedValue(const Key& key) {
-  const TimePoint now = cluster_.scheduler.GetTime();
-  leased_values_.Evict(now, kRetainedLeaseCount * cluster_.timing.lease_duration, kMaxLeasedValueCount,
-                       kEvictionsPerUse, [](std::string_view, const LeasedValue&) { return true; });
-  const LeasedValue* value = leased_values_.Find(key);
-  return value != nullptr && now < value->snapshot->lease_expiry ? value->snapshot : nullptr;
+  return leases_.FindValueAt(key, cluster_.scheduler.GetTime());
 }
 
 LeaseCondition Reader::ChooseLeaseCondition(uint64_t key_hash, bool expects_reuse) {
@@ -97,34 +78,41 @@ ReadRequest Reader::MakeRequest(const Key& key, uint64_t key_hash, ReadOptions o
 }
 
 Task<Result<SnapshotPointer>> Reader::Read(const Key& key, ReadOptions options) {
-  if (SnapshotPointer snapshot =
-          options.is_cacheable && !options.renews_lease ? FindLeasedValue(key) : nullptr)
-    co_return snapshot;
-  const bool has_expired =
-      options.is_cacheable && !options.renews_lease && leased_values_.Find(key) != nullptr;
-  co_return co_await (has_expired ? RenewLease(key, options) : ReadReplicas(key, options));
-}
-
-// Without this, the reads of the root would grow with the concurrency of every client and with the latency
-// that they cause. See journal/scale.md.
-Task<Result<SnapshotPointer>> Reader::RenewLease(const Key& key, ReadOptions options) {
-  std::weak_ptr<Renewal>& current_renewal = leased_values_.Find(key)->renewal;
-  if (!current_renewal.expired()) {
-    CountBranch("read waited for the renewal of a lease");
-    Signal& finished = current_renewal.lock()->finished;
-    co_await finished.Wait(cluster_.scheduler.GetTime() + cluster_.timing.lease_duration);
-    if (SnapshotPointer snapshot = FindLeasedValue(key)) co_return snapshot;
-    co_return co_await ReadReplicas(key, options);
-  }
-  const std::shared_ptr<Renewal> renewal(new Renewal{Signal(cluster_.scheduler)});
-  current_renewal = renewal;
-  Result<SnapshotPointer> snapshot = co_await ReadReplicas(key, options);
-  const bool is_lease_refused = snapshot && (*snapshot)->lease_expiry == TimePoint::min();
-  if (is_lease_refused && FindLeasedValue(key) == nullptr) leased_values_.Erase(key);
+  if (!options.is_cacheable) co_return co_await ReadReplicas(key, options);
+  const TimePoint now = cluster_.scheduler.GetTime();
+  const LeaseCache::Item* item = leases_.Use(key, now);
+  if (item == nullptr) co_return co_await ReadReplicas(key, options);
+  if (options.renews_lease || now >= item->snapshot->lease_expiry)
+    co_return co_await RenewLease(key, options);
+  SnapshotPointer snapshot = item->snapshot;
+  if (leases_.IsRenewalDue(*item, now)) background_renewals_.Spawn(RenewInBackground(key));
   co_return snapshot;
 }
 
-Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions options) {
+Task<> Reader::RenewInBackground(Key key) {
+  CountBranch("lease renewed before its expiry");
+  std::ignore = co_await RenewLease(key, {.is_cacheable = true, .is_optional = true});
+}
+
+// However slow a set is, a key has one new renewal per lease duration. See journal/scale.md.
+Task<Result<SnapshotPointer>> Reader::RenewLease(const Key& key, ReadOptions options) {
+  const TimePoint start_time = cluster_.scheduler.GetTime();
+  if (LeaseCache::Renewal* renewal = leases_.FindRenewal(key, start_time)) {
+    CountBranch("read waited for the renewal of a lease");
+    co_await renewal->finished.Wait(start_time + cluster_.timing.round_timeout);
+    // The lease may have expired by now. It suffices that the value was current during this read.
+    if (SnapshotPointer snapshot = leases_.FindValueAt(key, start_time)) co_return snapshot;
+    co_return co_await ReadReplicas(key, options);
+  }
+  const std::shared_ptr<LeaseCache::Renewal> renewal = leases_.StartRenewal(key, start_time);
+  Result<SnapshotPointer> snapshot = co_await ReadReplicas(key, options, renewal->other_leases);
+  const bool is_lease_refused = snapshot && (*snapshot)->lease_expiry == TimePoint::min();
+  if (is_lease_refused && FindLeasedValue(key) == nullptr) leases_.Erase(key);
+  co_return snapshot;
+}
+
+Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions options,
+                                                   std::span<const LeaseCache::Lease> other_leases) {
   ReplicaSet& set = cluster_.GetSetOfKey(key);
   const uint64_t key_hash = HashBytes(key);
   ReadRule rule;
@@ -136,7 +124,8 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
     if (std::exchange(rule_epoch, set.GetEpoch()) != set.GetEpoch()) rule = {};
     const TimePoint start_time = cluster_.scheduler.GetTime();
     const uint32_t recall_count = GetBucket(key_hash).recall_count;
-    const ReadRequest request = MakeRequest(key, key_hash, options);
+    ReadRequest request = MakeRequest(key, key_hash, options);
+    for (const auto& lease : other_leases) request.renewals.push_back({lease.key, lease.snapshot->version});
     Call call(set, request);
     const ReadReply* result = nullptr;
     // The third voter lags on keys that are being written. Other reads spread over all three replicas.
@@ -146,6 +135,7 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
           result = rule.FindResult(call.replies);
           return result != nullptr;
         });
+    leases_.Extend(other_leases, call.replies, start_time);
     if (result == nullptr) {
       if (call.CountStatus(Status::kOk) >= kQuorumSize) rule.FinishPoll(std::move(call.replies));
       if (rule.GetPollCount() == kPollCountBeforeRepair) co_return co_await ReadByRepair(key);
@@ -154,11 +144,8 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
     CO_ASSIGN_OR_RETURN(Value value, DecodeReplyValue(key, *result, result->horizon));
     auto snapshot = std::make_shared<Snapshot>(result->record.version, std::move(value),
                                                MergeShardSummaries(call.replies));
-    const Duration lease_duration = GetLeaseDuration(call.replies, snapshot->version);
-    if (lease_duration > Duration::zero() && GetBucket(key_hash).recall_count == recall_count) {
-      snapshot->lease_expiry = start_time + lease_duration;
-      leased_values_.Touch(key, cluster_.scheduler.GetTime()).snapshot = snapshot;
-    }
+    if (GetBucket(key_hash).recall_count == recall_count)
+      leases_.Add(key, snapshot, call.replies, start_time);
     if (request.ballot) proposer_.AdoptPromises(key, *request.ballot, call.replies);
     co_return snapshot;
   } while (co_await retry.BackOff());
@@ -180,11 +167,9 @@ Task<Result<SnapshotPointer>> Reader::ReadByRepair(const Key& key) {
 
 Task<> Reader::ReleaseLeases() {
   std::map<size_t, std::vector<Key>> keys_by_set;
-  leased_values_.Evict(cluster_.scheduler.GetTime(), {}, 0, SIZE_MAX,
-                       [&](std::string_view key, const LeasedValue&) {
-                         keys_by_set[cluster_.map.GetSetIndex(GetSlot(key))].emplace_back(key);
-                         return true;
-                       });
+  background_renewals_.CancelAll();
+  for (Key& key : leases_.TakeKeys())
+    keys_by_set[cluster_.map.GetSetIndex(GetSlot(key))].push_back(std::move(key));
   for (Bucket& bucket : buckets_) ++bucket.recall_count;
   TaskGroup calls(cluster_.scheduler);
   const auto release = [&](ReplicaSet& set, size_t replica_index, const std::vector<Key>& keys) -> Task<> {

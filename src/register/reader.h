@@ -1,27 +1,16 @@
-// Linearizable reads of registers, and the cache of values that are held under a lease.
+// Linearizable reads of registers, from the replicas or under a lease.
 #pragma once
 
 #include <array>
-#include <memory>
-#include <optional>
+#include <functional>
+#include <span>
 
-#include "base/expiring_map.h"
 #include "base/task.h"
+#include "register/lease_cache.h"
 #include "register/proposer.h"
 #include "rpc/cluster_client.h"
 
 namespace mendfs {
-
-// A value that was the register's current one at some time during the read.
-struct Snapshot {
-  Version version;
-  Value value;
-  ShardSummary shard;  // For a guard key.
-  // The value stays current until this time, unless ClusterClient::handle_recall runs for its key first.
-  TimePoint lease_expiry = TimePoint::min();
-};
-
-using SnapshotPointer = std::shared_ptr<const Snapshot>;
 
 struct ReadOptions {
   // Asks for a lease. The more often this client reads the key, the more recently it may have changed.
@@ -60,30 +49,22 @@ class Reader {
     uint16_t repeat_count = 0;  // Consecutive reads of that key after the first, since the last recall.
   };
 
-  struct Renewal {
-    ~Renewal() { finished.NotifyAll(); }
-    Signal finished;
-  };
-
-  // Outlives its lease for a while, so that concurrent reads share one renewal.
-  struct LeasedValue {
-    SnapshotPointer snapshot;
-    std::weak_ptr<Renewal> renewal;
-  };
-
   TimePoint HandleRecall(const Key& key);
   Bucket& GetBucket(uint64_t key_hash) { return buckets_[key_hash % kBucketCount]; }
   void ReleaseLease(const Key& key);
   LeaseCondition ChooseLeaseCondition(uint64_t key_hash, bool expects_reuse);
   ReadRequest MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options);
+  Task<> RenewInBackground(Key key);
   Task<Result<SnapshotPointer>> RenewLease(const Key& key, ReadOptions options);
-  Task<Result<SnapshotPointer>> ReadReplicas(const Key& key, ReadOptions options);
+  Task<Result<SnapshotPointer>> ReadReplicas(const Key& key, ReadOptions options,
+                                             std::span<const LeaseCache::Lease> other_leases = {});
   Task<Result<SnapshotPointer>> ReadByRepair(const Key& key);
 
   ClusterClient& cluster_;
   Proposer& proposer_;
-  ExpiringMap<LeasedValue> leased_values_;
+  LeaseCache leases_;
   std::array<Bucket, kBucketCount> buckets_{};
+  TaskScope background_renewals_;
 };
 
 }  // namespace mendfs

@@ -45,6 +45,13 @@ bool Acceptor::IsLeasable(const KeyState& state, const ReadRequest& request) con
   return state.change_time < replica_.scheduler.GetTime() - min_age;
 }
 
+// The version was leasable when the client read it.
+Duration Acceptor::RenewLease(const LeaseRenewal& renewal, LeaseTable::HolderId holder) {
+  const bool is_current = replica_.records.LoadState(renewal.key).version == renewal.version;
+  return is_current || !IsEnabled(SafetyRule::kRenewalChecksVersion) ? leases_.Grant(renewal.key, holder)
+                                                                     : Duration();
+}
+
 Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::HolderId holder) {
   ++replica_.counters.read_count;
   replica_.records.EvictStates(kEvictionsPerUse);
@@ -68,6 +75,8 @@ Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::
   if (state.version.HasRecord()) reply.record = replica_.records.LoadRecord(request.key);
   if (IsLeasable(state, request)) reply.lease_nanoseconds = leases_.Grant(request.key, holder).count();
   if (GetKind(request.key) == KeyKind::kGuard) reply.shard = replica_.records.LoadShard(request.key);
+  for (const LeaseRenewal& renewal : request.renewals)
+    reply.renewal_nanoseconds.push_back(RenewLease(renewal, holder).count());
   co_await replica_.store.WaitUntilDurable(position);
   co_return reply;
 }

@@ -21,6 +21,7 @@ class Acceptor {
 
  private:
   Status CheckBallot(const KeyState& state, const Ballot& ballot) const;
+  Duration RenewLease(const LeaseRenewal& renewal, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
   // Returns kPending, and stores nothing, if the key's leases must be recalled first.
   Status TryAccept(const AcceptRequest& request, bool has_recalled_leases);

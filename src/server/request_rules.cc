@@ -17,6 +17,11 @@ bool HasValidFields(const RequestType& request) {
   return true;
 }
 
+bool HasValidFields(const ReadRequest& request) {
+  return IsValidKey(request.key) && request.renewals.size() <= kMaxRenewalCount &&
+         std::ranges::all_of(request.renewals, IsValidKey, &LeaseRenewal::key);
+}
+
 bool HasValidFields(const AcceptRequest& request) {
   return IsValidKey(request.key) && request.record.value.size() <= kMaxValueBytes;
 }

@@ -40,6 +40,7 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"GuardRefusesAccepts", kGuardRefusesAccepts},
     {"MoveChecksAncestors", kMoveChecksAncestors},
     {"AcceptWaitsForLeases", kAcceptWaitsForLeases},
+    {"RenewalChecksVersion", kRenewalChecksVersion},
     {"CacheChecksVersion", kCacheChecksVersion},
     {"LearnerCopiesBothPeers", kLearnerCopiesBothPeers},
     {"RecallWaitsForKernel", kRecallWaitsForKernel},
