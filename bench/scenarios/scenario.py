@@ -184,6 +184,8 @@ class Scenario:
                             "max_at_second": worst_second, "seconds": round(report["elapsed_seconds"], 1),
                             "publishes_per_second": round(report["publishes_per_second"]),
                             "load_average": round(os.getloadavg()[0])})
+        if report["max_ms"] > MAX_LATENCY_MS:
+            print("max_ms by second:", *(round(each["max_ms"]) for each in report["timeline"]), file=sys.stderr)
         self.check_latency(phase, report["max_ms"])
 
     def check_latency(self, name: str, max_ms: float) -> None:

@@ -39,30 +39,31 @@ Task<> CopyDisputedKey(HealContext& context, Key key) {
   }
 }
 
-// Copies the keys from `begin` up to the end of the shorter page. Returns where to continue.
-Task<std::optional<Key>> CopyPage(HealContext& context, Key begin, std::optional<size_t> survivor_index) {
-  Replica& replica = context.replica;
-  const std::array<size_t, 2> peer_indexes = replica.identity.GetPeerIndexes();
-  std::array<ScanReply, 2> pages;
-  TaskGroup steps(context.scheduler);
+using PagePair = std::array<ScanReply, 2>;
+
+Task<> ScanPeers(HealContext& context, Key begin, std::optional<size_t> survivor_index, PagePair& pages) {
+  const std::array<size_t, 2> peer_indexes = context.replica.identity.GetPeerIndexes();
+  TaskGroup scans(context.scheduler);
   if (survivor_index) {
     co_await ScanPeer(context, *survivor_index, begin, pages[0]);
     pages[1] = pages[0];
   } else {
     for (size_t rank = 0; rank < pages.size(); ++rank) {
-      steps.Spawn(ScanPeer(context, peer_indexes[IsEnabled(SafetyRule::kLearnerCopiesBothPeers) ? rank : 0],
+      scans.Spawn(ScanPeer(context, peer_indexes[IsEnabled(SafetyRule::kLearnerCopiesBothPeers) ? rank : 0],
                            begin, pages[rank]));
     }
   }
-  co_await steps.WaitForAll();
+  co_await scans.WaitForAll();
   context.ObservePeerClocks();
+}
 
-  const MergedScan merged = MergeScans(pages[0], pages[1]);
+Task<> InstallPage(HealContext& context, const MergedScan& merged, TaskGroup& reads) {
+  Replica& replica = context.replica;
   for (const ScanRowPair& pair : merged.pairs) {
     const auto [first, second] = pair;
     if (!pair.IsAgreed()) {
-      co_await steps.WaitUntilBelow(kMaxConcurrentReads);
-      steps.Spawn(CopyDisputedKey(context, pair.GetKey()));
+      co_await reads.WaitUntilBelow(kMaxConcurrentReads);
+      reads.Spawn(CopyDisputedKey(context, pair.GetKey()));
     } else {
       replica.records.StoreLearned(first->key, first->record, DecodeTrusted<Value>(first->record.value),
                                    ReplicaMask().set());
@@ -71,9 +72,28 @@ Task<std::optional<Key>> CopyPage(HealContext& context, Key begin, std::optional
     }
     ++replica.counters.learned_record_count;
   }
-  co_await steps.WaitForAll();
   replica.records.EvictStates(kEvictionsPerUse * merged.pairs.size());
-  co_return merged.next_key;
+}
+
+// The peers scan the next page while this replica installs the current one.
+Task<> CopyPages(HealContext& context, std::optional<size_t> survivor_index) {
+  Store& store = context.replica.store;
+  PagePair next_pages;
+  TaskGroup scans(context.scheduler);
+  TaskGroup reads(context.scheduler);
+  scans.Spawn(ScanPeers(context, Key(), survivor_index, next_pages));
+  LogPosition previous_page_position = 0;
+  for (bool has_next_page = true; has_next_page;) {
+    co_await scans.WaitForAll();
+    const PagePair pages = std::move(next_pages);
+    const MergedScan merged = MergeScans(pages[0], pages[1]);
+    has_next_page = merged.next_key.has_value();
+    if (merged.next_key) scans.Spawn(ScanPeers(context, *merged.next_key, survivor_index, next_pages));
+    co_await context.scheduler.Yield();  // Sends the requests.
+    co_await InstallPage(context, merged, reads);
+    co_await store.WaitUntilDurable(std::exchange(previous_page_position, store.GetPosition()));
+  }
+  co_await reads.WaitForAll();
 }
 
 bool IsVoting(const PeerMonitor& monitor, size_t peer_index) {
@@ -107,12 +127,7 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
            identity.GetMetadata().generation;
   });
   identity.RaiseHorizon(horizon);
-  LogPosition previous_page_position = 0;
-  for (std::optional<Key> begin = Key(); begin;) {
-    begin = co_await CopyPage(context, *begin, survivor_index);
-    co_await replica.store.WaitUntilDurable(
-        std::exchange(previous_page_position, replica.store.GetPosition()));
-  }
+  co_await CopyPages(context, survivor_index);
   replica.records.RaiseFloorToClock();
 }
 
