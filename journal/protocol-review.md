@@ -9,6 +9,8 @@ otherwise, each finding has a test in `tests/unit/simulation_{regression,limits,
 | A directory move returned success although its settling had failed. | A stale `..` after the call | It returns EIO. |
 | A client without a quorum pinged only the failing replicas. | If it had missed a replacement and another server was down: EROFS for good, with two servers voting | It also pings the remaining replica, which has the new address. Random seeds found this within 2,000 runs of the new fault. |
 | One ballot with a clock near the maximum was adopted. | Every later ballot of the cluster was malformed, across restarts | In the upper half of its range the clock moves 13 days at most per ballot. |
+| The clocks inside a value escaped that limit. | Clients adopted an intent's clock, and a huge fence refused every later rename onto its name | They have the ballot's limit, and the replica's clock and ceiling pass the highest one. |
+| Clients adopted the epoch of any creation that they met. | One bad entry made a whole set unusable for each client that looked it up | Only replies raise an epoch, and materialization waits for them. |
 | A value could be as large as a message. | The reply to a scan would exceed the message limit, which aborts the server | Values are limited to 4 MiB. |
 | Requests in flight had no bound. | 1 MiB of read requests could ask for over 100 GB of replies | Each request reserves its expected size: 256 MiB per connection, 1 GiB in all. |
 | A vector's claimed length was allocated before decoding (no test). | Up to 100 times the message size | It grows with its elements. |
@@ -60,5 +62,5 @@ failing seed was 1,499 for `CeilingAfterRestart` and at most 343 for the others.
 
 ## Not changed
 
-- A holder of the client key can store any value, including an operation id whose clock others adopt.
+- A holder of the client key can store any plausible value, and can exhaust the clock with about 2,000 ballots.
 - Two machines that are started as the same server, without `server replace`, keep superseding each other.

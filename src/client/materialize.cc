@@ -39,16 +39,28 @@ Task<Result<>> MaterializeKey(Session& session, Key key, const Key& entry_key, F
   });
 }
 
+// Later ballots must be above the creation's. Only replies raise a set's epoch, so that a value with an epoch
+// that no replica has makes one name unusable, and not the whole set.
+Task<Result<SnapshotPointer>> ReadInEpoch(Session& session, const Key& key, Epoch epoch) {
+  Retry retry(session.cluster);
+  do {
+    Result<SnapshotPointer> snapshot = co_await session.reader.Read(key);
+    if (!snapshot || session.cluster.GetSetOfKey(key).GetEpoch() >= epoch) co_return snapshot;
+    CountBranch("materialization waits for an epoch");
+  } while (co_await retry.BackOff());
+  co_return MakeError(EROFS, "no replica of {} has reached epoch {} of its creation", FormatKey(key), epoch);
+}
+
 }  // namespace
 
 Task<Result<>> Materialize(Session& session, const Key& entry_key, FileId file_id, const Creation& creation) {
   if (IsKnownMaterialized(session, file_id)) co_return {};
   const Key inode_key = MakeInodeKey(file_id);
   session.cluster.clock.Observe(creation.ballot.clock);
-  session.cluster.GetSetOfKey(inode_key).ObserveEpoch(creation.ballot.epoch);
   if (creation.ballot.proposer != session.proposer.GetId()) {
     // A read does not preempt the creator.
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session.reader.Read(inode_key));
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                        co_await ReadInEpoch(session, inode_key, creation.ballot.epoch));
     if (snapshot->value.HasContent()) co_return {};
     CountBranch("materialization by another client");
   }

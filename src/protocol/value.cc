@@ -63,6 +63,26 @@ bool Value::IsUnsettled() const {
   return intent || IsOrphan() || GetEntry().creation || !GetEntry().receipts.empty();
 }
 
+Clock Value::GetMaxClock() const {
+  Clock clock = std::max(fence, horizon);
+  const auto include = [&clock](OperationId id) { clock = std::max(clock, id.clock); };
+  std::ranges::for_each(authors, include);
+  if (intent)
+    clock = std::max({clock, intent->id.clock, intent->required_link_id.value_or(OperationId()).clock});
+  const Entry& entry = GetEntry();
+  if (entry.link) include(entry.link->id);
+  if (entry.creation) clock = std::max(clock, entry.creation->ballot.clock);
+  for (const Receipt& receipt : entry.receipts) {
+    include(receipt.id);
+    if (receipt.displaced_link) include(receipt.displaced_link->id);
+  }
+  if (const Inode* inode = entry.creation ? &entry.creation->inode : FindInode()) {
+    std::ranges::for_each(inode->link_ids, include);
+    std::ranges::for_each(inode->lock_holders, include, &LockHolder::id);
+  }
+  return clock;
+}
+
 Result<Value> DecodeValue(std::string_view key, std::string_view bytes) {
   Result<Value> value = Decode<Value>(bytes);
   if (value &&

@@ -128,6 +128,8 @@ struct Value {
   bool IsOrphan() const;
   // Someone must still finish a change, or delete an orphan.
   bool IsUnsettled() const;
+  // Of its fence, horizon, creation and operation ids.
+  Clock GetMaxClock() const;
 };
 
 // A replica's state of one register.

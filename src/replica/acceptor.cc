@@ -24,10 +24,14 @@ bool IsWellFormed(const AcceptRequest& request, const Value& value) {
 
 }  // namespace
 
-Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) const {
-  // Every process adopts the highest clock that it sees, so one ballot near kMaxClock would stop the cluster.
+bool Acceptor::IsPlausibleClock(Clock clock) const {
+  // Every process adopts the highest clock that it sees, so one clock near kMaxClock would stop the cluster.
   const Clock limit = std::max(replica_.identity.GetMetadata().ceiling, kMaxClock / 2) + kMaxLateClockStep;
-  if (ballot.clock > std::min(limit, kMaxClock)) return Status::kMalformed;
+  return clock <= std::min(limit, kMaxClock);
+}
+
+Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) const {
+  if (!IsPlausibleClock(ballot.clock)) return Status::kMalformed;
   if (ballot.epoch != replica_.identity.GetEpoch()) return Status::kWrongEpoch;
   return ballot < state.promise ? Status::kPreempted : Status::kOk;
 }
@@ -99,11 +103,14 @@ Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, c
 Status Acceptor::TryAccept(const AcceptRequest& request, bool has_recalled_leases) {
   const Result<Value> value = DecodeValue(request.key, request.record.value);
   if (!value || !IsWellFormed(request, *value)) return Status::kMalformed;
+  const Clock max_clock = std::max(request.record.version.ballot.clock, value->GetMaxClock());
+  if (!IsPlausibleClock(max_clock)) return Status::kMalformed;
   KeyState& state = replica_.records.LoadState(request.key);
   if (const Status status = CheckAccept(request, *value, state); status != Status::kOk) return status;
   if (!has_recalled_leases && leases_.HasLeases(request.key) && IsEnabled(SafetyRule::kAcceptWaitsForLeases))
     return Status::kPending;
-  replica_.identity.CoverClock(request.record.version.ballot.clock);
+  // A fence above every clock would refuse all later commits on the key.
+  replica_.identity.CoverClock(max_clock);
   replica_.records.StoreAccepted(request, *value, state);
   return Status::kOk;
 }

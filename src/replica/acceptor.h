@@ -20,6 +20,7 @@ class Acceptor {
   Task<Outcome<ScanReply>> Scan(const ScanRequest& request);
 
  private:
+  bool IsPlausibleClock(Clock clock) const;
   Status CheckBallot(const KeyState& state, const Ballot& ballot) const;
   Duration RenewLease(const LeaseRenewal& renewal, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;

@@ -41,6 +41,70 @@ TEST_F(SimulatedLimitsTest, OneBallotCannotExhaustTheClock) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(SimulatedLimitsTest, RefusesAValueWithAClockNearTheMaximum) {
+  constexpr OperationId kId{kMaxClock, 1};
+  const Key entry_key = MakeEntryKey(kRootId, "name");
+  const Link link{GetFileId(key_), {}, S_IFREG};
+  const Link late_link{link.file_id, kId, S_IFREG};
+  const std::vector<std::pair<Key, Value>> records = {
+      {entry_key, {.intent = Intent{kId, entry_key}}},
+      {entry_key, {.intent = Intent{{}, entry_key, kId}}},
+      {entry_key, {.fence = kMaxClock}},
+      {entry_key, {.fence = UINT64_MAX}},
+      {entry_key, {.authors = {kId}}},
+      {entry_key, {.horizon = kMaxClock}},
+      {entry_key, {Entry{late_link}}},
+      {entry_key, {Entry{link, Creation{.ballot = {.clock = kMaxClock}}}}},
+      {entry_key, {Entry{link, Creation{{.link_ids = {kId}}}}}},
+      {entry_key, {Entry{.receipts = {{kId}}}}},
+      {entry_key, {Entry{.receipts = {{.displaced_link = late_link}}}}},
+      {key_, {Inode{.link_ids = {kId}}}},
+      {key_, {Inode{.lock_holders = {{kId}}}}}};
+  const auto scenario = [&]() -> Task<> {
+    for (size_t index = 0; index < records.size(); ++index) {
+      const auto& [key, value] = records[index];
+      const Version version{client_.GetSession().proposer.MakeBallot(key), 1};
+      EXPECT_EQ(co_await Send(client_, AcceptRequest{key, {version, Encode(value)}}), Status::kMalformed)
+          << index;
+    }
+    co_await MakeFile({kRootId, "name"}, "content");
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedLimitsTest, ClocksPassAnAcceptedFenceEvenAfterAPowerCut) {
+  const auto scenario = [&]() -> Task<> {
+    const auto raise_fence = [](Proposal& proposal) -> Result<> {
+      proposal.Modify().fence = kMaxClock / 4;
+      return {};
+    };
+    EXPECT_TRUE(co_await client_.GetSession().proposer.Update(MakeEntryKey(kRootId, "name"), raise_fence));
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    co_await Execute(cluster_.AddClient("other"), {.type = kPublish, .location = {kRootId, "name"}});
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedLimitsTest, ClientDoesNotAdoptAnUnknownEpochFromACreation) {
+  const auto scenario = [&]() -> Task<> {
+    Session& session = client_.GetSession();
+    const Key entry_key = MakeEntryKey(kRootId, "name");
+    Entry entry{Link{GetFileId(key_), {}, S_IFREG}, Creation{{.mode = S_IFREG}, {.epoch = 1, .clock = 1}}};
+    const auto store_entry = [&](Proposal& proposal) -> Result<> {
+      proposal.Modify().content = entry;
+      return {};
+    };
+    EXPECT_TRUE(co_await session.proposer.Update(entry_key, store_entry));
+    SimulatedClient& other = cluster_.AddClient("other");
+    EXPECT_FALSE(co_await LookUpEntry(other.GetSession(), {}, {kRootId, "name"}));
+    co_await Execute(other, {.type = kPublish, .location = {kRootId, "file"}});
+    entry = {};
+    EXPECT_TRUE(co_await session.proposer.Update(entry_key, store_entry));
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(SimulatedLimitsTest, BoundsTheRepliesThatOneConnectionWaitsFor) {
   constexpr size_t kRequestCount = 200;
   const auto scenario = [&]() -> Task<> {
