@@ -30,3 +30,23 @@ corrupt or the file is missing, it scans the blob table. That one path also repa
 
 A batch with intact records and a bad blob at the end of the log is discarded whole. Keeping the records would save an
 acknowledged batch that rotted, but after a torn write it would leave an accepted value whose blob no replica has.
+
+## Names on a full set
+
+New files avoid a full set, but their names are hashed to it anyway. Pointer entries, links, guards and rename destinations took
+the reserve without a limit. In a simulation with a reserve of 512 rows, all three disks filled, the stores failed, and unlink
+returned EROFS.
+
+Refusing every name as soon as the set is full would fail a third of all publishes of a three-set cluster while two sets have
+room. One lower limit for all names would let creates starve the renames that finish them. So each accept states the share of the
+reserve that it needs, and the shares are ordered by how much the change matters (docs/disk-format.md). A rename within a set needs
+a share too, because its tombstone stays while a replica is down.
+
+A guard is written after mkdir has committed and must not be refused, so the client checks the share that the set's latest replies
+reported. Directories that are created but not yet materialized overshoot that limit; a burst of unused directories filled the
+simulated reserve.
+
+The limits were not enough: a burst of unlinks then filled the disk with log garbage while the compactor slept for up to a second.
+When space is tight, each checkpoint now wakes it.
+
+Not bounded: a replica whose disk is smaller than its peers' learns every record that they accept.

@@ -105,6 +105,7 @@ class Commit {
       return MakeError(ECANCELED);
     } else {
       RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
+      RETURN_IF_ERROR(proposal.RequireSpace(change_.space_need));
     }
     Entry& changed = ModifyEntry(session_, proposal);
     receipt.time = changed.change_time;

@@ -13,7 +13,8 @@ struct EntryChange {
   InodePointer directory;
   std::optional<Link> link;  // Empty to remove the name.
   RenameMode mode = RenameMode::kReplace;
-  bool is_directory = false;  // What a displaced link must be.
+  SpaceNeed space_need = SpaceNeed::kNewName;  // If `link` displaces nothing.
+  bool is_directory = false;                   // What a displaced link must be.
   // Reported instead of committing, once it is certain that the caller's intents still stood.
   int error_code = 0;
   Receipt receipt;  // The id, and the caller's part of the remaining work.

@@ -6,6 +6,7 @@
 #include "client/materialize.h"
 #include "client/operations.h"
 #include "client/permissions.h"
+#include "rpc/call.h"
 
 namespace mendfs {
 namespace {
@@ -25,6 +26,17 @@ Result<> CheckNewFile(const NewFile& file) {
   return MakeResult(file.symlink_target.size() > kMaxPathBytes ? ENAMETOOLONG : 0);
 }
 
+// Guards are written after the commit, when a lack of space may no longer refuse them.
+Task<Result<>> CheckSetAcceptsGuard(ReplicaSet& set) {
+  CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+  if (set.HasSpace(SpaceNeed::kNewName)) co_return {};
+  // The latest replies may be old.
+  Call call(set, PingRequest{});
+  std::ignore = co_await call.GatherQuorum({.initial_count = kReplicaCount});
+  if (set.HasSpace(SpaceNeed::kNewName)) co_return {};
+  co_return MakeError(ENOSPC, "a replica set that would hold a shard of the directory is full");
+}
+
 Task<Result<FileId>> AllocateFileId(Session& session, const Key& entry_key, const NewFile& file) {
   if (!S_ISDIR(file.mode)) co_return co_await session.file_ids.Allocate(GetSlot(entry_key));
   const uint32_t shard_count = file.shard_count != 0 ? file.shard_count : GetShardCount(GetFileId(entry_key));
@@ -32,7 +44,7 @@ Task<Result<FileId>> AllocateFileId(Session& session, const Key& entry_key, cons
                       co_await session.file_ids.Allocate(GetSlot(entry_key), shard_count));
   // A directory that cannot be materialized is refused before it commits.
   for (const Key& key : MakeGuardKeys(file_id))
-    CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(key).WaitForQuorum());
+    CO_RETURN_IF_ERROR(co_await CheckSetAcceptsGuard(session.cluster.GetSetOfKey(key)));
   co_return file_id;
 }
 
@@ -61,9 +73,10 @@ Task<Result<Attributes>> AttemptCreate(Session& session, const Credentials& cred
   creation.inode.size = file.symlink_target.size();
   if (link.IsDirectory()) creation.inode.parent_id = location.directory_id;
 
-  // A pointer entry, like the destination of a rename, fits in the reserve of a full set.
+  // A pointer entry, like the destination of a rename, may use a part of the reserve of a full set.
   ReplicaSet& file_set = session.cluster.GetSetOfKey(MakeInodeKey(file_id));
-  const bool needs_space = &file_set == &session.cluster.GetSetOfKey(key);
+  const SpaceNeed space_need =
+      &file_set == &session.cluster.GetSetOfKey(key) ? SpaceNeed::kData : SpaceNeed::kNewName;
   std::optional<Intent> intent = PredictRename(session, location, link);
   session.proposer.AssumeOwnership(MakeInodeKey(file_id), creation.ballot);
   CO_RETURN_IF_ERROR(co_await UpdateEntry(
@@ -72,7 +85,7 @@ Task<Result<Attributes>> AttemptCreate(Session& session, const Credentials& cred
         if (entry.link) return MakeError(EEXIST);
         RETURN_IF_ERROR(CheckPermission(credentials, *directory, W_OK));
         if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsRoot(credentials)) return MakeError(EPERM);
-        if (needs_space) RETURN_IF_ERROR(proposal.RequireSpace());
+        RETURN_IF_ERROR(proposal.RequireSpace(space_need));
         Entry& created = ModifyEntry(session, proposal);
         created.link = link;
         created.creation = creation;

@@ -22,6 +22,7 @@ Task<Result<Link>> AddPendingLink(Session& session, const LinkRequest& request) 
           return MakeError(ENOENT, "the file has no links");
         if (inode.link_ids.size() >= kMaxLinkCount)
           return MakeError(EMLINK, "a file has at most {} links", kMaxLinkCount);
+        RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kNewName));
         link = AnnounceLink(session, proposal, request);
         return {};
       });

@@ -121,11 +121,14 @@ Task<Result<>> AttemptRename(const RenameRequest& request) {
   if (link.IsDirectory()) link.id = intent.id;
   // The change time of a file that was created a moment ago is current enough to save an update of its inode.
   const FileId renamed_file_id = is_new_file && !link.IsDirectory() ? 0 : link.file_id;
+  const bool is_within_set = &session.cluster.GetSetOfKey(request.source_key) ==
+                             &session.cluster.GetSetOfKey(request.destination_key);
   EntryChange change{
       .key = request.destination_key,
       .directory = request.destination_directory,
       .link = link,
       .mode = request.mode,
+      .space_need = is_within_set ? SpaceNeed::kRenameWithinSet : SpaceNeed::kRenameFromOtherSet,
       .is_directory = link.IsDirectory(),
       .receipt = {.id = intent.id, .intent_keys = {request.source_key}, .renamed_file_id = renamed_file_id}};
   if (const Result<> result = co_await PrepareCommit(request, intent, link, change); !result) {

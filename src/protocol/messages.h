@@ -93,6 +93,19 @@ struct ReadRequest {
   std::vector<LeaseRenewal> renewals;  // Of other keys of the set.
 };
 
+// The percentage of a replica's space reserve that must be free for a change. Blob repair needs 50.
+enum class SpaceNeed : uint8_t {
+  kNone = 0,
+  kRenameWithinSet = 25,     // To an unused name. It leaves a tombstone, which stays while a replica is down.
+  kRenameFromOtherSet = 60,  // To an unused name.
+  kNewName = 85,             // A pointer entry, a hard link or a guard.
+  kData = 100,
+};
+
+inline bool IsSatisfied(SpaceNeed need, uint8_t free_reserve_percent) {
+  return free_reserve_percent >= static_cast<uint8_t>(need);
+}
+
 struct AcceptRequest {
   using Reply = EmptyReply;
   Key key;
@@ -101,7 +114,7 @@ struct AcceptRequest {
   std::optional<Version> predecessor;
   std::vector<Buffer> blobs;  // The bytes of the value's new_blobs.
   bool frees_blobs = false;
-  bool needs_space = false;  // Refused on a full disk.
+  SpaceNeed space_need = SpaceNeed::kNone;
 };
 
 struct BlobRange {

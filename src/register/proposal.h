@@ -3,11 +3,13 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
-#include "protocol/value.h"
+#include "protocol/messages.h"
 
 namespace mendfs {
 
@@ -16,7 +18,7 @@ class Proposal {
   // What earlier attempts of the same update were refused for.
   struct Refusals {
     bool is_directory_removed = false;
-    bool is_full = false;
+    std::optional<SpaceNeed> space_need;
   };
 
   Proposal(Value& value, Version base_version, Version version, Refusals refusals)
@@ -45,10 +47,11 @@ class Proposal {
   // Some blob of the base may no longer be referenced.
   void MarkFreesBlobs() { frees_blobs_ = true; }
 
-  // Precedes a change that adds data. Fails with ENOSPC if full disks have refused it.
-  Result<> RequireSpace() {
-    if (refusals_.is_full) return MakeError(ENOSPC, "the replica set is full");
-    needs_space_ = true;
+  // Precedes a change that takes space. Fails with ENOSPC if full disks have refused it.
+  Result<> RequireSpace(SpaceNeed need = SpaceNeed::kData) {
+    if (refusals_.space_need && need >= *refusals_.space_need)
+      return MakeError(ENOSPC, "the replica set is full");
+    space_need_ = std::max(space_need_, need);
     return {};
   }
 
@@ -61,7 +64,7 @@ class Proposal {
   Refusals refusals_;
   bool is_modified_ = false;
   bool frees_blobs_ = false;
-  bool needs_space_ = false;
+  SpaceNeed space_need_ = SpaceNeed::kNone;
   size_t blob_bytes_ = 0;
   std::vector<Buffer> blobs_;
 };

@@ -274,7 +274,7 @@ Task<Result<>> Proposer::RewriteValue(Round& round, std::unique_ptr<Ownership> o
 Task<bool> Proposer::ProposeChange(Round& round, std::unique_ptr<Ownership> ownership, bool is_confirmed) {
   const Version version = ownership->GetNextVersion();
   Proposal proposal(ownership->value, ownership->version, version,
-                    {round.is_directory_removed, round.is_full});
+                    {round.is_directory_removed, round.refused_space_need});
   auto submission = round.submissions.begin();
   for (; submission != round.submissions.end() && proposal.blob_bytes_ < kMaxBatchBytes / 2; ++submission) {
     submission->result = submission->mutator(proposal);
@@ -293,7 +293,7 @@ Task<bool> Proposer::ProposeChange(Round& round, std::unique_ptr<Ownership> owne
                                                           .predecessor = ownership->version,
                                                           .blobs = std::move(proposal.blobs_),
                                                           .frees_blobs = proposal.frees_blobs_,
-                                                          .needs_space = proposal.needs_space_});
+                                                          .space_need = proposal.space_need_});
   if (result == AcceptResult::kUnknown) round.attempt = {version, author};
   if (result != AcceptResult::kChosen) co_return false;
   ownership->version = version;
@@ -308,6 +308,7 @@ Task<Proposer::AcceptResult> Proposer::SendAccept(Round& round, AcceptRequest re
                         .initial_count = is_small && request.predecessor ? kQuorumSize : kReplicaCount,
                         .hedge_delay = cluster_.timing.third_replica_delay};
   if (prepare_accept) prepare_accept(round.key);
+  const SpaceNeed space_need = request.space_need;
   Call call(round.set, std::move(request));
   if (co_await call.GatherQuorum(plan)) {
     call.SendLaterToRemainingReplicas();
@@ -318,8 +319,8 @@ Task<Proposer::AcceptResult> Proposer::SendAccept(Round& round, AcceptRequest re
   const size_t full_count = call.CountStatus(Status::kNoSpace);
   if (preempted_count > 0) MarkContended(round.state);
   round.is_guard_closed = guard_count > 0;
-  round.is_full |=
-      full_count > 0 && preempted_count + guard_count + call.CountStatus(Status::kWrongEpoch) == 0;
+  if (full_count > 0 && preempted_count + guard_count + call.CountStatus(Status::kWrongEpoch) == 0)
+    round.refused_space_need = space_need;
   const size_t refusal_count = preempted_count + guard_count + full_count;
   co_return refusal_count == kReplicaCount ? AcceptResult::kRefused : AcceptResult::kUnknown;
 }

@@ -90,7 +90,7 @@ class Proposer {
     std::optional<std::pair<Version, OperationId>> attempt;
     bool is_directory_removed = false;
     bool is_guard_closed = false;
-    bool is_full = false;
+    std::optional<SpaceNeed> refused_space_need;
     bool needs_all_promises = false;
     std::optional<size_t> lock_replica;
   };

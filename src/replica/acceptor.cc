@@ -93,7 +93,8 @@ Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, c
     const ValueTraits& guard = replica_.records.LoadState(GetGuardKey(request.key)).traits;
     if (guard.has_intent || (guard.is_tombstone && !value.IsTombstone())) return Status::kGuardClosed;
   }
-  if (request.needs_space && replica_.store.GetSpaceLevel() != SpaceLevel::kAvailable)
+  if (request.space_need != SpaceNeed::kNone &&
+      !IsSatisfied(request.space_need, replica_.store.GetFreeReservePercent()))
     return Status::kNoSpace;
   if (request.blobs.empty()) return Status::kOk;
   if (replica_.store.GetSpaceLevel() == SpaceLevel::kExhausted) return Status::kNoSpace;

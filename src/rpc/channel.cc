@@ -127,7 +127,7 @@ void Channel::HandleMessage(Buffer message) {
   if (GetFailureTime()) recovery_expiry_ = scheduler_.GetTime() + set_.GetTiming().round_timeout;
   silence_start_ = scheduler_.GetTime();
   connect_backoff_ = Duration::zero();
-  is_full_ = header->is_full;
+  free_reserve_percent_ = header->free_reserve_percent;
   is_catching_up_ = header->is_catching_up;
   if (header->id != kUnsolicitedId && outstanding_count_ > 0) --outstanding_count_;
   if (header->id == kPingId) is_ping_outstanding_ = false;

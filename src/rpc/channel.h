@@ -36,7 +36,8 @@ class Channel final : public ConnectionHandler {
   // How long a due reply has recently taken, counted from the previous message.
   Duration GetAverageSilence() const { return average_silence_; }
   bool HasQueueSpace() const;
-  bool IsFull() const { return is_full_; }
+  bool HasSpace(SpaceNeed need) const { return IsSatisfied(need, free_reserve_percent_); }
+  bool IsFull() const { return !HasSpace(SpaceNeed::kData); }
   // The replica says so, or has only just answered again and may not know yet what it has missed.
   bool IsCatchingUp() const { return is_catching_up_ || scheduler_.GetTime() < recovery_expiry_; }
   bool IsConnected() const { return connection_ != nullptr; }
@@ -61,7 +62,7 @@ class Channel final : public ConnectionHandler {
   std::string address_;
   size_t outstanding_count_ = 0;
   bool is_ping_outstanding_ = false;
-  bool is_full_ = false;
+  uint8_t free_reserve_percent_ = 100;
   bool is_catching_up_ = false;
   TimePoint silence_start_;
   TimePoint recovery_expiry_ = TimePoint::min();

@@ -26,7 +26,7 @@ struct ReplyHeader {
   Status status = Status::kOk;
   Clock clock = 0;
   Epoch epoch = 0;
-  bool is_full = false;
+  uint8_t free_reserve_percent = 100;
   bool is_catching_up = false;  // The replica is learning records that it missed.
 };
 

@@ -52,6 +52,11 @@ bool ReplicaSet::AcceptsNewFiles() const {
   return GetQuorumLossTime() == kNoDeadline && std::ranges::none_of(channels_, &Channel::IsFull);
 }
 
+bool ReplicaSet::HasSpace(SpaceNeed need) const {
+  const auto has_space = [need](const Channel& channel) { return channel.HasSpace(need); };
+  return std::cmp_greater_equal(std::ranges::count_if(channels_, has_space), kQuorumSize);
+}
+
 TimePoint ReplicaSet::GetQuorumLossTime() const {
   std::array<TimePoint, kReplicaCount> times;
   std::ranges::transform(channels_, times.begin(), [](const Channel& channel) {

@@ -43,6 +43,8 @@ class ReplicaSet {
   Task<Result<>> WaitForQuorum();
   // A quorum is reachable and no replica is known to be full.
   bool AcceptsNewFiles() const;
+  // No two replicas lacked the space in their latest replies.
+  bool HasSpace(SpaceNeed need) const;
   // Calls ClusterClient::handle_recall, and then tells the replica.
   void StartLeaseRelease(size_t replica_index, Key key);
   tl::unexpected<Error> MakeNoQuorumError() const;

@@ -80,7 +80,7 @@ ReplyHeader Server::MakeReplyHeader() {
   Identity& identity = replica_.identity;
   return {.clock = identity.GetClock().Tick(),
           .epoch = identity.IsVoting() ? identity.GetEpoch() : 0,
-          .is_full = replica_.store.GetSpaceLevel() != SpaceLevel::kAvailable,
+          .free_reserve_percent = replica_.store.GetFreeReservePercent(),
           .is_catching_up = replica_.IsCatchingUp()};
 }
 

@@ -53,6 +53,7 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
   back_pressure.CancelAll();
   core_.log.SetWriteDelay({});
   core_.checkpoint_segment = cursor.segment;
+  if (space_.IsTight()) core_.segments_released.NotifyAll();
   core_.tables.DropFrozenOverlays();
   co_return {};
 }

@@ -83,7 +83,8 @@ Task<> Compactor::Run() {
   for (Result<bool> has_evacuated = false;
        core_.failure.Check(has_evacuated) && !core_.failure.HasFailed();) {
     if (!*has_evacuated) {
-      co_await core_.scheduler.Sleep(core_.IsIdle() ? kIdleInterval : kBusyInterval);
+      const Duration interval = core_.IsIdle() ? kIdleInterval : kBusyInterval;
+      co_await core_.segments_released.Wait(core_.scheduler.GetTime() + interval);
     }
     has_evacuated = co_await RunPass();
   }

@@ -49,10 +49,16 @@ uint64_t SpaceMonitor::GetReserveBytes() const {
   return std::max(GetCapacityBytes() / 100, segment_reserve) + index_bytes_ / 8;
 }
 
-SpaceLevel SpaceMonitor::GetLevel() const {
+uint8_t SpaceMonitor::GetFreeReservePercent() const {
   const uint64_t free_bytes = GetFreeBytes();
-  if (free_bytes >= GetReserveBytes()) return SpaceLevel::kAvailable;
-  return free_bytes >= GetReserveBytes() / 2 ? SpaceLevel::kFull : SpaceLevel::kExhausted;
+  const uint64_t reserve_bytes = GetReserveBytes();
+  return free_bytes >= reserve_bytes ? 100 : static_cast<uint8_t>(100 * free_bytes / reserve_bytes);
+}
+
+SpaceLevel SpaceMonitor::GetLevel() const {
+  const uint8_t percent = GetFreeReservePercent();
+  if (percent == 100) return SpaceLevel::kAvailable;
+  return percent >= 50 ? SpaceLevel::kFull : SpaceLevel::kExhausted;
 }
 
 }  // namespace mendfs

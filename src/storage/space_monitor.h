@@ -18,6 +18,7 @@ class SpaceMonitor {
   uint64_t GetCapacityBytes() const;
   // Accounts for what the store has appended since the latest measurement.
   uint64_t GetFreeBytes() const;
+  uint8_t GetFreeReservePercent() const;
   SpaceLevel GetLevel() const;
   // Whether garbage is worth reclaiming at a high cost.
   bool IsTight() const { return GetFreeBytes() < 2 * GetReserveBytes(); }

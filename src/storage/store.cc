@@ -135,6 +135,7 @@ class LogStore final : public Store {
   Task<> SealLog() override { return core_.log.SealTail(); }
 
   SpaceLevel GetSpaceLevel() const override { return space_.GetLevel(); }
+  uint8_t GetFreeReservePercent() const override { return space_.GetFreeReservePercent(); }
   StoreStatistics GetStatistics() const override {
     return {.capacity_bytes = space_.GetCapacityBytes(),
             .free_bytes = space_.GetFreeBytes(),

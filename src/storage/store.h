@@ -51,7 +51,7 @@ struct KeyRange {
 
 enum class SpaceLevel : uint8_t {
   kAvailable,
-  kFull,       // New data must be refused. Renames, unlinks and repairs use the reserve.
+  kFull,       // New data must be refused. Names, unlinks and repairs use the reserve.
   kExhausted,  // Blob repair must wait too. Table rows and deletions still work.
 };
 
@@ -126,6 +126,8 @@ class Store {
   virtual Task<> SealLog() = 0;
 
   virtual SpaceLevel GetSpaceLevel() const = 0;
+  // 100 at SpaceLevel::kAvailable, and below 50 at kExhausted.
+  virtual uint8_t GetFreeReservePercent() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
 };
 

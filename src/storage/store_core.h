@@ -43,6 +43,8 @@ struct StoreCore {
 
   // Replay needs the log segments from this one on.
   SegmentNumber checkpoint_segment = recovered.checkpoint_segment;
+  // A checkpoint has released log segments while space is tight.
+  Signal segments_released{scheduler};
   // Segments with a missing file or corrupt records, which the compactor evacuates first.
   absl::btree_set<SegmentNumber> damaged_segments = std::move(recovered.missing_segments);
   bool has_new_user_mutation = true;  // Since the previous IsIdle.

@@ -72,7 +72,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
   }
 
   bool IsBacklogged() override { return disk_.random_() % 8 == 0; }
-  uint64_t GetDiskBytes() override { return 0; }
+  uint64_t GetDiskBytes() override { return disk_.GetIndexBytes(); }
   Result<> CheckFiles() override {
     return image_.index ? Result<>() : MakeError(EUCLEAN, "the index is missing");
   }
@@ -298,7 +298,7 @@ bool SimulatedDisk::DeleteFile() {
 }
 
 uint64_t SimulatedDisk::GetUsedBytes() const {
-  uint64_t bytes = 0;
+  uint64_t bytes = GetIndexBytes();
   for (const auto& [number, segment] : image_.segments) bytes += segment.bytes.size();
   return bytes;
 }

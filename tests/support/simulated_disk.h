@@ -19,6 +19,8 @@ struct SimulatedDiskOptions {
   uint64_t capacity_bytes = uint64_t{1} << 30U;
   // Each job takes a uniformly distributed time up to this.
   Duration max_latency = 400us;
+  // The disk space that each row of the index takes.
+  uint64_t index_row_bytes = 0;
 };
 
 // Store options that make segment rotation, checkpoints and compaction frequent and cheap.
@@ -95,6 +97,9 @@ class SimulatedDisk final : public Disk {
   class SimulatedVolume;
 
   Waiter WaitForLatency();
+  uint64_t GetIndexBytes() const {
+    return image_.index ? image_.index->size() * options_.index_row_bytes : 0;
+  }
   FileIdentity DrawIdentity() { return {.inode_number = random_(), .birth_time_ns = 1}; }
   bool CorruptBatch(bool targets_blobs);
 
