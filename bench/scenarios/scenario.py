@@ -9,7 +9,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
-from operator import itemgetter
+from operator import itemgetter, sub
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -169,6 +169,7 @@ class Scenario:
         """Publishes, verifies and unlinks 4 KiB frames at a fixed rate. Any error fails the scenario."""
         command = self.make_publish_command("--unlink", "--clients", self.choose(16, LOAD_CLIENT_COUNT),
                                             "--rate", self._load_per_second, "--duration", TIMEOUT_SECONDS)
+        start_ticks = read_processor_ticks()
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
             try:
                 assert process.stderr is not None
@@ -181,9 +182,10 @@ class Scenario:
         report = parse_report(subprocess.CompletedProcess(command, 0, output))
         worst_second = max(report["timeline"], key=itemgetter("max_ms"))["start_seconds"]
         self.record(phase, {"p99_ms": round(report["p99_ms"], 1), "max_ms": round(report["max_ms"], 1),
-                            "max_at_second": worst_second, "seconds": round(report["elapsed_seconds"], 1),
+                            "max_call_ms": round(report["max_call_ms"], 1), "max_at_second": worst_second,
+                            "seconds": round(report["elapsed_seconds"], 1),
                             "publishes_per_second": round(report["publishes_per_second"]),
-                            "load_average": round(os.getloadavg()[0])})
+                            "steal_percent": compute_steal_percent(start_ticks)})
         if report["max_ms"] > MAX_LATENCY_MS:
             print("max_ms by second:", *(round(each["max_ms"]) for each in report["timeline"]), file=sys.stderr)
         self.check_latency(phase, report["max_ms"])
@@ -197,6 +199,17 @@ def pass_on_priority(process_id: int) -> None:
     autogroup = Path(f"/proc/{process_id}/autogroup")
     if (niceness := os.getpriority(os.PRIO_PROCESS, 0)) != 0 and autogroup.exists():
         autogroup.write_text(str(niceness))
+
+
+def read_processor_ticks() -> list[int]:
+    """Returns the machine's times from user to steal, in the order of /proc/stat."""
+    return [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+
+
+def compute_steal_percent(start_ticks: list[int]) -> int:
+    """Returns the share of the demanded processor time that the host of a virtual machine withheld."""
+    user, nice, system, _, _, irq, softirq, steal = map(sub, read_processor_ticks(), start_ticks)
+    return round(100 * steal / max(1, user + nice + system + irq + softirq + steal))
 
 
 def read_process_counter(process_id: int, file_name: str, counter_name: str) -> int:

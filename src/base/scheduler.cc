@@ -20,14 +20,13 @@ void Scheduler::MakeReady(Waiter& waiter, bool is_notified) {
   waiter.AutoUnlinkHook::unlink();
   waiter.set_base_hook::unlink();
   waiter.is_notified_ = is_notified;
-  (waiter.priority_ == TaskPriority::kForeground ? foreground_waiters_ : background_waiters_)
-      .push_back(waiter);
+  GetQueue(waiter.priority_).push_back(waiter);
 }
 
-void Scheduler::ResumeFirst(IntrusiveList<Waiter>& waiters) {
-  const std::coroutine_handle<> handle = waiters.front().handle_;
-  priority_ = waiters.front().priority_;
-  waiters.pop_front();
+void Scheduler::ResumeFirst(TaskPriority priority) {
+  const std::coroutine_handle<> handle = GetQueue(priority).front().handle_;
+  GetQueue(priority).pop_front();
+  priority_ = priority;
   handle.resume();
   priority_ = TaskPriority::kForeground;
 }
@@ -35,27 +34,30 @@ void Scheduler::ResumeFirst(IntrusiveList<Waiter>& waiters) {
 void Scheduler::RunReadyTasks() {
   const TimePoint now = GetTime();
   while (!timers_.empty() && timers_.begin()->deadline_ <= now) MakeReady(*timers_.begin(), false);
-  while (!foreground_waiters_.empty()) ResumeFirst(foreground_waiters_);
+  while (HasReadyTask(TaskPriority::kForeground)) ResumeFirst(TaskPriority::kForeground);
 }
 
 void Scheduler::RunBackgroundStep() {
   const std::optional<TimePoint> backlog_time = std::exchange(backlog_time_, std::nullopt);
-  if (background_waiters_.empty()) return;
+  if (!HasBackgroundTask()) return;
   TimePoint now = GetTime();
   const auto earned_time = std::chrono::duration_cast<Duration>((now - backlog_time.value_or(now)) *
                                                                 budget_.foreground_time_ratio);
   step_end_ = now + std::max(budget_.min_step, std::min(earned_time, kMaxStep)) - step_debt_;
-  for (bool has_time = now <= step_end_; has_time && !background_waiters_.empty();) {
-    ResumeFirst(background_waiters_);
-    now = GetTime();
+  for (bool has_time = now <= step_end_; has_time && HasBackgroundTask();) {
+    const bool is_repair = HasReadyTask(TaskPriority::kRepair) &&
+                           (repair_lead_ <= Duration::zero() || !HasReadyTask(TaskPriority::kCleanup));
+    ResumeFirst(is_repair ? TaskPriority::kRepair : TaskPriority::kCleanup);
+    const TimePoint start_time = std::exchange(now, GetTime());
+    repair_lead_ = std::clamp(repair_lead_ + (is_repair ? 1 : -1) * (now - start_time), -kMaxStep, kMaxStep);
     has_time = now < step_end_;
   }
   step_debt_ = std::clamp(now - step_end_, Duration::zero(), kMaxStep);
-  if (!background_waiters_.empty()) backlog_time_ = now;
+  if (HasBackgroundTask()) backlog_time_ = now;
 }
 
 TimePoint Scheduler::GetNextDeadline() const {
-  if (!foreground_waiters_.empty() || !background_waiters_.empty()) return TimePoint::min();
+  if (HasReadyTask(TaskPriority::kForeground) || HasBackgroundTask()) return TimePoint::min();
   return timers_.empty() ? kNoDeadline : timers_.begin()->deadline_;
 }
 

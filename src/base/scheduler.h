@@ -1,6 +1,7 @@
 // Time, randomness and the run queues of one thread. The event loop and the simulator both derive from it.
 #pragma once
 
+#include <array>
 #include <boost/intrusive/set.hpp>
 #include <chrono>
 #include <coroutine>
@@ -21,7 +22,8 @@ inline constexpr TimePoint kNoDeadline = TimePoint::max();
 class Scheduler;
 
 // A task keeps its priority across suspensions, and passes it on to the tasks that it spawns.
-enum class TaskPriority : uint8_t { kForeground, kBackground };
+// The two background priorities share their time equally, however many tasks each has.
+enum class TaskPriority : uint8_t { kForeground, kRepair, kCleanup };
 
 // Background tasks together get one step in each turn. Its length is the longer of these two.
 struct BackgroundBudget {
@@ -74,12 +76,10 @@ class Scheduler {
   // Resumes in the next turn, after the driver has polled for I/O.
   Waiter Yield() { return Sleep(Duration::zero()); }
 
-  // Resumes in a background step. The task and its callers then have the background priority.
-  Waiter SwitchToBackground() {
-    return {*this, &background_waiters_, kNoDeadline, TaskPriority::kBackground};
-  }
+  // Resumes as a ready task of `priority`, which the task and its callers then keep.
+  Waiter SwitchPriority(TaskPriority priority) { return {*this, &GetQueue(priority), kNoDeadline, priority}; }
   // True if a background task should yield.
-  bool IsStepOver() const { return priority_ == TaskPriority::kBackground && GetTime() >= step_end_; }
+  bool IsStepOver() const { return priority_ != TaskPriority::kForeground && GetTime() >= step_end_; }
   void SetBackgroundBudget(BackgroundBudget budget) { budget_ = budget; }
 
   // The first half of a turn: expires timers, and resumes every foreground task that is or becomes ready.
@@ -94,15 +94,20 @@ class Scheduler {
   friend class Waiter;
 
   void MakeReady(Waiter& waiter, bool is_notified);
-  void ResumeFirst(IntrusiveList<Waiter>& waiters);
+  IntrusiveList<Waiter>& GetQueue(TaskPriority priority) { return queues_[static_cast<size_t>(priority)]; }
+  bool HasReadyTask(TaskPriority priority) const { return !queues_[static_cast<size_t>(priority)].empty(); }
+  bool HasBackgroundTask() const {
+    return HasReadyTask(TaskPriority::kRepair) || HasReadyTask(TaskPriority::kCleanup);
+  }
+  void ResumeFirst(TaskPriority priority);
 
   TaskPriority priority_ = TaskPriority::kForeground;  // Of the running task.
   BackgroundBudget budget_;
   Duration step_debt_{};
   TimePoint step_end_;
   std::optional<TimePoint> backlog_time_;  // The end of the previous step, if it left tasks ready.
-  IntrusiveList<Waiter> foreground_waiters_;
-  IntrusiveList<Waiter> background_waiters_;
+  Duration repair_lead_{};                 // By how much the recent time of kRepair exceeds that of kCleanup.
+  std::array<IntrusiveList<Waiter>, 3> queues_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
 };
 

@@ -39,6 +39,17 @@ Task<> CopyDisputedKey(HealContext& context, Key key) {
   }
 }
 
+// One peer may have dropped a tombstone that the other still holds. No record then says as much as the
+// tombstone, because it stands for any history up to the horizon.
+bool IsCoveredByHorizon(const ScanRowPair& pair, Clock horizon) {
+  if (pair.first != nullptr && pair.second != nullptr) return false;
+  const Record& record = (pair.first != nullptr ? pair.first : pair.second)->record;
+  const auto value = DecodeTrusted<Value>(record.value);
+  return value.IsTombstone() &&
+         std::max({record.version.ballot.clock, value.fence, value.horizon}) <= horizon &&
+         std::ranges::all_of(value.authors, [horizon](OperationId id) { return id.clock <= horizon; });
+}
+
 using PagePair = std::array<ScanReply, 2>;
 
 Task<> ScanPeers(HealContext& context, Key begin, std::optional<size_t> survivor_index, PagePair& pages) {
@@ -61,7 +72,9 @@ Task<> InstallPage(HealContext& context, const MergedScan& merged, TaskGroup& re
   Replica& replica = context.replica;
   for (const ScanRowPair& pair : merged.pairs) {
     const auto [first, second] = pair;
-    if (!pair.IsAgreed()) {
+    if (IsCoveredByHorizon(pair, replica.identity.GetMetadata().horizon)) {
+      CountBranch("learner skips a tombstone below the horizon");
+    } else if (!pair.IsAgreed()) {
       co_await reads.WaitUntilBelow(kMaxConcurrentReads);
       reads.Spawn(CopyDisputedKey(context, pair.GetKey()));
     } else {

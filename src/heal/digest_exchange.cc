@@ -102,16 +102,24 @@ Task<bool> DigestExchange::RunSweep(size_t peer_index, TimePoint change_time_lim
   is_sweeping_[peer_index] = true;
   Sweep sweep{peer_index, change_time_limit};
   TaskGroup digests(context_.scheduler);
+  TaskGroup repairs(context_.scheduler);
+  const auto start_repairs = [&](size_t min_key_count) -> Task<> {
+    while (sweep.lagging.size() >= min_key_count && !sweep.has_failed) {
+      repairs.Spawn(RepairLaggingKeys(sweep));
+      co_await repairs.WaitUntilBelow(kMaxConcurrentDigests);
+    }
+  };
   for (const KeyRange& range : PlanSweep(peer_index)) {
     TableCursor cursor(replica.store, replica.records.GetPendingTable(peer_index), kDigestSize, range);
     while (!sweep.has_failed && !cursor.IsAtEnd()) {
       digests.Spawn(ReportBatch(sweep, GetKeys(co_await cursor.ReadBatch())));
       co_await digests.WaitUntilBelow(sweep.has_answered ? kMaxConcurrentDigests : 1);
-      while (sweep.lagging.size() >= kDigestSize && !sweep.has_failed) co_await RepairLaggingKeys(sweep);
+      co_await start_repairs(kDigestSize);
     }
   }
   co_await digests.WaitForAll();
-  while (!sweep.lagging.empty() && !sweep.has_failed) co_await RepairLaggingKeys(sweep);
+  co_await start_repairs(1);
+  co_await repairs.WaitForAll();
   is_sweeping_[peer_index] = false;
   sweep_finished_.NotifyAll();
   co_return !sweep.has_failed && !sweep.has_unrepaired_key;
@@ -205,7 +213,7 @@ Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& req
   if (!identity.ObserveHeader(request.header) || !identity.IsVoterInSameEpoch(request.header))
     co_return wrong_epoch;
   const size_t peer_index = request.header.server_index % kReplicaCount;
-  if (request.is_repair) co_await context_.scheduler.SwitchToBackground();
+  if (request.is_repair) co_await context_.scheduler.SwitchPriority(TaskPriority::kRepair);
   const PrefetchHandle prefetched = co_await replica.records.Prefetch(GetKeys(request.items));
   if (request.is_repair) co_await FetchMissingRecords(peer_index, request.items);
   if (!identity.IsVoterInSameEpoch(request.header)) co_return wrong_epoch;

@@ -1,6 +1,7 @@
 // What a request must satisfy before it reaches its handler.
 #pragma once
 
+#include "base/scheduler.h"
 #include "protocol/messages.h"
 
 namespace mendfs {
@@ -22,5 +23,12 @@ inline constexpr bool kNeedsVotingReplica =
 template <typename RequestType>
 inline constexpr bool kMayWaitForBackground =
     kNeedsVotingReplica<RequestType> && !kIsAnyOf<RequestType, PingRequest, LockRequest, DigestRequest>;
+
+// Nearly all Paxos rounds of a healer delete orphans.
+TaskPriority GetBackgroundPriority(const auto& request) {
+  if constexpr (requires { request.ballot; })
+    return request.ballot ? TaskPriority::kCleanup : TaskPriority::kRepair;
+  return requires { request.record; } ? TaskPriority::kCleanup : TaskPriority::kRepair;
+}
 
 }  // namespace mendfs

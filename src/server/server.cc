@@ -1,6 +1,7 @@
 #include "server/server.h"
 
 #include "heal/admission.h"
+#include "heal/background_budget.h"
 #include "heal/collector.h"
 #include "heal/lock_evictor.h"
 #include "server/request_rules.h"
@@ -39,30 +40,15 @@ Result<> Server::Start(Network& network, const std::string& listen_address) {
 Task<> Server::RunHealers() {
   co_await AdmitReplica(heal_context_, peer_monitor_);
   tasks_.Spawn(digests_.ReportDeferredKeys());
-  tasks_.Spawn(UpdateBackgroundBudget());
-  co_await replica_.scheduler.SwitchToBackground();
+  tasks_.Spawn(UpdateBackgroundBudget(replica_));
+  tasks_.Spawn(EvictExpiredLockHolders(heal_context_));
+  co_await replica_.scheduler.SwitchPriority(TaskPriority::kRepair);
   for (const size_t peer_index : replica_.identity.GetPeerIndexes()) tasks_.Spawn(digests_.Run(peer_index));
   tasks_.Spawn(blob_auditor_.Run());
   tasks_.Spawn(blob_auditor_.PrioritizeSingleCopies());
+  co_await replica_.scheduler.SwitchPriority(TaskPriority::kCleanup);
   tasks_.Spawn(SettleAbandonedChanges(heal_context_));
   tasks_.Spawn(DropOldTombstones(heal_context_));
-  tasks_.Spawn(EvictExpiredLockHolders(heal_context_));
-}
-
-// Each orphan causes background work later, which must keep up even on a saturated server.
-Task<> Server::UpdateBackgroundBudget() {
-  constexpr double kMinTimeRatio = 0.125;
-  constexpr double kAcceptsPerDeletion = 4;  // The cost of a deletion.
-  const ReplicaCounters& counters = replica_.counters;
-  for (double orphan_share = 0;;) {
-    replica_.scheduler.SetBackgroundBudget(
-        {replica_.timing.repair_step, kMinTimeRatio + kAcceptsPerDeletion * orphan_share});
-    const uint64_t accept_count = counters.accept_count;
-    const uint64_t orphan_count = replica_.records.GetCreatedOrphanCount();
-    co_await replica_.scheduler.Sleep(replica_.timing.server_settle_delay);
-    orphan_share = static_cast<double>(replica_.records.GetCreatedOrphanCount() - orphan_count) /
-                   static_cast<double>(counters.accept_count - accept_count + 1);
-  }
 }
 
 // Requests evict as they go. This returns the memory of an idle server.
@@ -106,7 +92,7 @@ Task<> Server::Serve(Caller caller, RequestType request) {
   const Epoch epoch = identity.GetEpoch();
   // Only healers and administrative commands hold the admin key.
   if (kMayWaitForBackground<RequestType> && caller.role == Role::kAdmin)
-    co_await replica_.scheduler.SwitchToBackground();
+    co_await replica_.scheduler.SwitchPriority(GetBackgroundPriority(request));
   const auto can_answer = [&] {
     return !kNeedsVotingReplica<RequestType> || (identity.IsVoting() && identity.GetEpoch() == epoch);
   };

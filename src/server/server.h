@@ -30,7 +30,6 @@ class Server {
   Task<> Serve(Caller caller, RequestType request);
   ReplyHeader MakeReplyHeader();
   Task<> RunHealers();
-  Task<> UpdateBackgroundBudget();
   Task<> EvictExpiredState();
 
   Task<Outcome<Membership>> Handle(const Caller& caller, const PingRequest& request) const;

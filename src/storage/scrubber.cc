@@ -14,6 +14,8 @@ constexpr Duration kMinPause = 10s;
 constexpr Duration kMaxPause = 24h;
 // The rate is divided by this while the store is in use.
 constexpr int kBusySlowdown = 4;
+// The pause between two listings of the segment files grows by this much for each file.
+constexpr Duration kListingPausePerFile = 1ms;
 constexpr size_t kStepRowCount = 1024;
 
 // Like ListBlobs, but returns only the damaged ones.
@@ -37,6 +39,27 @@ Task<> Scrubber::Run() {
     core_.failure.Check(co_await ScrubIndex());
     SaveCursor(0);
     pause = std::clamp(kPauseFactor * (core_.scheduler.GetTime() - start), kMinPause, kMaxPause);
+  }
+}
+
+Task<> Scrubber::WatchSegmentFiles() {
+  const auto& segments = core_.state.segments.GetSegments();
+  while (core_.options.scrub_bytes_per_second != 0) {
+    co_await core_.scheduler.Sleep(kMinPause + kListingPausePerFile * segments.size());
+    std::vector<SegmentNumber> expected;
+    for (const auto& [number, usage] : segments) expected.push_back(number);
+    // A segment enters the table before its first write, which may still have to create its file.
+    co_await core_.log.WaitUntilDurable(core_.log.GetPosition());
+    auto find_missing = [&volume = core_.volume, expected = std::move(expected)] {
+      std::vector<SegmentNumber> missing;
+      if (const auto numbers = volume.ListSegments())
+        std::ranges::set_difference(expected, *numbers, std::back_inserter(missing));
+      return missing;
+    };
+    for (const SegmentNumber number :
+         co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(find_missing))) {
+      if (segments.contains(number)) core_.damaged_segments.insert(number);
+    }
   }
 }
 

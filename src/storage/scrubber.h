@@ -13,6 +13,8 @@ class Scrubber {
 
   // Returns at once if the scrub rate is 0.
   Task<> Run();
+  // Finds deleted segment files, much sooner than a pass of Run does.
+  Task<> WatchSegmentFiles();
   uint64_t GetScrubbedBytes() const { return scrubbed_bytes_; }
 
  private:

@@ -28,6 +28,7 @@ class LogStore final : public Store {
     tasks_.Spawn(checkpointer_.Run());
     tasks_.Spawn(compactor_.Run());
     tasks_.Spawn(scrubber_.Run());
+    tasks_.Spawn(scrubber_.WatchSegmentFiles());
     co_return {};
   }
 

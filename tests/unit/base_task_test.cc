@@ -37,8 +37,8 @@ class TaskTest : public ::testing::Test, public Scheduler {
     co_return MakeResult(error_code);
   }
 
-  Task<> WorkInBackground(Duration duration, int event) {
-    co_await SwitchToBackground();
+  Task<> WorkInBackground(Duration duration, int event, TaskPriority priority = TaskPriority::kRepair) {
+    co_await SwitchPriority(priority);
     now += duration;
     events.push_back(event);
   }
@@ -115,7 +115,7 @@ TEST_F(TaskTest, YieldResumesInTheNextTurn) {
 
 TEST_F(TaskTest, ChildOfBackgroundTaskRunsAfterForegroundTasks) {
   const auto run = [this]() -> Task<> {
-    co_await SwitchToBackground();
+    co_await SwitchPriority(TaskPriority::kRepair);
     scope.Spawn(RecordAfterSleep(1s, 1));
   };
   scope.Spawn(run());
@@ -143,6 +143,13 @@ TEST_F(TaskTest, BackgroundStepGrowsWithForegroundTime) {
   now += 6ms;
   RunBackgroundStep();
   EXPECT_THAT(events, ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(TaskTest, BackgroundPrioritiesShareTimeEqually) {
+  for (int event = 1; event <= 4; ++event) scope.Spawn(WorkInBackground(1ms, event, TaskPriority::kCleanup));
+  for (int event = 5; event <= 6; ++event) scope.Spawn(WorkInBackground(3ms, event));
+  RunUntilIdle();
+  EXPECT_THAT(events, ElementsAre(5, 1, 2, 3, 6, 4));
 }
 
 TEST_F(TaskTest, SignalQueuesWaitersInOrderAndReportsTimeouts) {
