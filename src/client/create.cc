@@ -39,7 +39,11 @@ Task<Result<>> CheckSetAcceptsGuard(ReplicaSet& set) {
 
 Task<Result<FileId>> AllocateFileId(Session& session, const Key& entry_key, const NewFile& file) {
   if (!S_ISDIR(file.mode)) co_return co_await session.file_ids.Allocate(GetSlot(entry_key));
-  const uint32_t shard_count = file.shard_count != 0 ? file.shard_count : GetShardCount(GetFileId(entry_key));
+  const FileId parent_id = GetFileId(entry_key);
+  const uint32_t inherited_count = parent_id == kRootId
+                                       ? ChooseDefaultShardCount(session.cluster.GetSetCount())
+                                       : GetShardCount(parent_id);
+  const uint32_t shard_count = file.shard_count != 0 ? file.shard_count : inherited_count;
   CO_ASSIGN_OR_RETURN(const FileId file_id,
                       co_await session.file_ids.Allocate(GetSlot(entry_key), shard_count));
   // A directory that cannot be materialized is refused before it commits.

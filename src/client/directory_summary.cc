@@ -3,11 +3,17 @@
 #include <algorithm>
 
 #include "base/task_group.h"
+#include "base/test_hooks.h"
+#include "rpc/call.h"
 
 namespace mendfs {
 namespace {
 
 constexpr size_t kMaxCachedSummaryCount = 4096;
+// An expired summary is remembered for this many lease durations.
+constexpr int kRetainedLeaseCount = 600;
+// The servers of this many shards cache a directory's summary.
+constexpr uint32_t kCachingShardCount = 4;
 
 Task<> AddShard(Session& session, Key guard_key, ShardSummary& summary) {
   const Result<SnapshotPointer> guard = co_await session.reader.Read(guard_key, {.is_optional = true});
@@ -16,23 +22,49 @@ Task<> AddShard(Session& session, Key guard_key, ShardSummary& summary) {
   summary.subdirectory_count += (*guard)->shard.subdirectory_count;
 }
 
+Task<std::optional<RecentSummary>> FetchRecentSummary(Session& session, FileId directory_id) {
+  const uint64_t hash = session.proposer.GetId();
+  const uint32_t shard_index = hash % std::min(kCachingShardCount, GetShardCount(directory_id));
+  ReplicaSet& set = session.cluster.GetSetOfKey(MakeGuardKey(directory_id, shard_index));
+  const TimePoint deadline = session.scheduler.GetTime() + 2 * set.GetHedgeDelay();
+  co_return (co_await CallReplica(set, set.OrderReplicas(hash)[0], SummaryRequest{directory_id}, deadline))
+      .value_or(std::nullopt);
+}
+
 }  // namespace
+
+Task<ShardSummary> ReadShardSummaries(Session& session, FileId directory_id) {
+  ShardSummary summary;
+  TaskGroup reads(session.scheduler);
+  for (const Key& guard_key : MakeGuardKeys(directory_id)) reads.Spawn(AddShard(session, guard_key, summary));
+  co_await reads.WaitForAll();
+  co_return summary;
+}
 
 Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id) {
   const Key key = MakeInodeKey(directory_id);
   const TimePoint now = session.scheduler.GetTime();
   const Duration lifetime = session.cluster.timing.lease_duration;
-  session.directory_summaries.Evict(now, lifetime, kMaxCachedSummaryCount, kEvictionsPerUse,
+  session.directory_summaries.Evict(now, kRetainedLeaseCount * lifetime, kMaxCachedSummaryCount,
+                                    kEvictionsPerUse,
                                     [](std::string_view, const CachedSummary&) { return true; });
   CachedSummary& cached = session.directory_summaries.Touch(key, now);
   if (now < cached.expiry) co_return cached.summary;
 
   CachedSummary loaded{.expiry = now + lifetime, .load_id = session.proposer.MakeOperationId()};
   cached.load_id = loaded.load_id;
-  TaskGroup reads(session.scheduler);
-  for (const Key& guard_key : MakeGuardKeys(directory_id))
-    reads.Spawn(AddShard(session, guard_key, loaded.summary));
-  co_await reads.WaitForAll();
+  // A server's copy is newer than an expired one, which covers this session's own mkdir and rmdir.
+  const WallTime known_change_time = cached.summary.change_time;
+  std::optional<RecentSummary> recent;
+  if (cached.expiry != TimePoint::min()) recent = co_await FetchRecentSummary(session, directory_id);
+  if (recent) {
+    CountBranch("directory summary taken from a server's cache");
+    loaded.summary = recent->summary;
+    loaded.summary.change_time = std::max(loaded.summary.change_time, known_change_time);
+    loaded.expiry -= Duration(recent->age_nanoseconds);
+  } else {
+    loaded.summary = co_await ReadShardSummaries(session, directory_id);
+  }
   CachedSummary* current = session.directory_summaries.Find(key);
   if (current != nullptr && current->load_id == loaded.load_id) {
     // Includes the changes that this session has made during the load.

@@ -5,8 +5,10 @@
 
 namespace mendfs {
 
-// Shows this session's own changes at once, and those of others within a lease duration. Skips shards that
-// have no quorum.
+// Reads every shard, and skips those that have no quorum.
+Task<ShardSummary> ReadShardSummaries(Session& session, FileId directory_id);
+
+// Shows this session's own changes at once, and those of others within a lease duration.
 Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id);
 
 // Returns the summary if that needs no round.

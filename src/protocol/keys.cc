@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <bit>
 #include <boost/endian/conversion.hpp>
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr unsigned kSlotBits = 14;
 constexpr unsigned kShardBits = 3;
+constexpr size_t kMaxDefaultShardCount = 64;
 constexpr size_t kKindOffset = 2;
 constexpr size_t kFileIdOffset = 3;
 constexpr size_t kFixedBytes = 11;
@@ -33,6 +35,13 @@ FileId MakeFileId(uint64_t serial_number, uint32_t shard_count, Slot slot) {
 }
 
 uint32_t GetShardCount(FileId directory_id) { return 1U << (directory_id >> kSlotBits) % (1U << kShardBits); }
+
+uint32_t ChooseDefaultShardCount(size_t set_count) {
+  // With a set count that is no power of two, fewer shards would load the sets unevenly.
+  const size_t min_count = std::has_single_bit(set_count) ? 1 : 16;
+  return static_cast<uint32_t>(
+      std::clamp<size_t>(std::bit_floor(set_count), min_count, kMaxDefaultShardCount));
+}
 
 Key MakeInodeKey(FileId file_id) { return MakeKey(file_id, KeyKind::kInode, file_id); }
 

@@ -24,7 +24,6 @@ enum class KeyKind : uint8_t {
   kMoveLock,   // Serializes moves of directories between parents.
 };
 
-inline constexpr uint32_t kDefaultShardCount = 16;
 inline constexpr uint32_t kMaxShardCount = 128;
 inline constexpr uint64_t kAllocatorCount = 256;  // One in each of the first slots.
 
@@ -34,6 +33,8 @@ inline constexpr FileId kRootId = FileId{4} << 14U;
 // REQUIRES: shard_count is a power of two up to kMaxShardCount.
 FileId MakeFileId(uint64_t serial_number, uint32_t shard_count, Slot slot);
 uint32_t GetShardCount(FileId directory_id);
+// For a new subdirectory of the root. Deeper directories inherit it. See journal/shard-count.md.
+uint32_t ChooseDefaultShardCount(size_t set_count);
 
 Key MakeInodeKey(FileId file_id);
 Key MakeGuardKey(FileId directory_id, uint32_t shard_index);

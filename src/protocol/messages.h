@@ -174,6 +174,17 @@ struct ReleaseLeasesRequest {
   std::vector<Key> keys;
 };
 
+struct RecentSummary {
+  ShardSummary summary;  // Of all shards.
+  int64_t age_nanoseconds = 0;
+};
+
+// Returns the summary of a directory, if the server has it cached.
+struct SummaryRequest {
+  using Reply = std::optional<RecentSummary>;
+  FileId directory_id = 0;
+};
+
 enum class ReplicaState : uint8_t {
   kStarting,
   kVoting,
@@ -317,6 +328,6 @@ struct MergeMembershipRequest {
 using Request = std::variant<PingRequest, ReadRequest, AcceptRequest, ReadBlobsRequest, ScanRequest,
                              LockRequest, UnlockRequest, ReleaseLeasesRequest, StatusRequest, HelloRequest,
                              DigestRequest, FetchRequest, HealBarrierRequest, MergeMembershipRequest,
-                             ListBlobsRequest, ListAuditsRequest>;
+                             ListBlobsRequest, ListAuditsRequest, SummaryRequest>;
 
 }  // namespace mendfs

@@ -63,6 +63,10 @@ Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const ReleaseLeas
   co_return EmptyReply{};
 }
 
+Task<Outcome<SummaryRequest::Reply>> Server::Handle(const Caller& /*caller*/, const SummaryRequest& request) {
+  co_return summaries_.FindSummary(request.directory_id);
+}
+
 Task<Outcome<ServerStatus>> Server::Handle(const Caller& /*caller*/, const StatusRequest& /*request*/) {
   co_return GetStatus();
 }

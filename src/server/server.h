@@ -11,6 +11,7 @@
 #include "replica/lock_table.h"
 #include "rpc/rpc_server.h"
 #include "server/node.h"
+#include "server/summary_cache.h"
 
 namespace mendfs {
 
@@ -40,6 +41,7 @@ class Server {
   Task<Outcome<bool>> Handle(const Caller& caller, const LockRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const UnlockRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const ReleaseLeasesRequest& request);
+  Task<Outcome<SummaryRequest::Reply>> Handle(const Caller& caller, const SummaryRequest& request);
   Task<Outcome<ServerStatus>> Handle(const Caller& caller, const StatusRequest& request);
   Task<Outcome<HelloReply>> Handle(const Caller& caller, const HelloRequest& request);
   Task<Outcome<DigestReply>> Handle(const Caller& caller, const DigestRequest& request);
@@ -60,6 +62,7 @@ class Server {
   DigestExchange digests_;
   BlobCopier blob_copier_;
   BlobAuditor blob_auditor_;
+  SummaryCache summaries_{heal_context_};
   TaskScope tasks_;
 };
 

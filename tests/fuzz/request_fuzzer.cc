@@ -71,7 +71,8 @@ std::vector<Request> MakeValidRequests() {
   const Inode inode{.mode = S_IFREG, .size = 8, .extent_map = {{{.blob = blob}}, {{{0, 8}, blob}}}};
   const Entry entry{link, Creation{inode}, {{.intent_keys = {inode_key}, .displaced_link = link}}};
   return {
-      ReadRequest{inode_key, LeaseCondition::kIfStable, Ballot{}},
+      ReadRequest{inode_key, LeaseCondition::kIfStable, Ballot{}, false, {{entry_key, blob.version}}},
+      SummaryRequest{kRootId},
       AcceptRequest{inode_key, {blob.version, Encode(Value{.content = inode, .new_blobs = {blob}})}},
       AcceptRequest{entry_key, {blob.version, Encode(Value{entry, Intent{{}, inode_key}})}},
       ReadBlobsRequest{inode_key, {{blob, 0, 8}}},

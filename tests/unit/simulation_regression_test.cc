@@ -258,7 +258,7 @@ TEST_F(SimulatedRegressionTest, ContendedChangesOfDirectoriesFinishOnSlowDisks) 
     for (int round = 0; round < 20; ++round) {
       const Location target{kRootId, fmt::format("target{}", round)};
       const Location shared_source{kRootId, fmt::format("source{}", round)};
-      co_await MakeDirectory(target, kDefaultShardCount);
+      co_await MakeDirectory(target, GetShardCount(kRootId));
       co_await MakeDirectory(shared_source);
       SetDiskLatency(60ms);
       TaskGroup changes(client_.host);

@@ -1,4 +1,4 @@
-// The requests that the leases of shared directories cost, counted in simulated time, and their coherence.
+// The requests that shared directories cost, counted in simulated time, and their coherence.
 #include <gtest/gtest.h>
 
 #include <string>
@@ -14,7 +14,14 @@ namespace {
 constexpr std::string_view kPath = "/show/sequence/shot/frame";
 constexpr size_t kResolverCount = 4;
 
-class LeaseRenewalTest : public testing::Test {
+Task<> PollAttributes(Session& session, FileId directory_id) {
+  while (true) {
+    co_await session.scheduler.Sleep(session.scheduler.DrawDuration(500ms));
+    EXPECT_TRUE(co_await GetAttributes(session, directory_id));
+  }
+}
+
+class SharedDirectoryTest : public testing::Test {
  protected:
   void RunScenario(Task<Result<>> scenario) {
     const auto run = [&]() -> Task<> {
@@ -55,6 +62,14 @@ class LeaseRenewalTest : public testing::Test {
     co_return co_await tasks.Join();
   }
 
+  // Every client polls the attributes of the directory.
+  void StartPollingClients(size_t client_count, FileId directory_id) {
+    for (size_t index = 0; index < client_count; ++index) {
+      SimulatedClient& client = cluster_.AddClient(fmt::format("poller{}", index));
+      client.tasks.Spawn(PollAttributes(client.GetSession(), directory_id));
+    }
+  }
+
   // The sum over all servers.
   Task<uint64_t> CountReads() {
     uint64_t read_count = 0;
@@ -74,7 +89,7 @@ class LeaseRenewalTest : public testing::Test {
   Duration max_latency_{};
 };
 
-TEST_F(LeaseRenewalTest, DirectoriesOfOneSetShareOneEarlyRenewal) {
+TEST_F(SharedDirectoryTest, DirectoriesOfOneSetShareOneEarlyRenewal) {
   const auto scenario = [&]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await ResolveConcurrently(1s, 1));
     const uint64_t initial_count = co_await CountReads();
@@ -87,7 +102,7 @@ TEST_F(LeaseRenewalTest, DirectoriesOfOneSetShareOneEarlyRenewal) {
   RunScenario(scenario());
 }
 
-TEST_F(LeaseRenewalTest, SlowSetGetsNoMoreRenewals) {
+TEST_F(SharedDirectoryTest, SlowSetGetsNoMoreRenewals) {
   const auto scenario = [&]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await ResolveConcurrently(1s));
     const uint64_t initial_count = co_await CountReads();
@@ -102,7 +117,7 @@ TEST_F(LeaseRenewalTest, SlowSetGetsNoMoreRenewals) {
   RunScenario(scenario());
 }
 
-TEST_F(LeaseRenewalTest, FrozenHolderDelaysAChangeByOneLeaseAndThenSeesIt) {
+TEST_F(SharedDirectoryTest, FrozenHolderDelaysAChangeByOneLeaseAndThenSeesIt) {
   const auto scenario = [&]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await ResolveConcurrently(3s));
     reading_client_.host.SetFrozen(true);
@@ -116,7 +131,7 @@ TEST_F(LeaseRenewalTest, FrozenHolderDelaysAChangeByOneLeaseAndThenSeesIt) {
   RunScenario(scenario());
 }
 
-TEST_F(LeaseRenewalTest, KeyThatChangedAfterItsLeaseIsNotRenewed) {
+TEST_F(SharedDirectoryTest, KeyThatChangedAfterItsLeaseIsNotRenewed) {
   const auto scenario = [&]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await ResolveConcurrently(3s));
     co_await reader_.scheduler.Sleep(1100ms);
@@ -128,6 +143,49 @@ TEST_F(LeaseRenewalTest, KeyThatChangedAfterItsLeaseIsNotRenewed) {
     co_return co_await ResolveConcurrently(1s);
   };
   RunScenario(scenario());
+}
+
+TEST_F(SharedDirectoryTest, ClientsShareTheReadsOfTheShards) {
+  constexpr size_t kClientCount = 100;
+  const auto scenario = [&]() -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const Attributes directory, co_await Create(writer_, {}, {kRootId, "wide"},
+                                                                    {.mode = S_IFDIR, .shard_count = 64}));
+    CO_RETURN_IF_ERROR(co_await GetAttributes(writer_, directory.file_id));
+    StartPollingClients(kClientCount, directory.file_id);
+    co_await writer_.scheduler.Sleep(3s);
+    const uint64_t initial_count = co_await CountReads();
+    co_await writer_.scheduler.Sleep(10s);
+    const uint64_t read_count = co_await CountReads() - initial_count;
+    EXPECT_LT(read_count, 10 * kClientCount * 64 / 3);
+    co_return {};
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(SharedDirectoryTest, SharedSummaryShowsOwnChangesAtOnceAndOthersWithinALease) {
+  const auto scenario = [&]() -> Task<Result<>> {
+    const FileId directory_id = directory_ids_.back();
+    StartPollingClients(100, directory_id);
+    for (uint32_t count = 1; count <= 20; ++count) {
+      CO_RETURN_IF_ERROR(
+          co_await Create(writer_, {}, {directory_id, std::to_string(count)}, {.mode = S_IFDIR}));
+      EXPECT_EQ((co_await GetAttributes(writer_, directory_id)).value().link_count, 2 + count);
+      co_await writer_.scheduler.Sleep(1050ms);
+      EXPECT_EQ((co_await GetAttributes(reader_, directory_id)).value().link_count, 2 + count);
+      CO_ASSIGN_OR_RETURN(
+          const Attributes file,
+          co_await Create(writer_, {}, {directory_id, fmt::format("f{}", count)}, {.mode = S_IFREG}));
+      EXPECT_GE((co_await GetAttributes(writer_, directory_id)).value().modification_time, file.change_time);
+    }
+    co_return {};
+  };
+  RunScenario(scenario());
+}
+
+TEST(DefaultShardCountTest, FollowsTheSetCount) {
+  for (const auto& [set_count, shard_count] :
+       {std::pair{1, 1}, {3, 16}, {4, 4}, {20, 16}, {40, 32}, {80, 64}, {512, 64}})
+    EXPECT_EQ(ChooseDefaultShardCount(set_count), shard_count) << "set_count " << set_count;
 }
 
 }  // namespace
