@@ -20,6 +20,33 @@ visits ten million states fails the seed, so that a real violation cannot hide a
 | seed 1056131, a read after concurrent writes | 1 of about 140,000 | the limit is ten million |
 | 20 clients rename onto one name while others list it | 22 of 826 | not kept: the simulator stays at 10 tasks, and 20 writers are left to the tests on real processes |
 
+### Many writes to one file
+
+Four of 5 million seeds still reached the limit or exhausted the memory. The search ordered two overlapping writes wrongly, learned
+that only at a read hundreds of steps later, and tried every order in between first. Orders that differed in bytes that nobody read
+also counted as different states.
+
+`file_reduction.cc` finds the possible sources of each byte that a read returned. A written byte that is nobody's source becomes a
+value that matches no read, which merges states. Any other write of that byte must not come between all the sources and the read,
+which rejects a wrong order at once. Both only remove orders, so a mistake causes a false alarm and cannot hide a violation. A test
+compares the verdicts with the plain search on 20,000 small histories.
+
+| search | undecided within 16 MiB, of 20 random histories of 200 operations that overlap about 20 others |
+|---|---|
+| plain | 14 |
+| unread bytes merged, and constraints from bytes with one source | 6 |
+| also from bytes with several sources, such as zeros | 6: my guess was wrong, and all six were stuck at an append |
+| also from the size that an append or a short read saw | 1, which the default limit decides |
+
+Seeds 862558, 1479824 and 3332595 (at `f81940a`) and 10626045 (at `a2d660b`) now pass in at most 0.4 s of CPU and 53 MB each. Before,
+1479824 and 10626045 ran out of 6 and 12 GB. The second row was enough for the first three. Each disabled safety rule was still detected.
+
+### The final check's retry
+
+Seed 2679021 needed two repetitions of the final check: its scan found a corrupt row and started a rebuild, and a client then
+settled an old creation. More retries would also excuse a tombstone that keeps returning. Instead, a repetition is free only if an epoch
+rose, and the one other retry first waits until every client has begun to settle.
+
 ## Making the faults count
 
 With crashes, partitions, freezes and disk faults at random times, removing a safety rule was detected within 500 seeds for

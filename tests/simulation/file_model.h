@@ -3,16 +3,22 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "simulation/history.h"
 
 namespace mendfs {
 
 struct FileModel {
+  using Bytes = std::u16string;
+  // Matches no read. It stands for any byte that no read returned, so that equivalent states are equal.
+  static constexpr char16_t kUnreadByte = 256;
+
   struct State {
     uint64_t GetHash() const;
+    size_t GetHeapBytes() const { return bytes.capacity() * sizeof(char16_t); }
 
-    std::string bytes;
+    Bytes bytes;
     uint32_t permissions = 0;
     uint32_t type = 0;  // The S_IFMT bits, which never change.
   };
@@ -21,8 +27,10 @@ struct FileModel {
   struct Step {
     const RecordedOperation* operation = nullptr;
     bool is_mutation = false;
+    Bytes written_bytes = is_mutation ? WidenBytes(operation->bytes) : Bytes();
   };
 
+  static Bytes WidenBytes(std::string_view bytes);
   static bool Apply(const Step& step, State& state);
 };
 

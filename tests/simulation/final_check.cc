@@ -108,12 +108,30 @@ Task<Result<>> WaitUntilIdle(Session& session) {
 }
 
 Task<Result<>> CheckReplicas(Session& session) {
-  CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
   CO_RETURN_IF_ERROR(co_await WaitUntilIdle(session));
   CO_ASSIGN_OR_RETURN(const FsckReport report, co_await CheckConsistency(session));
   if (report.orphan_count + report.tombstone_count == 0) co_return {};
   co_return MakeError(EAGAIN, "{} orphans and {} tombstones remain", report.orphan_count,
                       report.tombstone_count);
+}
+
+uint64_t SumEpochs(ClusterClient& cluster) {
+  uint64_t sum = 0;
+  for (size_t index = 0; index < cluster.GetSetCount(); ++index) sum += cluster.GetSet(index).GetEpoch();
+  return sum;
+}
+
+// The check may be the first to touch a damaged row, so that the server rebuilds. Each set has at most one
+// damaged disk, and only a new epoch excuses an interrupted check.
+Task<Result<>> CheckReplicasAfterRebuilds(Session& session) {
+  CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
+  for (size_t rebuild_count = 0;; ++rebuild_count) {
+    const uint64_t epoch_sum = SumEpochs(session.cluster);
+    const Result<> result = co_await CheckReplicas(session);
+    if (!HasErrorCode(result, EAGAIN) || rebuild_count == session.cluster.GetSetCount()) co_return result;
+    CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
+    if (SumEpochs(session.cluster) == epoch_sum) co_return result;
+  }
 }
 
 }  // namespace
@@ -126,10 +144,12 @@ Task<Result<FsckReport>> CheckConsistency(Session& session) {
 }
 
 Task<Result<>> RunFinalCheck(Session& session, Recorder& recorder) {
-  Result<> result = co_await CheckReplicas(session);
-  // The scan may be the first to touch a damaged row, so that the server rebuilds, and a client may have
-  // been about to settle its last change.
-  if (HasErrorCode(result, EAGAIN)) result = co_await CheckReplicas(session);
+  Result<> result = co_await CheckReplicasAfterRebuilds(session);
+  if (HasErrorCode(result, EAGAIN)) {
+    // A client may have been about to settle a change. After this delay, each one has begun to.
+    co_await session.scheduler.Sleep(session.cluster.timing.ownership_lifetime);
+    result = co_await CheckReplicasAfterRebuilds(session);
+  }
   CO_RETURN_IF_ERROR(result);
   co_return co_await TreeReader(session, recorder).ReadTree();
 }

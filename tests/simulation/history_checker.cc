@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "simulation/file_model.h"
+#include "simulation/file_reduction.h"
 #include "simulation/hot_name_checker.h"
 #include "simulation/linearizability.h"
 #include "simulation/namespace_model.h"
@@ -21,9 +22,11 @@ using enum OperationType;
 
 template <typename Model>
 Result<> CheckSteps(std::string_view subject, const Model& model, std::vector<typename Model::Step> steps,
-                    typename Model::State initial_state) {
+                    typename Model::State initial_state,
+                    const std::vector<OrderConstraint>& constraints = {}) {
   const std::optional<Counterexample> counterexample =
-      LinearizabilitySearch<Model>(model, std::move(steps)).FindCounterexample(std::move(initial_state));
+      LinearizabilitySearch<Model>(model, std::move(steps), constraints)
+          .FindCounterexample(std::move(initial_state));
   if (!counterexample) return {};
   return MakeViolation(counterexample->is_proven ? EILSEQ : E2BIG,
                        fmt::format("no linearization of {}{}", subject,
@@ -49,8 +52,12 @@ class HistoryChecker {
     for (auto& [node, steps] : file_steps_) {
       const RecordedOperation& creation = history_[node - 1];
       const uint32_t type = creation.type == kMakeSymlink ? S_IFLNK : S_IFREG;
-      RETURN_IF_ERROR(
-          CheckSteps("content", FileModel(), std::move(steps), {creation.bytes, creation.permissions, type}));
+      const FileReduction reduction = ReduceFileSteps(creation.bytes, steps);
+      if (reduction.unexplained_operation != nullptr)
+        return MakeViolation(EILSEQ, "no linearization of content", *reduction.unexplained_operation);
+      RETURN_IF_ERROR(CheckSteps("content", FileModel(), std::move(steps),
+                                 {FileModel::WidenBytes(creation.bytes), creation.permissions, type},
+                                 reduction.constraints));
     }
     return {};
   }
@@ -116,7 +123,7 @@ class HistoryChecker {
 
   void AddFileStep(FileId file_id, FileModel::Step step) {
     const Node node = GetNode(file_id);
-    if (!traits_.at(node).is_directory) file_steps_[node].push_back(step);
+    if (!traits_.at(node).is_directory) file_steps_[node].push_back(std::move(step));
   }
 
   NamespaceModel::Step MakeNameStep(const RecordedOperation& operation) const {

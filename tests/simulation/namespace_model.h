@@ -33,6 +33,8 @@ class NamespaceModel {
   class State {
    public:
     uint64_t GetHash() const;
+    // An upper bound: few entries are inline.
+    size_t GetHeapBytes() const { return entries_.size() * sizeof(Entry); }
     std::optional<Node> Find(Name name) const;
     // The directory of any one link of `node`.
     std::optional<Node> FindParent(Node node) const;

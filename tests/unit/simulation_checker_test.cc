@@ -2,10 +2,14 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <string>
 #include <utility>
+#include <vector>
 
+#include "simulation/file_reduction.h"
 #include "simulation/history_checker.h"
+#include "support/random.h"
 
 namespace mendfs {
 namespace {
@@ -209,6 +213,85 @@ TEST_F(HistoryCheckerTest, AttributesUnknownFileIdOnlyToCreationOfUnknownOutcome
   EXPECT_TRUE(IsAccepted());
   creation.error_code = EROFS;
   EXPECT_FALSE(IsAccepted());
+}
+
+// A history of one file. The operations take effect in order, and each overlaps up to `overlap` on either
+// side.
+History DrawFileHistory(Random& random, size_t operation_count, size_t overlap, double read_probability,
+                        size_t file_bytes, char max_byte) {
+  History history;
+  FileModel::State state;
+  for (size_t index = 0; index < operation_count; ++index) {
+    const bool is_read = index + 1 == operation_count || random.DrawChance(read_probability);
+    const EventIndex effect_index = 3 * (overlap + index) + 1;
+    RecordedOperation& operation = history.emplace_back(RecordedOperation{
+        .type = is_read ? kRead : random.DrawOneOf({kWrite, kWrite, kWrite, kAppend, kTruncate, kPunchHole}),
+        .call_index = effect_index - 1 - 3 * random.DrawBelow(overlap + 1),
+        .return_index = effect_index + 1 + 3 * random.DrawBelow(overlap + 1),
+        .offset = is_read && random.DrawChance(0.7) ? 0 : random.DrawBelow(file_bytes),
+        .length = static_cast<uint32_t>(random.DrawBetween(1, is_read ? 2 * file_bytes : 4)),
+        .error_code = 0});
+    if (is_read) {
+      for (size_t offset = operation.offset;
+           offset < std::min(state.bytes.size(), operation.offset + operation.length); ++offset)
+        operation.bytes += static_cast<char>(state.bytes[offset]);
+      continue;
+    }
+    if (operation.type == kAppend) operation.offset = state.bytes.size();
+    if (operation.type == kAppend || operation.type == kWrite)
+      operation.bytes.assign(operation.length, static_cast<char>(random.DrawBelow(max_byte + 1)));
+    if (random.DrawBelow(operation_count) < 2) operation.error_code = EIO;
+    if (operation.error_code == 0 || random.DrawChance(0.5)) FileModel::Apply({&operation, true}, state);
+  }
+  return history;
+}
+
+std::optional<Counterexample> SearchFileHistory(const History& history, bool is_reduced,
+                                                SearchLimits limits = {}) {
+  std::vector<FileModel::Step> steps;
+  for (const RecordedOperation& operation : history)
+    steps.push_back({&operation, IsMutation(operation.type)});
+  const FileReduction reduction = is_reduced ? ReduceFileSteps({}, steps) : FileReduction();
+  if (reduction.unexplained_operation != nullptr)
+    return Counterexample{reduction.unexplained_operation, true};
+  return LinearizabilitySearch<FileModel>({}, std::move(steps), reduction.constraints)
+      .FindCounterexample({}, limits);
+}
+
+TEST(FileReductionTest, ChangesNoVerdict) {
+  constexpr uint64_t kSeedCount = 20000;
+  size_t rejected_count = 0;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    Random random(seed);
+    History history = DrawFileHistory(random, 12, 3, 0.3, 6, random.DrawOneOf<char>({2, 100}));
+    ASSERT_FALSE(SearchFileHistory(history, true)) << seed;
+    // Exchanging the intervals of two operations may or may not leave a linearization.
+    RecordedOperation& first = history[random.DrawBelow(history.size())];
+    RecordedOperation& second = history[random.DrawBelow(history.size())];
+    std::swap(first.call_index, second.call_index);
+    std::swap(first.return_index, second.return_index);
+    const bool is_rejected = SearchFileHistory(history, false).has_value();
+    ASSERT_EQ(SearchFileHistory(history, true).has_value(), is_rejected) << seed;
+    rejected_count += is_rejected ? 1 : 0;
+  }
+  EXPECT_GT(rejected_count, kSeedCount / 20);
+}
+
+History DrawContendedHistory(uint64_t seed) {
+  Random random(seed);
+  return DrawFileHistory(random, 200, 10, 0.03, 30, 126);
+}
+
+TEST(FileReductionTest, DecidesManyConcurrentWrites) {
+  for (uint64_t seed = 0; seed < 20; ++seed)
+    EXPECT_FALSE(SearchFileHistory(DrawContendedHistory(seed), true)) << seed;
+}
+
+TEST(FileReductionTest, PlainSearchStopsAtItsMemoryLimit) {
+  const History history = DrawContendedHistory(0);
+  const std::optional<Counterexample> counterexample =
+      SearchFileHistory(history, false, {.configuration_count = SIZE_MAX, .queue_bytes = size_t{4} << 20U});
+  EXPECT_TRUE(counterexample && !counterexample->is_proven);
 }
 
 }  // namespace
