@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "client/entries.h"
+#include "client/entry_update.h"
 
 namespace mendfs {
 namespace {

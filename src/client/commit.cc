@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "client/close_directory.h"
 #include "client/directory_summary.h"
+#include "client/entry_update.h"
 #include "client/permissions.h"
 #include "client/settle.h"
 #include "rpc/retry.h"
@@ -21,7 +22,6 @@ class Commit {
 
   Task<Result<>> Run() {
     Receipt& receipt = change_.receipt;
-    const TimePoint start_time = session_.scheduler.GetTime();
     const Result<> result =
         co_await RetryWhile(session_.cluster, kNeedsDisplacementCheck, [this] { return Attempt(); });
     if (!result) {
@@ -29,10 +29,6 @@ class Commit {
       closed_guard_keys_.insert(closed_guard_keys_.end(), receipt.intent_keys.begin(),
                                 receipt.intent_keys.end());
       co_await WithdrawIntents(session_, closed_guard_keys_, receipt.id);
-      if (result.error().code == ECANCELED) {
-        co_await session_.scheduler.Sleep(
-            session_.fence_delay.DrawBackOff(session_.scheduler.GetTime() - start_time));
-      }
       co_return result.error().code == kIsSameFile ? Result<>() : result;
     }
     if (change_.is_directory) {
@@ -52,10 +48,12 @@ class Commit {
 
  private:
   Task<Result<>> Attempt() {
-    const std::optional<OperationId> own_id =
-        change_.receipt.intent_keys.empty() ? std::nullopt : std::optional(change_.receipt.id);
+    EntryUpdateOptions options;
+    if (!change_.receipt.intent_keys.empty() || !closed_guard_keys_.empty())
+      options.own_id = change_.receipt.id;
+    if (!change_.link) options.condition = NameCondition::kPresent;
     const Result<> result = co_await UpdateEntry(
-        session_, change_.key, own_id,
+        session_, change_.key, options,
         [this](Proposal& proposal, const Entry& entry) { return Mutate(proposal, entry); });
     const std::optional<Link>& displaced = change_.receipt.displaced_link;
     if (!HasErrorCode(result, kNeedsDisplacementCheck) || !displaced) co_return result;
@@ -71,8 +69,10 @@ class Commit {
   Task<Result<>> CheckDisplacement(Link link) {
     CO_RETURN_IF_ERROR(co_await CheckStickyBit(session_, credentials_, *change_.directory, link.file_id));
     if (!link.IsDirectory()) co_return {};
-    CO_RETURN_IF_ERROR(
-        co_await CloseDirectory(session_, link.file_id, {change_.receipt.id, change_.key, link.id}));
+    const Intent intent{change_.receipt.id, change_.key, link.id};
+    // The caller is responsible for intents of its own.
+    if (change_.receipt.intent_keys.empty() && !protection_) protection_ = ProtectIntent(session_, intent);
+    CO_RETURN_IF_ERROR(co_await CloseDirectory(session_, link.file_id, intent));
     closed_guard_keys_ = MakeGuardKeys(link.file_id);
     co_return {};
   }
@@ -91,7 +91,6 @@ class Commit {
     if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
     if (proposal.GetValue().fence >= receipt.id.clock && IsEnabled(SafetyRule::kCommitChecksFence)) {
       CountBranch("commit was fenced");
-      session_.fence_delay.Raise();
       return MakeError(ECANCELED);
     }
     if (entry.link && change_.mode == RenameMode::kNoReplace) return MakeError(EEXIST);
@@ -120,6 +119,7 @@ class Commit {
   std::optional<OperationId> checked_link_id_;
   Result<> check_result_;
   std::vector<Key> closed_guard_keys_;
+  std::unique_ptr<FifoLock> protection_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "client/directory_summary.h"
 #include "client/entries.h"
+#include "client/entry_update.h"
 #include "client/materialize.h"
 #include "client/operations.h"
 #include "client/permissions.h"
@@ -62,7 +63,8 @@ std::optional<Intent> PredictRename(Session& session, const Location& location, 
 }
 
 Task<Result<Attributes>> AttemptCreate(Session& session, const Credentials& credentials,
-                                       const Location& location, const NewFile& file) {
+                                       const Location& location, const NewFile& file,
+                                       std::optional<Link>* existing_link) {
   CO_RETURN_IF_ERROR(CheckNewFile(file));
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) co_return MakeError(EEXIST);
@@ -84,15 +86,17 @@ Task<Result<Attributes>> AttemptCreate(Session& session, const Credentials& cred
   std::optional<Intent> intent = PredictRename(session, location, link);
   session.proposer.AssumeOwnership(MakeInodeKey(file_id), creation.ballot);
   CO_RETURN_IF_ERROR(co_await UpdateEntry(
-      session, key, std::nullopt, [&](Proposal& proposal, const Entry& entry) -> Result<> {
+      session, key, {.condition = NameCondition::kAbsent, .existing_link = existing_link},
+      [&](Proposal& proposal, const Entry& /*entry*/) -> Result<> {
         if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
-        if (entry.link) return MakeError(EEXIST);
         RETURN_IF_ERROR(CheckPermission(credentials, *directory, W_OK));
         if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsRoot(credentials)) return MakeError(EPERM);
         RETURN_IF_ERROR(proposal.RequireSpace(space_need));
         Entry& created = ModifyEntry(session, proposal);
         created.link = link;
         created.creation = creation;
+        // Another client may rename a contended name first, and would have to fence the prediction.
+        if (intent && session.proposer.IsContended(key)) intent.reset();
         proposal.Modify().intent = intent;
         return {};
       }));
@@ -107,10 +111,11 @@ Task<Result<Attributes>> AttemptCreate(Session& session, const Credentials& cred
 }  // namespace
 
 Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
-                                const NewFile& file) {
-  Result<Attributes> result = co_await AttemptCreate(session, credentials, location, file);
+                                const NewFile& file, std::optional<Link>* existing_link) {
+  Result<Attributes> result = co_await AttemptCreate(session, credentials, location, file, existing_link);
   // The refusal has shown that the set is full, so the second attempt places the file elsewhere if it can.
-  if (HasErrorCode(result, ENOSPC)) result = co_await AttemptCreate(session, credentials, location, file);
+  if (HasErrorCode(result, ENOSPC))
+    result = co_await AttemptCreate(session, credentials, location, file, existing_link);
   co_return result;
 }
 

@@ -27,7 +27,8 @@ Task<Result<Link>> AddPendingLink(Session& session, const LinkRequest& request) 
         return {};
       });
   if (HasErrorCode(result, ECANCELED) && other_intent) {
-    CO_RETURN_IF_ERROR(co_await ResolveIntent(session, MakeInodeKey(request.file_id), *other_intent));
+    CO_RETURN_IF_ERROR(co_await ResolveIntent(session, MakeInodeKey(request.file_id), *other_intent,
+                                              FencePolicy::kWaitForOwner));
   }
   CO_RETURN_IF_ERROR(MarkNotApplied(result));
   co_return link;
@@ -45,12 +46,15 @@ Link AnnounceLink(Session& session, Proposal& proposal, const LinkRequest& reque
 
 Task<Result<>> LinkFile(Session& session, const Credentials& credentials, const LinkRequest& request,
                         std::optional<Link> announced_link) {
+  bool is_retry = false;
   co_return co_await RetryWhile(session.cluster, ECANCELED, [&]() -> Task<Result<>> {
     session.proposer.StartPrepare(request.entry_key);
     std::optional<Link> link = std::exchange(announced_link, std::nullopt);
     if (!link) {
       CO_ASSIGN_OR_RETURN(link, co_await AddPendingLink(session, request));
     }
+    const auto protection =
+        std::exchange(is_retry, true) ? ProtectIntent(session, {link->id, request.entry_key}) : nullptr;
     Receipt receipt{.id = link->id,
                     .intent_keys = {MakeInodeKey(request.file_id)},
                     .renamed_file_id = request.is_first_link ? 0 : request.file_id};

@@ -75,6 +75,11 @@ Task<Result<>> Materialize(Session& session, const Key& entry_key, FileId file_i
   co_return {};
 }
 
+Task<Result<>> MaterializeEntry(Session& session, const Key& entry_key, const Entry& entry) {
+  if (!entry.creation || !entry.link) co_return {};
+  co_return co_await Materialize(session, entry_key, entry.link->file_id, *entry.creation);
+}
+
 Task<Result<>> MaterializeLocalCreation(Session& session, FileId file_id) {
   const LocalCreation* unmaterialized = FindUnmaterialized(session, file_id);
   if (unmaterialized == nullptr) co_return {};

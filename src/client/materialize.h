@@ -7,6 +7,8 @@ namespace mendfs {
 
 // Idempotent, and open to any client. Afterwards the registers exist, or have existed and been deleted.
 Task<Result<>> Materialize(Session& session, const Key& entry_key, FileId file_id, const Creation& creation);
+// Does nothing unless the entry carries a creation.
+Task<Result<>> MaterializeEntry(Session& session, const Key& entry_key, const Entry& entry);
 // Does nothing unless this session created the file and has not materialized it yet.
 Task<Result<>> MaterializeLocalCreation(Session& session, FileId file_id);
 

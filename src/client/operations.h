@@ -55,9 +55,10 @@ struct NewFile {
   uint32_t shard_count = 0;
 };
 
-// Creates a file of any type, directories included. Fails with EEXIST if the name exists.
+// Creates a file of any type, directories included. Fails with EEXIST if the name exists, and then
+// sets `existing_link`, if given, as a lookup would.
 Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
-                                const NewFile& file);
+                                const NewFile& file, std::optional<Link>* existing_link = nullptr);
 Task<Result<std::string>> ReadSymlink(Session& session, FileId file_id);
 
 // Read and Write check no permission: call CheckAccess at open, and hold a Session::KeepOpen handle.

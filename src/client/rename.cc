@@ -1,6 +1,7 @@
 // Rename, within and across sets: an intent on the source, and then the commit on the destination.
 #include "base/test_hooks.h"
 #include "client/commit.h"
+#include "client/entry_update.h"
 #include "client/materialize.h"
 #include "client/operations.h"
 #include "client/permissions.h"
@@ -12,6 +13,8 @@ namespace {
 
 // The walk to the root can only cycle after the move lock was lost, and then the commit is fenced.
 constexpr int kMaxDirectoryDepth = 65536;
+// An internal result of the source's mutator.
+constexpr int kNeedsQueueLock = EINPROGRESS;
 
 // Waits until the previous move is decided and settled. Returns the sequence number of the new move.
 Task<Result<uint64_t>> TakeMoveLock(Session& session, const Intent& intent) {
@@ -43,7 +46,8 @@ Task<Result<int>> ConfirmCycle(Session& session, const Key& destination_key, Ope
   const Key guard_key = GetGuardKey(destination_key);
   CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session.reader.Read(guard_key));
   if (!guard->value.intent) co_return guard->value.HasContent() ? EINVAL : ENOENT;
-  CO_RETURN_IF_ERROR(co_await ResolveIntent(session, guard_key, *guard->value.intent, own_id));
+  const Intent& intent = *guard->value.intent;
+  CO_RETURN_IF_ERROR(co_await ResolveIntent(session, guard_key, intent, ChooseFencePolicy(intent, own_id)));
   co_return ECANCELED;
 }
 
@@ -55,6 +59,12 @@ struct RenameRequest {
   Key destination_key;
   InodePointer destination_directory;
   RenameMode mode;
+  bool is_retry = false;
+  std::unique_ptr<FifoLock> queue_lock;
+
+  bool IsMove(const Link& link) const {
+    return link.IsDirectory() && GetFileId(source_key) != GetFileId(destination_key);
+  }
 };
 
 // The checks and the lock that depend on the renamed file, which the intent now holds in place.
@@ -64,7 +74,7 @@ Task<Result<>> PrepareCommit(const RenameRequest& request, const Intent& intent,
   CO_RETURN_IF_ERROR(
       co_await CheckStickyBit(session, request.credentials, *request.source_directory, link.file_id));
   const FileId new_parent_id = GetFileId(request.destination_key);
-  if (!link.IsDirectory() || GetFileId(request.source_key) == new_parent_id) co_return {};
+  if (!request.IsMove(link)) co_return {};
   if (!IsRoot(request.credentials)) {
     const Result<Attributes> moved = co_await CheckAccess(session, request.credentials, link.file_id, W_OK);
     if (!moved) co_return moved.error().code == ESTALE ? MakeError(ECANCELED) : tl::unexpected(moved.error());
@@ -84,7 +94,7 @@ struct HeldLink {
   bool is_new_file = false;
 };
 
-Task<Result<HeldLink>> HoldSourceLink(const RenameRequest& request) {
+Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
   Session& session = request.session;
   if (session.recent_names.PredictsRename(request.source_key, request.destination_key)) {
     const FileId file_id = session.recent_names.Find(request.source_key)->link.file_id;
@@ -99,6 +109,7 @@ Task<Result<HeldLink>> HoldSourceLink(const RenameRequest& request) {
   const auto add_intent = [&](Proposal& proposal, const Entry& entry) -> Result<> {
     if (!entry.link) return MakeError(ENOENT);
     RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, W_OK));
+    if (request.IsMove(*entry.link) && !request.queue_lock) return MakeError(kNeedsQueueLock);
     held.link = *entry.link;
     held.is_new_file = entry.creation && session.local_creations.contains(held.link.file_id);
     held.intent.id = session.proposer.MakeOperationId();
@@ -106,18 +117,26 @@ Task<Result<HeldLink>> HoldSourceLink(const RenameRequest& request) {
     proposal.Modify().intent = held.intent;
     return {};
   };
-  CO_RETURN_IF_ERROR(
-      MarkNotApplied(co_await UpdateEntry(session, request.source_key, std::nullopt, add_intent)));
+  const EntryUpdateOptions options{.condition = NameCondition::kPresent};
+  Result<> result = co_await UpdateEntry(session, request.source_key, options, add_intent);
+  if (HasErrorCode(result, kNeedsQueueLock)) {
+    request.queue_lock = co_await WaitInOperationQueue(session, MakeMoveLockKey());
+    result = co_await UpdateEntry(session, request.source_key, options, add_intent);
+  }
+  CO_RETURN_IF_ERROR(MarkNotApplied(result));
   co_return held;
 }
 
-Task<Result<>> AttemptRename(const RenameRequest& request) {
+Task<Result<>> AttemptRename(RenameRequest& request) {
   Session& session = request.session;
+  if (request.queue_lock && !request.queue_lock->IsHeld()) request.queue_lock.reset();
   // An intent whose commit key is unreachable would make the source unreadable too.
   CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(request.destination_key).WaitForQuorum());
   session.proposer.StartPrepare(request.destination_key);
   CO_ASSIGN_OR_RETURN(HeldLink held, co_await HoldSourceLink(request));
   auto& [link, intent, is_new_file] = held;
+  const bool needs_protection = std::exchange(request.is_retry, true) || link.IsDirectory();
+  const auto protection = needs_protection ? ProtectIntent(session, intent) : nullptr;
   if (link.IsDirectory()) link.id = intent.id;
   // The change time of a file that was created a moment ago is current enough to save an update of its inode.
   const FileId renamed_file_id = is_new_file && !link.IsDirectory() ? 0 : link.file_id;

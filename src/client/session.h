@@ -9,7 +9,6 @@
 #include "base/expiring_map.h"
 #include "base/network.h"
 #include "base/scheduler.h"
-#include "client/fence_delay.h"
 #include "client/file_id_allocator.h"
 #include "client/file_locks.h"
 #include "client/listing_prefetcher.h"
@@ -52,7 +51,6 @@ class Session {
   ClusterClient cluster;
   Proposer proposer;
   Reader reader;
-  FenceDelay fence_delay{cluster};
   FileIdAllocator file_ids;
   absl::flat_hash_map<FileId, LocalCreation> local_creations;
   RecentNames recent_names;

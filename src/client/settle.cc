@@ -13,15 +13,7 @@ namespace {
 Task<Result<>> ClearIntent(Session& session, Key key, OperationId id, bool is_committed) {
   co_return co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
     const std::optional<Intent>& intent = proposal.GetValue().intent;
-    if (!intent || intent->id != id) return {};
-    Value& value = proposal.Modify();
-    value.intent.reset();
-    if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed) {
-      entry->link.reset();
-      entry->creation.reset();
-    }
-    if (auto* inode = std::get_if<Inode>(&value.content); inode != nullptr && !is_committed)
-      std::erase(inode->link_ids, id);
+    if (intent && intent->id == id) EraseIntent(proposal.Modify(), is_committed);
     return {};
   });
 }
@@ -76,42 +68,21 @@ Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Recei
   co_return co_await steps.Join();
 }
 
-// REQUIRES: the commit key has no receipt for the intent.
-bool IsPermanentlyAborted(const Intent& intent, const Snapshot& commit) {
-  const std::optional<Link>& link = commit.value.GetEntry().link;
-  if (intent.required_link_id && (!link || link->id != *intent.required_link_id)) return true;
-  // The fence of a key without a record differs between replicas, so it decides nothing.
-  return commit.version.HasRecord() && commit.value.fence >= intent.id.clock;
-}
-
-// Returns the receipt if the intent has committed. Otherwise it never will.
-Task<Result<std::optional<Receipt>>> FenceIntent(Session& session, const Intent& intent) {
-  CountBranch("intent fenced");
-  std::optional<Receipt> receipt;
-  CO_RETURN_IF_ERROR(co_await session.proposer.Update(intent.commit_key, [&](Proposal& proposal) -> Result<> {
-    const Receipt* found = proposal.GetValue().GetEntry().FindReceipt(intent.id);
-    receipt = found != nullptr ? std::optional(*found) : std::nullopt;
-    if (!receipt) proposal.Modify().fence = std::max(proposal.GetValue().fence, intent.id.clock);
-    return {};
-  }));
-  co_return receipt;
-}
-
 }  // namespace
 
-Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent,
-                             std::optional<OperationId> own_id) {
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer commit, co_await session.reader.Read(intent.commit_key));
-  std::optional<Receipt> receipt;
-  if (const Receipt* found = commit->value.GetEntry().FindReceipt(intent.id)) {
-    receipt = *found;
-  } else if (!IsPermanentlyAborted(intent, *commit)) {
-    const bool is_young = session.cluster.clock.GetAge(intent.id.clock) < session.fence_delay.Get();
-    if (is_young && !(own_id && *own_id < intent.id)) co_return {};
-    session.cluster.clock.Observe(intent.id.clock);
-    CO_ASSIGN_OR_RETURN(receipt, MarkNotApplied(co_await FenceIntent(session, intent)));
+void EraseIntent(Value& value, bool is_committed) {
+  if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed) {
+    entry->link.reset();
+    entry->creation.reset();
   }
-  // Without a receipt the intent has either aborted, or been settled and is no longer on the key.
+  if (auto* inode = std::get_if<Inode>(&value.content); inode != nullptr && value.intent && !is_committed)
+    std::erase(inode->link_ids, value.intent->id);
+  value.intent.reset();
+}
+
+Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent, FencePolicy policy) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Receipt> receipt,
+                      co_await DecideIntent(session, key, intent, policy));
   if (!receipt) co_return MarkNotApplied(co_await ClearIntent(session, key, intent.id, false));
   co_return MarkNotApplied(co_await ApplyReceipt(session, intent.commit_key, *receipt));
 }
@@ -127,7 +98,8 @@ Task<Result<>> PlaceIntent(Session& session, const Key& key, const Intent& inten
       return {};
     });
     if (HasErrorCode(result, EAGAIN) && holder)
-      CO_RETURN_IF_ERROR(co_await ResolveIntent(session, key, *holder, intent.id));
+      CO_RETURN_IF_ERROR(
+          co_await ResolveIntent(session, key, *holder, ChooseFencePolicy(*holder, intent.id)));
     co_return MarkNotApplied(result);
   });
 }
@@ -173,7 +145,7 @@ Task<Result<>> SettleValue(Session& session, const Key& key, const Value& value)
   if (entry.creation && entry.link)
     steps.Spawn(FinishCreation(session, key, entry.link->file_id, *entry.creation));
   if (!entry.receipts.empty()) steps.Spawn(SettleReceipts(session, key, entry.receipts));
-  if (value.intent) steps.Spawn(ResolveIntent(session, key, *value.intent));
+  if (value.intent) steps.Spawn(ResolveIntent(session, key, *value.intent, FencePolicy::kIgnoreOwner));
   co_return MarkNotApplied(co_await steps.Join());
 }
 
@@ -198,7 +170,7 @@ Task<Result<bool>> ResolveGuard(Session& session, Key guard_key) {
   CountBranch("guard refused an accept");
   CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session.reader.Read(guard_key));
   if (const std::optional<Intent>& intent = guard->value.intent) {
-    CO_RETURN_IF_ERROR(co_await ResolveIntent(session, guard_key, *intent));
+    CO_RETURN_IF_ERROR(co_await ResolveIntent(session, guard_key, *intent, FencePolicy::kIgnoreOwner));
     co_return false;
   }
   // The refusing replica may have missed the guard's latest change.

@@ -5,14 +5,16 @@
 #include <optional>
 #include <span>
 
+#include "client/intent_decision.h"
 #include "client/session.h"
 
 namespace mendfs {
 
-// Decides the intent found on `key` and removes it. A young, undecided intent is left to its owner, unless
-// the caller has an older intent of its own (`own_id`); the caller then finds it again and retries.
-Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent,
-                             std::optional<OperationId> own_id = {});
+// Removes the intent of `value`. REQUIRES: DecideIntent has returned, with a receipt if `is_committed`.
+void EraseIntent(Value& value, bool is_committed);
+
+// Decides the intent found on `key` and removes it.
+Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent, FencePolicy policy);
 
 // Puts `intent` on the key, after `mutator` has run, once the key has no other intent. A failure means that
 // the caller's operation was not applied.

@@ -1,5 +1,6 @@
 // Removes the name of a file or of an empty directory.
 #include "client/commit.h"
+#include "client/intent_decision.h"
 #include "client/operations.h"
 #include "rpc/retry.h"
 
@@ -13,12 +14,18 @@ Task<Result<>> RemoveName(Session& session, const Credentials& credentials, cons
     if (!is_directory) co_return MakeError(EISDIR);
     co_return MakeError(location.name == "." ? EINVAL : ENOTEMPTY);
   }
-  co_return co_await RetryWhile(session.cluster, ECANCELED, [&] {
-    return CommitEntry(session, credentials,
-                       {.key = MakeEntryKey(location.directory_id, location.name),
-                        .directory = directory,
-                        .is_directory = is_directory,
-                        .receipt = {.id = session.proposer.MakeOperationId()}});
+  const Key key = MakeEntryKey(location.directory_id, location.name);
+  std::unique_ptr<FifoLock> queue_lock;
+  co_return co_await RetryWhile(session.cluster, ECANCELED, [&]() -> Task<Result<>> {
+    if (is_directory && !(queue_lock && queue_lock->IsHeld())) {
+      queue_lock.reset();
+      queue_lock = co_await WaitInOperationQueue(session, key);
+    }
+    co_return co_await CommitEntry(session, credentials,
+                                   {.key = key,
+                                    .directory = directory,
+                                    .is_directory = is_directory,
+                                    .receipt = {.id = session.proposer.MakeOperationId()}});
   });
 }
 

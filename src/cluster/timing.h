@@ -18,7 +18,7 @@ struct Timing {
   Duration round_timeout = 2s;
   // Must be equal on all servers. A grant tells the client its duration.
   Duration lease_duration = 1s;
-  // The FIFO lock on a contended key passes to the next waiter after this long.
+  // A FIFO lock passes to the next waiter if its holder has not renewed it for this long.
   Duration lock_duration = 50ms;
   // An unused promise stays in server memory for this long.
   Duration promise_lifetime = 4s;

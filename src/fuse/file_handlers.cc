@@ -18,8 +18,6 @@ namespace {
 
 // The kernel's __FMODE_EXEC: the open flag of execve.
 constexpr unsigned kExecuteFlag = 0x20;
-// A create is repeated only if another client both created and removed the name in the meantime.
-constexpr int kMaxCreateAttempts = 16;
 
 bool HasFlag(const fuse_file_info& info, unsigned flag) {
   return (static_cast<unsigned>(info.flags) & flag) != 0;
@@ -43,19 +41,14 @@ Task<Result<Attributes>> OpenExistingFile(Request& request, FileId file_id, fuse
 
 Task<Result<Attributes>> CreateOrOpenFile(Request& request, const Location& location, mode_t mode,
                                           fuse_file_info info) {
-  const NewFile file{.mode = mode};
-  for (int attempt = 0; attempt < kMaxCreateAttempts; ++attempt) {
-    auto created = co_await Create(request.session, request.credentials, location, file);
-    if (!HasErrorCode(created, EEXIST) || HasFlag(info, O_EXCL)) co_return created;
-    const auto entry = co_await LookUpEntry(request.session, request.credentials, location);
-    if (HasErrorCode(entry, ENOENT)) continue;
-    CO_RETURN_IF_ERROR(entry);
-    if (S_ISDIR(entry->type)) co_return MakeError(EISDIR);
-    // Only the kernel can follow a symbolic link or open a special file. It retries the path after ESTALE.
-    if (!S_ISREG(entry->type)) co_return MakeError(ESTALE);
-    co_return co_await OpenExistingFile(request, entry->file_id, info);
-  }
-  co_return MakeError(EAGAIN);
+  std::optional<Link> existing_link;
+  auto created = co_await Create(request.session, request.credentials, location, {.mode = mode},
+                                 HasFlag(info, O_EXCL) ? nullptr : &existing_link);
+  if (!existing_link) co_return created;
+  if (existing_link->IsDirectory()) co_return MakeError(EISDIR);
+  // Only the kernel can follow a symbolic link or open a special file. It retries the path after ESTALE.
+  if (!S_ISREG(existing_link->type)) co_return MakeError(ESTALE);
+  co_return co_await OpenExistingFile(request, existing_link->file_id, info);
 }
 
 // send_reply(const fuse_file_info*) returns the status of the reply. No release follows a failed one.

@@ -23,6 +23,8 @@ inline constexpr size_t kMaxBatchCount = 1024;
 inline constexpr size_t kMaxRenewalCount = 32;
 // Of an encoded Value. Any reply that carries one fits in a message.
 inline constexpr size_t kMaxValueBytes = size_t{4} << 20U;
+// Of the value in a BallotTransfer.
+inline constexpr size_t kMaxTransferBytes = size_t{64} << 10U;
 
 enum class Status : uint8_t {
   kOk,
@@ -91,6 +93,8 @@ struct ReadRequest {
   // Promise only if the key is unused, and otherwise just read.
   bool is_promise_optional = false;
   std::vector<LeaseRenewal> renewals;  // Of other keys of the set.
+  // Fail with kPreempted if other proposers queue in the FIFO lock of the key.
+  bool yields_to_lock = false;
 };
 
 // The percentage of a replica's space reserve that must be free for a change. Blob repair needs 50.
@@ -156,17 +160,49 @@ struct ScanRequest {
   std::optional<Key> guard_key;
 };
 
-// Waits in the FIFO lock of a contended key. The lock orders proposers; safety never depends on it.
+// A FIFO lock is named by a key and a scope. Any other scope than these is the id of an intent that commits
+// on the key, and its lock shows that the owner of the intent is alive.
+inline constexpr OperationId kRoundLockScope{0, 0};  // Orders the Paxos rounds on the key.
+// Orders the moves of directories on the move lock, and the removals of a directory on its entry.
+inline constexpr OperationId kOperationLockScope{0, 1};
+
+// Random, and different for each request. Renewals could otherwise prolong a request whose Unlock was lost.
+using LockOwner = uint64_t;
+
+// Saves the next holder of a lock its prepare round. The sender never uses the ballot again, and the replica
+// passes it on at most once, so the ballot has one owner at a time.
+struct BallotTransfer {
+  Ballot ballot;
+  Record record;  // Chosen. No accept of the ballot is above it.
+};
+
+struct LockReply {
+  bool has_waited = false;
+  std::optional<BallotTransfer> transfer;
+};
+
+// Waits in a FIFO lock. The lock orders contenders; safety never depends on it.
 struct LockRequest {
-  using Reply = bool;  // True if the request had to wait.
+  using Reply = LockReply;
   Key key;
-  ProposerId owner = 0;
+  OperationId scope;
+  LockOwner owner = 0;
+  bool only_waits = false;  // Leaves the lock free.
+};
+
+struct RenewLockRequest {
+  using Reply = EmptyReply;
+  Key key;
+  OperationId scope;
+  LockOwner owner = 0;
 };
 
 struct UnlockRequest {
   using Reply = EmptyReply;
   Key key;
-  ProposerId owner = 0;
+  OperationId scope;
+  LockOwner owner = 0;
+  std::optional<BallotTransfer> transfer;
 };
 
 struct ReleaseLeasesRequest {
@@ -328,6 +364,6 @@ struct MergeMembershipRequest {
 using Request = std::variant<PingRequest, ReadRequest, AcceptRequest, ReadBlobsRequest, ScanRequest,
                              LockRequest, UnlockRequest, ReleaseLeasesRequest, StatusRequest, HelloRequest,
                              DigestRequest, FetchRequest, HealBarrierRequest, MergeMembershipRequest,
-                             ListBlobsRequest, ListAuditsRequest, SummaryRequest>;
+                             ListBlobsRequest, ListAuditsRequest, SummaryRequest, RenewLockRequest>;
 
 }  // namespace mendfs

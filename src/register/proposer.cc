@@ -81,6 +81,11 @@ void Proposer::MarkContended(KeyState& state) const {
   state.contention_expiry = cluster_.scheduler.GetTime() + 2 * cluster_.timing.lock_duration;
 }
 
+bool Proposer::IsContended(const Key& key) {
+  const KeyState* state = keys_.Find(key);
+  return state != nullptr && cluster_.scheduler.GetTime() < state->contention_expiry;
+}
+
 void Proposer::AssumeOwnership(const Key& key, Ballot ballot, Clock horizon) {
   KeyState& state = TouchKey(key);
   if (state.is_busy || (state.ownership && state.ownership->ballot > ballot)) return;
@@ -130,11 +135,8 @@ Task<> Proposer::RunRounds(Key key, KeyState& state, bool prepares_first) {
   while (!state.queue.empty()) {
     Round round{key, state, set};
     const Result<> result = co_await RunRound(round);
-    if (round.lock_replica) {
-      set.GetChannel(*round.lock_replica).SendOneWay(UnlockRequest{key, id_});
-      state.ownership.reset();
-    }
     if (!result) state.ownership.reset();
+    UnlockKey(round);
     // Without a quorum the queued submissions would each wait for the same timeout in turn.
     if (HasErrorCode(result, EROFS)) round.submissions.splice(round.submissions.end(), state.queue);
     round.submissions.clear_and_dispose([&](Submission* submission) {
@@ -165,13 +167,15 @@ Task<Result<>> Proposer::RunRound(Round& round) {
 Task<Result<bool>> Proposer::RunAttempt(Round& round) {
   CO_RETURN_IF_ERROR(co_await round.set.WaitForQuorum());
   if (std::exchange(round.is_guard_closed, false)) {
+    UnlockKey(round);
     CO_ASSIGN_OR_RETURN(round.is_directory_removed, co_await resolve_guard(GetGuardKey(round.key)));
   }
-  const bool must_prepare = !round.state.ownership;
-  if (must_prepare && cluster_.scheduler.GetTime() < round.state.contention_expiry) co_await LockKey(round);
+  const bool is_contended = round.lock || cluster_.scheduler.GetTime() < round.state.contention_expiry;
+  if (!round.state.ownership && is_contended && !(round.lock && round.lock->IsHeld()))
+    co_await LockKey(round);
   if (!round.attempt) TakeSubmissions(round);
   const bool is_confirmed =
-      must_prepare || (!round.submissions.empty() && round.submissions.front().is_repair);
+      !round.state.ownership || (!round.submissions.empty() && round.submissions.front().is_repair);
   if (is_confirmed) co_await AcquireKey(round);
   std::unique_ptr<Ownership> ownership = std::move(round.state.ownership);
   if (!ownership) co_return false;
@@ -203,25 +207,56 @@ void Proposer::TakeSubmissions(Round& round) {
 }
 
 Task<> Proposer::LockKey(Round& round) {
-  const size_t replica_index = round.set.OrderVoters()[0];
-  round.lock_replica = replica_index;
-  const TimePoint deadline = cluster_.scheduler.GetTime() + cluster_.timing.round_timeout;
-  const Outcome<bool> has_waited =
-      co_await CallReplica(round.set, replica_index, LockRequest{round.key, id_}, deadline, true);
-  if (has_waited.value_or(true)) MarkContended(round.state);
+  round.lock =
+      std::make_unique<FifoLock>(cluster_, LockRequest{round.key, kRoundLockScope});
+  const LockReply reply = co_await round.lock->Acquire();
+  round.has_waited = reply.has_waited;
+  if (round.has_waited) MarkContended(round.state);
+  // Only a prepare decides an earlier attempt, or finds the unchosen entries of a removed directory.
+  if (reply.transfer && !round.attempt && !round.is_directory_removed) AdoptTransfer(round, *reply.transfer);
+}
+
+void Proposer::AdoptTransfer(Round& round, const BallotTransfer& transfer) {
+  Result<Value> value = DecodeValue(round.key, transfer.record.value);
+  if (!value) return;
+  // A prepare would have raised this client's clock above those of the earlier changes.
+  const Clock clock =
+      std::max(transfer.ballot.clock, value->authors.empty() ? 0 : value->authors.back().clock);
+  if (clock > kMaxClock) return;
+  CountBranch("ballot transferred");
+  cluster_.clock.Observe(clock);
+  round.state.ownership =
+      std::make_unique<Ownership>(transfer.ballot, transfer.record.version, std::move(*value));
+}
+
+void Proposer::UnlockKey(Round& round) const {
+  const std::unique_ptr<FifoLock> lock = std::move(round.lock);
+  if (!lock) return;
+  if (round.has_waited) MarkContended(round.state);
+  const std::unique_ptr<Ownership> ownership = std::move(round.state.ownership);
+  if (!ownership || !ownership->version.HasRecord() || round.has_lost_replica) return;
+  BallotTransfer transfer{ownership->ballot, {ownership->version, Encode(ownership->value)}};
+  if (transfer.record.value.size() <= kMaxTransferBytes) lock->Release(std::move(transfer));
 }
 
 Task<> Proposer::AcquireKey(Round& round) {
   round.state.ownership.reset();
   const Ballot ballot = MakeBallot(round.key);
-  Call call(round.set, ReadRequest{.key = round.key, .ballot = ballot});
-  // The third promise may save a rewrite, but a wait for a slow disk would outlast the lock.
+  round.has_lost_replica = false;
+  // Without the lock, a refusal ends the prepare, which leaves the holder of the lock a quorum.
+  const bool yields_to_lock = !round.lock;
+  Call call(round.set, ReadRequest{.key = round.key, .ballot = ballot, .yields_to_lock = yields_to_lock});
+  // The third promise may save a rewrite, but a wait for a slow disk would cost more.
   const TimePoint deadline = round.needs_all_promises
                                  ? kNoDeadline
                                  : cluster_.scheduler.GetTime() + cluster_.timing.lock_duration / 4;
-  co_await call.Gather({round.set.OrderVoters()}, [&] {
+  GatherPlan plan{.order = round.set.OrderVoters()};
+  // Every client in the queue would otherwise wait for a frozen replica in its turn.
+  if (round.lock) plan.hedge_delay = cluster_.timing.third_replica_delay;
+  co_await call.Gather(plan, [&] {
     const Base base = FindBase(call.replies);
-    return base.is_chosen || (base.reply != nullptr && cluster_.scheduler.GetTime() >= deadline);
+    return base.is_chosen || (base.reply != nullptr && cluster_.scheduler.GetTime() >= deadline) ||
+           (yields_to_lock && call.CountStatus(Status::kPreempted) > 0);
   });
   if (call.CountStatus(Status::kPreempted) > 0) MarkContended(round.state);
   const bool is_repair = !round.submissions.empty() && round.submissions.front().is_repair;
@@ -312,6 +347,7 @@ Task<Proposer::AcceptResult> Proposer::SendAccept(Round& round, AcceptRequest re
   Call call(round.set, std::move(request));
   if (co_await call.GatherQuorum(plan)) {
     call.SendLaterToRemainingReplicas();
+    round.has_lost_replica = call.CountStatus(Status::kPreempted) > 0;
     co_return AcceptResult::kChosen;
   }
   const size_t preempted_count = call.CountStatus(Status::kPreempted);

@@ -9,6 +9,7 @@
 
 #include "base/expiring_map.h"
 #include "base/task.h"
+#include "register/fifo_lock.h"
 #include "register/proposal.h"
 #include "register/read_rule.h"
 #include "rpc/cluster_client.h"
@@ -39,6 +40,8 @@ class Proposer {
   void StartPrepare(const Key& key);
 
   bool HasRecentlyUsed(const Key& key) { return keys_.Find(key) != nullptr; }
+  // Another proposer has just preempted this one on the key, or made it wait.
+  bool IsContended(const Key& key);
 
   // Owns a new key without a prepare. REQUIRES: every other ballot on the key is above `ballot`.
   void AssumeOwnership(const Key& key, Ballot ballot, Clock horizon = 0);
@@ -92,7 +95,9 @@ class Proposer {
     bool is_guard_closed = false;
     std::optional<SpaceNeed> refused_space_need;
     bool needs_all_promises = false;
-    std::optional<size_t> lock_replica;
+    bool has_lost_replica = false;  // One has promised a higher ballot than the owned one.
+    std::unique_ptr<FifoLock> lock;
+    bool has_waited = false;  // For the lock.
   };
 
   KeyState& TouchKey(const Key& key);
@@ -102,7 +107,10 @@ class Proposer {
   // Returns true if the submissions have their results.
   Task<Result<bool>> RunAttempt(Round& round);
   static void TakeSubmissions(Round& round);
+  // May receive the ownership from the previous holder of the lock.
   Task<> LockKey(Round& round);
+  void AdoptTransfer(Round& round, const BallotTransfer& transfer);
+  void UnlockKey(Round& round) const;
   // Sets the ownership, with a chosen value, unless the round is preempted.
   Task<> AcquireKey(Round& round);
   // Both fail with ENOENT if no replica has the blobs that a rewrite must carry.

@@ -2,52 +2,60 @@
 
 namespace mendfs {
 
-Task<bool> LockTable::Lock(Key key, ProposerId owner) {
-  KeyLock& lock = locks_[key];
-  if (lock.holder == owner && scheduler_.GetTime() < lock.expiry) co_return !lock.waiters.empty();
-  const auto turn = lock.waiters.emplace(lock.waiters.end(), owner, Signal(scheduler_));
-  bool has_waited = false;
-  while (!turn->is_finished && (turn != lock.waiters.begin() || scheduler_.GetTime() < lock.expiry)) {
-    has_waited = true;
+Task<LockReply> LockTable::Lock(LockRequest request) {
+  const auto position = locks_.try_emplace({std::move(request.key), request.scope}).first;
+  KeyLock& lock = position->second;
+  const auto turn = lock.waiters.emplace(lock.waiters.end(), request.owner, Signal(scheduler_));
+  LockReply reply;
+  while (!turn->is_withdrawn && (turn != lock.waiters.begin() || scheduler_.GetTime() < lock.expiry)) {
+    reply.has_waited = true;
     co_await turn->woken.Wait(turn == lock.waiters.begin() ? lock.expiry : kNoDeadline);
   }
-  if (!turn->is_finished) {
-    lock.holder = owner;
+  if (!turn->is_withdrawn && !request.only_waits) {
+    lock.holder = request.owner;
     lock.expiry = scheduler_.GetTime() + duration_;
-    FinishWaiters(lock, owner);
+    reply.transfer = std::exchange(lock.transfer, std::nullopt);
   }
   lock.waiters.erase(turn);
   if (!lock.waiters.empty()) lock.waiters.front().woken.NotifyAll();
-  co_return has_waited;
+  if (lock.IsUnused(scheduler_.GetTime())) locks_.erase(position);
+  co_return reply;
 }
 
-void LockTable::FinishWaiters(KeyLock& lock, ProposerId owner) {
-  for (LockWaiter& waiter : lock.waiters) {
-    if (waiter.owner != owner) continue;
-    waiter.is_finished = true;
-    waiter.woken.NotifyAll();
-  }
+void LockTable::Renew(const RenewLockRequest& request) {
+  const auto position = locks_.find({request.key, request.scope});
+  if (position != locks_.end() && position->second.holder == request.owner)
+    position->second.expiry = scheduler_.GetTime() + duration_;
 }
 
-void LockTable::Unlock(const Key& key, ProposerId owner) {
-  const auto position = locks_.find(key);
+void LockTable::Unlock(const UnlockRequest& request) {
+  const auto position = locks_.find({request.key, request.scope});
   if (position == locks_.end()) return;
   KeyLock& lock = position->second;
-  FinishWaiters(lock, owner);
-  if (lock.holder != owner) return;
-  if (lock.waiters.empty()) {
+  if (lock.holder != request.owner) {
+    for (LockWaiter& waiter : lock.waiters) {
+      if (waiter.owner != request.owner) continue;
+      waiter.is_withdrawn = true;
+      waiter.woken.NotifyAll();
+    }
+  } else if (lock.waiters.empty()) {
     locks_.erase(position);
-    return;
+  } else {
+    lock.holder.reset();
+    lock.expiry = TimePoint::min();
+    lock.transfer = request.transfer;
+    lock.waiters.front().woken.NotifyAll();
   }
-  lock.holder.reset();
-  lock.expiry = TimePoint::min();
-  lock.waiters.front().woken.NotifyAll();
+}
+
+bool LockTable::IsLocked(const Key& key) const {
+  if (locks_.empty()) return false;
+  const auto position = locks_.find({key, kRoundLockScope});
+  return position != locks_.end() && !position->second.IsUnused(scheduler_.GetTime());
 }
 
 void LockTable::EvictExpired() {
-  std::erase_if(locks_, [now = scheduler_.GetTime()](const auto& lock) {
-    return lock.second.waiters.empty() && lock.second.expiry <= now;
-  });
+  std::erase_if(locks_, [now = scheduler_.GetTime()](const auto& lock) { return lock.second.IsUnused(now); });
 }
 
 }  // namespace mendfs

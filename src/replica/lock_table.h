@@ -1,13 +1,12 @@
-// Leased FIFO locks that order the proposers of a contended key. Losing one costs a retry, nothing more.
+// Leased FIFO locks that order contenders. Losing one costs a retry, nothing more.
 #pragma once
 
-#include <cstddef>
 #include <list>
 #include <map>
 #include <optional>
 
 #include "base/scheduler.h"
-#include "protocol/keys.h"
+#include "protocol/messages.h"
 
 namespace mendfs {
 
@@ -15,32 +14,37 @@ class LockTable {
  public:
   LockTable(Scheduler& scheduler, Duration duration) : scheduler_(scheduler), duration_(duration) {}
 
-  // Returns true if the owner had to wait. An owner that holds the lock keeps it until its original expiry,
-  // and one that asks again while it waits keeps its position.
-  Task<bool> Lock(Key key, ProposerId owner);
+  Task<LockReply> Lock(LockRequest request);
+  // Extends the lock by its duration if the owner holds it.
+  void Renew(const RenewLockRequest& request);
   // Also withdraws a request that still waits, which would otherwise hold the lock until it expires.
-  void Unlock(const Key& key, ProposerId owner);
+  void Unlock(const UnlockRequest& request);
+  // A proposer holds or awaits the lock on the rounds of `key`.
+  bool IsLocked(const Key& key) const;
   // Forgets the locks of clients that died while they held them.
   void EvictExpired();
 
  private:
   struct LockWaiter {
-    ProposerId owner;
+    LockOwner owner;
     Signal woken;
-    bool is_finished = false;  // Withdrawn, or granted through an earlier request of the owner.
+    bool is_withdrawn = false;
   };
 
   struct KeyLock {
-    std::optional<ProposerId> holder;
+    std::optional<LockOwner> holder;
     TimePoint expiry = TimePoint::min();
     std::list<LockWaiter> waiters;
+    std::optional<BallotTransfer> transfer;  // For the next holder.
+
+    bool IsUnused(TimePoint now) const { return waiters.empty() && expiry <= now; }
   };
 
-  static void FinishWaiters(KeyLock& lock, ProposerId owner);
+  using LockName = std::pair<Key, OperationId>;
 
   Scheduler& scheduler_;
   Duration duration_;
-  std::map<Key, KeyLock> locks_;
+  std::map<LockName, KeyLock> locks_;
 };
 
 }  // namespace mendfs

@@ -13,6 +13,7 @@ size_t EstimateRequestBytes(const Request& request, size_t message_bytes) {
   constexpr size_t kCoroutineBytes = 4096;
   constexpr size_t kTypicalRowBytes = 256;
   if (std::holds_alternative<PingRequest>(request) || std::holds_alternative<UnlockRequest>(request) ||
+      std::holds_alternative<RenewLockRequest>(request) ||
       std::holds_alternative<ReleaseLeasesRequest>(request) ||
       std::holds_alternative<StatusRequest>(request)) {
     return 0;

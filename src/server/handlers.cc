@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxConcurrentBlobReads = 32;
 
+Task<Outcome<ReadReply>> RefusePrepare() { co_return tl::unexpected(Status::kPreempted); }
+
 }  // namespace
 
 Task<Outcome<Membership>> Server::Handle(const Caller& /*caller*/, const PingRequest& /*request*/) const {
@@ -16,6 +18,7 @@ Task<Outcome<Membership>> Server::Handle(const Caller& /*caller*/, const PingReq
 }
 
 Task<Outcome<ReadReply>> Server::Handle(const Caller& caller, const ReadRequest& request) {
+  if (request.yields_to_lock && locks_.IsLocked(request.key)) return RefusePrepare();
   return acceptor_.Read(request, caller.connection_id);
 }
 
@@ -49,12 +52,17 @@ Task<Outcome<ReadBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
   co_return reply;
 }
 
-Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const LockRequest& request) {
-  co_return co_await locks_.Lock(request.key, request.owner);
+Task<Outcome<LockReply>> Server::Handle(const Caller& /*caller*/, const LockRequest& request) {
+  co_return co_await locks_.Lock(request);
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const RenewLockRequest& request) {
+  locks_.Renew(request);
+  co_return EmptyReply{};
 }
 
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const UnlockRequest& request) {
-  locks_.Unlock(request.key, request.owner);
+  locks_.Unlock(request);
   co_return EmptyReply{};
 }
 

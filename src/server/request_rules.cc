@@ -26,6 +26,11 @@ bool HasValidFields(const AcceptRequest& request) {
   return IsValidKey(request.key) && request.record.value.size() <= kMaxValueBytes;
 }
 
+bool HasValidFields(const UnlockRequest& request) {
+  return IsValidKey(request.key) &&
+         (!request.transfer || request.transfer->record.value.size() <= kMaxTransferBytes);
+}
+
 bool HasValidFields(const FetchRequest& request) {
   return request.keys.size() <= kMaxBatchCount && std::ranges::all_of(request.keys, IsValidKey);
 }

@@ -17,7 +17,7 @@ inline constexpr bool kIsAnyOf = (std::is_same_v<RequestType, Types> || ...);
 template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, HelloRequest, MergeMembershipRequest, ReleaseLeasesRequest,
-              UnlockRequest>;
+              UnlockRequest, RenewLockRequest>;
 
 // A digest chooses its own priority.
 template <typename RequestType>

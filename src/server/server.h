@@ -38,7 +38,8 @@ class Server {
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const AcceptRequest& request);
   Task<Outcome<ReadBlobsRequest::Reply>> Handle(const Caller& caller, const ReadBlobsRequest& request);
   Task<Outcome<ScanReply>> Handle(const Caller& caller, const ScanRequest& request);
-  Task<Outcome<bool>> Handle(const Caller& caller, const LockRequest& request);
+  Task<Outcome<LockReply>> Handle(const Caller& caller, const LockRequest& request);
+  Task<Outcome<EmptyReply>> Handle(const Caller& caller, const RenewLockRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const UnlockRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const ReleaseLeasesRequest& request);
   Task<Outcome<SummaryRequest::Reply>> Handle(const Caller& caller, const SummaryRequest& request);

@@ -1,5 +1,7 @@
-// A request that its client has given up must not delay the other waiters of a FIFO lock.
+// The order, expiry and ballot transfer of FIFO locks.
 #include <gtest/gtest.h>
+
+#include <map>
 
 #include "replica/lock_table.h"
 #include "support/simulation.h"
@@ -11,28 +13,70 @@ constexpr Duration kLockDuration = 50ms;
 
 class LockTableTest : public testing::Test {
  protected:
-  // Returns false if the lock is granted only after an earlier holder has expired.
-  bool IsGrantedPromptly(ProposerId owner) {
-    const auto lock = [&]() -> Task<> { co_await locks_.Lock("key", owner); };
-    return simulation_.Run(lock(), kLockDuration / 2);
+  void Lock(LockOwner owner, bool only_waits = false) {
+    requests_.Spawn(RecordReply({"key", kRoundLockScope, owner, only_waits}));
+  }
+  void Renew(LockOwner owner) { locks_.Renew({"key", kRoundLockScope, owner}); }
+  void Unlock(LockOwner owner, std::optional<BallotTransfer> transfer = {}) {
+    locks_.Unlock({"key", kRoundLockScope, owner, std::move(transfer)});
+  }
+  void AdvanceTime(Duration duration) {
+    const auto sleep = [&]() -> Task<> { co_await host_.Sleep(duration); };
+    ASSERT_TRUE(simulation_.Run(sleep(), 2 * duration));
   }
 
   Simulation simulation_{1};
-  LockTable locks_{simulation_.AddHost("server"), kLockDuration};
+  SimulatedHost& host_ = simulation_.AddHost("server");
+  LockTable locks_{host_, kLockDuration};
+  std::map<LockOwner, LockReply> replies_;
+
+ private:
+  Task<> RecordReply(LockRequest request) {
+    LockReply reply = co_await locks_.Lock(request);
+    replies_[request.owner] = std::move(reply);
+  }
+
   TaskScope requests_;
 };
 
 TEST_F(LockTableTest, UnlockWithdrawsAWaitingRequest) {
-  for (const ProposerId owner : {1, 2}) requests_.Spawn(locks_.Lock("key", owner));
-  locks_.Unlock("key", 2);
-  locks_.Unlock("key", 1);
-  EXPECT_TRUE(IsGrantedPromptly(3));
+  for (const LockOwner owner : {1, 2, 3}) Lock(owner);
+  Unlock(2);
+  Unlock(1);
+  AdvanceTime(1ms);
+  EXPECT_TRUE(replies_.contains(3));
 }
 
-TEST_F(LockTableTest, RepeatedRequestKeepsThePositionOfTheFirst) {
-  for (const ProposerId owner : {1, 2, 3}) requests_.Spawn(locks_.Lock("key", owner));
-  locks_.Unlock("key", 1);
-  EXPECT_TRUE(IsGrantedPromptly(2));
+TEST_F(LockTableTest, PassesOnOnlyOnceTheHolderStopsRenewing) {
+  for (const LockOwner owner : {1, 2, 3}) Lock(owner);
+  for (int index = 0; index < 10; ++index) {
+    AdvanceTime(kLockDuration / 2);
+    Renew(1);
+  }
+  AdvanceTime(kLockDuration / 2);
+  Renew(2);
+  EXPECT_EQ(replies_.size(), 1);
+  AdvanceTime(kLockDuration / 2 + 1ms);
+  EXPECT_TRUE(replies_.contains(2));
+  EXPECT_FALSE(replies_.contains(3));
+}
+
+TEST_F(LockTableTest, TransfersABallotAtMostOnce) {
+  for (const LockOwner owner : {1, 2, 3}) Lock(owner);
+  Unlock(1, BallotTransfer{});
+  AdvanceTime(kLockDuration + 1ms);
+  EXPECT_TRUE(replies_.at(2).transfer);
+  EXPECT_FALSE(replies_.at(3).transfer);
+}
+
+TEST_F(LockTableTest, RequestsThatOnlyWaitLeaveTheLockFree) {
+  Lock(1);
+  for (const LockOwner owner : {2, 3}) Lock(owner, /*only_waits=*/true);
+  EXPECT_TRUE(locks_.IsLocked("key"));
+  Unlock(1);
+  AdvanceTime(1ms);
+  EXPECT_EQ(replies_.size(), 3);
+  EXPECT_FALSE(locks_.IsLocked("key"));
 }
 
 }  // namespace

@@ -53,13 +53,16 @@ std::vector<Request> MakeClientRequests() {
   const Key key = MakeInodeKey(MakeFileId(1000, 1, 0));
   const Version version{.ballot = {.clock = Clock{1} << 61U, .proposer = 1}, .sequence = 1};
   const Value value{.content = Inode{.mode = S_IFREG}};
-  return {ReadRequest{.key = key, .ballot = version.ballot},
-          AcceptRequest{.key = key, .record = {version, Encode(value)}},
-          ReadBlobsRequest{.key = key, .ranges = {{.blob = {version, 0, 8}, .length = 8}}},
-          ScanRequest{.begin = key, .guard_key = MakeGuardKey(kRootId, 0)},
-          LockRequest{.key = key, .owner = 1},
-          UnlockRequest{.key = key, .owner = 1},
-          ReleaseLeasesRequest{.keys = {key}}};
+  return {
+      ReadRequest{.key = key, .ballot = version.ballot},
+      AcceptRequest{.key = key, .record = {version, Encode(value)}},
+      ReadBlobsRequest{.key = key, .ranges = {{.blob = {version, 0, 8}, .length = 8}}},
+      ScanRequest{.begin = key, .guard_key = MakeGuardKey(kRootId, 0)},
+      LockRequest{.key = key, .owner = 1},
+      RenewLockRequest{.key = key, .owner = 1},
+      UnlockRequest{
+          .key = key, .owner = 1, .transfer = BallotTransfer{version.ballot, {version, Encode(value)}}},
+      ReleaseLeasesRequest{.keys = {key}}};
 }
 
 TEST_F(MalformedRequestTest, RefusesTruncatedRequests) {

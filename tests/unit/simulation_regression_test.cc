@@ -281,7 +281,6 @@ TEST_F(SimulatedRegressionTest, DeadClientDelaysAContendedNameByLessThan200Milli
     const RecordedOperation creation{.type = kCreate, .location = {kRootId, "frame.tmp"}};
     co_await Execute(other_, creation);  // Leaves the intent of a predicted rename.
     other_.Restart(CrashType::kPowerLoss);
-    for (int index = 0; index < 10; ++index) client_.GetSession().fence_delay.Raise();
     const Duration start_time = simulation_.GetTrueTime();
     co_await Execute({.type = kUnlink, .location = creation.location});
     EXPECT_LT(simulation_.GetTrueTime() - start_time, 200ms);

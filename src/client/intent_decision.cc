@@ -1,0 +1,79 @@
+#include "client/intent_decision.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+std::optional<Receipt> CopyReceipt(const Value& commit, const Intent& intent) {
+  const Receipt* receipt = commit.GetEntry().FindReceipt(intent.id);
+  return receipt != nullptr ? std::optional(*receipt) : std::nullopt;
+}
+
+// REQUIRES: the commit key has no receipt for the intent.
+bool IsPermanentlyAborted(const Intent& intent, const Snapshot& commit) {
+  const std::optional<Link>& link = commit.value.GetEntry().link;
+  if (intent.required_link_id && (!link || link->id != *intent.required_link_id)) return true;
+  // The fence of a key without a record differs between replicas, so it decides nothing.
+  return commit.version.HasRecord() && commit.value.fence >= intent.id.clock;
+}
+
+// Returns the receipt if the intent has committed. Otherwise it never will. On a contended commit key, the
+// fence queues behind a commit that is already waiting.
+Task<Result<std::optional<Receipt>>> FenceIntent(Session& session, const Intent& intent) {
+  CountBranch("intent fenced");
+  std::optional<Receipt> receipt;
+  CO_RETURN_IF_ERROR(co_await session.proposer.Update(intent.commit_key, [&](Proposal& proposal) -> Result<> {
+    receipt = CopyReceipt(proposal.GetValue(), intent);
+    if (!receipt) proposal.Modify().fence = std::max(proposal.GetValue().fence, intent.id.clock);
+    return {};
+  }));
+  co_return receipt;
+}
+
+}  // namespace
+
+FencePolicy ChooseFencePolicy(const Intent& intent, std::optional<OperationId> own_id) {
+  return own_id && *own_id < intent.id ? FencePolicy::kFenceAtOnce : FencePolicy::kWaitForOwner;
+}
+
+// Polls with reads, which take no turn in a FIFO lock and therefore do not delay the owner.
+Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& key, const Intent& intent,
+                                                  FencePolicy policy) {
+  LogicalClock& clock = session.cluster.clock;
+  clock.Observe(intent.id.clock);
+  for (Retry retry(session.cluster);;) {
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer commit, co_await session.reader.Read(intent.commit_key));
+    std::optional<Receipt> receipt = CopyReceipt(commit->value, intent);
+    if (receipt || IsPermanentlyAborted(intent, *commit)) co_return receipt;
+    // A fence also aborts the older operations on the commit key, so none is raised for a settled intent.
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer current, co_await session.reader.Read(key));
+    if (!current->value.intent || current->value.intent->id != intent.id) co_return std::nullopt;
+    if (policy == FencePolicy::kFenceAtOnce) break;
+    if (clock.GetAge(intent.id.clock) < session.cluster.timing.lock_duration && co_await retry.BackOff())
+      continue;
+    if (policy == FencePolicy::kIgnoreOwner) break;
+    FifoLock owner_lock(session.cluster, {.key = intent.commit_key, .scope = intent.id, .only_waits = true});
+    if ((co_await owner_lock.Acquire()).has_waited) CountBranch("waited for the owner of an intent");
+    policy = FencePolicy::kFenceAtOnce;
+  }
+  co_return MarkNotApplied(co_await FenceIntent(session, intent));
+}
+
+Task<std::unique_ptr<FifoLock>> WaitInOperationQueue(Session& session, Key key) {
+  auto lock = std::make_unique<FifoLock>(
+      session.cluster, LockRequest{std::move(key), kOperationLockScope});
+  co_await lock->Acquire();
+  co_return lock;
+}
+
+std::unique_ptr<FifoLock> ProtectIntent(Session& session, const Intent& intent) {
+  auto lock = std::make_unique<FifoLock>(session.cluster, LockRequest{intent.commit_key, intent.id});
+  lock->StartAcquire();
+  return lock;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,36 @@
+// Waits for the outcome of another operation's intent, and aborts that operation only if waiting cannot help.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/session.h"
+#include "register/fifo_lock.h"
+
+namespace mendfs {
+
+// Every policy but kFenceAtOnce leaves an intent to its owner for Timing::lock_duration.
+enum class FencePolicy : uint8_t {
+  kWaitForOwner,  // Then waits while the owner holds the lock of ProtectIntent.
+  kIgnoreOwner,   // For a caller that the owner may be waiting for.
+  kFenceAtOnce,
+};
+
+// Of two operations that hold intents, the younger one waits and the older one fences, so no wait is
+// circular. `own_id` is the id of the caller's intents, if it has any.
+FencePolicy ChooseFencePolicy(const Intent& intent, std::optional<OperationId> own_id);
+
+// Returns the receipt if the intent that was found on `key` has committed. Without one, the intent has either
+// aborted, or been settled and is no longer on the key.
+Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& key, const Intent& intent,
+                                                  FencePolicy policy);
+
+// Waits until the earlier operations in the queue of `key` have finished. Operations that queue neither wait
+// for nor fence each other's intents. REQUIRES: the caller has no intent.
+Task<std::unique_ptr<FifoLock>> WaitInOperationQueue(Session& session, Key key);
+
+// While the result exists, other clients know that the owner of `intent` is alive. It costs messages, and so
+// is for operations that take many rounds, or that have been fenced before.
+[[nodiscard]] std::unique_ptr<FifoLock> ProtectIntent(Session& session, const Intent& intent);
+
+}  // namespace mendfs

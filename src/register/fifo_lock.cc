@@ -1,0 +1,61 @@
+#include "register/fifo_lock.h"
+
+#include "base/test_hooks.h"
+#include "rpc/call.h"
+
+namespace mendfs {
+namespace {
+
+constexpr int kRenewalsPerLockDuration = 3;
+constexpr size_t kMaxRequestCount = 6;
+
+}  // namespace
+
+Task<LockReply> FifoLock::Acquire() {
+  for (size_t count = 0; count < kMaxRequestCount; ++count) {
+    const size_t replica_index = set_.OrderVoters()[0];
+    replica_index_ = replica_index;
+    request_.owner = cluster_.scheduler.DrawRandom();
+    // Renewals start with the request, because a round trip may take longer than the lock lasts.
+    if (!request_.only_waits) renewals_.Spawn(RenewPeriodically(replica_index));
+    Outcome<LockReply> reply = co_await CallReplica(set_, replica_index, request_, kNoDeadline, true);
+    // A replica that only seemed silent has answered meanwhile, and has the queue of the other clients.
+    if (reply && replica_index == set_.OrderVoters()[0]) {
+      renewal_time_ = cluster_.scheduler.GetTime();
+      hold_deadline_ = renewal_time_ + cluster_.timing.quorum_timeout;
+      if (request_.only_waits) replica_index_.reset();
+      co_return std::move(*reply);
+    }
+    CountBranch("lock request abandoned");
+    Release();
+  }
+  co_return LockReply{.has_waited = true};
+}
+
+Task<> FifoLock::RenewPeriodically(size_t replica_index) {
+  while (true) {
+    co_await cluster_.scheduler.Sleep(cluster_.timing.lock_duration / kRenewalsPerLockDuration);
+    const bool is_granted = hold_deadline_ != kNoDeadline;
+    if (is_granted && !IsHeld()) co_return;
+    // A holder that reaches only one replica would delay the clients that reach two.
+    if (!set_.GetChannel(set_.OrderVoters()[kQuorumSize - 1]).IsResponsive()) continue;
+    renewal_time_ = cluster_.scheduler.GetTime();
+    set_.GetChannel(replica_index).SendOneWay(RenewLockRequest{request_.key, request_.scope, request_.owner});
+  }
+}
+
+bool FifoLock::IsHeld() {
+  const TimePoint expiry = std::min(hold_deadline_, renewal_time_ + cluster_.timing.lock_duration);
+  return replica_index_ == set_.OrderVoters()[0] && cluster_.scheduler.GetTime() < expiry;
+}
+
+void FifoLock::Release(std::optional<BallotTransfer> transfer) {
+  renewals_.CancelAll();
+  hold_deadline_ = kNoDeadline;
+  if (const std::optional<size_t> replica_index = std::exchange(replica_index_, std::nullopt)) {
+    set_.GetChannel(*replica_index)
+        .SendOneWay(UnlockRequest{request_.key, request_.scope, request_.owner, std::move(transfer)});
+  }
+}
+
+}  // namespace mendfs

@@ -1,0 +1,205 @@
+// Many clients change the same names and files. No operation may fail, and none may starve.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "admin/wait_for_heal.h"
+#include "base/task_group.h"
+#include "client/operations.h"
+#include "support/simulated_cluster.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kClientCount = 20;
+// In the queue of a directory, each turn is a whole operation instead of one round.
+constexpr int kDirectoryLatencyFactor = 5;
+const Credentials kRoot;
+
+enum class Fault : uint8_t { kNone, kFreezeServers, kKillServers, kFreezeClients };
+
+struct Conditions {
+  std::string name;
+  Duration network_delay;
+  Duration disk_latency;
+  Fault fault = Fault::kNone;
+  Duration duration;
+  Duration latency_limit;
+};
+
+void PrintTo(const Conditions& conditions, std::ostream* stream) { *stream << conditions.name; }
+
+class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
+ protected:
+  using Step = std::function<Task<>(Session& session, size_t client_index)>;
+
+  SimulatedContentionTest() {
+    spdlog::set_level(spdlog::level::off);
+    for (size_t index = 0; index < kClientCount; ++index)
+      clients_.push_back(&cluster_.AddClient(fmt::format("c{}", index)));
+  }
+  ~SimulatedContentionTest() override { spdlog::set_level(spdlog::level::info); }
+
+  // Repeats `step` on every client, after `set_up` has run on one.
+  void RunClients(const Step& step, const std::function<Task<>(Session&)>& set_up = {}) {
+    ASSERT_TRUE(simulation_.Run(RunScenario(step, set_up), 1h));
+    EXPECT_LT(max_latency_ / 1ms, latency_factor_ * GetParam().latency_limit / 1ms);
+    const auto [min_count, max_count] = std::ranges::minmax(step_counts_);
+    EXPECT_GE(4 * min_count, max_count);
+    RecordProperty("max_latency_ms", static_cast<int>(max_latency_ / 1ms));
+    RecordProperty("steps_per_second", static_cast<int>(step_count_ * 1s / GetParam().duration));
+  }
+
+  // Expects success or `allowed_code`.
+  template <typename T>
+  Task<Result<T>> MeasureCall(Task<Result<T>> call, int allowed_code = 0) {
+    const Duration start_time = simulation_.GetTrueTime();
+    Result<T> result = co_await call;
+    max_latency_ = std::max(max_latency_, simulation_.GetTrueTime() - start_time);
+    if (!result && result.error().code != allowed_code) ADD_FAILURE() << FormatError(result.error());
+    co_return result;
+  }
+
+  Task<> WriteFrame(Session& session, FileId file_id) {
+    std::ignore = co_await MeasureCall(Write(session, kRoot, file_id, 0, Buffer::Copy("frame")));
+  }
+
+  // Every client writes the file that `source` names, and tries to rename it.
+  void RunSharedNameRace(const Location& source) {
+    int unrenamed_count = 0;
+    RunClients([&](Session& session, size_t /*client_index*/) -> Task<> {
+      std::optional<Link> link;
+      const auto created =
+          co_await MeasureCall(Create(session, kRoot, source, {.mode = S_IFREG}, &link), EEXIST);
+      unrenamed_count += created ? 1 : 0;
+      co_await WriteFrame(session, created ? created->file_id : link.value_or(Link{}).file_id);
+      if (co_await MeasureCall(Rename(session, kRoot, source, frame_, RenameMode::kReplace), ENOENT))
+        --unrenamed_count;
+    });
+    EXPECT_EQ(unrenamed_count, 0);
+  }
+
+  static Task<FileId> MakeFile(Session& session, Location location, NewFile file) {
+    EXPECT_TRUE(co_await Create(session, kRoot, location, file));
+    co_return (co_await LookUpEntry(session, kRoot, location)).value().file_id;
+  }
+
+  const Location frame_{kRootId, "frame"};
+  int latency_factor_ = 1;
+
+ private:
+  Task<> RunScenario(const Step& step, const std::function<Task<>(Session&)>& set_up) {
+    EXPECT_TRUE(co_await WaitForHeal(driver_.GetSession()));
+    if (set_up) co_await set_up(driver_.GetSession());
+    cluster_.fabric.conditions.delay = GetParam().network_delay;
+    for (SimulatedServer& server : cluster_.servers) server.disk.SetMaxLatency(GetParam().disk_latency);
+    const Duration end_time = simulation_.GetTrueTime() + GetParam().duration;
+    const auto run_client = [&](size_t index) -> Task<> {
+      for (; simulation_.GetTrueTime() < end_time && !HasFailure(); ++step_counts_[index], ++step_count_)
+        co_await step(clients_[index]->GetSession(), index);
+    };
+    for (size_t index = 0; index < kClientCount; ++index) clients_[index]->tasks.Spawn(run_client(index));
+    const auto is_running = [](const SimulatedClient* client) { return !client->tasks.IsEmpty(); };
+    for (size_t index = 0; std::ranges::any_of(clients_, is_running); ++index) co_await InjectFault(index);
+  }
+
+  // Affects the same replica of every set, or one client.
+  Task<> InjectFault(size_t fault_index) {
+    const auto set_faulty = [&](bool is_faulty) {
+      const Fault fault = GetParam().fault;
+      if (fault == Fault::kFreezeClients) clients_[fault_index % kClientCount]->host.SetFrozen(is_faulty);
+      for (size_t index = fault_index % kReplicaCount; index < cluster_.servers.size();
+           index += kReplicaCount) {
+        SimulatedServer& server = cluster_.servers[index];
+        if (fault == Fault::kFreezeServers) server.host.SetFrozen(is_faulty);
+        if (fault == Fault::kKillServers) is_faulty ? server.Crash(CrashType::kProcess) : server.Start();
+      }
+    };
+    co_await driver_.host.Sleep(200ms);
+    set_faulty(true);
+    co_await driver_.host.Sleep(400ms);
+    set_faulty(false);
+    if (GetParam().fault == Fault::kKillServers) co_await driver_.host.Sleep(1500ms);
+  }
+
+  Simulation simulation_{1};
+  SimulatedCluster cluster_{simulation_, {.set_count = 2, .store = {.segment_bytes = 1U << 20U}}};
+  SimulatedClient& driver_ = cluster_.AddClient("driver", Role::kAdmin);
+  std::vector<SimulatedClient*> clients_;
+  std::vector<size_t> step_counts_ = std::vector<size_t>(kClientCount);
+  int64_t step_count_ = 0;
+  Duration max_latency_{};
+};
+
+TEST_P(SimulatedContentionTest, RenamesOntoOneName) {
+  RunClients([&](Session& session, size_t client_index) -> Task<> {
+    const Location source{kRootId, fmt::format("frame.tmp{}.{}", client_index, session.cluster.clock.Tick())};
+    const auto created = co_await MeasureCall(Create(session, kRoot, source, {.mode = S_IFREG}));
+    if (created) co_await WriteFrame(session, created->file_id);
+    std::ignore = co_await MeasureCall(Rename(session, kRoot, source, frame_, RenameMode::kReplace));
+    std::ignore = co_await MeasureCall(LookUp(session, kRoot, frame_));
+  });
+}
+
+TEST_P(SimulatedContentionTest, RenamesFromOneName) { RunSharedNameRace({kRootId, "shared"}); }
+TEST_P(SimulatedContentionTest, RenamesFromOneNameWithAPrediction) {
+  RunSharedNameRace({kRootId, "frame.tmp"});
+}
+TEST_P(SimulatedContentionTest, RenamesFromOneNameWithAWrongPrediction) {
+  RunSharedNameRace({kRootId, "shared.tmp"});
+}
+
+TEST_P(SimulatedContentionTest, WritesOfOneFile) {
+  FileId file_id = 0;
+  RunClients(
+      [&](Session& session, size_t /*client_index*/) { return WriteFrame(session, file_id); },
+      [&](Session& session) -> Task<> { file_id = co_await MakeFile(session, frame_, {.mode = S_IFREG}); });
+}
+
+TEST_P(SimulatedContentionTest, CreationsAndRemovalsOfOneDirectory) {
+  latency_factor_ = kDirectoryLatencyFactor;
+  int directory_count = 0;
+  RunClients([&](Session& session, size_t /*client_index*/) -> Task<> {
+    if (co_await MeasureCall(Create(session, kRoot, frame_, {.mode = S_IFDIR}), EEXIST)) ++directory_count;
+    if (co_await MeasureCall(RemoveDirectory(session, kRoot, frame_), ENOENT)) --directory_count;
+  });
+  EXPECT_EQ(directory_count, 0);
+}
+
+// Each client moves a directory of its own, so they contend only for the move lock.
+TEST_P(SimulatedContentionTest, MovesOfDirectories) {
+  latency_factor_ = kDirectoryLatencyFactor;
+  std::vector<std::pair<Location, Location>> moves;
+  const auto make_directories = [&](Session& session) -> Task<> {
+    const NewFile directory{.mode = S_IFDIR, .shard_count = 1};
+    const FileId parent_id = co_await MakeFile(session, {kRootId, "parent"}, directory);
+    for (size_t index = 0; index < kClientCount; ++index) {
+      moves.push_back({{kRootId, std::to_string(index)}, {parent_id, std::to_string(index)}});
+      co_await MakeFile(session, moves.back().first, directory);
+    }
+  };
+  RunClients(
+      [&](Session& session, size_t client_index) -> Task<> {
+        auto& [source, destination] = moves[client_index];
+        std::ignore = co_await MeasureCall(Rename(session, kRoot, source, destination, RenameMode::kReplace));
+        std::swap(source, destination);
+      },
+      make_directories);
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, SimulatedContentionTest,
+                         testing::Values(Conditions{"Fast", 100us, 400us, Fault::kNone, 1s, 200ms},
+                                         Conditions{"Frozen", 100us, 400us, Fault::kFreezeServers, 2s, 200ms},
+                                         Conditions{"Killed", 100us, 400us, Fault::kKillServers, 5s, 200ms},
+                                         Conditions{"FrozenClients", 100us, 400us, Fault::kFreezeClients, 2s,
+                                                    1s},
+                                         Conditions{"Slow", 10ms, 20ms, Fault::kNone, 30s, 10s},
+                                         Conditions{"VerySlow", 25ms, 40ms, Fault::kFreezeClients, 60s, 20s}),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace mendfs
