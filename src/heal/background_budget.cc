@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kMinTimeRatio = 0.125;
 // Deleting an orphan takes about as long as this many accepts.
-constexpr double kAcceptsPerDeletion = 4;
+constexpr double kAcceptsPerDeletion = 3;
 constexpr double kAveragedIntervalCount = 16;
 // The pending tables of a healthy set stay below this.
 constexpr uint64_t kDegradedRowCount = 4096;
@@ -20,8 +20,8 @@ bool IsDegraded(const Replica& replica) {
 
 }  // namespace
 
-// Deletions must keep up with the unlinks that cause them. They may lag in a degraded set, where requests cost
-// more, as long as there is space.
+// Deletions must keep up with the unlinks that cause them. They may lag in a degraded set, where requests
+// cost more, as long as there is space.
 Task<> UpdateBackgroundBudget(Replica& replica) {
   for (double orphan_share = 0;;) {
     const bool may_lag = IsDegraded(replica) && replica.store.GetSpaceLevel() == SpaceLevel::kAvailable;

@@ -14,6 +14,7 @@ constexpr size_t kMaxStateCount = 262144;
 // A state without a promise of its own is only a cache, and a small map misses the CPU's cache less often.
 constexpr int kStateLifetimeDivisor = 10;
 constexpr size_t kMaxCachedValueBytes = 512;
+constexpr size_t kMaxCachedOrphanCount = 131072;
 
 ValueTraits GetTraits(const Value& value) {
   const Inode* inode = value.FindInode();
@@ -98,6 +99,10 @@ Record RecordTable::LoadRecord(const Key& key) {
 }
 
 Record RecordTable::ReadRecord(const Key& key) {
+  if (!orphan_records_.empty() && GetKind(key) == KeyKind::kInode) {
+    if (const auto row = orphan_records_.find(key); row != orphan_records_.end())
+      return DecodeTrusted<Record>(row->second);
+  }
   const std::optional<std::string> row = store_.Get(Table::kRecords, key);
   return row ? DecodeTrusted<Record>(*row) : Record{};
 }
@@ -198,12 +203,13 @@ bool RecordTable::StoreLearned(const Key& key, const Record& record, const Value
 
 void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
                               ReplicaMask pending_peers) {
-  if (state.version.HasRecord()) {
-    if (state.traits.is_tombstone) tombstones_.RecordOverwrite(key);
-    store_.Replace(Table::kRecords, key, Encode(record));
-  } else {
-    store_.Insert(Table::kRecords, key, Encode(record));
-  }
+  if (state.version.HasRecord() && state.traits.is_tombstone) tombstones_.RecordOverwrite(key);
+  std::string row = Encode(record);
+  store_.InsertOrReplace(Table::kRecords, key, row, state.version.HasRecord());
+  if (state.traits.is_orphan) orphan_records_.erase(key);
+  if (value.IsOrphan() && row.size() <= kMaxCachedValueBytes &&
+      orphan_records_.size() < kMaxCachedOrphanCount)
+    orphan_records_.emplace(key, std::move(row));
   CountIfDeferred(state, -1);
   const ValueTraits previous = std::exchange(state.traits, GetTraits(value));
   state.version = record.version;

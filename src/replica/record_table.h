@@ -2,6 +2,8 @@
 // the pending marks of both peers, the work tables and the shard summary. See DeferredKeys for the fast path.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <bitset>
 #include <cstddef>
@@ -136,6 +138,8 @@ class RecordTable {
   TimePoint eviction_time_;  // Of the latest EvictStates. Precise enough as the time of a use.
   Ballot floor_;             // The promise of every key that has no state in memory.
   ExpiringMap<KeyState> states_;
+  // Encoded records of recent orphans. Their deletion would otherwise read each from the index.
+  absl::flat_hash_map<Key, std::string> orphan_records_;
 };
 
 }  // namespace mendfs

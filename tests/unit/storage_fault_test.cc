@@ -64,6 +64,16 @@ TEST_F(StorageFaultTest, ScrubFindsRotInBlob) {
   EXPECT_THAT(lost_blobs, ElementsAre("damaged"));
 }
 
+TEST_F(StorageFaultTest, DeletedSegmentIsFoundBetweenScrubPasses) {
+  options.scrub_bytes_per_second = 1;
+  ASSERT_EQ(Reopen(), 0);
+  PutDurableBlob("lost", std::string(options.segment_bytes, 'a'));
+  Sleep(15s);
+  disk.GetImage().segments.erase(0);
+  Sleep(15s);
+  EXPECT_THAT(lost_blobs, ElementsAre("lost"));
+}
+
 TEST_F(StorageFaultTest, RotInSealedLastBatchIsCorruption) {
   store->Insert(Table::kRecords, "key", "marker");
   Sleep(200ms);
