@@ -36,7 +36,8 @@ class ExpiringMap {
   T& Touch(std::string_view key, TimePoint now, bool* is_inserted = nullptr) {
     Node& node = index_.FindOrInsert(HashedKey(key), [key] { return new Node(key); });
     if (is_inserted != nullptr) *is_inserted = !node.is_linked();
-    if (!node.is_linked()) MoveToBack(node, now);
+    // A move touches both neighbours, so a node in the newer half stays where it is.
+    if (!node.is_linked() || move_count_ - node.move_index > GetSize() / 2) MoveToBack(node, now);
     node.use_time = now;
     return node.value;
   }
@@ -64,7 +65,6 @@ class ExpiringMap {
       Node& node = queue_.front();
       const bool is_full = GetSize() > max_size;
       if (now - node.queue_time < lifetime && !is_full) return;
-      // A use does not move the node, which would touch both of its neighbours.
       if ((is_full || now - node.use_time >= lifetime) && try_evict(node.GetKey(), node.value)) {
         EraseNode(&node);
       } else {
@@ -83,6 +83,7 @@ class ExpiringMap {
     explicit Node(std::string_view key) : key(key.begin(), key.end()) {}
     std::string_view GetKey() const { return {key.data(), key.size()}; }
 
+    uint64_t move_index = 0;
     TimePoint queue_time;
     TimePoint use_time;
     absl::InlinedVector<char, 64> key;  // Usually inline, which saves each lookup a cache miss.
@@ -96,11 +97,13 @@ class ExpiringMap {
 
   void MoveToBack(Node& node, TimePoint now) {
     node.unlink();
+    node.move_index = ++move_count_;
     node.queue_time = node.use_time = now;
     queue_.push_back(node);
   }
 
   IntrusiveList<Node> queue_;  // Owns the nodes.
+  uint64_t move_count_ = 0;
   KeyIndex<Node> index_;
 };
 

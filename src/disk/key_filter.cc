@@ -53,7 +53,7 @@ KeyFilter::KeyFilter(ScanKeys scan_keys, uint64_t estimated_key_count, uint64_t 
 KeyFilter::~KeyFilter() = default;
 
 bool KeyFilter::MayContain(char table, std::string_view key) const {
-  const std::lock_guard lock(current_mutex_);
+  const std::shared_lock lock(current_mutex_);
   return current_ == nullptr || current_->Contains(HashKey(table, key));
 }
 

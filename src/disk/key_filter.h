@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <shared_mutex>
 #include <span>
 #include <stop_token>
 #include <string_view>
@@ -46,7 +47,7 @@ class KeyFilter {
   uint64_t scanned_count_;      // By the latest rebuild.
   uint64_t added_count_ = 0;    // Since the latest rebuild began.
 
-  mutable std::mutex current_mutex_;
+  mutable std::shared_mutex current_mutex_;
   std::unique_ptr<Bits> current_;  // Null until the first rebuild ends. Written under both mutexes.
   std::jthread rebuilder_;
 };

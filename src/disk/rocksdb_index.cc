@@ -66,7 +66,7 @@ class NullLogger final : public rocksdb::Logger {
 
 rocksdb::Options MakeOptions(uint64_t cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(cache_bytes, /*num_shard_bits=*/2);
+  table.block_cache = rocksdb::NewLRUCache(cache_bytes, /*num_shard_bits=*/4);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.optimize_filters_for_memory = true;
   // Filters and block indexes count against the cache, but are never evicted or looked up in it.

@@ -93,9 +93,11 @@ void RecordTable::CountIfDeferred(const KeyState& state, int sign) {
 }
 
 Record RecordTable::LoadRecord(const Key& key) {
-  const KeyState* state = states_.Find(key);
-  if (state == nullptr || state->cached_value.empty()) return ReadRecord(key);
-  return {state->version, state->cached_value};
+  KeyState* state = states_.Find(key);
+  if (state != nullptr && !state->cached_value.empty()) return {state->version, state->cached_value};
+  Record record = ReadRecord(key);
+  if (state != nullptr && record.value.size() <= kMaxCachedValueBytes) state->cached_value = record.value;
+  return record;
 }
 
 Record RecordTable::ReadRecord(const Key& key) {
