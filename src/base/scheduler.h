@@ -22,7 +22,7 @@ inline constexpr TimePoint kNoDeadline = TimePoint::max();
 class Scheduler;
 
 // A task keeps its priority across suspensions, and passes it on to the tasks that it spawns.
-// The two background priorities share their time equally, however many tasks each has.
+// While both background priorities have ready tasks, however many, kCleanup gets a quarter of their time.
 enum class TaskPriority : uint8_t { kForeground, kRepair, kCleanup };
 
 // Background tasks together get one step in each turn. Its length is the longer of these two.
@@ -106,7 +106,7 @@ class Scheduler {
   Duration step_debt_{};
   TimePoint step_end_;
   std::optional<TimePoint> backlog_time_;  // The end of the previous step, if it left tasks ready.
-  Duration repair_lead_{};                 // By how much the recent time of kRepair exceeds that of kCleanup.
+  Duration repair_lead_{};                 // By how much the recent time of kRepair exceeds its share.
   std::array<IntrusiveList<Waiter>, 3> queues_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
 };

@@ -30,8 +30,8 @@ struct Timing {
   Duration server_settle_delay = 3s;
   // Peers compare their pending keys at this interval.
   Duration digest_interval = 200ms;
-  // Repair work yields to requests after this long. See journal/heal-pacing.md.
-  Duration repair_step = 200us;
+  // Background work yields to requests after this long. See journal/heal-pacing.md.
+  Duration repair_step = 400us;
   // A file without links stays readable for this long after its last change or renewal.
   Duration orphan_lifetime = 10s;
   // Servers evict the holder of a flock or fcntl lock that has not been renewed for this long.

@@ -21,6 +21,7 @@ constexpr int kDigestCountBeforeRepair = 3;
 constexpr size_t kMaxConcurrentRepairs = 16;
 // Enough to keep up with the accepts while each round trip takes several long turns.
 constexpr size_t kMaxConcurrentDeferredBatches = 16;
+constexpr size_t kMaxRetiredLaggingCount = 8;
 
 }  // namespace
 
@@ -59,14 +60,22 @@ Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index)
       if (state.pending_peers[index]) targets[index].push_back({key, state.version});
     }
   }
+  size_t lagging_count = 0;
   const auto send_digest = [&](size_t peer_index) -> Task<> {
-    co_await SendDigest(peer_index, targets[peer_index], /*is_repair=*/false);
+    if (co_await SendDigest(peer_index, targets[peer_index], /*is_repair=*/false))
+      lagging_count += targets[peer_index].size();
   };
   TaskGroup digests(context_.scheduler);
   for (const size_t peer_index : context_.replica.identity.GetPeerIndexes())
     digests.Spawn(send_digest(peer_index));
   co_await digests.WaitForAll();
-  records.RetireDeferredBatch(batch_index);
+  // The accepts are probably still in the queue of a busy peer, and rows would add to everyone's load.
+  if (postponed_batches_.erase(batch_index) == 0 && lagging_count > kMaxRetiredLaggingCount) {
+    CountBranch("deferred batch postponed");
+    postponed_batches_.insert(batch_index);
+  } else {
+    records.RetireDeferredBatch(batch_index);
+  }
 }
 
 Task<bool> DigestExchange::BringPeersUpToDate(std::optional<size_t> excluded_replica) {

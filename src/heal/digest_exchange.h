@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <vector>
 
 #include "heal/heal_context.h"
@@ -14,7 +15,8 @@ class DigestExchange {
   explicit DigestExchange(HealContext& context) : context_(context), sweep_finished_(context.scheduler) {}
 
   Task<> Run(size_t peer_index);
-  // Reports each deferred key once. Only the keys on which a peer disagrees reach the pending tables.
+  // Reports each deferred key, usually once. Only the keys on which a peer disagrees reach the pending
+  // tables.
   Task<> ReportDeferredKeys();
   // See HealStage::kRecords. Returns false if a peer is unreachable or a repair failed.
   Task<bool> BringPeersUpToDate(std::optional<size_t> excluded_replica);
@@ -50,6 +52,7 @@ class DigestExchange {
 
   HealContext& context_;
   std::array<bool, kReplicaCount> is_sweeping_{};
+  std::set<DeferredKeys::BatchIndex> postponed_batches_;
   Signal sweep_finished_;
 };
 

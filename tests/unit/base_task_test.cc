@@ -145,9 +145,9 @@ TEST_F(TaskTest, BackgroundStepGrowsWithForegroundTime) {
   EXPECT_THAT(events, ElementsAre(1, 2, 3, 4));
 }
 
-TEST_F(TaskTest, BackgroundPrioritiesShareTimeEqually) {
+TEST_F(TaskTest, CleanupGetsQuarterOfBackgroundTime) {
   for (int event = 1; event <= 4; ++event) scope.Spawn(WorkInBackground(1ms, event, TaskPriority::kCleanup));
-  for (int event = 5; event <= 6; ++event) scope.Spawn(WorkInBackground(3ms, event));
+  for (int event = 5; event <= 6; ++event) scope.Spawn(WorkInBackground(9ms, event));
   RunUntilIdle();
   EXPECT_THAT(events, ElementsAre(5, 1, 2, 3, 6, 4));
 }
