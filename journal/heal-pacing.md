@@ -55,3 +55,37 @@ a third of each source, and the sources are the two voters. Bulk work is now adm
 square of the turn length. The frozen server was worse than the killed one because clients asked it first again as soon as
 it answered a ping; they now ask it last for 2 s. With that, the longest interval became 200 µs. The 200 ms bound and the
 rate of 50,000 files/s compete for one thread per server, and I chose the bound.
+
+## Priorities in the scheduler replace the pacer
+
+Admission kept one kill under 200 ms, and failed every long repair: 1,600 to 3,200 files/s, and latencies of tens of seconds.
+I had blamed the single thread, and planned more of them. Profiles by coroutine showed other causes.
+
+| cause | how it showed | change |
+|---|---|---|
+| Deleting orphans was not paced at all, and cost each peer a prepare and an accept. A fault made a backlog of deletions, which then ran 768 at a time. | The delays came after a freeze had ended. | Requests with the admin key run in the background too. |
+| Scans, decoding and index reads lay outside the steps. | See above. | A task has a priority, which its children inherit, and the scheduler charges whatever it does. An overrun is a debt. |
+| Admission throttled repair on a server that had time left. | 200 µs a key is 5,000 keys/s. | Removed. |
+| A returning server tried to settle every change that it had last seen unsettled. | | It leaves that to its peers while it catches up. |
+
+One set, 1 million owed files, 3,000 publishes and unlinks a second, on a 32-vCPU machine shared with builds: 26,000 files/s and at
+most 76 ms. These changes were measured together.
+
+**One background queue was not enough.** A digest or a scan needs several resumptions in a row, and each waited behind hundreds
+of deletions. Repair and cleanup now have a queue each, and share the step by time.
+
+**How much must cleanup get?** With a fixed ninth of a saturated server, a closed loop of unlinks would fill the disk. With a
+fixed third, 70% of the peak would overload a degraded set. The share therefore follows the rate of unlinks, and falls to the
+minimum while the set is degraded and has space.
+
+**A rebuild under load took 42 s for 300,000 records**, and left 240,000 pending marks that drained at 1,200 a second. One peer had
+dropped tombstones that the other still held, so the learner read each of them as a disputed key, and then offered it back
+through Paxos rounds. It now skips a lone tombstone whose whole history lies below the horizon. Lagging keys are also repaired
+eight digests at a time, and the peers scan the next page while the learner installs the current one.
+
+**Tried and removed: a niceness of 10 for the repair threads.** On 8 cores, the event loops waited for a core 12% of the time. With
+the niceness they still did, and also blocked for up to 7 ms in `pthread_cond_signal`, which waits for the threads that it woke.
+
+**What limits it now.** The scenarios take their peak from seconds 12 to 16, before tombstones are dropped and the index is
+compacted. The sustained peak is 10 to 30% lower, so "70%" is 80 to 100% of it. Their 256 publishers also make 7 rounds in
+sequence each, so the open loop falls behind once a round takes about 5 ms. I kept both, because they make the test stricter.

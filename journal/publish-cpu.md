@@ -117,3 +117,21 @@ million files votes after 345 s under the same load.
   it halved the rate. Deleting an orphan without a Paxos round would be the next step.
 - The kernel has 20% of the client's samples with 2 threads for a set, and a third of the server's with 8.
 - A client reads the clock about 200 times per publish (5%), and resumes a dozen cold coroutine frames per round.
+
+## Deleting files
+
+A closed loop of publishes and unlinks on one set, in its steady state, by shares of the event loop's samples. Rates on the shared
+machine varied twofold with the host's steal time, so only shares compare.
+
+| cost | before | change | after |
+|---|---|---|---|
+| The audit of a deleted file: a RocksDB iterator, and sorting the overlay of the blob table for it | 12% | The audit row lists the blobs. | 3% |
+| Reading the orphan from the index, 10 s after its last change | 12% | Orphans' records stay in memory, at most 131,072. | 3% |
+| A prepare read its record twice, and a hot directory's once for each lease | 4% | The key's state keeps a small value. | 0.5% |
+| One row in the tombstone queue for each deleted inode | 5% | The deletion is deferred like any other change, and marks are cleared in batches. | 2.5% |
+| Cache misses in the digests | 11% | A batch prefetches its hash slots and states. A use no longer relinks a recent node. | 5% |
+
+Without unlinks, one pair of runs gave 16,937 a second at 197 µs of server CPU before, and 23,005 at 151 µs after.
+
+A deletion without a Paxos round was rejected on paper. Each replica could accept the tombstone by itself, as the next version of
+the orphan's ballot, but only if it has promised no higher ballot, and the floor of the evicted promises nearly always is higher.

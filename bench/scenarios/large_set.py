@@ -1,6 +1,8 @@
 """One set holds 19 million files: its publish rate and memory, a restart after a crash, and an empty disk."""
 
 import time
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from scenario import MIB, Scenario
 
@@ -22,6 +24,20 @@ def publish_files(scenario: Scenario, phase: str, *options: object) -> int:
     return int(report["publish_count"])
 
 
+def measure_rate(scenario: Scenario, phase: str) -> float:
+    publish_files(scenario, phase, "--duration", scenario.choose(1, MEASURED_SECONDS))
+    return float(scenario.figures[phase]["publishes_per_second"])
+
+
+def measure_empty_set(scenario: Scenario, phase: str) -> float:
+    with (TemporaryDirectory(dir=scenario.directory) as directory,
+          Scenario(Path(directory), scenario.is_full, scenario.scale) as empty):
+        empty.start_cluster(mount_count=0)
+        rate = measure_rate(empty, phase)
+    scenario.figures[phase] = empty.figures[phase]
+    return rate
+
+
 def measure_return(scenario: Scenario, name: str, max_seconds: float) -> None:
     start_time = time.monotonic()
     scenario.start_server(VICTIM)
@@ -41,14 +57,13 @@ def run_scenario(scenario: Scenario) -> None:
     cluster = scenario.start_cluster(mount_count=0)
     check_memory(scenario, "idle_memory_mib", "VmRSS", MAX_IDLE_MEMORY_MIB)
 
-    duration = ("--duration", scenario.choose(1, MEASURED_SECONDS))
-    file_count = publish_files(scenario, "empty", *duration)
-    file_count += publish_files(scenario, "filling", "--count", max(target_count - file_count, 1),
-                                "--publish-file", "--raced-share", 0)
+    file_count = publish_files(scenario, "filling", "--count", target_count, "--publish-file",
+                               "--raced-share", 0)
     scenario.record("published_files", file_count)
-    publish_files(scenario, "full", *duration)
-    full_rate, empty_rate = (scenario.figures[phase]["publishes_per_second"] for phase in ("full", "empty"))
-    ratio = full_rate / empty_rate
+    # The speed of a shared machine drifts, so an empty set is measured just before and after the full one.
+    empty_rate = measure_empty_set(scenario, "empty_before")
+    full_rate = measure_rate(scenario, "full")
+    ratio = 2 * full_rate / (empty_rate + measure_empty_set(scenario, "empty_after"))
     scenario.record("rate_ratio", ratio)
     scenario.check_target(ratio >= MIN_RATE_RATIO, f"{MIN_RATE_RATIO} of the empty set's rate")
     check_memory(scenario, "peak_memory_mib", "VmHWM", MAX_MEMORY_MIB)

@@ -157,7 +157,7 @@ Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor) {
   const Timing& timing = context.replica.timing;
   const std::array<size_t, 2> peer_indexes = context.replica.identity.GetPeerIndexes();
   const auto is_voting = [&](size_t peer_index) { return IsVoting(monitor, peer_index); };
-  const TimePoint deadline = context.scheduler.GetTime() + timing.quorum_timeout;
+  const TimePoint deadline = context.scheduler.GetTime() + timing.operation_timeout;
   TaskScope barriers;
   for (const size_t peer_index : peer_indexes) {
     if (std::ranges::all_of(peer_indexes, is_voting)) barriers.Spawn(RequestBarrier(context, peer_index));
