@@ -187,7 +187,8 @@ class Scenario:
                             "publishes_per_second": round(report["publishes_per_second"]),
                             "steal_percent": compute_steal_percent(start_ticks)})
         if report["max_ms"] > MAX_LATENCY_MS:
-            print("max_ms by second:", *(round(each["max_ms"]) for each in report["timeline"]), file=sys.stderr)
+            maximums = [round(interval["max_ms"]) for interval in report["timeline"]]
+            print("max_ms by second:", *maximums, file=sys.stderr)
         self.check_latency(phase, report["max_ms"])
 
     def check_latency(self, name: str, max_ms: float) -> None:
