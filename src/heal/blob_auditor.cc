@@ -80,6 +80,7 @@ Task<> BlobAuditor::FreeDeletedFiles(std::vector<Row>& rows) {
   std::erase_if(rows, [&](const Row& row) {
     std::vector<BlobId> ids = AuditTable::DecodeDeletedBlobs(row.value);
     if (ids.empty()) return false;
+    replica.records.EvictStates(kEvictionsPerUse);
     if (!replica.records.LoadState(row.key).IsChosen() && IsEnabled(SafetyRule::kFreeNeedsChosen))
       return true;
     for (const BlobId& id : ids) blob_keys.push_back(MakeBlobKey(row.key, id));

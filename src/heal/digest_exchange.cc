@@ -140,7 +140,6 @@ Task<> DigestExchange::ReportBatch(Sweep& sweep, std::vector<Key> keys) {
   const PrefetchHandle prefetched = co_await records.Prefetch(keys);
   std::vector<Target> targets;
   const bool is_same_epoch = co_await context_.VisitInSteps(keys, [&](Key& key) {
-    records.EvictStates(kEvictionsPerUse);
     const KeyState& state = records.LoadState(key);
     if (state.change_time < sweep.change_time_limit) targets.push_back({std::move(key), state.version});
   });
@@ -177,6 +176,7 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, std::vector<Target>& ta
     held_items.push_back({std::move(targets[index].key), reply->versions[index]});
   }
   replica.records.ClearPendingMarks(held_items, peer_index);
+  if (is_repair) replica.records.ForgetStates(held_items);
   targets = std::move(lagging);
   co_return true;
 }
@@ -207,7 +207,6 @@ Task<> DigestExchange::FetchMissingRecords(size_t peer_index, const std::vector<
   RecordTable& records = context_.replica.records;
   std::vector<Key> missing_keys;
   co_await context_.VisitInSteps(items, [&](const DigestItem& item) {
-    records.EvictStates(kEvictionsPerUse);
     const bool is_learnable = item.is_chosen || !IsEnabled(SafetyRule::kLearnNeedsChosen);
     if (item.version > records.LoadState(item.key).version && is_learnable) missing_keys.push_back(item.key);
   });
@@ -231,6 +230,7 @@ Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& req
   DigestReply reply{.versions = replica.records.ClearPendingMarks(request.items, peer_index)};
   reply.header = identity.MakeHeader();
   co_await replica.WaitUntilDurable();
+  if (request.is_repair) replica.records.ForgetStates(request.items);
   co_return reply;
 }
 

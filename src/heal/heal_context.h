@@ -32,6 +32,7 @@ class HealContext {
         co_await scheduler.Yield();
         if (replica.identity.GetEpoch() != epoch || !replica.identity.IsVoting()) co_return false;
       }
+      replica.records.EvictStates(kEvictionsPerUse);
       visit(item);
     }
     co_return true;

@@ -296,8 +296,21 @@ std::vector<Version> RecordTable::ClearPendingMarks(std::span<const DigestItem> 
   return versions;
 }
 
+void RecordTable::ForgetIfRedundant(const Key& key, const KeyState& state) {
+  if (state.pending_peers.none() && !state.is_deferred &&
+      state.promise <= std::max(floor_, state.version.ballot) &&
+      state.position <= store_.GetDurablePosition()) {
+    states_.Erase(key);
+  }
+}
+
+void RecordTable::ForgetStates(std::span<const DigestItem> items) {
+  for (const DigestItem& item : items) {
+    if (const KeyState* state = states_.Find(item.key)) ForgetIfRedundant(item.key, *state);
+  }
+}
+
 void RecordTable::RetireDeferredBatch(DeferredKeys::BatchIndex batch_index) {
-  const LogPosition durable_position = store_.GetDurablePosition();
   const std::vector<Key> keys = deferred_keys_.LoadBatch(batch_index);
   states_.Prefetch(keys);
   for (const Key& key : keys) {
@@ -306,11 +319,7 @@ void RecordTable::RetireDeferredBatch(DeferredKeys::BatchIndex batch_index) {
     state.is_deferred = false;
     SetPendingPeers(key, state, std::exchange(state.pending_peers, {}), 0);
     UpdateUnsettledRow(key, false, state);
-    // The state holds nothing that the record lacks. Forgetting it now keeps the map within the CPU's cache.
-    if (state.pending_peers.none() && state.promise == state.version.ballot &&
-        state.position <= durable_position) {
-      states_.Erase(key);
-    }
+    ForgetIfRedundant(key, state);
   }
   tombstones_.Flush();
   deferred_keys_.RemoveBatch(batch_index);

@@ -90,6 +90,8 @@ class RecordTable {
                     bool has_blobs = false);
   // Records that the peer durably holds each version. Returns the local versions.
   std::vector<Version> ClearPendingMarks(std::span<const DigestItem> items, size_t peer_index);
+  // Keeps a sweep over cold keys from filling the processor's cache with their states.
+  void ForgetStates(std::span<const DigestItem> items);
   // Writes the rows that the keys of the batch still need, and removes the batch.
   void RetireDeferredBatch(DeferredKeys::BatchIndex batch_index);
   void UpdateShard(const Key& guard_key, ShardSummary change);
@@ -117,6 +119,8 @@ class RecordTable {
   // Returns the blobs that `value` deletes, or none if that is not cheap to tell.
   std::vector<BlobId> ListDeletedBlobs(const Key& key, const KeyState& state, const Value& value);
   Record ReadRecord(const Key& key);
+  // Erases a state that holds nothing that the store lacks, unless a digest will need it.
+  void ForgetIfRedundant(const Key& key, const KeyState& state);
   void SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers,
                        uint64_t previous_file_bytes);
   void UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state);
