@@ -1,53 +1,22 @@
-"""Checks of errors and latencies against the intervals of the injected faults."""
+"""Checks of errors against the intervals of the injected faults."""
 
-import json
 import math
-import posixpath
-from dataclasses import dataclass, field
-from pathlib import Path
+from collections import defaultdict
 
-from call_log import READ_BACK_CLIENT, UNAVAILABILITY_ERRORS, Call
+from call_log import DISCONNECTION_ERRORS, UNAVAILABILITY_ERRORS, Call
+from fault_log import Fault
 from namespace_checks import MOVED_PATHS
 from tree_layout import TOGGLE_SUFFIX
 from verdict import Verdict
 
-FAULT_KINDS = ("server", "quorum", "outage", "client", "freeze")
 CHANGE_OPERATIONS = {"create", "write_frame", "write_cells", "truncate", "append", "rename", "unlink",
                      "mkdir", "rmdir", "chmod"}
-# How long after a fault's end the clients may still be reconnecting.
-RECOVERY_SECONDS = 2
 OPEN_FILE_TIMEOUT_SECONDS = 7
-FREEZE_TIMEOUT_SECONDS = 30
-LATENCY_LIMIT_SECONDS = 0.2
-# The documented delay of a change to a directory whose name some kernel has cached.
-CACHED_NAME_DELAY_SECONDS = 0.35
+LEASE_SECONDS = 1
+# By kind, how long a fault must last to explain an unavailability error.
+MINIMUM_FAULT_SECONDS = {"quorum": 0, "outage": 0, "partition": 0, "client": 0, "freeze": 30}
 # The documented "about 6 s", with a margin of a quarter.
 REFUSAL_LIMIT_SECONDS = 7.5
-
-
-@dataclass
-class Fault:
-    """docs/verification.md defines the kinds. `clients` holds recorder ids; empty means all."""
-
-    kind: str
-    start: float
-    end: float
-    clients: list[str] = field(default_factory=list)
-    description: str = ""
-
-    def overlaps(self, start: float, end: float) -> bool:
-        return self.start <= end and start <= self.end + RECOVERY_SECONDS
-
-    def affects(self, call: Call) -> bool:
-        return not self.clients or call.client.rpartition("-")[0] in self.clients
-
-
-def load_faults(path: Path) -> list[Fault]:
-    faults = [Fault(**json.loads(line)) for line in path.read_text().splitlines()]
-    for fault in faults:
-        if fault.kind not in FAULT_KINDS:
-            raise ValueError(f"{path}: fault kind {fault.kind!r} is not one of {FAULT_KINDS}")
-    return faults
 
 
 def is_posix_outcome(call: Call) -> bool:
@@ -62,38 +31,55 @@ def is_posix_outcome(call: Call) -> bool:
     return call.error == "EACCES" and call.operation == "search"
 
 
-def is_excused(call: Call, faults: list[Fault]) -> bool:
-    """Whether a fault allows the call's unavailability error, or its ESTALE on a descriptor."""
-    if call.error == "ESTALE":
-        start = call.arguments["opened"]
-        minimum_durations = {"client": OPEN_FILE_TIMEOUT_SECONDS, "freeze": OPEN_FILE_TIMEOUT_SECONDS}
-    else:
-        start = call.start
-        minimum_durations = {"quorum": 0, "outage": 0, "client": 0, "freeze": FREEZE_TIMEOUT_SECONDS}
+def is_unavailability_excused(call: Call, faults: list[Fault]) -> bool:
+    minimum_durations = {"client": 0} if call.error in DISCONNECTION_ERRORS else MINIMUM_FAULT_SECONDS
     return any(fault.end - fault.start >= minimum_durations.get(fault.kind, math.inf)
-               and fault.affects(call) and fault.overlaps(start, call.end) for fault in faults)
+               and fault.affects(call) and fault.overlaps(call.start, call.end) for fault in faults)
+
+
+def could_miss_renewals(call: Call, faults: list[Fault]) -> bool:
+    """Whether the mount was frozen, or cut off from a working quorum, for 7 s while the file was open."""
+    return any(fault.kind in ("partition", "freeze") and fault.affects(call)
+               and min(fault.end, call.end) - max(fault.start, call.arguments["opened"])
+               >= OPEN_FILE_TIMEOUT_SECONDS for fault in faults)
+
+
+def index_removals(calls: list[Call]) -> dict[str, list[Call]]:
+    """Returns, by path, the calls that may have unlinked, replaced or moved the file at that path."""
+    removals = defaultdict(list)
+    for call in calls:
+        if call.operation in ("unlink", "rename") and call.may_have_applied():
+            for path in {call.path, call.arguments.get("destination", call.path)}:
+                removals[path].append(call)
+    return removals
+
+
+def could_be_unlinked(call: Call, removals: dict[str, list[Call]]) -> bool:
+    """Whether the descriptor's file may have lost its name. The workload moves a file at most once."""
+    def find_removals(path: str, start: float) -> list[Call]:
+        return [removal for removal in removals.get(path, [])
+                if start <= removal.deadline and removal.start <= call.deadline]
+
+    return any(removal.operation == "unlink" or removal.path != call.path
+               or set(find_removals(removal.arguments["destination"], removal.start)) - {removal}
+               for removal in find_removals(call.path, call.arguments["opened"]))
 
 
 def check_errors(calls: list[Call], faults: list[Fault] | None, verdict: Verdict) -> None:
     """Without `faults`, any error that some fault could explain is accepted."""
+    removals = index_removals(calls)
     for call in calls:
         if call.error == "ESTALE" and "opened" in call.arguments:
-            verdict.require(faults is None or is_excused(call, faults), "open_files",
-                            "an open file was lost", call)
+            verdict.require(could_be_unlinked(call, removals), "open_files", "a linked file was lost", call)
+            verdict.require(faults is None or could_miss_renewals(call, faults), "open_files",
+                            "an open file was lost although its mount could renew it", call)
         elif call.error in UNAVAILABILITY_ERRORS:
-            verdict.require(faults is None or is_excused(call, faults), "availability",
-                            "the call failed although every set had a quorum", call)
+            verdict.require(faults is None or is_unavailability_excused(call, faults), "availability",
+                            "no fault explains the error", call)
         elif call.error:
             verdict.require(is_posix_outcome(call), "error_codes", "the call cannot have this error", call)
         else:
             verdict.check_counts["availability"] += 1
-
-
-def summarize_latencies(calls: list[Call]) -> dict[str, int]:
-    latencies = sorted(call.end - call.start for call in calls if call.end != math.inf) or [0]
-    return {"calls": len(calls), "p99_ms": round(1000 * latencies[len(latencies) * 99 // 100]),
-            "max_ms": round(1000 * latencies[-1]),
-            "over_200_ms": sum(latency > LATENCY_LIMIT_SECONDS for latency in latencies)}
 
 
 def check_outages(calls: list[Call], faults: list[Fault], asserts_latency: bool, verdict: Verdict) -> None:
@@ -104,40 +90,11 @@ def check_outages(calls: list[Call], faults: list[Fault], asserts_latency: bool,
                 continue
             if call.operation in CHANGE_OPERATIONS and call.end < fault.end:
                 verdict.require(call.error, "quorum", "a change was acknowledged without a quorum", call)
+            if call.operation != "close" and fault.start + LEASE_SECONDS < call.start < call.end < fault.end:
+                verdict.require(call.error in UNAVAILABILITY_ERRORS, "quorum",
+                                "a call was answered without a quorum or a lease", call)
             wait = min(call.end, fault.end) - call.start
             longest_wait = max(longest_wait, wait)
             if asserts_latency:
                 verdict.require(wait <= REFUSAL_LIMIT_SECONDS, "refusal_time", f"waited {wait:.1f} s", call)
     verdict.figures["max_refusal_ms"] = round(1000 * longest_wait)
-
-
-def can_wait_for_cached_name(call: Call, directory_changes: list[Call]) -> bool:
-    """Whether the call overlaps a directory's rename or removal, and needs a kernel lock that it holds."""
-    def shares_lock(change: Call) -> bool:
-        if change.operation == "rmdir":
-            paths = [call.path, call.arguments.get("destination", "")]
-            return any(posixpath.dirname(path) == posixpath.dirname(change.path) for path in paths)
-        return call.operation == "rename" or call.path.startswith(("moved/", "modes/"))
-
-    return any(change.start < call.end and call.start < change.end and shares_lock(change)
-               for change in directory_changes)
-
-
-def check_latencies(calls: list[Call], faults: list[Fault], asserts_latency: bool, verdict: Verdict) -> None:
-    healthy_calls, degraded_calls = [], []
-    slow_directory_changes = [
-        call for call in calls if LATENCY_LIMIT_SECONDS < call.end - call.start < math.inf
-        and (call.operation == "rmdir" or call.operation == "rename" and call.path in MOVED_PATHS)]
-    for call in calls:
-        kinds = {fault.kind for fault in faults if fault.overlaps(call.start, call.end)}
-        if not kinds and call.client != READ_BACK_CLIENT:
-            healthy_calls.append(call)
-        elif kinds == {"server"}:
-            degraded_calls.append(call)
-            if asserts_latency:
-                excess = call.end - call.start - LATENCY_LIMIT_SECONDS
-                verdict.require(excess <= 0 or excess <= CACHED_NAME_DELAY_SECONDS
-                                and can_wait_for_cached_name(call, slow_directory_changes),
-                                "latency", "over 200 ms during a server's failure or repair", call)
-    verdict.figures["healthy"] = summarize_latencies(healthy_calls)
-    verdict.figures["server_fault_or_repair"] = summarize_latencies(degraded_calls)

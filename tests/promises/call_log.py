@@ -15,8 +15,15 @@ READ_BACK_CLIENT = "read-back"
 DISCONNECTION_ERRORS = {"ENOTCONN", "ECONNABORTED"}
 UNKNOWN_OUTCOME_ERRORS = {"EIO", "UNFINISHED"} | DISCONNECTION_ERRORS
 UNAVAILABILITY_ERRORS = {"EROFS", "EBUSY"} | UNKNOWN_OUTCOME_ERRORS
+# The maximum discards samples in which the process was preempted between the two clock reads.
+WALL_CLOCK_OFFSET_SECONDS = max(time.time() - time.monotonic() for _ in range(100))
 
 Result = TypeVar("Result")
+
+
+def get_time() -> float:
+    """Returns Unix seconds that ignore any jump of the wall clock after the process has started."""
+    return time.monotonic() + WALL_CLOCK_OFFSET_SECONDS
 
 
 @dataclass(slots=True, eq=False)
@@ -36,6 +43,9 @@ class Call:
     def finish(self, end: float, error: str, result: Any, clock_offset: float = 0) -> None:
         self.end, self.error, self.result = end, error, result
         self.deadline = math.inf if error in UNKNOWN_OUTCOME_ERRORS else end + clock_offset
+
+    def get_recorder_id(self) -> str:
+        return self.client.rpartition("-")[0]
 
     def may_have_applied(self) -> bool:
         return not self.error or self.error in UNKNOWN_OUTCOME_ERRORS
@@ -58,14 +68,14 @@ class CallLog:
     def record_call(self, operation: str, path: str, function: Callable[[], Result],
                     **arguments: object) -> Result:
         """Logs and returns the result of `function`, or logs and raises its OSError."""
-        self._write_line([operation, path, time.time(), arguments])
-        start = time.time()
+        self._write_line([operation, path, get_time(), arguments])
+        start = get_time()
         try:
             result = function()
         except OSError as error:
-            self._write_line([start, time.time(), errno.errorcode[error.errno], None])
+            self._write_line([start, get_time(), errno.errorcode[error.errno], None])
             raise
-        self._write_line([start, time.time(), "", result])
+        self._write_line([start, get_time(), "", result])
         return result
 
 

@@ -7,9 +7,9 @@ import sys
 import tempfile
 from pathlib import Path
 
-from availability_checks import load_faults
 from call_log import load_calls
 from client_workload import read_back_tree, run_client
+from fault_log import load_faults
 from record_check import check_record, report_verdict
 from tree_layout import create_tree
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from call_log import DISCONNECTION_ERRORS, READ_BACK_CLIENT, CallLog
+from call_log import DISCONNECTION_ERRORS, READ_BACK_CLIENT, CallLog, get_time
 from payload import INVALID_PREFIX
 from recorded_mount import CELL_COUNT, LOG_RECORD_SIZE, OpenFile, RecordedMount, open_tree
 from tree_layout import INDEXES, MODE_DIRECTORIES, MOVED_DIRECTORIES, SHARED_FRAME_SUFFIX, TOGGLE_SUFFIX
@@ -26,7 +26,7 @@ HELD_FILE_LIMIT = 8
 
 
 def is_change_window(index: int) -> bool:
-    return (time.time() + index * IDLE_PERIOD_SECONDS / len(INDEXES)) % IDLE_PERIOD_SECONDS \
+    return (get_time() + index * IDLE_PERIOD_SECONDS / len(INDEXES)) % IDLE_PERIOD_SECONDS \
         < CHANGE_WINDOW_SECONDS
 
 
@@ -56,7 +56,7 @@ class Workload:
             self._mount.close_file(file)
 
     def _get_shot(self, index: int = 0) -> str:
-        path = f"shots/{int(time.time() // GENERATION_SECONDS)}.{index}"
+        path = f"shots/{int(get_time() // GENERATION_SECONDS)}.{index}"
         if path not in self._known_directories:
             with suppress(FileExistsError):
                 self._mount.make_directory(path)

@@ -10,7 +10,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from availability_checks import Fault
+from call_log import get_time
+from fault_log import Fault
 from local_cluster import Cluster, kill_processes
 
 # Longer than the quorum timeout, so that calls are refused, and than the lifetime of an orphan.
@@ -44,18 +45,18 @@ class FaultDriver:
             is_first_round = False
 
     def kill_everything(self) -> None:
-        with self._log_fault("quorum", "kill every server and mount"):
+        with self._log_fault("quorum", "kill every server"), self._log_fault("client", "kill every mount"):
             kill_processes(self._cluster.list_process_ids())
             self._cluster.start()
 
     @contextmanager
     def _log_fault(self, kind: str, description: str, mount_index: int | None = None) -> Iterator[None]:
-        start = time.time()
+        start = get_time()
         print(f"{start:.3f} {description} (load average {os.getloadavg()[0]:.0f})", flush=True)
         yield
         clients = [] if mount_index is None else [get_recorder_id(mount_index)]
         with self._fault_path.open("a") as file:
-            print(json.dumps(dataclasses.asdict(Fault(kind, start, time.time(), clients, description))),
+            print(json.dumps(dataclasses.asdict(Fault(kind, start, get_time(), clients, description))),
                   file=file)
 
     def _wait_randomly(self) -> None:

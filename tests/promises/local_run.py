@@ -6,10 +6,10 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
-from availability_checks import load_faults
 from call_log import load_calls
 from client_workload import read_back_tree
 from fault_driver import FaultDriver, get_recorder_id
+from fault_log import load_faults
 from local_cluster import Cluster, run_mendfs
 from record_check import check_record
 from tree_layout import create_tree

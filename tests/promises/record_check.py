@@ -3,9 +3,11 @@
 import json
 from collections import Counter
 
-from availability_checks import Fault, check_errors, check_latencies, check_outages
+from availability_checks import check_errors, check_outages
 from call_log import Call
 from content_checks import check_cells, check_logs
+from fault_log import Fault
+from latency_checks import check_latencies
 from namespace_checks import check_frame_names, check_listings, check_modes, check_toggles
 from verdict import Verdict
 

@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from call_log import CallLog
+from call_log import CallLog, get_time
 from payload import decode_cells, decode_payload, encode_payload
 
 CELL_COUNT = 12
@@ -49,7 +49,7 @@ class RecordedMount:
         self._root = root_descriptor
 
     def open_file(self, operation: str, path: str, flags: int, **arguments: object) -> OpenFile:
-        open_time = time.time()
+        open_time = get_time()
         descriptor = self._record(operation, path, lambda: os.open(path, flags, 0o644, dir_fd=self._root),
                                   **arguments)
         return OpenFile(descriptor, path, open_time)

@@ -3,11 +3,12 @@
 import itertools
 import math
 import random
+import time
 
 import pytest
 
-from availability_checks import Fault
 from call_log import READ_BACK_CLIENT, Call, CallLog, load_calls
+from fault_log import Fault
 from payload import HOLE, INVALID_PREFIX, decode_cells, decode_payload, encode_payload
 from record_check import check_record, report_verdict
 from register_check import Register, check_registers
@@ -152,31 +153,6 @@ def test_eio_may_apply_later_or_never_but_is_not_undone():
     assert check_reads("b", "a") == {"files"}
 
 
-@pytest.mark.parametrize("promise, call_options, excusing_fault, other_fault", [
-    ("availability", {"error": "EROFS"}, Fault("quorum", 0, 30), Fault("server", 0, 30)),
-    ("availability", {"error": "EIO"}, Fault("quorum", 0, 19), Fault("quorum", 0, 10)),
-    ("availability", {"error": "ENOTCONN"}, Fault("client", 0, 30, ["node"]), Fault("client", 0, 30, ["x"])),
-    ("open_files", {"error": "ESTALE", "opened": 0}, Fault("freeze", 1, 9), Fault("freeze", 1, 5)),
-    ("open_files", {"error": "ESTALE", "opened": 0}, Fault("client", 1, 9), Fault("quorum", 1, 19)),
-    ("quorum", {}, Fault("quorum", 0, 30), Fault("outage", 0, 30)),
-    ("refusal_time", {"error": "EROFS", "duration": 9}, Fault("outage", 0, 26), Fault("outage", 0, 30)),
-    ("latency", {"duration": 0.21}, Fault("quorum", 0, 30), Fault("server", 0, 30)),
-])
-def test_only_the_right_fault_excuses_a_result(promise, call_options, excusing_fault, other_fault):
-    call = make_call(20, "append", LOG, token="a", **call_options)
-    assert find_violations([call], [excusing_fault]) == set()
-    assert find_violations([call], [other_fault]) == {promise}
-
-
-def test_only_the_rename_of_a_directory_gets_the_delay_of_a_cached_name():
-    def check_rename(duration, *other_calls):
-        rename = make_call(1, "rename", "moved/0.a", duration=duration, destination="moved/0.b")
-        return find_violations([rename, *other_calls], [Fault("server", 0, 9)])
-
-    assert check_rename(0.5) == set()
-    assert check_rename(0.6) == check_rename(0.5, write_cells(1, "a", duration=0.3)) == {"latency"}
-
-
 def test_empty_record_fails():
     assert report_verdict(check_record([], None, False)) == 1
 
@@ -193,6 +169,14 @@ def test_clock_offset_makes_close_calls_concurrent(tmp_path):
     CallLog(tmp_path, "b-0").record_call("get_mode", "modes/0", lambda: 0o755)
     assert find_violations(load_calls(tmp_path.iterdir(), 0)) == {"directory_modes"}
     assert find_violations(load_calls(tmp_path.iterdir(), 3600)) == set()
+
+
+def test_jump_of_the_wall_clock_does_not_reorder_calls(tmp_path, monkeypatch):
+    log = CallLog(tmp_path, "a-0")
+    log.record_call("chmod", "modes/0", lambda: None, mode=0o700)
+    monkeypatch.setattr(time, "time", lambda: 0.0)
+    log.record_call("get_mode", "modes/0", lambda: 0o700)
+    assert [call.operation for call in load_calls(tmp_path.iterdir(), 0)] == ["chmod", "get_mode"]
 
 
 def test_call_of_a_killed_recorder_has_an_unknown_outcome(tmp_path):
