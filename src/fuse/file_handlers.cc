@@ -91,8 +91,11 @@ Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string nam
   // A thread of another PID namespace has no id.
   if (const pid_t thread_id = fuse_req_ctx(request.handle)->pid)
     request.adapter.created_files[thread_id] = attributes;
-  ReplyOpenFile(request, attributes.file_id, NeedsFlush(info->flags),
-                [&](const auto* reply) { return fuse_reply_create(request.handle, &entry, reply); });
+  ReplyOpenFile(request, attributes.file_id, NeedsFlush(info->flags), [&](const auto* reply) {
+    const int status = fuse_reply_create(request.handle, &entry, reply);
+    if (status == 0) request.adapter.nodes.AddFileReference(entry.ino);
+    return status;
+  });
   co_return {};
 }
 

@@ -11,10 +11,14 @@
 namespace mendfs::fuse {
 namespace {
 
-// Every reply that gives the kernel a directory node must come from here.
+// Every reply that gives the kernel a node must be counted in the node table.
 void ReplyEntry(const Request& request, const NodeLocation& location, fuse_entry_param entry) {
   NodeTable& nodes = request.adapter.nodes;
-  if (S_ISDIR(entry.attr.st_mode)) entry.ino = nodes.AddDirectoryReference(location, entry.attr.st_ino);
+  if (S_ISDIR(entry.attr.st_mode)) {
+    entry.ino = nodes.AddDirectoryReference(location, entry.attr.st_ino);
+  } else {
+    nodes.AddFileReference(entry.ino);
+  }
   if (fuse_reply_entry(request.handle, &entry) != 0) nodes.DropReferences(entry.ino, 1);
 }
 

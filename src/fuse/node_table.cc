@@ -12,8 +12,9 @@ FileId NodeTable::GetFileId(NodeId node_id) const {
 
 NodeTable::NodeIds NodeTable::GetNodeIds(FileId file_id) const {
   if (file_id == kRootId) return {kRootNodeId};
+  if (file_reference_counts_.contains(file_id)) return {file_id};
   const auto node_ids = node_ids_by_file_.find(file_id);
-  return node_ids == node_ids_by_file_.end() ? NodeIds{file_id} : node_ids->second;
+  return node_ids == node_ids_by_file_.end() ? NodeIds() : node_ids->second;
 }
 
 NodeId NodeTable::AddDirectoryReference(const NodeLocation& location, FileId directory_id) {
@@ -32,6 +33,11 @@ NodeId NodeTable::AddDirectoryReference(const NodeLocation& location, FileId dir
 }
 
 void NodeTable::DropReferences(NodeId node_id, uint64_t reference_count) {
+  if (const auto file = file_reference_counts_.find(node_id); file != file_reference_counts_.end()) {
+    file->second -= std::min(file->second, reference_count);
+    if (file->second == 0) file_reference_counts_.erase(file);
+    return;
+  }
   const auto node = nodes_.find(node_id);
   if (node == nodes_.end()) return;
   if (node->second.reference_count > reference_count) {

@@ -1,4 +1,4 @@
-// The node ids under which the kernel knows directories.
+// The node ids under which the kernel knows files and directories.
 //
 // The kernel keeps a directory node under one parent. If a lookup returns the node under another parent, the
 // kernel must move it, and fails the call with ESTALE unless it gets two locks without waiting. A directory
@@ -29,8 +29,11 @@ class NodeTable {
   using NodeIds = absl::InlinedVector<NodeId, 1>;
 
   FileId GetFileId(NodeId node_id) const;
+  // Empty if the kernel neither holds the file nor is about to receive it.
   NodeIds GetNodeIds(FileId file_id) const;
 
+  // Counts a reply that names a file other than a directory.
+  void AddFileReference(FileId file_id) { ++file_reference_counts_[file_id]; }
   // Counts a reply that names the directory at `location`, and returns the node id for it.
   NodeId AddDirectoryReference(const NodeLocation& location, FileId directory_id);
   void DropReferences(NodeId node_id, uint64_t reference_count);
@@ -47,7 +50,8 @@ class NodeTable {
   void SetLocation(NodeId node_id, const NodeLocation& location);
   void EraseLocation(NodeId node_id);
 
-  absl::flat_hash_map<NodeId, Node> nodes_;
+  absl::flat_hash_map<FileId, uint64_t> file_reference_counts_;
+  absl::flat_hash_map<NodeId, Node> nodes_;  // Of directories.
   absl::flat_hash_map<FileId, NodeIds> node_ids_by_file_;
   absl::flat_hash_map<NodeLocation, NodeId> node_ids_by_location_;
   // No file but the root has an id below 2^39, because an allocator's first block has the number 1.

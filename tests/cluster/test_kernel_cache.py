@@ -75,6 +75,17 @@ def test_size_of_a_leased_file_is_current(directories):
         assert os.fstat(file.fileno()).st_size == 10
 
 
+def test_size_of_a_leased_file_is_current_for_its_creator(directories):
+    creator, writer = directories
+    with open(creator / "file", "xb", buffering=0) as file:
+        file.write(b"old")
+        time.sleep(2.5)
+        for _ in range(CALL_COUNT):
+            assert os.fstat(file.fileno()).st_size == 3
+        os.truncate(writer / "file", 10)
+        assert os.fstat(file.fileno()).st_size == 10
+
+
 def test_cache_of_a_frozen_mount_ends_with_its_lease(cluster):
     reader, writer = cluster.mounts
     (writer / "old").mkdir()

@@ -1,4 +1,4 @@
-// The node ids of directories across moves and the kernel's FORGET requests.
+// The node ids of files and directories across moves and the kernel's FORGET requests.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -34,6 +34,16 @@ TEST(NodeTable, KeepsAFurtherNodeUntilItsLastReferenceIsDropped) {
   EXPECT_THAT(nodes.GetNodeIds(kDirectoryId), ElementsAre(node_id));
   nodes.DropReferences(node_id, 1);
   EXPECT_EQ(nodes.AddDirectoryReference({kOtherParentId, "a"}, kDirectoryId), kDirectoryId);
+}
+
+TEST(NodeTable, ListsAFileUntilItsLastReferenceIsDropped) {
+  constexpr FileId kFileId = FileId{3} << 40U;
+  NodeTable nodes;
+  for (int count = 0; count < 3; ++count) nodes.AddFileReference(kFileId);
+  nodes.DropReferences(kFileId, 2);
+  EXPECT_THAT(nodes.GetNodeIds(kFileId), ElementsAre(kFileId));
+  nodes.DropReferences(kFileId, 1);
+  EXPECT_THAT(nodes.GetNodeIds(kFileId), ElementsAre());
 }
 
 }  // namespace
