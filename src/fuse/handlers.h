@@ -11,6 +11,6 @@ void AddAttributeHandlers(fuse_lowlevel_ops& operations);
 void AddExtendedAttributeHandlers(fuse_lowlevel_ops& operations);
 void AddSpaceHandlers(fuse_lowlevel_ops& operations);
 void AddFileHandlers(fuse_lowlevel_ops& operations, bool buffers_writes);
-void AddDirectoryHandlers(fuse_lowlevel_ops& operations, bool uses_readdirplus);
+void AddDirectoryHandlers(fuse_lowlevel_ops& operations);
 
 }  // namespace mendfs::fuse

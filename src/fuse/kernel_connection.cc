@@ -38,10 +38,6 @@ fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
   fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
   for (const std::string& argument : BuildArguments(options)) fuse_opt_add_arg(&arguments, argument.c_str());
 
-  // "-o readdirplus" sends attributes with each listing, which saves the lookups of `ls -l` if the kernel
-  // caches entries. It is off because the kernel discards them at a zero timeout; turn it on together with
-  // nonzero timeouts. See journal/fuse-adapter.md.
-  const bool uses_readdirplus = TakeFlag(arguments, "readdirplus");
   adapter.buffers_writes = TakeFlag(arguments, "buffered_writes");
 
   fuse_lowlevel_ops operations = {.init = NegotiateCapabilities};
@@ -51,7 +47,7 @@ fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
   AddSpaceHandlers(operations);
   AddFileHandlers(operations, adapter.buffers_writes);
   AddLockHandlers(operations);
-  AddDirectoryHandlers(operations, uses_readdirplus);
+  AddDirectoryHandlers(operations);
   fuse_session* session = fuse_session_new(&arguments, &operations, sizeof(operations), &adapter);
   fuse_opt_free_args(&arguments);
   return session;

@@ -63,15 +63,6 @@ def test_read_only_mount_refuses_changes(cluster, mount_point):
             (mount_point / "file").unlink()
 
 
-@pytest.mark.sanitized
-def test_readdirplus_lists_current_attributes(cluster, mount_point):
-    expected_sizes = {str(size): size for size in range(100)}
-    for name, size in expected_sizes.items():
-        (cluster.mounts[0] / name).write_bytes(bytes(size))
-    with run_mount(cluster, mount_point, "readdirplus"):
-        assert {entry.name: entry.stat().st_size for entry in os.scandir(mount_point)} == expected_sizes
-
-
 def test_mode_of_a_fifo_is_enforced(cluster):
     fifo = cluster.mounts[0] / "fifo"
     os.mkfifo(fifo, 0o644)
