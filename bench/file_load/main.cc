@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <barrier>
 #include <chrono>
 #include <cmath>
 #include <mutex>
@@ -66,7 +67,9 @@ size_t DrawSkewedIndex(uint64_t sequence, size_t file_count) {
 }
 
 int RunOperations(const FileOptions& options, Operation operation) {
-  const auto start_time = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point start_time;
+  std::barrier start_barrier(static_cast<ptrdiff_t>(options.thread_count),
+                             [&]() noexcept { start_time = std::chrono::steady_clock::now(); });
   const auto get_elapsed_seconds = [&] {
     return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   };
@@ -75,6 +78,8 @@ int RunOperations(const FileOptions& options, Operation operation) {
   std::mutex mutex;
   std::map<std::string, uint64_t> error_counts;
   const auto run_thread = [&](const std::string& directory) {
+    if (operation == ReadFile) PrepareReadBuffer(options.file_size);
+    start_barrier.arrive_and_wait();
     while (get_elapsed_seconds() < options.duration_seconds) {
       const uint64_t sequence = next_sequence++;
       const size_t file_index = options.repeats ? DrawSkewedIndex(sequence, options.file_count) : sequence;

@@ -38,8 +38,7 @@ std::string FindContentError(const Frame& frame, size_t frame_size, const FrameI
 
 std::string FindReadError(int descriptor, size_t frame_size, const FrameIdentity& expected,
                           size_t call_bytes) {
-  thread_local Frame buffer;
-  buffer.resize(frame_size / sizeof(uint64_t) + 1);  // The extra word detects an oversized file.
+  Frame& buffer = PrepareReadBuffer(frame_size);
   const size_t capacity = buffer.size() * sizeof(uint64_t);
   size_t byte_count = 0;
   while (byte_count < capacity) {
@@ -76,6 +75,12 @@ bool WriteFrame(int descriptor, const Frame& frame, size_t call_bytes) {
     remaining -= written;
   }
   return true;
+}
+
+Frame& PrepareReadBuffer(size_t frame_size) {
+  thread_local Frame buffer;
+  buffer.resize(frame_size / sizeof(uint64_t) + 1);  // The extra word detects an oversized file.
+  return buffer;
 }
 
 std::string FindFrameError(const std::string& path, size_t frame_size, const FrameIdentity& expected,

@@ -27,6 +27,9 @@ void FillFrame(Frame& frame, uint64_t frame_id, uint64_t writer_index);
 // Returns false and sets errno on failure.
 bool WriteFrame(int descriptor, const Frame& frame, size_t call_bytes = kDefaultCallBytes);
 
+// Returns this thread's buffer for FindFrameError. An early call keeps its page faults out of a measurement.
+Frame& PrepareReadBuffer(size_t frame_size);
+
 // Reads `path`. Returns the reason why it is not the expected frame, or an empty string.
 std::string FindFrameError(const std::string& path, size_t frame_size, const FrameIdentity& expected,
                            size_t call_bytes = kDefaultCallBytes);

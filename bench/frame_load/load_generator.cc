@@ -85,11 +85,13 @@ void LoadGenerator::RunTimedPhase() {
   std::mutex mutex;
   std::condition_variable thread_finished;
   size_t running_count = statistics_.size();
+  // Not timed: a virtual machine may take seconds to fault in a gigabyte. See journal/large-frames.md.
+  std::vector<Frame> frames(options_.thread_count, Frame(options_.frame_size / sizeof(uint64_t)));
   std::vector<std::jthread> threads(statistics_.size());
   phase_.start_time = Clock::now();
   for (size_t index = 0; index < threads.size(); ++index) {
     threads[index] = std::jthread([&, index] {
-      index < options_.thread_count ? RunWriter(index) : RunReader(index);
+      index < options_.thread_count ? RunWriter(index, frames[index]) : RunReader(index);
       const std::scoped_lock lock(mutex);
       --running_count;
       thread_finished.notify_one();
@@ -185,9 +187,8 @@ void LoadGenerator::VerifyFrame(const FrameIdentity& expected, size_t thread_ind
   if (!error.empty()) statistics.RecordVerificationFailure(key_prefix + error);
 }
 
-void LoadGenerator::RunWriter(size_t thread_index) {
+void LoadGenerator::RunWriter(size_t thread_index, Frame& frame) {
   Statistics& statistics = statistics_[thread_index];
-  Frame frame(options_.frame_size / sizeof(uint64_t));
   std::mt19937_64 random(thread_index);
   const size_t group_size = race_barriers_.empty() ? 1 : options_.race_thread_count;
   const size_t group_index = thread_index / group_size;

@@ -36,7 +36,7 @@ class LoadGenerator {
   // Reads through the mount point of `thread_index`. Failure keys start with `key_prefix`.
   void VerifyFrame(const FrameIdentity& expected, size_t thread_index, const std::string& key_prefix,
                    Statistics& statistics) const;
-  void RunWriter(size_t thread_index);
+  void RunWriter(size_t thread_index, Frame& frame);
   void RunReader(size_t thread_index);
 
   const Options options_;
