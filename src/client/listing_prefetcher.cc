@@ -1,6 +1,7 @@
 #include "client/listing_prefetcher.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/test_hooks.h"
 #include "client/session.h"
@@ -9,13 +10,38 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxListingCount = 16;
-constexpr size_t kMaxEntryCount = 32768;
+// Above the 100,000 entries that `rm -r`, `du` and `find` read and sort at a time.
+constexpr size_t kMaxEntryCount = 131072;
 constexpr int kLifetimeInLeases = 10;
 // A lookup follows the listing if it skips fewer names than this.
 constexpr size_t kMaxSkippedCount = 16;
+// Each attempt scans the listing. The first lookups may fit both orders.
+constexpr int kMaxSortAttemptCount = 4;
 // The distance grows with the lookups, so a program that soon stops has taken few needless leases.
 constexpr size_t kMaxDistance = 128;
 constexpr size_t kMaxRunningCount = 8 * kMaxDistance;
+
+using Entries = std::deque<DirectoryEntry>;
+
+// Returns the count of entries up to and including `name`, or 0 if it is not among the leading ones.
+size_t CountEntriesThrough(const Entries& entries, std::string_view name) {
+  for (size_t index = 0; index < std::min(entries.size(), kMaxSkippedCount); ++index) {
+    if (entries[index].name == name) return index + 1;
+  }
+  return 0;
+}
+
+// Sorts the entries by name or by file id, if `name` is among the leading ones in that order.
+bool SortToLeadWith(Entries& entries, std::string_view name) {
+  const auto entry = std::ranges::find(entries, name, &DirectoryEntry::name);
+  const auto try_sort = [&](auto field) {
+    const auto is_earlier = [&](const DirectoryEntry& other) { return other.*field < (*entry).*field; };
+    if (std::cmp_greater_equal(std::ranges::count_if(entries, is_earlier), kMaxSkippedCount)) return false;
+    std::ranges::sort(entries, {}, field);
+    return true;
+  };
+  return entry != entries.end() && (try_sort(&DirectoryEntry::name) || try_sort(&DirectoryEntry::file_id));
+}
 
 }  // namespace
 
@@ -30,6 +56,7 @@ void ListingPrefetcher::RecordListing(FileId directory_id, std::span<const Direc
   if (is_first_page) listing = {};
   entries = entries.first(std::min(entries.size(), kMaxEntryCount - listing.entries.size()));
   listing.entries.insert(listing.entries.end(), entries.begin(), entries.end());
+  listing.sort_attempt_count = 0;
   EvictListings();
 }
 
@@ -39,14 +66,17 @@ void ListingPrefetcher::RecordLookup(FileId directory_id, std::string_view name)
   const Key directory_key = MakeInodeKey(directory_id);
   Listing* listing = listings_.Find(directory_key);
   if (listing == nullptr) return;
-  std::deque<DirectoryEntry>& entries = listing->entries;
-  const auto candidates_end =
-      entries.begin() + static_cast<ptrdiff_t>(std::min(entries.size(), kMaxSkippedCount));
-  const auto match = std::ranges::find(entries.begin(), candidates_end, name, &DirectoryEntry::name);
-  if (match == candidates_end) return;
+  Entries& entries = listing->entries;
+  size_t passed_count = CountEntriesThrough(entries, name);
+  if (passed_count == 0 && listing->sort_attempt_count < kMaxSortAttemptCount) {
+    ++listing->sort_attempt_count;
+    if (SortToLeadWith(entries, name)) listing->prefetched_count = 0;
+    passed_count = CountEntriesThrough(entries, name);
+  }
+  if (passed_count == 0) return;
   listings_.Touch(directory_key, session_.scheduler.GetTime());
-  listing->prefetched_count -= std::min<size_t>(listing->prefetched_count, match + 1 - entries.begin());
-  entries.erase(entries.begin(), match + 1);
+  listing->prefetched_count -= std::min(listing->prefetched_count, passed_count);
+  entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(passed_count));
 
   const size_t distance = std::min(4 * listing->lookup_count++, kMaxDistance);
   // Waiting until half of the distance is used up lets the requests share packets.

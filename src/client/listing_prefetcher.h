@@ -1,4 +1,4 @@
-// Speeds up programs that look up names in the order of a listing, as `ls -l`, `du` and `rm -r` do, by
+// Speeds up programs that look up the names of a listing in its order, or sorted by name or inode number, by
 // reading the next entries and inodes under leases. A lookup never uses the listing itself.
 #pragma once
 
@@ -27,6 +27,7 @@ class ListingPrefetcher {
     std::deque<DirectoryEntry> entries;  // Those after the latest lookup.
     size_t prefetched_count = 0;         // The leading entries that have been prefetched.
     size_t lookup_count = 0;
+    int sort_attempt_count = 0;  // Since entries were last added.
   };
 
   void EvictListings();

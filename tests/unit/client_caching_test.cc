@@ -1,6 +1,7 @@
 // The rounds that leases, prefetching and readahead save, counted in simulated time, and their coherence.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <string>
 
 #include "client/operations.h"
@@ -84,6 +85,28 @@ TEST_F(ClientCachingTest, LookupsInListingOrderShareRounds) {
     EXPECT_EQ(lookup_count, kFileCount);
     EXPECT_LT(CountRounds(), kFileCount / 10);
     co_return {};
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(ClientCachingTest, LookupsSortedByNameOrFileIdShareRounds) {
+  constexpr int kFileCount = 1000;
+  const auto look_up_sorted = [&](auto field) -> Task<Result<>> {
+    co_await WaitUntilStable();
+    DirectoryCursor cursor;
+    CO_ASSIGN_OR_RETURN(auto entries, co_await ReadDirectory(reader_, kRootId, cursor));
+    EXPECT_EQ(entries.size(), kFileCount);
+    std::ranges::sort(entries, {}, field);
+    for (const DirectoryEntry& entry : entries)
+      CO_RETURN_IF_ERROR(co_await LookUp(reader_, {}, {kRootId, entry.name}));
+    EXPECT_LT(CountRounds(), kFileCount / 10);
+    co_return {};
+  };
+  const auto scenario = [&]() -> Task<Result<>> {
+    for (int index = kFileCount; index > 0; --index)
+      CO_RETURN_IF_ERROR(co_await CreateFile(std::to_string(index), ""));
+    CO_RETURN_IF_ERROR(co_await look_up_sorted(&DirectoryEntry::name));
+    co_return co_await look_up_sorted(&DirectoryEntry::file_id);
   };
   RunScenario(scenario());
 }
