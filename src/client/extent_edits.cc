@@ -87,7 +87,6 @@ Task<Result<>> MergeEdits(Session& session, FileId file_id) {
         }
         map.edits.erase(map.edits.begin(), map.edits.begin() + std::ssize(base_map.edits));
         ++map.generation;
-        if (!base_map.pages.empty()) proposal.MarkFreesBlobs();
         return {};
       }));
 }

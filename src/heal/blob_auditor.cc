@@ -137,7 +137,16 @@ Task<> BlobAuditor::AuditFilesQueuedByPeer(size_t peer_index) {
 Task<Result<>> BlobAuditor::AuditInBackground(Key key) {
   if (locked_small_files_.contains(key) || !background_keys_.insert(key).second) co_return {};
   AuditTable& table = context_.replica.records.GetAudits();
-  if (const std::optional<AuditRow> row = table.Find(key)) {
+  const std::optional<AuditRow> row = table.Find(key);
+  if (const std::optional<ReplacedPages> pages = table.FindReplacedPages(key); row && pages) {
+    // Any later version is a successor, because another one would have marked the file for a full audit.
+    if (context_.replica.records.LoadState(key).version > pages->version ||
+        co_await WaitUntilChosen(key, pages->version)) {
+      CountBranch("replaced pages freed without a full audit");
+      for (const BlobId& id : pages->blob_ids) context_.replica.store.EraseBlob(MakeBlobKey(key, id));
+      table.Clear(key, *row);
+    }
+  } else if (row) {
     Audit audit = co_await CopyReferencedBlobs(key);
     const bool has_no_garbage =
         !row->may_have_garbage || (audit.has_all_pages && co_await FreeUnreferencedBlobs(audit));
@@ -220,14 +229,17 @@ Task<> BlobAuditor::CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t p
   std::ranges::copy(blob_ids, std::back_inserter(audit.referenced_ids));
 }
 
+Task<bool> BlobAuditor::WaitUntilChosen(const Key& key, Version version) {
+  Replica& replica = context_.replica;
+  if (!IsEnabled(SafetyRule::kFreeNeedsChosen) || replica.records.IsKnownChosen(key, version)) co_return true;
+  // Under a continuous writer, the next accept brings the proof.
+  co_await context_.scheduler.Sleep(replica.timing.hedge_delay);
+  co_return replica.records.IsKnownChosen(key, version);
+}
+
 Task<bool> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
   Replica& replica = context_.replica;
-  const auto is_chosen = [&] { return replica.records.IsKnownChosen(audit.key, audit.version); };
-  if (IsEnabled(SafetyRule::kFreeNeedsChosen) && !is_chosen()) {
-    // Under a continuous writer, the next accept brings the proof.
-    co_await context_.scheduler.Sleep(replica.timing.hedge_delay);
-    if (!is_chosen()) co_return false;
-  }
+  if (!co_await WaitUntilChosen(audit.key, audit.version)) co_return false;
   std::ranges::sort(audit.referenced_ids);
   for (KeyRange range{audit.key, GetPrefixEnd(audit.key)};;) {
     const std::vector<std::string> blob_keys = co_await replica.store.ListBlobs(range, kBatchSize);

@@ -47,6 +47,8 @@ class BlobAuditor {
   // Asks the set if this replica does not know yet.
   Task<bool> ConfirmChosen(const Audit& audit);
   Task<Result<Extents>> LoadPage(const Audit& audit, const BlobId& page_id);
+  // Returns false if `version` is still not known to be chosen after a short wait.
+  Task<bool> WaitUntilChosen(const Key& key, Version version);
   // Returns false if the audited version is not known to be chosen.
   Task<bool> FreeUnreferencedBlobs(Audit& audit);
 

@@ -117,7 +117,7 @@ struct AcceptRequest {
   // The chosen version that the value was derived from. Empty if the accept repairs an unchosen value.
   std::optional<Version> predecessor;
   std::vector<Buffer> blobs;  // The bytes of the value's new_blobs.
-  bool frees_blobs = false;
+  bool frees_blobs = false;   // Of file bytes. A replica sees for itself which pages are replaced.
   SpaceNeed space_need = SpaceNeed::kNone;
 };
 

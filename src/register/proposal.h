@@ -44,7 +44,7 @@ class Proposal {
     return id;
   }
 
-  // Some blob of the base may no longer be referenced.
+  // Some file bytes of the base may no longer be referenced.
   void MarkFreesBlobs() { frees_blobs_ = true; }
 
   // Precedes a change that takes space. Fails with ENOSPC if full disks have refused it.

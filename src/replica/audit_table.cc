@@ -1,8 +1,18 @@
 #include "replica/audit_table.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "base/codec.h"
 
 namespace mendfs {
+namespace {
+
+// Beyond either limit, a merge causes a full audit.
+constexpr size_t kMaxMergedFileCount = 4096;
+constexpr size_t kMaxReplacedPageCount = 1024;
+
+}  // namespace
 
 std::optional<AuditRow> AuditTable::Find(const Key& key) {
   if (store_.GetRowCount(Table::kAudits) == 0) return std::nullopt;
@@ -20,6 +30,7 @@ std::vector<BlobId> AuditTable::DecodeDeletedBlobs(std::string_view row_value) {
 
 void AuditTable::Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage,
                       std::span<const BlobId> deleted_blobs) {
+  replaced_pages_.erase(key);
   const std::optional<AuditRow> previous = Find(key);
   Encoder encoder;
   encoder(AuditRow{next_token_++, file_bytes, may_have_garbage || (previous && previous->may_have_garbage)});
@@ -30,9 +41,26 @@ void AuditTable::Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage
                       static_cast<int64_t>(file_bytes - (previous ? previous->file_bytes : 0)));
 }
 
+void AuditTable::MarkReplacedPages(const Key& key, uint64_t file_bytes, ReplacedPages pages) {
+  const auto earlier = replaced_pages_.extract(key);
+  const bool needs_full_audit = !earlier && Find(key);
+  Mark(key, file_bytes, true);
+  if (earlier) std::ranges::copy(earlier.mapped().blob_ids, std::back_inserter(pages.blob_ids));
+  if (!needs_full_audit && replaced_pages_.size() < kMaxMergedFileCount &&
+      pages.blob_ids.size() <= kMaxReplacedPageCount) {
+    replaced_pages_.emplace(key, std::move(pages));
+  }
+}
+
+std::optional<ReplacedPages> AuditTable::FindReplacedPages(const Key& key) const {
+  const auto pages = replaced_pages_.find(key);
+  return pages != replaced_pages_.end() ? std::optional(pages->second) : std::nullopt;
+}
+
 bool AuditTable::Clear(const Key& key, const AuditRow& row) {
   const std::optional<AuditRow> current = Find(key);
   if (!current || current->token != row.token) return false;
+  replaced_pages_.erase(key);
   store_.Erase(Table::kAudits, key);
   store_.AddToCounter(kAuditBytesCounter, -static_cast<int64_t>(row.file_bytes));
   return true;

@@ -1,6 +1,8 @@
 // The files whose local blobs may differ from what their extent map references.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -22,6 +24,12 @@ struct AuditRow {
   bool may_have_garbage = false;
 };
 
+// The pages that merges up to `version` have replaced.
+struct ReplacedPages {
+  Version version;
+  std::vector<BlobId> blob_ids;
+};
+
 class AuditTable {
  public:
   AuditTable(Store& store, uint64_t first_token) : store_(store), next_token_(first_token) {}
@@ -33,12 +41,17 @@ class AuditTable {
   // `deleted_blobs` are those that the file referenced before its deletion.
   void Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage,
             std::span<const BlobId> deleted_blobs = {});
+  // Marks the file, and remembers in memory that its audit needs to free only these pages.
+  void MarkReplacedPages(const Key& key, uint64_t file_bytes, ReplacedPages pages);
+  // Returns nothing if the file needs a full audit.
+  std::optional<ReplacedPages> FindReplacedPages(const Key& key) const;
   // Returns false, and does nothing, if the file has been marked again since `row` was read.
   bool Clear(const Key& key, const AuditRow& row);
 
  private:
   Store& store_;
   uint64_t next_token_;
+  absl::flat_hash_map<Key, ReplacedPages> replaced_pages_;
 };
 
 }  // namespace mendfs

@@ -16,6 +16,20 @@ constexpr int kStateLifetimeDivisor = 10;
 constexpr size_t kMaxCachedValueBytes = 512;
 constexpr size_t kMaxCachedOrphanCount = 131072;
 
+uint64_t GetMapGeneration(const Value& value) {
+  const Inode* inode = value.FindInode();
+  return inode != nullptr ? inode->extent_map.generation : 0;
+}
+
+// Sorted.
+std::vector<BlobId> ListPageIds(const Value& value) {
+  std::vector<BlobId> ids;
+  if (const Inode* inode = value.FindInode())
+    std::ranges::transform(inode->extent_map.pages, std::back_inserter(ids), &Page::blob);
+  std::ranges::sort(ids);
+  return ids;
+}
+
 ValueTraits GetTraits(const Value& value) {
   const Inode* inode = value.FindInode();
   const std::optional<Link>& link = value.GetEntry().link;
@@ -26,6 +40,7 @@ ValueTraits GetTraits(const Value& value) {
           .has_locks = inode != nullptr && !inode->lock_holders.empty(),
           .is_directory = inode != nullptr ? S_ISDIR(inode->mode) : link && link->IsDirectory(),
           .file_bytes = inode != nullptr ? inode->GetAllocatedBytes() : 0,
+          .map_generation = GetMapGeneration(value),
           .entry_time = value.GetEntry().change_time};
 }
 
@@ -166,6 +181,15 @@ std::vector<BlobId> RecordTable::ListDeletedBlobs(const Key& key, const KeyState
   return previous ? ListUnpagedBlobs(*previous) : std::vector<BlobId>();
 }
 
+std::vector<BlobId> RecordTable::ListReplacedPages(const Key& key, const KeyState& state,
+                                                   const Value& value) {
+  std::vector<BlobId> ids;
+  if (state.traits.map_generation == GetMapGeneration(value)) return ids;
+  if (const Result<Value> previous = Decode<Value>(LoadRecord(key).value))
+    std::ranges::set_difference(ListPageIds(*previous), ListPageIds(value), std::back_inserter(ids));
+  return ids;
+}
+
 void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value, KeyState& state) {
   if (!state.is_deferred && state.pending_peers.none() &&
       !(state.traits.is_unsettled && value.IsUnsettled())) {
@@ -178,6 +202,7 @@ void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value
   if (!is_successor) state.chain_start = request.record.version;
   const bool may_have_garbage = request.frees_blobs || (!is_successor && state.version.HasRecord());
   const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(request.key, state, value);
+  std::vector<BlobId> replaced_pages = ListReplacedPages(request.key, state, value);
   StoreRecord(request.key, state, request.record, value,
               ReplicaMask().set().reset(identity_.GetReplicaIndex()));
   for (size_t index = 0; index < request.blobs.size(); ++index) {
@@ -185,6 +210,9 @@ void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value
   }
   if (GetKind(request.key) == KeyKind::kInode && (may_have_garbage || (!is_successor && HasBlobs(value)))) {
     audits_.Mark(request.key, state.traits.file_bytes, may_have_garbage, deleted_blobs);
+  } else if (!replaced_pages.empty()) {
+    audits_.MarkReplacedPages(request.key, state.traits.file_bytes,
+                              {state.version, std::move(replaced_pages)});
   }
 }
 

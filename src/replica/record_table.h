@@ -29,6 +29,7 @@ struct ValueTraits {
   bool has_locks = false;
   bool is_directory = false;  // The inode of a directory, or an entry that links to one.
   uint64_t file_bytes = 0;
+  uint64_t map_generation = 0;
   WallTime entry_time = 0;
 };
 
@@ -118,6 +119,7 @@ class RecordTable {
                    ReplicaMask pending_peers);
   // Returns the blobs that `value` deletes, or none if that is not cheap to tell.
   std::vector<BlobId> ListDeletedBlobs(const Key& key, const KeyState& state, const Value& value);
+  std::vector<BlobId> ListReplacedPages(const Key& key, const KeyState& state, const Value& value);
   Record ReadRecord(const Key& key);
   // Erases a state that holds nothing that the store lacks, unless a digest will need it.
   void ForgetIfRedundant(const Key& key, const KeyState& state);
