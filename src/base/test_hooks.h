@@ -40,6 +40,7 @@ class TestHooks {
   virtual void CountBranch(std::string_view name) = 0;
 
   size_t max_scan_row_count = SIZE_MAX;
+  size_t max_unsynced_bytes = SIZE_MAX;
 };
 
 inline thread_local TestHooks* test_hooks = nullptr;
@@ -49,6 +50,11 @@ inline bool IsEnabled(SafetyRule rule) { return test_hooks == nullptr || !test_h
 // Lets small runs reach the second page of a scan.
 inline size_t LimitScanRowCount(size_t row_count) {
   return test_hooks == nullptr ? row_count : std::min(row_count, test_hooks->max_scan_row_count);
+}
+
+// Lets small runs reach a busy replica.
+inline size_t LimitUnsyncedBytes(size_t byte_count) {
+  return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->max_unsynced_bytes);
 }
 
 // Records that a rare branch was reached. `name` is a string literal.

@@ -15,6 +15,7 @@ constexpr size_t kMaxAuthorCount = 128;
 constexpr size_t kMaxCombinedCount = 32;
 // Above this size, batching saves little beside the cost of the bytes.
 constexpr size_t kMaxDeferredBlobBytes = size_t{64} << 10U;
+constexpr int kFirstBusyDelayFactor = 4;  // Of the hedge delay.
 
 Result<> KeepValue(Proposal& /*proposal*/) { return {}; }
 
@@ -61,6 +62,22 @@ void EraseOverwrittenBlobs(Value& value) {
     return std::ranges::count(inode->extent_map.pages, id, &Page::blob) == 0 &&
            std::ranges::none_of(extents, [&](const Extent& extent) { return extent.blob == id; });
   });
+}
+
+// Sends the same accept again while a quorum fails only for busy replicas. A new round would add a rewrite of
+// the blobs to their load.
+Task<bool> GatherAcceptances(Call<AcceptRequest>& call, GatherPlan plan, ClusterClient& cluster) {
+  for (Duration delay = kFirstBusyDelayFactor * cluster.timing.hedge_delay; !co_await call.GatherQuorum(plan);
+       delay *= 2) {
+    if (call.CountStatus(Status::kOk) + call.CountStatus(Status::kBusy) < kQuorumSize ||
+        delay > cluster.timing.round_timeout) {
+      co_return false;
+    }
+    co_await cluster.scheduler.Sleep(delay / 2 + cluster.scheduler.DrawDuration(delay / 2));
+    CountBranch("accept sent again to busy replicas");
+    call.ResetBusyReplicas();
+  }
+  co_return true;
 }
 
 }  // namespace
@@ -345,7 +362,7 @@ Task<Proposer::AcceptResult> Proposer::SendAccept(Round& round, AcceptRequest re
   if (prepare_accept) prepare_accept(round.key);
   const SpaceNeed space_need = request.space_need;
   Call call(round.set, std::move(request));
-  if (co_await call.GatherQuorum(plan)) {
+  if (co_await GatherAcceptances(call, plan, cluster_)) {
     call.SendLaterToRemainingReplicas();
     round.has_lost_replica = call.CountStatus(Status::kPreempted) > 0;
     co_return AcceptResult::kChosen;

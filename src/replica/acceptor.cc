@@ -98,7 +98,7 @@ Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, c
     return Status::kNoSpace;
   if (request.blobs.empty()) return Status::kOk;
   if (replica_.store.GetSpaceLevel() == SpaceLevel::kExhausted) return Status::kNoSpace;
-  return unsynced_blob_bytes_ > kMaxUnsyncedBlobBytes ? Status::kBusy : Status::kOk;
+  return unsynced_blob_bytes_ > LimitUnsyncedBytes(kMaxUnsyncedBlobBytes) ? Status::kBusy : Status::kOk;
 }
 
 Status Acceptor::TryAccept(const AcceptRequest& request, bool has_recalled_leases) {

@@ -69,7 +69,8 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
     const bool needs_replica =
         pending_count == 0 || pending_count + CountStatus(Status::kOk) < plan.initial_count;
     if (sent_count < plan.total_count && (needs_replica || now >= hedge_time)) {
-      Send(plan.order[sent_count++]);
+      const size_t replica_index = plan.order[sent_count++];
+      if (statuses_[replica_index] == Status::kUnsent) Send(replica_index);
       hedge_time = now + hedge_delay;
       continue;
     }

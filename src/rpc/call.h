@@ -32,6 +32,8 @@ class CallBase {
   // Waits for one replica, in any epoch, while it answers pings (promptly, with `needs_responsive`).
   Task<Status> AskReplica(size_t replica_index, TimePoint deadline, bool needs_responsive);
 
+  // Makes the next Gather ask the replicas again that answered kBusy.
+  void ResetBusyReplicas() { std::ranges::replace(statuses_, Status::kBusy, Status::kUnsent); }
   // Hands the request to the replicas that have not been asked, without waiting for them.
   void SendLaterToRemainingReplicas();
 

@@ -28,6 +28,7 @@ class Run final : public TestHooks {
     cluster_.fabric.format_message = MessageFormatter();
     if (options.is_tracing) simulation_.Trace("{}", FormatScenario(scenario_));
     max_scan_row_count = scenario_.max_scan_row_count;
+    max_unsynced_bytes = scenario_.max_unsynced_bytes;
     test_hooks = this;
   }
 

@@ -89,6 +89,8 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
   scenario.max_fault_duration =
       random.DrawOneOf<Duration>({5ms, timing.round_timeout, timing.history_lifetime * 2});
   scenario.max_scan_row_count = random.DrawOneOf<size_t>({2, 5, SIZE_MAX, SIZE_MAX, SIZE_MAX, SIZE_MAX});
+  // In a sixth of the seeds, a replica is busy while it has any unsynced blob.
+  if (scenario.max_scan_row_count == 5) scenario.max_unsynced_bytes = 0;
   if (random.DrawChance(0.02)) {
     FocusOnHotName(scenario);
   } else if (scenario.fault_level == FaultLevel::kUnrestricted && random.DrawChance(0.2)) {
