@@ -73,6 +73,7 @@ Task<Result<Buffer>> ReadCache::Read(FileId file_id, SnapshotPointer snapshot, B
     const uint64_t readahead_end = std::min(size, RoundDown(range.end + distance, step));
     CoverRange(file_id, snapshot, {chunks.back()->range.end, readahead_end}, readahead_end);
   }
+  if (size > limits.capacity_bytes) EraseChunkBehind(file_id, stream);
   std::vector<Piece> pieces;
   for (const ChunkPointer& chunk : chunks) {
     if (!chunk->bytes) co_await chunk->loaded.Wait();
@@ -148,6 +149,13 @@ void ReadCache::EraseChunk(Chunk& chunk) {
   cached_bytes_ -= GetCost(chunk);
   chunk.unlink();
   chunks_.erase({chunk.file_id, chunk.range.end});
+}
+
+void ReadCache::EraseChunkBehind(FileId file_id, ByteRange stream) {
+  if (stream.end - stream.begin <= limits.max_readahead_bytes) return;
+  const auto next = chunks_.upper_bound({file_id, stream.end - limits.max_readahead_bytes});
+  if (next != chunks_.begin() && std::prev(next)->first > std::pair(file_id, stream.begin))
+    EraseChunk(*std::prev(next)->second);
 }
 
 uint64_t ReadCache::GetCost(const Chunk& chunk) const {

@@ -56,6 +56,9 @@ class ReadCache {
   ChunkPointer FindOrLoadChunk(FileId file_id, const SnapshotPointer& snapshot, ByteRange range);
   Task<> LoadChunk(ChunkPointer chunk, SnapshotPointer snapshot);
   void EraseChunk(Chunk& chunk);
+  // Drops one chunk that `stream` has passed by the readahead distance. A file that exceeds the capacity then
+  // reuses its own memory, and displaces no other file.
+  void EraseChunkBehind(FileId file_id, ByteRange stream);
   uint64_t GetCost(const Chunk& chunk) const;
   Task<> EvictUnusedChunks();
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/operations.h"
+#include "rpc/call.h"
 #include "support/simulated_cluster.h"
 
 namespace mendfs {
@@ -149,6 +150,51 @@ TEST_F(ClientCachingTest, SmallSequentialReadsShareRoundsAndSeeOverwrites) {
     reading_client_.host.SetFrozen(false);
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(reader_, file_id, 0, 3));
     EXPECT_EQ(bytes.GetView(), "new");
+    co_return {};
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(ClientCachingTest, ReadOfAFileAboveTheCapacityKeepsOtherFilesCached) {
+  constexpr uint32_t kChunkBytes = 64U << 10U;
+  reader_.read_cache.limits = {.max_chunk_bytes = kChunkBytes,
+                               .max_readahead_bytes = 2 * kChunkBytes,
+                               .capacity_bytes = 16 * kChunkBytes};
+  const auto scenario = [&]() -> Task<Result<>> {
+    const std::string content(size_t{32} * kChunkBytes, 'x');
+    CO_ASSIGN_OR_RETURN(const FileId large_file_id, co_await CreateFile("large", content));
+    CO_ASSIGN_OR_RETURN(const FileId texture_id, co_await CreateFile("texture", "texels"));
+    co_await WaitUntilStable();
+    CO_RETURN_IF_ERROR(co_await Read(reader_, texture_id, 0, kChunkBytes));
+    for (size_t offset = 0; offset < content.size(); offset += kChunkBytes) {
+      CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(reader_, large_file_id, offset, kChunkBytes));
+      EXPECT_EQ(bytes.GetView(), content.substr(offset, kChunkBytes));
+    }
+    const TimePoint start_time = reader_.scheduler.GetTime();
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(reader_, texture_id, 0, kChunkBytes));
+    EXPECT_EQ(bytes.GetView(), "texels");
+    EXPECT_LT(reader_.scheduler.GetTime() - start_time, kDelay);
+    co_return {};
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(ClientCachingTest, NewDirectoryIsMaterializedWithoutPrepares) {
+  const auto count_reads = [&]() -> Task<uint64_t> {
+    uint64_t read_count = 0;
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      const auto status = co_await CallReplica(reader_.cluster.GetSet(0), index, StatusRequest{});
+      read_count += status.value().counters.read_count;
+    }
+    co_return read_count;
+  };
+  const auto scenario = [&]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await CreateFile("frame", ""));
+    co_await WaitUntilStable();
+    const uint64_t start_count = co_await count_reads();
+    CO_RETURN_IF_ERROR(co_await Create(writer_, {}, {kRootId, "shot"}, {.mode = S_IFDIR, .shard_count = 16}));
+    co_await WaitUntilStable();
+    EXPECT_LT(co_await count_reads() - start_count, 16);
     co_return {};
   };
   RunScenario(scenario());
