@@ -50,7 +50,7 @@ Neither format changed. One message of `server recover` and the help of `fsck` a
 - **`WriteAll` and `File::Write`.** One writes to a pipe and the other at an offset. `config/files` uses raw descriptors
   because the client library must not link `src/disk` and RocksDB.
 - **`config/config.h` includes `storage/store.h`** for `StoreOptions` only. A separate header would shorten the client's build.
-- **`-o readdirplus` gains nothing.** It stays as the documented alternative; see [fuse-adapter](fuse-adapter.md).
+- **`-o readdirplus` gains nothing.** It stayed as the documented alternative, and was removed later; see [fuse-adapter](fuse-adapter.md).
 - **errno values as internal signals** (`ECANCELED`, `EAGAIN`, `ESTALE` in `src/client`). A separate type would let the compiler
   keep them from callers, but it would touch every operation.
 - **`Session` has only public members**, and its components point back to it. That is the price of one file per operation.

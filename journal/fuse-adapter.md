@@ -63,7 +63,9 @@ With zero timeouts the kernel looks every name up again, so the attributes are w
 | readdir | 1.07, 0.93, 1.08 | 25, 16, 21 |
 | readdirplus | 1.01, 0.71, 1.03 | 26, 26, 24 |
 
-The differences are within the noise, so it is behind `-o readdirplus`.
+The differences are within the noise, so it went behind `-o readdirplus`. With leases and the listing prefetch, `ls -l` of 20,000
+names took 1.07, 0.91 and 1.09 s without the option and 0.98, 1.02 and 0.96 s with it, on 8 cores. The commit "Remove the mount
+option readdirplus" deleted it.
 
 ## The page cache
 
