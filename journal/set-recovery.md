@@ -31,3 +31,20 @@ tells the operator to fence them.
 **Damage between sets.** The plan was to end with `fsck` and `rm`. A trial on two sets, with a survivor that had missed eight
 mkdirs and some renames, showed that this is not enough: `fsck` names inodes rather than paths, and three directories had lost
 8 of their 16 guards, so that `rm -r` did not finish. `mendfs repair` was added for those. Inodes without a name still leak.
+
+**In the simulator.** With a survivor that holds every acknowledged change, scripted runs check linearizability across the recovery:
+with unchosen versions, restarts at random times, a repeated command, new addresses, and the loss of a further disk. They found no
+lost change, and one stall. If the next member started on its old directory, as an interrupted learner naturally does, it was
+superseded and waited for two voting peers for ever. It now also rebuilds when the member before it is the sole survivor.
+
+With a stale survivor, a random tree is changed, recovered and repaired, and then every name is used and removed. 44 of the
+first 300 seeds failed:
+
+| symptom after `repair` | cause | what `repair` does now |
+|---|---|---|
+| Removing one name deleted a file that had another, and the other then returned EIO. | The source of a rename was back, or the inode had lost a link. | It removes the older of two names with one link, and adds a missing link. |
+| A directory had two names, or a wrong `..`. | The same for a directory, or its inode had missed a move. | It keeps the name that it reached first, since the other may be inside the directory, and sets the parent. |
+| A second run found more lost files. | A link whose receipt was lost was rolled back after the first run. | It settles an inode before it checks it, and restores the link. |
+
+Servers roll such a link back by themselves and delete the orphan 10 s later, so a file that was being linked when the survivor
+stopped is usually lost before an operator runs `repair`.

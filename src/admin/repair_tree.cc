@@ -1,5 +1,10 @@
 #include "admin/repair_tree.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "admin/tree_repairs.h"
+#include "base/codec.h"
 #include "base/task_group.h"
 #include "client/entries.h"
 #include "client/entry_update.h"
@@ -9,86 +14,86 @@ namespace {
 
 constexpr size_t kMaxConcurrentChecks = 256;
 
-struct ListedFile {
-  std::string path;
-  Key entry_key;  // Empty for the root.
-  FileId file_id = 0;
-};
+class TreeWalk {
+ public:
+  TreeWalk(Session& session, const TreeRepairOptions& options)
+      : session_(session), repairs_(session, options) {}
 
-// What is missing while the name still links to the file was not removed by a concurrent unlink or rmdir.
-Task<Result<bool>> IsStillLinked(Session& session, const ListedFile& file) {
-  if (file.entry_key.empty()) co_return true;
-  CO_ASSIGN_OR_RETURN(const std::optional<Link> link, co_await ResolveEntry(session, file.entry_key, {}));
-  co_return link && link->file_id == file.file_id;
-}
-
-Task<Result<>> RemoveNameIfLost(Session& session, const TreeRepairOptions& options, ListedFile file) {
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer inode, co_await session.reader.Read(MakeInodeKey(file.file_id)));
-  if (inode->value.HasContent()) co_return {};
-  CO_ASSIGN_OR_RETURN(const bool is_linked, co_await IsStillLinked(session, file));
-  if (!is_linked) co_return {};
-  options.report_problem(file.path, "the file is lost");
-  if (options.is_dry_run) co_return {};
-  co_return co_await UpdateEntry(session, file.entry_key, {},
-                                 [&](Proposal& proposal, const Entry& entry) -> Result<> {
-                                   if (entry.link && entry.link->file_id == file.file_id)
-                                     ModifyEntry(session, proposal).link.reset();
-                                   return {};
-                                 });
-}
-
-// rmdir cannot commit while a guard is missing, so a restored guard always belongs to a live directory.
-Task<Result<>> RestoreGuards(Session& session, const TreeRepairOptions& options,
-                             const ListedFile& directory) {
-  std::vector<Key> lost_keys;
-  const auto check_guard = [&](Key key) -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session.reader.Read(key));
-    if (!guard->value.HasContent()) lost_keys.push_back(std::move(key));
-    co_return {};
-  };
-  TaskGroup checks(session.scheduler);
-  for (const Key& key : MakeGuardKeys(directory.file_id)) checks.Spawn(check_guard(key));
-  CO_RETURN_IF_ERROR(co_await checks.Join());
-  if (lost_keys.empty()) co_return {};
-  CO_ASSIGN_OR_RETURN(const bool is_linked, co_await IsStillLinked(session, directory));
-  if (!is_linked) co_return {};
-  options.report_problem(directory.path, "some shards of the directory are lost, with their names");
-  if (options.is_dry_run) co_return {};
-  for (const Key& key : lost_keys) {
-    CO_RETURN_IF_ERROR(co_await session.proposer.Update(key, [](Proposal& proposal) -> Result<> {
-      if (!proposal.GetValue().HasContent()) proposal.Modify().content = Guard{};
-      return {};
-    }));
+  // Only a hash of each file's link is kept. A second walk finds the names of the hashes that repeat.
+  Task<Result<>> Run() {
+    CO_RETURN_IF_ERROR(co_await Walk());
+    if (repeated_hashes_.empty()) co_return {};
+    is_second_walk_ = true;
+    kept_names_.clear();
+    co_return co_await Walk();
   }
-  co_return {};
-}
+
+ private:
+  Task<Result<>> Walk() {
+    directories_ = {{.link = {kRootId, {}, S_IFDIR}}};
+    while (!directories_.empty()) {
+      const ListedFile directory = std::move(directories_.back());
+      directories_.pop_back();
+      if (!is_second_walk_) {
+        CO_RETURN_IF_ERROR(co_await repairs_.RestoreGuards(directory));
+        CO_RETURN_IF_ERROR(co_await repairs_.RestoreParent(directory));
+      }
+      for (DirectoryCursor cursor;;) {
+        CO_ASSIGN_OR_RETURN(const auto entries,
+                            co_await ReadDirectory(session_, directory.link.file_id, cursor));
+        if (entries.empty()) break;
+        CO_RETURN_IF_ERROR(co_await VisitPage(directory, entries));
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<>> VisitPage(const ListedFile& directory, const std::vector<DirectoryEntry>& entries) {
+    std::vector<std::optional<ListedFile>> files(entries.size());
+    const auto check_entry = [&](size_t index) -> Task<Result<>> {
+      const Key key = MakeEntryKey(directory.link.file_id, entries[index].name);
+      CO_ASSIGN_OR_RETURN(const std::optional<Link> link, co_await ResolveEntry(session_, key, {}));
+      if (!link) co_return {};
+      const ListedFile& file = files[index].emplace(directory.path + "/" + entries[index].name, key, *link);
+      co_return is_second_walk_ ? Result<>() : co_await repairs_.RepairLink(file);
+    };
+    TaskGroup checks(session_.scheduler);
+    for (size_t index = 0; index < entries.size(); ++index) {
+      co_await checks.WaitUntilBelow(kMaxConcurrentChecks);
+      checks.Spawn(check_entry(index));
+    }
+    CO_RETURN_IF_ERROR(co_await checks.Join());
+    for (const std::optional<ListedFile>& file : files) {
+      if (file) CO_RETURN_IF_ERROR(co_await RegisterName(*file));
+    }
+    co_return {};
+  }
+
+  Task<Result<>> RegisterName(const ListedFile& file) {
+    const bool is_directory = file.link.IsDirectory();
+    // A directory's link gets a new id at each rename.
+    const uint64_t hash = HashBytes(Encode(is_directory ? Link{file.link.file_id} : file.link));
+    if (!is_directory && !is_second_walk_ && !link_hashes_.insert(hash).second) repeated_hashes_.insert(hash);
+    if (!is_directory && !(is_second_walk_ && repeated_hashes_.contains(hash))) co_return {};
+    const auto [kept, is_first] = kept_names_.try_emplace(hash, file);
+    if (is_first && is_directory) directories_.push_back(file);
+    if (is_first || (is_directory && is_second_walk_)) co_return {};
+    co_return co_await repairs_.RemoveDuplicateName(kept->second, file);
+  }
+
+  Session& session_;
+  TreeRepairs repairs_;
+  bool is_second_walk_ = false;
+  std::vector<ListedFile> directories_;  // Still to be listed.
+  absl::flat_hash_set<uint64_t> link_hashes_;
+  absl::flat_hash_set<uint64_t> repeated_hashes_;
+  absl::flat_hash_map<uint64_t, ListedFile> kept_names_;  // Of directories, and of repeated links.
+};
 
 }  // namespace
 
 Task<Result<>> RepairTree(Session& session, const TreeRepairOptions& options) {
-  std::vector<ListedFile> directories = {{.file_id = kRootId}};
-  // A lost move can make a directory its own descendant.
-  absl::flat_hash_set<FileId> visited_ids;
-  TaskGroup checks(session.scheduler);
-  while (!directories.empty()) {
-    const ListedFile directory = std::move(directories.back());
-    directories.pop_back();
-    if (!visited_ids.insert(directory.file_id).second) continue;
-    CO_RETURN_IF_ERROR(co_await RestoreGuards(session, options, directory));
-    for (DirectoryCursor cursor;;) {
-      CO_ASSIGN_OR_RETURN(const auto entries, co_await ReadDirectory(session, directory.file_id, cursor));
-      if (entries.empty()) break;
-      for (const DirectoryEntry& entry : entries) {
-        const ListedFile file{directory.path + "/" + entry.name, MakeEntryKey(directory.file_id, entry.name),
-                              entry.file_id};
-        if (S_ISDIR(entry.type)) directories.push_back(file);
-        co_await checks.WaitUntilBelow(kMaxConcurrentChecks);
-        checks.Spawn(RemoveNameIfLost(session, options, file));
-      }
-      CO_RETURN_IF_ERROR(co_await checks.Join());
-    }
-  }
-  co_return {};
+  co_return co_await TreeWalk(session, options).Run();
 }
 
 }  // namespace mendfs

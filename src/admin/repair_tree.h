@@ -14,8 +14,9 @@ struct TreeRepairOptions {
   std::function<void(const std::string& path, std::string_view problem)> report_problem;
 };
 
-// Walks the whole namespace. Removes each name whose inode is lost, and restores the lost guards of
-// directories. Neither state arises in normal operation, so it is safe while clients run.
+// Walks the whole namespace. Removes each name whose inode is lost or whose link another name holds too, and
+// restores lost links, guards and parents. None of these states arises in normal operation, so it is safe
+// while clients run. Memory grows by about 16 bytes per file, and by the path of each directory.
 Task<Result<>> RepairTree(Session& session, const TreeRepairOptions& options);
 
 }  // namespace mendfs

@@ -17,7 +17,7 @@ Result<> RunRepair(const RepairArguments& arguments) {
   size_t problem_count = 0;
   const auto report_problem = [&](const std::string& path, std::string_view problem) {
     ++problem_count;
-    fmt::print("{}: {}\n", EscapeName(path), problem);
+    fmt::print("{}: {}\n", EscapeName(path), EscapeName(problem));
   };
   RETURN_IF_ERROR(
       client->loop.RunUntilComplete(RepairTree(client->session, {arguments.is_dry_run, report_problem})));
@@ -31,7 +31,9 @@ void AddRepairCommand(CLI::App& app) {
   CLI::App& repair =
       *app.add_subcommand("repair", "Make the namespace usable again after `server recover` lost data");
   repair.footer(
-      "Prints and removes the names of lost files, and restores lost directory shards. Needs the admin key.");
+      "Prints and removes the names of lost files and the duplicate names of lost renames, and restores "
+      "lost\n"
+      "links, parents and directory shards. Needs the admin key.");
   AddConfigOption(repair, arguments->config_path);
   repair.add_flag("--dry-run", arguments->is_dry_run, "Only print the paths");
   SetAction(repair, [arguments] { return RunRepair(*arguments); });

@@ -251,6 +251,7 @@ struct ReplicaCounters {
 struct ServerStatus {
   ReplicaState state = ReplicaState::kDamaged;
   Membership membership;
+  bool is_sole_survivor = false;  // See Identity::IsSoleSurvivor.
   int64_t uptime_nanoseconds = 0;
   std::array<PeerBacklog, kReplicaCount> backlogs;  // By replica index; the server's own is empty.
   uint64_t record_count = 0;

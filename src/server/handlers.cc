@@ -123,6 +123,7 @@ ServerStatus Server::GetStatus() {
   const StoreStatistics statistics = store.GetStatistics();
   ServerStatus status{.state = replica_.identity.GetState(),
                       .membership = replica_.identity.GetMetadata().membership,
+                      .is_sole_survivor = replica_.identity.IsSoleSurvivor(),
                       .uptime_nanoseconds = (replica_.scheduler.GetTime() - start_time_).count(),
                       .record_count = store.GetRowCount(Table::kRecords),
                       .audit_count = store.GetRowCount(Table::kAudits),

@@ -73,8 +73,9 @@ Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk
   co_return *interruption;
 }
 
-// A rebuild needs both peers. Until they vote, the unusable store may be the best copy left, as after a whole
-// cluster was copied, so it stays in place and the server only reports its state.
+// A rebuild needs both peers, or a sole survivor that precedes this server. Until then, the unusable store
+// may be the best copy left, as after a whole cluster was copied, so it stays in place and the server only
+// reports its state.
 Task<Result<>> WaitForVotingPeers(Scheduler& scheduler, Network& network, const NodeOptions& options) {
   RpcServer rpc_server([&](const Caller& caller, const Request& request) {
     const bool asks_status = std::holds_alternative<StatusRequest>(request);
@@ -87,6 +88,9 @@ Task<Result<>> WaitForVotingPeers(Scheduler& scheduler, Network& network, const 
   while (true) {
     Call call(set, PingRequest{});
     if (co_await call.GatherQuorum({.initial_count = kReplicaCount})) co_return {};
+    const size_t previous_index = GetPeerServerIndexes(options.server_index)[1] % kReplicaCount;
+    const Outcome<ServerStatus> status = co_await CallReplica(set, previous_index, StatusRequest{});
+    if (status && status->is_sole_survivor) co_return {};
     co_await scheduler.Sleep(options.timing.digest_interval);
   }
 }

@@ -51,9 +51,9 @@ class LinearizabilitySearch {
   using State = typename Model::State;
   using Step = typename Model::Step;
 
-  LinearizabilitySearch(const Model& model, std::vector<Step> steps,
+  LinearizabilitySearch(Model model, std::vector<Step> steps,
                         const std::vector<OrderConstraint>& constraints = {})
-      : model_(model), constraints_(steps.size()) {
+      : model_(std::move(model)), constraints_(steps.size()) {
     std::vector<size_t> order(steps.size());
     std::iota(order.begin(), order.end(), 0);
     std::ranges::sort(order, {}, [&](size_t index) { return GetEndIndex(steps[index]); });
@@ -169,7 +169,7 @@ class LinearizabilitySearch {
     }
   }
 
-  const Model model_;
+  Model model_;
   std::vector<Step> steps_;  // In the order of their returns; the optional ones come last.
   std::vector<std::vector<OrderConstraint>> constraints_;  // By step.
   std::vector<uint64_t> step_hashes_;

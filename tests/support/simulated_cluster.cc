@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "server/offline_changes.h"
+
 namespace mendfs {
 namespace {
 
@@ -20,6 +22,15 @@ SimulatedServer::SimulatedServer(Simulation& simulation, NetworkFabric& fabric, 
 }
 
 Task<Result<>> SimulatedServer::Format() { return FormatNode(host, disk, options_); }
+
+Task<Result<>> SimulatedServer::RecoverSet() {
+  StoreOptions options = options_.store;
+  options.discards_corrupt_tail = true;
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<Store> store, co_await OpenStore(host, disk, options, {}));
+  CO_RETURN_IF_ERROR(DeclareSoleSurvivor(*store, options_));
+  co_await store->WaitUntilDurable(store->GetPosition());
+  co_return {};
+}
 
 Task<> SimulatedServer::Run() {
   // A service manager restarts a server that met an I/O error while it opened its store.

@@ -30,6 +30,8 @@ class SimulatedServer {
                   SimulatedDiskOptions disk_options);
 
   Task<Result<>> Format();
+  // `mendfs server recover --accept-data-loss`. REQUIRES: the server is stopped.
+  Task<Result<>> RecoverSet();
   // Does nothing if the server is running.
   void Start();
   void Crash(CrashType type);
@@ -38,6 +40,8 @@ class SimulatedServer {
   // Ends this machine, and continues as a restart of `other`, with its disk and address.
   void TakeOver(SimulatedServer& other);
 
+  // Changes apply from the next start.
+  NodeOptions& GetOptions() { return options_; }
   bool IsRunning() const { return !process_.IsEmpty(); }
   // Set if RunNode ever returned.
   const std::optional<Error>& GetExitError() const { return exit_error_; }
