@@ -38,19 +38,11 @@ Task<Result<>> CheckSetAcceptsGuard(ReplicaSet& set) {
   co_return MakeError(ENOSPC, "a replica set that would hold a shard of the directory is full");
 }
 
-Task<Result<FileId>> AllocateFileId(Session& session, const Key& entry_key, const NewFile& file) {
-  if (!S_ISDIR(file.mode)) co_return co_await session.file_ids.Allocate(GetSlot(entry_key));
-  const FileId parent_id = GetFileId(entry_key);
-  const uint32_t inherited_count = parent_id == kRootId
-                                       ? ChooseDefaultShardCount(session.cluster.GetSetCount())
-                                       : GetShardCount(parent_id);
-  const uint32_t shard_count = file.shard_count != 0 ? file.shard_count : inherited_count;
-  CO_ASSIGN_OR_RETURN(const FileId file_id,
-                      co_await session.file_ids.Allocate(GetSlot(entry_key), shard_count));
-  // A directory that cannot be materialized is refused before it commits.
-  for (const Key& key : MakeGuardKeys(file_id))
-    CO_RETURN_IF_ERROR(co_await CheckSetAcceptsGuard(session.cluster.GetSetOfKey(key)));
-  co_return file_id;
+uint32_t ChooseShardCount(const Session& session, FileId parent_id, const NewFile& file) {
+  if (!S_ISDIR(file.mode)) return 1;
+  if (file.shard_count != 0) return file.shard_count;
+  return parent_id == kRootId ? ChooseDefaultShardCount(session.cluster.GetSetCount())
+                              : GetShardCount(parent_id);
 }
 
 // Other clients learn the creation's clock from the entry, but the epoch only for the inode's set. A
@@ -72,16 +64,25 @@ std::optional<Intent> PredictRename(Session& session, const Location& location, 
   return Intent{session.proposer.MakeOperationId(), std::move(commit_key)};
 }
 
-Task<Result<Attributes>> AttemptCreate(Session& session, const Credentials& credentials,
-                                       const Location& location, const NewFile& file,
-                                       std::optional<Link>* existing_link) {
-  CO_RETURN_IF_ERROR(CheckNewFile(file));
-  CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
-  if (IsDotName(location.name)) co_return MakeError(EEXIST);
-  const Key key = MakeEntryKey(location.directory_id, location.name);
-  CO_ASSIGN_OR_RETURN(const FileId file_id, co_await AllocateFileId(session, key, file));
+struct CreateRequest {
+  Session& session;
+  const Credentials& credentials;
+  const Location& location;
+  const NewFile& file;
+  const Key& key;
+  const Inode& directory;
+  std::optional<Link>* existing_link;
+};
+
+Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file_id) {
+  const auto& [session, credentials, location, file, key, directory, existing_link] = request;
+  if (S_ISDIR(file.mode)) {
+    // A directory that cannot be materialized is refused before it commits.
+    for (const Key& guard_key : MakeGuardKeys(file_id))
+      CO_RETURN_IF_ERROR(co_await CheckSetAcceptsGuard(session.cluster.GetSetOfKey(guard_key)));
+  }
   const Link link{file_id, session.proposer.MakeOperationId(), file.mode & S_IFMT};
-  Creation creation{MakeInode(credentials, *directory, file.mode, session.scheduler.GetWallTime()),
+  Creation creation{MakeInode(credentials, directory, file.mode, session.scheduler.GetWallTime()),
                     session.proposer.MakeBallot(MakeInodeKey(file_id))};
   creation.inode.link_ids = {link.id};
   creation.inode.device = file.device;
@@ -100,7 +101,7 @@ Task<Result<Attributes>> AttemptCreate(Session& session, const Credentials& cred
       session, key, {.condition = NameCondition::kAbsent, .existing_link = existing_link},
       [&](Proposal& proposal, const Entry& /*entry*/) -> Result<> {
         if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
-        RETURN_IF_ERROR(CheckPermission(credentials, *directory, W_OK));
+        RETURN_IF_ERROR(CheckPermission(credentials, directory, W_OK));
         if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsRoot(credentials)) return MakeError(EPERM);
         RETURN_IF_ERROR(proposal.RequireSpace(space_need));
         Entry& created = ModifyEntry(session, proposal);
@@ -123,11 +124,14 @@ Task<Result<Attributes>> AttemptCreate(Session& session, const Credentials& cred
 
 Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
                                 const NewFile& file, std::optional<Link>* existing_link) {
-  Result<Attributes> result = co_await AttemptCreate(session, credentials, location, file, existing_link);
-  // The refusal has shown that the set is full, so the second attempt places the file elsewhere if it can.
-  if (HasErrorCode(result, ENOSPC))
-    result = co_await AttemptCreate(session, credentials, location, file, existing_link);
-  co_return result;
+  CO_RETURN_IF_ERROR(CheckNewFile(file));
+  CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
+  if (IsDotName(location.name)) co_return MakeError(EEXIST);
+  const Key key = MakeEntryKey(location.directory_id, location.name);
+  const CreateRequest request{session, credentials, location, file, key, *directory, existing_link};
+  co_return co_await session.file_ids.PlaceFile(
+      GetSlot(key), ChooseShardCount(session, location.directory_id, file),
+      [&](FileId file_id) { return AttemptCreate(request, file_id); });
 }
 
 }  // namespace mendfs

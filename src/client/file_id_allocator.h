@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <type_traits>
 
 #include "register/proposer.h"
 
@@ -12,10 +13,21 @@ class FileIdAllocator {
   FileIdAllocator(ClusterClient& cluster, Proposer& proposer)
       : cluster_(cluster), proposer_(proposer), reservation_finished_(cluster.scheduler) {}
 
-  // Places the file in the slot of the entry that it is created under, unless that set is full or down.
-  Task<Result<FileId>> Allocate(Slot entry_slot, uint32_t shard_count = 1);
+  // Returns the result of store_file(file_id), a coroutine that makes the first accept of a new file. The
+  // file is in the slot of the entry that it is created under, unless that set is full or down.
+  template <typename StoreFile>
+  std::invoke_result_t<StoreFile, FileId> PlaceFile(Slot entry_slot, uint32_t shard_count,
+                                                    StoreFile store_file) {
+    for (bool is_retry = false;; is_retry = true) {
+      CO_ASSIGN_OR_RETURN(const FileId file_id, co_await Allocate(entry_slot, shard_count));
+      auto result = co_await store_file(file_id);
+      // The refusal has shown that the set is full, so the second id is on another set if there is one.
+      if (is_retry || !HasErrorCode(result, ENOSPC)) co_return result;
+    }
+  }
 
  private:
+  Task<Result<FileId>> Allocate(Slot entry_slot, uint32_t shard_count);
   Slot ChooseFileSlot(Slot entry_slot);
   Slot ChooseAllocator(Slot entry_slot);
   Task<Result<>> ReserveBlock(Slot allocator);

@@ -11,9 +11,8 @@ namespace {
 // Reads the inode that a recently created name probably links to, beside the read of the name.
 class InodePrefetch {
  public:
-  InodePrefetch(Session& session, const Location& location) : reads_(session.scheduler) {
-    const RecentNames::Name* name =
-        session.recent_names.Find(MakeEntryKey(location.directory_id, location.name));
+  InodePrefetch(Session& session, const Key& entry_key) : reads_(session.scheduler) {
+    const RecentNames::Name* name = session.recent_names.Find(entry_key);
     if (name == nullptr || !IsKnownMaterialized(session, name->link.file_id) ||
         session.settle_queue.Affects(name->link.file_id))
       return;
@@ -35,10 +34,8 @@ class InodePrefetch {
   TaskGroup reads_;
 };
 
-}  // namespace
-
-Task<Result<DirectoryEntry>> LookUpEntry(Session& session, const Credentials& credentials,
-                                         const Location& location, LookupPurpose purpose) {
+Task<Result<DirectoryEntry>> FindEntry(Session& session, const Credentials& credentials,
+                                       const Location& location, const Key& key, LookupPurpose purpose) {
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) {
     co_return DirectoryEntry{location.name,
@@ -46,18 +43,25 @@ Task<Result<DirectoryEntry>> LookUpEntry(Session& session, const Credentials& cr
   }
   session.listing_prefetcher.RecordLookup(location.directory_id, location.name);
   const ReadOptions options{.is_cacheable = true, .prepares_if_unused = purpose == LookupPurpose::kCreate};
-  CO_ASSIGN_OR_RETURN(
-      const std::optional<Link> link,
-      co_await ResolveEntry(session, MakeEntryKey(location.directory_id, location.name), options));
+  CO_ASSIGN_OR_RETURN(const std::optional<Link> link, co_await ResolveEntry(session, key, options));
   if (!link) co_return MakeError(ENOENT);
   co_return DirectoryEntry{location.name, link->file_id, link->type};
 }
 
+}  // namespace
+
+Task<Result<DirectoryEntry>> LookUpEntry(Session& session, const Credentials& credentials,
+                                         const Location& location, LookupPurpose purpose) {
+  const Key key = MakeEntryKey(location.directory_id, location.name);
+  co_return co_await FindEntry(session, credentials, location, key, purpose);
+}
+
 Task<Result<Attributes>> LookUp(Session& session, const Credentials& credentials, const Location& location,
                                 LookupPurpose purpose) {
-  InodePrefetch prefetch(session, location);
+  const Key key = MakeEntryKey(location.directory_id, location.name);
+  InodePrefetch prefetch(session, key);
   for (FileId deleted_file_id = 0;;) {
-    const Result<DirectoryEntry> result = co_await LookUpEntry(session, credentials, location, purpose);
+    const Result<DirectoryEntry> result = co_await FindEntry(session, credentials, location, key, purpose);
     const InodePointer prefetched = co_await prefetch.Finish(result ? result->file_id : 0);
     CO_ASSIGN_OR_RETURN(const DirectoryEntry entry, result);
     if (prefetched != nullptr) co_return MakeAttributes(entry.file_id, *prefetched);

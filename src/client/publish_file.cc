@@ -70,25 +70,29 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     CO_ASSIGN_OR_RETURN(chunk, co_await reader.ReadChunk());
   }
   const bool is_complete = chunk.GetSize() == 0;
-  CO_ASSIGN_OR_RETURN(request.file_id, co_await session.file_ids.Allocate(GetSlot(request.entry_key)));
-  const std::shared_ptr<void> handle = session.KeepOpen(request.file_id);
-  const Key inode_key = MakeInodeKey(request.file_id);
-  session.proposer.AssumeOwnership(inode_key, session.proposer.MakeBallot(inode_key));
   if (is_complete) session.proposer.StartPrepare(request.entry_key);
 
+  std::shared_ptr<void> handle;
   std::optional<Link> link;
   Attributes attributes;
+  const auto create_inode = [&](Proposal& proposal) -> Result<> {
+    RETURN_IF_ERROR(proposal.RequireSpace());
+    proposal.Modify().content = MakeInode(credentials, *request.directory, S_IFREG | (permissions & ALLPERMS),
+                                          session.scheduler.GetWallTime());
+    for (const Buffer& bytes : first_chunks) AddDataEdit(proposal, ModifyInode(proposal).size, bytes);
+    if (is_complete) link = AnnounceLink(session, proposal, request);
+    attributes = MakeAttributes(request.file_id, ModifyInode(proposal));
+    return {};
+  };
+  const auto store_file = [&](FileId file_id) {
+    request.file_id = file_id;
+    handle = session.KeepOpen(file_id);
+    const Key inode_key = MakeInodeKey(file_id);
+    session.proposer.AssumeOwnership(inode_key, session.proposer.MakeBallot(inode_key));
+    return session.proposer.Update(inode_key, create_inode);
+  };
   CO_RETURN_IF_ERROR(
-      MarkNotApplied(co_await session.proposer.Update(inode_key, [&](Proposal& proposal) -> Result<> {
-        RETURN_IF_ERROR(proposal.RequireSpace());
-        proposal.Modify().content =
-            MakeInode(credentials, *request.directory, S_IFREG | (permissions & ALLPERMS),
-                      session.scheduler.GetWallTime());
-        for (const Buffer& bytes : first_chunks) AddDataEdit(proposal, ModifyInode(proposal).size, bytes);
-        if (is_complete) link = AnnounceLink(session, proposal, request);
-        attributes = MakeAttributes(request.file_id, ModifyInode(proposal));
-        return {};
-      })));
+      MarkNotApplied(co_await session.file_ids.PlaceFile(GetSlot(request.entry_key), 1, store_file)));
   if (!is_complete) {
     CO_RETURN_IF_ERROR(
         co_await WriteRemainingChunks(session, reader, request.file_id, chunk, attributes.size));

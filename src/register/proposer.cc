@@ -224,8 +224,7 @@ void Proposer::TakeSubmissions(Round& round) {
 }
 
 Task<> Proposer::LockKey(Round& round) {
-  round.lock =
-      std::make_unique<FifoLock>(cluster_, LockRequest{round.key, kRoundLockScope});
+  round.lock = std::make_unique<FifoLock>(cluster_, LockRequest{round.key, kRoundLockScope});
   const LockReply reply = co_await round.lock->Acquire();
   round.has_waited = reply.has_waited;
   if (round.has_waited) MarkContended(round.state);
@@ -237,8 +236,7 @@ void Proposer::AdoptTransfer(Round& round, const BallotTransfer& transfer) {
   Result<Value> value = DecodeValue(round.key, transfer.record.value);
   if (!value) return;
   // A prepare would have raised this client's clock above those of the earlier changes.
-  const Clock clock =
-      std::max(transfer.ballot.clock, value->authors.empty() ? 0 : value->authors.back().clock);
+  const Clock clock = std::max(transfer.ballot.clock, value->GetMaxClock());
   if (clock > kMaxClock) return;
   CountBranch("ballot transferred");
   cluster_.clock.Observe(clock);

@@ -127,6 +127,33 @@ TEST_F(SimulatedSpaceTest, PointerCreatesStopBeforeRenamesDo) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(SimulatedSpaceTest, NewFileMovesToAnotherSetAfterTheFirstRefusal) {
+  Session& publisher = cluster_.AddClient("publisher").GetSession();
+  Session& creator = cluster_.AddClient("creator").GetSession();
+  const auto publish_file = [&](Session& session, Location location) -> Task<Result<Attributes>> {
+    const ContentSource read_content = [content = Buffer::Copy("content")]() mutable -> Task<Result<Buffer>> {
+      co_return std::exchange(content, {});
+    };
+    co_return co_await PublishFile(session, {}, location, 0644, RenameMode::kReplace, read_content);
+  };
+  const auto is_on_other_set = [&](const Result<Attributes>& file) {
+    return file && session_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(file->file_id))) == kOtherSet;
+  };
+  const auto scenario = [&]() -> Task<> {
+    const Location published = MakeLocation(kFullSet);
+    const Location created = MakeLocation(kFullSet);
+    // Each session reserves its file ids now, so that no reply shows it the full set before the refusal.
+    for (Session* session : {&publisher, &creator})
+      EXPECT_TRUE(co_await publish_file(*session, MakeLocation(kOtherSet)));
+    co_await FillSet();
+    EXPECT_TRUE(is_on_other_set(co_await publish_file(publisher, published)));
+    EXPECT_TRUE(is_on_other_set(co_await Create(creator, {}, created, {.mode = S_IFREG | 0644})));
+    for (Session* session : {&publisher, &creator}) co_await session->Drain();
+    co_await RemoveAllNames();
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(SimulatedSpaceTest, BoundsPointerCreates) {
   ExpectCorrectRun(
       ExpectBoundedUse(kFullSet, [&](const Location& location) { return CreateFile(location); }));
