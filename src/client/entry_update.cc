@@ -10,8 +10,10 @@
 namespace mendfs {
 namespace {
 
-// Bounds the value of a hot name.
-constexpr size_t kMaxReceiptCount = 64;
+// Bound the value of a hot name. An update that has helped to settle gets the higher limit, because newer
+// ones refill the list while it waits for its next turn.
+constexpr size_t kInitialReceiptLimit = 64;
+constexpr size_t kMaxReceiptLimit = 1024;
 // An internal result of the mutator. Unlike EAGAIN, it never rests on an outdated value.
 constexpr int kIsBlocked = EDEADLK;
 
@@ -48,7 +50,7 @@ class EntryUpdate {
     const bool is_blocked =
         (options_.condition == NameCondition::kAbsent && entry.link) ||
         (value.intent && !session_.recent_names.WithdrawPrediction(key_, *value.intent)) ||
-        NeedsMaterialization(entry) || entry.receipts.size() >= kMaxReceiptCount;
+        NeedsMaterialization(entry) || entry.receipts.size() >= receipt_limit_;
     if (is_blocked) {
       blocking_snapshot_ = std::make_shared<Snapshot>(proposal.GetBaseVersion(), value);
       return MakeError(kIsBlocked);
@@ -92,7 +94,8 @@ class EntryUpdate {
       decided_id_ = value.intent->id;
       is_committed_ = receipt.has_value();
     }
-    if (entry.receipts.size() < kMaxReceiptCount) co_return {};
+    if (entry.receipts.size() < receipt_limit_) co_return {};
+    receipt_limit_ = kMaxReceiptLimit;
     co_return MarkNotApplied(co_await SettleReceipts(session_, key_, entry.receipts));
   }
 
@@ -105,6 +108,7 @@ class EntryUpdate {
   FileId materialized_file_id_ = 0;
   std::optional<OperationId> decided_id_;
   bool is_committed_ = false;
+  size_t receipt_limit_ = kInitialReceiptLimit;
   WallTime change_time_ = 0;
 };
 

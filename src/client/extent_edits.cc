@@ -12,6 +12,8 @@ namespace {
 // A merge starts in the background at the first count, and writers wait for it at the second.
 constexpr size_t kMergeEditCount = 24;
 constexpr size_t kMaxEditCount = 96;
+// For a writer that has waited once, because newer writers add edits while it waits for its next turn.
+constexpr size_t kMaxRetriedEditCount = 1024;
 constexpr size_t kMaxPageExtentCount = 512;
 // At least 4 million extents, in an inode of under 1 MiB.
 constexpr size_t kMaxPageCount = 16384;
@@ -103,17 +105,21 @@ Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
 
 Task<Result<>> EditFile(Session& session, FileId file_id,
                         absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator) {
+  size_t edit_limit = kMaxEditCount;
   co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
     size_t edit_count = 0;
     const Result<> result =
         co_await UpdateInode(session, file_id, [&](Proposal& proposal, const Inode& inode) -> Result<> {
           const ExtentMap& map = inode.extent_map;
-          if (map.edits.size() >= kMaxEditCount) return MakeError(EAGAIN);
+          if (map.edits.size() >= edit_limit) return MakeError(EAGAIN);
           RETURN_IF_ERROR(mutator(proposal, inode));
           edit_count = map.edits.size();
           return {};
         });
-    if (HasErrorCode(result, EAGAIN)) CO_RETURN_IF_ERROR(co_await MergeEditsOnce(session, file_id));
+    if (HasErrorCode(result, EAGAIN)) {
+      if (session.proposer.IsContended(MakeInodeKey(file_id))) edit_limit = kMaxRetriedEditCount;
+      CO_RETURN_IF_ERROR(co_await MergeEditsOnce(session, file_id));
+    }
     if (result && edit_count >= kMergeEditCount)
       session.background_tasks.Spawn(MergeEditsOnce(session, file_id));
     co_return result;

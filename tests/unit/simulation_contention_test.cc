@@ -15,7 +15,6 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kClientCount = 20;
 // In the queue of a directory, each turn is a whole operation instead of one round.
 constexpr int kDirectoryLatencyFactor = 5;
 const Credentials kRoot;
@@ -29,6 +28,7 @@ struct Conditions {
   Fault fault = Fault::kNone;
   Duration duration;
   Duration latency_limit;
+  size_t client_count = 20;
 };
 
 void PrintTo(const Conditions& conditions, std::ostream* stream) { *stream << conditions.name; }
@@ -39,7 +39,7 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
 
   SimulatedContentionTest() {
     spdlog::set_level(spdlog::level::off);
-    for (size_t index = 0; index < kClientCount; ++index)
+    for (size_t index = 0; index < GetParam().client_count; ++index)
       clients_.push_back(&cluster_.AddClient(fmt::format("c{}", index)));
   }
   ~SimulatedContentionTest() override { spdlog::set_level(spdlog::level::info); }
@@ -102,7 +102,8 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
       for (; simulation_.GetTrueTime() < end_time && !HasFailure(); ++step_counts_[index], ++step_count_)
         co_await step(clients_[index]->GetSession(), index);
     };
-    for (size_t index = 0; index < kClientCount; ++index) clients_[index]->tasks.Spawn(run_client(index));
+    for (size_t index = 0; index < GetParam().client_count; ++index)
+      clients_[index]->tasks.Spawn(run_client(index));
     const auto is_running = [](const SimulatedClient* client) { return !client->tasks.IsEmpty(); };
     for (size_t index = 0; std::ranges::any_of(clients_, is_running); ++index) co_await InjectFault(index);
   }
@@ -111,7 +112,8 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
   Task<> InjectFault(size_t fault_index) {
     const auto set_faulty = [&](bool is_faulty) {
       const Fault fault = GetParam().fault;
-      if (fault == Fault::kFreezeClients) clients_[fault_index % kClientCount]->host.SetFrozen(is_faulty);
+      if (fault == Fault::kFreezeClients)
+        clients_[fault_index % GetParam().client_count]->host.SetFrozen(is_faulty);
       for (size_t index = fault_index % kReplicaCount; index < cluster_.servers.size();
            index += kReplicaCount) {
         SimulatedServer& server = cluster_.servers[index];
@@ -130,7 +132,7 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
   SimulatedCluster cluster_{simulation_, {.set_count = 2, .store = {.segment_bytes = 1U << 20U}}};
   SimulatedClient& driver_ = cluster_.AddClient("driver", Role::kAdmin);
   std::vector<SimulatedClient*> clients_;
-  std::vector<size_t> step_counts_ = std::vector<size_t>(kClientCount);
+  std::vector<size_t> step_counts_ = std::vector<size_t>(GetParam().client_count);
   int64_t step_count_ = 0;
   Duration max_latency_{};
 };
@@ -177,7 +179,7 @@ TEST_P(SimulatedContentionTest, MovesOfDirectories) {
   const auto make_directories = [&](Session& session) -> Task<> {
     const NewFile directory{.mode = S_IFDIR, .shard_count = 1};
     const FileId parent_id = co_await MakeFile(session, {kRootId, "parent"}, directory);
-    for (size_t index = 0; index < kClientCount; ++index) {
+    for (size_t index = 0; index < GetParam().client_count; ++index) {
       moves.push_back({{kRootId, std::to_string(index)}, {parent_id, std::to_string(index)}});
       co_await MakeFile(session, moves.back().first, directory);
     }
@@ -191,15 +193,16 @@ TEST_P(SimulatedContentionTest, MovesOfDirectories) {
       make_directories);
 }
 
-INSTANTIATE_TEST_SUITE_P(Servers, SimulatedContentionTest,
-                         testing::Values(Conditions{"Fast", 100us, 400us, Fault::kNone, 1s, 200ms},
-                                         Conditions{"Frozen", 100us, 400us, Fault::kFreezeServers, 2s, 200ms},
-                                         Conditions{"Killed", 100us, 400us, Fault::kKillServers, 5s, 200ms},
-                                         Conditions{"FrozenClients", 100us, 400us, Fault::kFreezeClients, 2s,
-                                                    1s},
-                                         Conditions{"Slow", 10ms, 20ms, Fault::kNone, 30s, 10s},
-                                         Conditions{"VerySlow", 25ms, 40ms, Fault::kFreezeClients, 60s, 20s}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Servers, SimulatedContentionTest,
+    testing::Values(Conditions{"Fast", 100us, 400us, Fault::kNone, 1s, 200ms},
+                    Conditions{"Frozen", 100us, 400us, Fault::kFreezeServers, 2s, 200ms},
+                    Conditions{"Killed", 100us, 400us, Fault::kKillServers, 5s, 200ms},
+                    Conditions{"FrozenClients", 100us, 400us, Fault::kFreezeClients, 2s, 1s},
+                    Conditions{"ManyClients", 100us, 400us, Fault::kNone, 1s, 500ms, 200},
+                    Conditions{"Slow", 10ms, 20ms, Fault::kNone, 30s, 10s},
+                    Conditions{"VerySlow", 25ms, 40ms, Fault::kFreezeClients, 60s, 20s}),
+    testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace mendfs
