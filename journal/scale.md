@@ -42,6 +42,45 @@ The second row got worse, and it was not repeated. Both runs were bound by a few
 236 GB of large frames had been written between them, so the cause is unknown. The root's reads at 36,000 publishes/s fell
 only from 13,300 to 11,000 a second.
 
+## Renewals, second attempt
+
+**The suspect was right.** A waiter used the shared renewal only if its lease was still valid when it arrived, and waited at most
+one lease. Once a round trip neared a second, every waiter therefore waited for one round and then sent its own read. The sharing
+added a round and saved nothing exactly when a set was saturated. One simulated client with 16 tasks resolves a path of seven keys
+on one set (`tests/unit/client_shared_directory_test.cc`):
+
+| reads a second | round trip of 1.5 ms | of 0.9 s | slowest resolution at 1.5 ms |
+|---|---|---|---|
+| each key renewed alone, after its expiry | 12.6 | 38 | 10.5 ms |
+| the three changes below | 2.3 | 2.9 | 0 |
+
+- **A waiter accepts a lease that covered its own start.** The value was current during that read, which is all that
+  linearizability asks. This bounds the second column.
+- **A renewal carries the versions of the set's other recently used directories**, and a replica that still holds such a version
+  grants its lease. This gives the first column. A separate message would have needed its own retries, hedges and a second round
+  for a changed key. Plain reads sent in one turn would have shared a packet, but not the lookups, replies and hedges.
+- **A use in the last tenth of a lease renews it in the background.** This gives the third column, and costs a tenth more renewals.
+
+Two requests a second is the floor for a one-second lease from two replicas. Longer leases were rejected, because a frozen holder
+would delay a change for longer. No lease of a path can be dropped: each inode carries a permission, and each entry can be renamed.
+The price is that a directory stays leased for up to 4 s after its last use, so a change recalls more clients.
+
+**The ninefold p99 was the same hot spot.** In the samples of that run, the rebuilt server belonged to the set with the second
+most lease reads, and one of its two peers was among the four busiest of the 240 machines from the fault until its end. A
+set near the tunnel's limit had lost a third of its capacity. In the saturated runs, the rate oscillated and p99 stood near 4 s, which is the
+silence after which a client replaces a connection.
+
+**A reconnect storm was a wrong guess.** 4,000 sessions against 12 servers give a server the connections of the full cluster, on 44
+cores. At 2,500 publishes/s one machine was silent for 11 s and another lost a disk; each had two servers. One run each:
+
+| renewals | reads a second on the two sets of the root and its child | p99 in ms, healthy | in the worst 2 s | maximum |
+|---|---|---|---|---|
+| alone | 15,000 and 12,300 | 88 to 126 | 215 | 305 |
+| together | 11,300 and 9,800 | 104 to 135 | 218 | 293 |
+
+A returning server took 4,000 handshakes within seconds, and nothing stalled. This model understates the gain in reads, because a
+session publishes only once in 1.6 s, and its client machines were close to their tunnels' limit.
+
 ## What remains
 
 - Renewals still cost 4 reads a second for each client and shared directory. Not tried: longer leases for directories,
