@@ -81,13 +81,34 @@ cores. At 2,500 publishes/s one machine was silent for 11 s and another lost a d
 A returning server took 4,000 handshakes within seconds, and nothing stalled. This model understates the gain in reads, because a
 session publishes only once in 1.6 s, and its client machines were close to their tunnels' limit.
 
+## The second series on 240 machines
+
+A budget of 960 cores for ten minutes put the clients on the servers' machines, so each tunnel carried both sides. I expected a peak
+of 85,000/s from a rehearsal on six machines, and got 62,000: with 239 peers a machine counted 1.7 times the TCP segments that it did with
+11, for the same requests. That series is in docs/scale.md. It began with the previous code, on the same machines:
+
+| closed loop, 100 shared directories, no races | publishes/s | p50, p99 in ms | over time |
+|---|---|---|---|
+| `f81940a`: renewals alone, 16 shards | 28,600 | 74, 2,643 | fell from 42,000 to 23,000, with p99 rising to 3.8 s |
+| `ce38c15`: renewals together, 64 shards | 61,700 | 113, 290 | level within 2% |
+
+This does not separate the two changes, and the first row also ran on machines that had just started. The busiest set had 14,600
+reads a second in the second row, and 15,000 in the first, at half the rate; the first series had seen 44,000.
+
+**Seconds of latency remained, for three reasons.**
+
+- Machines that lost one or two of their four cores to other guests. At 50,000/s the median process had a p99 of 254 ms, and the few
+  on those machines fell seconds behind their schedule. My deadline for each run also killed the slowest processes before they reported.
+- The root's set. With one member rebooting, a second member's loss of CPU took the whole cluster from 56,000 to 23,500/s for a second.
+  So close to the peak, the backlog never cleared.
+- The start. The benchmark's warm-up is sequential, and 13 s did not open all connections; 4,046 clients also reserve file ids from 256
+  allocators within 0.1 s. The two were not separated.
+
 ## What remains
 
-- Renewals still cost 4 reads a second for each client and shared directory. Not tried: longer leases for directories,
-  which lengthen the stall after a restart or a frozen client; a directory's inode on another set than its entry, which
-  halves the peak but doubles the sets that a path depends on.
-- On a saturated set, contenders give up the FIFO lock and preempt each other with a backoff of at most 20 ms. In two such
-  runs, 11 and 20 operations failed; the first error named the file id allocator both times.
-- A value remembers 128 authors, so a racer that is delayed behind 128 others gets EIO.
+- Every path depends on the root's set, and an early renewal hides only 0.1 s of its delay. Renewing earlier when the set is slow
+  would raise its load when it is saturated. Not tried: more replicas for directories that all clients use.
+- A slow replica that still answers stays one of the two preferred voters, so each prepare waits for the hedge. Not tried: ranking replicas
+  by their average silence. Clients would then disagree on the replica that holds the FIFO lock.
 - Polling hides the CPU cost of a lightly loaded server. Compare cluster sizes at saturation, with equal machines.
-- Connecting was no lasting problem: in a cold start of 4,000 clients, the first 8 s ran at 75% of the later rate.
+- 100,000/s with shared directories needs more machines than this series had.
