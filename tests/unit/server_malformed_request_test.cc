@@ -53,16 +53,15 @@ std::vector<Request> MakeClientRequests() {
   const Key key = MakeInodeKey(MakeFileId(1000, 1, 0));
   const Version version{.ballot = {.clock = Clock{1} << 61U, .proposer = 1}, .sequence = 1};
   const Value value{.content = Inode{.mode = S_IFREG}};
-  return {
-      ReadRequest{.key = key, .ballot = version.ballot},
-      AcceptRequest{.key = key, .record = {version, Encode(value)}},
-      ReadBlobsRequest{.key = key, .ranges = {{.blob = {version, 0, 8}, .length = 8}}},
-      ScanRequest{.begin = key, .guard_key = MakeGuardKey(kRootId, 0)},
-      LockRequest{.key = key, .owner = 1},
-      RenewLockRequest{.key = key, .owner = 1},
-      UnlockRequest{
-          .key = key, .owner = 1, .transfer = BallotTransfer{version.ballot, {version, Encode(value)}}},
-      ReleaseLeasesRequest{.keys = {key}}};
+  return {ReadRequest{.key = key, .ballot = version.ballot},
+          AcceptRequest{.key = key, .record = {version, Encode(value)}},
+          ReadBlobsRequest{.key = key, .ranges = {{.blob = {version, 0, 8}, .length = 8}}},
+          ScanRequest{.begin = key, .guard_key = MakeGuardKey(kRootId, 0)},
+          LockRequest{.key = key, .owner = 1},
+          RenewLockRequest{.key = key, .owner = 1},
+          UnlockRequest{
+              .key = key, .owner = 1, .transfer = BallotTransfer{version.ballot, {version, Encode(value)}}},
+          ReleaseLeasesRequest{.keys = {key}}};
 }
 
 TEST_F(MalformedRequestTest, RefusesTruncatedRequests) {
@@ -78,7 +77,11 @@ TEST_F(MalformedRequestTest, RefusesTruncatedRequests) {
 }
 
 TEST_F(MalformedRequestTest, RefusesInvalidKeysAndAdministrativeRequests) {
-  for (const Request& request : std::vector<Request>{ReadRequest{}, AcceptRequest{}, ReadBlobsRequest{}}) {
+  for (const Request& request :
+       std::vector<Request>{ReadRequest{}, ReadRequest{.key = MakeInodeKey(kRootId), .renewals = {{}}},
+                            ReadRequest{.key = MakeInodeKey(kRootId),
+                                        .renewals = {kMaxRenewalCount + 1, {MakeInodeKey(kRootId)}}},
+                            AcceptRequest{}, ReadBlobsRequest{}}) {
     EXPECT_EQ(Exchange(MakeMessage(EncodeFields(request))), Status::kMalformed) << request.index();
   }
   for (const Request& request : std::vector<Request>{HealBarrierRequest{}, MergeMembershipRequest{}}) {
