@@ -89,3 +89,9 @@ the niceness they still did, and also blocked for up to 7 ms in `pthread_cond_si
 **What limits it now.** The scenarios take their peak from seconds 12 to 16, before tombstones are dropped and the index is
 compacted. The sustained peak is 10 to 30% lower, so "70%" is 80 to 100% of it. Their 256 publishers also make 7 rounds in
 sequence each, so the open loop falls behind once a round takes about 5 ms. I kept both, because they make the test stricter.
+
+**A healthy set owed itself 11 million records** after 12 minutes of 2,048 clients in a closed loop. With turns of 30 ms, 16 deferred
+digests in flight carried fewer keys than the accepts added, and I had also made them fail after 30 ms of silence. The marks went
+to the tables, which the sweeps then emptied with a ninth of the thread. Each deferred batch now has its own task and a random
+delay, and waits a second for its reply. The same load then keeps 10,000 to 30,000 marks. A restarted server had waited its full
+20 s for such peers to agree.

@@ -19,8 +19,6 @@ constexpr uint64_t kMaxRangeCount = 256;
 // Most disagreements are accepts in flight, or end when the other peer proves the version chosen.
 constexpr int kDigestCountBeforeRepair = 3;
 constexpr size_t kMaxConcurrentRepairs = 16;
-// Enough to keep up with the accepts while each round trip takes several long turns.
-constexpr size_t kMaxConcurrentDeferredBatches = 16;
 constexpr size_t kMaxRetiredLaggingCount = 8;
 
 }  // namespace
@@ -34,22 +32,32 @@ Task<> DigestExchange::Run(size_t peer_index) {
   }
 }
 
+// Any limit on the batches in flight would fall behind the accepts once turns are long.
 Task<> DigestExchange::ReportDeferredKeys() {
-  const Duration interval = context_.replica.timing.digest_interval;
-  TaskGroup digests(context_.scheduler);
+  TaskScope reports;
   while (true) {
-    co_await context_.scheduler.Sleep(context_.scheduler.DrawDuration(interval));
-    const auto batch_indexes = context_.replica.records.GetDeferredKeys().SealBatches();
-    co_await context_.scheduler.Sleep(interval / 2);
-    for (const DeferredKeys::BatchIndex batch_index : batch_indexes) {
-      digests.Spawn(ReportDeferredBatch(batch_index));
-      co_await digests.WaitUntilBelow(kMaxConcurrentDeferredBatches);
+    co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval);
+    for (const DeferredKeys::BatchIndex index : context_.replica.records.GetDeferredKeys().SealBatches()) {
+      if (reported_batches_.insert(index).second) reports.Spawn(ReportDeferredBatch(index));
     }
-    co_await digests.WaitForAll();
   }
 }
 
 Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index) {
+  const Duration interval = context_.replica.timing.digest_interval;
+  // The random delay spreads the work, and usually lets one peer's digest clear the marks of both.
+  co_await context_.scheduler.Sleep(interval / 4 + context_.scheduler.DrawDuration(interval));
+  if (co_await SendDeferredDigests(batch_index) > kMaxRetiredLaggingCount) {
+    // The accepts are probably still in the queue of a busy peer, and rows would add to everyone's load.
+    CountBranch("deferred batch reported again");
+    co_await context_.scheduler.Sleep(interval);
+    co_await SendDeferredDigests(batch_index);
+  }
+  context_.replica.records.RetireDeferredBatch(batch_index);
+  reported_batches_.erase(batch_index);
+}
+
+Task<size_t> DigestExchange::SendDeferredDigests(DeferredKeys::BatchIndex batch_index) {
   RecordTable& records = context_.replica.records;
   std::array<std::vector<Target>, kReplicaCount> targets;
   const std::vector<Key> keys = records.GetDeferredKeys().LoadBatch(batch_index);
@@ -69,13 +77,7 @@ Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index)
   for (const size_t peer_index : context_.replica.identity.GetPeerIndexes())
     digests.Spawn(send_digest(peer_index));
   co_await digests.WaitForAll();
-  // The accepts are probably still in the queue of a busy peer, and rows would add to everyone's load.
-  if (postponed_batches_.erase(batch_index) == 0 && lagging_count > kMaxRetiredLaggingCount) {
-    CountBranch("deferred batch postponed");
-    postponed_batches_.insert(batch_index);
-  } else {
-    records.RetireDeferredBatch(batch_index);
-  }
+  co_return lagging_count;
 }
 
 Task<bool> DigestExchange::BringPeersUpToDate(std::optional<size_t> excluded_replica) {
@@ -161,8 +163,11 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, std::vector<Target>& ta
   if (targets.empty()) co_return true;
   request.header = replica.identity.MakeHeader();
   co_await replica.WaitUntilDurable();
+  // Deferred keys must not accumulate while a peer is frozen.
+  const TimePoint deadline =
+      is_repair ? kNoDeadline : context_.scheduler.GetTime() + replica.timing.round_timeout / 2;
   const Outcome<DigestReply> reply =
-      co_await CallReplica(context_.GetPeers(), peer_index, std::move(request), kNoDeadline, !is_repair);
+      co_await CallReplica(context_.GetPeers(), peer_index, std::move(request), deadline);
   if (!reply || reply->versions.size() != targets.size() || !replica.identity.IsFromPeer(reply->header) ||
       !replica.identity.ObserveHeader(reply->header) || !replica.identity.IsVoterInSameEpoch(reply->header)) {
     co_return false;

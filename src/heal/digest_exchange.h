@@ -49,10 +49,12 @@ class DigestExchange {
 
   Task<> FetchMissingRecords(size_t peer_index, const std::vector<DigestItem>& items);
   Task<> ReportDeferredBatch(DeferredKeys::BatchIndex batch_index);
+  // Returns how many of the keys the answering peers lack.
+  Task<size_t> SendDeferredDigests(DeferredKeys::BatchIndex batch_index);
 
   HealContext& context_;
   std::array<bool, kReplicaCount> is_sweeping_{};
-  std::set<DeferredKeys::BatchIndex> postponed_batches_;
+  std::set<DeferredKeys::BatchIndex> reported_batches_;  // Those that have a task.
   Signal sweep_finished_;
 };
 
