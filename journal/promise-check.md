@@ -68,7 +68,36 @@ at 30 offsets, passed without the fix. It failed only once the sweep was waiting
 
 ## The allowance for busy directories
 
-It is wider than docs/guarantees.md. It excuses any directory rename or removal up to 550 ms, cached or not, so a delay that
-repair causes to one is invisible. It also excuses every overlapping rename, even on another mount, which shares no kernel lock.
-In one run it excused 372 of the 398 slow calls during server faults: 140 directory changes, 231 other calls on the same mount,
-and 1 on another mount. The proportions without faults were the same (76, 133 and 0 of 214), so it hid no effect of repair there.
+The first allowance excused any directory rename or removal up to 550 ms, cached or not, and every overlapping rename, even on
+another mount. In one run it excused 372 of the 398 slow calls during server faults, so a delay by repair could hide there.
+
+| Option | Result |
+|---|---|
+| Ask the daemon whether the name was cached | Not built: the check would trust the system that it judges. |
+| No allowance | 378 violations in a run, against 236 such calls without a fault in half as many calls. That buries any effect of repair. |
+| Derive "busy" and the kernel locks from the record, and subtract only the overlap | Chosen. 15 violations in the same run. |
+
+The 15 showed two delays that the documents do not describe. Seven were the removal of a directory that was far from 30 lookups,
+and the calls behind it: the mount counted lookups by name, across `rmdir` and `mkdir`. Seven were calls on other mounts than
+the one that renamed a busy directory.
+
+## Open files in a partition of two servers
+
+Two server machines were cut off from everything else for 13 s, and 403 reads of replaced files then gave ESTALE. The run's fault
+list had called that a `client` fault too, which excused them. Was that honest?
+
+The brief allows a read to fail, and forbids only stale *names*. The guarantees said that a client that is "cut off" for 7 s can
+lose an unlinked file, but also that service resumes by itself after two servers were unreachable. The two servers keep their
+quorum, and cannot tell this partition from the death of all clients. Keeping orphans while no client is connected would cover
+only the case in which every client is on the other side. So it is a limit, and the guarantees now name this case.
+
+The label was too wide all the same: `client` also excused ENOTCONN, and ESTALE on a file that still had its name, which would be
+lost data. `partition` is now a kind of its own. ESTALE needs a descriptor that was open for 7 s of it, and a recorded unlink or
+replacement. The run on several machines also has the opposite case, all three servers apart, where no ESTALE is allowed.
+
+## Promises that had no check
+
+A second list of the documents' promises found four gaps, now closed: reads without a quorum must fail after a second; a failed
+client delays others by at most a second; refusals become fast after 5 s; and wall clocks may jump, which the recorder itself
+did not survive. The third check contradicted the documents: a system call took up to 1.12 s to fail, not 0.5 s. The durations
+cluster at 0.5 and 1.0 s, so a call waits for one or two requests. The documents were corrected, not the system.

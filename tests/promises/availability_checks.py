@@ -17,6 +17,8 @@ LEASE_SECONDS = 1
 MINIMUM_FAULT_SECONDS = {"quorum": 0, "outage": 0, "partition": 0, "client": 0, "freeze": 30}
 # The documented "about 6 s", with a margin of a quarter.
 REFUSAL_LIMIT_SECONDS = 7.5
+# The same for the documented "about a second" of a call that starts after the first refusals.
+LATE_REFUSAL_LIMIT_SECONDS = 1.25
 
 
 def is_posix_outcome(call: Call) -> bool:
@@ -96,5 +98,7 @@ def check_outages(calls: list[Call], faults: list[Fault], asserts_latency: bool,
             wait = min(call.end, fault.end) - call.start
             longest_wait = max(longest_wait, wait)
             if asserts_latency:
-                verdict.require(wait <= REFUSAL_LIMIT_SECONDS, "refusal_time", f"waited {wait:.1f} s", call)
+                is_late = call.start > fault.start + REFUSAL_LIMIT_SECONDS
+                limit_seconds = LATE_REFUSAL_LIMIT_SECONDS if is_late else REFUSAL_LIMIT_SECONDS
+                verdict.require(wait <= limit_seconds, "refusal_time", f"waited {wait:.1f} s", call)
     verdict.figures["max_refusal_ms"] = round(1000 * longest_wait)

@@ -15,7 +15,8 @@ PARTITION = [Fault("partition", 5, 18)]
     ("availability", {"error": "ENOTCONN"}, Fault("client", 0, 30, ["node"]), Fault("client", 0, 30, ["x"])),
     ("availability", {"error": "ENOTCONN"}, Fault("client", 0, 30), Fault("partition", 0, 30)),
     ("quorum", {}, Fault("quorum", 0, 30), Fault("outage", 0, 30)),
-    ("refusal_time", {"error": "EROFS", "duration": 9}, Fault("outage", 0, 26), Fault("outage", 0, 30)),
+    ("refusal_time", {"error": "EROFS", "duration": 9}, Fault("outage", 19, 26), Fault("outage", 19, 30)),
+    ("refusal_time", {"error": "EROFS", "duration": 1.3}, Fault("outage", 13, 30), Fault("outage", 12, 30)),
     ("latency", {"duration": 0.21}, Fault("quorum", 0, 30), Fault("server", 0, 30)),
     ("lease_delay", {"duration": 1.21}, Fault("freeze", 0, 30, ["node"]), Fault("freeze", 0, 30, ["x"])),
 ])
