@@ -67,6 +67,64 @@ The memory returns: a server held 61 MB four seconds after a 64-thread run, and 
 - Heal was suspected of copying what a lagging third replica was about to receive. `healed_bytes` stayed 0 on all 12
   servers through a 64-thread run. Socket buffers had grown to megabytes by themselves.
 
+## The spread at 70 MB
+
+One host gave 284 MB/s for 70 MB frames from 16 threads, and another 916. These experiments ran on one 8-core AMD EPYC virtual
+machine whose host was shared. **The 284 did not recur**, so its cause is inferred, not shown.
+
+One binary gave between 398 and 933 MB/s there within an hour. The rate followed the disk. Twelve `dd` processes with durable
+direct writes, seconds before two runs each:
+
+| `dd`, MB/s | 848 | 987 | 1,129 | 1,231 | 1,250 | 1,431 |
+|---|---|---|---|---|---|---|
+| three copies of the frames, MB/s | 1,226; 1,194 | 1,705; 1,591 | 2,005; 1,838 | 1,871; 1,861 | 1,845; 1,419 | 1,740; 1,402 |
+
+The columns of 848, 1,231 and 1,250 are the older version. When a single `dd` wrote 2,200 MB/s, three copies of the frames took 2,800.
+The disk received 3.02 bytes for each byte of a frame in all twelve runs, and no byte was healed.
+
+| suspect | experiment | result |
+|---|---|---|
+| a replica that lags and is healed | one server of each set stopped for 0, 0.3 and 1.2 s | 804, 719 and 723 MB/s; 0, 0 and 472 MiB healed |
+| a slow disk | eight `dd` processes beside the load | 145 MB/s, nothing healed, no repeated accepts |
+| `kBusy` | | 16 threads have 16 MiB in flight, and the limit is 256 MiB a server |
+| merges and audits | | two merges in 67 accepts; neither shows in the profile |
+| the load generator | it faulted in its 1.1 GB of frames within the timed phase | 499, 383, 424 MB/s; before that phase: 558, 509, 554 |
+
+The generator now allocates first, for every system. Figures from before that change are up to a quarter too low at 70 MB.
+
+## Overload
+
+`kBusy` does matter with 512 writers of 8 MiB frames on one set. An accept that two replicas refused counted as an unknown outcome,
+so the client prepared again, fetched the blob from the third replica and rewrote it to all. It now sends the same accept again to
+the busy replicas, after up to 40 ms and then twice as long each time. A sixth of the simulator's seeds lower the limit.
+
+| 600 frames | MB/s |
+|---|---|
+| a new round | 463, 410, 443 |
+| the same accept again | 567, 493 |
+| the same, starting at 160 ms | 512 |
+
+An eighth of all copies are still made by repair, which reads them first. Refusing to read the socket instead
+would avoid that, but also hold up pings and small requests behind the large ones. It was not built.
+
+**Memory.** A server was once seen to keep 930 MiB after large frames. In the overload above the servers peaked at 549 to 591 MiB,
+and held 61 to 69 MiB after 7 s and 45 to 50 MiB after 21 s. The 930 MiB may predate jemalloc; that was not checked.
+
+## One thread
+
+A traced write of 1 MiB takes 4.6 ms on that machine: 0.6 ms into the daemon, 1.4 ms for three sends, 0.3 ms until the last replica
+writes, 1.6 ms for three writes that the one disk completes together, 0.4 ms for the sync and 0.3 ms for the replies. I expected a
+fifth less from sending to the third replica later. Frames/s in three alternating runs:
+
+| third replica | |
+|---|---|
+| at once (kept) | 26.3, 28.3, 26.4 |
+| after 2 ms | 29.7, 27.0, 29.6 |
+| 2 ms after the quorum | 27.8, 29.1, 27.2 |
+| right after the quorum | 29.4, 27.4, 25.8 |
+
+The late copy only delays the next write on the shared disk, and with a disk for each server it would no longer hide a slow one.
+
 ## Not built
 
 - Writing straight from the receive buffer needs checksums apart from the data, which is another disk format. The copy is 5%

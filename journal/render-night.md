@@ -50,7 +50,7 @@ simulator fails at its sixth seed.
 written is leased only at the eighth read. The kernel's few lookups during a publish stay below that.
 
 **A listing prefetches only when lookups follow it.** Leasing everything that readdir returns would make a plain `ls` hold up
-writers. A program that sorts the names first gets no prefetch. Reading a guessed inode in parallel with its entry would also
+writers. A program that sorts the names got no prefetch until the second pass. Reading a guessed inode in parallel with its entry would also
 help fresh files, but is wrong: it can pair the name after a rename with the size before the last write.
 
 **Large directories** rescanned the first 128 rows of all later shards after each shard, about 15,000 wasted rows at 16 shards.
@@ -60,12 +60,58 @@ The cursor now remembers that the directory is large.
 
 A durable write of 4 KiB is one accept, so a frame of 3,000 pieces takes 3,000 disk rounds: 0.2 frames/s on the loaded machine.
 Nothing specific to such writes was changed. Their profile also shows the audit of the growing file, which each merge of its
-pages queues and which visits all its blobs; that was not removed.
+pages queues and which visits all its blobs; see below.
 
 `-o buffered_writes` joins them into 12 accepts: 7.3 frames/s, against 6.4 for MooseFS with fsync in the same comparison and 2.7
 for GlusterFS (one run each). What remains is one FUSE request a piece. The option is off because a write that has returned can
 then be lost with its mount. An error stays on its descriptor, because the writes after a lost one would leave a hole that
 nothing reports.
+
+## Second pass
+
+On an 8-core AMD EPYC virtual machine whose host was shared. One binary varied by a factor of five on its disk within minutes, so the
+changes were also timed with the servers' data in memory, alternating in both orders. Each change affects only its own row.
+
+| change | work | before | after |
+|---|---|---|---|
+| count the kernel's references to files | `rm -r` of 500 files, per s | 830, 786, 786, 742, 751, 723 | 3,307, 2,476, 2,721, 2,140, 2,440, 2,060 |
+| | the same on disk | 505, 494, 320 | 1,197, 729, 894 |
+| prefetch in sorted orders | `du` of 10,500 files, per s | 3,190, 2,798, 2,511 | 15,002, 17,695, 6,788 |
+| guards without a prepare | mkdir, per s | 1,968, 1,678, 1,866, 2,031, 505, 2,046 | 2,412, 1,716, 2,364, 1,776, 1,885, 905 |
+| | the same on disk | 888, 930, 575 | 861, 334, 659 |
+| free replaced pages directly | 24,000 appends of 4 KiB: mean, µs | 161, 129, 150 | 141, 135, 133, 133 |
+| | p99, µs | 1,296, 690, 787 | 476, 395, 410, 467 |
+| drop bytes behind a large read | a new mount's first 256 MiB from disk, MB/s | 898, 926, 1,134, 1,175, 1,249 | 1,113, 1,316, 1,340, 1,466, 1,471 |
+| | its second file, median | 1,722 | 1,614 |
+
+**`rm -r`.** I expected surplus requests. A file takes LOOKUP, UNLINK and FORGET, and waits for one disk round, which is the minimum.
+The time was in the first rmdir, 0.35 s. The kernel forgets a file when it is unlinked, so the invalidation for the recall of its lease failed.
+That can also mean that a lookup's reply is still on its way, so the mount tried again every 10 ms until the attributes had timed out,
+for each file and replica. With a count of references it can tell the cases apart. An rmdir still takes about 8 ms.
+
+**Sorted orders.** `rm -r`, `du` and `find` sort a directory of over 10,000 names by inode number, and shells sort by name. A lookup that
+misses the listing's order now sorts it, if the name is among the first 16 in one of those orders. One attempt was too few: `1000` was
+first by inode number and fourth by name, and the test took 2,161 rounds instead of under 100.
+
+**mkdir** waits for one round in memory and one to disk. The materialization of 16 guards follows in the background, and made about 90
+requests of each mkdir, 32 of them prepares. Those are gone, **without a measurable gain in the rate**. A creator's ballot must be below
+every other one that can be chosen, but the entry records only the epoch of the inode's set. The creator therefore skips the prepare only
+if two replicas of the guard's set have answered in its epoch. "Accept if the replica has no record" was rejected on paper: one such
+replica would outrank a chosen value of an earlier epoch.
+
+**Appends.** A merge replaces a page, and the audit that freed it visited every blob of the file. A replica now compares the pages of
+the two versions and remembers the replaced ones in memory. The durable audit row is unchanged, so a restart falls back to the full audit.
+The first version waited for proof that the merge was chosen, which is lost when the key's state is evicted: 9 of 4,000 seeds kept an
+audit forever. The median append is unchanged, at 340 to 500 µs on a disk whose durable write takes 150 to 200 µs. On one pair of long-running
+clusters in memory, frames of 3,000 pieces were 5 to 20% *slower* after the change in all six runs. New clusters, in the table, did not
+show that, and I found no cause.
+
+**Reads.** Readahead of 16 or 32 MiB gained nothing over 8. The benchmark also spends time on its own buffer and verification, and one run
+on a new machine fell to 164 MB/s, probably from faulting that buffer in, which it now does beforehand. `dd` reads 1,100 to 2,000 MB/s from a disk of 2,300. A read
+of 4 KiB takes 40 µs, in which the mount mostly wakes the caller and polls; only the page cache could remove that.
+
+**A million names** in one directory: `ls -l` took 107 s at a steady rate, 9,300 names/s against 10,900 for 20,000 names, and `ls -f`
+8.9 s. The mount peaked at 94 MiB and a server at 291 MiB. Nothing needed a fix.
 
 ## Not built
 
