@@ -79,8 +79,8 @@ changes were also timed with the servers' data in memory, alternating in both or
 | prefetch in sorted orders | `du` of 10,500 files, per s | 3,190, 2,798, 2,511 | 15,002, 17,695, 6,788 |
 | guards without a prepare | mkdir, per s | 1,968, 1,678, 1,866, 2,031, 505, 2,046 | 2,412, 1,716, 2,364, 1,776, 1,885, 905 |
 | | the same on disk | 888, 930, 575 | 861, 334, 659 |
-| free replaced pages directly | 24,000 appends of 4 KiB: mean, µs | 161, 129, 150 | 141, 135, 133, 133 |
-| | p99, µs | 1,296, 690, 787 | 476, 395, 410, 467 |
+| free replaced pages directly | 24,000 appends of 4 KiB: mean, µs | 161, 129, 150, 502 | 141, 135, 133, 133 |
+| | p99, µs | 1,296, 690, 787, 2,955 | 476, 395, 410, 467 |
 | drop bytes behind a large read | a new mount's first 256 MiB from disk, MB/s | 898, 926, 1,134, 1,175, 1,249 | 1,113, 1,316, 1,340, 1,466, 1,471 |
 | | its second file, median | 1,722 | 1,614 |
 
