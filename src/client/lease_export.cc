@@ -62,6 +62,7 @@ Task<> LeaseExport::RenewLease(Key key) {
 Duration LeaseExport::ExportDirectoryEntry(const Location& location, FileId directory_id) {
   const Key key = MakeEntryKey(location.directory_id, location.name);
   KeyState& entry = TouchKey(key);
+  if (std::exchange(entry.directory_id, directory_id) != directory_id) entry.lookup_count = 0;
   entry.lookup_count = std::min(entry.lookup_count + 1, kMinLookupCount);
   const SnapshotPointer snapshot =
       entry.lookup_count == kMinLookupCount ? session_.reader.FindLeasedValue(key) : nullptr;

@@ -111,9 +111,17 @@ Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId 
 }
 
 Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
+  CO_RETURN_IF_ERROR(co_await ApplyReceipts(session, commit_key, receipts));
+  co_return co_await DropReceipts(session, commit_key, receipts);
+}
+
+Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
   TaskGroup steps(session.scheduler);
   for (const Receipt& receipt : receipts) steps.Spawn(ApplyReceipt(session, commit_key, receipt));
-  CO_RETURN_IF_ERROR(co_await steps.Join());
+  co_return co_await steps.Join();
+}
+
+Task<Result<>> DropReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
   co_return co_await session.proposer.Update(commit_key, [&](Proposal& proposal) -> Result<> {
     const auto is_settled = [&](const Receipt& receipt) {
       return std::ranges::count(receipts, receipt.id, &Receipt::id) > 0;

@@ -25,6 +25,9 @@ Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId 
 
 // Does what the receipts list, and then drops them from the entry.
 Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts);
+// Its two halves. The second requires that the first has succeeded.
+Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts);
+Task<Result<>> DropReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts);
 
 // Materializes the file, and then drops the creation from the entry.
 Task<Result<>> FinishCreation(Session& session, const Key& entry_key, FileId file_id,

@@ -13,20 +13,20 @@ constexpr size_t kMaxUnfinishedCount = 16384;
 SettleQueue::SettleQueue(Session& session)
     : session_(session), work_added_(session.scheduler), work_finished_(session.scheduler) {}
 
-void SettleQueue::CountReceipt(const Key& commit_key, const Receipt& receipt, int change) {
-  unfinished_count_ += change;
-  const FileId displaced_file_id = receipt.displaced_link ? receipt.displaced_link->file_id : 0;
-  for (const FileId file_id : {GetFileId(commit_key), receipt.renamed_file_id, displaced_file_id}) {
-    if (file_id == 0) continue;
-    auto& count = receipt_counts_[file_id];
-    count += change;
-    if (count == 0) receipt_counts_.erase(file_id);
-  }
+void SettleQueue::CountReceipts(FileId file_id, int change) {
+  if (file_id != 0 && (receipt_counts_[file_id] += change) == 0) receipt_counts_.erase(file_id);
+}
+
+void SettleQueue::CountForFiles(const Receipt& receipt, int change) {
+  CountReceipts(receipt.renamed_file_id, change);
+  if (receipt.displaced_link) CountReceipts(receipt.displaced_link->file_id, change);
 }
 
 void SettleQueue::AddReceipt(const Key& commit_key, Receipt receipt) {
   if (unfinished_count_ >= kMaxUnfinishedCount) return;
-  CountReceipt(commit_key, receipt, 1);
+  ++unfinished_count_;
+  CountReceipts(GetFileId(commit_key), 1);
+  CountForFiles(receipt, 1);
   receipts_[commit_key].push_back(std::move(receipt));
   work_added_.NotifyAll();
 }
@@ -61,8 +61,13 @@ void SettleQueue::StartBatch(TimePoint creation_deadline) {
 }
 
 Task<> SettleQueue::SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> receipts) {
-  std::ignore = co_await SettleReceipts(session_, commit_key, receipts);
-  for (const Receipt& receipt : receipts) CountReceipt(commit_key, receipt, -1);
+  const Result<> applied = co_await ApplyReceipts(session_, commit_key, receipts);
+  // The files need not wait for the commit key, which may be contended.
+  for (const Receipt& receipt : receipts) CountForFiles(receipt, -1);
+  work_finished_.NotifyAll();
+  if (applied) std::ignore = co_await DropReceipts(session_, commit_key, receipts);
+  CountReceipts(GetFileId(commit_key), -static_cast<int>(receipts.size()));
+  unfinished_count_ -= receipts.size();
   work_finished_.NotifyAll();
 }
 

@@ -37,7 +37,8 @@ class SettleQueue {
   void StartBatch(TimePoint creation_deadline);
   Task<> SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> receipts);
   Task<> SettleCreation(FileId file_id);
-  void CountReceipt(const Key& commit_key, const Receipt& receipt, int change);
+  void CountReceipts(FileId file_id, int change);
+  void CountForFiles(const Receipt& receipt, int change);
 
   Session& session_;
   std::map<Key, std::vector<Receipt>> receipts_;

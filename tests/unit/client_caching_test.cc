@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <string>
 
+#include "client/lease_export.h"
 #include "client/operations.h"
 #include "rpc/call.h"
 #include "support/simulated_cluster.h"
@@ -50,6 +51,23 @@ class ClientCachingTest : public testing::Test {
   Session& writer_ = cluster_.AddClient("writer").GetSession();
   TimePoint start_time_;
 };
+
+TEST_F(ClientCachingTest, LookupsOfAnEarlierDirectoryDoNotMakeItsNameBusy) {
+  LeaseExport leases(reader_, [](FileId) { return true; });
+  const auto scenario = [&]() -> Task<Result<>> {
+    const Location location{kRootId, "shots"};
+    CO_ASSIGN_OR_RETURN(const Attributes directory,
+                        co_await Create(writer_, {}, location, {.mode = S_IFDIR}));
+    co_await WaitUntilStable();
+    CO_RETURN_IF_ERROR(co_await LookUp(reader_, {}, location));
+    for (int count = 0; count < 100; ++count) leases.ExportDirectoryEntry(location, directory.file_id + 1);
+    EXPECT_EQ(leases.ExportDirectoryEntry(location, directory.file_id), Duration::zero());
+    for (int count = 0; count < 100; ++count) leases.ExportDirectoryEntry(location, directory.file_id);
+    EXPECT_GT(leases.ExportDirectoryEntry(location, directory.file_id), Duration::zero());
+    co_return {};
+  };
+  RunScenario(scenario());
+}
 
 TEST_F(ClientCachingTest, AbsentNameIsLeasedUntilItIsCreated) {
   const auto scenario = [&]() -> Task<Result<>> {
