@@ -60,7 +60,13 @@ would add to the congestion.
 
 The promise check (`run full --duration 120 --seed 14`, on tmpfs and 12 oversubscribed cores) had 12 latency violations before,
 and none after. The longest call that it does not excuse went from 385 to 88 ms, and p99 during faults from 35 to 11 ms. That is
-one run each. The cores were too busy to compare rates: 20 racers on 4 mounts gave 254 to 315 renames/s before and 304 to 312 after.
+one run each, under the checker of that time. The cores were too busy to compare rates: 20 racers on 4 mounts gave 254 to 315 renames/s before and 304 to 312 after.
+
+Seed 15, under the stricter checker that followed, found two more causes. One was a recall that waited 0.35 s for a file that the
+kernel had forgotten. The other was a stall of 977 ms that began when a frozen server resumed. The likely cause, which a scripted
+test reproduces: that server grants leases to old requests on closed connections, and withholds accepts for a second. If a newcomer's
+prepare has reached one of the other two replicas, the accept has one vote and one refusal, and waited for the third. It now starts
+a new ballot instead.
 
 `rename-race full` on the same cores raced through its 240 faults without a failed call, with 27,059 acknowledged renames. Its
 latency limits were missed (3.3 s for an observer), and a timeout of mine ended it during the final `heal wait`.

@@ -64,11 +64,26 @@ void EraseOverwrittenBlobs(Value& value) {
   });
 }
 
+// After one vote and one refusal, a new ballot is faster than a third replica that waits for a lease to
+// expire.
+Task<bool> GatherVotes(Call<AcceptRequest>& call, GatherPlan plan, ClusterClient& cluster) {
+  const TimePoint start_time = cluster.scheduler.GetTime();
+  TimePoint deadline = kNoDeadline;
+  co_await call.Gather(plan, [&] {
+    const size_t vote_count = call.CountStatus(Status::kOk);
+    if (vote_count != 1 || call.CountStatus(Status::kPreempted) == 0) return vote_count >= kQuorumSize;
+    const TimePoint now = cluster.scheduler.GetTime();
+    deadline = std::min(deadline, now + 2 * (now - start_time) + cluster.timing.hedge_delay);
+    return now >= deadline;
+  });
+  co_return call.CountStatus(Status::kOk) >= kQuorumSize;
+}
+
 // Sends the same accept again while a quorum fails only for busy replicas. A new round would add a rewrite of
 // the blobs to their load.
 Task<bool> GatherAcceptances(Call<AcceptRequest>& call, GatherPlan plan, ClusterClient& cluster) {
-  for (Duration delay = kFirstBusyDelayFactor * cluster.timing.hedge_delay; !co_await call.GatherQuorum(plan);
-       delay *= 2) {
+  for (Duration delay = kFirstBusyDelayFactor * cluster.timing.hedge_delay;
+       !co_await GatherVotes(call, plan, cluster); delay *= 2) {
     if (call.CountStatus(Status::kOk) + call.CountStatus(Status::kBusy) < kQuorumSize ||
         delay > cluster.timing.round_timeout) {
       co_return false;

@@ -5,6 +5,7 @@
 
 #include "admin/replace_server.h"
 #include "base/task_group.h"
+#include "rpc/call.h"
 #include "storage/bytes.h"
 #include "unit/simulation_fixture.h"
 
@@ -272,6 +273,25 @@ TEST_F(SimulatedRegressionTest, ContendedChangesOfDirectoriesFinishOnSlowDisks) 
       co_await changes.WaitForAll();
       SetDiskLatency(1ms);
     }
+  };
+  ExpectCorrectRun(scenario());
+}
+
+// A server that resumes after a freeze grants leases to the requests of connections that have since closed.
+TEST_F(SimulatedRegressionTest, PreemptedWriteDoesNotWaitForALeaseOnOneReplica) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await MakeFile({kRootId, "file"}, "old");
+    co_await Sleep(300ms);
+    const Key key = MakeInodeKey(file_id);
+    ReplicaSet& set = other_.GetSession().cluster.GetSet(0);
+    const auto read = co_await CallReplica(set, 2, ReadRequest{key, LeaseCondition::kIfIdle});
+    EXPECT_GT(read.value().lease_nanoseconds, 0);
+    const Ballot ballot = other_.GetSession().proposer.MakeBallot(key);
+    EXPECT_TRUE(co_await CallReplica(set, 1, ReadRequest{.key = key, .ballot = ballot}));
+    other_.Restart(CrashType::kProcess);
+    const Duration start_time = simulation_.GetTrueTime();
+    co_await Execute({.type = kWrite, .file_id = file_id, .bytes = "new"});
+    EXPECT_LT((simulation_.GetTrueTime() - start_time) / 1ms, 200);
   };
   ExpectCorrectRun(scenario());
 }
