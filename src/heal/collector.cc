@@ -1,5 +1,7 @@
 #include "heal/collector.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/task_group.h"
 #include "base/test_hooks.h"
@@ -47,10 +49,20 @@ class OutageMonitor {
   TaskScope poller_;
 };
 
+// A current peer has settled most of what a replica that is catching up still lists.
+bool IsBehindPeer(HealContext& context) {
+  const auto is_current = [&](size_t peer_index) {
+    const Channel& channel = context.GetPeers().GetChannel(peer_index);
+    return !channel.GetFailureTime() && !channel.HasReportedCatchingUp();
+  };
+  return context.replica.IsCatchingUp() &&
+         std::ranges::any_of(context.replica.identity.GetPeerIndexes(), is_current);
+}
+
 // The replicas take turns, so that a key is normally settled by one of them.
-bool IsDue(Replica& replica, const Key& key, const UnsettledRow& row, OutageMonitor& monitor) {
-  // The peers have settled most of what a replica that was away still lists.
-  if (replica.IsCatchingUp() || (row.is_orphan && monitor.MustKeepOrphans())) return false;
+bool IsDue(HealContext& context, const Key& key, const UnsettledRow& row, OutageMonitor& monitor) {
+  Replica& replica = context.replica;
+  if (IsBehindPeer(context) || (row.is_orphan && monitor.MustKeepOrphans())) return false;
   const TimePoint start_time = row.boot_id == replica.identity.GetBootId()
                                    ? TimePoint(Duration(row.start_nanoseconds))
                                    : monitor.GetBootTime();
@@ -64,7 +76,7 @@ Task<Result<>> SettleIfDue(HealContext& context, Key key, OutageMonitor& monitor
   Replica& replica = context.replica;
   // The scanned row may be outdated, and an orphan that has changed since must not be deleted.
   const std::optional<std::string> row = replica.store.Get(Table::kUnsettled, key);
-  if (!row || !IsDue(replica, key, DecodeTrusted<UnsettledRow>(*row), monitor)) co_return {};
+  if (!row || !IsDue(context, key, DecodeTrusted<UnsettledRow>(*row), monitor)) co_return {};
   const Result<Value> value = Decode<Value>(replica.records.LoadRecord(key).value);
   if (value && value->IsOrphan() && !value->authors.empty()) {
     co_return co_await DeleteOrphan(context.GetSession(), key, value->authors.back());
@@ -97,7 +109,7 @@ Task<> SettleAbandonedChanges(HealContext& context) {
     co_await context.scheduler.Sleep(replica.timing.server_settle_delay / kSweepsPerDelay);
     for (TableCursor cursor(replica.store, Table::kUnsettled, kBatchSize); !cursor.IsAtEnd();) {
       for (Row& row : co_await cursor.ReadBatch()) {
-        if (!IsDue(replica, row.key, DecodeTrusted<UnsettledRow>(row.value), monitor)) continue;
+        if (!IsDue(context, row.key, DecodeTrusted<UnsettledRow>(row.value), monitor)) continue;
         co_await settles.WaitUntilBelow(kMaxConcurrentSettles);
         settles.Spawn(SettleIfDue(context, std::move(row.key), monitor));
       }

@@ -38,6 +38,7 @@ class Channel final : public ConnectionHandler {
   bool HasQueueSpace() const;
   bool HasSpace(SpaceNeed need) const { return IsSatisfied(need, free_reserve_percent_); }
   bool IsFull() const { return !HasSpace(SpaceNeed::kData); }
+  bool HasReportedCatchingUp() const { return is_catching_up_; }
   // The replica says so, or has only just answered again and may not know yet what it has missed.
   bool IsCatchingUp() const { return is_catching_up_ || scheduler_.GetTime() < recovery_expiry_; }
   bool IsConnected() const { return connection_ != nullptr; }

@@ -180,6 +180,7 @@ void NetworkFabric::Endpoint::DeliverPacket(const Packet& packet) {
       simulation.Trace("<- {} {}", remote_host_.GetName(),
                        fabric_.format_message(connection_number_, packet.message, socket_ != nullptr));
     }
+    if (socket_ != nullptr && fabric_.observe_request) fabric_.observe_request(packet.message);
     handler->HandleMessage(packet.message);
   } else if (packet.type == PacketType::kOpen && socket_->callback) {
     socket_->callback(std::make_unique<EndpointHandle>(shared_from_this()));

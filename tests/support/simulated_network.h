@@ -44,6 +44,8 @@ class NetworkFabric {
   // Optional. Renders a message for the trace.
   std::function<std::string(uint64_t connection_number, const Buffer& message, bool is_from_initiator)>
       format_message;
+  // Optional. Receives each delivered message of a connection's initiator.
+  std::function<void(const Buffer& message)> observe_request;
 
  private:
   friend class SimulatedNetwork;
