@@ -62,3 +62,17 @@ and the disk was the next limit at almost the same rate. They did not help 8 MiB
 
 **Not built.** A lease on a new entry would save one round in memory, about 6%. Several sessions in one mount would need
 requests routed by file, and the output threads suggest that the disk would take most of the gain.
+
+## The third replica's delay
+
+One constant of 2 ms was both the batching of accepts for the third replica and the hedge of an accept without a quorum. Medians of
+three alternating runs on an idle 32-core machine:
+
+| hedge, batching | one thread | 64 threads | server CPU there, µs | library |
+|---|---|---|---|---|
+| 2 ms, 2 ms | 508 | 7,224 | 1,426 | 47,387 |
+| 2 ms, 10 ms | 522 | 7,726 | 1,163 | 47,495 |
+| 5 ms, 5 ms | 516 | 7,416 | 1,277 | 46,196 |
+| 10 ms, 10 ms | 545 | 7,541 | 1,184 | 44,445 |
+
+The second row is kept. A longer hedge loses at saturation, where the fastest two of three replicas matter.

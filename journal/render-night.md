@@ -94,8 +94,8 @@ misses the listing's order now sorts it, if the name is among the first 16 in on
 first by inode number and fourth by name, and the test took 2,161 rounds instead of under 100.
 
 **mkdir** waits for one round in memory and one to disk. The materialization of 16 guards follows in the background, and made about 90
-requests of each mkdir, 32 of them prepares. Those are gone, **without a measurable gain in the rate**. A creator's ballot must be below
-every other one that can be chosen, but the entry records only the epoch of the inode's set. The creator therefore skips the prepare only
+requests of each mkdir, 32 of them prepares. Commit 07f1d9b skipped those, **without a measurable gain in the rate**, and was reverted. A creator's ballot must be below
+every other one that can be chosen, but the entry records only the epoch of the inode's set. The creator therefore skipped the prepare only
 if two replicas of the guard's set have answered in its epoch. "Accept if the replica has no record" was rejected on paper: one such
 replica would outrank a chosen value of an earlier epoch.
 

@@ -45,16 +45,6 @@ uint32_t ChooseShardCount(const Session& session, FileId parent_id, const NewFil
                               : GetShardCount(parent_id);
 }
 
-// Other clients learn the creation's clock from the entry, but the epoch only for the inode's set. A
-// confirmed epoch has the same effect: no ballot of an earlier one can be chosen.
-void AssumeOwnershipOfGuards(Session& session, FileId directory_id, Ballot ballot) {
-  for (const Key& key : MakeGuardKeys(directory_id)) {
-    const ReplicaSet& set = session.cluster.GetSetOfKey(key);
-    ballot.epoch = set.GetEpoch();
-    if (set.IsEpochConfirmed()) session.proposer.AssumeOwnership(key, ballot);
-  }
-}
-
 std::optional<Intent> PredictRename(Session& session, const Location& location, const Link& link) {
   const std::optional<std::string_view> final_name = PredictFinalName(location.name);
   if (!final_name || !S_ISREG(link.type)) return std::nullopt;
@@ -96,7 +86,6 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
       &file_set == &session.cluster.GetSetOfKey(key) ? SpaceNeed::kData : SpaceNeed::kNewName;
   std::optional<Intent> intent = PredictRename(session, location, link);
   session.proposer.AssumeOwnership(MakeInodeKey(file_id), creation.ballot);
-  if (link.IsDirectory()) AssumeOwnershipOfGuards(session, file_id, creation.ballot);
   CO_RETURN_IF_ERROR(co_await UpdateEntry(
       session, key, {.condition = NameCondition::kAbsent, .existing_link = existing_link},
       [&](Proposal& proposal, const Entry& /*entry*/) -> Result<> {

@@ -13,7 +13,9 @@ struct Timing {
   // A read also asks the third replica after this long, or later if the whole set is slow.
   Duration hedge_delay = 10ms;
   // A small accept goes to the third replica after this long, together with the others of that interval.
-  Duration third_replica_delay = 2ms;
+  Duration third_replica_delay = 10ms;
+  // An accept, or a prepare under a FIFO lock, asks the third replica if it has no quorum after this long.
+  Duration vote_hedge_delay = 2ms;
   // A round is retried after this long. Must exceed lease_duration, for which an accept may be withheld.
   Duration round_timeout = 2s;
   // Must be equal on all servers. A grant tells the client its duration.

@@ -282,7 +282,7 @@ Task<> Proposer::AcquireKey(Round& round) {
                                  : cluster_.scheduler.GetTime() + cluster_.timing.lock_duration / 4;
   GatherPlan plan{.order = round.set.OrderVoters()};
   // Every client in the queue would otherwise wait for a frozen replica in its turn.
-  if (round.lock) plan.hedge_delay = cluster_.timing.third_replica_delay;
+  if (round.lock) plan.hedge_delay = cluster_.timing.vote_hedge_delay;
   co_await call.Gather(plan, [&] {
     const Base base = FindBase(call.replies);
     return base.is_chosen || (base.reply != nullptr && cluster_.scheduler.GetTime() >= deadline) ||
@@ -371,7 +371,7 @@ Task<Proposer::AcceptResult> Proposer::SendAccept(Round& round, AcceptRequest re
       request.blobs, [](const Buffer& blob) { return blob.GetSize() <= kMaxDeferredBlobBytes; });
   const GatherPlan plan{.order = round.set.OrderVoters(),
                         .initial_count = is_small && request.predecessor ? kQuorumSize : kReplicaCount,
-                        .hedge_delay = cluster_.timing.third_replica_delay};
+                        .hedge_delay = cluster_.timing.vote_hedge_delay};
   if (prepare_accept) prepare_accept(round.key);
   const SpaceNeed space_need = request.space_need;
   Call call(round.set, std::move(request));

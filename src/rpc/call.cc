@@ -34,7 +34,6 @@ void CallBase::HandleReply(size_t replica_index, const ReplyHeader& header, Deco
     status = Status::kWrongEpoch;
   if (status == Status::kOk && !DecodeReply(replica_index, decoder)) status = Status::kMalformed;
   Finish(replica_index, status);
-  if (CountStatus(Status::kOk) >= kQuorumSize) set_.confirmed_epoch_ = required_epoch_;
 }
 
 void CallBase::Finish(size_t replica_index, Status status) {

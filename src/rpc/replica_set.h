@@ -29,8 +29,6 @@ class ReplicaSet {
   Duration GetHedgeDelay() const { return hedge_delay_; }
   Channel& GetChannel(size_t replica_index) { return channels_[replica_index]; }
   Epoch GetEpoch() const { return epoch_; }
-  // Two replicas have answered in this epoch, so no quorum of an earlier one is left.
-  bool IsEpochConfirmed() const { return confirmed_epoch_ == epoch_; }
   void ObserveEpoch(Epoch epoch) { epoch_ = std::max(epoch_, epoch); }
   void MergeMembership(const Membership& membership);
 
@@ -66,7 +64,6 @@ class ReplicaSet {
   size_t set_index_;
   Duration hedge_delay_;
   Epoch epoch_ = 0;
-  std::optional<Epoch> confirmed_epoch_;
   Membership membership_;
   RequestId last_request_id_ = kPingId;
   absl::flat_hash_map<RequestId, CallBase*> calls_;

@@ -54,12 +54,12 @@ def test_renamed_directory_is_gone_at_once(cluster):
 def test_revoked_search_permission_applies_at_once(cluster):
     reader, writer = cluster.mounts
     (writer / "inner").mkdir()
-    # The third replica's recall arrives about 2 ms after the change, and must meet a permission check.
+    # The third replica's recall arrives about 10 ms after the change, and must meet a permission check.
     for round_index in range(500):
         writer.chmod(0o755)
         wait_until_cached(cluster, reader / "inner")
         writer.chmod(0o700)
-        time.sleep(round_index % 25 / 10_000)
+        time.sleep(0.008 + round_index % 25 / 10_000)
         with switch_user(60001), expect_errno(errno.EACCES):
             (reader / "inner").stat()
 

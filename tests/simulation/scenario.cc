@@ -10,7 +10,8 @@ Timing DrawTiming(Random& random, FaultLevel fault_level) {
   const bool has_tight_timeouts = fault_level == FaultLevel::kUnrestricted && random.DrawChance(0.5);
   Timing timing;
   timing.hedge_delay = random.DrawDuration(200us, 5ms);
-  timing.third_replica_delay = random.DrawDuration(50us, 5ms);
+  timing.vote_hedge_delay = random.DrawDuration(50us, 5ms);
+  timing.third_replica_delay = timing.vote_hedge_delay * (1 + timing.vote_hedge_delay.count() % 5);
   timing.lease_duration = random.DrawDuration(2ms, 40ms);
   timing.round_timeout = timing.lease_duration + (has_tight_timeouts ? random.DrawDuration(2ms, 20ms) : 40ms);
   timing.quorum_timeout = timing.round_timeout * 5 / 2;

@@ -197,26 +197,5 @@ TEST_F(ClientCachingTest, ReadOfAFileAboveTheCapacityKeepsOtherFilesCached) {
   RunScenario(scenario());
 }
 
-TEST_F(ClientCachingTest, NewDirectoryIsMaterializedWithoutPrepares) {
-  const auto count_reads = [&]() -> Task<uint64_t> {
-    uint64_t read_count = 0;
-    for (size_t index = 0; index < kReplicaCount; ++index) {
-      const auto status = co_await CallReplica(reader_.cluster.GetSet(0), index, StatusRequest{});
-      read_count += status.value().counters.read_count;
-    }
-    co_return read_count;
-  };
-  const auto scenario = [&]() -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(co_await CreateFile("frame", ""));
-    co_await WaitUntilStable();
-    const uint64_t start_count = co_await count_reads();
-    CO_RETURN_IF_ERROR(co_await Create(writer_, {}, {kRootId, "shot"}, {.mode = S_IFDIR, .shard_count = 16}));
-    co_await WaitUntilStable();
-    EXPECT_LT(co_await count_reads() - start_count, 16);
-    co_return {};
-  };
-  RunScenario(scenario());
-}
-
 }  // namespace
 }  // namespace mendfs
