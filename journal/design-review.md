@@ -56,3 +56,22 @@ Neither format changed. One message of `server recover` and the help of `fsck` a
 - **`Session` has only public members**, and its components point back to it. That is the price of one file per operation.
 - **Files above 300 lines**: `register/proposer.cc` and a few in the simulator. Each has one job.
 - **Bare timing fractions** remain in `rpc/replica_set.cc`, `rpc/channel.cc` and `src/storage`. They were still being tuned.
+
+## Second review: scheduler priorities, record caches, listed blobs, lease renewal and FIFO locks
+
+The reviewer read the changes since `f81940a`, and tried to construct a lost change, a stale read, a freed live blob, a leak or
+starvation in each mechanism.
+
+| finding | change |
+|---|---|
+| A replica that is catching up left settling to its peers. If all three learned continuously, no orphan was deleted. At 150 changes a second the pauses between fetches hid this; at 10,000 they did not. | It defers only to a reachable peer that is not catching up. `SimulatedCollectorTest` failed before. |
+| No test covered the pending marks of a healthy set with long turns. | `SimulatedBackgroundTest`: 300,000 accepts at 60,000 a second, with turns of up to 100 ms. Repair digests carried 119,054 keys at `5c6f645`, and none now. A first version with 16,384 proposers did not finish in 100 s, so the test sends raw accepts. |
+
+Left:
+
+- `replica/record_table` has three jobs: the cache of states and values, the pending marks, and the choice of a file's audit.
+- `register/proposer` holds the queue of submissions, the Paxos phases, and the FIFO lock with its ballot transfer.
+- Every healer writes `if (IsStepOver()) co_await Yield()`. One awaitable would replace that, but `Waiter` always suspends.
+- `BlobAuditor::AuditBatch` compares a member function pointer to learn its mode.
+- `GetBackgroundPriority` infers a request's purpose from its fields, and the admin key selects the priority as well as the rights.
+- A row of the audit table has an optional list of blobs after `AuditRow`, which only `DecodeDeletedBlobs` knows.

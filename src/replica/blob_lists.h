@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <iterator>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,20 @@ inline std::vector<BlobId> ListUnpagedBlobs(const Value& value) {
   const Inode* inode = value.FindInode();
   if (inode == nullptr || !inode->extent_map.pages.empty()) return {};
   return ListBlobIds(ResolveExtents({}, inode->extent_map.edits, {}));
+}
+
+// Returns sorted ids.
+inline std::vector<BlobId> ListPageIds(const Value& value) {
+  std::vector<BlobId> ids;
+  if (const Inode* inode = value.FindInode())
+    std::ranges::transform(inode->extent_map.pages, std::back_inserter(ids), &Page::blob);
+  std::ranges::sort(ids);
+  return ids;
+}
+
+inline bool HasBlobs(const Value& value) {
+  const Inode* inode = value.FindInode();
+  return inode != nullptr && !(inode->extent_map.pages.empty() && inode->extent_map.edits.empty());
 }
 
 inline size_t SumBlobBytes(std::span<const BlobId> ids) {

@@ -14,6 +14,7 @@ Task<LockReply> LockTable::Lock(LockRequest request) {
   if (!turn->is_withdrawn && !request.only_waits) {
     lock.holder = request.owner;
     lock.expiry = scheduler_.GetTime() + duration_;
+    // Safety needs this: two holders of one ballot could propose different values for one version.
     reply.transfer = std::exchange(lock.transfer, std::nullopt);
   }
   lock.waiters.erase(turn);

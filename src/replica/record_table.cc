@@ -9,7 +9,7 @@
 namespace mendfs {
 namespace {
 
-// About 250 bytes each.
+// About 250 bytes each, and up to kMaxCachedValueBytes more.
 constexpr size_t kMaxStateCount = 262144;
 // A state without a promise of its own is only a cache, and a small map misses the CPU's cache less often.
 constexpr int kStateLifetimeDivisor = 10;
@@ -19,15 +19,6 @@ constexpr size_t kMaxCachedOrphanCount = 131072;
 uint64_t GetMapGeneration(const Value& value) {
   const Inode* inode = value.FindInode();
   return inode != nullptr ? inode->extent_map.generation : 0;
-}
-
-// Sorted.
-std::vector<BlobId> ListPageIds(const Value& value) {
-  std::vector<BlobId> ids;
-  if (const Inode* inode = value.FindInode())
-    std::ranges::transform(inode->extent_map.pages, std::back_inserter(ids), &Page::blob);
-  std::ranges::sort(ids);
-  return ids;
 }
 
 ValueTraits GetTraits(const Value& value) {
@@ -42,11 +33,6 @@ ValueTraits GetTraits(const Value& value) {
           .file_bytes = inode != nullptr ? inode->GetAllocatedBytes() : 0,
           .map_generation = GetMapGeneration(value),
           .entry_time = value.GetEntry().change_time};
-}
-
-bool HasBlobs(const Value& value) {
-  const Inode* inode = value.FindInode();
-  return inode != nullptr && !(inode->extent_map.pages.empty() && inode->extent_map.edits.empty());
 }
 
 }  // namespace
