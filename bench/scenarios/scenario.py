@@ -209,7 +209,8 @@ def read_processor_ticks() -> list[int]:
 
 def compute_steal_percent(start_ticks: list[int]) -> int:
     """Returns the share of the demanded processor time that the host of a virtual machine withheld."""
-    user, nice, system, _, _, irq, softirq, steal = map(sub, read_processor_ticks(), start_ticks)
+    elapsed_ticks: list[int] = list(map(sub, read_processor_ticks(), start_ticks))
+    user, nice, system, _, _, irq, softirq, steal = elapsed_ticks
     return round(100 * steal / max(1, user + nice + system + irq + softirq + steal))
 
 

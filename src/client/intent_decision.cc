@@ -64,8 +64,7 @@ Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& k
 }
 
 Task<std::unique_ptr<FifoLock>> WaitInOperationQueue(Session& session, Key key) {
-  auto lock = std::make_unique<FifoLock>(
-      session.cluster, LockRequest{std::move(key), kOperationLockScope});
+  auto lock = std::make_unique<FifoLock>(session.cluster, LockRequest{std::move(key), kOperationLockScope});
   co_await lock->Acquire();
   co_return lock;
 }
