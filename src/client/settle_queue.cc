@@ -14,7 +14,10 @@ SettleQueue::SettleQueue(Session& session)
     : session_(session), work_added_(session.scheduler), work_finished_(session.scheduler) {}
 
 void SettleQueue::CountReceipts(FileId file_id, int change) {
-  if (file_id != 0 && (receipt_counts_[file_id] += change) == 0) receipt_counts_.erase(file_id);
+  if (file_id == 0) return;
+  auto& count = receipt_counts_[file_id];
+  count += change;
+  if (count == 0) receipt_counts_.erase(file_id);
 }
 
 void SettleQueue::CountForFiles(const Receipt& receipt, int change) {
