@@ -98,7 +98,7 @@ Task<> CopyPages(HealContext& context, std::optional<size_t> survivor_index) {
   LogPosition previous_page_position = 0;
   for (bool has_next_page = true; has_next_page;) {
     co_await scans.WaitForAll();
-    const PagePair pages = std::move(next_pages);
+    const PagePair pages = std::exchange(next_pages, {});
     const MergedScan merged = MergeScans(pages[0], pages[1]);
     has_next_page = merged.next_key.has_value();
     if (merged.next_key) scans.Spawn(ScanPeers(context, *merged.next_key, survivor_index, next_pages));
