@@ -101,3 +101,16 @@ A second list of the documents' promises found four gaps, now closed: reads with
 client delays others by at most a second; refusals become fast after 5 s; and wall clocks may jump, which the recorder itself
 did not survive. The third check contradicted the documents: a system call took up to 1.12 s to fail, not 0.5 s. The durations
 cluster at 0.5 and 1.0 s, so a call waits for one or two requests. The documents were corrected, not the system.
+
+## The runs of the last build
+
+Once the mount counted lookups by directory, no removal was slow in six `full` runs. Two causes remain.
+
+When a frozen server resumes, changes of a hot key stall for about a second, in five episodes. The duration suggests a lease
+that the resumed server grants or waits for, but system calls cannot show that. The rehearsal, on an earlier build, had no such
+stall, and neither had two of the six runs, so one run is no evidence of a fix.
+
+The rule for "busy" is probably too strict. It restarts the count after a pause of 0.35 s, a number taken from the code, and then
+rejects renames that last as long as the documented delay although each mount had resolved the directory 22 to 102 times since its
+last change. A system call can make more than one lookup, and the mount may forget a count later than that. The rule was not
+loosened after it had failed; these calls are reported as violations of their own kind.
