@@ -78,3 +78,6 @@ latency limits were missed (3.3 s for an observer), and a timeout of mine ended 
 - A client that renames onto a name only once needs two turns, because its receipt is dropped in a second one. 200 such clients
   get about 1,000 renames/s, and about 550 while a server is frozen. The next holder could drop settled receipts for it.
 - The rename of a busy directory still waits 0.35 s for other kernels' cached names.
+
+The next promise check showed the same stall five times, always after a freeze of over 4 s. The fix had missed an accept with two
+refusals, which also waited for the third replica, only to learn that nobody had accepted it.

@@ -64,14 +64,14 @@ void EraseOverwrittenBlobs(Value& value) {
   });
 }
 
-// After one vote and one refusal, a new ballot is faster than a third replica that waits for a lease to
-// expire.
+// After a refusal, a new ballot is faster than a last replica that waits for a lease to expire.
 Task<bool> GatherVotes(Call<AcceptRequest>& call, GatherPlan plan, ClusterClient& cluster) {
   const TimePoint start_time = cluster.scheduler.GetTime();
   TimePoint deadline = kNoDeadline;
   co_await call.Gather(plan, [&] {
     const size_t vote_count = call.CountStatus(Status::kOk);
-    if (vote_count != 1 || call.CountStatus(Status::kPreempted) == 0) return vote_count >= kQuorumSize;
+    if (vote_count >= kQuorumSize) return true;
+    if (vote_count + call.CountStatus(Status::kPreempted) < kQuorumSize) return false;
     const TimePoint now = cluster.scheduler.GetTime();
     deadline = std::min(deadline, now + 2 * (now - start_time) + cluster.timing.hedge_delay);
     return now >= deadline;

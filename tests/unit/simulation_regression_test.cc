@@ -278,7 +278,11 @@ TEST_F(SimulatedRegressionTest, ContendedChangesOfDirectoriesFinishOnSlowDisks) 
 }
 
 // A server that resumes after a freeze grants leases to the requests of connections that have since closed.
-TEST_F(SimulatedRegressionTest, PreemptedWriteDoesNotWaitForALeaseOnOneReplica) {
+// The parameter is the number of replicas that refuse the write.
+class SimulatedPreemptionTest : public SimulatedRegressionTest, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Refusals, SimulatedPreemptionTest, testing::Values(1, 2));
+
+TEST_P(SimulatedPreemptionTest, WriteDoesNotWaitForALeaseOnOneReplica) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await MakeFile({kRootId, "file"}, "old");
     co_await Sleep(300ms);
@@ -287,7 +291,8 @@ TEST_F(SimulatedRegressionTest, PreemptedWriteDoesNotWaitForALeaseOnOneReplica) 
     const auto read = co_await CallReplica(set, 2, ReadRequest{key, LeaseCondition::kIfIdle});
     EXPECT_GT(read.value().lease_nanoseconds, 0);
     const Ballot ballot = other_.GetSession().proposer.MakeBallot(key);
-    EXPECT_TRUE(co_await CallReplica(set, 1, ReadRequest{.key = key, .ballot = ballot}));
+    for (size_t index = 0; index < GetParam(); ++index)
+      EXPECT_TRUE(co_await CallReplica(set, index, ReadRequest{.key = key, .ballot = ballot}));
     other_.Restart(CrashType::kProcess);
     const Duration start_time = simulation_.GetTrueTime();
     co_await Execute({.type = kWrite, .file_id = file_id, .bytes = "new"});
