@@ -102,7 +102,7 @@ client delays others by at most a second; refusals become fast after 5 s; and wa
 did not survive. The third check contradicted the documents: a system call took up to 1.12 s to fail, not 0.5 s. The durations
 cluster at 0.5 and 1.0 s, so a call waits for one or two requests. The documents were corrected, not the system.
 
-## The runs of the last build
+## The runs of build 68ebb25
 
 Once the mount counted lookups by directory, no removal was slow in six `full` runs. Two causes remain.
 
@@ -114,3 +114,13 @@ The rule for "busy" is probably too strict. It restarts the count after a pause 
 rejects renames that last as long as the documented delay although each mount had resolved the directory 22 to 102 times since its
 last change. A system call can make more than one lookup, and the mount may forget a count later than that. The rule was not
 loosened after it had failed; these calls are reported as violations of their own kind.
+
+## The runs of build 8fbed25
+
+The same seeds ran once more after the proposer stopped waiting for a third replica after two refusals. The five freezes that
+had stalled calls for 888 to 1,204 ms (without the wait for a busy directory) now gave 19 to 124 ms. Violations in runs 1 to 6
+fell from 88 to 15, but steal also fell, from 1.3-5.2% to 0.1-1.7%, so only the 63 calls of the stalls count for the fix. All 15
+came during rolling restarts; system calls do not show why. The analysis also found a gap in the check: `refusal_time` skips calls
+that start before the `outage` interval, and those are the ones that wait for the whole timeout. The earlier "longest call,
+3.0 s" was therefore wrong: that build took 6.6 s too, and this one up to 7.9 s. The check should also judge calls that overlap a
+`quorum` fault; it is unchanged, and would then fail run 6.
