@@ -95,3 +95,8 @@ digests in flight carried fewer keys than the accepts added, and I had also made
 to the tables, which the sweeps then emptied with a ninth of the thread. Each deferred batch now has its own task and a random
 delay, and waits a second for its reply. The same load then keeps 10,000 to 30,000 marks. A restarted server had waited its full
 20 s for such peers to agree.
+
+**The wait at a restart feeds itself.** Under `rename-race`, a server that waits 20 s for its peers to agree returns with 20 s of backlog,
+which the next restarted server then waits for. With a wait of 5 s, the slowest publish took 353 ms, against 11.9 s (one run each, on
+different commits). I kept the 20 s, because the wait is the only cover for a zeroed sector in the last batch. Waiting only for the keys
+that changed just before the crash would give both.

@@ -130,3 +130,10 @@ The late copy only delays the next write on the shared disk, and with a disk for
 - Writing straight from the receive buffer needs checksums apart from the data, which is another disk format. The copy is 5%
   of the server's profile.
 - Reusing deleted segments would make every write an overwrite, but only for a store that deletes as fast as it writes.
+
+## The 70 MB gap is real
+
+On an idle 32-core machine, alternating with `baseline` and the same generator, 70 MB frames gave 354, 315 and 291 MB/s against 461,
+585 and 509. CPU per frame was equal, and the slowest frame took 4.6 to 5.8 s against 1.9 to 2.7 s, so something waits. `baseline` also
+showed it once in six runs (285 MB/s, 5.3 s). Each run followed the 8 MiB workloads on the same cluster, so the deletion of their
+segments is a suspect. It was not isolated.
