@@ -36,9 +36,9 @@ class ExpiringMap {
   T& Touch(std::string_view key, TimePoint now, bool* is_inserted = nullptr) {
     Node& node = index_.FindOrInsert(HashedKey(key), [key] { return new Node(key); });
     if (is_inserted != nullptr) *is_inserted = !node.is_linked();
-    // A move touches both neighbours, so a node in the newer half stays where it is.
-    if (!node.is_linked() || move_count_ - node.move_index > GetSize() / 2) MoveToBack(node, now);
     node.use_time = now;
+    // A move touches both neighbours, so a node in the newer half stays where it is.
+    if (!node.is_linked() || move_count_ - node.move_index > GetSize() / 2) MoveToBack(node);
     return node.value;
   }
 
@@ -56,8 +56,9 @@ class ExpiringMap {
   }
   size_t GetSize() const { return index_.GetSize(); }
 
-  // Offers entries to try_evict(key, value) once they have been unused for one to two times `lifetime`, or
-  // while the map exceeds `max_size`. An entry for which it returns false counts as used now.
+  // Offers entries to try_evict(key, value) once they have been unused for `lifetime`, or while the map
+  // exceeds `max_size`. An entry for which it returns false counts as used now. The queue is only roughly in
+  // the order of use, so the entries before an expired one can delay it by up to another `lifetime`.
   template <typename TryEvict>
   void Evict(TimePoint now, Duration lifetime, size_t max_size, size_t max_visit_count,
              const TryEvict& try_evict) {
@@ -65,17 +66,20 @@ class ExpiringMap {
       Node& node = queue_.front();
       const bool is_full = GetSize() > max_size;
       if (now - node.queue_time < lifetime && !is_full) return;
-      if ((is_full || now - node.use_time >= lifetime) && try_evict(node.GetKey(), node.value)) {
+      if (now - node.use_time < lifetime && !is_full) {
+        MoveToBack(node);
+      } else if (try_evict(node.GetKey(), node.value)) {
         EraseNode(&node);
       } else {
-        MoveToBack(node, now);
+        node.use_time = now;
+        MoveToBack(node);
       }
     }
   }
 
   // The same for entries that may always leave.
   void Evict(TimePoint now, Duration lifetime, size_t max_size, size_t max_visit_count) {
-    Evict(now, lifetime, max_size, max_visit_count, [](const std::string&, const T&) { return true; });
+    Evict(now, lifetime, max_size, max_visit_count, [](std::string_view, const T&) { return true; });
   }
 
  private:
@@ -84,7 +88,7 @@ class ExpiringMap {
     std::string_view GetKey() const { return {key.data(), key.size()}; }
 
     uint64_t move_index = 0;
-    TimePoint queue_time;
+    TimePoint queue_time;  // The `use_time` at the latest move.
     TimePoint use_time;
     absl::InlinedVector<char, 64> key;  // Usually inline, which saves each lookup a cache miss.
     T value{};
@@ -95,10 +99,10 @@ class ExpiringMap {
     delete node;
   }
 
-  void MoveToBack(Node& node, TimePoint now) {
+  void MoveToBack(Node& node) {
     node.unlink();
     node.move_index = ++move_count_;
-    node.queue_time = node.use_time = now;
+    node.queue_time = node.use_time;
     queue_.push_back(node);
   }
 

@@ -46,8 +46,7 @@ Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id) {
   const TimePoint now = session.scheduler.GetTime();
   const Duration lifetime = session.cluster.timing.lease_duration;
   session.directory_summaries.Evict(now, kRetainedLeaseCount * lifetime, kMaxCachedSummaryCount,
-                                    kEvictionsPerUse,
-                                    [](std::string_view, const CachedSummary&) { return true; });
+                                    kEvictionsPerUse);
   CachedSummary& cached = session.directory_summaries.Touch(key, now);
   if (now < cached.expiry) co_return cached.summary;
 

@@ -38,7 +38,7 @@ TimePoint LeaseExport::HandleRecall(const Key& key) {
 
 LeaseExport::KeyState& LeaseExport::TouchKey(const Key& key) {
   const TimePoint now = session_.scheduler.GetTime();
-  // A state outlives its hold time, and its count starts again after a pause in the lookups.
+  // A state outlives its hold time.
   keys_.Evict(now, max_timeout_ + margin_, SIZE_MAX, SIZE_MAX,
               [now](std::string_view, const KeyState& state) { return state.hold_time <= now; });
   return keys_.Touch(key, now);
@@ -62,7 +62,9 @@ Task<> LeaseExport::RenewLease(Key key) {
 Duration LeaseExport::ExportDirectoryEntry(const Location& location, FileId directory_id) {
   const Key key = MakeEntryKey(location.directory_id, location.name);
   KeyState& entry = TouchKey(key);
-  if (std::exchange(entry.directory_id, directory_id) != directory_id) entry.lookup_count = 0;
+  const TimePoint now = session_.scheduler.GetTime();
+  const bool has_paused = now - std::exchange(entry.lookup_time, now) >= max_timeout_ + margin_;
+  if (std::exchange(entry.directory_id, directory_id) != directory_id || has_paused) entry.lookup_count = 0;
   entry.lookup_count = std::min(entry.lookup_count + 1, kMinLookupCount);
   const SnapshotPointer snapshot =
       entry.lookup_count == kMinLookupCount ? session_.reader.FindLeasedValue(key) : nullptr;

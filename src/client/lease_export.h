@@ -34,6 +34,7 @@ class LeaseExport {
   struct KeyState {
     FileId directory_id = 0;  // That the counted lookups found.
     int lookup_count = 0;
+    TimePoint lookup_time;
     std::optional<std::array<uint32_t, 3>> permissions;  // Mode, user and group of the latest answer.
     TimePoint hold_time = TimePoint::min();              // The lease must not be released before this time.
   };

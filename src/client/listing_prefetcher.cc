@@ -47,7 +47,7 @@ bool SortToLeadWith(Entries& entries, std::string_view name) {
 
 void ListingPrefetcher::EvictListings() {
   listings_.Evict(session_.scheduler.GetTime(), kLifetimeInLeases * session_.cluster.timing.lease_duration,
-                  kMaxListingCount, SIZE_MAX, [](std::string_view, const Listing&) { return true; });
+                  kMaxListingCount, SIZE_MAX);
 }
 
 void ListingPrefetcher::RecordListing(FileId directory_id, std::span<const DirectoryEntry> entries,

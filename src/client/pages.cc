@@ -20,8 +20,7 @@ Task<Result<std::vector<PagePointer>>> LoadPages(Session& session, const Key& in
                                                  std::span<const size_t> page_indexes) {
   if (map.pages.empty()) co_return std::vector(page_indexes.size(), std::make_shared<const Extents>());
   const TimePoint now = session.scheduler.GetTime();
-  session.pages.Evict(now, kCachedPageLifetime, kMaxCachedPageCount, SIZE_MAX,
-                      [](std::string_view, const PagePointer&) { return true; });
+  session.pages.Evict(now, kCachedPageLifetime, kMaxCachedPageCount, SIZE_MAX);
   std::vector<PagePointer> pages;
   std::vector<BlobId> missing_ids;
   for (const size_t index : page_indexes) {

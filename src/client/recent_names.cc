@@ -19,8 +19,7 @@ std::optional<std::string_view> PredictFinalName(std::string_view name) {
 
 void RecentNames::Add(const Key& key, Name name) {
   const TimePoint now = scheduler_.GetTime();
-  names_.Evict(now, lifetime_, kMaxNameCount, kEvictionsPerUse,
-               [](std::string_view, const Name&) { return true; });
+  names_.Evict(now, lifetime_, kMaxNameCount, kEvictionsPerUse);
   names_.Touch(key, now) = std::move(name);
 }
 

@@ -37,8 +37,7 @@ bool IsDirectory(const Value& value) {
 }  // namespace
 
 const LeaseCache::Item* LeaseCache::Use(const Key& key, TimePoint now) {
-  items_.Evict(now, kRetainedLeaseCount * cluster_.timing.lease_duration, kMaxItemCount, kEvictionsPerUse,
-               [](std::string_view, const Item&) { return true; });
+  items_.Evict(now, kRetainedLeaseCount * cluster_.timing.lease_duration, kMaxItemCount, kEvictionsPerUse);
   Item* item = items_.Find(key);
   if (item != nullptr) item->use_time = now;
   return item;
