@@ -17,6 +17,8 @@ namespace {
 
 constexpr uint16_t kFirstPort = 20000;
 constexpr uint16_t kFirstEphemeralPort = 32768;
+// Without it, connect() retransmits a dropped SYN for two minutes.
+constexpr timeval kConnectTimeout{.tv_sec = 1};
 
 // Whether `operation`, which is bind or connect, succeeds on a new socket.
 bool ProbeAddress(const Address& address, decltype(&connect) operation) {
@@ -24,7 +26,9 @@ bool ProbeAddress(const Address& address, decltype(&connect) operation) {
   if (inet_pton(AF_INET, address.host.c_str(), &endpoint.sin_addr) != 1) return false;
   const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return false;
-  const bool succeeded = operation(descriptor, reinterpret_cast<sockaddr*>(&endpoint), sizeof(endpoint)) == 0;
+  const bool succeeded =
+      setsockopt(descriptor, SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof(kConnectTimeout)) == 0 &&
+      operation(descriptor, reinterpret_cast<sockaddr*>(&endpoint), sizeof(endpoint)) == 0;
   close(descriptor);
   return succeeded;
 }

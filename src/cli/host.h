@@ -20,7 +20,7 @@ Result<> DetachMount(const std::filesystem::path& path);
 // address for each cluster keeps other clusters and outgoing connections off the port of a stopped server.
 Result<std::vector<std::string>> AllocateLoopbackAddresses(size_t count);
 
-// Whether the numeric IPv4 HOST:PORT accepts a TCP connection.
+// Whether the numeric IPv4 HOST:PORT accepts a TCP connection within a second.
 bool IsListening(const std::string& address);
 
 }  // namespace mendfs

@@ -107,3 +107,13 @@ def test_errors_name_the_cause(start_cluster):
         ]:
             result = run_mendfs(*arguments, check=False)
             assert (result.returncode, cause in result.stderr) == (1, True), (arguments, result.stderr)
+
+
+def test_start_ends_if_the_address_drops_connections(start_cluster):
+    cluster = start_cluster(1, 0)
+    cluster.control_server("kill", 2)
+    address = cluster.get_server_address(2)
+    # The kernel drops every SYN while the accept queue is full.
+    with socket.create_server(address, backlog=0), socket.create_connection(address):
+        result = run_mendfs("cluster", "start", cluster.directory, 2, check=False, timeout_seconds=60)
+    assert result.returncode == 1 and "Address already in use" in result.stderr
