@@ -45,9 +45,7 @@ bool IsCoveredByHorizon(const ScanRowPair& pair, Clock horizon) {
   if (pair.first != nullptr && pair.second != nullptr) return false;
   const Record& record = (pair.first != nullptr ? pair.first : pair.second)->record;
   const auto value = DecodeTrusted<Value>(record.value);
-  return value.IsTombstone() &&
-         std::max({record.version.ballot.clock, value.fence, value.horizon}) <= horizon &&
-         std::ranges::all_of(value.authors, [horizon](OperationId id) { return id.clock <= horizon; });
+  return value.IsTombstone() && std::max(record.version.ballot.clock, value.GetMaxClock()) <= horizon;
 }
 
 using PagePair = std::array<ScanReply, 2>;
