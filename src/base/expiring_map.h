@@ -4,7 +4,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstddef>
-#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -42,13 +41,12 @@ class ExpiringMap {
     return node.value;
   }
 
-  // Starts to load the entries of `items` into the processor's cache, all at the same time.
-  template <typename Items, typename GetKey = std::identity>
-  void Prefetch(const Items& items, GetKey get_key = {}) const {
-    std::vector<HashedKey> keys;
-    keys.reserve(items.size());
-    for (const auto& item : items) keys.emplace_back(std::invoke(get_key, item));
-    index_.Prefetch(keys);
+  // Starts to load the entries of `keys` into the processor's cache, all at the same time.
+  void Prefetch(const auto& keys) const {
+    std::vector<HashedKey> hashed_keys;
+    hashed_keys.reserve(keys.size());
+    for (const std::string_view key : keys) hashed_keys.emplace_back(key);
+    index_.Prefetch(hashed_keys);
   }
 
   void Erase(std::string_view key) {

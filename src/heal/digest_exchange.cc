@@ -1,6 +1,7 @@
 #include "heal/digest_exchange.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
@@ -61,7 +62,7 @@ Task<size_t> DigestExchange::SendDeferredDigests(DeferredKeys::BatchIndex batch_
   RecordTable& records = context_.replica.records;
   std::array<std::vector<Target>, kReplicaCount> targets;
   const std::vector<Key> keys = records.GetDeferredKeys().LoadBatch(batch_index);
-  records.WarmStates(keys, std::identity());
+  records.WarmStates(keys);
   for (const Key& key : keys) {
     const KeyState& state = records.LoadState(key);
     for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -180,6 +181,7 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, std::vector<Target>& ta
     if (reply->versions[index] < targets[index].version) lagging.push_back(targets[index]);
     held_items.push_back({std::move(targets[index].key), reply->versions[index]});
   }
+  replica.records.WarmStates(std::views::transform(held_items, &DigestItem::key));
   replica.records.ClearPendingMarks(held_items, peer_index);
   if (is_repair) replica.records.ForgetStates(held_items);
   targets = std::move(lagging);
@@ -208,34 +210,39 @@ Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
   sweep.has_unrepaired_key |= !targets.empty();
 }
 
-Task<> DigestExchange::FetchMissingRecords(size_t peer_index, const std::vector<DigestItem>& items) {
+Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& request) {
+  Identity& identity = context_.replica.identity;
+  if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
+  if (!identity.ObserveHeader(request.header) || !identity.IsVoterInSameEpoch(request.header))
+    co_return tl::unexpected(Status::kWrongEpoch);
+  if (request.is_repair) co_return co_await HandleRepairDigest(request);
+  const PrefetchHandle prefetched = co_await context_.replica.records.Prefetch(GetKeys(request.items));
+  co_return co_await AnswerDigest(request);
+}
+
+Task<Outcome<DigestReply>> DigestExchange::HandleRepairDigest(const DigestRequest& request) {
   RecordTable& records = context_.replica.records;
+  co_await context_.scheduler.SwitchPriority(TaskPriority::kRepair);
+  const PrefetchHandle prefetched = co_await records.Prefetch(GetKeys(request.items));
   std::vector<Key> missing_keys;
-  co_await context_.VisitInSteps(items, [&](const DigestItem& item) {
+  co_await context_.VisitInSteps(request.items, [&](const DigestItem& item) {
     const bool is_learnable = item.is_chosen || !IsEnabled(SafetyRule::kLearnNeedsChosen);
     if (item.version > records.LoadState(item.key).version && is_learnable) missing_keys.push_back(item.key);
   });
-  co_await FetchRecords(context_, peer_index, std::move(missing_keys));
+  co_await FetchRecords(context_, request.header.server_index % kReplicaCount, std::move(missing_keys));
+  Outcome<DigestReply> reply = co_await AnswerDigest(request);
+  if (reply) records.ForgetStates(request.items);
+  co_return reply;
 }
 
-Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& request) {
+Task<Outcome<DigestReply>> DigestExchange::AnswerDigest(const DigestRequest& request) {
   Replica& replica = context_.replica;
-  Identity& identity = replica.identity;
-  const auto wrong_epoch = tl::unexpected(Status::kWrongEpoch);
-  if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
-  if (!identity.ObserveHeader(request.header) || !identity.IsVoterInSameEpoch(request.header))
-    co_return wrong_epoch;
+  if (!replica.identity.IsVoterInSameEpoch(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
+  replica.identity.Save();
   const size_t peer_index = request.header.server_index % kReplicaCount;
-  if (request.is_repair) co_await context_.scheduler.SwitchPriority(TaskPriority::kRepair);
-  const PrefetchHandle prefetched = co_await replica.records.Prefetch(GetKeys(request.items));
-  if (request.is_repair) co_await FetchMissingRecords(peer_index, request.items);
-  if (!identity.IsVoterInSameEpoch(request.header)) co_return wrong_epoch;
-
-  identity.Save();
   DigestReply reply{.versions = replica.records.ClearPendingMarks(request.items, peer_index)};
-  reply.header = identity.MakeHeader();
+  reply.header = replica.identity.MakeHeader();
   co_await replica.WaitUntilDurable();
-  if (request.is_repair) replica.records.ForgetStates(request.items);
   co_return reply;
 }
 

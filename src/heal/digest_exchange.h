@@ -47,7 +47,11 @@ class DigestExchange {
   // Takes up to one digest of the sweep's lagging keys.
   Task<> RepairLaggingKeys(Sweep& sweep);
 
-  Task<> FetchMissingRecords(size_t peer_index, const std::vector<DigestItem>& items);
+  // Fetches the chosen versions that this replica lacks before it answers.
+  Task<Outcome<DigestReply>> HandleRepairDigest(const DigestRequest& request);
+  // Clears the sender's pending marks. The caller has prefetched the keys.
+  Task<Outcome<DigestReply>> AnswerDigest(const DigestRequest& request);
+
   Task<> ReportDeferredBatch(DeferredKeys::BatchIndex batch_index);
   // Returns how many of the keys the answering peers lack.
   Task<size_t> SendDeferredDigests(DeferredKeys::BatchIndex batch_index);

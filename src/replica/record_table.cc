@@ -295,7 +295,6 @@ void RecordTable::UpdateShard(const Key& guard_key, ShardSummary change) {
 }
 
 std::vector<Version> RecordTable::ClearPendingMarks(std::span<const DigestItem> items, size_t peer_index) {
-  states_.Prefetch(items, &DigestItem::key);
   std::vector<Version> versions;
   versions.reserve(items.size());
   for (const DigestItem& item : items) {

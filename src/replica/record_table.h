@@ -67,7 +67,7 @@ class RecordTable {
 
   KeyState& LoadState(const Key& key);
   // Skips the processor's cache misses in the next LoadState of each key.
-  void WarmStates(const auto& items, auto get_key) const { states_.Prefetch(items, get_key); }
+  void WarmStates(const auto& keys) const { states_.Prefetch(keys); }
   Record LoadRecord(const Key& key);
   ShardSummary LoadShard(const Key& guard_key);
   // `version` must have been this replica's own at some time.
