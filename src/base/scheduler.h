@@ -38,9 +38,11 @@ class [[nodiscard]] Waiter
  public:
   Waiter(Scheduler& scheduler, IntrusiveList<Waiter>* wait_list, TimePoint deadline, TaskPriority priority)
       : scheduler_(scheduler), wait_list_(wait_list), deadline_(deadline), priority_(priority) {}
+  // Does not suspend.
+  explicit Waiter(Scheduler& scheduler) : scheduler_(scheduler), is_ready_(true) {}
 
   // NOLINTBEGIN(readability-identifier-naming,readability-convert-member-functions-to-static)
-  bool await_ready() const { return false; }
+  bool await_ready() const { return is_ready_; }
   void await_suspend(std::coroutine_handle<> handle);
   bool await_resume() const { return is_notified_; }
   // NOLINTEND(readability-identifier-naming,readability-convert-member-functions-to-static)
@@ -51,10 +53,11 @@ class [[nodiscard]] Waiter
   friend class Scheduler;
 
   Scheduler& scheduler_;
-  IntrusiveList<Waiter>* wait_list_;
+  IntrusiveList<Waiter>* wait_list_ = nullptr;
   TimePoint deadline_;
   std::coroutine_handle<> handle_;
-  TaskPriority priority_;
+  TaskPriority priority_ = TaskPriority::kForeground;
+  bool is_ready_ = false;
   bool is_notified_ = false;
 };
 
@@ -80,6 +83,7 @@ class Scheduler {
   Waiter SwitchPriority(TaskPriority priority) { return {*this, &GetQueue(priority), kNoDeadline, priority}; }
   // True if a background task should yield.
   bool IsStepOver() const { return priority_ != TaskPriority::kForeground && GetTime() >= step_end_; }
+  Waiter YieldIfStepOver() { return IsStepOver() ? Yield() : Waiter(*this); }
   void SetBackgroundBudget(BackgroundBudget budget) { budget_ = budget; }
 
   // The first half of a turn: expires timers, and resumes every foreground task that is or becomes ready.

@@ -37,7 +37,7 @@ Task<> BlobAuditor::SweepTable(TaskGroup& audits, FileAction action) {
   TaskGroup batches(context_.scheduler);
   for (TableCursor cursor(context_.replica.store, Table::kAudits, kBatchSize); !cursor.IsAtEnd();) {
     while (has_priority_work_) co_await priority_ended_.Wait();
-    if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
+    co_await context_.scheduler.YieldIfStepOver();
     batches.Spawn(AuditBatch(co_await cursor.ReadBatch(), audits, action));
     co_await batches.WaitUntilBelow(kMaxConcurrentBatches);
   }
@@ -63,7 +63,7 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAct
   const std::vector<Key> complete_keys = co_await FetchRecords(context_, peer_index, small_keys);
   for (const Key& key : small_keys) locked_small_files_.erase(key);
   for (Row& row : rows) {
-    if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
+    co_await context_.scheduler.YieldIfStepOver();
     replica.records.EvictStates(kEvictionsPerUse);
     if (std::ranges::binary_search(complete_keys, row.key))
       replica.records.GetAudits().Clear(row.key, DecodeTrusted<AuditRow>(row.value));
@@ -120,7 +120,7 @@ Task<> BlobAuditor::AuditFilesQueuedByPeer(size_t peer_index) {
     request.begin = GetSuccessorKey(keys->back());
     const PrefetchHandle prefetched = co_await replica.store.Prefetch({Table::kAudits}, *keys);
     for (const Key& key : *keys) {
-      if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
+      co_await context_.scheduler.YieldIfStepOver();
       const std::optional<AuditRow> row = replica.records.GetAudits().Find(key);
       if (!row || row->file_bytes == 0) continue;
       CountBranch("file with one copy is audited first");
@@ -194,7 +194,7 @@ Task<bool> BlobAuditor::ConfirmChosen(const Audit& audit) {
 Task<Result<Extents>> BlobAuditor::LoadPage(const Audit& audit, const BlobId& page_id) {
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await context_.replica.store.ReadBlob(
                                               MakeBlobKey(audit.key, page_id), 0, page_id.size));
-  if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
+  co_await context_.scheduler.YieldIfStepOver();
   co_return DecodePage(bytes.GetView());
 }
 
@@ -250,7 +250,7 @@ Task<bool> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
     }
     if (blob_keys.size() < kBatchSize) co_return true;
     range.begin = GetSuccessorKey(blob_keys.back());
-    if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
+    co_await context_.scheduler.YieldIfStepOver();
   }
 }
 

@@ -48,7 +48,7 @@ Task<bool> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer, std::s
   const PrefetchHandle prefetched = co_await store.PrefetchBlobKeys(blob_keys);
   TaskGroup copies(context_.scheduler);
   for (auto next = blob_ids.begin(); next != blob_ids.end();) {
-    if (context_.scheduler.IsStepOver()) co_await context_.scheduler.Yield();
+    co_await context_.scheduler.YieldIfStepOver();
     while (background_bytes_ >= GetBackgroundByteLimit()) co_await copy_finished_.Wait();
     std::vector<BlobId> range;
     for (size_t byte_count = 0; next != blob_ids.end() && range.size() < kMaxRangeBlobCount; ++next) {

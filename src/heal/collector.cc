@@ -92,7 +92,7 @@ Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
       std::erase_if(rows, [&](const Row& row) { return !replica.records.IsOldEnoughToDrop(row); });
   const PrefetchHandle prefetched = co_await replica.records.PrefetchTombstones(rows);
   for (const Row& row : rows) {
-    if (context.scheduler.IsStepOver()) co_await context.scheduler.Yield();
+    co_await context.scheduler.YieldIfStepOver();
     if (!replica.identity.AreAllVoting()) co_return false;
     replica.records.DropTombstones(row);
   }
@@ -113,7 +113,7 @@ Task<> SettleAbandonedChanges(HealContext& context) {
         co_await settles.WaitUntilBelow(kMaxConcurrentSettles);
         settles.Spawn(SettleIfDue(context, std::move(row.key), monitor));
       }
-      if (context.scheduler.IsStepOver()) co_await context.scheduler.Yield();
+      co_await context.scheduler.YieldIfStepOver();
     }
     co_await settles.WaitForAll();
   }
