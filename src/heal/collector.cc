@@ -62,7 +62,7 @@ bool IsBehindPeer(HealContext& context) {
 // The replicas take turns, so that a key is normally settled by one of them.
 bool IsDue(HealContext& context, const Key& key, const UnsettledRow& row, OutageMonitor& monitor) {
   Replica& replica = context.replica;
-  if (IsBehindPeer(context) || (row.is_orphan && monitor.MustKeepOrphans())) return false;
+  if (row.is_orphan && monitor.MustKeepOrphans()) return false;
   const TimePoint start_time = row.boot_id == replica.identity.GetBootId()
                                    ? TimePoint(Duration(row.start_nanoseconds))
                                    : monitor.GetBootTime();
@@ -108,12 +108,14 @@ Task<> SettleAbandonedChanges(HealContext& context) {
   while (true) {
     co_await context.scheduler.Sleep(replica.timing.server_settle_delay / kSweepsPerDelay);
     for (TableCursor cursor(replica.store, Table::kUnsettled, kBatchSize); !cursor.IsAtEnd();) {
-      for (Row& row : co_await cursor.ReadBatch()) {
+      co_await context.scheduler.YieldIfStepOver();
+      std::vector<Row> rows = co_await cursor.ReadBatch();
+      if (IsBehindPeer(context)) continue;
+      for (Row& row : rows) {
         if (!IsDue(context, row.key, DecodeTrusted<UnsettledRow>(row.value), monitor)) continue;
         co_await settles.WaitUntilBelow(kMaxConcurrentSettles);
         settles.Spawn(SettleIfDue(context, std::move(row.key), monitor));
       }
-      co_await context.scheduler.YieldIfStepOver();
     }
     co_await settles.WaitForAll();
   }
