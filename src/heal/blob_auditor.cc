@@ -29,26 +29,26 @@ Task<> BlobAuditor::Run() {
   TaskGroup audits(context_.scheduler);
   while (true) {
     co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval);
-    co_await SweepTable(audits, &BlobAuditor::AuditInBackground);
+    co_await SweepTable(audits, SweepMode::kBackground);
   }
 }
 
-Task<> BlobAuditor::SweepTable(TaskGroup& audits, FileAction action) {
+Task<> BlobAuditor::SweepTable(TaskGroup& audits, SweepMode mode) {
   TaskGroup batches(context_.scheduler);
   for (TableCursor cursor(context_.replica.store, Table::kAudits, kBatchSize); !cursor.IsAtEnd();) {
     while (has_priority_work_) co_await priority_ended_.Wait();
     co_await context_.scheduler.YieldIfStepOver();
-    batches.Spawn(AuditBatch(co_await cursor.ReadBatch(), audits, action));
+    batches.Spawn(AuditBatch(co_await cursor.ReadBatch(), audits, mode));
     co_await batches.WaitUntilBelow(kMaxConcurrentBatches);
   }
   co_await batches.WaitForAll();
 }
 
-Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAction action) {
+Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, SweepMode mode) {
   Replica& replica = context_.replica;
   const PrefetchHandle prefetched_rows = co_await replica.store.Prefetch({Table::kAudits}, GetKeys(rows));
   const PrefetchHandle prefetched_records = co_await replica.records.Prefetch(GetKeys(rows));
-  if (action == &BlobAuditor::AuditInBackground) co_await FreeDeletedFiles(rows);
+  if (mode == SweepMode::kBackground) co_await FreeDeletedFiles(rows);
   const bool has_space = replica.store.GetSpaceLevel() != SpaceLevel::kExhausted;
   std::vector<Key> small_keys;
   for (const Row& row : rows) {
@@ -69,7 +69,8 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAct
       replica.records.GetAudits().Clear(row.key, DecodeTrusted<AuditRow>(row.value));
     if (!replica.records.GetAudits().Find(row.key)) continue;
     co_await audits.WaitUntilBelow(kMaxConcurrentAudits);
-    audits.Spawn((this->*action)(std::move(row.key)));
+    audits.Spawn(mode == SweepMode::kBackground ? AuditInBackground(std::move(row.key))
+                                                : CopyUntilComplete(std::move(row.key)));
   }
 }
 
@@ -163,7 +164,7 @@ Task<Result<>> BlobAuditor::AuditInBackground(Key key) {
 
 Task<bool> BlobAuditor::CopyAllMissingBlobs() {
   TaskGroup audits(context_.scheduler);
-  co_await SweepTable(audits, &BlobAuditor::CopyUntilComplete);
+  co_await SweepTable(audits, SweepMode::kBarrier);
   const Result<> result = co_await audits.Join();
   co_await context_.replica.WaitUntilDurable();
   co_return result.has_value();

@@ -32,13 +32,16 @@ class BlobAuditor {
     size_t page_count = 0;
   };
 
-  using FileAction = Task<Result<>> (BlobAuditor::*)(Key key);
+  enum class SweepMode : uint8_t {
+    kBackground,  // Copies missing blobs and frees garbage.
+    kBarrier,     // Only copies, and fails if a file stays incomplete.
+  };
 
-  // Copies the small files of the batch together, and spawns `action` in `audits` for each other file.
-  Task<> AuditBatch(std::vector<Row> rows, TaskGroup& audits, FileAction action);
+  // Copies the small files of the batch together, and spawns a task in `audits` for each other file.
+  Task<> AuditBatch(std::vector<Row> rows, TaskGroup& audits, SweepMode mode);
   // Removes the rows that list their blobs, and frees those of the files whose deletion is chosen.
   Task<> FreeDeletedFiles(std::vector<Row>& rows);
-  Task<> SweepTable(TaskGroup& audits, FileAction action);
+  Task<> SweepTable(TaskGroup& audits, SweepMode mode);
   Task<> AuditFilesQueuedByPeer(size_t peer_index);
   Task<Result<>> AuditInBackground(Key key);
   Task<Result<>> CopyUntilComplete(Key key);
