@@ -14,6 +14,8 @@ function(add_simulation_test name)
   set_tests_properties(simulation.${name} PROPERTIES PROCESSORS 4 TIMEOUT 1800)
 endfunction()
 
+add_simulation_test(help_lists_enum_names --help)
+set_tests_properties(simulation.help_lists_enum_names PROPERTIES PASS_REGULAR_EXPRESSION "{masked,none,unrestricted}")
 add_simulation_test(regression_seeds --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   add_simulation_test(seeds --count 300)

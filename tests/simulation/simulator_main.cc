@@ -61,6 +61,14 @@ struct SearchOptions {
   RunOptions run;
 };
 
+// CLI::CheckedTransformer would print the value of each one-byte enumerator as a character.
+template <typename Enum>
+void AddEnumOption(CLI::App& app, const std::string& name, std::optional<Enum>& target,
+                   const std::map<std::string, Enum>& values_by_name, const std::string& description) {
+  const auto store_value = [&](const std::string& value_name) { target = values_by_name.at(value_name); };
+  app.add_option_function<std::string>(name, store_value, description)->check(CLI::IsMember(values_by_name));
+}
+
 thread_local uint64_t running_seed = 0;
 
 void ReportCrash(int signal_number) {
@@ -156,10 +164,10 @@ int main(int argument_count, char** arguments) {
       ->excludes(count);
   app.add_flag("--counts", options.prints_counts, "Print how often each branch, fault and outcome occurred");
   app.add_flag("--locks", options.runs_locks, "Run the file lock workload");
-  app.add_option("--faults", options.run.fault_level, "Replace the fault level that the seed draws")
-      ->transform(CLI::CheckedTransformer(mendfs::kFaultLevelsByName));
-  app.add_option("--disable", options.run.disabled_rule, "Disable a safety rule, which must fail some seed")
-      ->transform(CLI::CheckedTransformer(mendfs::kRulesByName));
+  mendfs::AddEnumOption(app, "--faults", options.run.fault_level, mendfs::kFaultLevelsByName,
+                        "Replace the fault level that the seed draws");
+  mendfs::AddEnumOption(app, "--disable", options.run.disabled_rule, mendfs::kRulesByName,
+                        "Disable a safety rule, which must fail some seed");
   CLI11_PARSE(app, argument_count, arguments);
 
   spdlog::set_level(options.run.is_tracing ? spdlog::level::debug : spdlog::level::off);
