@@ -14,7 +14,8 @@ constexpr uint64_t kDegradedRowCount = 4096;
 
 bool IsDegraded(const Replica& replica) {
   return replica.IsCatchingUp() || std::ranges::any_of(replica.identity.GetPeerIndexes(), [&](size_t index) {
-           return replica.store.GetRowCount(replica.records.GetPendingTable(index)) >= kDegradedRowCount;
+           return replica.store.GetRowCount(replica.records.GetWorkTables().GetPendingTable(index)) >=
+                  kDegradedRowCount;
          });
 }
 

@@ -38,7 +38,8 @@ Task<> DigestExchange::ReportDeferredKeys() {
   TaskScope reports;
   while (true) {
     co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval);
-    for (const DeferredKeys::BatchIndex index : context_.replica.records.GetDeferredKeys().SealBatches()) {
+    for (const DeferredKeys::BatchIndex index :
+         context_.replica.records.GetWorkTables().GetDeferredKeys().SealBatches()) {
       if (reported_batches_.insert(index).second) reports.Spawn(ReportDeferredBatch(index));
     }
   }
@@ -61,7 +62,7 @@ Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index)
 Task<size_t> DigestExchange::SendDeferredDigests(DeferredKeys::BatchIndex batch_index) {
   RecordTable& records = context_.replica.records;
   std::array<std::vector<Target>, kReplicaCount> targets;
-  const std::vector<Key> keys = records.GetDeferredKeys().LoadBatch(batch_index);
+  const std::vector<Key> keys = records.GetWorkTables().GetDeferredKeys().LoadBatch(batch_index);
   records.WarmStates(keys);
   for (const Key& key : keys) {
     const KeyState& state = records.LoadState(key);
@@ -83,7 +84,7 @@ Task<size_t> DigestExchange::SendDeferredDigests(DeferredKeys::BatchIndex batch_
 
 Task<bool> DigestExchange::BringPeersUpToDate(std::optional<size_t> excluded_replica) {
   RecordTable& records = context_.replica.records;
-  for (const DeferredKeys::BatchIndex batch_index : records.GetDeferredKeys().SealBatches()) {
+  for (const DeferredKeys::BatchIndex batch_index : records.GetWorkTables().GetDeferredKeys().SealBatches()) {
     records.RetireDeferredBatch(batch_index);
     co_await context_.scheduler.Yield();
   }
@@ -98,7 +99,7 @@ Task<bool> DigestExchange::BringPeersUpToDate(std::optional<size_t> excluded_rep
 // Both peers of a replica that was away have the same marks. They start at opposite ends of the key space, so
 // that each one sends half of the records and only confirms the other half.
 std::vector<KeyRange> DigestExchange::PlanSweep(size_t peer_index) const {
-  const Table table = context_.replica.records.GetPendingTable(peer_index);
+  const Table table = context_.replica.records.GetWorkTables().GetPendingTable(peer_index);
   const uint64_t row_count = context_.replica.store.GetRowCount(table);
   std::vector<KeyRange> ranges(std::clamp<uint64_t>(row_count / kRowsPerRange, 1, kMaxRangeCount));
   for (size_t index = 1; index < ranges.size(); ++index) {
@@ -122,7 +123,8 @@ Task<bool> DigestExchange::RunSweep(size_t peer_index, TimePoint change_time_lim
     }
   };
   for (const KeyRange& range : PlanSweep(peer_index)) {
-    TableCursor cursor(replica.store, replica.records.GetPendingTable(peer_index), kDigestSize, range);
+    TableCursor cursor(replica.store, replica.records.GetWorkTables().GetPendingTable(peer_index),
+                       kDigestSize, range);
     while (!sweep.has_failed && !cursor.IsAtEnd()) {
       digests.Spawn(ReportBatch(sweep, GetKeys(co_await cursor.ReadBatch())));
       co_await digests.WaitUntilBelow(sweep.has_answered ? kMaxConcurrentDigests : 1);

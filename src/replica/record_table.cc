@@ -16,25 +16,6 @@ constexpr int kStateLifetimeDivisor = 10;
 constexpr size_t kMaxCachedValueBytes = 512;
 constexpr size_t kMaxCachedOrphanCount = 131072;
 
-uint64_t GetMapGeneration(const Value& value) {
-  const Inode* inode = value.FindInode();
-  return inode != nullptr ? inode->extent_map.generation : 0;
-}
-
-ValueTraits GetTraits(const Value& value) {
-  const Inode* inode = value.FindInode();
-  const std::optional<Link>& link = value.GetEntry().link;
-  return {.is_tombstone = value.IsTombstone(),
-          .is_unsettled = value.IsUnsettled(),
-          .is_orphan = value.IsOrphan(),
-          .has_intent = value.intent.has_value(),
-          .has_locks = inode != nullptr && !inode->lock_holders.empty(),
-          .is_directory = inode != nullptr ? S_ISDIR(inode->mode) : link && link->IsDirectory(),
-          .file_bytes = inode != nullptr ? inode->GetAllocatedBytes() : 0,
-          .map_generation = GetMapGeneration(value),
-          .entry_time = value.GetEntry().change_time};
-}
-
 }  // namespace
 
 RecordTable::RecordTable(Scheduler& scheduler, Store& store, Identity& identity, const Timing& timing)
@@ -43,55 +24,16 @@ RecordTable::RecordTable(Scheduler& scheduler, Store& store, Identity& identity,
       identity_(identity),
       timing_(timing),
       audits_(store, scheduler.DrawRandom()),
-      deferred_keys_(store),
-      tombstones_(store, identity),
+      work_tables_(scheduler, store, identity),
       eviction_time_(scheduler.GetTime()) {
   if (IsEnabled(SafetyRule::kCeilingAfterRestart)) RaiseFloorToClock();
-  for (const DeferredKeys::BatchIndex batch_index : deferred_keys_.SealBatches()) {
-    for (const Key& key : deferred_keys_.LoadBatch(batch_index)) {
-      KeyState& state = LoadState(key);
-      if (IsEnabled(SafetyRule::kRestartMarksDeferredKeys))
-        state.pending_peers.set().reset(identity_.GetReplicaIndex());
-      state.is_deferred = true;
-      CountIfDeferred(state, 1);
-    }
+  DeferredKeys& deferred_keys = work_tables_.GetDeferredKeys();
+  for (const DeferredKeys::BatchIndex batch_index : deferred_keys.SealBatches()) {
+    for (const Key& key : deferred_keys.LoadBatch(batch_index)) work_tables_.RestoreDeferred(LoadState(key));
   }
 }
 
 void RecordTable::RaiseFloorToClock() { floor_ = {identity_.GetEpoch(), identity_.GetClock().Tick(), 0}; }
-
-size_t RecordTable::GetPeerRank(size_t peer_index) const {
-  return peer_index == identity_.GetPeerIndexes()[0] ? 0 : 1;
-}
-
-Table RecordTable::GetPendingTable(size_t peer_index) const {
-  return GetPeerRank(peer_index) == 0 ? Table::kPendingNext : Table::kPendingPrevious;
-}
-
-PeerBacklog RecordTable::GetBacklog(size_t peer_index) const {
-  const PeerBacklog& deferred = deferred_totals_.backlogs[peer_index];
-  return {deferred.key_count + store_.GetRowCount(GetPendingTable(peer_index)),
-          deferred.file_bytes + store_.GetCounter(kFirstPendingBytesCounter + GetPeerRank(peer_index))};
-}
-
-uint64_t RecordTable::GetUnsettledCount() const {
-  return deferred_totals_.unsettled_count + store_.GetRowCount(Table::kUnsettled);
-}
-
-uint64_t RecordTable::GetTombstoneCount() const {
-  return deferred_totals_.tombstone_count + tombstones_.GetCount();
-}
-
-void RecordTable::CountIfDeferred(const KeyState& state, int sign) {
-  if (!state.is_deferred) return;
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    if (!state.pending_peers[index]) continue;
-    deferred_totals_.backlogs[index].key_count += sign;
-    deferred_totals_.backlogs[index].file_bytes += sign * state.traits.file_bytes;
-  }
-  if (state.traits.is_unsettled) deferred_totals_.unsettled_count += sign;
-  if (state.traits.is_tombstone && state.pending_peers.none()) deferred_totals_.tombstone_count += sign;
-}
 
 Record RecordTable::LoadRecord(const Key& key) {
   KeyState* state = states_.Find(key);
@@ -126,10 +68,7 @@ KeyState& RecordTable::LoadState(const Key& key) {
   state.change_time = scheduler_.GetTime() - identity_.GetClock().GetAge(record.version.ballot.clock);
   state.traits = GetTraits(DecodeTrusted<Value>(record.value));
   if (record.value.size() <= kMaxCachedValueBytes) state.cached_value = std::move(record.value);
-  for (const size_t peer_index : identity_.GetPeerIndexes()) {
-    const Table table = GetPendingTable(peer_index);
-    state.pending_peers[peer_index] = store_.GetRowCount(table) > 0 && store_.Get(table, key).has_value();
-  }
+  state.pending_peers = work_tables_.LoadPendingPeers(key);
   return state;
 }
 
@@ -170,19 +109,15 @@ std::vector<BlobId> RecordTable::ListDeletedBlobs(const Key& key, const KeyState
 std::vector<BlobId> RecordTable::ListReplacedPages(const Key& key, const KeyState& state,
                                                    const Value& value) {
   std::vector<BlobId> ids;
-  if (state.traits.map_generation == GetMapGeneration(value)) return ids;
+  const Inode* inode = value.FindInode();
+  if (state.traits.map_generation == (inode != nullptr ? inode->extent_map.generation : 0)) return ids;
   if (const Result<Value> previous = Decode<Value>(LoadRecord(key).value))
     std::ranges::set_difference(ListPageIds(*previous), ListPageIds(value), std::back_inserter(ids));
   return ids;
 }
 
 void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value, KeyState& state) {
-  if (!state.is_deferred && state.pending_peers.none() &&
-      !(state.traits.is_unsettled && value.IsUnsettled())) {
-    state.is_deferred = deferred_keys_.Add(request.key);
-    if (state.is_deferred && state.traits.is_unsettled) store_.Erase(Table::kUnsettled, request.key);
-    CountIfDeferred(state, 1);
-  }
+  work_tables_.TryDefer(request.key, state, value.IsUnsettled());
   if (value.IsOrphan() && !state.traits.is_orphan) ++created_orphan_count_;
   const bool is_successor = request.predecessor == state.version;
   if (!is_successor) state.chain_start = request.record.version;
@@ -219,26 +154,21 @@ bool RecordTable::StoreLearned(const Key& key, const Record& record, const Value
 
 void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
                               ReplicaMask pending_peers) {
-  if (state.version.HasRecord() && state.traits.is_tombstone) tombstones_.RecordOverwrite(key);
+  if (state.version.HasRecord() && state.traits.is_tombstone)
+    work_tables_.GetTombstones().RecordOverwrite(key);
   std::string row = Encode(record);
   store_.InsertOrReplace(Table::kRecords, key, row, state.version.HasRecord());
   if (state.traits.is_orphan) orphan_records_.erase(key);
   if (value.IsOrphan() && row.size() <= kMaxCachedValueBytes &&
       orphan_records_.size() < kMaxCachedOrphanCount)
     orphan_records_.emplace(key, std::move(row));
-  CountIfDeferred(state, -1);
-  const ValueTraits previous = std::exchange(state.traits, GetTraits(value));
   state.version = record.version;
   state.cached_value.clear();
   state.promise = std::max(state.promise, record.version.ballot);
   state.change_time = scheduler_.GetTime();
   state.position = store_.GetPosition();
-  SetPendingPeers(key, state, pending_peers, previous.file_bytes);
-  CountIfDeferred(state, 1);
-  tombstones_.Flush();
-  UpdateUnsettledRow(key, previous.is_unsettled, state);
-  if (state.traits.has_locks && !previous.has_locks) store_.Insert(Table::kLockedFiles, key, {});
-  if (previous.has_locks && !state.traits.has_locks) store_.Erase(Table::kLockedFiles, key);
+  const ValueTraits previous = work_tables_.ApplyChange(key, state, GetTraits(value), pending_peers);
+  work_tables_.GetTombstones().Flush();
   if (GetKind(key) == KeyKind::kEntry) {
     const int subdirectory_change =
         static_cast<int>(state.traits.is_directory) - static_cast<int>(previous.is_directory);
@@ -247,38 +177,6 @@ void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& rec
   } else if (GetKind(key) == KeyKind::kGuard) {
     UpdateShard(key, {});
   }
-}
-
-void RecordTable::SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers,
-                                  uint64_t previous_file_bytes) {
-  const ReplicaMask previous_peers = std::exchange(state.pending_peers, pending_peers);
-  if (state.is_deferred) return;
-  for (const size_t peer_index : identity_.GetPeerIndexes()) {
-    const bool was_pending = previous_peers[peer_index];
-    const bool is_pending = pending_peers[peer_index];
-    if (is_pending && !was_pending) store_.Insert(GetPendingTable(peer_index), key, {});
-    if (was_pending && !is_pending) store_.Erase(GetPendingTable(peer_index), key);
-    const uint64_t change =
-        (is_pending ? state.traits.file_bytes : 0) - (was_pending ? previous_file_bytes : 0);
-    if (change != 0)
-      store_.AddToCounter(kFirstPendingBytesCounter + GetPeerRank(peer_index), static_cast<int64_t>(change));
-  }
-  const bool is_held_by_all =
-      pending_peers.none() || (state.IsChosen() && !IsEnabled(SafetyRule::kDropNeedsAllReplicas));
-  if (state.traits.is_tombstone && is_held_by_all) tombstones_.Add(key, state.version);
-}
-
-void RecordTable::UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state) {
-  if (state.is_deferred) return;
-  if (!state.traits.is_unsettled) {
-    if (was_unsettled) store_.Erase(Table::kUnsettled, key);
-    return;
-  }
-  // Only an inode's time restarts with each change, which is how an open orphan stays alive.
-  if (was_unsettled && GetKind(key) != KeyKind::kInode) return;
-  const std::string row = Encode(UnsettledRow{
-      identity_.GetBootId(), scheduler_.GetTime().time_since_epoch().count(), state.traits.is_orphan});
-  store_.InsertOrReplace(Table::kUnsettled, key, row, was_unsettled);
 }
 
 void RecordTable::UpdateShard(const Key& guard_key, ShardSummary change) {
@@ -300,12 +198,9 @@ std::vector<Version> RecordTable::ClearPendingMarks(std::span<const DigestItem> 
   for (const DigestItem& item : items) {
     KeyState& state = LoadState(item.key);
     if (versions.emplace_back(state.version) != item.version || !state.pending_peers[peer_index]) continue;
-    CountIfDeferred(state, -1);
-    SetPendingPeers(item.key, state, ReplicaMask(state.pending_peers).reset(peer_index),
-                    state.traits.file_bytes);
-    CountIfDeferred(state, 1);
+    work_tables_.SetPendingPeers(item.key, state, ReplicaMask(state.pending_peers).reset(peer_index));
   }
-  tombstones_.Flush();
+  work_tables_.GetTombstones().Flush();
   return versions;
 }
 
@@ -324,18 +219,15 @@ void RecordTable::ForgetStates(std::span<const DigestItem> items) {
 }
 
 void RecordTable::RetireDeferredBatch(DeferredKeys::BatchIndex batch_index) {
-  const std::vector<Key> keys = deferred_keys_.LoadBatch(batch_index);
+  const std::vector<Key> keys = work_tables_.GetDeferredKeys().LoadBatch(batch_index);
   states_.Prefetch(keys);
   for (const Key& key : keys) {
     KeyState& state = LoadState(key);
-    CountIfDeferred(state, -1);
-    state.is_deferred = false;
-    SetPendingPeers(key, state, std::exchange(state.pending_peers, {}), 0);
-    UpdateUnsettledRow(key, false, state);
+    work_tables_.EndDeferral(key, state);
     ForgetIfRedundant(key, state);
   }
-  tombstones_.Flush();
-  deferred_keys_.RemoveBatch(batch_index);
+  work_tables_.GetTombstones().Flush();
+  work_tables_.GetDeferredKeys().RemoveBatch(batch_index);
 }
 
 bool RecordTable::IsOldEnoughToDrop(const Row& row) {
@@ -346,14 +238,16 @@ Task<PrefetchHandle> RecordTable::PrefetchTombstones(std::span<const Row> rows) 
   std::vector<Key> keys;
   for (const Row& row : rows) {
     for (Tombstone& tombstone : TombstoneQueue::DecodeRow(row)) {
-      if (!tombstones_.IsUnchanged(tombstone.key, row)) keys.push_back(std::move(tombstone.key));
+      if (!work_tables_.GetTombstones().IsUnchanged(tombstone.key, row))
+        keys.push_back(std::move(tombstone.key));
     }
   }
   return Prefetch(std::move(keys));
 }
 
 KeyState& RecordTable::LoadQueuedState(const Tombstone& tombstone, const Row& row) {
-  if (!tombstones_.IsUnchanged(tombstone.key, row) || !IsEnabled(SafetyRule::kDropNeedsAllReplicas))
+  if (!work_tables_.GetTombstones().IsUnchanged(tombstone.key, row) ||
+      !IsEnabled(SafetyRule::kDropNeedsAllReplicas))
     return LoadState(tombstone.key);
   bool is_new = false;
   KeyState& state = states_.Touch(tombstone.key, eviction_time_, &is_new);
@@ -377,14 +271,14 @@ void RecordTable::DropTombstones(const Row& row) {
     if (GetKind(key) == KeyKind::kInode && audits_.Find(key)) return false;
     CountBranch("tombstone dropped");
     state.traits.is_tombstone = false;
-    SetPendingPeers(key, state, {}, 0);
+    work_tables_.SetPendingPeers(key, state, {});
     floor_ = std::max({floor_, state.promise, Ballot{identity_.GetEpoch(), horizon, 0}});
     store_.Erase(Table::kRecords, key);
     states_.Erase(key);
     if (horizon > identity_.GetMetadata().horizon) identity_.RaiseHorizon(horizon);
     return true;
   });
-  tombstones_.ShrinkRow(row, previous_count, tombstones);
+  work_tables_.GetTombstones().ShrinkRow(row, previous_count, tombstones);
 }
 
 }  // namespace mendfs

@@ -1,11 +1,9 @@
 // A replica's registers. Storing a record also updates, in the same disk write, everything derived from it:
-// the pending marks of both peers, the work tables and the shard summary. See DeferredKeys for the fast path.
+// the work tables, the audit table and the shard summary.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
-#include <bitset>
 #include <cstddef>
 #include <optional>
 
@@ -13,53 +11,12 @@
 #include "cluster/timing.h"
 #include "protocol/messages.h"
 #include "replica/audit_table.h"
-#include "replica/deferred_keys.h"
 #include "replica/identity.h"
-#include "replica/tombstone_queue.h"
+#include "replica/key_state.h"
+#include "replica/work_tables.h"
 #include "storage/store.h"
 
 namespace mendfs {
-
-// What the replica needs to know about a value, without decoding it again.
-struct ValueTraits {
-  bool is_tombstone = true;
-  bool is_unsettled = false;
-  bool is_orphan = false;
-  bool has_intent = false;
-  bool has_locks = false;
-  bool is_directory = false;  // The inode of a directory, or an entry that links to one.
-  uint64_t file_bytes = 0;
-  uint64_t map_generation = 0;
-  WallTime entry_time = 0;
-};
-
-// By replica index.
-using ReplicaMask = std::bitset<kReplicaCount>;
-
-// The in-memory state of a recently used key. A reference to it must not be kept across a suspension.
-struct KeyState {
-  Version version;
-  ValueTraits traits;
-  ReplicaMask pending_peers;  // The peers that are not known to hold `version`.
-  bool is_deferred = false;   // DeferredKeys lists the key, which has no pending or unsettled row.
-  Ballot promise;             // No lower ballot is accepted.
-  TimePoint promise_time = TimePoint::min();
-  TimePoint change_time = TimePoint::min();
-  LogPosition position = 0;  // At which `version` is durable.
-  // Each local version from this one on was replaced by an accept that named it as its chosen predecessor.
-  Version chain_start;
-  std::string cached_value;  // Set if a small value was read from the store, where it may be cold.
-
-  // This replica and a peer hold the version, or a peer has proved it chosen.
-  bool IsChosen() const { return version.HasRecord() && pending_peers.count() < kReplicaCount - 1; }
-};
-
-// The value of a row in Table::kUnsettled.
-struct UnsettledRow {
-  uint64_t boot_id = 0;
-  int64_t start_nanoseconds = 0;  // Monotonic time within that boot.
-  bool is_orphan = false;
-};
 
 class RecordTable {
  public:
@@ -72,14 +29,11 @@ class RecordTable {
   ShardSummary LoadShard(const Key& guard_key);
   // `version` must have been this replica's own at some time.
   bool IsKnownChosen(const Key& key, const Version& version);
-  Table GetPendingTable(size_t peer_index) const;
-  PeerBacklog GetBacklog(size_t peer_index) const;
-  uint64_t GetUnsettledCount() const;
-  uint64_t GetTombstoneCount() const;
   // The accepts that have made a file an orphan since the replica was opened.
   uint64_t GetCreatedOrphanCount() const { return created_orphan_count_; }
   AuditTable& GetAudits() { return audits_; }
-  DeferredKeys& GetDeferredKeys() { return deferred_keys_; }
+  WorkTables& GetWorkTables() { return work_tables_; }
+  const WorkTables& GetWorkTables() const { return work_tables_; }
   // Keeps LoadState and LoadRecord from waiting for the index. Skips the keys that are in recent use.
   Task<PrefetchHandle> Prefetch(std::vector<Key> keys);
 
@@ -108,13 +62,6 @@ class RecordTable {
   void EvictStates(size_t max_visit_count);
 
  private:
-  // What the deferred keys would add to the tables.
-  struct DeferredTotals {
-    std::array<PeerBacklog, kReplicaCount> backlogs;
-    uint64_t unsettled_count = 0;
-    uint64_t tombstone_count = 0;
-  };
-
   void StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
                    ReplicaMask pending_peers);
   // Returns the blobs that `value` deletes, or none if that is not cheap to tell.
@@ -123,23 +70,15 @@ class RecordTable {
   Record ReadRecord(const Key& key);
   // Erases a state that holds nothing that the store lacks, unless a digest will need it.
   void ForgetIfRedundant(const Key& key, const KeyState& state);
-  void SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers,
-                       uint64_t previous_file_bytes);
-  void UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state);
-  // Adds a deferred state to deferred_totals_ (sign 1) or subtracts it (sign -1).
-  void CountIfDeferred(const KeyState& state, int sign);
   // Like LoadState for a tombstone that `row` lists, and usually without a read.
   KeyState& LoadQueuedState(const Tombstone& tombstone, const Row& row);
-  size_t GetPeerRank(size_t peer_index) const;
 
   Scheduler& scheduler_;
   Store& store_;
   Identity& identity_;
   const Timing& timing_;
   AuditTable audits_;
-  DeferredKeys deferred_keys_;
-  DeferredTotals deferred_totals_;
-  TombstoneQueue tombstones_;
+  WorkTables work_tables_;
   uint64_t created_orphan_count_ = 0;
   TimePoint eviction_time_;  // Of the latest EvictStates. Precise enough as the time of a use.
   Ballot floor_;             // The promise of every key that has no state in memory.

@@ -128,8 +128,8 @@ ServerStatus Server::GetStatus() {
                       .record_count = store.GetRowCount(Table::kRecords),
                       .audit_count = store.GetRowCount(Table::kAudits),
                       .audit_bytes = static_cast<uint64_t>(store.GetCounter(kAuditBytesCounter)),
-                      .unsettled_count = replica_.records.GetUnsettledCount(),
-                      .tombstone_count = replica_.records.GetTombstoneCount(),
+                      .unsettled_count = replica_.records.GetWorkTables().GetUnsettledCount(),
+                      .tombstone_count = replica_.records.GetWorkTables().GetTombstoneCount(),
                       .capacity_bytes = statistics.capacity_bytes,
                       .free_bytes = statistics.free_bytes,
                       .is_full = store.GetSpaceLevel() != SpaceLevel::kAvailable,
@@ -139,7 +139,7 @@ ServerStatus Server::GetStatus() {
                       .scrubbed_bytes = statistics.scrubbed_bytes,
                       .counters = replica_.counters};
   for (const size_t peer_index : replica_.identity.GetPeerIndexes()) {
-    status.backlogs[peer_index] = replica_.records.GetBacklog(peer_index);
+    status.backlogs[peer_index] = replica_.records.GetWorkTables().GetBacklog(peer_index);
     status.backlogs[peer_index].is_reachable = peer_monitor_.GetHeader(peer_index).has_value();
   }
   return status;

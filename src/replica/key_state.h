@@ -1,0 +1,50 @@
+// What a replica keeps in memory about a key.
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+#include <string>
+
+#include "base/scheduler.h"
+#include "protocol/value.h"
+#include "storage/store.h"
+
+namespace mendfs {
+
+// What the replica needs to know about a value, without decoding it again.
+struct ValueTraits {
+  bool is_tombstone = true;
+  bool is_unsettled = false;
+  bool is_orphan = false;
+  bool has_intent = false;
+  bool has_locks = false;
+  bool is_directory = false;  // The inode of a directory, or an entry that links to one.
+  uint64_t file_bytes = 0;
+  uint64_t map_generation = 0;
+  WallTime entry_time = 0;
+};
+
+ValueTraits GetTraits(const Value& value);
+
+// By replica index.
+using ReplicaMask = std::bitset<kReplicaCount>;
+
+// The in-memory state of a recently used key. A reference to it must not be kept across a suspension.
+struct KeyState {
+  Version version;
+  ValueTraits traits;
+  ReplicaMask pending_peers;  // The peers that are not known to hold `version`.
+  bool is_deferred = false;   // DeferredKeys lists the key, which has no pending or unsettled row.
+  Ballot promise;             // No lower ballot is accepted.
+  TimePoint promise_time = TimePoint::min();
+  TimePoint change_time = TimePoint::min();
+  LogPosition position = 0;  // At which `version` is durable.
+  // Each local version from this one on was replaced by an accept that named it as its chosen predecessor.
+  Version chain_start;
+  std::string cached_value;  // Set if a small value was read from the store, where it may be cold.
+
+  // This replica and a peer hold the version, or a peer has proved it chosen.
+  bool IsChosen() const { return version.HasRecord() && pending_peers.count() < kReplicaCount - 1; }
+};
+
+}  // namespace mendfs

@@ -1,0 +1,76 @@
+// The rows that tell the healers which keys need work: the pending marks of both peers, the unsettled keys,
+// the locked files and the tombstones. They follow the states of the keys. See DeferredKeys for the fast
+// path.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "protocol/messages.h"
+#include "replica/deferred_keys.h"
+#include "replica/identity.h"
+#include "replica/key_state.h"
+#include "replica/tombstone_queue.h"
+#include "storage/store.h"
+
+namespace mendfs {
+
+// The value of a row in Table::kUnsettled.
+struct UnsettledRow {
+  uint64_t boot_id = 0;
+  int64_t start_nanoseconds = 0;  // Monotonic time within that boot.
+  bool is_orphan = false;
+};
+
+class WorkTables {
+ public:
+  WorkTables(Scheduler& scheduler, Store& store, Identity& identity);
+
+  Table GetPendingTable(size_t peer_index) const;
+  PeerBacklog GetBacklog(size_t peer_index) const;
+  uint64_t GetUnsettledCount() const;
+  uint64_t GetTombstoneCount() const;
+  DeferredKeys& GetDeferredKeys() { return deferred_keys_; }
+  TombstoneQueue& GetTombstones() { return tombstones_; }
+  // REQUIRES: the key is not deferred.
+  ReplicaMask LoadPendingPeers(const Key& key);
+
+  // Precedes an accept. Defers the key unless it keeps a row anyway.
+  void TryDefer(const Key& key, KeyState& state, bool will_be_unsettled);
+  // For a key that DeferredKeys lists at a restart.
+  void RestoreDeferred(KeyState& state);
+
+  // The functions below may add a tombstone, so TombstoneQueue::Flush must follow them.
+
+  // Gives the state the traits and pending peers of its new version. Returns the previous traits.
+  ValueTraits ApplyChange(const Key& key, KeyState& state, const ValueTraits& traits,
+                          ReplicaMask pending_peers);
+  void SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers);
+  // Writes the rows that a deferred key still needs.
+  void EndDeferral(const Key& key, KeyState& state);
+
+ private:
+  // What the deferred keys would add to the tables.
+  struct DeferredTotals {
+    std::array<PeerBacklog, kReplicaCount> backlogs;
+    uint64_t unsettled_count = 0;
+    uint64_t tombstone_count = 0;
+  };
+
+  // Both do nothing for a deferred key.
+  void UpdatePendingRows(const Key& key, const KeyState& state, ReplicaMask previous_peers,
+                         uint64_t previous_file_bytes);
+  void UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state);
+  // Adds a deferred state to deferred_totals_ (sign 1) or subtracts it (sign -1).
+  void CountIfDeferred(const KeyState& state, int sign);
+  size_t GetPeerRank(size_t peer_index) const;
+
+  Scheduler& scheduler_;
+  Store& store_;
+  Identity& identity_;
+  DeferredKeys deferred_keys_;
+  DeferredTotals deferred_totals_;
+  TombstoneQueue tombstones_;
+};
+
+}  // namespace mendfs
