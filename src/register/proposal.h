@@ -56,7 +56,7 @@ class Proposal {
   }
 
  private:
-  friend class Proposer;
+  friend class Round;
 
   Value& value_;
   Version base_version_;

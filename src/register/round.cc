@@ -1,0 +1,276 @@
+#include "register/round.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "register/blob_fetch.h"
+#include "register/proposer.h"
+#include "register/quorum.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxAuthorCount = 128;
+constexpr size_t kMaxCombinedCount = 32;
+// Above this size, batching saves little beside the cost of the bytes.
+constexpr size_t kMaxDeferredBlobBytes = size_t{64} << 10U;
+
+// A directory is removed only when the chosen values of its entries are tombstones. Anything else is
+// therefore one change on top of such a value, which was never chosen and now never can be.
+void RevertUnchosenChange(Value& value) {
+  CountBranch("unchosen entry of a removed directory reverted");
+  value.content = {};
+  value.intent.reset();
+  if (!value.authors.empty()) value.authors.pop_back();
+}
+
+// A blob that was overwritten within its own accept may have been freed, and no descendant can need it.
+void EraseOverwrittenBlobs(Value& value) {
+  const Inode* inode = value.FindInode();
+  if (inode == nullptr) return;
+  const Extents extents = ResolveExtents({}, inode->extent_map.edits, {});
+  std::erase_if(value.new_blobs, [&](const BlobId& id) {
+    return std::ranges::count(inode->extent_map.pages, id, &Page::blob) == 0 &&
+           std::ranges::none_of(extents, [&](const Extent& extent) { return extent.blob == id; });
+  });
+}
+
+void AddAuthor(Value& value, OperationId author, Duration history_lifetime) {
+  std::erase_if(value.authors, [author](OperationId other) { return other.proposer == author.proposer; });
+  const auto lifetime = static_cast<Clock>(history_lifetime.count());
+  while (!value.authors.empty() &&
+         (value.authors.size() >= kMaxAuthorCount || value.authors.front().clock + lifetime < author.clock)) {
+    value.horizon = std::max(value.horizon, value.authors.front().clock);
+    value.authors.erase(value.authors.begin());
+  }
+  value.authors.push_back(author);
+}
+
+}  // namespace
+
+Task<> Round::Run() {
+  Retry retry(cluster_);
+  Result<bool> is_finished = co_await RunAttempt();
+  while (is_finished && !*is_finished) {
+    if (!co_await retry.BackOff()) {
+      is_finished = MakeError(EROFS, "no two replicas accepted {} within the timeout", FormatKey(key_));
+      break;
+    }
+    is_finished = co_await RunAttempt();
+  }
+  if (is_finished) {
+    FinishSubmissions({});
+  } else if (!attempt_) {
+    FinishSubmissions(tl::unexpected(std::move(is_finished.error())));
+  } else {
+    CountBranch("outcome unknown");
+    FinishSubmissions(
+        MakeError(EIO, "the outcome of the change is unknown: {}", is_finished.error().message));
+  }
+}
+
+void Round::FinishSubmissions(const Result<>& result) {
+  if (!result) state_.ownership.reset();
+  UnlockKey();
+  // Without a quorum the queued submissions would each wait for the same timeout in turn.
+  if (HasErrorCode(result, EROFS)) submissions_.splice(submissions_.end(), state_.queue);
+  submissions_.clear_and_dispose([&](Submission* submission) {
+    if (!result) submission->result = result;
+    submission->finished.NotifyAll();
+  });
+}
+
+void Round::MarkContended() {
+  state_.contention_expiry = cluster_.scheduler.GetTime() + 2 * cluster_.timing.lock_duration;
+}
+
+Task<Result<bool>> Round::RunAttempt() {
+  CO_RETURN_IF_ERROR(co_await set_.WaitForQuorum());
+  if (std::exchange(is_guard_closed_, false)) {
+    UnlockKey();
+    CO_ASSIGN_OR_RETURN(is_directory_removed_, co_await proposer_.resolve_guard(GetGuardKey(key_)));
+  }
+  const bool is_contended = lock_ || cluster_.scheduler.GetTime() < state_.contention_expiry;
+  if (!state_.ownership && is_contended && !(lock_ && lock_->IsHeld())) co_await LockKey();
+  if (!attempt_) TakeSubmissions();
+  const bool is_confirmed = !state_.ownership || IsRepair();
+  if (is_confirmed) co_await AcquireKey();
+  std::unique_ptr<Ownership> ownership = std::move(state_.ownership);
+  if (!ownership) co_return false;
+  if (attempt_ && IsEnabled(SafetyRule::kRetryChecksAuthors)) {
+    // A version at or above the attempt is chosen now, so its authors decide the attempt for good.
+    const Value& value = ownership->value;
+    const OperationId author = attempt_->second;
+    const auto own_change = std::ranges::find(value.authors, proposer_.GetId(), &OperationId::proposer);
+    if (own_change == value.authors.end() && author.clock <= value.horizon) {
+      co_return MakeError(EIO, "the history of {} has been discarded", FormatKey(key_));
+    }
+    if (own_change != value.authors.end() && *own_change == author) {
+      CountBranch("preempted change was applied");
+      co_return true;
+    }
+  }
+  attempt_.reset();
+  co_return co_await ProposeChange(std::move(ownership), is_confirmed);
+}
+
+void Round::TakeSubmissions() {
+  IntrusiveList<Submission>& queue = state_.queue;
+  for (size_t count = submissions_.size(); count < kMaxCombinedCount && !queue.empty(); ++count) {
+    if (count > 0 &&
+        (submissions_.front().mode == UpdateMode::kAlone || queue.front().mode == UpdateMode::kAlone))
+      break;
+    submissions_.splice(submissions_.end(), queue, queue.begin());
+  }
+}
+
+Task<> Round::LockKey() {
+  lock_ = std::make_unique<FifoLock>(cluster_, LockRequest{key_, kRoundLockScope});
+  const LockReply reply = co_await lock_->Acquire();
+  has_waited_ = reply.has_waited;
+  if (has_waited_) MarkContended();
+  // Only a prepare decides an earlier attempt, or finds the unchosen entries of a removed directory.
+  if (reply.transfer && !attempt_ && !is_directory_removed_) AdoptTransfer(*reply.transfer);
+}
+
+void Round::AdoptTransfer(const BallotTransfer& transfer) {
+  Result<Value> value = DecodeValue(key_, transfer.record.value);
+  if (!value) return;
+  // A prepare would have raised this client's clock above those of the earlier changes.
+  const Clock clock = std::max(transfer.ballot.clock, value->GetMaxClock());
+  if (clock > kMaxClock) return;
+  CountBranch("ballot transferred");
+  cluster_.clock.Observe(clock);
+  state_.ownership = std::make_unique<Ownership>(transfer.ballot, transfer.record.version, std::move(*value));
+}
+
+void Round::UnlockKey() {
+  const std::unique_ptr<FifoLock> lock = std::move(lock_);
+  if (!lock) return;
+  if (has_waited_) MarkContended();
+  const std::unique_ptr<Ownership> ownership = std::move(state_.ownership);
+  if (!ownership || !ownership->version.HasRecord() || has_lost_replica_) return;
+  BallotTransfer transfer{ownership->ballot, {ownership->version, Encode(ownership->value)}};
+  if (transfer.record.value.size() <= kMaxTransferBytes) lock->Release(std::move(transfer));
+}
+
+Task<> Round::AcquireKey() {
+  state_.ownership.reset();
+  const Ballot ballot = proposer_.MakeBallot(key_);
+  has_lost_replica_ = false;
+  // Without the lock, a refusal ends the prepare, which leaves the holder of the lock a quorum.
+  const bool yields_to_lock = !lock_;
+  Call call(set_, ReadRequest{.key = key_, .ballot = ballot, .yields_to_lock = yields_to_lock});
+  // The third promise may save a rewrite, but a wait for a slow disk would cost more.
+  const TimePoint deadline =
+      needs_all_promises_ ? kNoDeadline : cluster_.scheduler.GetTime() + cluster_.timing.lock_duration / 4;
+  GatherPlan plan{.order = set_.OrderVoters()};
+  // Every client in the queue would otherwise wait for a frozen replica in its turn.
+  if (lock_) plan.hedge_delay = cluster_.timing.vote_hedge_delay;
+  co_await call.Gather(plan, [&] {
+    const BasePromise base = FindBase(call.replies);
+    return base.is_chosen || (base.reply != nullptr && cluster_.scheduler.GetTime() >= deadline) ||
+           (yields_to_lock && call.CountStatus(Status::kPreempted) > 0);
+  });
+  if (call.CountStatus(Status::kPreempted) > 0) MarkContended();
+  if (!HasErrorCode(co_await AdoptBase(ballot, call.replies, IsRepair()), ENOENT)) co_return;
+  // The highest version is on one replica, which has lost its blobs. The other two still form a quorum.
+  CountBranch("unchosen value without blobs superseded");
+  needs_all_promises_ = true;
+  const ReadReply* const highest = FindBase(call.replies).reply;
+  for (std::optional<ReadReply>& reply : call.replies) {
+    if (reply && &*reply == highest) reply.reset();
+  }
+  std::ignore = co_await AdoptBase(ballot, call.replies, true);
+}
+
+Task<Result<>> Round::AdoptBase(Ballot ballot, const ReadReplies& promises, bool must_rewrite) {
+  const BasePromise base = FindBase(promises);
+  if (base.reply == nullptr) co_return {};
+  auto ownership = std::make_unique<Ownership>(ballot, base.reply->record.version);
+  CO_ASSIGN_OR_RETURN(ownership->value, DecodeReplyValue(key_, *base.reply, base.horizon));
+  const bool must_revert = is_directory_removed_ && !ownership->value.IsTombstone();
+  if (must_revert) RevertUnchosenChange(ownership->value);
+  const bool must_supersede_attempt = attempt_ && attempt_->first > ownership->version;
+  if (!base.is_chosen || must_revert || must_supersede_attempt || must_rewrite) {
+    // The blobs of a chosen value are on two disks already.
+    if (base.is_chosen || !IsEnabled(SafetyRule::kRepairCarriesBlobs)) ownership->value.new_blobs.clear();
+    co_return co_await RewriteValue(std::move(ownership));
+  }
+  state_.ownership = std::move(ownership);
+  co_return {};
+}
+
+Task<Result<>> Round::RewriteValue(std::unique_ptr<Ownership> ownership) {
+  CountBranch("value rewritten");
+  AcceptRequest request{.key = key_, .frees_blobs = true};
+  EraseOverwrittenBlobs(ownership->value);
+  if (!ownership->value.new_blobs.empty()) {
+    CountBranch("rewrite carries blobs");
+    CO_ASSIGN_OR_RETURN(request.blobs, co_await FetchWholeBlobs(set_, key_, ownership->value.new_blobs));
+  }
+  ownership->version = ownership->GetNextVersion();
+  request.record = {ownership->version, Encode(ownership->value)};
+  if (co_await SendAccept(std::move(request)) == AcceptResult::kChosen) {
+    state_.ownership = std::move(ownership);
+  }
+  co_return {};
+}
+
+Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_confirmed) {
+  const Version version = ownership->GetNextVersion();
+  Proposal proposal(ownership->value, ownership->version, version,
+                    {is_directory_removed_, refused_space_need_});
+  auto submission = submissions_.begin();
+  for (; submission != submissions_.end() && proposal.blob_bytes_ < kMaxBatchBytes / 2; ++submission) {
+    submission->result = submission->mutator(proposal);
+  }
+  state_.queue.splice(state_.queue.begin(), submissions_, submission, submissions_.end());
+  if (!proposal.is_modified_) {
+    // A result that changes nothing is a read. A value from an earlier round may be outdated.
+    const auto will_retry = [](const Submission& each) { return HasErrorCode(each.result, EAGAIN); };
+    if (is_confirmed) state_.ownership = std::move(ownership);
+    co_return is_confirmed || std::ranges::all_of(submissions_, will_retry);
+  }
+  const OperationId author = proposer_.MakeOperationId();
+  AddAuthor(ownership->value, author, cluster_.timing.history_lifetime);
+  const AcceptResult result = co_await SendAccept({.key = key_,
+                                                   .record = {version, Encode(ownership->value)},
+                                                   .predecessor = ownership->version,
+                                                   .blobs = std::move(proposal.blobs_),
+                                                   .frees_blobs = proposal.frees_blobs_,
+                                                   .space_need = proposal.space_need_});
+  if (result == AcceptResult::kUnknown) attempt_ = {version, author};
+  if (result != AcceptResult::kChosen) co_return false;
+  ownership->version = version;
+  state_.ownership = std::move(ownership);
+  co_return true;
+}
+
+Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request) {
+  const bool is_small = std::ranges::all_of(
+      request.blobs, [](const Buffer& blob) { return blob.GetSize() <= kMaxDeferredBlobBytes; });
+  const GatherPlan plan{.order = set_.OrderVoters(),
+                        .initial_count = is_small && request.predecessor ? kQuorumSize : kReplicaCount,
+                        .hedge_delay = cluster_.timing.vote_hedge_delay};
+  if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
+  const SpaceNeed space_need = request.space_need;
+  Call call(set_, std::move(request));
+  if (co_await GatherAcceptances(call, plan, cluster_)) {
+    call.SendLaterToRemainingReplicas();
+    has_lost_replica_ = call.CountStatus(Status::kPreempted) > 0;
+    co_return AcceptResult::kChosen;
+  }
+  const size_t preempted_count = call.CountStatus(Status::kPreempted);
+  const size_t guard_count = call.CountStatus(Status::kGuardClosed);
+  const size_t full_count = call.CountStatus(Status::kNoSpace);
+  if (preempted_count > 0) MarkContended();
+  is_guard_closed_ = guard_count > 0;
+  if (full_count > 0 && preempted_count + guard_count + call.CountStatus(Status::kWrongEpoch) == 0)
+    refused_space_need_ = space_need;
+  const size_t refusal_count = preempted_count + guard_count + full_count;
+  co_return refusal_count == kReplicaCount ? AcceptResult::kRefused : AcceptResult::kUnknown;
+}
+
+}  // namespace mendfs

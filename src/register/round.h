@@ -1,0 +1,98 @@
+// The Paxos phases that apply the leading submissions of one key, and the FIFO lock that orders contenders.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/task.h"
+#include "register/fifo_lock.h"
+#include "register/proposal.h"
+#include "register/read_rule.h"
+#include "rpc/cluster_client.h"
+
+namespace mendfs {
+
+class Proposer;
+
+enum class UpdateMode : uint8_t {
+  kCombined,  // May share an accept with other updates of the key.
+  kAlone,     // The mutator sees exactly the chosen value.
+};
+
+struct Ownership {
+  Ballot ballot;
+  Version version;  // Chosen.
+  Value value;
+
+  Version GetNextVersion() const { return {ballot, version.ballot == ballot ? version.sequence + 1 : 1}; }
+};
+
+struct Submission : AutoUnlinkHook {
+  Submission(Scheduler& scheduler, Mutator mutator, UpdateMode mode)
+      : mutator(mutator), mode(mode), finished(scheduler) {}
+
+  Mutator mutator;
+  UpdateMode mode;
+  bool is_repair = false;
+  Result<> result;
+  Signal finished;
+};
+
+// What a proposer keeps about a key between rounds.
+struct ProposerKeyState {
+  IntrusiveList<Submission> queue;
+  bool is_busy = false;
+  std::unique_ptr<Ownership> ownership;
+  TimePoint ownership_expiry;
+  TimePoint contention_expiry = TimePoint::min();
+};
+
+// A key has one round at a time. Each object serves one call of Run or AcquireKey.
+class Round {
+ public:
+  Round(Proposer& proposer, ClusterClient& cluster, const Key& key, ProposerKeyState& state)
+      : proposer_(proposer), cluster_(cluster), key_(key), state_(state), set_(cluster.GetSetOfKey(key)) {}
+
+  // Takes submissions from the queue, and notifies each when it has its result.
+  Task<> Run();
+  // Sets the ownership, with a chosen value, unless the round is preempted.
+  Task<> AcquireKey();
+
+ private:
+  enum class AcceptResult : uint8_t { kChosen, kRefused, kUnknown };
+
+  void FinishSubmissions(const Result<>& result);
+  // Returns true if the submissions have their results.
+  Task<Result<bool>> RunAttempt();
+  void TakeSubmissions();
+  // May receive the ownership from the previous holder of the lock.
+  Task<> LockKey();
+  void AdoptTransfer(const BallotTransfer& transfer);
+  void UnlockKey();
+  // Both fail with ENOENT if no replica has the blobs that a rewrite must carry.
+  Task<Result<>> AdoptBase(Ballot ballot, const ReadReplies& promises, bool must_rewrite);
+  Task<Result<>> RewriteValue(std::unique_ptr<Ownership> ownership);
+  // `is_confirmed`: a round trip that began after the submissions arrived has shown the owned value.
+  Task<bool> ProposeChange(std::unique_ptr<Ownership> ownership, bool is_confirmed);
+  Task<AcceptResult> SendAccept(AcceptRequest request);
+  void MarkContended();
+  bool IsRepair() const { return !submissions_.empty() && submissions_.front().is_repair; }
+
+  Proposer& proposer_;
+  ClusterClient& cluster_;
+  const Key& key_;
+  ProposerKeyState& state_;
+  ReplicaSet& set_;
+  IntrusiveList<Submission> submissions_;
+  // The accept whose outcome is unknown, and its author.
+  std::optional<std::pair<Version, OperationId>> attempt_;
+  bool is_directory_removed_ = false;
+  bool is_guard_closed_ = false;
+  std::optional<SpaceNeed> refused_space_need_;
+  bool needs_all_promises_ = false;
+  bool has_lost_replica_ = false;  // One has promised a higher ballot than the owned one.
+  std::unique_ptr<FifoLock> lock_;
+  bool has_waited_ = false;  // For the lock.
+};
+
+}  // namespace mendfs
