@@ -33,6 +33,9 @@ enum class SafetyRule : uint8_t {
   kRecallWaitsForKernel,
 };
 
+// A fault of the simulator waits for this branch.
+inline constexpr std::string_view kTakeoverBranch = "promise supersedes another proposer";
+
 class TestHooks {
  public:
   virtual ~TestHooks() = default;

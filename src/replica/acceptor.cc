@@ -71,6 +71,8 @@ Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::
         !state.version.HasRecord() && state.promise_time < now - replica_.timing.lock_duration;
     reply.is_promised = status == Status::kOk && (is_unused || !request.is_promise_optional);
     if (reply.is_promised) {
+      if (state.version.HasRecord() && state.promise.proposer != request.ballot->proposer)
+        CountBranch(kTakeoverBranch);
       state.promise = *request.ballot;
       state.promise_time = now;
       position = std::max(position, replica_.identity.CoverClock(request.ballot->clock));

@@ -19,7 +19,7 @@ constexpr Duration kMaxInjectionTime = 50s;
 
 FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
                              SimulatedClient& administrator, const Scenario& scenario, Workload& workload,
-                             const History& history, Signal& trigger)
+                             const History& history, Signal& trigger, Signal& takeover)
     : simulation_(simulation),
       random_(simulation.GetRandom()),
       cluster_(cluster),
@@ -28,6 +28,7 @@ FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
       workload_(workload),
       history_(history),
       trigger_(trigger),
+      takeover_(takeover),
       sets_(scenario.cluster.set_count),
       active_faults_(administrator.host) {}
 
@@ -54,6 +55,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"roll back", &FaultInjector::RollBackDisk, true, DiskDamage::kEndsWithRebuild},
       {"skew a clock", &FaultInjector::SkewClock, true},
       {"pause all clients", &FaultInjector::PauseAllClients, false},
+      {"limit accepts to one replica", &FaultInjector::LimitAcceptsToOneReplica, false},
       {"replace a machine", &FaultInjector::ReplaceMachine, true, DiskDamage::kEndsWithRebuild},
   };
   return kFaultTypes;
@@ -65,8 +67,9 @@ bool FaultInjector::AreUnknownOutcomesAtLimit() const {
 
 std::vector<uint32_t> FaultInjector::DrawFaultWeights() {
   if (scenario_.workload.focus != Focus::kOneFile) return DrawWeights(random_, GetFaultTypes().size());
-  const auto fault = random_.DrawOneOf(
-      {&FaultInjector::PauseAllClients, &FaultInjector::PauseAllClients, &FaultInjector::SeparatePeers});
+  const auto fault =
+      random_.DrawOneOf({&FaultInjector::PauseAllClients, &FaultInjector::PauseAllClients,
+                         &FaultInjector::SeparatePeers, &FaultInjector::LimitAcceptsToOneReplica});
   std::vector<uint32_t> weights;
   for (const FaultType& type : GetFaultTypes()) weights.push_back(type.inject == fault ? 1 : 0);
   return weights;
@@ -133,9 +136,15 @@ std::vector<SimulatedHost*> FaultInjector::GetServerHosts() {
   return hosts;
 }
 
+std::vector<SimulatedHost*> FaultInjector::GetClientHosts() {
+  std::vector<SimulatedHost*> hosts;
+  for (Workload::Client& client : workload_.GetClients()) hosts.push_back(&client.process.host);
+  return hosts;
+}
+
 std::vector<SimulatedHost*> FaultInjector::DrawHosts(double probability) {
   std::vector<SimulatedHost*> hosts = GetServerHosts();
-  for (Workload::Client& client : workload_.GetClients()) hosts.push_back(&client.process.host);
+  std::ranges::copy(GetClientHosts(), std::back_inserter(hosts));
   std::erase_if(hosts, [&](SimulatedHost*) { return !random_.DrawChance(probability); });
   return hosts;
 }

@@ -17,8 +17,10 @@ namespace mendfs {
 class FaultInjector {
  public:
   // Runs on the host of `administrator`. Half of the faults are injected shortly after `trigger` is notified.
+  // `takeover` is notified at each kTakeoverBranch.
   FaultInjector(Simulation& simulation, SimulatedCluster& cluster, SimulatedClient& administrator,
-                const Scenario& scenario, Workload& workload, const History& history, Signal& trigger);
+                const Scenario& scenario, Workload& workload, const History& history, Signal& trigger,
+                Signal& takeover);
 
   // Returns when the workload has finished and all faults have ended.
   Task<> Run();
@@ -59,7 +61,10 @@ class FaultInjector {
   Task<> BlockLinksTemporarily(std::vector<SimulatedHost*> sources, std::vector<SimulatedHost*> destinations,
                                bool is_one_way);
   std::vector<SimulatedHost*> GetServerHosts();
+  std::vector<SimulatedHost*> GetClientHosts();
   std::vector<SimulatedHost*> DrawHosts(double probability);
+  // Counts cyclically from `server_index` within its set.
+  SimulatedServer& GetSetMember(size_t server_index, size_t offset);
   CrashType DrawCrashType();
 
   Task<> CrashServer(size_t server_index);
@@ -83,6 +88,7 @@ class FaultInjector {
   Task<> SeparatePeers(size_t server_index);
   Task<> RollBackDisk(size_t server_index);
   Task<> PauseAllClients(size_t server_index);
+  Task<> LimitAcceptsToOneReplica(size_t server_index);
   Task<> ReplaceMachine(size_t server_index);
   Task<Result<>> AnnounceNewAddress(size_t server_index, const std::string& address);
 
@@ -94,6 +100,7 @@ class FaultInjector {
   Workload& workload_;
   const History& history_;
   Signal& trigger_;
+  Signal& takeover_;
   std::vector<SetState> sets_;
   bool has_damaged_disk_ = false;
   TaskGroup active_faults_;

@@ -4,19 +4,30 @@
 
 namespace mendfs {
 
+SimulatedServer& FaultInjector::GetSetMember(size_t server_index, size_t offset) {
+  return cluster_
+      .servers[server_index - server_index % kReplicaCount + (server_index + offset) % kReplicaCount];
+}
+
 // Separates a client's prepare from its accept by the eviction of the promise, or by a restart.
 Task<> FaultInjector::PauseAllClients(size_t server_index) {
   SimulatedHost& host = administrator_.host;
   const Timing& timing = scenario_.cluster.timing;
-  co_await trigger_.Wait(host.GetTime() + scenario_.workload.max_pause);
-  co_await host.Sleep(random_.DrawDuration(1us, 2 * scenario_.cluster.network.delay));
-  std::vector<SimulatedHost*> clients;
-  for (Workload::Client& client : workload_.GetClients()) clients.push_back(&client.process.host);
+  const TimePoint deadline = host.GetTime() + scenario_.workload.max_pause;
+  if (random_.DrawChance(0.75)) {
+    // Two clients then believe that they own the key.
+    co_await takeover_.Wait(deadline);
+  } else {
+    co_await trigger_.Wait(deadline);
+    co_await host.Sleep(random_.DrawDuration(1us, 2 * scenario_.cluster.network.delay));
+  }
+  std::vector<SimulatedHost*> clients = GetClientHosts();
   for (SimulatedHost* client : clients) client->SetFrozen(true);
   co_await host.Sleep(scenario_.cluster.disk.max_latency + 2 * scenario_.cluster.network.delay);
-  if (random_.DrawChance(0.5)) {
-    cluster_.servers[server_index].Crash(CrashType::kProcess);
-    cluster_.servers[server_index].Start();
+  const auto restart_count = random_.DrawOneOf<size_t>({0, 0, 1, kReplicaCount, kReplicaCount});
+  for (size_t offset = 0; offset < restart_count; ++offset) {
+    GetSetMember(server_index, offset).Crash(CrashType::kProcess);
+    GetSetMember(server_index, offset).Start();
   }
   co_await host.Sleep(random_.DrawDuration(2 * timing.lease_duration, 2 * timing.lease_duration + 15ms));
   while (!clients.empty()) {
@@ -25,6 +36,25 @@ Task<> FaultInjector::PauseAllClients(size_t server_index) {
     clients.pop_back();
     co_await host.Sleep(random_.DrawDuration(1ms, 8ms));
   }
+}
+
+// The clients lose one replica, so that the latest blobs have two copies, and then a second one. The third
+// holds an unchosen version for long enough that digests and audits process it.
+Task<> FaultInjector::LimitAcceptsToOneReplica(size_t server_index) {
+  SimulatedHost& host = administrator_.host;
+  SimulatedHost& first = cluster_.servers[server_index].host;
+  SimulatedHost& second = GetSetMember(server_index, random_.DrawBetween(1, 2)).host;
+  const std::vector<Link> first_links = BlockLinks(GetClientHosts(), {&first}, true);
+  co_await host.Sleep(random_.DrawDuration(1ms, 5ms));
+  const std::vector<Link> second_links = BlockLinks(GetClientHosts(), {&second}, true);
+  const Duration interval = scenario_.cluster.timing.digest_interval;
+  co_await host.Sleep(random_.DrawDuration(interval, 4 * interval));
+  if (random_.DrawChance(0.5)) {
+    cluster_.fabric.ResetConnections(first);
+    cluster_.fabric.ResetConnections(second);
+  }
+  UnblockLinks(first_links);
+  UnblockLinks(second_links);
 }
 
 // The operator takes the old machine for dead.

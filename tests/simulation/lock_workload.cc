@@ -69,7 +69,7 @@ class LockRun {
     Recorder recorder(simulation_);
     Workload workload(simulation_, cluster_, scenario_, recorder, trigger);
     FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder.GetHistory(),
-                           trigger);
+                           trigger, /*takeover=*/trigger);
     TaskGroup faults(administrator_.host);
     faults.Spawn(injector.Run());
     co_await InjectClientFaults();

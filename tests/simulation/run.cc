@@ -24,6 +24,7 @@ class Run final : public TestHooks {
         cluster_(simulation_, scenario_.cluster),
         administrator_(cluster_.AddClient("admin", Role::kAdmin)),
         fault_trigger_(administrator_.host),
+        takeover_(administrator_.host),
         recorder_(simulation_, simulation_.GetRandom().DrawBelow(2)) {
     cluster_.fabric.format_message = MessageFormatter();
     if (options.is_tracing) simulation_.Trace("{}", FormatScenario(scenario_));
@@ -41,6 +42,7 @@ class Run final : public TestHooks {
     simulation_.Trace("BRANCH {}", name);
     ++event_counts_[std::string(name)];
     fault_trigger_.NotifyAll();
+    if (name == kTakeoverBranch) takeover_.NotifyAll();
   }
 
   RunReport Execute() {
@@ -88,7 +90,7 @@ class Run final : public TestHooks {
   Task<> RunPhases(Result<>& verdict) {
     Workload workload(simulation_, cluster_, scenario_, recorder_, fault_trigger_);
     FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder_.GetHistory(),
-                           fault_trigger_);
+                           fault_trigger_, takeover_);
     TaskGroup online_check(administrator_.host);
     if (scenario_.fault_level == FaultLevel::kNone) online_check.Spawn(CheckConsistencyUnderLoad());
     TaskScope monitor;
@@ -110,6 +112,7 @@ class Run final : public TestHooks {
   SimulatedCluster cluster_;
   SimulatedClient& administrator_;
   Signal fault_trigger_;
+  Signal takeover_;
   Recorder recorder_;
   EventCounts event_counts_;
   Result<> redundancy_;

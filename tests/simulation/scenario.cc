@@ -78,6 +78,18 @@ void FocusOnOneFile(Random& random, Scenario& scenario) {
   scenario.max_fault_interval = 40ms;
 }
 
+// The longest pauses outlast a lease, but not the time for which a client keeps an expired one for renewal.
+void FocusOnDirectoryLeases(Random& random, Scenario& scenario) {
+  scenario.workload = {.focus = Focus::kDirectoryLeases,
+                       .has_kernel_caches = random.DrawChance(0.5),
+                       .client_count = random.DrawBetween(2, 3),
+                       .operation_count = 60,
+                       .name_count = 2,
+                       .working_set_size = 2,
+                       .pause_probability = 0.5,
+                       .max_pause = 3 * scenario.cluster.timing.lease_duration};
+}
+
 }  // namespace
 
 Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
@@ -96,6 +108,8 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
     FocusOnHotName(scenario);
   } else if (scenario.fault_level == FaultLevel::kUnrestricted && random.DrawChance(0.2)) {
     FocusOnOneFile(random, scenario);
+  } else if (random.DrawChance(0.08)) {
+    FocusOnDirectoryLeases(random, scenario);
   }
   return scenario;
 }

@@ -21,8 +21,9 @@ enum class FaultLevel : uint8_t {
 
 enum class Focus : uint8_t {
   kGeneral,
-  kHotName,  // Twenty clients rename their files onto one name.
-  kOneFile,  // A few clients change one file, and the faults separate the steps of their rounds.
+  kHotName,          // Twenty clients rename their files onto one name.
+  kOneFile,          // A few clients change one file, and the faults separate the steps of their rounds.
+  kDirectoryLeases,  // A few clients look up and change a few directories, with pauses of about a lease.
 };
 
 struct WorkloadOptions {

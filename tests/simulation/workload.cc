@@ -57,6 +57,12 @@ void Workload::DrawActions() {
     action_weights_ = {5, 1};
     return;
   }
+  if (options_.focus == Focus::kDirectoryLeases) {
+    actions_ = {&Workload::RunLookupsAroundPause, &Workload::RunDirectoryMove,
+                &Workload::RunSingleOperation<kRemoveDirectory>, &Workload::RunBusyPath};
+    action_weights_ = {4, 4, 1, 1};
+    return;
+  }
   actions_ = [&]<size_t... kTypes>(std::index_sequence<kTypes...>) {
     return std::vector<Action>{&Workload::RunSingleOperation<static_cast<OperationType>(kTypes)>...,
                                &Workload::RunFramePublication,

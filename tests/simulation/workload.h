@@ -69,6 +69,7 @@ class Workload {
   Task<> RunSequentialRead(Client& client);
   Task<> RunScatteredWrites(Client& client);
   Task<> RunBusyPath(Client& client);
+  Task<> RunLookupsAroundPause(Client& client);
   Task<> RunHotNamePublication(Client& client);
   Task<> RunHotNameLookup(Client& client);
   Task<> RunOverwrite(Client& client);

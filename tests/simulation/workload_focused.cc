@@ -24,6 +24,16 @@ Task<> Workload::RunBusyPath(Client& client) {
   co_await Execute(client, {.type = kLookUpEntry, .location = location});
 }
 
+// The leases expire during the pause, so another client can change the name without a recall. The second
+// lookup then offers the outdated entry for renewal when it reads the parent.
+Task<> Workload::RunLookupsAroundPause(Client& client) {
+  const Location location =
+      directories_.empty() ? DrawLocation() : random_.DrawElement(directories_).location;
+  co_await Execute(client, {.type = kLookUp, .location = location});
+  co_await client.process.host.Sleep(random_.DrawDuration(options_.max_pause / 2, options_.max_pause));
+  co_await Execute(client, {.type = kLookUp, .location = location});
+}
+
 Task<> Workload::RunHotNamePublication(Client& client) {
   const Location hot_name{kRootId, std::string(kHotName)};
   const char* const infix = random_.DrawOneOf<const char*>({".tmp", "-"});  // The first predicts the rename.
