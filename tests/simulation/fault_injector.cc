@@ -56,6 +56,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"skew a clock", &FaultInjector::SkewClock, true},
       {"pause all clients", &FaultInjector::PauseAllClients, false},
       {"limit accepts to one replica", &FaultInjector::LimitAcceptsToOneReplica, false},
+      {"stop beyond the history lifetime", &FaultInjector::StopBeyondHistoryLifetime, true},
       {"replace a machine", &FaultInjector::ReplaceMachine, true, DiskDamage::kEndsWithRebuild},
   };
   return kFaultTypes;

@@ -89,6 +89,7 @@ class FaultInjector {
   Task<> RollBackDisk(size_t server_index);
   Task<> PauseAllClients(size_t server_index);
   Task<> LimitAcceptsToOneReplica(size_t server_index);
+  Task<> StopBeyondHistoryLifetime(size_t server_index);
   Task<> ReplaceMachine(size_t server_index);
   Task<Result<>> AnnounceNewAddress(size_t server_index, const std::string& address);
 

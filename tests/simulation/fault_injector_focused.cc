@@ -57,6 +57,14 @@ Task<> FaultInjector::LimitAcceptsToOneReplica(size_t server_index) {
   UnblockLinks(second_links);
 }
 
+// The tombstones that the server misses become old enough to drop before it returns.
+Task<> FaultInjector::StopBeyondHistoryLifetime(size_t server_index) {
+  SimulatedServer& server = cluster_.servers[server_index];
+  server.Crash(DrawCrashType());
+  co_await administrator_.host.Sleep(scenario_.cluster.timing.history_lifetime * 3 / 2);
+  server.Start();
+}
+
 // The operator takes the old machine for dead.
 Task<Result<>> FaultInjector::AnnounceNewAddress(size_t server_index, const std::string& address) {
   Session& session = administrator_.GetSession();

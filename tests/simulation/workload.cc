@@ -60,7 +60,8 @@ void Workload::DrawActions() {
   if (options_.focus == Focus::kDirectoryLeases) {
     actions_ = {&Workload::RunLookupsAroundPause, &Workload::RunDirectoryMove,
                 &Workload::RunSingleOperation<kRemoveDirectory>, &Workload::RunBusyPath};
-    action_weights_ = {4, 4, 1, 1};
+    action_weights_ = {4, 4, 1, 2};
+    remaining_busy_path_count_ = 6;
     return;
   }
   actions_ = [&]<size_t... kTypes>(std::index_sequence<kTypes...>) {
