@@ -15,9 +15,11 @@ OPEN_FILE_TIMEOUT_SECONDS = 7
 LEASE_SECONDS = 1
 # By kind, how long a fault must last to explain an unavailability error.
 MINIMUM_FAULT_SECONDS = {"quorum": 0, "outage": 0, "partition": 0, "client": 0, "freeze": 30}
-# The documented "about 6 s", with a margin of a quarter.
+# The documented bound for any call, including one that is in progress when the quorum is lost.
+FIRST_REFUSAL_LIMIT_SECONDS = 8
+# For a call that starts inside an outage.
 REFUSAL_LIMIT_SECONDS = 7.5
-# The same for the documented "about a second" of a call that starts after the first refusals.
+# The documented "a second" of a call that starts after the first refusals, with a margin of a quarter.
 LATE_REFUSAL_LIMIT_SECONDS = 1.25
 
 
@@ -84,21 +86,43 @@ def check_errors(calls: list[Call], faults: list[Fault] | None, verdict: Verdict
             verdict.check_counts["availability"] += 1
 
 
-def check_outages(calls: list[Call], faults: list[Fault], asserts_latency: bool, verdict: Verdict) -> None:
-    longest_wait = 0.0
+def check_outages(calls: list[Call], faults: list[Fault], verdict: Verdict) -> None:
     for fault in (fault for fault in faults if fault.kind == "outage"):
         for call in calls:
-            if not (fault.start < call.start < fault.end and fault.affects(call)):
+            if not (fault.start < call.start and call.end < fault.end and fault.affects(call)):
                 continue
-            if call.operation in CHANGE_OPERATIONS and call.end < fault.end:
+            if call.operation in CHANGE_OPERATIONS:
                 verdict.require(call.error, "quorum", "a change was acknowledged without a quorum", call)
-            if call.operation != "close" and fault.start + LEASE_SECONDS < call.start < call.end < fault.end:
+            if call.operation != "close" and fault.start + LEASE_SECONDS < call.start < call.end:
                 verdict.require(call.error in UNAVAILABILITY_ERRORS, "quorum",
                                 "a call was answered without a quorum or a lease", call)
-            wait = min(call.end, fault.end) - call.start
+
+
+def get_refusal_limit(call: Call, fault: Fault, client_faults: list[Fault]) -> float:
+    """Returns how many seconds of `fault` the call may wait, or infinity if its mount was dead or frozen."""
+    if fault.kind == "outage" and call.start > fault.start:
+        is_late = call.start > fault.start + REFUSAL_LIMIT_SECONDS
+        return LATE_REFUSAL_LIMIT_SECONDS if is_late else REFUSAL_LIMIT_SECONDS
+    # A call that never returned was ended by the first such fault, and says nothing about a later `fault`.
+    is_excused = any(other.affects(call) and call.start <= other.end
+                     and other.start <= min(call.end, fault.end) for other in client_faults)
+    return math.inf if is_excused else FIRST_REFUSAL_LIMIT_SECONDS
+
+
+def check_refusal_times(calls: list[Call], faults: list[Fault], asserts_latency: bool,
+                        verdict: Verdict) -> None:
+    """Judges every call that overlaps an interval in which its mount may lack a quorum."""
+    client_faults = [fault for fault in faults if fault.kind in ("client", "freeze")]
+    longest_wait = 0.0
+    for fault in (fault for fault in faults if fault.kind in ("quorum", "partition", "outage")):
+        for call in calls:
+            if not (call.start < fault.end and fault.start < call.end and fault.affects(call)):
+                continue
+            limit_seconds = get_refusal_limit(call, fault, client_faults)
+            if limit_seconds == math.inf:
+                continue
+            wait = min(call.end, fault.end) - max(call.start, fault.start)
             longest_wait = max(longest_wait, wait)
             if asserts_latency:
-                is_late = call.start > fault.start + REFUSAL_LIMIT_SECONDS
-                limit_seconds = LATE_REFUSAL_LIMIT_SECONDS if is_late else REFUSAL_LIMIT_SECONDS
                 verdict.require(wait <= limit_seconds, "refusal_time", f"waited {wait:.1f} s", call)
     verdict.figures["max_refusal_ms"] = round(1000 * longest_wait)

@@ -1,5 +1,7 @@
 """A fault or a busy directory excuses only the errors and delays that docs/guarantees.md describes."""
 
+import math
+
 import pytest
 
 from fault_log import Fault
@@ -24,6 +26,23 @@ def test_only_the_right_fault_excuses_a_result(promise, call_options, excusing_f
     call = make_call(20, "append", LOG, token="a", **call_options)
     assert find_violations([call], [excusing_fault]) == set()
     assert find_violations([call], [other_fault]) == {promise}
+
+
+@pytest.mark.parametrize("faults", [
+    [Fault("quorum", 19.9, 40), Fault("outage", 20.1, 39)], [Fault("quorum", 19.9, 40)],
+    [Fault("partition", 19.9, 40, ["node"])], [Fault("quorum", 20.05, 40)]])
+@pytest.mark.parametrize("duration, violations", [(7.9, set()), (8.2, {"refusal_time"})])
+def test_first_refusal_takes_at_most_8_seconds(faults, duration, violations):
+    call = make_call(20, "append", LOG, token="a", error="EROFS", duration=duration)
+    assert find_violations([call], faults) == violations
+
+
+@pytest.mark.parametrize("client_fault, violations", [
+    (Fault("client", 21, 23, ["node"]), set()), (Fault("freeze", 25, 39, ["node"]), set()),
+    (Fault("client", 21, 23, ["x"]), {"refusal_time"}), (Fault("client", 41, 42), {"refusal_time"})])
+def test_only_a_fault_of_its_mount_excuses_a_late_refusal(client_fault, violations):
+    call = make_call(20, "append", LOG, token="a", error="EIO", duration=math.inf)
+    assert find_violations([call], [Fault("quorum", 24, 40), client_fault]) == violations
 
 
 def test_read_without_a_quorum_succeeds_only_under_a_lease():
