@@ -16,6 +16,10 @@ constexpr int kKeepaliveIdleSeconds = 15;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kUserTimeoutMilliseconds = 30'000;
 
+// Debian's /etc/hosts maps the machine's own name to this loopback address. Other machines resolve that name
+// to an address that is unknown here, so a listener with such a name binds all addresses.
+constexpr std::string_view kOwnHostAddress = "127.0.1.1";
+
 // The first message in each direction, inside TLS. Its layout is the same in every wire version.
 struct Greeting {
   boost::endian::little_uint32_t wire_version;
@@ -178,7 +182,10 @@ Result<Tcp::acceptor> OpenAcceptor(TransportContext& context, const std::string&
                            .resolve(parsed.host, std::to_string(parsed.port),
                                     Tcp::resolver::passive | Tcp::resolver::numeric_service, error);
   if (error) return MakeError(EADDRNOTAVAIL, "cannot resolve host {:?}: {}", parsed.host, error.message());
-  const Tcp::endpoint endpoint = *results.begin();
+  Tcp::endpoint endpoint = *results.begin();
+  if (parsed.host != kOwnHostAddress && endpoint.address().to_string() == kOwnHostAddress) {
+    endpoint = Tcp::endpoint(Tcp::v4(), parsed.port);
+  }
   ASSIGN_OR_RETURN(Tcp::acceptor acceptor, OpenSocket<Tcp::acceptor>(context, endpoint));
   if (acceptor.non_blocking(true, error) || acceptor.bind(endpoint, error) ||
       acceptor.listen(Tcp::acceptor::max_listen_connections, error)) {

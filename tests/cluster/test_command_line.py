@@ -94,3 +94,18 @@ def test_servers_and_mounts_start_from_a_configuration_file(start_cluster, work_
         for process in processes:
             process.terminate()
             assert process.wait(timeout=30) == 0
+
+
+@pytest.mark.parametrize("host, expected_socket", [
+    ("store1", "0.0.0.0:7000"), ("127.0.1.1", "127.0.1.1:7000"), ("localhost", "127.0.0.1:7000")])
+def test_only_the_own_host_name_listens_on_all_addresses(work_directory, host, expected_socket):
+    (work_directory / "hosts").write_text("127.0.0.1 localhost\n127.0.1.1 store1\n")
+    servers = [f"{host}:7000=rack1", "127.0.0.2:7000=rack2", "127.0.0.3:7000=rack3"]
+    run_mendfs("format", "cluster", work_directory, *servers)
+    result = run_command("unshare", "--mount", "--net", "--pid", "--kill-child", "bash", "-euc", """
+        mount --bind "$1/hosts" /etc/hosts
+        ip link set lo up
+        "$0" server --config "$1/cluster.toml" --index 0 --directory "$1/server" &
+        until ss -Hltn | grep :7000; do kill -0 $!; sleep 0.05; done
+        """, MENDFS_BINARY, work_directory)
+    assert result.stdout.split()[3] == expected_socket
