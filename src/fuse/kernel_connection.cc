@@ -16,13 +16,18 @@
 namespace mendfs::fuse {
 namespace {
 
-std::vector<std::string> BuildArguments(const MountOptions& options) {
+constexpr const char* kAllowUnavailableOption = "allow_unavailable";
+
+// The caller frees the result with fuse_opt_free_args.
+fuse_args BuildArguments(const MountOptions& options) {
   std::vector<std::string> arguments = {
       "mendfs",
       fmt::format("-ofsname=mendfs,subtype=mendfs,noatime,default_permissions,max_read={}", kMaxAtomicBytes)};
   if (geteuid() == 0) arguments.emplace_back("-oallow_other");
   for (const std::string& option : options.fuse_options) arguments.push_back("-o" + option);
-  return arguments;
+  fuse_args result = FUSE_ARGS_INIT(0, nullptr);
+  for (const std::string& argument : arguments) fuse_opt_add_arg(&result, argument.c_str());
+  return result;
 }
 
 // Removes the option `name` from `arguments`. Returns true if it was present.
@@ -35,9 +40,8 @@ bool TakeFlag(fuse_args& arguments, const char* name) {
 
 // Returns null after libfuse has printed the option that it rejects.
 fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
-  fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
-  for (const std::string& argument : BuildArguments(options)) fuse_opt_add_arg(&arguments, argument.c_str());
-
+  fuse_args arguments = BuildArguments(options);
+  TakeFlag(arguments, kAllowUnavailableOption);
   adapter.buffers_writes = TakeFlag(arguments, "buffered_writes");
 
   fuse_lowlevel_ops operations = {.init = NegotiateCapabilities};
@@ -54,6 +58,13 @@ fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
 }
 
 }  // namespace
+
+bool AllowsUnavailableCluster(const MountOptions& options) {
+  fuse_args arguments = BuildArguments(options);
+  const bool is_allowed = TakeFlag(arguments, kAllowUnavailableOption);
+  fuse_opt_free_args(&arguments);
+  return is_allowed;
+}
 
 Result<std::unique_ptr<KernelConnection>> KernelConnection::Mount(Adapter& adapter,
                                                                   const MountOptions& options) {

@@ -1,6 +1,8 @@
 // Serves the kernel's requests and the cluster's replies on one event loop.
 #include "fuse/mount.h"
 
+#include <spdlog/spdlog.h>
+
 #include <memory>
 
 #include "client/operations.h"
@@ -58,7 +60,10 @@ Result<> RunMount(const MountOptions& options) {
   TcpNetwork network(loop, std::move(network_options));
   Session session(loop, network, config.cluster_map);
   // A wrong key or address is reported here, with its cause; a system call could show only an errno.
-  RETURN_IF_ERROR(loop.RunUntilComplete(GetAttributes(session, kRootId)));
+  if (const auto root = loop.RunUntilComplete(GetAttributes(session, kRootId)); !root) {
+    if (!fuse::AllowsUnavailableCluster(options)) return tl::unexpected(root.error());
+    spdlog::warn("mounting although the cluster is unavailable: {}", root.error().message);
+  }
   Result<> result = MountAndServe(loop, session, options);
   loop.RunUntilComplete(session.Drain());
   return result;

@@ -52,8 +52,10 @@ void RaiseRequestPageLimit() {
     spdlog::info("raised {} from {} to {}", kPageLimitPath, page_limit, kMaxRequestPages);
     return;
   }
-  spdlog::warn("cannot raise {} to {}: a read or write whose buffers span over 256 pages is not atomic",
-               kPageLimitPath, kMaxRequestPages);
+  spdlog::warn(
+      "cannot raise {} to {}, which needs root and Linux 6.13: a read or write whose buffers span over "
+      "256 pages is not atomic",
+      kPageLimitPath, kMaxRequestPages);
 }
 
 void NegotiateCapabilities(void* /*adapter*/, fuse_conn_info* connection) {

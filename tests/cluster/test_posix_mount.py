@@ -3,7 +3,7 @@
 import errno
 import os
 import subprocess
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
@@ -61,6 +61,27 @@ def test_read_only_mount_refuses_changes(cluster, mount_point):
         assert (mount_point / "file").read_bytes() == b"content"
         with expect_errno(errno.EROFS):
             (mount_point / "file").unlink()
+
+
+def test_mount_without_a_quorum_fails_by_default(cluster, mount_point):
+    cluster.control_server("kill", 0, 1)
+    result = run_mendfs("mount", "--foreground", "--config", cluster.config, mount_point, check=False)
+    assert result.returncode == 1
+    assert "no quorum" in result.stderr
+
+
+def test_allow_unavailable_mounts_before_the_servers_start(cluster, mount_point):
+    (cluster.mounts[0] / "file").write_bytes(b"content")
+    with ExitStack() as stack:
+        with cluster.kill_temporarily(0, 1, 2):
+            result = run_mendfs("mount", "--config", cluster.config, "-o", "allow_unavailable", mount_point)
+            stack.callback(run_command, "umount", mount_point)
+            assert "no quorum" in result.stderr
+            with expect_errno(errno.EROFS):
+                mount_point.stat()
+        cluster.wait_for_heal()
+        wait_until(mount_point.is_mount, "the mount reconnects")
+        assert (mount_point / "file").read_bytes() == b"content"
 
 
 def test_mode_of_a_fifo_is_enforced(cluster):
