@@ -50,7 +50,7 @@ def test_mount_helper_and_fstab(package_root, packaged_cluster, work_directory):
     mount_point.mkdir()
     fstab = work_directory / "fstab"
     fstab.write_text(f"{packaged_cluster.config} {work_directory}/mount\\040point mendfs "
-                     "ro,_netdev,nofail,x-systemd.automount 0 0\n")
+                     "ro,relatime,_netdev,allow_unavailable,nofail,x-systemd.automount 0 0\n")
     result = run_in_overlay(package_root, """
         trap 'umount "$2"' EXIT
         mount -t mendfs "$1" "$2"
@@ -63,6 +63,22 @@ def test_mount_helper_and_fstab(package_root, packaged_cluster, work_directory):
         """, packaged_cluster.config, mount_point, fstab)
     assert re.fullmatch(r"pixels\nfuse.mendfs ro,.*\n", result.stdout)
     assert (packaged_cluster.mounts[0] / "frame").read_text() == "pixels\n"
+
+
+def test_remount_keeps_the_other_options(package_root, packaged_cluster, work_directory):
+    mount_point = work_directory / "mount"
+    mount_point.mkdir()
+    fstab = work_directory / "fstab"
+    fstab.write_text(f"{packaged_cluster.config} {mount_point} mendfs _netdev,buffered_writes 0 0\n")
+    result = run_in_overlay(package_root, """
+        trap 'umount "$1"' EXIT
+        mount --fstab "$2" "$1"
+        for mode in ro rw; do
+            mount --fstab "$2" -o "remount,$mode" "$1"
+            findmnt --noheadings --output VFS-OPTIONS "$1"
+        done
+        """, mount_point, fstab)
+    assert result.stdout.split() == ["ro,nosuid,nodev,noatime", "rw,nosuid,nodev,noatime"]
 
 
 def test_units_and_manual_page(package_root):
