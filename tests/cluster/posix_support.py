@@ -1,6 +1,7 @@
 """Shared by the test_posix modules."""
 
 import os
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -8,6 +9,12 @@ from pathlib import Path
 import pytest
 
 MIB = 1 << 20
+KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
+
+requires_shared_mappings = pytest.mark.skipif(
+    KERNEL_VERSION < (6, 6), reason="FUSE_DIRECT_IO_ALLOW_MMAP needs Linux 6.6")
+requires_large_requests = pytest.mark.skipif(
+    KERNEL_VERSION < (6, 13), reason="a FUSE request of over 256 pages needs Linux 6.13")
 
 
 @contextmanager

@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from posix_support import MIB, expect_errno, open_descriptor
+from posix_support import (MIB, expect_errno, open_descriptor, requires_large_requests,
+                           requires_shared_mappings)
 
 KEEP_SIZE = 0x01
 PUNCH_HOLE = 0x02
@@ -74,7 +75,8 @@ def test_racing_creates_open_the_same_file(directories):
     assert first_numbers == second_numbers
 
 
-@pytest.mark.parametrize(("record_size", "record_count"), [(100, 100), (MIB, 8)])
+@pytest.mark.parametrize(("record_size", "record_count"), [
+    (100, 100), (MIB - 4095, 8), pytest.param(MIB, 8, marks=requires_large_requests)])
 def test_appends_from_two_mounts_are_atomic(directories, record_size, record_count):
     def append_records(writer_index):
         record = make_unaligned_buffer(record_size)
@@ -91,6 +93,7 @@ def test_appends_from_two_mounts_are_atomic(directories, record_size, record_cou
     assert sorted(record[0] for record in records) == sorted([0, 1, 2, 3] * record_count)
 
 
+@requires_large_requests
 @pytest.mark.parametrize("buffer_count", [1, 1024])
 def test_unaligned_reads_and_writes_of_one_mebibyte_are_atomic(directories, buffer_count):
     def write_versions(descriptor):
@@ -132,7 +135,8 @@ def test_copy_file_range_copies_current_bytes(directories):
             assert (second / "copy").read_bytes() == content
 
 
-@pytest.mark.parametrize("flags", [mmap.MAP_PRIVATE, mmap.MAP_SHARED])
+@pytest.mark.parametrize("flags", [
+    mmap.MAP_PRIVATE, pytest.param(mmap.MAP_SHARED, marks=requires_shared_mappings)])
 def test_read_stays_current_while_the_file_is_mapped(directories, flags):
     first, second = directories
     content = os.urandom(3 * MIB)
@@ -146,6 +150,7 @@ def test_read_stays_current_while_the_file_is_mapped(directories, flags):
         assert mapping[:7] == b"changed"
 
 
+@requires_shared_mappings
 def test_msync_saves_a_shared_mapping(directories):
     first, second = directories
     (first / "file").write_bytes(b"0123456789")

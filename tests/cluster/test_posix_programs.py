@@ -9,7 +9,7 @@ from contextlib import closing
 
 import pytest
 
-from posix_support import MIB
+from posix_support import MIB, requires_shared_mappings
 
 
 def run_program(command, working_directory):
@@ -82,7 +82,7 @@ def test_git_commits_packs_and_clones(directories, source_tree):
     assert (first / "clone" / "large").read_bytes() == (source_tree / "large").read_bytes()
 
 
-@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+@pytest.mark.parametrize("journal_mode", ["delete", pytest.param("wal", marks=requires_shared_mappings)])
 def test_sqlite_keeps_concurrent_transactions(directories, journal_mode):
     first, second = directories
 
@@ -102,7 +102,8 @@ def test_sqlite_keeps_concurrent_transactions(directories, journal_mode):
         assert connection.execute("select count(*) from frames").fetchone() == (30,)
 
 
-@pytest.mark.parametrize("engine", ["psync", "libaio --direct=1 --iodepth=8", "mmap"])
+@pytest.mark.parametrize("engine", [
+    "psync", "libaio --direct=1 --iodepth=8", pytest.param("mmap", marks=requires_shared_mappings)])
 def test_fio_verifies_random_writes(directories, engine):
     job = f"fio --name=job --ioengine={engine} --rw=randwrite --bs=16k --size=8m --verify=crc32c"
     assert "err= 0" in run_program(job, directories[0])
