@@ -54,7 +54,7 @@ Neither format changed. One message of `server recover` and the help of `fsck` a
 - **errno values as internal signals** (`ECANCELED`, `EAGAIN`, `ESTALE` in `src/client`). A separate type would let the compiler
   keep them from callers, but it would touch every operation.
 - **`Session` has only public members**, and its components point back to it. That is the price of one file per operation.
-- **Files above 300 lines**: `register/proposer.cc` and a few in the simulator. Each has one job.
+- **Files above 300 lines**: a few in the simulator. Each has one job.
 - **Bare timing fractions** remain in `rpc/replica_set.cc`, `rpc/channel.cc` and `src/storage`. They were still being tuned.
 
 ## Second review: scheduler priorities, record caches, listed blobs, lease renewal and FIFO locks
@@ -67,11 +67,23 @@ starvation in each mechanism.
 | A replica that is catching up left settling to its peers. If all three learned continuously, no orphan was deleted. At 150 changes a second the pauses between fetches hid this; at 10,000 they did not. | It defers only to a reachable peer that is not catching up. `SimulatedCollectorTest` failed before. |
 | No test covered the pending marks of a healthy set with long turns. | `SimulatedBackgroundTest`: 300,000 accepts at 60,000 a second, with turns of up to 100 ms. Repair digests carried 119,054 keys at `5c6f645`, and none now. A first version with 16,384 proposers did not finish in 100 s, so the test sends raw accepts. |
 
+Mended afterwards:
+
+| finding | change |
+|---|---|
+| `replica/record_table` also maintained the pending marks and their totals | `WorkTables` and `replica/key_state` |
+| `register/proposer` held the queue of submissions, the Paxos phases and the FIFO lock | `Round` and `register/quorum`. The traces of 600 simulator seeds are identical before and after both splits. |
+| Eight loops wrote `if (IsStepOver()) co_await Yield()` | `YieldIfStepOver`. `VisitInSteps` keeps the test, because it checks the epoch only after a suspension. |
+| `BlobAuditor::AuditBatch` compared a member function pointer to learn its mode | `SweepMode` |
+| `HandleDigest` prefetched its states twice and tested `is_repair` three times | `HandleRepairDigest` and `AnswerDigest` |
+| `IsBehindPeer` ran for each unsettled row | once for each batch. Ending the sweep instead could starve the last keys while all replicas are catching up at intervals. |
+| `IsCoveredByHorizon` computed its own maximum | `Value::GetMaxClock` |
+| The overload of `ExpiringMap::Evict` had no caller and did not compile | five callers |
+| A requeued entry of `ExpiringMap` restarted its lifetime | It keeps its use time, which is also its queue time; keeping only the use time would change nothing. Younger entries before it can still delay it, so `LeaseExport` measures the pause between lookups itself. |
+
 Left:
 
-- `replica/record_table` has three jobs: the cache of states and values, the pending marks, and the choice of a file's audit.
-- `register/proposer` holds the queue of submissions, the Paxos phases, and the FIFO lock with its ballot transfer.
-- Every healer writes `if (IsStepOver()) co_await Yield()`. One awaitable would replace that, but `Waiter` always suspends.
-- `BlobAuditor::AuditBatch` compares a member function pointer to learn its mode.
 - `GetBackgroundPriority` infers a request's purpose from its fields, and the admin key selects the priority as well as the rights.
-- A row of the audit table has an optional list of blobs after `AuditRow`, which only `DecodeDeletedBlobs` knows.
+- **Two lists of garbage blobs**: a deleted file's follows `AuditRow` on disk, and replaced pages are in memory. Replaced pages also need
+  the version that replaced them, because a continuous writer's latest version is rarely known to be chosen. Storing it would change
+  disk format 1. The memory list holds 4,096 files, so moving deleted files there would make a large removal search for most of its blobs.

@@ -122,5 +122,6 @@ had stalled calls for 888 to 1,204 ms (without the wait for a busy directory) no
 fell from 88 to 15, but steal also fell, from 1.3-5.2% to 0.1-1.7%, so only the 63 calls of the stalls count for the fix. All 15
 came during rolling restarts; system calls do not show why. The analysis also found a gap in the check: `refusal_time` skips calls
 that start before the `outage` interval, and those are the ones that wait for the whole timeout. The earlier "longest call,
-3.0 s" was therefore wrong: that build took 6.6 s too, and this one up to 7.9 s. The check should also judge calls that overlap a
-`quorum` fault; it is unchanged, and would then fail run 6.
+3.0 s" was therefore wrong: that build took 6.6 s too, and this one up to 7.9 s. The check now also judges calls that overlap a
+`quorum` or `partition` fault, against the documented 8 s. Calls inside an `outage` keep their 7.5 s, which run 6 would have exceeded.
+One round of all faults (`run full --seed 1 --duration 60`, on 12 shared cores) then passed, with a longest wait of 7.2 s.

@@ -62,6 +62,41 @@ With crashes, partitions, freezes and disk faults at random times, removing a sa
 The second column is for all fault levels and the last for `unrestricted`. Half of all faults are injected up to 3 ms after
 a mutation starts or a rare branch is reached, because most of a run's time is idle.
 
+### The margin of the mutation tests
+
+Each mutation test has 30,000 seeds, and every change of timing draws them anew. `RenewalChecksVersion` had once needed 14,653. The first
+failing seed says little, so I measured rates: seeds per detection at `unrestricted`, from seed 1. A rate of 1 in 300 misses a tenth of the
+budget once in 22,000 draws, and 1 in 1,000 once in 20.
+
+| rule | before (detections) | after (detections) | what was missing |
+|---|---|---|---|
+| RenewalChecksVersion | 2,700 (3) | 190 (50) | a client that is idle for one to four leases while another renames its directory |
+| CeilingAfterRestart | 1,000 (8) | 150 (50) | a pause at the moment when a second proposer gets its promise, and a restart of the whole set |
+| FreeNeedsChosen | 600 (12) | 77 (50) | an accept that stays on one replica for several digest intervals, while another replica lags |
+| LearnNeedsChosen | 420 (13) | 110 (50) | the same |
+| DropNeedsAllReplicas | 270 (12) | 68 (51) | an outage longer than `history_lifetime` |
+| RecallWaitsForKernel | 240 (12) | 220 (45) | more busy paths; this gained nothing measurable |
+| FloorAfterEviction | 210 (12) | 100 (50) | the same pause as for the ceiling |
+| the other 14 | at most 112 | at most 95 | |
+
+Detections in 1,000 seeds of the one-file focus, for each attempt:
+
+| attempt | CeilingAfterRestart | FreeNeedsChosen | LearnNeedsChosen |
+|---|---|---|---|
+| before | 6 | 9 | 5 |
+| longer gaps between the resumptions of the clients | 5 | 8 | 3 |
+| a digest interval of 3 ms, at twice the CPU time | 3 | 20 | 6 |
+| faults every 15 ms instead of 40 | 10 | 12 | 6 |
+| half of the restarts restart the whole set | 11 | 10 | 4 |
+| the pause waits for `kTakeoverBranch` | 23 | 13 | 3 |
+| both | 49 | 14 | 3 |
+| only the fault "limit accepts to one replica" | | 234 | 224 |
+| that fault with the peers separated too | | 223 | 5 |
+
+Tuning intervals gained little. A trace showed why: most writes come from the client that already owns the key, so a pause at a random
+write separates no prepare from its accept. The directory focus alone did not help `RenewalChecksVersion` either (3 of 3,000 seeds): pauses
+are log-uniform, and few outlasted a lease. A lookup on each side of a pause of 1.5 to 3 leases gave 20.
+
 ## fsck
 
 A scan is no snapshot. One option was to recheck each suspect by point reads. That cannot confirm "this inode has no name",
