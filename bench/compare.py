@@ -52,6 +52,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=1.5, help="seconds of a run; default: %(default)s")
     parser.add_argument("--max-mib", type=int, default=2048,
                         help="MiB after which a run starts no more frames; default: %(default)s")
+    parser.add_argument("--idle", type=float, default=0, dest="idle_seconds", metavar="SECONDS",
+                        help="pause before each workload, for a disk that limits its average rate")
     parser.add_argument("--directory", type=Path, help="the parent of the clusters' data; default: $TMPDIR")
     parser.add_argument("--json", type=Path, help="write every sample to this file")
     parser.add_argument("--summary", action="store_true", help="end with a summary below 1,900 bytes")
@@ -76,6 +78,7 @@ def measure_until_failure(system: System, workloads: list[Workload], settings: S
         os.sync()
         time.sleep(INPUT_AGE_SECONDS)
         for workload in workloads:
+            time.sleep(settings.idle_seconds)
             samples[workload.name] = workload.measure(system, settings)
             samples[workload.name].load_average = os.getloadavg()[0]
     except WorkloadError as error:
@@ -84,7 +87,8 @@ def measure_until_failure(system: System, workloads: list[Workload], settings: S
 
 
 def run_comparison(arguments: argparse.Namespace, workloads: list[Workload], directory: Path) -> Results:
-    settings = Settings(arguments.tools.resolve(), arguments.duration, arguments.max_mib * MIB)
+    settings = Settings(arguments.tools.resolve(), arguments.duration, arguments.max_mib * MIB,
+                        arguments.idle_seconds)
     results: Results = {workload.name: {name: [] for name in arguments.systems} for workload in workloads}
     for run_index in range(arguments.runs):
         for system_name in arguments.systems:

@@ -1,5 +1,4 @@
-# Plots the latency timeline of a publish benchmark:
-#   jq -r '.timeline[] | [.start_seconds, .p50_ms, .p99_ms, .max_ms] | @tsv' report.json > timeline.tsv
+# Plots the latency timeline that failure_timeline.sh records:
 #   gnuplot -c bench/plot_timeline.gnuplot timeline.tsv plot.png KILL_SECONDS START_SECONDS HEALED_SECONDS
 set terminal pngcairo size 900,380 font ",11"
 set output ARG2

@@ -19,6 +19,7 @@ class Settings:
     tool_directory: Path
     duration_seconds: float
     max_bytes: int
+    idle_seconds: float
 
 
 @dataclass
