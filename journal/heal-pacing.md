@@ -100,3 +100,21 @@ delay, and waits a second for its reply. The same load then keeps 10,000 to 30,0
 which the next restarted server then waits for. With a wait of 5 s, the slowest publish took 353 ms, against 11.9 s (one run each, on
 different commits). I kept the 20 s, because the wait is the only cover for a zeroed sector in the last batch. Waiting only for the keys
 that changed just before the crash would give both.
+
+## The cost of an absent peer
+
+With one server dead, a publish cost each survivor's loop about 20% more, so 70% of the healthy peak was near saturation. The
+largest item was avoidable: five times a second a sweep read the first marks for the dead peer, which sorted all new ones, and then failed
+to send them. Sweeps now wait until the peer votes. A retired key's state is also erased while it is warm, not evicted later.
+
+Simultaneous closed loops on one set in memory, three runs on a noisy host. The two changes were not timed apart; their shares of
+the profile were 5% and 3%.
+
+| | publishes/s | p99, ms |
+|---|---|---|
+| healthy | 9,118; 10,031; 10,677 | 53, 44, 44 |
+| one server dead, before | 7,313; 8,250; 8,479 | 72, 56, 56 |
+| after | 7,717; 8,738; 8,993 | 64, 50, 49 |
+
+Skipping the first digest of a fresh mark too gained about 2% more, and was wrong: for a moment after a peer starts to vote, the
+latest header says otherwise, and a healthy set wrote pending rows. What remains is the insertion of the rows themselves.

@@ -131,9 +131,16 @@ The late copy only delays the next write on the shared disk, and with a disk for
   of the server's profile.
 - Reusing deleted segments would make every write an overwrite, but only for a store that deletes as fast as it writes.
 
-## The 70 MB gap is real
+## The 70 MB gap was the disk's rate limit
 
-On an idle 32-core machine, alternating with `baseline` and the same generator, 70 MB frames gave 354, 315 and 291 MB/s against 461,
-585 and 509. CPU per frame was equal, and the slowest frame took 4.6 to 5.8 s against 1.9 to 2.7 s, so something waits. `baseline` also
-showed it once in six runs (285 MB/s, 5.3 s). Each run followed the 8 MiB workloads on the same cluster, so the deletion of their
-segments is a suspect. It was not isolated.
+On an idle 32-core machine, alternating with `baseline`, 70 MB frames gave 354, 315 and 291 MB/s against 461, 585 and 509. I took
+that for a regression and suspected the deletion of segments. Samples of `/sys/block/vda/stat` every half second, through four
+runs of each version, showed otherwise. MB/s written in one run, during the 8 MiB workload:
+
+    2,097  3,044  2,912  556  425  494  462  477  506
+
+The queue held 13 to 21 requests throughout, and nothing was discarded. The virtual disk allows a burst, and then about 450 MB/s. Both
+versions hit that limit: at 70 MB they gave 138 to 172 MB/s and, in three of four runs, 137 to 184. The newer one is faster in the
+preceding workloads, so it spends the burst earlier, and the last workload pays. That probably also explains the 284 MB/s above.
+
+`bench/compare.py --idle` now pauses before each workload, for every system.

@@ -60,8 +60,19 @@ for one thread). A loop that is idle, works in batches or loses its core does no
 mount's thread, to other threads. I expected twice the rate. The hand-offs cost 17% in futexes, the mount's CPU tripled,
 and the disk was the next limit at almost the same rate. They did not help 8 MiB frames either.
 
-**Not built.** A lease on a new entry would save one round in memory, about 6%. Several sessions in one mount would need
-requests routed by file, and the output threads suggest that the disk would take most of the gain.
+**Fewer lookups.** A rename first looks up both names, under the directory's lock. I expected 12 to 15% from a lease on the new entry. Before
+building one, I measured its upper bound with an unsafe mount that answers from memory. Frames/s in three alternating runs:
+
+| answered without a round | one thread | 64 threads | 20 racers |
+|---|---|---|---|
+| neither | 583, 519, 482 | 7,577; 6,801; 6,858 | 1,260; 1,093; 1,140 |
+| the temporary name | 582, 558, 478 | 8,050; 6,719; 7,426 | 1,399; 1,180; 1,165 |
+| both | 598, 539, 549 | 8,238; 7,009; 6,914 | 1,309; 1,168; 1,238 |
+
+About 5% does not pay for a lease that lets a frozen client hold up a race. The three disk rounds dominate.
+
+**Not built.** Several sessions in one mount would need requests routed by file, and the output threads suggest that the disk
+would take most of the gain.
 
 ## The third replica's delay
 

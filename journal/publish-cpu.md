@@ -80,6 +80,22 @@ server's memory. With 8 MiB frames, jemalloc and mimalloc were within 3%.
 - Sort keys of 24 bytes in the overlay's B-tree: its insertions rose from 2.4% to 5.6% of the samples. Only the checkpoint's sort
   keeps them.
 
+## Profile-guided optimization
+
+A flat profile suits it. Four sets and 1,024 clients on an idle 32-core machine, three alternating runs:
+
+| build | per second | servers, µs | client, µs |
+|---|---|---|---|
+| `-O3` | 51,294; 38,481; 46,344 | 247, 297, 265 | 256, 328, 275 |
+| with a profile | 51,000; 42,056; 45,966 | 242, 275, 255 | 259, 296, 280 |
+| with a profile and ThinLTO (kept) | 50,802; 45,337; 47,439 | 239, 257, 247 | 258, 280, 272 |
+
+That is 3 to 13% less server CPU. Four simultaneous pairs on one set in memory, which share their noise, gave 8 to 10% less, and 9 to 12% more
+publishes. Mounts gained nothing measurable. The training uses no mount, so that a package builds without `/dev/fuse`.
+
+The cost is a second compilation and builds that differ. A committed profile would avoid both, but is a 3 MB binary file that goes stale.
+The tests on real processes run this build, because it is the one that is installed.
+
 ## Client threads of the benchmark
 
 | sets | threads | per second | client, µs |

@@ -107,16 +107,11 @@ Task<> CopyPages(HealContext& context, std::optional<size_t> survivor_index) {
   co_await reads.WaitForAll();
 }
 
-bool IsVoting(const PeerMonitor& monitor, size_t peer_index) {
-  const std::optional<PeerHeader>& header = monitor.GetHeader(peer_index);
-  return header && header->state == ReplicaState::kVoting;
-}
-
 // Returns the index of the sole survivor if this replica copies it, and otherwise once both peers vote.
 Task<std::optional<size_t>> WaitForSources(const Identity& identity, PeerMonitor& monitor) {
   const auto [next_index, previous_index] = identity.GetPeerIndexes();
-  while (!IsVoting(monitor, next_index) || !IsVoting(monitor, previous_index)) {
-    if (IsVoting(monitor, previous_index) && monitor.GetHeader(previous_index)->is_sole_survivor)
+  while (!monitor.IsVoting(next_index) || !monitor.IsVoting(previous_index)) {
+    if (monitor.IsVoting(previous_index) && monitor.GetHeader(previous_index)->is_sole_survivor)
       co_return previous_index;
     co_await monitor.WaitForHeader();
   }
@@ -154,7 +149,7 @@ Task<> RequestBarrier(HealContext& context, size_t peer_index) {
 Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor) {
   const Timing& timing = context.replica.timing;
   const std::array<size_t, 2> peer_indexes = context.replica.identity.GetPeerIndexes();
-  const auto is_voting = [&](size_t peer_index) { return IsVoting(monitor, peer_index); };
+  const auto is_voting = [&](size_t peer_index) { return monitor.IsVoting(peer_index); };
   const TimePoint deadline = context.scheduler.GetTime() + timing.operation_timeout;
   TaskScope barriers;
   for (const size_t peer_index : peer_indexes) {

@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "heal/heal_context.h"
+#include "heal/peer_monitor.h"
 
 namespace mendfs {
 
 class DigestExchange {
  public:
-  explicit DigestExchange(HealContext& context) : context_(context), sweep_finished_(context.scheduler) {}
+  DigestExchange(HealContext& context, const PeerMonitor& monitor)
+      : context_(context), monitor_(monitor), sweep_finished_(context.scheduler) {}
 
   Task<> Run(size_t peer_index);
   // Reports each deferred key, usually once. Only the keys on which a peer disagrees reach the pending
@@ -57,6 +59,7 @@ class DigestExchange {
   Task<size_t> SendDeferredDigests(DeferredKeys::BatchIndex batch_index);
 
   HealContext& context_;
+  const PeerMonitor& monitor_;
   std::array<bool, kReplicaCount> is_sweeping_{};
   std::set<DeferredKeys::BatchIndex> reported_batches_;  // Those that have a task.
   Signal sweep_finished_;

@@ -18,6 +18,9 @@ class PeerMonitor {
 
   // The peer's latest reply. Empty while it is unreachable.
   const std::optional<PeerHeader>& GetHeader(size_t peer_index) const { return headers_[peer_index]; }
+  bool IsVoting(size_t peer_index) const {
+    return headers_[peer_index] && headers_[peer_index]->state == ReplicaState::kVoting;
+  }
   Waiter WaitForHeader() { return header_received_.Wait(); }
   // Waits until `is_ready` holds for the latest replies of at least `peer_count` peers.
   Task<> WaitForPeers(size_t peer_count, absl::FunctionRef<bool(const PeerHeader&)> is_ready);

@@ -205,8 +205,7 @@ std::vector<Version> RecordTable::ClearPendingMarks(std::span<const DigestItem> 
 }
 
 void RecordTable::ForgetIfRedundant(const Key& key, const KeyState& state) {
-  if (state.pending_peers.none() && !state.is_deferred &&
-      state.promise <= std::max(floor_, state.version.ballot) &&
+  if (!state.is_deferred && state.promise <= std::max(floor_, state.version.ballot) &&
       state.position <= store_.GetDurablePosition()) {
     states_.Erase(key);
   }
@@ -214,7 +213,8 @@ void RecordTable::ForgetIfRedundant(const Key& key, const KeyState& state) {
 
 void RecordTable::ForgetStates(std::span<const DigestItem> items) {
   for (const DigestItem& item : items) {
-    if (const KeyState* state = states_.Find(item.key)) ForgetIfRedundant(item.key, *state);
+    const KeyState* state = states_.Find(item.key);
+    if (state != nullptr && state->pending_peers.none()) ForgetIfRedundant(item.key, *state);
   }
 }
 
@@ -224,7 +224,7 @@ void RecordTable::RetireDeferredBatch(DeferredKeys::BatchIndex batch_index) {
   for (const Key& key : keys) {
     KeyState& state = LoadState(key);
     work_tables_.EndDeferral(key, state);
-    ForgetIfRedundant(key, state);
+    if (state.IsChosen()) ForgetIfRedundant(key, state);
   }
   work_tables_.GetTombstones().Flush();
   work_tables_.GetDeferredKeys().RemoveBatch(batch_index);

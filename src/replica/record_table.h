@@ -68,7 +68,7 @@ class RecordTable {
   std::vector<BlobId> ListDeletedBlobs(const Key& key, const KeyState& state, const Value& value);
   std::vector<BlobId> ListReplacedPages(const Key& key, const KeyState& state, const Value& value);
   Record ReadRecord(const Key& key);
-  // Erases a state that holds nothing that the store lacks, unless a digest will need it.
+  // Erases a state that holds nothing that the store lacks.
   void ForgetIfRedundant(const Key& key, const KeyState& state);
   // Like LoadState for a tombstone that `row` lists, and usually without a read.
   KeyState& LoadQueuedState(const Tombstone& tombstone, const Row& row);

@@ -23,7 +23,7 @@ Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeO
       acceptor_(replica_, leases_),
       heal_context_(replica_, network, options.cluster_map),
       peer_monitor_(heal_context_),
-      digests_(heal_context_),
+      digests_(heal_context_, peer_monitor_),
       blob_copier_(heal_context_),
       blob_auditor_(heal_context_, blob_copier_) {}
 
