@@ -19,6 +19,8 @@ install(FILES mendfs-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/mendfs-config-vers
         DESTINATION ${cmake_directory})
 install(DIRECTORY ../include/mendfs TYPE INCLUDE)
 install(PROGRAMS mount.mendfs TYPE SBIN)
+# For a remount without an fstab line, mount(8) takes the type from the kernel: fuse.mendfs.
+install(PROGRAMS mount.mendfs TYPE SBIN RENAME mount.fuse.mendfs)
 install(FILES mendfs.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/mendfs)

@@ -73,10 +73,10 @@ def test_remount_keeps_the_other_options(package_root, packaged_cluster, work_di
     result = run_in_overlay(package_root, """
         trap 'umount "$1"' EXIT
         mount --fstab "$2" "$1"
-        for mode in ro rw; do
-            mount --fstab "$2" -o "remount,$mode" "$1"
-            findmnt --noheadings --output VFS-OPTIONS "$1"
-        done
+        mount --fstab "$2" -o remount,ro "$1"
+        findmnt --noheadings --output VFS-OPTIONS "$1"
+        mount -o remount,rw "$1"
+        findmnt --noheadings --output VFS-OPTIONS "$1"
         """, mount_point, fstab)
     assert result.stdout.split() == ["ro,nosuid,nodev,noatime", "rw,nosuid,nodev,noatime"]
 
