@@ -42,6 +42,7 @@ gives `x-systemd.after=` for that case. With it, a service could still write to 
 | libfuse rejected `remount`, `relatime`, `nodiratime` and `lazytime`. | The helper passes a remount to the kernel, and drops the others. |
 | A remount without an fstab line ran `mount.fuse3`, which gave a usage error. | The helper is also installed as `mount.fuse.mendfs`. |
 | No script disabled the units at a purge. | `postrm`. |
+| A second `./dev package` after an interrupted one failed to link objects of two profiles. | The optimized build starts from an empty directory. |
 | The guide did not ask for `nofail` on data disks, without which one dead disk stops a machine's boot. | The guide gives the line. |
 
 ## Linux 6.1
