@@ -81,3 +81,17 @@ latency limits were missed (3.3 s for an observer), and a timeout of mine ended 
 
 The next promise check showed the same stall five times, always after a freeze of over 4 s. The fix had missed an accept with two
 refusals, which also waited for the third replica, only to learn that nobody had accepted it.
+
+## Sticky directories
+
+Seed 70002161 starved a rename until EBUSY. In a sticky directory a rename reads the owner of the file that it replaces, and it gave up
+its turn to do so. By its next turn another racer had replaced that file. Every earlier contention test ran as root, who skips the check.
+
+| simulated racers | before: cycles/s, longest call | the round keeps its lock for the retry | and the retry does not help to settle |
+|---|---|---|---|
+| 20 | 448; 1,103 ms | 878; 23 ms | the same |
+| 200 | 217; 6,496 ms | 681; 1,612 ms | 848; 461 ms |
+
+The second cause appeared only after the first fix: each retry started at the low limit of receipts, and spent its turn on settling.
+Rejected on paper: the owner in the link changes the disk format and is outdated by `chown`; the queue of operations would not order
+the racers who skip the check.

@@ -48,7 +48,7 @@ class Commit {
 
  private:
   Task<Result<>> Attempt() {
-    EntryUpdateOptions options;
+    EntryUpdateOptions options{.is_retry = checked_link_id_.has_value()};
     if (!change_.receipt.intent_keys.empty() || !closed_guard_keys_.empty())
       options.own_id = change_.receipt.id;
     if (!change_.link) options.condition = NameCondition::kPresent;
@@ -97,7 +97,10 @@ class Commit {
     RETURN_IF_ERROR(MakeResult(change_.error_code));
     receipt.displaced_link = entry.link;
     if (entry.link) {
-      RETURN_IF_ERROR(CheckDisplacedLink(*entry.link));
+      const Result<> result = CheckDisplacedLink(*entry.link);
+      // In a race, another client would replace the file while this one reads its owner.
+      if (HasErrorCode(result, kNeedsDisplacementCheck) && !change_.is_directory) proposal.RetainLock();
+      RETURN_IF_ERROR(result);
     } else if (!change_.link) {
       return MakeError(ENOENT);
     } else if (!closed_guard_keys_.empty()) {

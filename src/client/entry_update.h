@@ -17,6 +17,7 @@ struct EntryUpdateOptions {
   // call. A loser of a race therefore returns, instead of racing again for the next file of that name.
   NameCondition condition = NameCondition::kNone;
   std::optional<Link>* existing_link = nullptr;  // Set with that EEXIST. Its file is materialized.
+  bool is_retry = false;  // The operation has already had a turn on the key, so it does not help to settle.
 };
 
 using EntryMutator = absl::FunctionRef<Result<>(Proposal&, const Entry&)>;

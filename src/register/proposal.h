@@ -47,6 +47,9 @@ class Proposal {
   // Some file bytes of the base may no longer be referenced.
   void MarkFreesBlobs() { frees_blobs_ = true; }
 
+  // The mutator fails, and its caller will submit again after one read. Other proposers wait for that.
+  void RetainLock() { retains_lock_ = true; }
+
   // Precedes a change that takes space. Fails with ENOSPC if full disks have refused it.
   Result<> RequireSpace(SpaceNeed need = SpaceNeed::kData) {
     if (refusals_.space_need && need >= *refusals_.space_need)
@@ -64,6 +67,7 @@ class Proposal {
   Refusals refusals_;
   bool is_modified_ = false;
   bool frees_blobs_ = false;
+  bool retains_lock_ = false;
   SpaceNeed space_need_ = SpaceNeed::kNone;
   size_t blob_bytes_ = 0;
   std::vector<Buffer> blobs_;

@@ -63,6 +63,7 @@ Task<Result<>> Proposer::Submit(const Key& key, Submission& submission) {
   ProposerKeyState& state = TouchKey(key);
   state.queue.push_back(submission);
   if (!state.is_busy) rounds_.Spawn(RunRounds(key, state, false));
+  if (state.retained_lock) state.retained_lock->submitted.NotifyAll();
   if (submission.is_linked()) co_await submission.finished.Wait();
   co_return std::move(submission.result);
 }
@@ -71,7 +72,14 @@ Task<> Proposer::RunRounds(Key key, ProposerKeyState& state, bool prepares_first
   state.is_busy = true;
   if (prepares_first && cluster_.GetSetOfKey(key).HasQuorum())
     co_await Round(*this, cluster_, key, state).AcquireKey();
-  while (!state.queue.empty()) co_await Round(*this, cluster_, key, state).Run();
+  while (!state.queue.empty()) {
+    co_await Round(*this, cluster_, key, state).Run();
+    if (state.retained_lock && state.queue.empty()) {
+      co_await state.retained_lock->submitted.Wait(cluster_.scheduler.GetTime() +
+                                                   2 * cluster_.timing.lock_duration);
+    }
+  }
+  state.retained_lock.reset();
   state.ownership_expiry = cluster_.scheduler.GetTime() + cluster_.timing.ownership_lifetime;
   state.is_busy = false;
 }

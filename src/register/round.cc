@@ -50,6 +50,8 @@ void AddAuthor(Value& value, OperationId author, Duration history_lifetime) {
 }  // namespace
 
 Task<> Round::Run() {
+  const std::unique_ptr<RetainedLock> inherited = std::move(state_.retained_lock);
+  if (inherited) lock_ = std::move(inherited->lock);
   Retry retry(cluster_);
   Result<bool> is_finished = co_await RunAttempt();
   while (is_finished && !*is_finished) {
@@ -60,6 +62,11 @@ Task<> Round::Run() {
     is_finished = co_await RunAttempt();
   }
   if (is_finished) {
+    // A turn has at most two rounds.
+    if (retains_lock_ && lock_ && !inherited) {
+      CountBranch("lock retained for the next round");
+      state_.retained_lock.reset(new RetainedLock{std::move(lock_), Signal(cluster_.scheduler)});
+    }
     FinishSubmissions({});
   } else if (!attempt_) {
     FinishSubmissions(tl::unexpected(std::move(is_finished.error())));
@@ -146,9 +153,9 @@ void Round::AdoptTransfer(const BallotTransfer& transfer) {
 }
 
 void Round::UnlockKey() {
+  if (std::exchange(has_waited_, false)) MarkContended();
   const std::unique_ptr<FifoLock> lock = std::move(lock_);
   if (!lock) return;
-  if (has_waited_) MarkContended();
   const std::unique_ptr<Ownership> ownership = std::move(state_.ownership);
   if (!ownership || !ownership->version.HasRecord() || has_lost_replica_) return;
   BallotTransfer transfer{ownership->ballot, {ownership->version, Encode(ownership->value)}};
@@ -227,6 +234,7 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
     submission->result = submission->mutator(proposal);
   }
   state_.queue.splice(state_.queue.begin(), submissions_, submission, submissions_.end());
+  retains_lock_ = proposal.retains_lock_;
   if (!proposal.is_modified_) {
     // A result that changes nothing is a read. A value from an earlier round may be outdated.
     const auto will_retry = [](const Submission& each) { return HasErrorCode(each.result, EAGAIN); };

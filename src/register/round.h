@@ -38,11 +38,18 @@ struct Submission : AutoUnlinkHook {
   Signal finished;
 };
 
+// Passes the FIFO lock from one round to the next. See Proposal::RetainLock.
+struct RetainedLock {
+  std::unique_ptr<FifoLock> lock;
+  Signal submitted;
+};
+
 // What a proposer keeps about a key between rounds.
 struct ProposerKeyState {
   IntrusiveList<Submission> queue;
   bool is_busy = false;
   std::unique_ptr<Ownership> ownership;
+  std::unique_ptr<RetainedLock> retained_lock;
   TimePoint ownership_expiry;
   TimePoint contention_expiry = TimePoint::min();
 };
@@ -93,6 +100,7 @@ class Round {
   bool has_lost_replica_ = false;  // One has promised a higher ballot than the owned one.
   std::unique_ptr<FifoLock> lock_;
   bool has_waited_ = false;  // For the lock.
+  bool retains_lock_ = false;
 };
 
 }  // namespace mendfs

@@ -17,6 +17,8 @@ namespace {
 
 // In the queue of a directory, each turn is a whole operation instead of one round.
 constexpr int kDirectoryLatencyFactor = 5;
+// In a sticky directory, a turn has two reads besides its accept.
+constexpr int kStickyLatencyFactor = 2;
 const Credentials kRoot;
 
 enum class Fault : uint8_t { kNone, kFreezeServers, kKillServers, kFreezeClients };
@@ -68,6 +70,15 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
     std::ignore = co_await MeasureCall(Write(session, kRoot, file_id, 0, Buffer::Copy("frame")));
   }
 
+  Task<> PublishFrame(Session& session, const Credentials& credentials, size_t client_index) {
+    const Location source{frame_.directory_id,
+                          fmt::format("frame.tmp{}.{}", client_index, session.cluster.clock.Tick())};
+    const auto created = co_await MeasureCall(Create(session, credentials, source, {.mode = S_IFREG}));
+    if (created) co_await WriteFrame(session, created->file_id);
+    std::ignore = co_await MeasureCall(Rename(session, credentials, source, frame_, RenameMode::kReplace));
+    std::ignore = co_await MeasureCall(LookUp(session, credentials, frame_));
+  }
+
   // Every client writes the file that `source` names, and tries to rename it.
   void RunSharedNameRace(const Location& source) {
     int unrenamed_count = 0;
@@ -88,7 +99,7 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
     co_return (co_await LookUpEntry(session, kRoot, location)).value().file_id;
   }
 
-  const Location frame_{kRootId, "frame"};
+  Location frame_{kRootId, "frame"};
   int latency_factor_ = 1;
 
  private:
@@ -138,13 +149,19 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
 };
 
 TEST_P(SimulatedContentionTest, RenamesOntoOneName) {
-  RunClients([&](Session& session, size_t client_index) -> Task<> {
-    const Location source{kRootId, fmt::format("frame.tmp{}.{}", client_index, session.cluster.clock.Tick())};
-    const auto created = co_await MeasureCall(Create(session, kRoot, source, {.mode = S_IFREG}));
-    if (created) co_await WriteFrame(session, created->file_id);
-    std::ignore = co_await MeasureCall(Rename(session, kRoot, source, frame_, RenameMode::kReplace));
-    std::ignore = co_await MeasureCall(LookUp(session, kRoot, frame_));
-  });
+  RunClients(
+      [&](Session& session, size_t client_index) { return PublishFrame(session, kRoot, client_index); });
+}
+
+// Each rename must read the owner of the file that it replaces.
+TEST_P(SimulatedContentionTest, RenamesOntoOneNameInAStickyDirectory) {
+  latency_factor_ = kStickyLatencyFactor;
+  const Credentials user{.user_id = 1000};
+  RunClients([&](Session& session, size_t client_index) { return PublishFrame(session, user, client_index); },
+             [&](Session& session) -> Task<> {
+               frame_.directory_id =
+                   co_await MakeFile(session, {kRootId, "shared"}, {.mode = S_IFDIR | S_ISVTX | ACCESSPERMS});
+             });
 }
 
 TEST_P(SimulatedContentionTest, RenamesFromOneName) { RunSharedNameRace({kRootId, "shared"}); }
