@@ -45,3 +45,10 @@ remain are in docs/simulator.md.
 and at the level `masked` a stalled operation still fails on its own timeout. It gives up only the demand that a workload ends
 under endless faults, which is not promised. None of 20,000 seeds was still running its workload at 50 s. A poller that survives
 raises the operation limit by as much as before, and a killed one only by the lookups that it began.
+
+## After the faults that aim at rare rules
+
+| seed | symptom | cause | fix |
+|---|---|---|---|
+| 70002161 | EBUSY from a rename in a sticky directory | See [contention](contention.md#sticky-directories). | The round keeps its lock. |
+| 71129227 | EBUSY from rmdir | A rename of that directory into itself waited for the rmdir, to learn whether the directory still exists, and held an intent on the rmdir's commit key meanwhile. To fence it, the rmdir had to write inside the directory that it had closed, so it fenced itself, 32 times. | That rename's own intent proves the existence, so it fails with EINVAL without waiting. |

@@ -82,7 +82,8 @@ Task<Result<>> PrepareCommit(const RenameRequest& request, const Intent& intent,
   CO_ASSIGN_OR_RETURN(change.receipt.move_sequence, co_await TakeMoveLock(session, intent));
   change.receipt.intent_keys.push_back(MakeMoveLockKey());
   CO_ASSIGN_OR_RETURN(change.error_code, co_await CheckAncestors(session, link.file_id, new_parent_id));
-  if (change.error_code != EINVAL) co_return {};
+  // The intent proves that the moved directory exists, and an rmdir that has closed its guards waits for it.
+  if (change.error_code != EINVAL || new_parent_id == link.file_id) co_return {};
   CO_ASSIGN_OR_RETURN(change.error_code, co_await ConfirmCycle(session, request.destination_key, intent.id));
   co_return {};
 }
