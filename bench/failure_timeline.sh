@@ -9,7 +9,7 @@ readonly HEALTHY_SECONDS=10 DOWN_SECONDS=5 PEAK_SECONDS=40
 WORK_DIRECTORY=$(mktemp --directory)
 readonly CLUSTER_DIRECTORY=$WORK_DIRECTORY/cluster REPORT=$WORK_DIRECTORY/report.json
 export MENDFS_CONFIG=$CLUSTER_DIRECTORY/cluster.toml
-trap '"$MENDFS" cluster down "$CLUSTER_DIRECTORY"; rm -r "$WORK_DIRECTORY"' EXIT
+trap 'jobs -p | xargs -r kill; "$MENDFS" cluster down "$CLUSTER_DIRECTORY" || true; rm -r "$WORK_DIRECTORY"' EXIT
 
 publish_command=("$MENDFS" bench publish --clients 256 --json)
 "$MENDFS" cluster up "$CLUSTER_DIRECTORY" --sets 1 --mounts 0 >/dev/null
@@ -22,11 +22,11 @@ sleep $HEALTHY_SECONDS
 "$MENDFS" cluster kill "$CLUSTER_DIRECTORY" 1
 sleep $DOWN_SECONDS
 "$MENDFS" cluster start "$CLUSTER_DIRECTORY" 1
-"$MENDFS" heal wait >/dev/null
+"$MENDFS" heal wait --timeout 300 >/dev/null
 healed_seconds=$SECONDS
 sleep $DOWN_SECONDS
 kill -INT $load_id
-wait $load_id
+wait $load_id || true # The report counts the errors.
 
 echo "offered_per_second $rate, healed_at_second $healed_seconds, error_count $(jq .error_count "$REPORT")"
 jq -r '.timeline[] | [.start_seconds, .p50_ms, .p99_ms, .max_ms] | @tsv' "$REPORT" >"$OUTPUT_PREFIX.tsv"

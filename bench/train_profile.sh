@@ -9,7 +9,7 @@ WORK_DIRECTORY=$(mktemp --directory)
 readonly CLUSTER_DIRECTORY=$WORK_DIRECTORY/cluster
 export LLVM_PROFILE_FILE=$WORK_DIRECTORY/profiles/%p.profraw
 export MENDFS_CONFIG=$CLUSTER_DIRECTORY/cluster.toml
-trap '"$MENDFS" cluster down "$CLUSTER_DIRECTORY"; rm -r "$WORK_DIRECTORY"' EXIT
+trap '"$MENDFS" cluster down "$CLUSTER_DIRECTORY" || true; rm -r "$WORK_DIRECTORY"' EXIT
 
 # Threads would contend for the counters. Fixed counts keep the profile independent of the machine's speed.
 publish_frames() { "$MENDFS" bench publish --threads 1 --json "$@" >/dev/null; }
@@ -21,7 +21,7 @@ publish_frames --count 5000 --clients 64 --random-names --unlink
 publish_frames --count 10000 --clients 64 --publish-file
 publish_frames --count 16 --clients 4 --size 8M
 "$MENDFS" cluster start "$CLUSTER_DIRECTORY" 0
-"$MENDFS" heal wait >/dev/null
+"$MENDFS" heal wait --timeout 300 >/dev/null
 # A process writes its counters when it exits.
 "$MENDFS" cluster down "$CLUSTER_DIRECTORY"
 llvm-profdata-19 merge --output "$OUTPUT_FILE" "$WORK_DIRECTORY/profiles"

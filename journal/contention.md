@@ -95,3 +95,12 @@ its turn to do so. By its next turn another racer had replaced that file. Every 
 The second cause appeared only after the first fix: each retry started at the low limit of receipts, and spent its turn on settling.
 Rejected on paper: the owner in the link changes the disk format and is outdated by `chown`; the queue of operations would not order
 the racers who skip the check.
+
+A review then found that the racers of one session, which share its turns, still starved. Longest call with 20 and 200 of them:
+
+| | ms |
+|---|---|
+| as above | 1,124; 1,538 |
+| no pause before the retry | 28; 1,156 |
+| a loser waits in the replica's queue of operations | 1,021; 1,229 |
+| the session orders them itself (kept) | 16; 164 |

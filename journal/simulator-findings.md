@@ -51,4 +51,4 @@ raises the operation limit by as much as before, and a killed one only by the lo
 | seed | symptom | cause | fix |
 |---|---|---|---|
 | 70002161 | EBUSY from a rename in a sticky directory | See [contention](contention.md#sticky-directories). | The round keeps its lock. |
-| 71129227 | EBUSY from rmdir | A rename of that directory into itself waited for the rmdir, to learn whether the directory still exists, and held an intent on the rmdir's commit key meanwhile. To fence it, the rmdir had to write inside the directory that it had closed, so it fenced itself, 32 times. | That rename's own intent proves the existence, so it fails with EINVAL without waiting. |
+| 71129227 | EBUSY from rmdir | A rename of that directory into itself waited for the rmdir, to learn whether the directory still exists, and held an intent on the rmdir's commit key meanwhile. To fence it, the rmdir had to write inside the directory that it had closed, so it fenced itself, 32 times. | That rename fails with EINVAL before it places an intent. My first fix only skipped its wait, which narrowed the race. |

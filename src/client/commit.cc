@@ -48,7 +48,7 @@ class Commit {
 
  private:
   Task<Result<>> Attempt() {
-    EntryUpdateOptions options{.is_retry = checked_link_id_.has_value()};
+    EntryUpdateOptions options{.uses_max_receipt_limit = checked_link_id_.has_value()};
     if (!change_.receipt.intent_keys.empty() || !closed_guard_keys_.empty())
       options.own_id = change_.receipt.id;
     if (!change_.link) options.condition = NameCondition::kPresent;
@@ -128,6 +128,10 @@ class Commit {
 }  // namespace
 
 Task<Result<>> CommitEntry(Session& session, const Credentials& credentials, EntryChange change) {
+  // Concurrent commits would each replace the file whose owner the others have just read.
+  std::shared_ptr<CommitOrder::Turn> turn;
+  if (IsRemovalRestricted(credentials, *change.directory))
+    turn = co_await session.commit_order.WaitForTurn(change.key);
   co_return co_await Commit(session, credentials, std::move(change)).Run();
 }
 

@@ -108,7 +108,7 @@ class EntryUpdate {
   FileId materialized_file_id_ = 0;
   std::optional<OperationId> decided_id_;
   bool is_committed_ = false;
-  size_t receipt_limit_ = options_.is_retry ? kMaxReceiptLimit : kInitialReceiptLimit;
+  size_t receipt_limit_ = options_.uses_max_receipt_limit ? kMaxReceiptLimit : kInitialReceiptLimit;
   WallTime change_time_ = 0;
 };
 

@@ -17,7 +17,8 @@ struct EntryUpdateOptions {
   // call. A loser of a race therefore returns, instead of racing again for the next file of that name.
   NameCondition condition = NameCondition::kNone;
   std::optional<Link>* existing_link = nullptr;  // Set with that EEXIST. Its file is materialized.
-  bool is_retry = false;  // The operation has already had a turn on the key, so it does not help to settle.
+  // For an operation that has already had a turn on the key, and would lose this one by settling receipts.
+  bool uses_max_receipt_limit = false;
 };
 
 using EntryMutator = absl::FunctionRef<Result<>(Proposal&, const Entry&)>;

@@ -82,8 +82,7 @@ Task<Result<>> PrepareCommit(const RenameRequest& request, const Intent& intent,
   CO_ASSIGN_OR_RETURN(change.receipt.move_sequence, co_await TakeMoveLock(session, intent));
   change.receipt.intent_keys.push_back(MakeMoveLockKey());
   CO_ASSIGN_OR_RETURN(change.error_code, co_await CheckAncestors(session, link.file_id, new_parent_id));
-  // The intent proves that the moved directory exists, and an rmdir that has closed its guards waits for it.
-  if (change.error_code != EINVAL || new_parent_id == link.file_id) co_return {};
+  if (change.error_code != EINVAL) co_return {};
   CO_ASSIGN_OR_RETURN(change.error_code, co_await ConfirmCycle(session, request.destination_key, intent.id));
   co_return {};
 }
@@ -109,6 +108,8 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
   HeldLink held{.intent = {.commit_key = request.destination_key}};
   const auto add_intent = [&](Proposal& proposal, const Entry& entry) -> Result<> {
     if (!entry.link) return MakeError(ENOENT);
+    // An rmdir of the directory could not fence an intent whose commit key is inside it.
+    if (entry.link->file_id == GetFileId(request.destination_key)) return MakeError(EINVAL);
     RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, W_OK));
     if (request.IsMove(*entry.link) && !request.queue_lock) return MakeError(kNeedsQueueLock);
     held.link = *entry.link;

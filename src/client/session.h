@@ -9,6 +9,7 @@
 #include "base/expiring_map.h"
 #include "base/network.h"
 #include "base/scheduler.h"
+#include "client/commit_order.h"
 #include "client/file_id_allocator.h"
 #include "client/file_locks.h"
 #include "client/listing_prefetcher.h"
@@ -54,6 +55,7 @@ class Session {
   FileIdAllocator file_ids;
   absl::flat_hash_map<FileId, LocalCreation> local_creations;
   RecentNames recent_names;
+  CommitOrder commit_order{cluster};
   ExpiringMap<std::shared_ptr<const Extents>> pages;  // By blob key.
   ExpiringMap<CachedSummary> directory_summaries;     // By inode key.
   absl::flat_hash_set<FileId> merging_files;

@@ -62,7 +62,7 @@ Result<> RunMount(const MountOptions& options) {
   // A wrong key or address is reported here, with its cause; a system call could show only an errno.
   if (const auto root = loop.RunUntilComplete(GetAttributes(session, kRootId)); !root) {
     if (!fuse::AllowsUnavailableCluster(options)) return tl::unexpected(root.error());
-    spdlog::warn("mounting although the cluster is unavailable: {}", root.error().message);
+    spdlog::warn("mounting although the root directory cannot be read: {}", root.error().message);
   }
   Result<> result = MountAndServe(loop, session, options);
   loop.RunUntilComplete(session.Drain());

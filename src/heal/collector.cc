@@ -110,7 +110,7 @@ Task<> SettleAbandonedChanges(HealContext& context) {
     for (TableCursor cursor(replica.store, Table::kUnsettled, kBatchSize); !cursor.IsAtEnd();) {
       co_await context.scheduler.YieldIfStepOver();
       std::vector<Row> rows = co_await cursor.ReadBatch();
-      if (IsBehindPeer(context)) continue;
+      if (IsBehindPeer(context)) break;
       for (Row& row : rows) {
         if (!IsDue(context, row.key, DecodeTrusted<UnsettledRow>(row.value), monitor)) continue;
         co_await settles.WaitUntilBelow(kMaxConcurrentSettles);

@@ -28,7 +28,7 @@ Task<> DigestExchange::Run(size_t peer_index) {
   const Duration interval = context_.replica.timing.digest_interval;
   while (true) {
     co_await context_.scheduler.Sleep(interval / 2 + context_.scheduler.DrawDuration(interval));
-    // Even a sweep that fails at its first digest sorts all new marks.
+    // Reading the pending table sorts its new rows, which is wasted on a peer that cannot answer.
     if (is_sweeping_[peer_index] || !monitor_.IsVoting(peer_index)) continue;
     // A key that has just changed will probably change again, and its accept may still be in flight.
     co_await RunSweep(peer_index, context_.scheduler.GetTime() - interval / 2);

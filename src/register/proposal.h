@@ -47,7 +47,8 @@ class Proposal {
   // Some file bytes of the base may no longer be referenced.
   void MarkFreesBlobs() { frees_blobs_ = true; }
 
-  // The mutator fails, and its caller will submit again after one read. Other proposers wait for that.
+  // The mutator fails, and its caller will submit again after one read. If the round holds the
+  // FIFO lock, it keeps it for that submission, at most twice Timing::lock_duration.
   void RetainLock() { retains_lock_ = true; }
 
   // Precedes a change that takes space. Fails with ENOSPC if full disks have refused it.

@@ -50,8 +50,8 @@ void AddAuthor(Value& value, OperationId author, Duration history_lifetime) {
 }  // namespace
 
 Task<> Round::Run() {
-  const std::unique_ptr<RetainedLock> inherited = std::move(state_.retained_lock);
-  if (inherited) lock_ = std::move(inherited->lock);
+  const std::unique_ptr<RetainedLock> inherited_lock = std::move(state_.retained_lock);
+  if (inherited_lock) lock_ = std::move(inherited_lock->lock);
   Retry retry(cluster_);
   Result<bool> is_finished = co_await RunAttempt();
   while (is_finished && !*is_finished) {
@@ -63,7 +63,7 @@ Task<> Round::Run() {
   }
   if (is_finished) {
     // A turn has at most two rounds.
-    if (retains_lock_ && lock_ && !inherited) {
+    if (retains_lock_ && lock_ && !inherited_lock) {
       CountBranch("lock retained for the next round");
       state_.retained_lock.reset(new RetainedLock{std::move(lock_), Signal(cluster_.scheduler)});
     }

@@ -47,7 +47,8 @@ class RecordTable {
   std::vector<Version> ClearPendingMarks(std::span<const DigestItem> items, size_t peer_index);
   // Keeps a sweep over cold keys from filling the processor's cache with their states.
   void ForgetStates(std::span<const DigestItem> items);
-  // Writes the rows that the keys of the batch still need, and removes the batch.
+  // Writes the rows that the keys of the batch still need, forgets their chosen states, and removes the
+  // batch.
   void RetireDeferredBatch(DeferredKeys::BatchIndex batch_index);
   void UpdateShard(const Key& guard_key, ShardSummary change);
   // The next three take rows of Table::kTombstones.
@@ -68,7 +69,7 @@ class RecordTable {
   std::vector<BlobId> ListDeletedBlobs(const Key& key, const KeyState& state, const Value& value);
   std::vector<BlobId> ListReplacedPages(const Key& key, const KeyState& state, const Value& value);
   Record ReadRecord(const Key& key);
-  // Erases a state that holds nothing that the store lacks.
+  // Erases a state whose version, marks and promise can be loaded again.
   void ForgetIfRedundant(const Key& key, const KeyState& state);
   // Like LoadState for a tombstone that `row` lists, and usually without a read.
   KeyState& LoadQueuedState(const Tombstone& tombstone, const Row& row);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/endian/arithmetic.hpp>
 #include <vector>
@@ -18,7 +19,7 @@ constexpr int kUserTimeoutMilliseconds = 30'000;
 
 // Debian's /etc/hosts maps the machine's own name to this loopback address. Other machines resolve that name
 // to an address that is unknown here, so a listener with such a name binds all addresses.
-constexpr std::string_view kOwnHostAddress = "127.0.1.1";
+constexpr std::string_view kDebianHostnameAddress = "127.0.1.1";
 
 // The first message in each direction, inside TLS. Its layout is the same in every wire version.
 struct Greeting {
@@ -183,7 +184,8 @@ Result<Tcp::acceptor> OpenAcceptor(TransportContext& context, const std::string&
                                     Tcp::resolver::passive | Tcp::resolver::numeric_service, error);
   if (error) return MakeError(EADDRNOTAVAIL, "cannot resolve host {:?}: {}", parsed.host, error.message());
   Tcp::endpoint endpoint = *results.begin();
-  if (parsed.host != kOwnHostAddress && endpoint.address().to_string() == kOwnHostAddress) {
+  if (parsed.host != kDebianHostnameAddress && endpoint.address().to_string() == kDebianHostnameAddress) {
+    spdlog::info("{} resolves to {}; binding all IPv4 addresses", parsed.host, kDebianHostnameAddress);
     endpoint = Tcp::endpoint(Tcp::v4(), parsed.port);
   }
   ASSIGN_OR_RETURN(Tcp::acceptor acceptor, OpenSocket<Tcp::acceptor>(context, endpoint));

@@ -79,6 +79,20 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
     std::ignore = co_await MeasureCall(LookUp(session, credentials, frame_));
   }
 
+  // Each rename must read the owner of the file that it replaces.
+  void RunStickyRace(size_t session_count) {
+    latency_factor_ = kStickyLatencyFactor;
+    const Credentials user{.user_id = 1000};
+    const NewFile directory{.mode = S_IFDIR | S_ISVTX | ACCESSPERMS};
+    RunClients(
+        [&](Session& /*session*/, size_t client_index) {
+          return PublishFrame(clients_[client_index % session_count]->GetSession(), user, client_index);
+        },
+        [&](Session& session) -> Task<> {
+          frame_.directory_id = co_await MakeFile(session, {kRootId, "shared"}, directory);
+        });
+  }
+
   // Every client writes the file that `source` names, and tries to rename it.
   void RunSharedNameRace(const Location& source) {
     int unrenamed_count = 0;
@@ -153,16 +167,10 @@ TEST_P(SimulatedContentionTest, RenamesOntoOneName) {
       [&](Session& session, size_t client_index) { return PublishFrame(session, kRoot, client_index); });
 }
 
-// Each rename must read the owner of the file that it replaces.
 TEST_P(SimulatedContentionTest, RenamesOntoOneNameInAStickyDirectory) {
-  latency_factor_ = kStickyLatencyFactor;
-  const Credentials user{.user_id = 1000};
-  RunClients([&](Session& session, size_t client_index) { return PublishFrame(session, user, client_index); },
-             [&](Session& session) -> Task<> {
-               frame_.directory_id =
-                   co_await MakeFile(session, {kRootId, "shared"}, {.mode = S_IFDIR | S_ISVTX | ACCESSPERMS});
-             });
+  RunStickyRace(GetParam().client_count);
 }
+TEST_P(SimulatedContentionTest, RenamesOfOneSessionOntoOneNameInAStickyDirectory) { RunStickyRace(1); }
 
 TEST_P(SimulatedContentionTest, RenamesFromOneName) { RunSharedNameRace({kRootId, "shared"}); }
 TEST_P(SimulatedContentionTest, RenamesFromOneNameWithAPrediction) {
