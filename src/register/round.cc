@@ -65,7 +65,7 @@ Task<> Round::Run() {
     // A turn has at most two rounds.
     if (retains_lock_ && lock_ && !inherited_lock) {
       CountBranch("lock retained for the next round");
-      state_.retained_lock.reset(new RetainedLock{std::move(lock_), Signal(cluster_.scheduler)});
+      state_.retained_lock = std::make_unique<RetainedLock>(std::move(lock_), cluster_.scheduler);
     }
     FinishSubmissions({});
   } else if (!attempt_) {

@@ -40,6 +40,9 @@ struct Submission : AutoUnlinkHook {
 
 // Passes the FIFO lock from one round to the next. See Proposal::RetainLock.
 struct RetainedLock {
+  RetainedLock(std::unique_ptr<FifoLock> lock, Scheduler& scheduler)
+      : lock(std::move(lock)), submitted(scheduler) {}
+
   std::unique_ptr<FifoLock> lock;
   Signal submitted;
 };
