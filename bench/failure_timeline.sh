@@ -5,7 +5,7 @@
 set -euo pipefail
 
 readonly MENDFS=$1 OUTPUT_PREFIX=$2
-readonly HEALTHY_SECONDS=10 DOWN_SECONDS=5 PEAK_SECONDS=40
+readonly HEALTHY_SECONDS=10 DOWN_SECONDS=5 PEAK_SECONDS=45
 WORK_DIRECTORY=$(mktemp --directory)
 readonly CLUSTER_DIRECTORY=$WORK_DIRECTORY/cluster REPORT=$WORK_DIRECTORY/report.json
 export MENDFS_CONFIG=$CLUSTER_DIRECTORY/cluster.toml
@@ -13,7 +13,9 @@ trap 'jobs -p | xargs -r kill; "$MENDFS" cluster down "$CLUSTER_DIRECTORY" || tr
 
 publish_command=("$MENDFS" bench publish --clients 256 --json)
 "$MENDFS" cluster up "$CLUSTER_DIRECTORY" --sets 1 --mounts 0 >/dev/null
-rate=$("${publish_command[@]}" --duration $PEAK_SECONDS | jq '0.7 * .publishes_per_second | round')
+# The peak is that of the last 10 s, because a new set is faster until it drops its first tombstones.
+rate=$("${publish_command[@]}" --duration $PEAK_SECONDS |
+  jq "[.timeline[$PEAK_SECONDS - 10:$PEAK_SECONDS][].publish_count] | 0.7 * add / length | round")
 
 "${publish_command[@]}" --rate "$rate" --duration 600 >"$REPORT" &
 load_id=$!
