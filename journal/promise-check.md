@@ -125,3 +125,39 @@ that start before the `outage` interval, and those are the ones that wait for th
 3.0 s" was therefore wrong: that build took 6.6 s too, and this one up to 7.9 s. The check now also judges calls that overlap a
 `quorum` or `partition` fault, against the documented 8 s. Calls inside an `outage` keep their 7.5 s, which run 6 would have exceeded.
 One round of all faults (`run full --seed 1 --duration 60`, on 12 shared cores) then passed, with a longest wait of 7.2 s.
+
+## The runs of build 857a52e
+
+This was the first check of the profile-guided build, with new seeds (7 to 12, and 13 on six machines), each run once. It cost
+11 core-hours. The earlier build, with seeds 1 to 6, had 15 latency violations in the local runs and 40 on six machines, with maximums
+of 485 and 467 ms. This one has 23 and 13, with 699 and 448 ms. Seeds and steal differ, so neither change says much about the build.
+The earlier guess that violations need a rolling restart was wrong: 6 of the 23 came during one, 12 as servers froze, and 5 after a
+kill. What they share is the rename of a busy directory.
+
+A helper that had not written the new `refusal_time` compared it with the old one. Every call that the old one judged gets the same
+limit and the same measured wait, and the excuse for a dead or frozen mount applies only to the newly judged calls. The conditions of
+`quorum` are unchanged. So it is at least as strict, and it failed at once: finding 5.
+
+The workload runs as root, so it never reached the new path for renames in a sticky directory. A separate run subclassed it: user
+1234, one hot name, directories of mode 1777, and a second user whose renames must fail. Its rehearsal reported a wrong listing,
+because the script had made its directories without recording the calls; it then recorded them. That script is not in the repository,
+and there was no run without the sticky bit to compare its 80 renames a second with. No client moves a directory into itself; only the
+simulator covers that change.
+
+## Finding 5: refusals queue behind a directory's kernel lock
+
+In run 9 a create failed after 8.08 s, against the documented 8 s. The five clients of that mount were all in one directory when the
+quorum was lost. Two opens failed after 5.05 s, and three creates after 6.07, 7.09 and 8.08 s. `open(O_CREAT)` holds the directory's
+lock exclusively, and each holder spends a second on its own refusal. So the documented bound had been fitted to a workload with five
+clients on a mount, first as 6 s and then as 8 s, and is no property of the system.
+
+To test that, N threads created files in one directory of one mount, and two of the three servers were killed for 30 s.
+
+| threads | seconds until the calls in progress failed | longest call that started after 7.5 s |
+|---|---|---|
+| 1 | 5.1 | 0.52 s |
+| 5 | 5.1, 6.2, 7.2, 8.2, 9.2 | 0.53 s |
+| 16 | 5.1, 6.2, and so on to 20.6 | 0.53 s |
+
+Later calls probably fail at the lookup of the directory, before they need its lock. All failed with EROFS, so only the time is wrong.
+The check's limit was not raised. A fix would refuse at once, instead of after 0.5 s a request, while a set is known to lack a quorum.
