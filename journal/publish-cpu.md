@@ -127,6 +127,8 @@ million files votes after 345 s under the same load.
 `bench/scenarios steady-unlink full --scale 0.2` ran for 120 s at 7,887 a second and 886 µs. The space followed the rate between
 2.3 and 5.2 GiB, without a trend.
 
+With all 19 million files, one server once peaked at 1,257 MiB. After jemalloc's decay was set to 2 s, the highest peak of one run was 770 MiB.
+
 ## What remains
 
 - An unlink adds four accepts, a prepare and an audit on each replica, and the last three find their rows in RocksDB. On one set
