@@ -66,17 +66,26 @@ TimePoint ReplicaSet::GetQuorumLossTime() const {
   return times[kReplicaCount - kQuorumSize];
 }
 
+Duration ReplicaSet::GetQuorumTimeout() const {
+  const Timing& timing = GetTiming();
+  const TimePoint loss_time = GetQuorumLossTime();
+  if (loss_time == kNoDeadline) return timing.operation_timeout;
+  const TimePoint now = cluster_.scheduler.GetTime();
+  if (now - loss_time < timing.quorum_timeout) return timing.quorum_timeout;
+  // A kernel queues the changes of a directory, so each would add its wait to those of all that follow.
+  return now < refusal_expiry_ ? timing.hedge_delay / 10 : timing.quorum_timeout / 10;
+}
+
 Task<Result<>> ReplicaSet::WaitForQuorum() {
-  const Duration timeout = GetTiming().quorum_timeout;
   // Counts polls rather than reading the clock, so that a pause of this process is not taken for an outage.
   for (Duration waited{}; !HasQuorum();) {
-    const TimePoint loss_time = GetQuorumLossTime();
-    const bool has_lost_quorum = loss_time != kNoDeadline;
-    const bool is_old_outage = has_lost_quorum && cluster_.scheduler.GetTime() - loss_time >= timeout;
-    const Duration outage_timeout = is_old_outage ? timeout / 10 : timeout;
-    if (waited >= (has_lost_quorum ? outage_timeout : GetTiming().operation_timeout)) {
+    if (waited >= GetQuorumTimeout()) {
+      // Only a caller that has probed for long enough may shorten the wait of the next ones.
+      if (waited >= GetTiming().quorum_timeout / 10)
+        refusal_expiry_ = cluster_.scheduler.GetTime() + GetTiming().quorum_timeout / 50;
       co_return MakeNoQuorumError();
     }
+    const bool has_lost_quorum = GetQuorumLossTime() != kNoDeadline;
     // The remaining replica may know a new address of one of the others.
     for (Channel& channel : channels_) channel.Probe(/*pings_healthy_replica=*/has_lost_quorum);
     const Duration interval = std::clamp(waited / 4, GetTiming().hedge_delay / 10, GetTiming().hedge_delay);

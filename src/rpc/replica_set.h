@@ -59,10 +59,13 @@ class ReplicaSet {
   void HandleDisconnect(size_t replica_index);
   // When the second replica began to fail, or kNoDeadline.
   TimePoint GetQuorumLossTime() const;
+  // How long a caller polls for a quorum before it is refused.
+  Duration GetQuorumTimeout() const;
 
   ClusterClient& cluster_;
   size_t set_index_;
   Duration hedge_delay_;
+  TimePoint refusal_expiry_ = TimePoint::min();
   Epoch epoch_ = 0;
   Membership membership_;
   RequestId last_request_id_ = kPingId;
