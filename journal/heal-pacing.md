@@ -118,3 +118,11 @@ the profile were 5% and 3%.
 
 Skipping the first digest of a fresh mark too gained about 2% more, and was wrong: for a moment after a peer starts to vote, the
 latest header says otherwise, and a healthy set wrote pending rows. What remains is the insertion of the rows themselves.
+
+## A short outage at 70% of the peak
+
+`bench/failure_timeline.sh` first took the peak as the mean of a new set's first 40 s, and offered 12,543 to 14,036 publishes/s. The slowest
+publish of three runs took 0.4, 2.5 and 4.8 s, and the third set fell behind before any fault. A new set is faster until it drops tombstones,
+so the script now takes the last 10 of 45 s. With that and the change above: 0.09, 0.45 and 0.87 s. Two survivors have about 85% of the
+healthy capacity, and repair leaves at most 89% of that. The margin over 70% is smaller than the drift of a shared host. A smaller share for
+repair would trade against the rate of a long repair, which already misses its goal; I did not measure that.

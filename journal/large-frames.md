@@ -90,7 +90,7 @@ The disk received 3.02 bytes for each byte of a frame in all twelve runs, and no
 | merges and audits | | two merges in 67 accepts; neither shows in the profile |
 | the load generator | it faulted in its 1.1 GB of frames within the timed phase | 499, 383, 424 MB/s; before that phase: 558, 509, 554 |
 
-The generator now allocates first, for every system. Figures from before that change are up to a quarter too low at 70 MB.
+The generator now allocates first, for every system. With 10 s, 70 MB frames gave 737 MB/s, against 474 for `baseline`. Figures from before that change are up to a quarter too low at 70 MB.
 
 ## Overload
 
@@ -143,4 +143,4 @@ The queue held 13 to 21 requests throughout, and nothing was discarded. The virt
 versions hit that limit: at 70 MB they gave 138 to 172 MB/s and, in three of four runs, 137 to 184. The newer one is faster in the
 preceding workloads, so it spends the burst earlier, and the last workload pays. That probably also explains the 284 MB/s above.
 
-`bench/compare.py --idle` now pauses before each workload, for every system.
+`bench/compare.py --idle` now pauses before each workload, for every system. With 10 s, 70 MB frames gave 737 MB/s, against 474 for `baseline`.
