@@ -161,3 +161,30 @@ To test that, N threads created files in one directory of one mount, and two of 
 
 Later calls probably fail at the lookup of the directory, before they need its lock. All failed with EROFS, so only the time is wrong.
 The check's limit was not raised. A fix would refuse at once, instead of after 0.5 s a request, while a set is known to lack a quorum.
+
+## The runs of build b6c6fae
+
+The fix of finding 5 lets calls fail after one poll for 0.1 s after a refusal. The same seeds ran once more, with the same limits and
+workload, for 11 core-hours. The six-machine plan had not been saved, so it was rebuilt from the earlier fault file: the same faults at
+the same times, but the four cuts and the freeze of a single server machine may have hit other machines. The sticky run was not repeated.
+
+| | 857a52e | b6c6fae |
+|---|---|---|
+| longest wait for a refusal, by run | 7.0 to 8.1 s | 5.4 to 7.2 s |
+| longest call that started 7.5 s into an outage | 1.04 s | 0.55 s |
+| refusals on six machines | 603 | 15,322 |
+| `latency` violations in runs 7 to 12 | 11, 1, 2, 5, 4, 0 | 1, 57, 0, 6, 5, 5 |
+| `latency` violations on six machines | 13 | 0 |
+| last refusal of 16 threads in one directory | 20.6 s | 5.1 s |
+
+The risk of the fix was a refusal after the quorum has returned, which the check would excuse for 2 s. So the records were also searched
+without that allowance: every refusal ended inside its fault's interval. The last ones ended at most 0.14 s after the driver began to
+resume frozen servers, and 0.73 s after it began to restart killed ones, which do not vote for their first second. EIO rose from 65 to
+1,033 on six machines, but only from reads: changes gave 11 before and 12 now. Fast refusals simply let the clients make more calls.
+
+Run 8 had 8.7% steal, against 0.6% before, and made 40% fewer calls than the others' average. That probably explains its 57 violations,
+since the fix acts only without a quorum, but the records cannot prove it. The run was not repeated, and counts as it is.
+
+The fix shrinks finding 5 by a factor of about 70, but does not remove it. Each queued call still polls once, so about 45 fit into the
+0.1 s, and the next one probes for 0.5 s. With 16 threads that is invisible; 64 showed the step, and 256 and 512 took 8.3 and 12.1 s.
+A second run with 512, to see when its slow successes ended (at most 0.15 s after the kill began), also took 12.1 s.
