@@ -25,6 +25,8 @@ endif()
 target_link_libraries(simulator PRIVATE mendfs_allocator)
 add_simulation_test(seeds --count 5000)
 add_simulation_test(locks --locks --count 1000)
+# An outdated ballot transfer made a client lose its lock.
+add_simulation_test(locks_regression --locks --seed 74010746)
 
 # Without any one safety rule, some seed must fail. The search stops at the first.
 file(STRINGS ${PROJECT_SOURCE_DIR}/src/base/test_hooks.h rules REGEX "^  k[A-Za-z]+,$")
