@@ -188,3 +188,28 @@ since the fix acts only without a quorum, but the records cannot prove it. The r
 The fix shrinks finding 5 by a factor of about 70, but does not remove it. Each queued call still polls once, so about 45 fit into the
 0.1 s, and the next one probes for 0.5 s. With 16 threads that is invisible; 64 showed the step, and 256 and 512 took 8.3 and 12.1 s.
 A second run with 512, to see when its slow successes ended (at most 0.15 s after the kill began), also took 12.1 s.
+
+## The runs of build 2aefccf
+
+One more fix had landed: a client ignores a ballot transfer that is older than its own change. The same seeds ran once each on the
+profile-guided build, with the same limits and workload, for 11.1 core-hours. The six-machine plan was again rebuilt from the fault
+file, with the same faults at the same times; the cuts and the freeze of a single server machine may have hit other machines. The
+sticky run and the table of threads in one directory were not repeated. No check but `latency` failed.
+
+| | b6c6fae | 2aefccf |
+|---|---|---|
+| calls | 10.1 million | 11.6 million |
+| steal in runs 7 to 12, percent | 0.1, 8.7, 0.2, 0.9, 1.2, 0.2 | 1.0, 0.0, 2.1, 1.9, 0.2, 0.3 |
+| `latency` violations in runs 7 to 12 | 1, 57, 0, 6, 5, 5 | 11, 0, 2, 8, 24, 1 |
+| `latency` violations on six machines | 0 | 3 |
+| longest violation | 601 ms | 360 ms |
+| longest wait for a refusal, by run | 5.4 to 7.2 s | 5.5 to 7.7 s |
+| last refusal after a partition was healed | 0.1 s | 0.6 s |
+
+Seed 8 went from 57 violations at 8.7% steal to none at 0.0%, which supports the guess that steal caused them. Steal does not explain
+run 11, at 0.2% on average: 17 of its 24 violations are one stall on all four mounts, which ended for all of them 0.36 s after it began.
+It came in a rolling restart, 0.5 s after servers 2, 5 and 8 voted again and just before servers 0, 3 and 6 were started. The records
+and the logs do not show why, so they can neither blame nor clear the fix.
+
+These runs are no evidence that the fix works, because the check had not found the bug before it either. They show only that it broke
+no promise that held before. The longest refusal, 7.7 s, is a rename in run 11, and leaves little room below the 8 s.
