@@ -134,7 +134,7 @@ of 485 and 467 ms. This one has 23 and 13, with 699 and 448 ms. Seeds and steal 
 The earlier guess that violations need a rolling restart was wrong: 6 of the 23 came during one, 12 as servers froze, and 5 after a
 kill. What they share is the rename of a busy directory.
 
-A helper that had not written the new `refusal_time` compared it with the old one. Every call that the old one judged gets the same
+A model that had not written the new `refusal_time` compared it with the old one. Every call that the old one judged gets the same
 limit and the same measured wait, and the excuse for a dead or frozen mount applies only to the newly judged calls. The conditions of
 `quorum` are unchanged. So it is at least as strict, and it failed at once: finding 5.
 
