@@ -6,13 +6,12 @@ set -euo pipefail
 
 readonly MENDFS=$1 OUTPUT_PREFIX=$2
 readonly HEALTHY_SECONDS=10 DOWN_SECONDS=5 PEAK_SECONDS=45
-WORK_DIRECTORY=$(mktemp --directory)
-readonly CLUSTER_DIRECTORY=$WORK_DIRECTORY/cluster REPORT=$WORK_DIRECTORY/report.json
-export MENDFS_CONFIG=$CLUSTER_DIRECTORY/cluster.toml
-trap 'jobs -p | xargs -r kill; "$MENDFS" cluster down "$CLUSTER_DIRECTORY" || true; rm -r "$WORK_DIRECTORY"' EXIT
+# shellcheck source=bench/temporary_cluster.sh
+source "$(dirname "$0")/temporary_cluster.sh"
+readonly REPORT=$WORK_DIRECTORY/report.json
 
 publish_command=("$MENDFS" bench publish --clients 256 --json)
-"$MENDFS" cluster up "$CLUSTER_DIRECTORY" --sets 1 --mounts 0 >/dev/null
+start_cluster 1
 # The peak is that of the last 10 s, because a new set is faster until it drops its first tombstones.
 rate=$("${publish_command[@]}" --duration $PEAK_SECONDS |
   jq "[.timeline[$PEAK_SECONDS - 10:$PEAK_SECONDS][].publish_count] | 0.7 * add / length | round")

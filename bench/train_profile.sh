@@ -5,16 +5,14 @@
 set -euo pipefail
 
 readonly MENDFS=$1 OUTPUT_FILE=$2
-WORK_DIRECTORY=$(mktemp --directory)
-readonly CLUSTER_DIRECTORY=$WORK_DIRECTORY/cluster
+# shellcheck source=bench/temporary_cluster.sh
+source "$(dirname "$0")/temporary_cluster.sh"
 export LLVM_PROFILE_FILE=$WORK_DIRECTORY/profiles/%p.profraw
-export MENDFS_CONFIG=$CLUSTER_DIRECTORY/cluster.toml
-trap '"$MENDFS" cluster down "$CLUSTER_DIRECTORY" || true; rm -r "$WORK_DIRECTORY"' EXIT
 
 # Threads would contend for the counters. Fixed counts keep the profile independent of the machine's speed.
 publish_frames() { "$MENDFS" bench publish --threads 1 --json "$@" >/dev/null; }
 
-"$MENDFS" cluster up "$CLUSTER_DIRECTORY" --sets 2 --mounts 0 >/dev/null
+start_cluster 2
 publish_frames --count 20000 --clients 256
 publish_frames --count 5000 --clients 64 --random-names --unlink
 "$MENDFS" cluster kill "$CLUSTER_DIRECTORY" 0
