@@ -136,4 +136,12 @@ class Signal {
   IntrusiveList<Waiter> waiters_;
 };
 
+// Notifies its waiters when it is destroyed, so they also resume if its owner is cancelled.
+class CompletionSignal : private Signal {
+ public:
+  using Signal::Signal;
+  using Signal::Wait;
+  ~CompletionSignal() { NotifyAll(); }
+};
+
 }  // namespace mendfs

@@ -12,11 +12,7 @@ namespace mendfs {
 class CommitOrder {
  public:
   // Its destruction starts the next turn.
-  struct Turn {
-    ~Turn() { finished.NotifyAll(); }
-
-    Signal finished;
-  };
+  using Turn = CompletionSignal;
 
   explicit CommitOrder(ClusterClient& cluster) : cluster_(cluster) {}
 
@@ -24,9 +20,9 @@ class CommitOrder {
   Task<std::shared_ptr<Turn>> WaitForTurn(const Key& key) {
     const TimePoint now = cluster_.scheduler.GetTime();
     last_turns_.Evict(now, cluster_.timing.round_timeout, SIZE_MAX, kEvictionsPerUse);
-    std::shared_ptr<Turn> turn(new Turn{Signal(cluster_.scheduler)});
+    auto turn = std::make_shared<Turn>(cluster_.scheduler);
     if (Turn* previous = std::exchange(last_turns_.Touch(key, now), turn).lock().get())
-      co_await previous->finished.Wait(now + cluster_.timing.round_timeout);
+      co_await previous->Wait(now + cluster_.timing.round_timeout);
     co_return turn;
   }
 

@@ -32,9 +32,7 @@ class LeaseCache {
 
   // A read of one key, whose request also renews `other_leases`. Destruction wakes the reads that share it.
   struct Renewal {
-    ~Renewal() { finished.NotifyAll(); }
-
-    Signal finished;
+    CompletionSignal finished;
     TimePoint start_time;
     std::vector<Lease> other_leases;
   };
