@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -70,6 +71,12 @@ Result<> File::Extend(uint64_t size) const {
   const off_t old_size = lseek(descriptor_, 0, SEEK_END);
   RETURN_IF_ERROR(CheckStatus("seek in", old_size));
   return std::cmp_less(old_size, size) ? CheckStatus("extend", ftruncate(descriptor_, size)) : Result<>();
+}
+
+Result<std::shared_ptr<char>> File::Map(size_t size) const {
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
+  if (address == MAP_FAILED) return MakeFileError("map", path_, errno);
+  return std::shared_ptr<char>(static_cast<char*>(address), [size](char* bytes) { munmap(bytes, size); });
 }
 
 Result<> File::SyncData() const { return CheckStatus("sync", fdatasync(descriptor_)); }

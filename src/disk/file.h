@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <system_error>
@@ -37,6 +38,8 @@ class File {
   Result<> Allocate(uint64_t offset, uint64_t length) const;
   // Never shrinks the file. The new range is a hole.
   Result<> Extend(uint64_t size) const;
+  // Maps the first `size` bytes, shared and writable. The mapping may outlive this object.
+  Result<std::shared_ptr<char>> Map(size_t size) const;
   Result<> SyncData() const;
   Result<> Sync() const;
   // Fails with EWOULDBLOCK if another open file description holds the lock.

@@ -10,11 +10,13 @@
 #include "disk/posix_segment_file.h"
 #include "disk/rocksdb_index.h"
 #include "disk/worker_pool.h"
+#include "storage/bytes.h"
 
 namespace mendfs {
 namespace {
 
 constexpr std::string_view kSuperblockName = "superblock";
+constexpr std::string_view kWatermarkName = "watermark";
 constexpr std::string_view kSegmentsName = "segments";
 constexpr size_t kForegroundThreadCount = 4;
 // One each for the checkpointer and, mostly, the compactor.
@@ -43,6 +45,13 @@ Result<DiskSpace> MeasureSpace(const std::filesystem::path& directory) {
   return DiskSpace{.total_bytes = space.capacity, .free_bytes = space.available};
 }
 
+Result<std::string> ReadFirstBlock(const File& file) {
+  std::string bytes(kBlockBytes, '\0');
+  ASSIGN_OR_RETURN(const size_t size, file.Read(0, bytes));
+  bytes.resize(size);
+  return bytes;
+}
+
 class PosixVolume final : public Volume {
  public:
   PosixVolume(EventLoop& loop, std::filesystem::path directory, std::unique_ptr<AsyncWriter> writer)
@@ -60,9 +69,8 @@ class PosixVolume final : public Volume {
 
   Result<SuperblockFile> ReadSuperblock() override {
     ASSIGN_OR_RETURN(const File file, File::Open(directory_ / kSuperblockName, O_RDONLY));
-    SuperblockFile superblock{.bytes = std::string(kBlockBytes, '\0')};
-    ASSIGN_OR_RETURN(const size_t size, file.Read(0, superblock.bytes));
-    superblock.bytes.resize(size);
+    SuperblockFile superblock;
+    ASSIGN_OR_RETURN(superblock.bytes, ReadFirstBlock(file));
     ASSIGN_OR_RETURN(superblock.identity, file.GetIdentity());
     return superblock;
   }
@@ -74,6 +82,27 @@ class PosixVolume final : public Volume {
     RETURN_IF_ERROR(file.Write(0, encode(identity)));
     RETURN_IF_ERROR(file.Sync());
     return RenameDurably(temporary_path, directory_ / kSuperblockName);
+  }
+
+  Result<std::string> ReadWatermark() override {
+    return File::Open(directory_ / kWatermarkName, O_RDONLY).and_then(ReadFirstBlock);
+  }
+
+  Result<std::span<char>> OpenWatermark(std::string_view bytes) override {
+    ASSIGN_OR_RETURN(File file, File::Open(directory_ / kWatermarkName, O_RDWR | O_CREAT));
+    RETURN_IF_ERROR(file.Write(0, bytes));
+    ASSIGN_OR_RETURN(watermark_mapping_, file.Map(bytes.size()));
+    watermark_file_.emplace(std::move(file));
+    return std::span(watermark_mapping_.get(), bytes.size());
+  }
+
+  // The directory needs no sync, because a missing watermark is safe.
+  Result<> SyncWatermark() override { return watermark_file_->SyncData(); }
+
+  Result<uint64_t> ReadBootId() override {
+    ASSIGN_OR_RETURN(const std::string text,
+                     File::Open("/proc/sys/kernel/random/boot_id", O_RDONLY).and_then(ReadFirstBlock));
+    return ComputeChecksum(text, 0);
   }
 
   Result<std::vector<SegmentNumber>> ListSegments() override {
@@ -125,6 +154,8 @@ class PosixVolume final : public Volume {
   std::filesystem::path directory_;
   std::string segment_prefix_;
   std::unique_ptr<AsyncWriter> writer_;
+  std::optional<File> watermark_file_;
+  std::shared_ptr<char> watermark_mapping_;
   std::unique_ptr<Index> index_;
   std::array<WorkerPool, 4> pools_;  // By WorkQueue.
 };

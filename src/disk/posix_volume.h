@@ -1,4 +1,4 @@
-// The Volume in one directory: the files `superblock`, `reserve` and `segments/*`, and RocksDB in `index`.
+// The Volume in one directory: `superblock`, `watermark`, `reserve`, `segments/*`, and RocksDB in `index`.
 #pragma once
 
 #include <filesystem>

@@ -143,13 +143,14 @@ Task<> RequestBarrier(HealContext& context, size_t peer_index) {
     co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
 }
 
-// Recovery takes a zeroed sector in the last batch for a torn write, so this replica may have lost changes
-// that it acknowledged. Each is on one peer, and is safe once the other peer has it too. The peers are a
-// quorum meanwhile; if they are not, this replica must vote at once. See journal/protocol-review.md.
+// A replica whose log is not known to be complete may have lost changes that it acknowledged. Each is on one
+// peer, and is safe once the other peer has it too. The peers are a quorum meanwhile; if they are not, this
+// replica must vote at once. See journal/restart-wait.md.
 Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor) {
   const Timing& timing = context.replica.timing;
   const std::array<size_t, 2> peer_indexes = context.replica.identity.GetPeerIndexes();
   const auto is_voting = [&](size_t peer_index) { return monitor.IsVoting(peer_index); };
+  spdlog::info("the log may lack its last batch, as after a power cut; waiting for the peers to agree");
   const TimePoint deadline = context.scheduler.GetTime() + timing.operation_timeout;
   TaskScope barriers;
   for (const size_t peer_index : peer_indexes) {
@@ -171,7 +172,8 @@ Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor) {
   co_await monitor.WaitForPeers(replica.identity.IsSoleSurvivor() ? 0 : 1, [](const PeerHeader& header) {
     return header.state <= ReplicaState::kVoting;
   });
-  if (!is_learner) co_await WaitUntilPeersAgree(context, monitor);
+  if (!is_learner && !replica.store.IsLogComplete()) co_await WaitUntilPeersAgree(context, monitor);
+  replica.store.DeclareLogComplete();
   // The peers' clocks also cover a ceiling that was in a discarded batch.
   if (IsEnabled(SafetyRule::kCeilingAfterRestart)) replica.records.RaiseFloorToClock();
   replica.identity.StartVoting();

@@ -1,4 +1,4 @@
-// What the store needs from a machine: a superblock, segment files, an ordered index and worker threads.
+// What the store needs from a machine: a superblock, a watermark, segment files, an index and worker threads.
 #pragma once
 
 #include <cstddef>
@@ -117,6 +117,15 @@ class Volume {
   virtual Result<SuperblockFile> ReadSuperblock() = 0;
   // Atomically and durably replaces the superblock with a new file that holds encode(its identity).
   virtual Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>& encode) = 0;
+
+  virtual Result<std::string> ReadWatermark() = 0;
+  // Overwrites or creates the file with `bytes`, and maps it until the next call or the volume's destruction.
+  // Stores to the mapping outlive the process.
+  virtual Result<std::span<char>> OpenWatermark(std::string_view bytes) = 0;
+  // REQUIRES: the watermark is open.
+  virtual Result<> SyncWatermark() = 0;
+  // Changes whenever the machine starts.
+  virtual Result<uint64_t> ReadBootId() = 0;
 
   // In ascending order.
   virtual Result<std::vector<SegmentNumber>> ListSegments() = 0;

@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kLargeBatchBytes = uint64_t{4} << 20U;
 // Up to this size, encoding and submitting a batch costs the scheduler's thread about as much as a job does.
 constexpr uint64_t kMaxSubmittedBatchBytes = uint64_t{128} << 10U;
-// Recovery takes a zeroed sector in the last batch for a torn write, so an idle log ends with an empty batch.
+// After a power cut, a zeroed sector in the last batch looks torn, so an idle log ends with an empty batch.
 constexpr Duration kTailSealDelay = 100ms;
 constexpr Duration kIdleBufferLifetime = 2s;
 constexpr size_t kMaxReservedRecordBytes = size_t{256} << 10U;
@@ -24,6 +24,7 @@ LogWriter::LogWriter(Scheduler& scheduler, Volume& volume, FailureLatch& failure
       volume_(volume),
       failure_(failure),
       segments_(store.state.segments),
+      watermark_(store.watermark),
       superblock_(store.superblock),
       open_(store.cursor),
       current_file_(std::move(store.current_file)),
@@ -33,6 +34,7 @@ LogWriter::LogWriter(Scheduler& scheduler, Volume& volume, FailureLatch& failure
       write_possible_(scheduler),
       batch_synced_(scheduler),
       position_synced_{Signal(scheduler), Signal(scheduler)} {
+  watermark_.Advance(durable_position_);
   tasks_.Spawn(SealBatches());
   tasks_.Spawn(WriteBatches());
 }
@@ -62,7 +64,10 @@ void LogWriter::EndSegment() {
 Task<> LogWriter::SealTail() {
   SealBatch();
   QueueOpenBatch();
-  return WaitUntilDurable(GetPosition());
+  co_await WaitUntilDurable(GetPosition());
+  watermark_.Finalize();
+  failure_.Check(
+      co_await volume_.RunJob(WorkQueue::kLog, [&volume = volume_] { return volume.SyncWatermark(); }));
 }
 
 Task<> LogWriter::WaitUntilDurable(LogPosition position) {
@@ -121,7 +126,7 @@ Task<> LogWriter::WriteBatches() {
     if (!failure_.Check(co_await WriteBatch(sealed)) || failure_.HasFailed()) co_return;
     sealed_.pop_front();
     free_buffers_.push_back(std::move(sealed->buffer));
-    ++durable_position_;
+    watermark_.Advance(++durable_position_);
     ++sync_count_;
     written_bytes_ += sealed->bytes.size();
     position_synced_[durable_position_ % 2].NotifyAll();

@@ -15,7 +15,7 @@ namespace mendfs {
 
 class LogWriter {
  public:
-  // Takes the cursor and the files of `store`, and keeps the sizes in its segment table current.
+  // Takes the cursor and the files of `store`, and keeps its segment table and its watermark current.
   LogWriter(Scheduler& scheduler, Volume& volume, FailureLatch& failure, RecoveredStore& store);
 
   void AppendRecord(const LogRecord& record);
@@ -68,6 +68,7 @@ class LogWriter {
   Volume& volume_;
   FailureLatch& failure_;
   SegmentTable& segments_;
+  Watermark& watermark_;
   Superblock superblock_;
   Batch open_;
   std::deque<std::shared_ptr<SealedBatch>> sealed_;  // The first is being written.

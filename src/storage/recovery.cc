@@ -31,6 +31,7 @@ Result<> CreateStore(Volume& volume, const StoreOptions& options, uint64_t store
   ASSIGN_OR_RETURN(store.index, volume.OpenIndex(/*is_new=*/true, GetCacheBytes(options)));
   StoreState empty_state;
   RETURN_IF_ERROR(Checkpoint(empty_state, {}, 0).Commit(*store.index));
+  RETURN_IF_ERROR(Watermark::Create(volume, store_id));
   return SaveSuperblock(volume, store.superblock);
 }
 
@@ -71,7 +72,7 @@ Result<bool> HasTornChunk(SegmentReader& reader, const StoredBlob& blob) {
 }
 
 // A batch is written only after its predecessor was synced. So only the last one can be torn, and a valid
-// header proves that everything before it was once intact. See journal/torn-writes.md.
+// header proves that everything before it was once intact, as does the watermark. See journal/torn-writes.md.
 class LogReplayer {
  public:
   LogReplayer(Volume& volume, RecoveredStore& store, const std::vector<SegmentNumber>& files,
@@ -82,8 +83,11 @@ class LogReplayer {
   Result<> Replay() {
     ASSIGN_OR_RETURN(const bool is_last_synced, ReadBatches());
     RETURN_IF_ERROR(CheckNoLaterBatch());
-    if (last_ && !is_last_synced) RETURN_IF_ERROR(SyncOrDiscardLastBatch());
+    RETURN_IF_ERROR(CheckReachesWatermark());
+    if (last_ && !is_last_synced && last_->cursor.position > store_.watermark.GetPosition())
+      RETURN_IF_ERROR(SyncOrDiscardLastBatch());
     RETURN_IF_ERROR(ApplyLastBatch());
+    RETURN_IF_ERROR(store_.watermark.Reopen(volume_, store_.cursor.position - 1, !discarded_blocks_.empty()));
     RETURN_IF_ERROR(ZeroDiscardedBlocks());
     // An empty batch proves that the batch before it is not torn.
     const Batch seal(store_.cursor);
@@ -141,6 +145,15 @@ class LogReplayer {
     if (may_be_torn || discards_corrupt_tail_) return {};
     return MakeError(EUCLEAN, "batch {} in log segment {} is corrupt, and is not a torn write",
                      store_.cursor.position, store_.cursor.segment);
+  }
+
+  Result<> CheckReachesWatermark() {
+    if (store_.cursor.position > store_.watermark.GetPosition() || discards_corrupt_tail_) return {};
+    CountBranch("the watermark reveals a lost batch");
+    // The store stays in place until both peers vote, and must still be corrupt after a power cut.
+    RETURN_IF_ERROR(store_.watermark.Save(volume_));
+    return MakeError(EUCLEAN, "batch {} in log segment {} is corrupt, and batch {} was durable",
+                     store_.cursor.position, store_.cursor.segment, store_.watermark.GetPosition());
   }
 
   Result<> ApplyLastBatch() {
@@ -260,6 +273,7 @@ Result<RecoveredStore> RecoverStore(Volume& volume, const StoreOptions& options,
   RecoveredStore store;
   RETURN_IF_ERROR(OpenOrCreateStore(volume, options, new_store_id, store));
   ASSIGN_OR_RETURN(store.cursor, LoadCheckpoint(*store.index, store.state));
+  store.watermark = Watermark::Load(volume, store.superblock.store_id);
   store.checkpoint_segment = store.cursor.segment;
   ASSIGN_OR_RETURN(const std::vector<SegmentNumber> files, volume.ListSegments());
   RETURN_IF_ERROR(LogReplayer(volume, store, files, options.discards_corrupt_tail).Replay());

@@ -7,11 +7,13 @@
 
 #include "storage/store_state.h"
 #include "storage/superblock.h"
+#include "storage/watermark.h"
 
 namespace mendfs {
 
 struct RecoveredStore {
   Superblock superblock;
+  Watermark watermark;
   Index* index = nullptr;
   StoreState state;
   SegmentNumber checkpoint_segment = 0;  // Replay needs the log segments from this one on.

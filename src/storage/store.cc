@@ -134,6 +134,8 @@ class LogStore final : public Store {
   }
   Task<> WaitUntilDurable(LogPosition position) override { return core_.log.WaitUntilDurable(position); }
   Task<> SealLog() override { return core_.log.SealTail(); }
+  bool IsLogComplete() const override { return core_.recovered.watermark.IsLogComplete(); }
+  void DeclareLogComplete() override { core_.recovered.watermark.DeclareLogComplete(); }
 
   SpaceLevel GetSpaceLevel() const override { return space_.GetLevel(); }
   uint8_t GetFreeReservePercent() const override { return space_.GetFreeReservePercent(); }

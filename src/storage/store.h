@@ -122,8 +122,13 @@ class Store {
   // After a failure of the store this never completes, for any position. Whatever was read from the store
   // may leave the process only after this call, because a failed Get or Scan looks like absence.
   virtual Task<> WaitUntilDurable(LogPosition position) = 0;
-  // Ends the log with an empty batch, so that recovery takes no damage to an earlier one for a torn write.
+  // Ends the log with an empty batch and syncs the watermark, so that the log is complete after a reboot too.
+  // REQUIRES: no later mutation is acknowledged.
   virtual Task<> SealLog() = 0;
+  // False if a recovery may have taken a durable batch for a torn write, as after a power cut. It then stays
+  // false, across restarts, until DeclareLogComplete.
+  virtual bool IsLogComplete() const = 0;
+  virtual void DeclareLogComplete() = 0;
 
   virtual SpaceLevel GetSpaceLevel() const = 0;
   // 100 at SpaceLevel::kAvailable, and below 50 at kExhausted.

@@ -36,15 +36,16 @@ def test_acknowledged_frames_survive_sigkill_of_every_process(start_cluster):
     assert not any("is not a torn write" in text for text in cluster.read_logs().values())
 
 
-def list_batch_sizes(directory):
-    """Returns the bytes of blobs and records in each batch of the log."""
-    sizes = []
+def list_batches(directory):
+    """Returns the path, the offset, and the bytes of blobs and records of each batch of the log."""
+    batches = []
     for path in sorted(directory.glob("mendfs-store/segments/*[02468].segment")):
         content, offset = path.read_bytes(), 0
         while any(header := content[offset:offset + 40]):
-            sizes.append(sum(struct.unpack_from("<II", header, 24)))
-            offset += -(-(len(header) + sizes[-1]) // 4096) * 4096
-    return sizes
+            size = sum(struct.unpack_from("<II", header, 24))
+            batches.append((path, offset, size))
+            offset += -(-(len(header) + size) // 4096) * 4096
+    return batches
 
 
 def test_sigterm_under_load_seals_the_log(cluster):
@@ -54,8 +55,50 @@ def test_sigterm_under_load_seals_the_log(cluster):
         os.kill(cluster.get_process_id("server", 0), signal.SIGTERM)
         wait_until(lambda: any("stopped by a signal" in text for text in cluster.read_logs().values()),
                    "the shutdown of server 0")
-    *_, previous_size, last_size = list_batch_sizes(cluster.get_server_directory(0))
+    *_, previous_size, last_size = (size for _, _, size in list_batches(cluster.get_server_directory(0)))
     assert previous_size > 0 and last_size == 0
+    _, boot_id, is_log_complete = read_watermark(cluster.get_server_directory(0))
+    assert (boot_id, is_log_complete) == (0, 1)
+
+
+def read_watermark(directory):
+    return struct.unpack_from("<QQQ", (directory / "mendfs-store/watermark").read_bytes())
+
+
+def kill_server_under_load(cluster):
+    """Kills server 0, and returns the names of the acknowledged frames."""
+    load = PublishLoad()
+    with load.run_threads(cluster.mounts, "frame", thread_count=8):
+        load.wait_for_frames(100)
+        kill_processes([cluster.get_process_id("server", 0)])
+    return load.acknowledged_names
+
+
+def test_zeroed_last_batch_after_sigkill_causes_a_rebuild(cluster):
+    names = kill_server_under_load(cluster)
+    directory = cluster.get_server_directory(0)
+    position, _, _ = read_watermark(directory)
+    batches = list_batches(directory)
+    assert position in (len(batches) - 1, len(batches))
+    for path, offset, size in batches[position - 1:]:
+        with path.open("r+b") as segment:
+            os.pwrite(segment.fileno(), bytes(size + 4096), offset)
+    cluster.start()
+    cluster.wait_for_heal()
+    assert f"batch {position} was durable" in cluster.read_logs()["server-0.log"]
+    cluster.control_server("kill", 1)
+    assert find_damaged_frames(cluster.mounts[1], names) == []
+
+
+@pytest.mark.parametrize("has_watermark", [True, False])
+def test_restarted_server_waits_for_its_peers_only_without_a_watermark(cluster, has_watermark):
+    kill_server_under_load(cluster)
+    if not has_watermark:
+        (cluster.get_server_directory(0) / "mendfs-store/watermark").unlink()
+    cluster.start()
+    log = cluster.read_logs()["server-0.log"]
+    assert ("waiting for the peers to agree" in log) != has_watermark
+    assert "rebuil" not in log
 
 
 def test_other_clients_finish_the_work_of_a_killed_mount(start_cluster):

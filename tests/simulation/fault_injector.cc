@@ -58,6 +58,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"limit accepts to one replica", &FaultInjector::LimitAcceptsToOneReplica, false},
       {"stop beyond the history lifetime", &FaultInjector::StopBeyondHistoryLifetime, true},
       {"replace a machine", &FaultInjector::ReplaceMachine, true, DiskDamage::kEndsWithRebuild},
+      {"zero the last batch", &FaultInjector::ZeroLastBatch, false, DiskDamage::kLatent},
   };
   return kFaultTypes;
 }
@@ -237,6 +238,15 @@ Task<> FaultInjector::CorruptDisk(size_t server_index) {
                          &SimulatedDisk::CorruptIndex, &SimulatedDisk::DeleteFile});
   (disk.*corrupt)();
   if (random_.DrawChance(0.5)) co_await CrashServer(server_index);
+}
+
+// The watermark must cover this without the peers, which other faults may stop or separate.
+Task<> FaultInjector::ZeroLastBatch(size_t server_index) {
+  SimulatedServer& server = cluster_.servers[server_index];
+  if (!server.IsRunning()) co_return;
+  server.Crash(CrashType::kProcess);
+  server.disk.ZeroLastBatch();
+  server.Start();
 }
 
 Task<> FaultInjector::FailSync(size_t server_index) {

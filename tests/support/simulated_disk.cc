@@ -8,6 +8,9 @@
 namespace mendfs {
 namespace {
 
+// The kernel writes the watermark back after this many jobs.
+constexpr uint64_t kWritebackJobCount = 5;
+
 struct BatchExtent {
   std::string* bytes;
   uint64_t offset;
@@ -24,6 +27,15 @@ void CollectSyncedBatches(SegmentNumber number, SimulatedDisk::Segment& segment,
     batches.push_back({&segment.bytes, offset, *header});
     offset += header->GetBatchSize();
   }
+}
+
+std::vector<BatchExtent> ListSyncedBatches(SimulatedDisk::Image& image) {
+  if (!image.superblock) return {};
+  constexpr size_t kStoreIdOffset = 16;
+  const auto store_id = FromBytes<uint64_t>(std::string_view(image.superblock->bytes).substr(kStoreIdOffset));
+  std::vector<BatchExtent> batches;
+  for (auto& [number, segment] : image.segments) CollectSyncedBatches(number, segment, store_id, batches);
+  return batches;
 }
 
 }  // namespace
@@ -160,6 +172,7 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
 
   Task<> Execute(WorkQueue, std::function<void()> job) override {
     co_await disk_.WaitForLatency();
+    if (++disk_.job_count_ % kWritebackJobCount == 0) image_.durable_watermark = image_.watermark;
     job();
     const std::vector<SegmentNumber> syncs = std::exchange(job_syncs_, {});
     co_await disk_.WaitForLatency();
@@ -176,6 +189,24 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     image_.superblock = {encode(identity), identity};
     return {};
   }
+
+  Result<std::string> ReadWatermark() override {
+    disk_.has_unexamined_damage_ = false;
+    return image_.watermark;
+  }
+
+  Result<std::span<char>> OpenWatermark(std::string_view bytes) override {
+    SimulatedSegmentFile::CompleteSyncs(image_, std::exchange(job_syncs_, {}));
+    disk_.has_opened_watermark_ = true;
+    return image_.watermark.assign(bytes);
+  }
+
+  Result<> SyncWatermark() override {
+    image_.durable_watermark = disk_.synced_watermark_ = image_.watermark;
+    return {};
+  }
+
+  Result<uint64_t> ReadBootId() override { return disk_.boot_id_; }
 
   Result<std::vector<SegmentNumber>> ListSegments() override {
     std::vector<SegmentNumber> numbers;
@@ -237,6 +268,11 @@ void SimulatedDisk::CrashProcess() const { MENDFS_CHECK(!is_open_); }
 
 void SimulatedDisk::CutPower() {
   CrashProcess();
+  ++boot_id_;
+  has_opened_watermark_ = false;
+  // A power cut before any recovery would put that damage outside the guarantees.
+  if (has_unexamined_damage_) image_.durable_watermark = image_.watermark;
+  image_.watermark = image_.durable_watermark;
   for (auto& [number, segment] : image_.segments) {
     segment.unsynced_sectors.merge(segment.abandoned_sectors);
     constexpr std::array kLossPercents{0U, 5U, 50U, 100U};
@@ -247,6 +283,11 @@ void SimulatedDisk::CutPower() {
       segment.bytes.replace(offset, kSectorBytes, durable_bytes);
     }
   }
+}
+
+void SimulatedDisk::CutPowerBeforeWriteback() {
+  image_.durable_watermark = synced_watermark_;
+  CutPower();
 }
 
 void SimulatedDisk::Wipe() { RestoreSnapshot({}, RestoreMode::kBlockLevel); }
@@ -262,12 +303,7 @@ bool SimulatedDisk::CorruptBlob() { return CorruptBatch(/*targets_blobs=*/true);
 bool SimulatedDisk::CorruptLog() { return CorruptBatch(/*targets_blobs=*/false); }
 
 bool SimulatedDisk::CorruptBatch(bool targets_blobs) {
-  if (!image_.superblock) return false;
-  constexpr size_t kStoreIdOffset = 16;
-  const auto store_id =
-      FromBytes<uint64_t>(std::string_view(image_.superblock->bytes).substr(kStoreIdOffset));
-  std::vector<BatchExtent> batches;
-  for (auto& [number, segment] : image_.segments) CollectSyncedBatches(number, segment, store_id, batches);
+  std::vector<BatchExtent> batches = ListSyncedBatches(image_);
   if (targets_blobs)
     std::erase_if(batches, [](const BatchExtent& batch) { return batch.header.blob_bytes == 0; });
   if (batches.empty()) return false;
@@ -280,6 +316,18 @@ bool SimulatedDisk::CorruptBatch(bool targets_blobs) {
     if (index >= sizeof(header)) index += header.blob_bytes;
   }
   bytes->at(offset + index) ^= static_cast<char>(1U << (random_() % 8));
+  return true;
+}
+
+bool SimulatedDisk::ZeroLastBatch() {
+  const std::vector<BatchExtent> batches = ListSyncedBatches(image_);
+  if (batches.empty() || !has_opened_watermark_) return false;
+  const auto& [bytes, offset, header] =
+      *std::ranges::max_element(batches, {}, [](const BatchExtent& batch) { return batch.header.position; });
+  const uint64_t size = random_() % 2 == 0 ? header.GetBatchSize() : kSectorBytes;
+  const uint64_t index = random_() % (header.GetRecordsOffset() + header.record_bytes) / size;
+  bytes->replace(offset + index * size, size, size, '\0');
+  has_unexamined_damage_ = true;
   return true;
 }
 

@@ -43,6 +43,8 @@ class SimulatedDisk final : public Disk {
   // The content of the disk, as a value.
   struct Image {
     std::optional<SuperblockFile> superblock;
+    std::string watermark;          // What reads see.
+    std::string durable_watermark;  // Lags until a sync or a writeback.
     std::map<SegmentNumber, Segment> segments;
     std::optional<std::map<std::string, std::string, std::less<>>> index;
     std::optional<std::string> corrupt_index_key;
@@ -59,11 +61,13 @@ class SimulatedDisk final : public Disk {
   // Binds the disk to the scheduler of a new process. Must precede OpenStore.
   void Attach(Scheduler& scheduler) { scheduler_ = &scheduler; }
 
-  // REQUIRES for these four: the store is destroyed.
+  // REQUIRES for these five: the store is destroyed.
   // Unsynced writes stay readable and stay unsynced.
   void CrashProcess() const;
-  // Keeps, drops or tears the unsynced writes of each segment, by 512-byte sector.
+  // Keeps, drops or tears the unsynced writes of each segment, by 512-byte sector, and starts a new boot.
   void CutPower();
+  // Like CutPower, with the watermark as of its last sync.
+  void CutPowerBeforeWriteback();
   void Wipe();
   void RestoreSnapshot(const Image& snapshot, RestoreMode mode);
 
@@ -74,6 +78,9 @@ class SimulatedDisk final : public Disk {
   bool CorruptBlob();
   // Flips one bit in the header or the records of such a batch.
   bool CorruptLog();
+  // Zeroes one random sector of the newest synced batch of the log, or all of that batch. It has no target
+  // between a power cut and the next recovery, when that damage is indistinguishable from a torn write.
+  bool ZeroLastBatch();
   // Makes one random row of the index unreadable.
   bool CorruptIndex();
   // Deletes a random segment, the index or the superblock.
@@ -107,6 +114,11 @@ class SimulatedDisk final : public Disk {
   std::mt19937_64 random_;
   Scheduler* scheduler_ = nullptr;
   Image image_;
+  std::string synced_watermark_;
+  uint64_t boot_id_ = 1;
+  uint64_t job_count_ = 0;
+  bool has_opened_watermark_ = false;   // In this boot.
+  bool has_unexamined_damage_ = false;  // From ZeroLastBatch until the watermark is read.
   bool is_open_ = false;
   bool fails_next_sync_ = false;
 };

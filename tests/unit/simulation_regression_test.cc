@@ -105,12 +105,49 @@ TEST_F(SimulatedRegressionTest, WriteSurvivesAZeroedSectorAfterAShutdownWhileThe
   ExpectCorrectRun(RestartWithoutOtherHolder(damage()));
 }
 
-TEST_F(SimulatedRegressionTest, WriteSurvivesAZeroedSectorInTheLastBatchOfOneHolder) {
-  const auto scenario = [&]() -> Task<> {
-    const FileId file_id = co_await WriteWithoutServer2();
+TEST_F(SimulatedRegressionTest, WriteSurvivesAZeroedSectorAfterACrashWhileTheOtherHolderIsDown) {
+  const auto damage = [&]() -> Task<> {
     GetServer(0).Crash(CrashType::kProcess);
     std::ranges::fill(FindFirstSector(0, "acknowledged"), '\0');
+    co_return;
+  };
+  ExpectCorrectRun(RestartWithoutOtherHolder(damage()));
+}
+
+TEST_F(SimulatedRegressionTest, RestartedServerWaitsForItsPeersOnlyAfterAPowerCut) {
+  const auto restart_and_ping = [&]() -> Task<bool> {
+    GetServer(0).Start();
+    co_await Sleep(kTiming.lease_duration + 500ms);
+    co_return (co_await CallReplica(client_.GetSession().cluster.GetSet(0), 0, PingRequest{})).has_value();
+  };
+  const auto scenario = [&]() -> Task<> {
+    co_await WriteWithoutServer2();
+    GetServer(0).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await restart_and_ping());
+    co_await GetServer(0).ShutDown();
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    EXPECT_TRUE(co_await restart_and_ping());
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    EXPECT_FALSE(co_await restart_and_ping());
+    co_await Sleep(kTiming.operation_timeout);
+    GetServer(0).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await restart_and_ping());
     KillAndUnblock(other_, {2});
+    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRegressionTest, WriteSurvivesAZeroedSectorAfterAPowerCutAndAFurtherCrash) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await WriteWithoutServer2();
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    GetServer(0).disk.CutPowerBeforeWriteback();
+    std::ranges::fill(FindFirstSector(0, "acknowledged"), '\0');
+    KillAndUnblock(other_, {2});
+    GetServer(0).Start();
+    co_await Sleep(500ms);
+    GetServer(0).Crash(CrashType::kProcess);
     GetServer(0).Start();
 
     // The reader's only quorum is the server that has lost the write and the one that has missed it.

@@ -85,6 +85,7 @@ TEST_F(StorageFaultTest, RotInRecordsOfUnsealedLastBatchIsCorruption) {
   // Only the padding distinguishes the last sector of these records from an unwritten one.
   store->Insert(Table::kRecords, "key", "marker" + std::string(kSectorBytes, '\0'));
   Sync();
+  CutPower();
   CorruptPattern("marker");
   EXPECT_EQ(Reopen(), EUCLEAN);
   options.discards_corrupt_tail = true;
@@ -94,6 +95,7 @@ TEST_F(StorageFaultTest, RotInRecordsOfUnsealedLastBatchIsCorruption) {
 
 TEST_F(StorageFaultTest, RotInHeaderOfUnsealedLastBatchIsCorruption) {
   PutDurableBlob("blob", "marker");
+  CutPower();
   std::string& bytes = disk.GetImage().segments[0].bytes;
   bytes[RoundDownToBlock(bytes.find("marker"))] ^= 1;
   EXPECT_EQ(Reopen(), EUCLEAN);
@@ -102,6 +104,7 @@ TEST_F(StorageFaultTest, RotInHeaderOfUnsealedLastBatchIsCorruption) {
 TEST_F(StorageFaultTest, RotInBlobOfUnsealedLastBatchLosesOnlyThatBlob) {
   store->Insert(Table::kRecords, "key", "value");
   PutDurableBlob("blob", std::string(kBlobChunkBytes, '\0') + std::string(kSectorBytes, 'a') + "marker");
+  CutPower();
   CorruptPattern("marker");
   ASSERT_EQ(Reopen(), 0);
   EXPECT_EQ(store->Get(Table::kRecords, "key"), "value");
@@ -109,10 +112,10 @@ TEST_F(StorageFaultTest, RotInBlobOfUnsealedLastBatchLosesOnlyThatBlob) {
   EXPECT_THAT(lost_blobs, ElementsAre("blob"));
 }
 
-TEST_F(StorageFaultTest, ZeroSectorInUnsealedLastBatchIsTornWrite) {
+TEST_F(StorageFaultTest, ZeroSectorInUnsealedLastBatchIsTornWriteAfterPowerCut) {
   store->Insert(Table::kRecords, "key", std::string(2 * kBlockBytes, 'r'));
   PutDurableBlob("blob", std::string(kBlobChunkBytes + kBlockBytes, 'b'));
-  store.reset();
+  CutPower();
   const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
   const std::string& bytes = snapshot.segments.at(0).bytes;
   for (size_t offset = RoundDownToBlock(bytes.find("bbbb")); offset < bytes.rfind("rrrr");

@@ -50,6 +50,12 @@ struct SimulatedStore {
     return 0;
   }
 
+  // The watermark loses every update since its last sync.
+  void CutPower() {
+    store.reset();
+    disk.CutPowerBeforeWriteback();
+  }
+
   void Sync() { Run(store->WaitUntilDurable(store->GetPosition())); }
 
   void ApplyDurableSteps(int step_count) {

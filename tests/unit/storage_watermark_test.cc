@@ -1,0 +1,123 @@
+// What recovery concludes from the watermark.
+#include <gtest/gtest.h>
+
+#include "storage_fixture.h"
+
+namespace mendfs {
+namespace {
+
+class StorageWatermarkTest : public ::testing::Test, public SimulatedStore {
+ public:
+  using SimulatedStore::Run;
+
+  void SetUp() override {
+    ASSERT_EQ(Reopen(), 0);
+    ApplyDurableSteps(3);
+  }
+
+  bool ReopenAndCheckLog() {
+    MENDFS_CHECK(Reopen() == 0);
+    return store->IsLogComplete();
+  }
+
+  void WriteLastBatch() {
+    store->Insert(Table::kRecords, "key", "marker");
+    Sync();
+    store.reset();
+  }
+
+  // Zeroes the aligned range of `size` bytes that holds `pattern`.
+  void ZeroPattern(std::string_view pattern, size_t size) {
+    for (auto& [number, segment] : disk.GetImage().segments) {
+      const size_t offset = segment.bytes.find(pattern);
+      if (offset != std::string::npos) segment.bytes.replace(offset - offset % size, size, size, '\0');
+    }
+  }
+};
+
+TEST_F(StorageWatermarkTest, LogIsCompleteAfterProcessCrashAtAnyTime) {
+  for (Duration delay{}; delay < 1ms; delay += 20us) {
+    model.ApplyStep(seed, store.get());
+    Sleep(delay);
+    TaskScope tasks;
+    tasks.Spawn(StartOpening());
+    Sleep(delay);
+    tasks.CancelAll();
+    ASSERT_TRUE(ReopenAndCheckLog());
+    model = StoreModel();
+    while (model.GetStepCount() < store->GetCounter(0)) model.ApplyStep(seed, nullptr);
+  }
+}
+
+TEST_F(StorageWatermarkTest, LogIsCompleteAfterShutdownAndReboot) {
+  Run(store->SealLog());
+  CutPower();
+  EXPECT_TRUE(ReopenAndCheckLog());
+  CutPower();
+  EXPECT_FALSE(ReopenAndCheckLog()) << "the final watermark must not outlast the next start";
+}
+
+TEST_F(StorageWatermarkTest, LogStaysIncompleteAfterPowerCutUntilDeclaredComplete) {
+  disk.GetImage().durable_watermark = disk.GetImage().watermark;
+  store.reset();
+  disk.CutPower();
+  EXPECT_FALSE(ReopenAndCheckLog());
+  EXPECT_FALSE(ReopenAndCheckLog());
+  Run(store->SealLog());
+  ASSERT_FALSE(ReopenAndCheckLog());
+  store->DeclareLogComplete();
+  EXPECT_TRUE(ReopenAndCheckLog());
+}
+
+TEST_F(StorageWatermarkTest, MissingDamagedOrStaleWatermarkLeavesLogIncomplete) {
+  const std::string stale = disk.GetImage().watermark;
+  ApplyDurableSteps(2);
+  store.reset();
+  const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
+  std::string damaged = snapshot.watermark;
+  damaged[1] ^= 1;
+  for (const std::string& watermark : {std::string(), damaged, stale}) {
+    disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+    disk.GetImage().watermark = watermark;
+    EXPECT_FALSE(ReopenAndCheckLog());
+    EXPECT_TRUE(ReadContent() == model);
+    store.reset();
+  }
+}
+
+TEST_F(StorageWatermarkTest, TornBatchAfterWatermarkLeavesLogIncomplete) {
+  const std::string previous = disk.GetImage().watermark;
+  WriteLastBatch();
+  disk.GetImage().watermark = previous;
+  ZeroPattern("marker", kSectorBytes);
+  EXPECT_FALSE(ReopenAndCheckLog());
+}
+
+TEST_F(StorageWatermarkTest, ZeroedDurableBatchIsCorruption) {
+  WriteLastBatch();
+  for (const size_t size : {kSectorBytes, kBlockBytes}) {
+    const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
+    ZeroPattern("marker", size);
+    EXPECT_EQ(Reopen(), EUCLEAN);
+    CutPower();
+    EXPECT_EQ(Reopen(), EUCLEAN) << "the finding must survive a power cut";
+    disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+  }
+  ZeroPattern("marker", kBlockBytes);
+  options.discards_corrupt_tail = true;
+  EXPECT_FALSE(ReopenAndCheckLog());
+  EXPECT_TRUE(ReadContent() == model);
+}
+
+TEST_F(StorageWatermarkTest, ZeroedSectorInDurableBlobLosesOnlyThatBlob) {
+  const std::string filler(kBlockBytes, 'b');
+  store->PutBlob("blob", Buffer::Copy(filler + "pattern" + filler));
+  WriteLastBatch();
+  ZeroPattern("pattern", kSectorBytes);
+  EXPECT_TRUE(ReopenAndCheckLog());
+  EXPECT_EQ(store->Get(Table::kRecords, "key"), "marker");
+  EXPECT_TRUE(HasErrorCode(Run(store->ReadBlob("blob", 0, UINT32_MAX)), ENOENT));
+}
+
+}  // namespace
+}  // namespace mendfs
