@@ -10,16 +10,21 @@ namespace mendfs {
 namespace {
 
 constexpr int kMinLookupCount = 32;
+constexpr size_t kMaxUnconfirmedCount = 256;
 // Fractions of Timing::lease_duration.
-constexpr int kMaxTimeoutDivisor = 10;
+constexpr int kAttributeTimeoutDivisor = 10;
+constexpr int kEntryTimeoutDivisor = 20;
 constexpr int kMarginDivisor = 4;
 
 }  // namespace
 
-LeaseExport::LeaseExport(Session& session, std::function<bool(FileId)> invalidate_attributes)
+LeaseExport::LeaseExport(Session& session, std::function<bool(FileId)> invalidate_attributes,
+                         std::function<Duration()> get_timer_lag)
     : session_(session),
       invalidate_attributes_(std::move(invalidate_attributes)),
-      max_timeout_(session.cluster.timing.lease_duration / kMaxTimeoutDivisor),
+      get_timer_lag_(std::move(get_timer_lag)),
+      max_attribute_timeout_(session.cluster.timing.lease_duration / kAttributeTimeoutDivisor),
+      max_entry_timeout_(session.cluster.timing.lease_duration / kEntryTimeoutDivisor),
       margin_(session.cluster.timing.lease_duration / kMarginDivisor) {
   session_.reader.handle_recall = [this](const Key& key) { return HandleRecall(key); };
 }
@@ -31,27 +36,36 @@ TimePoint LeaseExport::HandleRecall(const Key& key) {
   if (state == nullptr || !IsEnabled(SafetyRule::kRecallWaitsForKernel)) return TimePoint::min();
   state->lookup_count = 0;
   const TimePoint now = session_.scheduler.GetTime();
-  if (GetKind(key) != KeyKind::kInode || state->hold_time <= now) return state->hold_time;
-  if (invalidate_attributes_(GetFileId(key))) state->hold_time = TimePoint::min();
-  return std::min(state->hold_time, now + session_.cluster.timing.hedge_delay);
+  const TimePoint poll_time = now + session_.cluster.timing.hedge_delay;
+  if (GetKind(key) == KeyKind::kInode) {
+    if (state->hold_time > now && invalidate_attributes_(GetFileId(key))) state->hold_time = TimePoint::min();
+    return std::min(state->hold_time, poll_time);
+  }
+  const auto is_pending = [&](const UnconfirmedEntry& entry) {
+    return entry.key == key && GetLatestExpiry(entry) > now;
+  };
+  if (std::ranges::any_of(unconfirmed_entries_, is_pending)) return poll_time;
+  return state->hold_time + get_timer_lag_();
 }
 
 LeaseExport::KeyState& LeaseExport::TouchKey(const Key& key) {
   const TimePoint now = session_.scheduler.GetTime();
-  // A state outlives its hold time.
-  keys_.Evict(now, max_timeout_ + margin_, SIZE_MAX, SIZE_MAX,
+  // A state outlives its hold time, and the key's unconfirmed entries.
+  keys_.Evict(now, max_attribute_timeout_ + margin_, SIZE_MAX, SIZE_MAX,
               [now](std::string_view, const KeyState& state) { return state.hold_time <= now; });
   return keys_.Touch(key, now);
 }
 
-Duration LeaseExport::HoldLease(const Key& key, const Snapshot& snapshot) {
-  const TimePoint now = session_.scheduler.GetTime();
-  const Duration available = snapshot.lease_expiry - now - margin_;
-  const Duration timeout = std::clamp(available, Duration::zero(), max_timeout_);
+Duration LeaseExport::ChooseTimeout(const Key& key, const Snapshot& snapshot, Duration max_timeout) {
+  const Duration available = snapshot.lease_expiry - session_.scheduler.GetTime() - margin_;
+  if (available < 2 * max_attribute_timeout_ && renewing_keys_.insert(key).second)
+    renewals_.Spawn(RenewLease(key));
+  return std::clamp(available, Duration::zero(), max_timeout);
+}
+
+void LeaseExport::HoldLease(const Key& key, TimePoint hold_time) {
   KeyState& state = TouchKey(key);
-  if (timeout > Duration::zero()) state.hold_time = std::max(state.hold_time, now + timeout + margin_);
-  if (available < 2 * max_timeout_ && renewing_keys_.insert(key).second) renewals_.Spawn(RenewLease(key));
-  return timeout;
+  state.hold_time = std::max(state.hold_time, hold_time);
 }
 
 Task<> LeaseExport::RenewLease(Key key) {
@@ -59,11 +73,12 @@ Task<> LeaseExport::RenewLease(Key key) {
   renewing_keys_.erase(key);
 }
 
-Duration LeaseExport::ExportDirectoryEntry(const Location& location, FileId directory_id) {
+Duration LeaseExport::ExportDirectoryEntry(const Location& location, FileId directory_id,
+                                           ThreadId thread_id) {
   const Key key = MakeEntryKey(location.directory_id, location.name);
   KeyState& entry = TouchKey(key);
   const TimePoint now = session_.scheduler.GetTime();
-  const bool has_paused = now - std::exchange(entry.lookup_time, now) >= max_timeout_ + margin_;
+  const bool has_paused = now - std::exchange(entry.lookup_time, now) >= max_attribute_timeout_ + margin_;
   if (std::exchange(entry.directory_id, directory_id) != directory_id || has_paused) entry.lookup_count = 0;
   entry.lookup_count = std::min(entry.lookup_count + 1, kMinLookupCount);
   const SnapshotPointer snapshot =
@@ -71,8 +86,26 @@ Duration LeaseExport::ExportDirectoryEntry(const Location& location, FileId dire
   if (snapshot == nullptr) return {};
   const std::optional<Link>& link = snapshot->value.GetEntry().link;
   if (!link || link->file_id != directory_id) return {};
+  const Duration timeout = ChooseTimeout(key, *snapshot, max_entry_timeout_);
+  std::erase_if(unconfirmed_entries_,
+                [&](const UnconfirmedEntry& old) { return GetLatestExpiry(old) <= now; });
+  if (timeout == Duration::zero() || unconfirmed_entries_.size() == kMaxUnconfirmedCount) return {};
   CountBranch("directory entry exported");
-  return HoldLease(key, *snapshot);
+  if (thread_id == kUnknownThreadId) {
+    HoldLease(key, now + margin_ + timeout);
+  } else {
+    unconfirmed_entries_.push_back({thread_id, key, directory_id, now, timeout});
+  }
+  return timeout;
+}
+
+void LeaseExport::ConfirmReplies(ThreadId thread_id) {
+  std::erase_if(unconfirmed_entries_, [&](const UnconfirmedEntry& entry) {
+    if (entry.thread_id != thread_id) return false;
+    CountBranch("exported entry confirmed");
+    HoldLease(entry.key, std::min(session_.scheduler.GetTime() + entry.timeout, GetLatestExpiry(entry)));
+    return true;
+  });
 }
 
 std::optional<LeaseExport::CacheableAttributes> LeaseExport::ExportAttributes(FileId file_id) {
@@ -81,6 +114,7 @@ std::optional<LeaseExport::CacheableAttributes> LeaseExport::ExportAttributes(Fi
   const Inode* inode = snapshot != nullptr ? snapshot->value.FindInode() : nullptr;
   if (inode == nullptr) return std::nullopt;
   Attributes attributes = MakeAttributes(file_id, *inode);
+  const TimePoint now = session_.scheduler.GetTime();
   if (S_ISDIR(inode->mode)) {
     const std::optional<ShardSummary> summary = FindDirectorySummary(session_, file_id);
     if (!summary) return std::nullopt;
@@ -88,12 +122,18 @@ std::optional<LeaseExport::CacheableAttributes> LeaseExport::ExportAttributes(Fi
     // An invalidation makes the kernel discard an answer that is on its way, and check the caller against the
     // previous mode. New permissions are therefore first sent uncached, so that they need no invalidation.
     const std::array permissions{inode->mode, inode->user_id, inode->group_id};
-    if (std::exchange(TouchKey(key).permissions, permissions) != permissions)
+    const auto awaits_request = [&](const UnconfirmedEntry& entry) {
+      return entry.directory_id == file_id && now < entry.reply_time + session_.cluster.timing.hedge_delay;
+    };
+    if (std::exchange(TouchKey(key).permissions, permissions) != permissions ||
+        std::ranges::any_of(unconfirmed_entries_, awaits_request))
       return CacheableAttributes{attributes, {}};
   } else if (session_.settle_queue.Affects(file_id)) {
     return std::nullopt;
   }
-  return CacheableAttributes{attributes, HoldLease(key, *snapshot)};
+  const Duration timeout = ChooseTimeout(key, *snapshot, max_attribute_timeout_);
+  if (timeout > Duration::zero()) HoldLease(key, now + margin_ + timeout);
+  return CacheableAttributes{attributes, timeout};
 }
 
 }  // namespace mendfs

@@ -4,6 +4,7 @@
 #include <array>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "client/operations.h"
 
@@ -11,6 +12,9 @@ namespace mendfs {
 
 class LeaseExport {
  public:
+  using ThreadId = uint32_t;
+  static constexpr ThreadId kUnknownThreadId = 0;
+
   struct CacheableAttributes {
     Attributes attributes;
     Duration timeout;
@@ -18,16 +22,21 @@ class LeaseExport {
 
   // `invalidate_attributes` takes effect before it returns, or returns false if the cache does not know the
   // file yet. Entries are never invalidated, because the kernel needs a lock for that which the changing call
-  // may hold. A recall waits until they have timed out.
-  LeaseExport(Session& session, std::function<bool(FileId)> invalidate_attributes);
+  // may hold. A recall waits until they have timed out. `get_timer_lag` bounds for how long the cache may
+  // currently use an entry after its timeout.
+  LeaseExport(Session& session, std::function<bool(FileId)> invalidate_attributes,
+              std::function<Duration()> get_timer_lag);
   LeaseExport(const LeaseExport&) = delete;
   LeaseExport& operator=(const LeaseExport&) = delete;
   ~LeaseExport();
 
   // Counts a lookup that found a directory. Returns for how long its result may be cached from now on. That
   // is zero unless the name is looked up often, so that the removal of an ordinary directory is not delayed.
-  Duration ExportDirectoryEntry(const Location& location, FileId directory_id);
-  // Returns the current attributes if the session holds them under a lease.
+  Duration ExportDirectoryEntry(const Location& location, FileId directory_id, ThreadId thread_id);
+  // Records that the thread has processed its earlier replies, so that their timeouts have started.
+  void ConfirmReplies(ThreadId thread_id);
+  // Returns the current attributes if the session holds them under a lease. The timeout is zero while the
+  // directory has a recent unconfirmed entry: the thread then asks for them again, which confirms the entry.
   std::optional<CacheableAttributes> ExportAttributes(FileId file_id);
 
  private:
@@ -39,18 +48,34 @@ class LeaseExport {
     TimePoint hold_time = TimePoint::min();              // The lease must not be released before this time.
   };
 
+  // An exported entry whose timeout may not have started yet.
+  struct UnconfirmedEntry {
+    ThreadId thread_id;
+    Key key;
+    FileId directory_id;
+    TimePoint reply_time;
+    Duration timeout;
+  };
+
   KeyState& TouchKey(const Key& key);
   // Returns the timeout. Renews a lease that is about to end, so that a busy path never waits for a renewal.
-  Duration HoldLease(const Key& key, const Snapshot& snapshot);
+  Duration ChooseTimeout(const Key& key, const Snapshot& snapshot, Duration max_timeout);
+  void HoldLease(const Key& key, TimePoint hold_time);
+  TimePoint GetLatestExpiry(const UnconfirmedEntry& entry) const {
+    return entry.reply_time + margin_ + entry.timeout;
+  }
   Task<> RenewLease(Key key);
   TimePoint HandleRecall(const Key& key);
 
   Session& session_;
   std::function<bool(FileId)> invalidate_attributes_;
-  Duration max_timeout_;
+  std::function<Duration()> get_timer_lag_;
+  Duration max_attribute_timeout_;
+  Duration max_entry_timeout_;
   // The kernel starts a timeout when the calling thread runs again, which must be within this time.
   Duration margin_;
   ExpiringMap<KeyState> keys_;
+  std::vector<UnconfirmedEntry> unconfirmed_entries_;
   absl::flat_hash_set<Key> renewing_keys_;
   TaskScope renewals_;
 };

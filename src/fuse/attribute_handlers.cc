@@ -19,6 +19,7 @@ Result<> ReplyAttributes(const Request& request, const Result<Attributes>& attri
 }
 
 Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo /*info*/) {
+  request.ConfirmEarlierReplies();
   const FileId file_id = request.GetFileId(node_id);
   if (request.created_file && request.created_file->file_id == file_id)
     co_return ReplyAttributes(request, *request.created_file);

@@ -44,15 +44,19 @@ Task<Result<Attributes>> LookUpAfterWrites(Request& request, const Location& loc
 }
 
 Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string name) {
+  request.ConfirmEarlierReplies();
   // The kernel looks a name up before it creates it, and does not say so.
   const Location location{request.GetFileId(parent), std::move(name)};
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await LookUpAfterWrites(request, location));
   LeaseExport& leases = request.adapter.leases;
+  const Duration entry_timeout =
+      S_ISDIR(attributes.mode)
+          ? leases.ExportDirectoryEntry(location, attributes.file_id, request.GetThreadId())
+          : Duration();
   const auto leased = leases.ExportAttributes(attributes.file_id);
   fuse_entry_param entry = ConvertToEntry(leased ? leased->attributes : attributes);
   if (leased) entry.attr_timeout = ConvertToSeconds(leased->timeout);
-  if (S_ISDIR(attributes.mode))
-    entry.entry_timeout = ConvertToSeconds(leases.ExportDirectoryEntry(location, attributes.file_id));
+  entry.entry_timeout = ConvertToSeconds(entry_timeout);
   ReplyEntry(request, {parent, location.name}, entry);
   co_return {};
 }
@@ -88,12 +92,14 @@ void DispatchSymlink(fuse_req_t handle, const char* target, fuse_ino_t parent, c
 
 template <auto Remove>
 Task<Result<>> HandleRemove(Request& request, fuse_ino_t parent, std::string name) {
+  request.ConfirmEarlierReplies();
   const Location location{request.GetFileId(parent), std::move(name)};
   co_return request.ReplyEmpty(co_await Remove(request.session, request.credentials, location));
 }
 
 Task<Result<>> HandleRename(Request& request, fuse_ino_t source_parent, std::string source_name,
                             fuse_ino_t destination_parent, std::string destination_name, unsigned flags) {
+  request.ConfirmEarlierReplies();
   if (flags != 0 && flags != RENAME_NOREPLACE) co_return MakeError(EINVAL);
   const Location source{request.GetFileId(source_parent), std::move(source_name)};
   const Location destination{request.GetFileId(destination_parent), std::move(destination_name)};

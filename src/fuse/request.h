@@ -31,6 +31,10 @@ class Request {
   Request& operator=(const Request&) = delete;
 
   FileId GetFileId(fuse_ino_t node_id) const { return adapter.nodes.GetFileId(node_id); }
+  LeaseExport::ThreadId GetThreadId() const { return fuse_req_ctx(handle)->pid; }
+  // For a request that proves that its thread has processed its previous reply. A read, write or release may
+  // be asynchronous, and a security module sends getxattr in the middle of a lookup.
+  void ConfirmEarlierReplies() const { adapter.leases.ConfirmReplies(GetThreadId()); }
   void ReplyError(const Error& error, RequestKind kind) const;
   // Passes on an error. Otherwise replies with success and no data.
   Result<> ReplyEmpty(const Result<>& result) const;

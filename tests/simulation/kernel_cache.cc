@@ -20,7 +20,17 @@ auto FindValue(const Map& cache, const typename Map::key_type& key, TimePoint no
 }  // namespace
 
 KernelCache::KernelCache(Session& session)
-    : session_(session), leases_(session, [this](FileId file_id) { return InvalidateAttributes(file_id); }) {}
+    : session_(session),
+      leases_(
+          session, [this](FileId file_id) { return InvalidateAttributes(file_id); },
+          [this] { return GetTimerLag(); }) {}
+
+Duration KernelCache::GetTimerLag() const { return session_.cluster.timing.lease_duration / 50; }
+
+Task<> KernelCache::SendNextRequest(LeaseExport::ThreadId thread_id, TimePoint time) {
+  co_await session_.scheduler.SleepUntil(time);
+  leases_.ConfirmReplies(thread_id);
+}
 
 template <typename T>
 KernelCache::Cached<T> KernelCache::MakeCached(T value, Duration timeout) {
@@ -61,8 +71,14 @@ void KernelCache::Fill(const RecordedOperation& operation) {
     attributes_.insert_or_assign(file_id, MakeCached(leased->attributes, leased->timeout));
   if (operation.type != kLookUp || !S_ISDIR(operation.attributes->mode)) return;
   const Location& location = operation.location;
-  entries_.insert_or_assign({location.directory_id, location.name},
-                            MakeCached(file_id, leases_.ExportDirectoryEntry(location, file_id)));
+  const Duration timeout = leases_.ExportDirectoryEntry(location, file_id, ++last_thread_id_);
+  Cached<FileId> entry = MakeCached(file_id, timeout);
+  // Some threads send no further request. For those, the assumed delay includes the lag of the timer.
+  if (timeout > Duration::zero() && session_.scheduler.DrawRandom() % 16 != 0) {
+    threads_.Spawn(SendNextRequest(last_thread_id_, entry.start_time));
+    entry.expiry += GetTimerLag();
+  }
+  entries_.insert_or_assign({location.directory_id, location.name}, entry);
 }
 
 }  // namespace mendfs

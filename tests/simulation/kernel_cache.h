@@ -32,11 +32,15 @@ class KernelCache {
   template <typename T>
   Cached<T> MakeCached(T value, Duration timeout);
   bool InvalidateAttributes(FileId file_id);
+  Duration GetTimerLag() const;
+  Task<> SendNextRequest(LeaseExport::ThreadId thread_id, TimePoint time);
 
   Session& session_;
   std::map<FileId, Cached<Attributes>> attributes_;
   std::map<std::pair<FileId, std::string>, Cached<FileId>> entries_;
   LeaseExport leases_;
+  LeaseExport::ThreadId last_thread_id_ = LeaseExport::kUnknownThreadId;
+  TaskScope threads_;
 };
 
 }  // namespace mendfs

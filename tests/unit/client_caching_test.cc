@@ -53,17 +53,17 @@ class ClientCachingTest : public testing::Test {
 };
 
 TEST_F(ClientCachingTest, LookupsOfAnEarlierDirectoryDoNotMakeItsNameBusy) {
-  LeaseExport leases(reader_, [](FileId) { return true; });
+  LeaseExport leases(reader_, [](FileId) { return true; }, [] { return Duration(); });
   const auto scenario = [&]() -> Task<Result<>> {
     const Location location{kRootId, "shots"};
     CO_ASSIGN_OR_RETURN(const Attributes directory,
                         co_await Create(writer_, {}, location, {.mode = S_IFDIR}));
     co_await WaitUntilStable();
     CO_RETURN_IF_ERROR(co_await LookUp(reader_, {}, location));
-    for (int count = 0; count < 100; ++count) leases.ExportDirectoryEntry(location, directory.file_id + 1);
-    EXPECT_EQ(leases.ExportDirectoryEntry(location, directory.file_id), Duration::zero());
-    for (int count = 0; count < 100; ++count) leases.ExportDirectoryEntry(location, directory.file_id);
-    EXPECT_GT(leases.ExportDirectoryEntry(location, directory.file_id), Duration::zero());
+    for (int count = 0; count < 100; ++count) leases.ExportDirectoryEntry(location, directory.file_id + 1, 1);
+    EXPECT_EQ(leases.ExportDirectoryEntry(location, directory.file_id, 1), Duration::zero());
+    for (int count = 0; count < 100; ++count) leases.ExportDirectoryEntry(location, directory.file_id, 1);
+    EXPECT_GT(leases.ExportDirectoryEntry(location, directory.file_id, 1), Duration::zero());
     co_return {};
   };
   RunScenario(scenario());
