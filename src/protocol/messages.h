@@ -210,6 +210,12 @@ struct ReleaseLeasesRequest {
   std::vector<Key> keys;
 };
 
+// Is answered when the key's leases have ended. It changes nothing, and safety does not depend on it.
+struct RecallLeasesRequest {
+  using Reply = EmptyReply;
+  Key key;
+};
+
 struct RecentSummary {
   ShardSummary summary;  // Of all shards.
   int64_t age_nanoseconds = 0;
@@ -362,9 +368,10 @@ struct MergeMembershipRequest {
 };
 
 // The index of an alternative is its wire code.
-using Request = std::variant<PingRequest, ReadRequest, AcceptRequest, ReadBlobsRequest, ScanRequest,
-                             LockRequest, UnlockRequest, ReleaseLeasesRequest, StatusRequest, HelloRequest,
-                             DigestRequest, FetchRequest, HealBarrierRequest, MergeMembershipRequest,
-                             ListBlobsRequest, ListAuditsRequest, SummaryRequest, RenewLockRequest>;
+using Request =
+    std::variant<PingRequest, ReadRequest, AcceptRequest, ReadBlobsRequest, ScanRequest, LockRequest,
+                 UnlockRequest, ReleaseLeasesRequest, StatusRequest, HelloRequest, DigestRequest,
+                 FetchRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest,
+                 ListAuditsRequest, SummaryRequest, RenewLockRequest, RecallLeasesRequest>;
 
 }  // namespace mendfs

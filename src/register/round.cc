@@ -36,6 +36,12 @@ void EraseOverwrittenBlobs(Value& value) {
   });
 }
 
+// A kernel may cache such an entry, and its leases then outlast a recall. See client/lease_export.
+bool IsExportable(const Value& value) {
+  const std::optional<Link>& link = value.GetEntry().link;
+  return link && link->IsDirectory() && !value.IsUnsettled();
+}
+
 void AddAuthor(Value& value, OperationId author, Duration history_lifetime) {
   std::erase_if(value.authors, [author](OperationId other) { return other.proposer == author.proposer; });
   const auto lifetime = static_cast<Clock>(history_lifetime.count());
@@ -233,6 +239,7 @@ Task<Result<>> Round::RewriteValue(std::unique_ptr<Ownership> ownership) {
 
 Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_confirmed) {
   const Version version = ownership->GetNextVersion();
+  const bool is_exportable = IsExportable(ownership->value);
   Proposal proposal(ownership->value, ownership->version, version,
                     {is_directory_removed_, refused_space_need_});
   auto submission = submissions_.begin();
@@ -247,6 +254,7 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
     if (is_confirmed) state_.ownership = std::move(ownership);
     co_return is_confirmed || std::ranges::all_of(submissions_, will_retry);
   }
+  if (is_exportable) co_await RecallLeases();
   const OperationId author = proposer_.MakeOperationId();
   AddAuthor(ownership->value, author, cluster_.timing.history_lifetime);
   const AcceptResult result = co_await SendAccept({.key = key_,
@@ -260,6 +268,15 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
   state_.latest_version = ownership->version = version;
   state_.ownership = std::move(ownership);
   co_return true;
+}
+
+// If one replica stored the accept while another withheld it and the third were down, no reader could tell
+// whether it is chosen. After this step the replicas store it together, and until then they agree.
+Task<> Round::RecallLeases() {
+  CountBranch("leases recalled before an accept");
+  if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
+  Call call(set_, RecallLeasesRequest{key_});
+  co_await call.GatherQuorum({.order = set_.OrderVoters(), .initial_count = kReplicaCount});
 }
 
 Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request) {

@@ -85,6 +85,7 @@ class Round {
   Task<Result<>> RewriteValue(std::unique_ptr<Ownership> ownership);
   // `is_confirmed`: a round trip that began after the submissions arrived has shown the owned value.
   Task<bool> ProposeChange(std::unique_ptr<Ownership> ownership, bool is_confirmed);
+  Task<> RecallLeases();
   Task<AcceptResult> SendAccept(AcceptRequest request);
   void MarkContended();
   bool IsRepair() const { return !submissions_.empty() && submissions_.front().is_repair; }

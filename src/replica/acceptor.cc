@@ -103,6 +103,15 @@ Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, c
   return unsynced_blob_bytes_ > LimitUnsyncedBytes(kMaxUnsyncedBlobBytes) ? Status::kBusy : Status::kOk;
 }
 
+// A lease promises a value, so a rewrite of that value under a new version leaves it valid.
+bool Acceptor::ConflictsWithLeases(const AcceptRequest& request, const KeyState& state) {
+  if (!leases_.HasLeases(request.key) || !IsEnabled(SafetyRule::kAcceptWaitsForLeases)) return false;
+  if (!state.version.HasRecord() || replica_.records.LoadRecord(request.key).value != request.record.value)
+    return true;
+  CountBranch("leased value rewritten");
+  return false;
+}
+
 Status Acceptor::TryAccept(const AcceptRequest& request, bool has_recalled_leases) {
   const Result<Value> value = DecodeValue(request.key, request.record.value);
   if (!value || !IsWellFormed(request, *value)) return Status::kMalformed;
@@ -110,8 +119,7 @@ Status Acceptor::TryAccept(const AcceptRequest& request, bool has_recalled_lease
   if (!IsPlausibleClock(max_clock)) return Status::kMalformed;
   KeyState& state = replica_.records.LoadState(request.key);
   if (const Status status = CheckAccept(request, *value, state); status != Status::kOk) return status;
-  if (!has_recalled_leases && leases_.HasLeases(request.key) && IsEnabled(SafetyRule::kAcceptWaitsForLeases))
-    return Status::kPending;
+  if (!has_recalled_leases && ConflictsWithLeases(request, state)) return Status::kPending;
   // A fence above every clock would refuse all later commits on the key.
   replica_.identity.CoverClock(max_clock);
   replica_.records.StoreAccepted(request, *value, state);

@@ -24,6 +24,7 @@ class Acceptor {
   Status CheckBallot(const KeyState& state, const Ballot& ballot) const;
   Duration RenewLease(const LeaseRenewal& renewal, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
+  bool ConflictsWithLeases(const AcceptRequest& request, const KeyState& state);
   // Returns kPending, and stores nothing, if the key's leases must be recalled first.
   Status TryAccept(const AcceptRequest& request, bool has_recalled_leases);
   Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);

@@ -71,6 +71,11 @@ Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const ReleaseLeas
   co_return EmptyReply{};
 }
 
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const RecallLeasesRequest& request) {
+  if (leases_.HasLeases(request.key)) co_await leases_.Recall(request.key);
+  co_return EmptyReply{};
+}
+
 Task<Outcome<SummaryRequest::Reply>> Server::Handle(const Caller& /*caller*/, const SummaryRequest& request) {
   co_return summaries_.FindSummary(request.directory_id);
 }

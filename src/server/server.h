@@ -42,6 +42,7 @@ class Server {
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const RenewLockRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const UnlockRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const ReleaseLeasesRequest& request);
+  Task<Outcome<EmptyReply>> Handle(const Caller& caller, const RecallLeasesRequest& request);
   Task<Outcome<SummaryRequest::Reply>> Handle(const Caller& caller, const SummaryRequest& request);
   Task<Outcome<ServerStatus>> Handle(const Caller& caller, const StatusRequest& request);
   Task<Outcome<HelloReply>> Handle(const Caller& caller, const HelloRequest& request);

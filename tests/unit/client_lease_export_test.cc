@@ -123,5 +123,48 @@ TEST_F(LeaseExportTest, AttributesAreUncachedUntilTheEntryIsConfirmed) {
   RunScenario(scenario());
 }
 
+TEST_F(LeaseExportTest, RewriteOfTheSameValueDoesNotWait) {
+  const auto scenario = [&]() -> Task<Result<>> {
+    const Duration timeout = ExportEntry(kThreadId);
+    const Duration start_time = simulation_.GetTrueTime();
+    CO_RETURN_IF_ERROR(co_await writer_.proposer.Repair(MakeEntryKey(kRootId, source_.name)));
+    const Duration duration = simulation_.GetTrueTime() - start_time;
+    EXPECT_LT(duration / 1ms, kRenameDuration / 1ms);
+    co_return co_await ExpectRenameAfter(kMaxThreadDelay + timeout - duration);
+  };
+  RunScenario(scenario());
+}
+
+// The parameter is the index of the dead server. The lease is on two servers, so that in two of the cases one
+// of the remaining servers could accept the rename's intent at once.
+class LeaseExportFailureTest : public LeaseExportTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(LeaseExportFailureTest, LookupsDoNotWaitForARecall) {
+  Session& observer = cluster_.AddClient("observer").GetSession();
+  Duration max_duration{};
+  const auto look_up_repeatedly = [&]() -> Task<> {
+    while (true) {
+      co_await observer.scheduler.Sleep(1ms);
+      const Duration start_time = simulation_.GetTrueTime();
+      const Result<DirectoryEntry> entry = co_await LookUpEntry(observer, {}, source_);
+      EXPECT_TRUE(entry || entry.error().code == ENOENT) << FormatError(entry.error());
+      max_duration = std::max(max_duration, simulation_.GetTrueTime() - start_time);
+    }
+  };
+  const auto scenario = [&]() -> Task<Result<>> {
+    const Duration timeout = ExportEntry(kThreadId);
+    cluster_.servers[GetParam()].Crash(CrashType::kProcess);
+    TaskScope lookups;
+    lookups.Spawn(look_up_repeatedly());
+    CO_RETURN_IF_ERROR(co_await ExpectRenameAfter(kMaxThreadDelay + timeout));
+    co_await writer_.scheduler.Sleep(100ms);
+    EXPECT_LT(max_duration / 1ms, kRenameDuration / 1ms);
+    co_return {};
+  };
+  RunScenario(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, LeaseExportFailureTest, testing::Range<size_t>(0, kReplicaCount));
+
 }  // namespace
 }  // namespace mendfs

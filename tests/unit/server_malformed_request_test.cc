@@ -61,7 +61,8 @@ std::vector<Request> MakeClientRequests() {
           RenewLockRequest{.key = key, .owner = 1},
           UnlockRequest{
               .key = key, .owner = 1, .transfer = BallotTransfer{version.ballot, {version, Encode(value)}}},
-          ReleaseLeasesRequest{.keys = {key}}};
+          ReleaseLeasesRequest{.keys = {key}},
+          RecallLeasesRequest{.key = key}};
 }
 
 TEST_F(MalformedRequestTest, RefusesTruncatedRequests) {
