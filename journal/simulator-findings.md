@@ -54,4 +54,10 @@ raises the operation limit by as much as before, and a killed one only by the lo
 | 71129227 | EBUSY from rmdir | A rename of that directory into itself waited for the rmdir, to learn whether the directory still exists, and held an intent on the rmdir's commit key meanwhile. To fence it, the rmdir had to write inside the directory that it had closed, so it fenced itself, 32 times. | That rename fails with EINVAL before it places an intent. My first fix only skipped its wait, which narrowed the race. |
 | 74010746 with `--locks` | EIO for a lost lock, without any fault | The previous holder of the FIFO lock transferred a version older than this client's own last change. Its accept would have been preempted, but the mutator had already missed its file lock in that value and marked it lost. | A transfer below the latest known version is ignored. The trace is identical up to the failing call. |
 
+Ignoring such a transfer was the wrong depth: the latest version is forgotten with the key's state, and any outdated value has the same
+effect. A mutator now only notes which grants its value lacks, and the loss is marked once the update has returned that mutator's result,
+which the proposer does only for a confirmed value. `latest_version` is gone. The same search found a second decision from an outdated
+value: an unlock of one range marked the holder as released if that value lacked its other ranges, which ended their renewal and
+fencing. The holder now keeps a copy of its ranges. `OutdatedTransferTest` scripts both.
+
 Seeds 71006523 and 71283754 reached the limit of the search, and passed with a larger one.

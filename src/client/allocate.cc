@@ -12,9 +12,8 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
   if (length == 0) co_return MakeError(EINVAL, "length is 0");
   if (length > kMaxFileBytes || offset > kMaxFileBytes - length) co_return MakeError(EFBIG);
   const ByteRange range{offset, offset + length};
-  co_return co_await EditFile(session, file_id, [&](Proposal& proposal, const Inode& current) -> Result<> {
+  const auto allocate = [&](Proposal& proposal, const Inode& current) -> Result<> {
     RETURN_IF_ERROR(CheckRegularFile(current));
-    RETURN_IF_ERROR(fence.Check(current));
     const uint64_t size = options.keeps_size ? current.size : std::max(current.size, range.end);
     if (options.makes_hole) {
       // A hole inside an extent splits it.
@@ -27,7 +26,8 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
     inode.size = size;
     if (!IsRoot(credentials)) ClearPrivilegeBits(inode);
     return {};
-  });
+  };
+  co_return co_await EditFile(session, file_id, allocate, std::move(fence));
 }
 
 }  // namespace mendfs

@@ -104,18 +104,18 @@ Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
 }  // namespace
 
 Task<Result<>> EditFile(Session& session, FileId file_id,
-                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator) {
+                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence) {
   size_t edit_limit = kMaxEditCount;
   co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
     size_t edit_count = 0;
-    const Result<> result =
-        co_await UpdateInode(session, file_id, [&](Proposal& proposal, const Inode& inode) -> Result<> {
-          const ExtentMap& map = inode.extent_map;
-          if (map.edits.size() >= edit_limit) return MakeError(EAGAIN);
-          RETURN_IF_ERROR(mutator(proposal, inode));
-          edit_count = map.edits.size();
-          return {};
-        });
+    const auto edit = [&](Proposal& proposal, const Inode& inode) -> Result<> {
+      const ExtentMap& map = inode.extent_map;
+      if (map.edits.size() >= edit_limit) return MakeError(EAGAIN);
+      RETURN_IF_ERROR(mutator(proposal, inode));
+      edit_count = map.edits.size();
+      return {};
+    };
+    const Result<> result = co_await UpdateInode(session, file_id, edit, fence);
     if (HasErrorCode(result, EAGAIN)) {
       if (session.proposer.IsContended(MakeInodeKey(file_id))) edit_limit = kMaxRetriedEditCount;
       CO_RETURN_IF_ERROR(co_await MergeEditsOnce(session, file_id));

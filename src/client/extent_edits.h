@@ -7,7 +7,7 @@ namespace mendfs {
 
 // Like UpdateInode for a mutator that may add one edit. Keeps the number of unmerged edits bounded.
 Task<Result<>> EditFile(Session& session, FileId file_id,
-                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator);
+                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence = {});
 
 // Fails with EFBIG if the file is too fragmented to take more data.
 Result<> CheckExtentLimit(const Inode& inode);

@@ -151,23 +151,24 @@ Task<FileLocks::Attempt> FileLocks::UpdateHolder(FileId file_id, HolderPointer h
     DropUnusedHolders(file_id);
     update_finished_.NotifyAll();
   };
-  const bool was_held = holder->state == State::kHeld;
+  CO_ASSIGN_OR_RETURN(LockHolders own_entry, ApplyLockRequest(holder->own_entry, holder->holder_id, request));
   std::optional<LockConflict> conflict;
-  const Result<> result =
-      co_await UpdateInode(session_, file_id, [&](Proposal& proposal, const Inode& inode) -> Result<> {
-        if (was_held && !HasLockHolder(inode.lock_holders, holder->holder_id)) holder->state = State::kLost;
-        RETURN_IF_ERROR(LockFence{{holder}}.CheckKnownState());
-        // A conflict is not reported as EAGAIN, which the proposer may derive from an outdated value.
-        conflict = FindLockConflict(inode.lock_holders, holder->holder_id, request);
-        if (conflict) return {};
-        ASSIGN_OR_RETURN(LockHolders holders,
-                         ApplyLockRequest(inode.lock_holders, holder->holder_id, request));
-        if (!HasLockHolder(holders, holder->holder_id)) holder->state = State::kReleased;
-        ModifyInode(proposal).lock_holders = std::move(holders);
-        return {};
-      });
-  // Only a held grant is renewed, so the servers evict whatever a failed change leaves in the inode.
-  if (holder->state == State::kRequested && result && !conflict) holder->state = State::kHeld;
+  const auto apply_request = [&](Proposal& proposal, const Inode& inode) -> Result<> {
+    // A conflict is not reported as EAGAIN, which the proposer may derive from an outdated value.
+    conflict = FindLockConflict(inode.lock_holders, holder->holder_id, request);
+    if (conflict) return {};
+    ASSIGN_OR_RETURN(LockHolders holders, ApplyLockRequest(inode.lock_holders, holder->holder_id, request));
+    // `holders` cannot decide this: an outdated value may lack some of the holder's ranges.
+    if (own_entry.empty()) holder->state = State::kReleased;
+    ModifyInode(proposal).lock_holders = std::move(holders);
+    return {};
+  };
+  const Result<> result = co_await UpdateInode(session_, file_id, apply_request, LockFence{{holder}});
+  if (result && !conflict) {
+    holder->own_entry = std::move(own_entry);
+    // Only a held grant is renewed, so the servers evict whatever a failed change leaves in the inode.
+    if (holder->state == State::kRequested) holder->state = State::kHeld;
+  }
   if (holder->state == State::kHeld && HasErrorCode(result, EIO)) holder->state = State::kLost;
   if (holder->state == State::kHeld && IsCompleteUnlock(request.lock)) holder->state = State::kReleased;
   CO_RETURN_IF_ERROR(result);
@@ -239,10 +240,12 @@ Task<> FileLocks::RenewAfter(FileId file_id, Duration delay) {
 Task<> FileLocks::Renew(FileId file_id) {
   const auto is_held = [](const HolderPointer& holder) { return holder->state == State::kHeld; };
   if (std::ranges::none_of(GetHolders(file_id), is_held)) co_return;
-  // A failure is retried at the next interval.
-  std::ignore = co_await UpdateInode(session_, file_id, [&](Proposal& proposal, const Inode& inode) {
-    for (const HolderPointer& holder : GetHolders(file_id)) {
-      if (!is_held(holder) || !LockFence{{holder}}.Check(inode)) continue;
+  LockFence evicted;
+  const auto renew = [&](Proposal& proposal, const Inode& inode) {
+    const std::vector<HolderPointer>& holders = GetHolders(file_id);
+    evicted = LockFence{{holders.begin(), holders.end()}}.FindEvictedGrants(inode);
+    for (const HolderPointer& holder : holders) {
+      if (!is_held(holder) || !HasLockHolder(inode.lock_holders, holder->holder_id)) continue;
       LockHolder& entry =
           *std::ranges::find(ModifyInode(proposal).lock_holders, holder->holder_id, &LockHolder::id);
       ++entry.renewal_count;
@@ -251,7 +254,9 @@ Task<> FileLocks::Renew(FileId file_id) {
       entry.close_state = is_closing ? CloseState::kClosing : CloseState::kOpen;
     }
     return Result<>();
-  });
+  };
+  // A failure is retried at the next interval.
+  if (co_await UpdateInode(session_, file_id, renew)) evicted.MarkGrantsLost();
 }
 
 }  // namespace mendfs

@@ -57,6 +57,7 @@ class FileLocks {
     LockFamily family = LockFamily::kFcntl;
     std::optional<uint64_t> owner_id;  // Empty once a release has begun.
     std::set<uint64_t> description_ids;
+    LockHolders own_entry;  // A copy of its ranges in the inode. Empty unless it has some.
     bool is_updating = false;
     TimePoint closing_expiry = TimePoint::min();
   };

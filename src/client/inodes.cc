@@ -5,6 +5,9 @@
 namespace mendfs {
 namespace {
 
+// An internal result of a mutator. Unlike EIO, the proposer returns it only after it has confirmed the value.
+constexpr int kGrantEvicted = EIDRM;
+
 tl::unexpected<Error> MakeDeletedError(FileId file_id) {
   return MakeError(ESTALE, "file {} has been deleted", file_id);
 }
@@ -44,7 +47,8 @@ Task<Result<InodePointer>> ReadInode(Session& session, FileId file_id) {
 }
 
 Task<Result<>> UpdateInode(Session& session, FileId file_id,
-                           absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator) {
+                           absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence) {
+  LockFence evicted;
   const auto update = [&](Proposal& proposal) -> Result<> {
     // The first write of a new file materializes it in the same accept.
     const LocalCreation* local =
@@ -54,13 +58,20 @@ Task<Result<>> UpdateInode(Session& session, FileId file_id,
       proposal.Modify().content = local->creation.inode;
     }
     const Inode* inode = proposal.GetValue().FindInode();
-    return inode != nullptr ? mutator(proposal, *inode) : MakeDeletedError(file_id);
+    if (inode == nullptr) return MakeDeletedError(file_id);
+    RETURN_IF_ERROR(fence.CheckKnownState());
+    evicted = fence.FindEvictedGrants(*inode);
+    return evicted.grants.empty() ? mutator(proposal, *inode) : MakeError(kGrantEvicted);
   };
   const bool was_unmaterialized = FindUnmaterialized(session, file_id) != nullptr;
   Result<> result = co_await session.proposer.Update(MakeInodeKey(file_id), update);
   if (was_unmaterialized && HasErrorCode(result, ESTALE)) {
     CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
     result = co_await session.proposer.Update(MakeInodeKey(file_id), update);
+  }
+  if (HasErrorCode(result, kGrantEvicted)) {
+    evicted.MarkGrantsLost();
+    co_return evicted.CheckKnownState();
   }
   if (result) MarkMaterialized(session, file_id);
   co_return result;

@@ -14,9 +14,11 @@ using InodePointer = std::shared_ptr<const Inode>;
 // These three fail with ESTALE if the inode has been deleted.
 Task<Result<SnapshotPointer>> ReadInodeSnapshot(Session& session, FileId file_id);
 Task<Result<InodePointer>> ReadInode(Session& session, FileId file_id);
-// The mutator calls ModifyInode to change the inode.
+// The mutator calls ModifyInode to change the inode. Fails with EIO if a grant of `fence` is lost; the check
+// is atomic with the change.
 Task<Result<>> UpdateInode(Session& session, FileId file_id,
-                           absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator);
+                           absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator,
+                           LockFence fence = {});
 
 inline Inode& ModifyInode(Proposal& proposal) { return std::get<Inode>(proposal.Modify().content); }
 

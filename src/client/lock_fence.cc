@@ -4,14 +4,20 @@
 
 namespace mendfs {
 
-Result<> LockFence::Check(const Inode& inode) const {
+LockFence LockFence::FindEvictedGrants(const Inode& inode) const {
+  LockFence evicted;
   for (const std::shared_ptr<LockGrant>& grant : grants) {
-    if (grant->state == LockGrant::State::kHeld && !HasLockHolder(inode.lock_holders, grant->holder_id)) {
-      CountBranch("evicted lock holder fenced");
-      grant->state = LockGrant::State::kLost;
-    }
+    if (grant->state == LockGrant::State::kHeld && !HasLockHolder(inode.lock_holders, grant->holder_id))
+      evicted.grants.push_back(grant);
   }
-  return CheckKnownState();
+  return evicted;
+}
+
+void LockFence::MarkGrantsLost() const {
+  for (const std::shared_ptr<LockGrant>& grant : grants) {
+    CountBranch("evicted lock holder fenced");
+    grant->state = LockGrant::State::kLost;
+  }
 }
 
 Result<> LockFence::CheckKnownState() const {

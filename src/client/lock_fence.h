@@ -23,13 +23,15 @@ struct LockGrant {
   State state = State::kRequested;
 };
 
-// The default fence has no grants and admits everything.
+// The default fence has no grants and admits everything. UpdateInode and ReadContent check it.
 struct LockFence {
-  // Fails with EIO if a grant is lost. A write calls it in its mutator, which makes the check atomic.
-  // REQUIRES: `inode` was read after the fence was made.
-  Result<> Check(const Inode& inode) const;
-  // The same, from local state alone.
+  // Fails with EIO if a grant is known to be lost.
   Result<> CheckKnownState() const;
+  // Returns the held grants that `inode` lacks. It changes nothing, so a mutator may call it.
+  LockFence FindEvictedGrants(const Inode& inode) const;
+  // REQUIRES: a value that lacks the grants was current at some time after they were granted. The input of a
+  // mutator is known to be such a value only once the update has returned the result of that mutator.
+  void MarkGrantsLost() const;
 
   std::vector<std::shared_ptr<LockGrant>> grants;
 };

@@ -61,7 +61,8 @@ Task<Result<>> ReadContent(Session& session, FileId file_id, const LockFence& fe
     CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadInodeSnapshot(session, file_id));
     const Inode* inode = snapshot->value.FindInode();
     CO_RETURN_IF_ERROR(CheckRegularFile(*inode));
-    CO_RETURN_IF_ERROR(fence.Check(*inode));
+    fence.FindEvictedGrants(*inode).MarkGrantsLost();
+    CO_RETURN_IF_ERROR(fence.CheckKnownState());
     const Result<> result = co_await load_blobs(snapshot);
     if (result) co_return result;
     // A blob is also missing once a newer map has replaced it, so it is lost only if the map stays the same.

@@ -64,7 +64,6 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
   std::optional<ShardSummary> summary;
   Attributes attributes;
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {
-    RETURN_IF_ERROR(fence.Check(inode));
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
     if (S_ISDIR(inode.mode) && !summary) return MakeError(kNeedsSummary);
     ApplyChanges(credentials, proposal, changes, session.scheduler.GetWallTime());
@@ -74,11 +73,11 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
     if (summary) ApplyDirectorySummary(*summary, inode, attributes);
     return {};
   };
-  Result<> result = co_await (changes.size ? EditFile : UpdateInode)(session, file_id, update);
+  Result<> result = co_await (changes.size ? EditFile : UpdateInode)(session, file_id, update, fence);
   if (HasErrorCode(result, kNeedsSummary)) {
     InvalidateDirectorySummary(session, file_id);
     summary = co_await LoadDirectorySummary(session, file_id);
-    result = co_await UpdateInode(session, file_id, update);
+    result = co_await UpdateInode(session, file_id, update, fence);
   }
   CO_RETURN_IF_ERROR(result);
   co_return attributes;

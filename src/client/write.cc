@@ -9,21 +9,20 @@ Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, F
                              std::optional<uint64_t> offset, Buffer bytes, LockFence fence) {
   MENDFS_CHECK(bytes.GetSize() <= kMaxAtomicBytes);
   uint64_t written_offset = 0;
-  CO_RETURN_IF_ERROR(
-      co_await EditFile(session, file_id, [&](Proposal& proposal, const Inode& current) -> Result<> {
-        RETURN_IF_ERROR(CheckRegularFile(current));
-        RETURN_IF_ERROR(fence.Check(current));
-        written_offset = offset.value_or(current.size);
-        if (bytes.GetSize() == 0) return {};
-        if (written_offset > kMaxFileBytes - bytes.GetSize()) return MakeError(EFBIG);
-        RETURN_IF_ERROR(CheckExtentLimit(current));
-        RETURN_IF_ERROR(proposal.RequireSpace());
-        AddDataEdit(proposal, written_offset, bytes);
-        Inode& inode = ModifyInode(proposal);
-        inode.modification_time = inode.change_time = session.scheduler.GetWallTime();
-        if (!IsRoot(credentials)) ClearPrivilegeBits(inode);
-        return {};
-      }));
+  const auto write = [&](Proposal& proposal, const Inode& current) -> Result<> {
+    RETURN_IF_ERROR(CheckRegularFile(current));
+    written_offset = offset.value_or(current.size);
+    if (bytes.GetSize() == 0) return {};
+    if (written_offset > kMaxFileBytes - bytes.GetSize()) return MakeError(EFBIG);
+    RETURN_IF_ERROR(CheckExtentLimit(current));
+    RETURN_IF_ERROR(proposal.RequireSpace());
+    AddDataEdit(proposal, written_offset, bytes);
+    Inode& inode = ModifyInode(proposal);
+    inode.modification_time = inode.change_time = session.scheduler.GetWallTime();
+    if (!IsRoot(credentials)) ClearPrivilegeBits(inode);
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await EditFile(session, file_id, write, std::move(fence)));
   co_return written_offset;
 }
 

@@ -74,8 +74,9 @@ class Proposal {
   std::vector<Buffer> blobs_;
 };
 
-// May run several times; the last run is the one that takes effect. It must not modify the proposal if it
-// returns an error. EAGAIN means "the caller will retry", so it may rest on an outdated value.
+// May run several times, also on an outdated value; the last run is the one that takes effect. So it must not
+// make irreversible decisions from its input, and must not modify the proposal if it returns an error.
+// EAGAIN means "the caller will retry", so even that final result may rest on an outdated value.
 using Mutator = absl::FunctionRef<Result<>(Proposal&)>;
 
 }  // namespace mendfs

@@ -111,7 +111,6 @@ Task<Result<bool>> Round::RunAttempt() {
   if (is_confirmed) co_await AcquireKey();
   std::unique_ptr<Ownership> ownership = std::move(state_.ownership);
   if (!ownership) co_return false;
-  state_.latest_version = std::max(state_.latest_version, ownership->version);
   if (attempt_ && IsEnabled(SafetyRule::kRetryChecksAuthors)) {
     // A version at or above the attempt is chosen now, so its authors decide the attempt for good.
     const Value& value = ownership->value;
@@ -149,11 +148,6 @@ Task<> Round::LockKey() {
 }
 
 void Round::AdoptTransfer(const BallotTransfer& transfer) {
-  // A mutator would take a value that lacks this client's own file lock for an eviction.
-  if (transfer.record.version < state_.latest_version) {
-    CountBranch("outdated ballot transfer ignored");
-    return;
-  }
   Result<Value> value = DecodeValue(key_, transfer.record.value);
   if (!value) return;
   // A prepare would have raised this client's clock above those of the earlier changes.
@@ -265,7 +259,7 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
                                                    .space_need = proposal.space_need_});
   if (result == AcceptResult::kUnknown) attempt_ = {version, author};
   if (result != AcceptResult::kChosen) co_return false;
-  state_.latest_version = ownership->version = version;
+  ownership->version = version;
   state_.ownership = std::move(ownership);
   co_return true;
 }

@@ -53,7 +53,6 @@ struct ProposerKeyState {
   bool is_busy = false;
   std::unique_ptr<Ownership> ownership;
   std::unique_ptr<RetainedLock> retained_lock;
-  Version latest_version;  // The highest that is known to be chosen.
   TimePoint ownership_expiry;
   TimePoint contention_expiry = TimePoint::min();
 };
