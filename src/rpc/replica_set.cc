@@ -14,7 +14,8 @@ ReplicaSet::ReplicaSet(ClusterClient& cluster, size_t set_index)
       hedge_delay_(cluster.timing.hedge_delay),
       channels_{Channel(*this, 0, cluster.map.set_addresses[set_index][0]),
                 Channel(*this, 1, cluster.map.set_addresses[set_index][1]),
-                Channel(*this, 2, cluster.map.set_addresses[set_index][2])} {}
+                Channel(*this, 2, cluster.map.set_addresses[set_index][2])},
+      prober_(*this, cluster.scheduler) {}
 
 const Timing& ReplicaSet::GetTiming() const { return cluster_.timing; }
 
@@ -66,33 +67,9 @@ TimePoint ReplicaSet::GetQuorumLossTime() const {
   return times[kReplicaCount - kQuorumSize];
 }
 
-Duration ReplicaSet::GetQuorumTimeout() const {
-  const Timing& timing = GetTiming();
-  const TimePoint loss_time = GetQuorumLossTime();
-  if (loss_time == kNoDeadline) return timing.operation_timeout;
-  const TimePoint now = cluster_.scheduler.GetTime();
-  if (now - loss_time < timing.quorum_timeout) return timing.quorum_timeout;
-  // A kernel queues the changes of a directory, so each would add its wait to those of all that follow.
-  return now < refusal_expiry_ ? timing.hedge_delay / 10 : timing.quorum_timeout / 10;
-}
-
-Task<Result<>> ReplicaSet::WaitForQuorum() {
-  // Counts polls rather than reading the clock, so that a pause of this process is not taken for an outage.
-  for (Duration waited{}; !HasQuorum();) {
-    if (waited >= GetQuorumTimeout()) {
-      // Only a caller that has probed for long enough may shorten the wait of the next ones.
-      if (waited >= GetTiming().quorum_timeout / 10)
-        refusal_expiry_ = cluster_.scheduler.GetTime() + GetTiming().quorum_timeout / 50;
-      co_return MakeNoQuorumError();
-    }
-    const bool has_lost_quorum = GetQuorumLossTime() != kNoDeadline;
-    // The remaining replica may know a new address of one of the others.
-    for (Channel& channel : channels_) channel.Probe(/*pings_healthy_replica=*/has_lost_quorum);
-    const Duration interval = std::clamp(waited / 4, GetTiming().hedge_delay / 10, GetTiming().hedge_delay);
-    co_await cluster_.scheduler.Sleep(interval);
-    waited += interval;
-  }
-  co_return {};
+bool ReplicaSet::RejectsKey() const {
+  const auto has_rejected = [](const Channel& channel) { return channel.GetLastError().code == EACCES; };
+  return std::ranges::any_of(channels_, has_rejected) && !has_received_reply_;
 }
 
 tl::unexpected<Error> ReplicaSet::MakeNoQuorumError() const {
@@ -107,6 +84,7 @@ tl::unexpected<Error> ReplicaSet::MakeNoQuorumError() const {
 }
 
 void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder) {
+  has_received_reply_ = true;
   cluster_.clock.Observe(header.clock);
   ObserveEpoch(header.epoch);
   if (header.id == kUnsolicitedId) {

@@ -10,6 +10,7 @@
 #include "cluster/membership.h"
 #include "cluster/timing.h"
 #include "rpc/channel.h"
+#include "rpc/quorum_prober.h"
 
 namespace mendfs {
 
@@ -40,7 +41,11 @@ class ReplicaSet {
   // Two replicas are not known to be failing and can take requests.
   bool HasQuorum() const;
   // Fails with EROFS once two replicas have been failing for the quorum timeout.
-  Task<Result<>> WaitForQuorum();
+  Task<Result<>> WaitForQuorum() { return prober_.WaitForQuorum(); }
+  // When the second replica began to fail, or kNoDeadline.
+  TimePoint GetQuorumLossTime() const;
+  // A replica has failed the authentication, and none has ever passed it.
+  bool RejectsKey() const;
   // A quorum is reachable and no replica is known to be full.
   bool AcceptsNewFiles() const;
   // No two replicas lacked the space in their latest replies.
@@ -57,20 +62,17 @@ class ReplicaSet {
   Task<> ReleaseLease(size_t replica_index, Key key);
   void UpdateHedgeDelay();
   void HandleDisconnect(size_t replica_index);
-  // When the second replica began to fail, or kNoDeadline.
-  TimePoint GetQuorumLossTime() const;
-  // How long a caller polls for a quorum before it is refused.
-  Duration GetQuorumTimeout() const;
 
   ClusterClient& cluster_;
   size_t set_index_;
   Duration hedge_delay_;
-  TimePoint refusal_expiry_ = TimePoint::min();
+  bool has_received_reply_ = false;
   Epoch epoch_ = 0;
   Membership membership_;
   RequestId last_request_id_ = kPingId;
   absl::flat_hash_map<RequestId, CallBase*> calls_;
   std::array<Channel, kReplicaCount> channels_;
+  QuorumProber prober_;
   TaskScope lease_releases_;
 };
 

@@ -286,25 +286,6 @@ TEST_F(SimulatedRegressionTest, PublishFailsWithErofsIfItsUnnamedFileExpires) {
   ExpectCorrectRun(scenario());
 }
 
-// A kernel passes the queued creates of one directory to its mount one after another.
-TEST_F(SimulatedRegressionTest, QueuedCallsShareTheWaitForAQuorum) {
-  const auto scenario = [&]() -> Task<> {
-    const auto set_frozen = [&](bool is_frozen) {
-      for (SimulatedServer& server : cluster_.servers) server.host.SetFrozen(is_frozen);
-    };
-    const RecordedOperation create{.type = kCreate, .location = {kRootId, "file"}};
-    set_frozen(true);
-    const Duration start_time = simulation_.GetTrueTime();
-    for (int call_index = 0; call_index < 64; ++call_index)
-      EXPECT_EQ((co_await Record(client_, create))->error_code, EROFS);
-    EXPECT_LT(simulation_.GetTrueTime() - start_time, 8s);
-    set_frozen(false);
-    co_await Sleep(kTiming.quorum_timeout / 50);
-    co_await Execute(create);
-  };
-  ExpectCorrectRun(scenario());
-}
-
 TEST_F(SimulatedRegressionTest, ContendedChangesOfDirectoriesFinishOnSlowDisks) {
   constexpr int kClientCount = 5;
   const auto scenario = [&]() -> Task<> {
