@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
-#include <array>
 #include <cstdlib>
 #include <string>
 #include <vector>
@@ -16,33 +15,23 @@
 namespace mendfs::fuse {
 namespace {
 
-constexpr const char* kAllowUnavailableOption = "allow_unavailable";
-
 // The caller frees the result with fuse_opt_free_args.
 fuse_args BuildArguments(const MountOptions& options) {
   std::vector<std::string> arguments = {
       "mendfs",
       fmt::format("-ofsname=mendfs,subtype=mendfs,noatime,default_permissions,max_read={}", kMaxAtomicBytes)};
   if (geteuid() == 0) arguments.emplace_back("-oallow_other");
-  for (const std::string& option : options.fuse_options) arguments.push_back("-o" + option);
+  if (!options.fuse_options.empty())
+    arguments.push_back(fmt::format("-o{}", fmt::join(options.fuse_options, ",")));
   fuse_args result = FUSE_ARGS_INIT(0, nullptr);
   for (const std::string& argument : arguments) fuse_opt_add_arg(&result, argument.c_str());
   return result;
 }
 
-// Removes the option `name` from `arguments`. Returns true if it was present.
-bool TakeFlag(fuse_args& arguments, const char* name) {
-  int is_present = 0;
-  const std::array<fuse_opt, 2> options = {{{name, 0, 1}, FUSE_OPT_END}};
-  fuse_opt_parse(&arguments, &is_present, options.data(), nullptr);
-  return is_present != 0;
-}
-
 // Returns null after libfuse has printed the option that it rejects.
 fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
   fuse_args arguments = BuildArguments(options);
-  TakeFlag(arguments, kAllowUnavailableOption);
-  adapter.buffers_writes = TakeFlag(arguments, "buffered_writes");
+  adapter.buffers_writes = options.buffers_writes;
 
   fuse_lowlevel_ops operations = {.init = NegotiateCapabilities};
   AddNameHandlers(operations);
@@ -58,13 +47,6 @@ fuse_session* CreateSession(Adapter& adapter, const MountOptions& options) {
 }
 
 }  // namespace
-
-bool AllowsUnavailableCluster(const MountOptions& options) {
-  fuse_args arguments = BuildArguments(options);
-  const bool is_allowed = TakeFlag(arguments, kAllowUnavailableOption);
-  fuse_opt_free_args(&arguments);
-  return is_allowed;
-}
 
 Result<std::unique_ptr<KernelConnection>> KernelConnection::Mount(Adapter& adapter,
                                                                   const MountOptions& options) {

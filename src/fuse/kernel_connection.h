@@ -11,9 +11,6 @@
 
 namespace mendfs::fuse {
 
-// Whether `options` include allow_unavailable: mount even if the root's replica set does not answer.
-bool AllowsUnavailableCluster(const MountOptions& options);
-
 enum class ReceiveOutcome : uint8_t { kStartedRequest, kNoRequest, kUnmounted };
 
 class KernelConnection {

@@ -61,7 +61,8 @@ Result<> RunMount(const MountOptions& options) {
   Session session(loop, network, config.cluster_map);
   // A wrong key or address is reported here, with its cause; a system call could show only an errno.
   if (const auto root = loop.RunUntilComplete(GetAttributes(session, kRootId)); !root) {
-    if (!fuse::AllowsUnavailableCluster(options)) return tl::unexpected(root.error());
+    if (!options.allows_unavailable || session.cluster.GetSetOfKey(MakeInodeKey(kRootId)).RejectsKey())
+      return tl::unexpected(root.error());
     spdlog::warn("mounting although the root directory cannot be read: {}", root.error().message);
   }
   Result<> result = MountAndServe(loop, session, options);

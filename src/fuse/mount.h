@@ -13,7 +13,12 @@ namespace mendfs {
 struct MountOptions {
   std::filesystem::path config_path;
   std::filesystem::path mount_point;
-  // The values of "-o", each one option or a comma-separated list, such as "ro" or "noexec,nodev".
+  // Mount even if the root's replica set does not answer. It is off because a wrong address then gives only a
+  // warning. Turn it on in /etc/fstab, so that a machine may boot before the servers. See
+  // journal/packaging.md.
+  bool allows_unavailable = false;
+  bool buffers_writes = false;  // See fuse::Adapter::buffers_writes.
+  // The other values of "-o", for libfuse, such as "ro" and "noexec".
   std::vector<std::string> fuse_options;
   // Optional. Called once, when the mount point serves requests. It must not access the mount point.
   std::function<void()> on_mounted;

@@ -18,10 +18,15 @@ def check_all_servers_serve(cluster):
     cluster.wait_for_heal()
 
 
-def test_wrong_key_is_refused(cluster, start_cluster, work_directory):
+def copy_config_to_other_keys(cluster, start_cluster):
+    """Returns the path of a configuration that names the servers of cluster and the keys of another one."""
     other_cluster = start_cluster(1, 0, "other")
     other_cluster.stop()
-    config = shutil.copy(cluster.config, other_cluster.config)  # The first cluster, with the other's keys.
+    return shutil.copy(cluster.config, other_cluster.config)
+
+
+def test_wrong_key_is_refused(cluster, start_cluster, work_directory):
+    config = copy_config_to_other_keys(cluster, start_cluster)
     (work_directory / "mount").mkdir()
     for command in [["heal", "status"], ["heal", "wait"], ["bench", "publish", "--duration", 1],
                     ["mount", "--foreground", work_directory / "mount"]]:
@@ -29,6 +34,19 @@ def test_wrong_key_is_refused(cluster, start_cluster, work_directory):
         assert result.returncode == 1, command
         assert "key" in result.stderr, command
     check_all_servers_serve(cluster)
+
+
+@pytest.mark.parametrize("dead_server_indexes", [(), (0, 1)])
+def test_allow_unavailable_refuses_a_wrong_key(cluster, start_cluster, work_directory, dead_server_indexes):
+    config = copy_config_to_other_keys(cluster, start_cluster)
+    mount_point = work_directory / "mount"
+    mount_point.mkdir()
+    with cluster.kill_temporarily(*dead_server_indexes):
+        result = run_mendfs("mount", "--foreground", "--config", config, "-o", "noexec,allow_unavailable",
+                            mount_point, check=False, timeout_seconds=60)
+    assert result.returncode == 1
+    assert "different client keys" in result.stderr
+    assert not mount_point.is_mount()
 
 
 def test_malformed_bytes_close_the_connection(cluster):
