@@ -41,6 +41,12 @@ compares the verdicts with the plain search on 20,000 small histories.
 Seeds 862558, 1479824 and 3332595 (at `f81940a`) and 10626045 (at `a2d660b`) now pass in at most 0.4 s of CPU and 53 MB each. Before,
 1479824 and 10626045 ran out of 6 and 12 GB. The second row was enough for the first three. Each disabled safety rule was still detected.
 
+### Large files
+
+At `b6c6fae`, seeds 74099208 and 74463481 reached the limit of 1 GiB of queued states in about 2 s. They looked like hard searches, but
+the files had grown to 340 and 700 KB, and each state held a copy with two bytes for each byte: a few thousand states filled the limit.
+States now hold runs of equal bytes. With only that change, both seeds pass at that commit, in 1.2 and 2.1 s and 72 and 106 MB.
+
 ### The final check's retry
 
 Seed 2679021 needed two repetitions of the final check: its scan found a corrupt row and started a rebuild, and a client then

@@ -1,11 +1,8 @@
 #include "simulation/file_model.h"
 
 #include <sys/stat.h>
-#include <xxhash.h>
 
 #include <algorithm>
-#include <ranges>
-#include <span>
 #include <string_view>
 
 namespace mendfs {
@@ -15,43 +12,38 @@ char16_t WidenByte(char byte) { return static_cast<uint8_t>(byte); }
 
 bool IsObserved(const RecordedOperation& operation, const FileModel::State& state) {
   if (operation.attributes) {
-    return operation.attributes->size == state.bytes.size() &&
+    return operation.attributes->size == state.bytes.GetSize() &&
            operation.attributes->mode == (state.type | state.permissions);
   }
-  const size_t offset = std::min(operation.offset, state.bytes.size());
-  return std::ranges::equal(std::u16string_view(state.bytes).substr(offset, operation.length),
-                            operation.bytes, {}, {}, WidenByte);
+  return std::ranges::equal(state.bytes.Read(operation.offset, operation.length), operation.bytes, {}, {},
+                            WidenByte);
 }
 
 bool Mutate(const RecordedOperation& operation, const FileModel::Bytes& bytes, FileModel::State& state) {
-  switch (operation.type) {
-    case OperationType::kSetPermissions:
-      state.permissions = operation.permissions;
-      return true;
-    case OperationType::kTruncate:
-      state.bytes.resize(operation.offset);
-      return true;
-    case OperationType::kPunchHole: {
-      const size_t offset = std::min(operation.offset, state.bytes.size());
-      std::ranges::fill(std::span(state.bytes).subspan(offset) | std::views::take(operation.length), 0);
-      return true;
-    }
-    case OperationType::kAppend:
-      if (operation.error_code == 0 && operation.offset != state.bytes.size()) return false;
-      state.bytes += bytes;
-      return true;
-    default:
-      state.bytes.resize(std::max(state.bytes.size(), operation.offset + bytes.size()));
-      state.bytes.replace(operation.offset, bytes.size(), bytes);
-      return true;
+  const size_t size = state.bytes.GetSize();
+  if (operation.type == OperationType::kSetPermissions) {
+    state.permissions = operation.permissions;
+    return true;
   }
+  if (operation.type == OperationType::kAppend) {
+    if (operation.error_code == 0 && operation.offset != size) return false;
+    state.bytes.Append(bytes);
+    return true;
+  }
+  RunLengthBytes changed;
+  changed.ExtendFrom(state.bytes, operation.offset);
+  if (operation.type == OperationType::kPunchHole) {
+    changed.Extend(std::min(operation.offset + operation.length, size), 0);
+  } else {
+    changed.Extend(operation.offset, 0);
+    if (operation.type != OperationType::kTruncate) changed.Append(bytes);
+  }
+  if (operation.type != OperationType::kTruncate) changed.ExtendFrom(state.bytes, size);
+  state.bytes = std::move(changed);
+  return true;
 }
 
 }  // namespace
-
-uint64_t FileModel::State::GetHash() const {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size() * sizeof(char16_t), permissions);
-}
 
 FileModel::Bytes FileModel::WidenBytes(std::string_view bytes) {
   Bytes wide_bytes(bytes.size(), 0);

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "simulation/history.h"
+#include "simulation/run_length_bytes.h"
 
 namespace mendfs {
 
@@ -15,10 +16,10 @@ struct FileModel {
   static constexpr char16_t kUnreadByte = 256;
 
   struct State {
-    uint64_t GetHash() const;
-    size_t GetHeapBytes() const { return bytes.capacity() * sizeof(char16_t); }
+    uint64_t GetHash() const { return bytes.GetHash(permissions); }
+    size_t GetHeapBytes() const { return bytes.GetHeapBytes(); }
 
-    Bytes bytes;
+    RunLengthBytes bytes;
     uint32_t permissions = 0;
     uint32_t type = 0;  // The S_IFMT bits, which never change.
   };

@@ -55,9 +55,10 @@ class HistoryChecker {
       const FileReduction reduction = ReduceFileSteps(creation.bytes, steps);
       if (reduction.unexplained_operation != nullptr)
         return MakeViolation(EILSEQ, "no linearization of content", *reduction.unexplained_operation);
-      RETURN_IF_ERROR(CheckSteps("content", FileModel(), std::move(steps),
-                                 {FileModel::WidenBytes(creation.bytes), creation.permissions, type},
-                                 reduction.constraints));
+      RETURN_IF_ERROR(
+          CheckSteps("content", FileModel(), std::move(steps),
+                     {RunLengthBytes(FileModel::WidenBytes(creation.bytes)), creation.permissions, type},
+                     reduction.constraints));
     }
     return {};
   }

@@ -232,12 +232,11 @@ History DrawFileHistory(Random& random, size_t operation_count, size_t overlap, 
         .length = static_cast<uint32_t>(random.DrawBetween(1, is_read ? 2 * file_bytes : 4)),
         .error_code = 0});
     if (is_read) {
-      for (size_t offset = operation.offset;
-           offset < std::min(state.bytes.size(), operation.offset + operation.length); ++offset)
-        operation.bytes += static_cast<char>(state.bytes[offset]);
+      for (const char16_t value : state.bytes.Read(operation.offset, operation.length))
+        operation.bytes += static_cast<char>(value);
       continue;
     }
-    if (operation.type == kAppend) operation.offset = state.bytes.size();
+    if (operation.type == kAppend) operation.offset = state.bytes.GetSize();
     if (operation.type == kAppend || operation.type == kWrite)
       operation.bytes.assign(operation.length, static_cast<char>(random.DrawBelow(max_byte + 1)));
     if (random.DrawBelow(operation_count) < 2) operation.error_code = EIO;
@@ -285,6 +284,38 @@ History DrawContendedHistory(uint64_t seed) {
 TEST(FileReductionTest, DecidesManyConcurrentWrites) {
   for (uint64_t seed = 0; seed < 20; ++seed)
     EXPECT_FALSE(SearchFileHistory(DrawContendedHistory(seed), true)) << seed;
+}
+
+TEST(FileReductionTest, MemoryOfTheSearchDoesNotGrowWithTheFileSize) {
+  constexpr uint32_t kScale = 10'000;
+  History history = DrawContendedHistory(0);
+  for (RecordedOperation& operation : history) {
+    operation.offset *= kScale;
+    operation.length *= kScale;
+    for (const char byte : std::exchange(operation.bytes, {})) operation.bytes.append(kScale, byte);
+  }
+  EXPECT_FALSE(SearchFileHistory(history, true, {.queue_bytes = size_t{16} << 20U}));
+}
+
+TEST(FileModelTest, MatchesAPlainString) {
+  Random random(1);
+  FileModel::State state;
+  std::u16string expected;
+  for (const RecordedOperation& operation : DrawFileHistory(random, 5000, 0, 0, 20, 2)) {
+    const FileModel::Step step{&operation, true};
+    if (operation.type == kRead || !FileModel::Apply(step, state)) continue;
+    const size_t offset = operation.type == kAppend ? expected.size() : operation.offset;
+    if (operation.type == kTruncate) expected.resize(offset);
+    if (operation.type == kWrite || operation.type == kAppend) {
+      expected.resize(std::max(expected.size(), offset + operation.length));
+      expected.replace(offset, operation.length, step.written_bytes);
+    }
+    if (operation.type == kPunchHole && offset < expected.size())
+      std::fill_n(&expected[offset], std::min<size_t>(operation.length, expected.size() - offset), 0);
+    ASSERT_EQ(state.bytes.Read(0, SIZE_MAX), expected);
+    ASSERT_EQ(state.bytes.Read(expected.size() / 2, 3), expected.substr(expected.size() / 2, 3));
+    ASSERT_EQ(state.GetHash(), RunLengthBytes(expected).GetHash(0));
+  }
 }
 
 TEST(FileReductionTest, PlainSearchStopsAtItsMemoryLimit) {
