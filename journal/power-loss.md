@@ -23,3 +23,9 @@ All three are used; docs/scale.md has the figures. None found a bug.
 The operations on a file derive from its random number, and stop at the first error. The log needs only a count for each
 file, and at most one operation has an unknown outcome. Plans have random lengths so that each kind of operation is often
 the last, because a later accept carries the whole value and would mask the loss of an earlier one.
+
+## Clock jumps on one machine
+
+`tests/cluster/test_clock_skew.py` gives each server and mount its own wall clock, up to ten years off, and makes all jump under load.
+That covers RocksDB and TLS, which the simulator lacks. libfaketime deadlocked while jemalloc initialized, so a small preloaded library
+adds the offset. The test found no bug.

@@ -1,2 +1,4 @@
-add_library(failing_sync MODULE failing_sync.cc)
-set_target_properties(failing_sync PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+foreach(name failing_sync skewed_clock)
+  add_library(${name} MODULE ${name}.cc)
+  set_target_properties(${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+endforeach()
