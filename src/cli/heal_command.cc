@@ -25,14 +25,17 @@ std::string FormatTotals(const HealSummary& summary) {
                      summary.servers.size(), summary.pending_count, FormatBytes(summary.pending_bytes));
 }
 
-// The records that each peer has marked for the server.
+// The records and bytes that each peer has marked for the server.
 std::string FormatPeerBacklogs(const HealSummary& summary, size_t server_index) {
   std::vector<std::string> parts;
   for (const size_t peer_index : GetPeerServerIndexes(server_index)) {
     const Result<ServerStatus>& peer = summary.servers[peer_index].status;
-    parts.push_back(
-        fmt::format("{}: {}", peer_index,
-                    peer ? fmt::to_string(peer->backlogs[server_index % kReplicaCount].key_count) : "?"));
+    std::string backlog_text = "?";
+    if (peer) {
+      const auto& backlog = peer->backlogs[server_index % kReplicaCount];
+      backlog_text = fmt::format("{} ({})", backlog.key_count, FormatBytes(backlog.file_bytes));
+    }
+    parts.push_back(fmt::format("{}: {}", peer_index, backlog_text));
   }
   return fmt::to_string(fmt::join(parts, ", "));
 }
@@ -44,7 +47,7 @@ void PrintStatusAsText(const HealSummary& summary) {
   if (!summary.IsHealthy()) fmt::print("{}\n", summary.DescribeFirstProblem());
   fmt::print("\n");
   fmt::print(kRow, "SET", "SERVER", "STATE", "RECORDS", "FILES", "BYTES*", "ONE COPY*", "RECORDS/S",
-             "BYTES/S", "REMAINING", "RECORDS BY PEER");
+             "BYTES/S", "REMAINING", "RECORDS (BYTES*) BY PEER");
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     const ServerBacklog& server = summary.servers[index];
     const HealRate& rate = server.rate;

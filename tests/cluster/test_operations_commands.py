@@ -3,6 +3,7 @@
 import os
 import pty
 import random
+import re
 import subprocess
 
 import pytest
@@ -43,6 +44,8 @@ def test_status_reports_health_and_backlog(start_cluster):
     assert backlog["pending_records"] >= 2 * len(names) and backlog["pending_bytes"] == byte_count
     assert {peer["index"]: peer["bytes"] for peer in backlog["pending_by_peer"]} == {0: byte_count,
                                                                                      2: byte_count}
+    peer_column = rf"2: \d+ \({byte_count / 1e6:.1f} MB\), 0: \d+ \({byte_count / 1e6:.1f} MB\)"
+    assert re.search(peer_column, run_on_cluster(cluster, "heal", "status").stdout)
     wait_until(lambda: cluster.get_heal_status()["single_copy_bytes"] == 0, "two copies of everything")
 
     cluster.control_server("kill", 2)
@@ -55,6 +58,24 @@ def test_status_reports_health_and_backlog(start_cluster):
     assert process.wait() == 0
     os.close(terminal)
     wait_until(lambda: get_status(cluster)["health"] == "healthy", "healthy status")
+
+
+def test_heal_wait_draws_the_progress_of_a_copy(start_cluster):
+    """The returning server has space for a part of its backlog, which holds the bar between its ends."""
+    cluster = start_cluster(1, 1)
+    cluster.control_server("kill", 2)
+    for index in range(128):
+        (cluster.mounts[0] / f"frame{index}").write_bytes(os.urandom(1 << 20))
+    cluster.set_store_option("capacity_bytes", (256 + 64) << 20)
+    process, terminal = read_terminal_until(["heal", "wait", "--config", cluster.config], b"0% 2/3 vote")
+    cluster.control_server("start", 2)
+    output = b""
+    while not re.search(rb"\[#{4,16} +\] +[2-8]\d% 3/3 vote, \d+ repairs", output):
+        output += os.read(terminal, 4096)
+    for path in list(cluster.mounts[0].iterdir()):
+        path.unlink()
+    assert process.wait() == 0
+    os.close(terminal)
 
 
 def test_locate_shows_entry_and_data(start_cluster):
