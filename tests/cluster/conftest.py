@@ -28,15 +28,23 @@ def check_logs(cluster):
 
 
 @pytest.fixture
-def start_cluster(work_directory):
-    """Returns a function that starts a cluster, which is stopped and checked for crashes after the test."""
+def start_cluster(request, work_directory):
+    """Returns a function that starts a cluster, which is stopped and checked for crashes after the test.
+
+    A cluster that has had a fault must also heal and pass fsck.
+    """
+    clusters = []
     with ExitStack() as stack:
         def start(set_count=1, mount_count=2, name="cluster", mount_options="rw"):
             cluster = Cluster(work_directory / name, set_count, mount_count, mount_options)
             stack.callback(check_logs, cluster)
-            return stack.enter_context(cluster)
+            clusters.append(stack.enter_context(cluster))
+            return cluster
 
         yield start
+        for cluster in clusters:
+            if cluster.has_had_fault and not request.node.get_closest_marker("unrecoverable"):
+                cluster.check_consistency()
 
 
 @pytest.fixture

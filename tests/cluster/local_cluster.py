@@ -100,6 +100,8 @@ class Cluster:
         self.set_count = set_count
         self.server_count = 3 * set_count
         self.config = directory / "cluster.toml"
+        # Whether a process was controlled, or its id was requested in order to signal or trace it.
+        self.has_had_fault = False
         self.mounts = [directory / "mounts" / str(index) for index in range(mount_count)]
 
     def __enter__(self) -> "Cluster":
@@ -121,6 +123,7 @@ class Cluster:
         run_mendfs("cluster", "down", self.directory)
 
     def control_server(self, action: ServerAction, *server_indexes: int) -> None:
+        self.has_had_fault = True
         for server_index in server_indexes:
             run_mendfs("cluster", action, self.directory, server_index)
 
@@ -132,6 +135,7 @@ class Cluster:
 
     def get_process_id(self, kind: Literal["server", "mount"], index: int) -> int:
         """Requires that the process is running."""
+        self.has_had_fault = True
         return int((self.directory / "run" / f"{kind}-{index}.pid").read_text())
 
     def list_process_ids(self) -> list[int]:
@@ -152,6 +156,12 @@ class Cluster:
 
     def wait_for_heal(self, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> None:
         run_mendfs("heal", "wait", "--config", self.config, timeout_seconds=timeout_seconds)
+
+    def check_consistency(self) -> None:
+        """Starts or resumes every server, waits for the repair, and runs fsck."""
+        self.control_server("start", *range(self.server_count))
+        self.wait_for_heal()
+        run_mendfs("fsck", "--config", self.config)
 
     def get_heal_status(self) -> dict[str, Any]:
         return parse_report(run_mendfs("heal", "status", "--config", self.config, "--json"))

@@ -1,7 +1,8 @@
 """Faults that users of GlusterFS have reported. Each test cites its numbers in gluster/glusterfs on GitHub.
 
 bench/scenarios covers 1252 and 2529 (rename-race), 821, 986 and 3072 (backlog), 132, 2167 and 4723
-(disk-loss), 1673 (corruption), 1729 (quorum-loss), 2198 (large-file) and 3104 (rename-race).
+(disk-loss), 1673 (corruption), 2198 (large-file) and 3104 (rename-race).
+tests/unit/simulation_round_trips_test.cc covers 3867. 1811 does not apply, because the set count is fixed.
 """
 
 import errno
@@ -19,11 +20,6 @@ from local_cluster import get_error_code, parse_report, run_mendfs, wait_until
 
 MEBIBYTE = 1 << 20
 RESERVE_BYTES = 512 * MEBIBYTE
-
-
-def check_cluster(cluster):
-    cluster.wait_for_heal()
-    run_mendfs("fsck", "--config", cluster.config)
 
 
 def get_server_status(cluster, server_index):
@@ -59,7 +55,6 @@ def test_racing_creates_on_a_full_set_agree_on_one_inode(start_cluster):
             paths = [mount / f"frame{index}" for mount in cluster.mounts]
             outcomes.append(set(executor.map(create_and_get_inode_number, paths)))
     assert all(len(outcome) == 1 for outcome in outcomes)
-    check_cluster(cluster)
 
 
 def test_replaced_file_accepts_fchmod_and_fstat(cluster):
@@ -73,7 +68,7 @@ def test_replaced_file_accepts_fchmod_and_fstat(cluster):
         status = os.fstat(file.fileno())
         assert (status.st_mode & 0o777, status.st_size, file.read()) == (0o400, 3, b"old")
     assert (first / "frame").stat().st_mode & 0o777 != 0o400
-    check_cluster(cluster)
+    cluster.check_consistency()
 
 
 def test_renamed_tree_is_not_copied_again(cluster):
@@ -82,11 +77,11 @@ def test_renamed_tree_is_not_copied_again(cluster):
     (mount / "old/shot").mkdir(parents=True)
     (mount / "parent").mkdir()
     names = publish_frames(mount / "old/shot", "frame", 500)
-    check_cluster(cluster)
+    cluster.check_consistency()
     with cluster.kill_temporarily(2):
         (mount / "old").rename(mount / "parent/new")
         assert 0 < cluster.get_heal_status()["servers"][2]["pending_records"] < 20
-    check_cluster(cluster)
+    cluster.check_consistency()
     assert get_server_status(cluster, 2)["healed_bytes"] == 0
     with cluster.kill_temporarily(0):
         assert os.listdir(cluster.mounts[1]) == ["parent"]
@@ -104,7 +99,6 @@ def test_creates_that_each_reach_one_server_have_one_outcome(start_cluster):
         cluster.control_server("resume", *other_indexes)
     cluster.wait_for_heal()
     assert len({create_and_get_inode_number(mount / "frame") for mount in cluster.mounts}) == 1
-    check_cluster(cluster)
 
 
 def test_mkdir_and_rmdir_race_during_restarts(start_cluster):
@@ -135,7 +129,6 @@ def test_mkdir_and_rmdir_race_during_restarts(start_cluster):
         (cluster.mounts[0] / "shot").mkdir()
     paths = [mount / "shot" for mount in cluster.mounts]
     assert len({(path.stat().st_ino, tuple(os.listdir(path))) for path in paths}) == 1
-    check_cluster(cluster)
 
 
 def test_three_writes_that_each_miss_another_server_read_alike(cluster):
@@ -150,7 +143,6 @@ def test_three_writes_that_each_miss_another_server_read_alike(cluster):
         cluster.wait_for_heal()
         with cluster.kill_temporarily(server_index):
             assert (cluster.mounts[1] / "frame").read_bytes() == b"0122"
-    check_cluster(cluster)
 
 
 def test_frozen_writer_blocks_neither_writers_nor_repair(cluster):
@@ -174,7 +166,6 @@ def test_frozen_writer_blocks_neither_writers_nor_repair(cluster):
             writer.kill()
     lines = (second / "log").read_text().splitlines()
     assert (set(lines), lines.count("second"), load.errors) == ({"frozen", "second"}, 1, [])
-    check_cluster(cluster)
 
 
 def test_many_clients_use_a_deep_path_while_a_disk_is_rebuilt(start_cluster):
@@ -190,7 +181,6 @@ def test_many_clients_use_a_deep_path_while_a_disk_is_rebuilt(start_cluster):
         load.wait_for_frames(100)
     assert load.errors == []
     assert find_damaged_frames(directories[0], load.acknowledged_names) == []
-    check_cluster(cluster)
 
 
 def test_repair_stops_at_the_reserve_of_a_smaller_disk(cluster):
@@ -210,9 +200,20 @@ def test_repair_stops_at_the_reserve_of_a_smaller_disk(cluster):
     assert "full" in run_mendfs("status", "--config", cluster.config, check=False).stdout
     for index in range(1, 8):
         (mount / f"frame{index}").unlink()
-    check_cluster(cluster)
+    cluster.check_consistency()
     with cluster.kill_temporarily(0):
         assert (cluster.mounts[1] / "frame0").read_bytes() == content
+
+
+def test_listing_fails_while_a_whole_set_is_down(start_cluster):
+    """1729: synchronization tools deleted data, because a partial listing was returned as a success."""
+    cluster = start_cluster(2, 2)
+    names = publish_frames(cluster.mounts[0], "frame", 100)
+    for server_indexes in ([0, 1, 2], [3, 4, 5]):
+        with cluster.kill_temporarily(*server_indexes):
+            assert get_error_code(lambda: os.listdir(cluster.mounts[1])) in (errno.EROFS, errno.EIO)
+        cluster.wait_for_heal()
+        assert sorted(os.listdir(cluster.mounts[1])) == sorted(names)
 
 
 @pytest.mark.parametrize("set_count", [1, 8])
@@ -241,4 +242,3 @@ def test_frame_is_readable_while_it_is_written_in_buckets(cluster):
             assert (second / f"layer{index}").read_bytes() == expected
     for file in files:
         file.close()
-    check_cluster(cluster)

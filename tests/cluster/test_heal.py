@@ -5,7 +5,7 @@ import os
 import pytest
 
 from frames import PublishLoad, find_damaged_frames, publish_frames
-from local_cluster import run_mendfs
+from local_cluster import run_mendfs, wait_until
 
 
 def check_every_pair(cluster, names):
@@ -58,6 +58,20 @@ def test_disks_are_replaced_under_load(cluster):
     check_every_pair(cluster, load.acknowledged_names)
 
 
+def test_heal_status_reports_the_rate_and_the_remaining_time(start_cluster):
+    cluster = start_cluster(1, 0)
+    with cluster.kill_temporarily(2):
+        run_mendfs("bench", "publish", "--config", cluster.config, "--size", 1024, "--count", 50_000,
+                   "--clients", 256)
+
+    def is_progress_reported():
+        server = cluster.get_heal_status()["servers"][2]
+        return (server["records_per_second"] > 0 and server["bytes_per_second"] > 0
+                and server["remaining_seconds"] is not None)
+
+    wait_until(is_progress_reported, "a repair rate", interval_seconds=0)
+
+
 def test_heal_wait_does_not_return_while_a_server_is_down(cluster):
     with cluster.kill_temporarily(1):
         result = run_mendfs("heal", "wait", "--config", cluster.config, "--timeout", 8, check=False)
@@ -66,6 +80,7 @@ def test_heal_wait_does_not_return_while_a_server_is_down(cluster):
     cluster.wait_for_heal()
 
 
+@pytest.mark.unrecoverable
 def test_empty_directories_do_not_form_a_new_cluster(cluster):
     (cluster.mounts[0] / "frame").touch()
     with cluster.kill_temporarily(0, 1, 2):
