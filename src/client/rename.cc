@@ -131,7 +131,7 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
 
 Task<Result<>> AttemptRename(RenameRequest& request) {
   Session& session = request.session;
-  if (request.queue_lock && !request.queue_lock->IsHeld()) request.queue_lock.reset();
+  if (request.queue_lock && !request.queue_lock->IsHeld()) co_await request.queue_lock->Acquire();
   // An intent whose commit key is unreachable would make the source unreadable too.
   CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(request.destination_key).WaitForQuorum());
   session.proposer.StartPrepare(request.destination_key);

@@ -17,10 +17,8 @@ Task<Result<>> RemoveName(Session& session, const Credentials& credentials, cons
   const Key key = MakeEntryKey(location.directory_id, location.name);
   std::unique_ptr<FifoLock> queue_lock;
   co_return co_await RetryWhile(session.cluster, ECANCELED, [&]() -> Task<Result<>> {
-    if (is_directory && !(queue_lock && queue_lock->IsHeld())) {
-      queue_lock.reset();
-      queue_lock = co_await WaitInOperationQueue(session, key);
-    }
+    if (queue_lock && !queue_lock->IsHeld()) co_await queue_lock->Acquire();
+    if (is_directory && !queue_lock) queue_lock = co_await WaitInOperationQueue(session, key);
     co_return co_await CommitEntry(session, credentials,
                                    {.key = key,
                                     .directory = directory,

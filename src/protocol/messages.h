@@ -176,9 +176,19 @@ struct BallotTransfer {
   Record record;  // Chosen. No accept of the ballot is above it.
 };
 
+// A server that owes a reply to the holder of a lock. The next holder continues the count, so that the
+// clients in a queue do not each wait for a frozen server in their turn.
+struct SilentServer {
+  uint32_t server_index = 0;
+  int64_t silence_nanoseconds = 0;
+};
+
+inline constexpr size_t kMaxSilentServerCount = 64;
+
 struct LockReply {
   bool has_waited = false;
   std::optional<BallotTransfer> transfer;
+  std::vector<SilentServer> silent_servers;
 };
 
 // Waits in a FIFO lock. The lock orders contenders; safety never depends on it.
@@ -188,6 +198,8 @@ struct LockRequest {
   OperationId scope;
   LockOwner owner = 0;
   bool only_waits = false;  // Leaves the lock free.
+  // Since the caller's first request. This one goes ahead of those whose callers have waited less.
+  int64_t waited_nanoseconds = 0;
 };
 
 struct RenewLockRequest {
@@ -203,6 +215,7 @@ struct UnlockRequest {
   OperationId scope;
   LockOwner owner = 0;
   std::optional<BallotTransfer> transfer;
+  std::vector<SilentServer> silent_servers;
 };
 
 struct ReleaseLeasesRequest {

@@ -21,6 +21,7 @@ class FifoLock {
   ~FifoLock() { Release(); }
 
   // Returns without the lock if no replica answers. Has no timeout, because the turn of each holder has one.
+  // After the loss of the lock, a further call queues ahead of the locks that were created later.
   Task<LockReply> Acquire();
   void StartAcquire() { acquisition_.Spawn(Acquire()); }
   // False if the lock has probably expired, or if other clients now queue on another replica.
@@ -33,6 +34,7 @@ class FifoLock {
   ClusterClient& cluster_;
   ReplicaSet& set_;
   LockRequest request_;
+  TimePoint creation_time_ = cluster_.scheduler.GetTime();
   std::optional<size_t> replica_index_;  // Has the request, granted or not.
   TimePoint hold_deadline_ = kNoDeadline;
   TimePoint renewal_time_;

@@ -1,11 +1,22 @@
 #include "replica/lock_table.h"
 
+#include <algorithm>
+
 namespace mendfs {
+namespace {
+
+constexpr Duration kMaxWaitCredit = 1min;
+
+}  // namespace
 
 Task<LockReply> LockTable::Lock(LockRequest request) {
   const auto position = locks_.try_emplace({std::move(request.key), request.scope}).first;
   KeyLock& lock = position->second;
-  const auto turn = lock.waiters.emplace(lock.waiters.end(), request.owner, Signal(scheduler_));
+  const TimePoint arrival_time = scheduler_.GetTime() - std::clamp(Duration(request.waited_nanoseconds),
+                                                                   Duration::zero(), kMaxWaitCredit);
+  auto successor = lock.waiters.end();
+  while (successor != lock.waiters.begin() && std::prev(successor)->arrival_time > arrival_time) --successor;
+  const auto turn = lock.waiters.emplace(successor, request.owner, arrival_time, Signal(scheduler_));
   LockReply reply;
   while (!turn->is_withdrawn && (turn != lock.waiters.begin() || scheduler_.GetTime() < lock.expiry)) {
     reply.has_waited = true;
@@ -16,6 +27,7 @@ Task<LockReply> LockTable::Lock(LockRequest request) {
     lock.expiry = scheduler_.GetTime() + duration_;
     // Safety needs this: two holders of one ballot could propose different values for one version.
     reply.transfer = std::exchange(lock.transfer, std::nullopt);
+    reply.silent_servers = std::exchange(lock.silent_servers, {});
   }
   lock.waiters.erase(turn);
   if (!lock.waiters.empty()) lock.waiters.front().woken.NotifyAll();
@@ -45,6 +57,7 @@ void LockTable::Unlock(const UnlockRequest& request) {
     lock.holder.reset();
     lock.expiry = TimePoint::min();
     lock.transfer = request.transfer;
+    lock.silent_servers = request.silent_servers;
     lock.waiters.front().woken.NotifyAll();
   }
 }

@@ -27,6 +27,7 @@ class LockTable {
  private:
   struct LockWaiter {
     LockOwner owner;
+    TimePoint arrival_time;
     Signal woken;
     bool is_withdrawn = false;
   };
@@ -35,7 +36,8 @@ class LockTable {
     std::optional<LockOwner> holder;
     TimePoint expiry = TimePoint::min();
     std::list<LockWaiter> waiters;
-    std::optional<BallotTransfer> transfer;  // For the next holder.
+    std::optional<BallotTransfer> transfer;    // For the next holder.
+    std::vector<SilentServer> silent_servers;  // For the next holder.
 
     bool IsUnused(TimePoint now) const { return waiters.empty() && expiry <= now; }
   };

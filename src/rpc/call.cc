@@ -74,12 +74,11 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
       continue;
     }
     if (pending_count == 0 || now >= deadline) co_return false;
+    // Two answers were not sufficient. A retry makes progress without the silent third replica.
+    if (CountAnswers() >= kQuorumSize && !ProbePendingReplicas()) co_return false;
     const TimePoint wake_time =
         std::min(now + set_.GetHedgeDelay(), sent_count < plan.total_count ? hedge_time : kNoDeadline);
-    if (!co_await replica_finished_.Wait(wake_time)) {
-      // Two answers were not sufficient. A retry makes progress without the silent third replica.
-      if (!ProbePendingReplicas() && CountAnswers() >= kQuorumSize) co_return is_sufficient();
-    }
+    if (!co_await replica_finished_.Wait(wake_time)) ProbePendingReplicas();
     now = scheduler_.GetTime();
   }
   co_return true;

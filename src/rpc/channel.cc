@@ -74,6 +74,14 @@ void Channel::SendPing() {
   next_ping_time_ = scheduler_.GetTime() + set_.GetHedgeDelay();
 }
 
+void Channel::AdoptSilence(Duration silence) {
+  SendPing();
+  if (!is_ping_outstanding_) return;
+  const Duration limit = kUnresponsiveSilenceFactor * set_.GetHedgeDelay();
+  silence_start_ =
+      std::min(silence_start_, scheduler_.GetTime() - std::clamp(silence, Duration::zero(), limit));
+}
+
 void Channel::SetAddress(const std::string& address) {
   if (address == address_) return;
   address_ = address;

@@ -27,12 +27,17 @@ class Channel final : public ConnectionHandler {
   // Pings the replica if it is silent or failing, and replaces a connection that has been silent for long.
   void Probe(bool pings_healthy_replica = false);
   void SendPing();
+  // Pings the replica, and counts it as silent for `silence`, which another client has observed, until it
+  // answers. That can make it unresponsive, but not failing.
+  void AdoptSilence(Duration silence);
   void SetAddress(const std::string& address);
 
   // The replica votes and has answered within about three hedge delays.
   bool IsResponsive() const;
   // Since when the replica has been unreachable or not voting, if it is.
   std::optional<TimePoint> GetFailureTime() const;
+  // For how long a reply has been due.
+  Duration GetSilence() const;
   // How long a due reply has recently taken, counted from the previous message.
   Duration GetAverageSilence() const { return average_silence_; }
   bool HasQueueSpace() const;
@@ -54,8 +59,6 @@ class Channel final : public ConnectionHandler {
   Task<> SendDeferredRequestsAfterDelay();
   bool Transmit(const Fragments& request);
   void RecordStatus(Status status);
-  // For how long a reply has been due.
-  Duration GetSilence() const;
 
   ReplicaSet& set_;
   Scheduler& scheduler_;

@@ -32,6 +32,11 @@ class ClusterClient {
     return *sets_[set_index];
   }
 
+  // Returns null unless the set has been used.
+  ReplicaSet* FindSet(size_t set_index) {
+    return set_index < sets_.size() ? sets_[set_index].get() : nullptr;
+  }
+
   ReplicaSet& GetSetOfSlot(Slot slot) { return GetSet(map.GetSetIndex(slot)); }
   ReplicaSet& GetSetOfKey(std::string_view key) { return GetSetOfSlot(GetSlot(key)); }
 

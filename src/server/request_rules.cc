@@ -27,7 +27,7 @@ bool HasValidFields(const AcceptRequest& request) {
 }
 
 bool HasValidFields(const UnlockRequest& request) {
-  return IsValidKey(request.key) &&
+  return IsValidKey(request.key) && request.silent_servers.size() <= kMaxSilentServerCount &&
          (!request.transfer || request.transfer->record.value.size() <= kMaxTransferBytes);
 }
 

@@ -13,8 +13,8 @@ constexpr Duration kLockDuration = 50ms;
 
 class LockTableTest : public testing::Test {
  protected:
-  void Lock(LockOwner owner, bool only_waits = false) {
-    requests_.Spawn(RecordReply({"key", kRoundLockScope, owner, only_waits}));
+  void Lock(LockOwner owner, bool only_waits = false, Duration waited = {}) {
+    requests_.Spawn(RecordReply({"key", kRoundLockScope, owner, only_waits, waited.count()}));
   }
   void Renew(LockOwner owner) { locks_.Renew({"key", kRoundLockScope, owner}); }
   void Unlock(LockOwner owner, std::optional<BallotTransfer> transfer = {}) {
@@ -45,6 +45,20 @@ TEST_F(LockTableTest, UnlockWithdrawsAWaitingRequest) {
   Unlock(1);
   AdvanceTime(1ms);
   EXPECT_TRUE(replies_.contains(3));
+}
+
+TEST_F(LockTableTest, OrdersRequestsByTheirTotalWait) {
+  for (const LockOwner owner : {1, 2}) Lock(owner);
+  AdvanceTime(10ms);
+  Lock(5);
+  Lock(4, false, 5ms);
+  Lock(3, false, 8ms);
+  for (const LockOwner owner : {1, 2, 3, 4}) {
+    Unlock(owner);
+    AdvanceTime(1ms);
+    EXPECT_TRUE(replies_.contains(owner + 1));
+    EXPECT_EQ(replies_.size(), owner + 1);
+  }
 }
 
 TEST_F(LockTableTest, PassesOnOnlyOnceTheHolderStopsRenewing) {

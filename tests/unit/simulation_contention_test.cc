@@ -15,8 +15,6 @@
 namespace mendfs {
 namespace {
 
-// In the queue of a directory, each turn is a whole operation instead of one round.
-constexpr int kDirectoryLatencyFactor = 5;
 // In a sticky directory, a turn has two reads besides its accept.
 constexpr int kStickyLatencyFactor = 2;
 const Credentials kRoot;
@@ -30,6 +28,8 @@ struct Conditions {
   Fault fault = Fault::kNone;
   Duration duration;
   Duration latency_limit;
+  // In the queue of a directory, each turn is a whole operation instead of one round.
+  int directory_latency_factor = 1;
   size_t client_count = 20;
 };
 
@@ -188,7 +188,7 @@ TEST_P(SimulatedContentionTest, WritesOfOneFile) {
 }
 
 TEST_P(SimulatedContentionTest, CreationsAndRemovalsOfOneDirectory) {
-  latency_factor_ = kDirectoryLatencyFactor;
+  latency_factor_ = GetParam().directory_latency_factor;
   int directory_count = 0;
   RunClients([&](Session& session, size_t /*client_index*/) -> Task<> {
     if (co_await MeasureCall(Create(session, kRoot, frame_, {.mode = S_IFDIR}), EEXIST)) ++directory_count;
@@ -199,7 +199,7 @@ TEST_P(SimulatedContentionTest, CreationsAndRemovalsOfOneDirectory) {
 
 // Each client moves a directory of its own, so they contend only for the move lock.
 TEST_P(SimulatedContentionTest, MovesOfDirectories) {
-  latency_factor_ = kDirectoryLatencyFactor;
+  latency_factor_ = GetParam().directory_latency_factor;
   std::vector<std::pair<Location, Location>> moves;
   const auto make_directories = [&](Session& session) -> Task<> {
     const NewFile directory{.mode = S_IFDIR, .shard_count = 1};
@@ -224,9 +224,9 @@ INSTANTIATE_TEST_SUITE_P(
                     Conditions{"Frozen", 100us, 400us, Fault::kFreezeServers, 2s, 200ms},
                     Conditions{"Killed", 100us, 400us, Fault::kKillServers, 5s, 200ms},
                     Conditions{"FrozenClients", 100us, 400us, Fault::kFreezeClients, 2s, 1s},
-                    Conditions{"ManyClients", 100us, 400us, Fault::kNone, 1s, 500ms, 200},
-                    Conditions{"Slow", 10ms, 20ms, Fault::kNone, 30s, 10s},
-                    Conditions{"VerySlow", 25ms, 40ms, Fault::kFreezeClients, 60s, 20s}),
+                    Conditions{"ManyClients", 100us, 400us, Fault::kNone, 1s, 500ms, 5, 200},
+                    Conditions{"Slow", 10ms, 20ms, Fault::kNone, 30s, 10s, 5},
+                    Conditions{"VerySlow", 25ms, 40ms, Fault::kFreezeClients, 60s, 20s, 5}),
     testing::PrintToStringParamName());
 
 }  // namespace
