@@ -28,6 +28,10 @@ bool Proposer::IsContended(const Key& key) {
   return state != nullptr && cluster_.scheduler.GetTime() < state->contention_expiry;
 }
 
+void Proposer::MarkContended(const Key& key) {
+  TouchKey(key).contention_expiry = cluster_.scheduler.GetTime() + 2 * cluster_.timing.lock_duration;
+}
+
 void Proposer::AssumeOwnership(const Key& key, Ballot ballot, Clock horizon) {
   ProposerKeyState& state = TouchKey(key);
   if (state.is_busy || (state.ownership && state.ownership->ballot > ballot)) return;

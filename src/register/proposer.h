@@ -34,6 +34,8 @@ class Proposer {
   bool HasRecentlyUsed(const Key& key) { return keys_.Find(key) != nullptr; }
   // Another proposer has just preempted this one on the key, or made it wait.
   bool IsContended(const Key& key);
+  // Makes the next update queue in the key's FIFO lock before it prepares.
+  void MarkContended(const Key& key);
 
   // Owns a new key without a prepare. REQUIRES: every other ballot on the key is above `ballot`.
   void AssumeOwnership(const Key& key, Ballot ballot, Clock horizon = 0);

@@ -138,8 +138,9 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
     leases_.Extend(other_leases, call.replies, start_time);
     if (result == nullptr) {
       if (call.CountStatus(Status::kOk) >= kQuorumSize) rule.FinishPoll(std::move(call.replies));
-      if (rule.GetPollCount() == kPollCountBeforeRepair) co_return co_await ReadByRepair(key);
-      continue;
+      if (rule.GetPollCount() < kPollCountBeforeRepair) continue;
+      if (options.only_polls) co_return MakeError(EAGAIN);
+      co_return co_await RepairAndPoll(key);
     }
     CO_ASSIGN_OR_RETURN(Value value, DecodeReplyValue(key, *result, result->horizon));
     auto snapshot = std::make_shared<Snapshot>(result->record.version, std::move(value),
@@ -152,8 +153,36 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
   co_return set.MakeNoQuorumError();
 }
 
+// On a hot key the repair queues behind all writers, although the first of them ends the disagreement. See
+// journal/rename-race.md.
+Task<Result<SnapshotPointer>> Reader::RepairAndPoll(const Key& key) {
+  std::optional<Result<SnapshotPointer>> result;
+  Signal finished(cluster_.scheduler);
+  const auto finish = [&](Result<SnapshotPointer> snapshot) {
+    if (!result) result = std::move(snapshot);
+    finished.NotifyAll();
+  };
+  const auto repair = [&]() -> Task<> { finish(co_await ReadByRepair(key)); };
+  const auto poll = [&]() -> Task<> {
+    while (!result) {
+      co_await cluster_.scheduler.Sleep(cluster_.timing.hedge_delay);
+      Result<SnapshotPointer> snapshot = co_await ReadReplicas(key, {.only_polls = true});
+      if (!snapshot) continue;
+      CountBranch("poll overtakes a repair");
+      finish(std::move(snapshot));
+    }
+  };
+  TaskScope tasks;
+  tasks.Spawn(repair());
+  tasks.Spawn(poll());
+  if (!result) co_await finished.Wait();
+  co_return std::move(*result);
+}
+
 Task<Result<SnapshotPointer>> Reader::ReadByRepair(const Key& key) {
   CountBranch("read repairs");
+  // The second voter would grant an unqueued prepare. If the third is down, that preempts the lock's holder.
+  proposer_.MarkContended(key);
   auto snapshot = std::make_shared<Snapshot>();
   CO_RETURN_IF_ERROR(co_await proposer_.Update(
       key,

@@ -23,6 +23,8 @@ struct ReadOptions {
   bool renews_lease = false;
   // Fails at once if the set is known to have no quorum.
   bool is_optional = false;
+  // Fails with EAGAIN instead of repairing the register.
+  bool only_polls = false;
 };
 
 class Reader {
@@ -58,6 +60,7 @@ class Reader {
   Task<Result<SnapshotPointer>> RenewLease(const Key& key, ReadOptions options);
   Task<Result<SnapshotPointer>> ReadReplicas(const Key& key, ReadOptions options,
                                              std::span<const LeaseCache::Lease> other_leases = {});
+  Task<Result<SnapshotPointer>> RepairAndPoll(const Key& key);
   Task<Result<SnapshotPointer>> ReadByRepair(const Key& key);
 
   ClusterClient& cluster_;
