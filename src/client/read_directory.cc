@@ -14,17 +14,20 @@ namespace {
 
 // Small directories are listed in one round, by scanning all shards at once.
 constexpr uint32_t kFirstPageRowCount = 128;
+constexpr size_t kSparseRowsPerCandidate = 4;
 constexpr size_t kMaxConcurrentResolutions = 64;
 
 struct ShardPage {
   // The snapshot is null if the replicas disagree. Keys that both hold as absent are left out.
   std::vector<std::pair<Key, SnapshotPointer>> candidates;
   std::optional<Key> next_key;
+  size_t row_count = 0;  // Tombstones included.
 };
 
-Result<ShardPage> ListCandidates(const ScanReply& first, const ScanReply& second) {
+Result<> AddCandidates(const ScanReply& first, const ScanReply& second, ShardPage& page) {
   const MergedScan merged = MergeScans(first, second);
-  ShardPage page{.next_key = merged.next_key};
+  page.next_key = merged.next_key;
+  page.row_count += merged.pairs.size();
   for (const ScanRowPair& pair : merged.pairs) {
     const bool is_agreed = pair.IsAgreed();
     for (const ScanRow* row : {pair.first, is_agreed ? nullptr : pair.second}) {
@@ -36,26 +39,38 @@ Result<ShardPage> ListCandidates(const ScanReply& first, const ScanReply& second
       break;
     }
   }
-  return page;
+  return {};
 }
 
-Task<Result<>> ScanShard(Session& session, Key guard_key, const std::string& first_name, uint32_t row_limit,
-                         ShardPage& page) {
-  ReplicaSet& set = session.cluster.GetSetOfKey(guard_key);
-  const Key prefix = GetEntryPrefix(guard_key);
+Task<Result<>> ExtendPage(Session& session, const ScanRequest& request, ShardPage& page) {
+  ReplicaSet& set = session.cluster.GetSetOfKey(request.begin);
   Retry retry(session.cluster);
   do {
     CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
-    Call call(set, ScanRequest{prefix + first_name, GetPrefixEnd(prefix), row_limit});
+    Call call(set, request);
     if (!co_await call.GatherQuorum({set.OrderReplicas(session.scheduler.DrawRandom())})) continue;
     std::vector<const ScanReply*> replies;
     for (const std::optional<ScanReply>& reply : call.replies) {
       if (reply) replies.push_back(&*reply);
     }
-    CO_ASSIGN_OR_RETURN(page, ListCandidates(*replies[0], *replies[1]));
-    co_return {};
+    co_return AddCandidates(*replies[0], *replies[1], page);
   } while (co_await retry.BackOff());
   co_return set.MakeNoQuorumError();
+}
+
+// Scans on through tombstones. Otherwise a small directory with many recent renames would be listed like a
+// large one: shard after shard, with the reads of each page before the next scan.
+Task<Result<>> ScanShard(Session& session, Key guard_key, const std::string& first_name, uint32_t row_limit,
+                         ShardPage& page) {
+  const Key prefix = GetEntryPrefix(guard_key);
+  ScanRequest request{prefix + first_name, GetPrefixEnd(prefix), row_limit};
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await ExtendPage(session, request, page));
+    const bool is_sparse = page.candidates.size() * kSparseRowsPerCandidate < page.row_count;
+    if (!page.next_key || !is_sparse || page.candidates.size() >= row_limit) co_return {};
+    request.begin = *page.next_key;
+    request.row_limit = kMaxBatchCount;
+  }
 }
 
 Task<Result<>> ResolveCandidate(Session& session, const Key& key, SnapshotPointer snapshot,
