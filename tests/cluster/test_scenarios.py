@@ -40,3 +40,6 @@ def test_files_with_one_copy_are_repaired_first(cluster):
     wait_until(has_stopped_copying, "a full disk on server 1")
     cluster.control_server("kill", 0)
     assert all((cluster.mounts[1] / f"new{index}").read_bytes() == content for index in range(20))
+    # The final fsck needs space for a complete repair.
+    cluster.set_store_option("capacity_bytes", 4096 * mebibyte)
+    cluster.control_server("kill", 1, 2)
