@@ -29,4 +29,4 @@ Neither adds a write or a computation to a batch, and no field changes.
 the set needs `server recover`, which discards a corrupt last batch so that it works even if all three do.
 
 **What remains.** After a crash, damage that zeroes a whole sector of the last batch, or hits a chunk or records that hold such a
-sector anyway, still looks torn. The peers' agreement covers it as before.
+sector anyway, still looks torn. The peers' agreement covers it as before. restart-wait.md narrows that to power cuts.
