@@ -26,10 +26,11 @@ Scenario DrawLockScenario(Random& random, std::optional<FaultLevel> fault_level)
   return scenario;
 }
 
-class LockRun {
+class LockRun final : public TestHooks {
  public:
   LockRun(uint64_t seed, const RunOptions& options, LockFencing fencing)
-      : fencing_(fencing),
+      : disabled_rule_(options.disabled_rule),
+        fencing_(fencing),
         simulation_(seed, options.is_tracing),
         random_(simulation_.GetRandom()),
         scenario_(DrawLockScenario(random_, options.fault_level)),
@@ -39,10 +40,19 @@ class LockRun {
     for (size_t index = 0; index < kClientCount; ++index) {
       clients_.push_back(&cluster_.AddClient(fmt::format("l{}", index)));
     }
+    test_hooks = this;
   }
 
-  ~LockRun() {
+  ~LockRun() override {
+    test_hooks = nullptr;
     for (SimulatedClient* client : clients_) client->tasks.CancelAll();
+  }
+
+  bool IsDisabled(SafetyRule rule) const override { return rule == disabled_rule_; }
+
+  void CountBranch(std::string_view name) override {
+    simulation_.Trace("BRANCH {}", name);
+    ++event_counts_[std::string(name)];
   }
 
   RunReport Execute() {
@@ -171,6 +181,7 @@ class LockRun {
     return {};
   }
 
+  std::optional<SafetyRule> disabled_rule_;
   LockFencing fencing_;
   Simulation simulation_;
   Random& random_;

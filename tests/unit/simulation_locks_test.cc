@@ -19,13 +19,15 @@ class LockSimulationTest : public testing::Test {
 };
 
 TEST_F(LockSimulationTest, CriticalSectionsNeverInterleave) {
-  uint64_t completed_count = 0;
+  EventCounts counts;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    RunReport report = RunLockSeed(seed);
+    const RunReport report = RunLockSeed(seed);
     ASSERT_TRUE(report.verdict) << "seed " << seed << ": " << FormatError(report.verdict.error());
-    completed_count += report.event_counts["lock section completed"];
+    for (const auto& [name, count] : report.event_counts) counts[name] += count;
   }
-  EXPECT_GT(completed_count, 10 * kSeedCount);
+  EXPECT_GT(counts["lock section completed"], 10 * kSeedCount);
+  EXPECT_GT(counts["lock holder evicted"], 0);
+  EXPECT_GT(counts["evicted lock holder fenced"], 0);
 }
 
 TEST_F(LockSimulationTest, DetectsMissingFencing) {
