@@ -64,3 +64,14 @@ failing seed was 1,499 for `CeilingAfterRestart` and at most 343 for the others.
 
 - A holder of the client key can store any plausible value, and can exhaust the clock with about 2,000 ballots.
 - Two machines that are started as the same server, without `server replace`, keep superseding each other.
+
+## Exhausting the logical clock
+
+A server accepts any clock in the lower half of the range, and in the upper half one that is at most 13 days above its own. One bad
+value therefore does no harm. A simulated client that raised its ballot by that step 2,049 times reached the maximum, and the next
+publish failed with EROFS.
+
+I considered a token bucket for late steps on each server, and did not build it. It makes exhaustion take years, but a set must accept
+whatever clock a client has learned from another set. A client that spends the budget of one set, or of one that has just restarted,
+puts it further ahead than the others may follow, which stops those as well. A real bound needs clocks that servers sign. The holder of
+the client key can already delete every file, so docs/security.md states the limit instead.
