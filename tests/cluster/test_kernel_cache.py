@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import run_until_exit, wait_until
 from posix_support import expect_errno, switch_user
 
 CALL_COUNT = 100
@@ -48,6 +48,25 @@ def test_renamed_directory_is_gone_at_once(cluster):
         (writer / str(index)).rename(writer / str(index + 1))
         with expect_errno(errno.ENOENT):
             (reader / str(index)).stat()
+
+
+def test_renamed_directory_is_gone_at_once_while_threads_resolve_it(cluster):
+    reader, writer = cluster.mounts
+    names = ["even", "odd"]
+    (writer / names[0]).mkdir()
+
+    def resolve_until_stopped(stop_event):
+        while not stop_event.is_set():
+            for name in names:
+                (reader / name).exists()
+
+    with run_until_exit([resolve_until_stopped] * 4):
+        for index in range(10 * ROUND_COUNT):
+            source, destination = names[index % 2], names[1 - index % 2]
+            resolve_repeatedly(reader / source)
+            (writer / source).rename(writer / destination)
+            with expect_errno(errno.ENOENT):
+                (reader / source).stat()
 
 
 @pytest.mark.sanitized
