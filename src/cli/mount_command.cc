@@ -18,10 +18,10 @@ struct MountArguments {
   bool is_foreground = false;
 };
 
-void ParseOptionValues(std::vector<std::string> values, MountOptions& options) {
-  options.allows_unavailable = std::erase(values, "allow_unavailable") > 0;
-  options.buffers_writes = std::erase(values, "buffered_writes") > 0;
-  options.fuse_options = std::move(values);
+// Moves the values of "-o" that libfuse does not know to their own fields.
+void ExtractOwnOptions(MountOptions& options) {
+  options.allows_unavailable = std::erase(options.fuse_options, "allow_unavailable") > 0;
+  options.buffers_writes = std::erase(options.fuse_options, "buffered_writes") > 0;
 }
 
 // Leaves the caller's terminal, working directory and standard streams, and reports that on `ready_pipe`.
@@ -63,18 +63,13 @@ void AddMountCommand(CLI::App& app) {
   mount.footer("Unmount with `umount MOUNT_POINT` or `fusermount3 -u MOUNT_POINT`.");
   AddConfigOption(mount, arguments->options.config_path);
   mount.add_option("MOUNT_POINT", arguments->options.mount_point, "An existing directory")->required();
-  mount
-      .add_option_function<std::vector<std::string>>(
-          "-o",
-          [arguments](const std::vector<std::string>& values) {
-            ParseOptionValues(values, arguments->options);
-          },
-          "Comma-separated mount options, such as ro,noexec")
+  mount.add_option("-o", arguments->options.fuse_options, "Comma-separated mount options, such as ro,noexec")
       ->delimiter(',')
       ->allow_extra_args(false);
   mount.add_flag("-f,--foreground", arguments->is_foreground,
                  "Run until unmounted, and log to stderr instead of syslog");
   SetAction(mount, [arguments] {
+    ExtractOwnOptions(arguments->options);
     return arguments->is_foreground ? RunMount(arguments->options) : MountInBackground(arguments->options);
   });
 }
