@@ -26,8 +26,9 @@ class ExpiringMap {
   ExpiringMap& operator=(const ExpiringMap&) = delete;
   ~ExpiringMap() { queue_.clear_and_dispose(std::default_delete<Node>()); }
 
-  T* Find(std::string_view key) {
-    Node* node = index_.Find(HashedKey(key));
+  T* Find(std::string_view key) { return Find(HashedKey(key)); }
+  T* Find(const HashedKey& key) {
+    Node* node = index_.Find(key);
     return node == nullptr ? nullptr : &node->value;
   }
 
@@ -42,12 +43,7 @@ class ExpiringMap {
   }
 
   // Starts to load the entries of `keys` into the processor's cache, all at the same time.
-  void Prefetch(const auto& keys) const {
-    std::vector<HashedKey> hashed_keys;
-    hashed_keys.reserve(keys.size());
-    for (const std::string_view key : keys) hashed_keys.emplace_back(key);
-    index_.Prefetch(hashed_keys);
-  }
+  void Prefetch(std::span<const HashedKey> keys) const { index_.Prefetch(keys); }
 
   void Erase(std::string_view key) {
     if (Node* node = index_.Find(HashedKey(key))) EraseNode(node);

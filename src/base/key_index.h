@@ -36,10 +36,15 @@ class KeyIndex {
     return *slots_.lazy_emplace(key, [&](const auto& construct) { construct(key.hash, make_node()); })->node;
   }
 
-  // Overlaps the cache misses of later lookups.
+  // Overlaps the cache misses of later lookups, most of which will fail.
+  void PrefetchSlots(std::span<const HashedKey> keys) const {
+    for (const HashedKey& key : keys) slots_.prefetch(key);
+  }
+
+  // The same for lookups that succeed.
   void Prefetch(std::span<const HashedKey> keys) const {
     constexpr size_t kCacheLineBytes = 64;
-    for (const HashedKey& key : keys) slots_.prefetch(key);
+    PrefetchSlots(keys);
     for (const HashedKey& key : keys) {
       const auto slot = slots_.find(KeyHash{key.hash});
       for (size_t offset = 0; slot != slots_.end() && offset < sizeof(Node); offset += kCacheLineBytes)

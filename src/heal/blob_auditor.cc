@@ -50,22 +50,26 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, SweepMo
   const PrefetchHandle prefetched_records = co_await replica.records.Prefetch(GetKeys(rows));
   if (mode == SweepMode::kBackground) co_await FreeDeletedFiles(rows);
   const bool has_space = replica.store.GetSpaceLevel() != SpaceLevel::kExhausted;
-  std::vector<Key> small_keys;
-  for (const Row& row : rows) {
+  StateBatch batch(replica.records, GetKeys(rows));
+  std::vector<BatchItem> small_files;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const Row& row = rows[index];
     const auto audit_row = DecodeTrusted<AuditRow>(row.value);
     const bool is_small = !audit_row.may_have_garbage && audit_row.file_bytes <= kMaxSmallFileBytes;
     if (has_space && is_small && replica.records.GetAudits().Find(row.key) &&
         locked_small_files_.insert(row.key).second)
-      small_keys.push_back(row.key);
+      small_files.push_back({index, batch.GetState(index).version});
   }
   ReplicaOrder order = context_.GetPeers().OrderReplicas(context_.scheduler.DrawRandom());
   const size_t peer_index = order[order[0] == replica.identity.GetReplicaIndex() ? 1 : 0];
-  const std::vector<Key> complete_keys = co_await FetchRecords(context_, peer_index, small_keys);
-  for (const Key& key : small_keys) locked_small_files_.erase(key);
-  for (Row& row : rows) {
+  const std::vector<size_t> complete_indexes =
+      co_await FetchRecords(context_, peer_index, batch, small_files);
+  for (const BatchItem& item : small_files) locked_small_files_.erase(batch.GetKey(item.index));
+  for (size_t index = 0; index < rows.size(); ++index) {
+    Row& row = rows[index];
     co_await context_.scheduler.YieldIfStepOver();
     replica.records.EvictStates(kEvictionsPerUse);
-    if (std::ranges::binary_search(complete_keys, row.key))
+    if (std::ranges::binary_search(complete_indexes, index))
       replica.records.GetAudits().Clear(row.key, DecodeTrusted<AuditRow>(row.value));
     if (!replica.records.GetAudits().Find(row.key)) continue;
     co_await audits.WaitUntilBelow(kMaxConcurrentAudits);

@@ -1,7 +1,7 @@
 #include "heal/digest_exchange.h"
 
 #include <algorithm>
-#include <ranges>
+#include <span>
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
@@ -62,20 +62,13 @@ Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index)
 }
 
 Task<size_t> DigestExchange::SendDeferredDigests(DeferredKeys::BatchIndex batch_index) {
-  RecordTable& records = context_.replica.records;
-  std::array<std::vector<Target>, kReplicaCount> targets;
-  const std::vector<Key> keys = records.GetWorkTables().GetDeferredKeys().LoadBatch(batch_index);
-  records.WarmStates(keys);
-  for (const Key& key : keys) {
-    const KeyState& state = records.LoadState(key);
-    for (size_t index = 0; index < kReplicaCount; ++index) {
-      if (state.pending_peers[index]) targets[index].push_back({key, state.version});
-    }
-  }
+  const std::vector<Key> keys =
+      context_.replica.records.GetWorkTables().GetDeferredKeys().LoadBatch(batch_index);
   size_t lagging_count = 0;
   const auto send_digest = [&](size_t peer_index) -> Task<> {
-    if (co_await SendDigest(peer_index, targets[peer_index], /*is_repair=*/false))
-      lagging_count += targets[peer_index].size();
+    StateBatch batch(context_.replica.records, keys);
+    std::vector<BatchItem> targets = batch.ListItems();
+    if (co_await SendDigest(peer_index, batch, targets, /*is_repair=*/false)) lagging_count += targets.size();
   };
   TaskGroup digests(context_.scheduler);
   for (const size_t peer_index : context_.replica.identity.GetPeerIndexes())
@@ -142,29 +135,29 @@ Task<bool> DigestExchange::RunSweep(size_t peer_index, TimePoint change_time_lim
 }
 
 Task<> DigestExchange::ReportBatch(Sweep& sweep, std::vector<Key> keys) {
-  RecordTable& records = context_.replica.records;
-  // Also serves the fetch with which the peer reacts to the digest.
-  const PrefetchHandle prefetched = co_await records.Prefetch(keys);
-  std::vector<Target> targets;
-  const bool is_same_epoch = co_await context_.VisitInSteps(keys, [&](Key& key) {
-    const KeyState& state = records.LoadState(key);
-    if (state.change_time < sweep.change_time_limit) targets.push_back({std::move(key), state.version});
-  });
-  if (is_same_epoch && targets.empty()) co_return;
-  const bool has_answered = is_same_epoch && co_await SendDigest(sweep.peer_index, targets);
+  StateBatch batch(context_.replica.records, std::move(keys));
+  std::vector<BatchItem> targets = batch.ListItems();
+  const bool has_answered =
+      co_await SendDigest(sweep.peer_index, batch, targets, /*is_repair=*/true, sweep.change_time_limit);
   (has_answered ? sweep.has_answered : sweep.has_failed) = true;
-  std::ranges::move(targets, std::back_inserter(sweep.lagging));
+  for (const BatchItem& target : targets)
+    sweep.lagging.push_back({batch.GetKey(target.index), target.version});
 }
 
-Task<bool> DigestExchange::SendDigest(size_t peer_index, std::vector<Target>& targets, bool is_repair) {
+Task<bool> DigestExchange::SendDigest(size_t peer_index, StateBatch& batch, std::vector<BatchItem>& targets,
+                                      bool is_repair, TimePoint change_time_limit) {
   Replica& replica = context_.replica;
   DigestRequest request{.is_repair = is_repair};
-  std::erase_if(targets, [&](const Target& target) {
-    const KeyState& state = replica.records.LoadState(target.key);
-    if (state.pending_peers[peer_index])
-      request.items.push_back({target.key, state.version, state.IsChosen()});
-    return !state.pending_peers[peer_index];
-  });
+  request.items.reserve(targets.size());
+  std::vector<BatchItem> reported;
+  const auto add_item = [&](const BatchItem& target) {
+    const KeyState& state = batch.GetState(target.index);
+    if (!state.pending_peers[peer_index] || state.change_time >= change_time_limit) return;
+    request.items.push_back({batch.GetKey(target.index), state.version, state.IsChosen()});
+    reported.push_back({target.index, target.version.HasRecord() ? target.version : state.version});
+  };
+  if (!co_await context_.VisitStates(batch, targets, add_item)) co_return false;
+  targets = std::move(reported);
   if (targets.empty()) co_return true;
   request.header = replica.identity.MakeHeader();
   co_await replica.WaitUntilDurable();
@@ -178,75 +171,71 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, std::vector<Target>& ta
     co_return false;
   }
   replica.identity.Save();
-  std::vector<DigestItem> held_items;
-  held_items.reserve(targets.size());
-  std::vector<Target> lagging;
-  for (size_t index = 0; index < targets.size(); ++index) {
-    if (reply->versions[index] < targets[index].version) lagging.push_back(targets[index]);
-    held_items.push_back({std::move(targets[index].key), reply->versions[index]});
-  }
-  replica.records.WarmStates(std::views::transform(held_items, &DigestItem::key));
-  replica.records.ClearPendingMarks(held_items, peer_index);
-  if (is_repair) replica.records.ForgetStates(held_items);
+  std::vector<BatchItem> lagging;
+  auto peer_version = reply->versions.begin();
+  const auto clear_mark = [&](const BatchItem& target) {
+    if (*peer_version < target.version) lagging.push_back(target);
+    batch.ClearPendingMark(target.index, *peer_version++, peer_index);
+  };
+  if (!co_await context_.VisitStates(batch, targets, clear_mark)) co_return false;
+  if (is_repair) batch.ForgetStates();
   targets = std::move(lagging);
   co_return true;
 }
 
 Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
-  const auto first = sweep.lagging.end() - std::min<ptrdiff_t>(kDigestSize, std::ssize(sweep.lagging));
-  std::vector<Target> targets(first, sweep.lagging.end());
-  sweep.lagging.erase(first, sweep.lagging.end());
+  const std::span<const LaggingKey> keys =
+      std::span(sweep.lagging).last(std::min(kDigestSize, sweep.lagging.size()));
+  StateBatch batch(context_.replica.records, GetKeys(keys));
+  std::vector<BatchItem> targets = batch.ListItems();
+  for (BatchItem& target : targets) target.version = keys[target.index].version;
+  sweep.lagging.resize(sweep.lagging.size() - keys.size());
   for (int digest_count = 0; digest_count < kDigestCountBeforeRepair && !targets.empty(); ++digest_count) {
     co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval / 2);
-    if (!co_await SendDigest(sweep.peer_index, targets)) {
+    if (!co_await SendDigest(sweep.peer_index, batch, targets)) {
       sweep.has_failed = true;
       co_return;
     }
   }
   TaskGroup repairs(context_.scheduler);
-  for (const Target& target : targets) {
+  for (const BatchItem& target : targets) {
     CountBranch("healer repairs an unchosen version");
     co_await repairs.WaitUntilBelow(kMaxConcurrentRepairs);
-    repairs.Spawn(context_.GetSession().proposer.Repair(target.key));
+    repairs.Spawn(context_.GetSession().proposer.Repair(batch.GetKey(target.index)));
   }
   co_await repairs.WaitForAll();
-  if (!co_await SendDigest(sweep.peer_index, targets)) sweep.has_failed = true;
+  if (!co_await SendDigest(sweep.peer_index, batch, targets)) sweep.has_failed = true;
   sweep.has_unrepaired_key |= !targets.empty();
 }
 
 Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& request) {
-  Identity& identity = context_.replica.identity;
-  if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
-  if (!identity.ObserveHeader(request.header) || !identity.IsVoterInSameEpoch(request.header))
-    co_return tl::unexpected(Status::kWrongEpoch);
-  if (request.is_repair) co_return co_await HandleRepairDigest(request);
-  const PrefetchHandle prefetched = co_await context_.replica.records.Prefetch(GetKeys(request.items));
-  co_return co_await AnswerDigest(request);
-}
-
-Task<Outcome<DigestReply>> DigestExchange::HandleRepairDigest(const DigestRequest& request) {
-  RecordTable& records = context_.replica.records;
-  co_await context_.scheduler.SwitchPriority(TaskPriority::kRepair);
-  const PrefetchHandle prefetched = co_await records.Prefetch(GetKeys(request.items));
-  std::vector<Key> missing_keys;
-  co_await context_.VisitInSteps(request.items, [&](const DigestItem& item) {
-    const bool is_learnable = item.is_chosen || !IsEnabled(SafetyRule::kLearnNeedsChosen);
-    if (item.version > records.LoadState(item.key).version && is_learnable) missing_keys.push_back(item.key);
-  });
-  co_await FetchRecords(context_, request.header.server_index % kReplicaCount, std::move(missing_keys));
-  Outcome<DigestReply> reply = co_await AnswerDigest(request);
-  if (reply) records.ForgetStates(request.items);
-  co_return reply;
-}
-
-Task<Outcome<DigestReply>> DigestExchange::AnswerDigest(const DigestRequest& request) {
   Replica& replica = context_.replica;
-  if (!replica.identity.IsVoterInSameEpoch(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
-  replica.identity.Save();
+  Identity& identity = replica.identity;
+  if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
+  if (!identity.ObserveHeader(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
+  if (request.is_repair) co_await context_.scheduler.SwitchPriority(TaskPriority::kRepair);
+  if (!identity.IsVoterInSameEpoch(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
+  identity.Save();
   const size_t peer_index = request.header.server_index % kReplicaCount;
-  DigestReply reply{.versions = replica.records.ClearPendingMarks(request.items, peer_index)};
-  reply.header = replica.identity.MakeHeader();
+  StateBatch batch(replica.records, GetKeys(request.items));
+  std::vector<BatchItem> items = batch.ListItems();
+  std::vector<BatchItem> missing;
+  DigestReply reply{.versions = std::vector<Version>(items.size())};
+  const auto compare_version = [&](const BatchItem& item) {
+    const DigestItem& held = request.items[item.index];
+    const Version version = batch.ClearPendingMark(item.index, held.version, peer_index);
+    reply.versions[item.index] = version;
+    const bool is_learnable = held.is_chosen || !IsEnabled(SafetyRule::kLearnNeedsChosen);
+    if (request.is_repair && held.version > version && is_learnable) missing.push_back({item.index, version});
+  };
+  if (!co_await context_.VisitStates(batch, items, compare_version))
+    co_return tl::unexpected(Status::kWrongEpoch);
+  co_await FetchRecords(context_, peer_index, batch, missing);
+  if (!identity.IsVoterInSameEpoch(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
+  for (const BatchItem& item : missing) reply.versions[item.index] = item.version;
+  reply.header = identity.MakeHeader();
   co_await replica.WaitUntilDurable();
+  if (request.is_repair) batch.ForgetStates();
   co_return reply;
 }
 

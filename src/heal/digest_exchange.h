@@ -23,11 +23,13 @@ class DigestExchange {
   // See HealStage::kRecords. Returns false if a peer is unreachable or a repair failed.
   Task<bool> BringPeersUpToDate(std::optional<size_t> excluded_replica);
 
+  // Clears the sender's pending marks. For a repair, it also fetches the chosen versions that this replica
+  // lacks.
   Task<Outcome<DigestReply>> HandleDigest(const DigestRequest& request);
 
  private:
   // The peer must reach `version` or a higher one.
-  struct Target {
+  struct LaggingKey {
     Key key;
     Version version;
   };
@@ -35,7 +37,7 @@ class DigestExchange {
   struct Sweep {
     size_t peer_index = 0;
     TimePoint change_time_limit;  // Keys that changed at or after it are skipped.
-    std::vector<Target> lagging;
+    std::vector<LaggingKey> lagging;
     bool has_answered = false;
     bool has_failed = false;
     bool has_unrepaired_key = false;
@@ -44,15 +46,12 @@ class DigestExchange {
   Task<bool> RunSweep(size_t peer_index, TimePoint change_time_limit);
   std::vector<KeyRange> PlanSweep(size_t peer_index) const;
   Task<> ReportBatch(Sweep& sweep, std::vector<Key> keys);
-  // Sends one digest and removes the targets that the peer has reached. Returns false if it does not answer.
-  Task<bool> SendDigest(size_t peer_index, std::vector<Target>& targets, bool is_repair = true);
+  // Sends one digest and removes the targets whose version the peer has reached. A target without a version
+  // gets the local one. Returns false if the peer does not answer.
+  Task<bool> SendDigest(size_t peer_index, StateBatch& batch, std::vector<BatchItem>& targets,
+                        bool is_repair = true, TimePoint change_time_limit = kNoDeadline);
   // Takes up to one digest of the sweep's lagging keys.
   Task<> RepairLaggingKeys(Sweep& sweep);
-
-  // Fetches the chosen versions that this replica lacks before it answers.
-  Task<Outcome<DigestReply>> HandleRepairDigest(const DigestRequest& request);
-  // Clears the sender's pending marks. The caller has prefetched the keys.
-  Task<Outcome<DigestReply>> AnswerDigest(const DigestRequest& request);
 
   Task<> ReportDeferredBatch(DeferredKeys::BatchIndex batch_index);
   // Returns how many of the keys the answering peers lack.

@@ -1,8 +1,12 @@
 // What the healers of one replica share.
 #pragma once
 
+#include <span>
+#include <vector>
+
 #include "client/session.h"
 #include "replica/replica.h"
+#include "replica/state_batch.h"
 #include "rpc/cluster_client.h"
 
 namespace mendfs {
@@ -34,6 +38,26 @@ class HealContext {
       }
       replica.records.EvictStates(kEvictionsPerUse);
       visit(item);
+    }
+    co_return true;
+  }
+
+  // The same for keys of `batch`, which it loads first.
+  template <typename Visit>
+  Task<bool> VisitStates(StateBatch& batch, std::span<BatchItem> items, Visit visit) {
+    const Epoch epoch = replica.identity.GetEpoch();
+    while (!items.empty()) {
+      co_await scheduler.YieldIfStepOver();
+      co_await batch.Load();
+      if (replica.identity.GetEpoch() != epoch || !replica.identity.IsVoting()) co_return false;
+      do {
+        const std::span<BatchItem> chunk = items.first(std::min(items.size(), StateBatch::kChunkSize));
+        items = items.subspan(chunk.size());
+        replica.records.EvictStates(kEvictionsPerUse * chunk.size());
+        batch.WarmStates(chunk);
+        for (BatchItem& item : chunk) visit(item);
+      } while (!items.empty() && !scheduler.IsStepOver());
+      replica.records.GetWorkTables().GetTombstones().Flush();
     }
     co_return true;
   }

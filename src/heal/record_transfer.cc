@@ -20,41 +20,51 @@ std::vector<BlobId> ListSmallFileBlobs(const Value& value) {
 }
 
 struct ReceivedRecord {
-  Key key;
-  FetchedRecord fetched;
-  Value value;
-  std::vector<std::string> blob_keys;  // Of fetched.blobs.
+  EncodedRecord record;
+  ReplicaMask holders;
+  std::vector<Buffer> blobs;
+  std::vector<std::string> blob_keys;
 };
 
 // Returns nothing for a record that must not be installed.
-std::optional<ReceivedRecord> CheckRecord(Key key, FetchedRecord fetched) {
-  Result<Value> value = DecodeValue(key, fetched.record.value);
+std::optional<ReceivedRecord> CheckRecord(const Key& key, FetchedRecord fetched) {
+  const Result<Value> value = DecodeValue(key, fetched.record.value);
   if (!value || (!fetched.is_chosen && IsEnabled(SafetyRule::kLearnNeedsChosen))) return std::nullopt;
-  std::vector<std::string> blob_keys;
-  if (!fetched.blobs.empty()) {
-    const std::vector<BlobId> ids = ListSmallFileBlobs(*value);
-    if (!std::ranges::equal(ids, fetched.blobs, {}, &BlobId::size, &Buffer::GetSize)) return std::nullopt;
-    for (const BlobId& id : ids) blob_keys.push_back(MakeBlobKey(key, id));
-  }
-  return ReceivedRecord{std::move(key), std::move(fetched), std::move(*value), std::move(blob_keys)};
+  ReceivedRecord received{.record = {fetched.record, *value}, .blobs = std::move(fetched.blobs)};
+  for (size_t index = 0; index < kReplicaCount; ++index) received.holders[index] = fetched.holders[index];
+  if (received.blobs.empty()) return received;
+  const std::vector<BlobId> ids = ListSmallFileBlobs(*value);
+  if (!std::ranges::equal(ids, received.blobs, {}, &BlobId::size, &Buffer::GetSize)) return std::nullopt;
+  for (const BlobId& id : ids) received.blob_keys.push_back(MakeBlobKey(key, id));
+  return received;
+}
+
+// Decodes the reply on a repair thread.
+Task<std::vector<std::optional<ReceivedRecord>>> CheckRecords(Store& store, std::vector<Key> keys,
+                                                              FetchRequest::Reply reply) {
+  auto records = std::make_shared<std::vector<std::optional<ReceivedRecord>>>();
+  co_await store.RunRepairJob(
+      [records, keys = std::move(keys), reply = std::move(reply)](IndexReader) mutable {
+        records->reserve(reply.size());
+        for (size_t index = 0; index < reply.size(); ++index)
+          records->push_back(CheckRecord(keys[index], std::move(reply[index])));
+      });
+  co_return std::move(*records);
 }
 
 // Returns true if the local version then has all its blobs.
-bool InstallRecord(Replica& replica, ReceivedRecord& received) {
-  auto& [key, fetched, value, blob_keys] = received;
-  const bool has_blobs = !blob_keys.empty() && replica.store.GetSpaceLevel() != SpaceLevel::kExhausted;
-  ReplicaMask holders;
-  for (size_t index = 0; index < kReplicaCount; ++index) holders[index] = fetched.holders[index];
-  if (replica.records.StoreLearned(key, fetched.record, value, holders, has_blobs)) {
-    ++replica.counters.learned_record_count;
-    replica.MarkCatchingUp();
-  } else if (replica.records.LoadState(key).version != fetched.record.version) {
-    return false;
-  }
-  for (size_t index = 0; has_blobs && index < blob_keys.size(); ++index) {
+bool InstallRecord(Replica& replica, StateBatch& batch, BatchItem& item, ReceivedRecord& received) {
+  auto& [record, holders, blobs, blob_keys] = received;
+  const bool has_blobs = !blobs.empty() && replica.store.GetSpaceLevel() != SpaceLevel::kExhausted;
+  const Version version = record.version;
+  const Version previous_version =
+      std::exchange(item.version, batch.StoreLearned(item.index, std::move(record), holders, has_blobs));
+  if (item.version != version) return false;
+  if (version != previous_version) ++replica.counters.learned_record_count;
+  for (size_t index = 0; has_blobs && index < blobs.size(); ++index) {
     CountBranch("blob travels with its record");
     if (!replica.store.HasBlob(blob_keys[index]))
-      replica.StoreHealedBlob(blob_keys[index], std::move(fetched.blobs[index]));
+      replica.StoreHealedBlob(blob_keys[index], std::move(blobs[index]));
   }
   return has_blobs;
 }
@@ -63,26 +73,28 @@ bool InstallRecord(Replica& replica, ReceivedRecord& received) {
 
 Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const FetchRequest& request) {
   Replica& replica = context.replica;
-  const PrefetchHandle prefetched = co_await replica.records.Prefetch(request.keys);
+  StateBatch batch(replica.records, request.keys);
+  std::vector<BatchItem> items = batch.ListItems();
   FetchRequest::Reply reply;
+  reply.reserve(items.size());
   std::vector<std::string> blob_keys;
   size_t byte_count = 0;
-  const auto add_record = [&](const Key& key) {
+  const auto add_record = [&](const BatchItem& item) {
     if (byte_count >= kMaxReplyBytes) return;
-    const KeyState& state = replica.records.LoadState(key);
-    FetchedRecord& fetched = reply.emplace_back(replica.records.LoadRecord(key), state.IsChosen());
+    const KeyState& state = batch.GetState(item.index);
+    FetchedRecord& fetched = reply.emplace_back(batch.LoadRecord(item.index), state.IsChosen());
     for (size_t index = 0; index < kReplicaCount; ++index)
       fetched.holders[index] = !state.pending_peers[index];
     byte_count += fetched.record.value.size();
     if (state.traits.file_bytes == 0 || state.traits.file_bytes > kMaxSmallFileBytes) return;
     if (!fetched.record.version.HasRecord()) return;  // The store has failed, and the reply is never sent.
     for (const BlobId& id : ListSmallFileBlobs(DecodeTrusted<Value>(fetched.record.value))) {
-      blob_keys.push_back(MakeBlobKey(key, id));
+      blob_keys.push_back(MakeBlobKey(batch.GetKey(item.index), id));
       fetched.blobs.emplace_back();
       byte_count += id.size;
     }
   };
-  if (!co_await context.VisitInSteps(request.keys, add_record)) co_return tl::unexpected(Status::kWrongEpoch);
+  if (!co_await context.VisitStates(batch, items, add_record)) co_return tl::unexpected(Status::kWrongEpoch);
   const LogPosition position = replica.store.GetPosition();
 
   std::vector<std::optional<Buffer>> blobs = co_await replica.store.ReadBlobsForRepair(std::move(blob_keys));
@@ -95,41 +107,46 @@ Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const Fetch
   co_return reply;
 }
 
-Task<std::vector<Key>> FetchRecords(HealContext& context, size_t peer_index, std::vector<Key> keys) {
+Task<std::vector<size_t>> FetchRecords(HealContext& context, size_t peer_index, StateBatch& batch,
+                                       std::span<BatchItem> items) {
   Replica& replica = context.replica;
   const Epoch epoch = replica.identity.GetEpoch();
-  std::vector<Key> complete_keys;
-  while (!keys.empty()) {
+  std::vector<size_t> complete_indexes;
+  while (!items.empty()) {
+    std::vector<Key> keys;
+    keys.reserve(items.size());
+    for (const BatchItem& item : items) keys.push_back(batch.GetKey(item.index));
     const Clock start_clock = replica.identity.GetClock().Tick();
     auto reply = co_await CallReplica(context.GetPeers(), peer_index, FetchRequest{keys});
-    if (!reply || reply->empty() || reply->size() > keys.size()) break;
+    if (!reply || reply->empty() || reply->size() > items.size()) break;
     context.ObservePeerClocks();
-    std::vector<ReceivedRecord> records;
+    auto records = co_await CheckRecords(replica.store, std::move(keys), std::move(*reply));
+    // The index answers from memory for the blobs of a file that is new here.
     std::vector<std::string> blob_keys;
-    auto key = keys.begin();
-    co_await context.VisitInSteps(*reply, [&](FetchedRecord& fetched) {
-      std::optional<ReceivedRecord> received = CheckRecord(std::move(*key++), std::move(fetched));
-      if (received) {
-        std::ranges::copy(records.emplace_back(std::move(*received)).blob_keys,
-                          std::back_inserter(blob_keys));
-      }
-    });
-    keys.erase(keys.begin(), key);
+    for (size_t index = 0; index < records.size(); ++index) {
+      if (records[index] && items[index].version.HasRecord())
+        std::ranges::copy(records[index]->blob_keys, std::back_inserter(blob_keys));
+    }
     const PrefetchHandle prefetched = co_await replica.store.PrefetchBlobKeys(std::move(blob_keys));
     if (replica.identity.GetEpoch() != epoch) break;
     replica.identity.Save();
-    const bool is_same_epoch = co_await context.VisitInSteps(records, [&](ReceivedRecord& received) {
+    auto record = records.begin();
+    const auto install_record = [&](BatchItem& item) {
+      std::optional<ReceivedRecord> received = std::move(*record++);
       // A replica learns only from its own fetches. A tombstone that all replicas held before the fetch began
       // is not above the record, but one with a later clock could be, and the horizon covers the drops.
       if (replica.identity.GetMetadata().horizon >= start_clock) {
         CountBranch("fetch outdated by a tombstone drop");
-      } else if (InstallRecord(replica, received)) {
-        complete_keys.push_back(std::move(received.key));
+      } else if (received && InstallRecord(replica, batch, item, *received)) {
+        complete_indexes.push_back(item.index);
       }
-    });
-    if (!is_same_epoch) break;
+    };
+    const uint64_t learned_count = replica.counters.learned_record_count;
+    if (!co_await context.VisitStates(batch, items.first(records.size()), install_record)) break;
+    if (replica.counters.learned_record_count != learned_count) replica.MarkCatchingUp();
+    items = items.subspan(records.size());
   }
-  co_return complete_keys;
+  co_return complete_indexes;
 }
 
 }  // namespace mendfs

@@ -30,11 +30,18 @@ class TableCursor {
   bool is_at_end_ = false;
 };
 
-// Copies the `key` member of each item.
-std::vector<std::string> GetKeys(const auto& items) {
+// Copies the `key` member of each item, or moves it out of a temporary.
+template <typename Items>
+std::vector<std::string> GetKeys(Items&& items) {
   std::vector<std::string> keys;
   keys.reserve(items.size());
-  for (const auto& item : items) keys.push_back(item.key);
+  for (auto& item : items) {
+    if constexpr (std::is_lvalue_reference_v<Items>) {
+      keys.push_back(item.key);
+    } else {
+      keys.push_back(std::move(item.key));
+    }
+  }
   return keys;
 }
 

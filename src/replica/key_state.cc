@@ -1,11 +1,16 @@
 #include "replica/key_state.h"
 
+#include "base/codec.h"
+#include "replica/blob_lists.h"
+
 namespace mendfs {
 
 ValueTraits GetTraits(const Value& value) {
   const Inode* inode = value.FindInode();
   const std::optional<Link>& link = value.GetEntry().link;
   return {.is_tombstone = value.IsTombstone(),
+          .has_content = value.HasContent(),
+          .has_blobs = HasBlobs(value),
           .is_unsettled = value.IsUnsettled(),
           .is_orphan = value.IsOrphan(),
           .has_intent = value.intent.has_value(),
@@ -14,6 +19,15 @@ ValueTraits GetTraits(const Value& value) {
           .file_bytes = inode != nullptr ? inode->GetAllocatedBytes() : 0,
           .map_generation = inode != nullptr ? inode->extent_map.generation : 0,
           .entry_time = value.GetEntry().change_time};
+}
+
+EncodedRecord::EncodedRecord(const Record& record, const Value& value)
+    : version(record.version), traits(GetTraits(value)), row(Encode(record)) {}
+
+void KeyState::SetRecord(Record record) {
+  version = chain_start = record.version;
+  traits = GetTraits(DecodeTrusted<Value>(record.value));
+  cached_value = std::move(record.value);
 }
 
 }  // namespace mendfs

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/scheduler.h"
+#include "protocol/messages.h"
 #include "protocol/value.h"
 #include "storage/store.h"
 
@@ -14,6 +15,8 @@ namespace mendfs {
 // What the replica needs to know about a value, without decoding it again.
 struct ValueTraits {
   bool is_tombstone = true;
+  bool has_content = false;
+  bool has_blobs = false;
   bool is_unsettled = false;
   bool is_orphan = false;
   bool has_intent = false;
@@ -26,6 +29,16 @@ struct ValueTraits {
 
 ValueTraits GetTraits(const Value& value);
 
+// A record in the form in which a replica stores it. Any thread can prepare one.
+struct EncodedRecord {
+  // REQUIRES: `value` is the decoded value of `record`.
+  EncodedRecord(const Record& record, const Value& value);
+
+  Version version;
+  ValueTraits traits;
+  std::string row;
+};
+
 // By replica index.
 using ReplicaMask = std::bitset<kReplicaCount>;
 
@@ -35,6 +48,7 @@ struct KeyState {
   ValueTraits traits;
   ReplicaMask pending_peers;  // The peers that are not known to hold `version`.
   bool is_deferred = false;   // DeferredKeys lists the key, which has no pending or unsettled row.
+  bool is_mapped = true;      // False for the copy in a StateBatch.
   Ballot promise;             // No lower ballot is accepted.
   TimePoint promise_time = TimePoint::min();
   TimePoint change_time = TimePoint::min();
@@ -43,6 +57,8 @@ struct KeyState {
   Version chain_start;
   std::string cached_value;  // Set if a small value was read from the store, where it may be cold.
 
+  // Initializes the fields that follow from the stored record. Any thread may call it.
+  void SetRecord(Record record);
   // This replica and a peer hold the version, or a peer has proved it chosen.
   bool IsChosen() const { return version.HasRecord() && pending_peers.count() < kReplicaCount - 1; }
 };

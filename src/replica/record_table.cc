@@ -37,9 +37,13 @@ void RecordTable::RaiseFloorToClock() { floor_ = {identity_.GetEpoch(), identity
 
 Record RecordTable::LoadRecord(const Key& key) {
   KeyState* state = states_.Find(key);
-  if (state != nullptr && !state->cached_value.empty()) return {state->version, state->cached_value};
+  return state != nullptr ? LoadRecord(key, *state) : ReadRecord(key);
+}
+
+Record RecordTable::LoadRecord(const Key& key, KeyState& state) {
+  if (!state.cached_value.empty()) return {state.version, state.cached_value};
   Record record = ReadRecord(key);
-  if (state != nullptr && record.value.size() <= kMaxCachedValueBytes) state->cached_value = record.value;
+  if (record.value.size() <= kMaxCachedValueBytes) state.cached_value = record.value;
   return record;
 }
 
@@ -62,20 +66,20 @@ KeyState& RecordTable::LoadState(const Key& key) {
   KeyState& state = states_.Touch(key, eviction_time_, &is_new);
   if (!is_new) return state;
   Record record = ReadRecord(key);
-  state.version = state.chain_start = record.version;
   state.promise = std::max(floor_, record.version.ballot);
   if (!record.version.HasRecord()) return state;
-  state.change_time = scheduler_.GetTime() - identity_.GetClock().GetAge(record.version.ballot.clock);
-  state.traits = GetTraits(DecodeTrusted<Value>(record.value));
-  if (record.value.size() <= kMaxCachedValueBytes) state.cached_value = std::move(record.value);
+  state.SetRecord(std::move(record));
+  if (state.cached_value.size() > kMaxCachedValueBytes) std::string().swap(state.cached_value);
+  state.change_time = scheduler_.GetTime() - identity_.GetClock().GetAge(state.version.ballot.clock);
+  state.position = unmapped_position_;
   state.pending_peers = work_tables_.LoadPendingPeers(key);
   return state;
 }
 
 Task<PrefetchHandle> RecordTable::Prefetch(std::vector<Key> keys) {
-  states_.Prefetch(keys);
+  states_.Prefetch(std::vector<HashedKey>(keys.begin(), keys.end()));
   std::erase_if(keys, [this](const Key& key) { return states_.Find(key) != nullptr; });
-  return store_.Prefetch({Table::kRecords, Table::kPendingNext, Table::kPendingPrevious}, std::move(keys));
+  return store_.Prefetch({kStateTables.begin(), kStateTables.end()}, std::move(keys));
 }
 
 void RecordTable::EvictStates(size_t max_visit_count) {
@@ -100,9 +104,10 @@ bool RecordTable::IsKnownChosen(const Key& key, const Version& version) {
                                   : state.chain_start <= version && version < state.version;
 }
 
-std::vector<BlobId> RecordTable::ListDeletedBlobs(const Key& key, const KeyState& state, const Value& value) {
-  if (state.traits.file_bytes == 0 || value.HasContent()) return {};
-  const Result<Value> previous = Decode<Value>(LoadRecord(key).value);
+std::vector<BlobId> RecordTable::ListDeletedBlobs(const Key& key, KeyState& state,
+                                                  const ValueTraits& traits) {
+  if (state.traits.file_bytes == 0 || traits.has_content) return {};
+  const Result<Value> previous = Decode<Value>(LoadRecord(key, state).value);
   return previous ? ListUnpagedBlobs(*previous) : std::vector<BlobId>();
 }
 
@@ -122,14 +127,16 @@ void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value
   const bool is_successor = request.predecessor == state.version;
   if (!is_successor) state.chain_start = request.record.version;
   const bool may_have_garbage = request.frees_blobs || (!is_successor && state.version.HasRecord());
-  const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(request.key, state, value);
+  EncodedRecord record(request.record, value);
+  const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(request.key, state, record.traits);
   std::vector<BlobId> replaced_pages = ListReplacedPages(request.key, state, value);
-  StoreRecord(request.key, state, request.record, value,
-              ReplicaMask().set().reset(identity_.GetReplicaIndex()));
+  StoreRecord(request.key, state, std::move(record), ReplicaMask().set().reset(identity_.GetReplicaIndex()));
+  work_tables_.GetTombstones().Flush();
   for (size_t index = 0; index < request.blobs.size(); ++index) {
     store_.PutBlob(MakeBlobKey(request.key, value.new_blobs[index]), request.blobs[index]);
   }
-  if (GetKind(request.key) == KeyKind::kInode && (may_have_garbage || (!is_successor && HasBlobs(value)))) {
+  if (GetKind(request.key) == KeyKind::kInode &&
+      (may_have_garbage || (!is_successor && state.traits.has_blobs))) {
     audits_.Mark(request.key, state.traits.file_bytes, may_have_garbage, deleted_blobs);
   } else if (!replaced_pages.empty()) {
     audits_.MarkReplacedPages(request.key, state.traits.file_bytes,
@@ -137,38 +144,42 @@ void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value
   }
 }
 
-bool RecordTable::StoreLearned(const Key& key, const Record& record, const Value& value, ReplicaMask holders,
-                               bool has_blobs) {
+void RecordTable::StoreLearned(const Key& key, const Record& record, const Value& value,
+                               ReplicaMask holders) {
   KeyState& state = LoadState(key);
-  if (record.version <= state.version) return false;
+  if (record.version <= state.version) return;
+  StoreLearned(key, state, {record, value}, holders, /*has_blobs=*/false);
+  work_tables_.GetTombstones().Flush();
+}
+
+void RecordTable::StoreLearned(const Key& key, KeyState& state, EncodedRecord record, ReplicaMask holders,
+                               bool has_blobs) {
   const bool had_record = state.version.HasRecord();
   state.chain_start = record.version;
   identity_.CoverClock(record.version.ballot.clock);
-  const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(key, state, value);
-  StoreRecord(key, state, record, value, ~holders.set(identity_.GetReplicaIndex()));
-  if (GetKind(key) == KeyKind::kInode && (had_record || (HasBlobs(value) && !has_blobs))) {
+  const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(key, state, record.traits);
+  StoreRecord(key, state, std::move(record), ~holders.set(identity_.GetReplicaIndex()));
+  if (GetKind(key) == KeyKind::kInode && (had_record || (state.traits.has_blobs && !has_blobs))) {
     audits_.Mark(key, state.traits.file_bytes, had_record, deleted_blobs);
   }
-  return true;
 }
 
-void RecordTable::StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
+void RecordTable::StoreRecord(const Key& key, KeyState& state, EncodedRecord record,
                               ReplicaMask pending_peers) {
   if (state.version.HasRecord() && state.traits.is_tombstone)
     work_tables_.GetTombstones().RecordOverwrite(key);
-  std::string row = Encode(record);
-  store_.InsertOrReplace(Table::kRecords, key, row, state.version.HasRecord());
+  store_.InsertOrReplace(Table::kRecords, key, record.row, state.version.HasRecord());
   if (state.traits.is_orphan) orphan_records_.erase(key);
-  if (value.IsOrphan() && row.size() <= kMaxCachedValueBytes &&
+  if (record.traits.is_orphan && record.row.size() <= kMaxCachedValueBytes &&
       orphan_records_.size() < kMaxCachedOrphanCount)
-    orphan_records_.emplace(key, std::move(row));
+    orphan_records_.emplace(key, std::move(record.row));
   state.version = record.version;
   state.cached_value.clear();
   state.promise = std::max(state.promise, record.version.ballot);
   state.change_time = scheduler_.GetTime();
   state.position = store_.GetPosition();
-  const ValueTraits previous = work_tables_.ApplyChange(key, state, GetTraits(value), pending_peers);
-  work_tables_.GetTombstones().Flush();
+  if (!state.is_mapped) unmapped_position_ = state.position;
+  const ValueTraits previous = work_tables_.ApplyChange(key, state, record.traits, pending_peers);
   if (GetKind(key) == KeyKind::kEntry) {
     const int subdirectory_change =
         static_cast<int>(state.traits.is_directory) - static_cast<int>(previous.is_directory);
@@ -192,18 +203,6 @@ void RecordTable::UpdateShard(const Key& guard_key, ShardSummary change) {
   }
 }
 
-std::vector<Version> RecordTable::ClearPendingMarks(std::span<const DigestItem> items, size_t peer_index) {
-  std::vector<Version> versions;
-  versions.reserve(items.size());
-  for (const DigestItem& item : items) {
-    KeyState& state = LoadState(item.key);
-    if (versions.emplace_back(state.version) != item.version || !state.pending_peers[peer_index]) continue;
-    work_tables_.SetPendingPeers(item.key, state, ReplicaMask(state.pending_peers).reset(peer_index));
-  }
-  work_tables_.GetTombstones().Flush();
-  return versions;
-}
-
 void RecordTable::ForgetIfRedundant(const Key& key, const KeyState& state) {
   if (!state.is_deferred && state.promise <= std::max(floor_, state.version.ballot) &&
       state.position <= store_.GetDurablePosition()) {
@@ -211,16 +210,9 @@ void RecordTable::ForgetIfRedundant(const Key& key, const KeyState& state) {
   }
 }
 
-void RecordTable::ForgetStates(std::span<const DigestItem> items) {
-  for (const DigestItem& item : items) {
-    const KeyState* state = states_.Find(item.key);
-    if (state != nullptr && state->pending_peers.none()) ForgetIfRedundant(item.key, *state);
-  }
-}
-
 void RecordTable::RetireDeferredBatch(DeferredKeys::BatchIndex batch_index) {
   const std::vector<Key> keys = work_tables_.GetDeferredKeys().LoadBatch(batch_index);
-  states_.Prefetch(keys);
+  states_.Prefetch(std::vector<HashedKey>(keys.begin(), keys.end()));
   for (const Key& key : keys) {
     KeyState& state = LoadState(key);
     work_tables_.EndDeferral(key, state);

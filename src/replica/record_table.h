@@ -18,13 +18,14 @@
 
 namespace mendfs {
 
+// The tables from which a KeyState is loaded.
+inline constexpr std::array kStateTables{Table::kRecords, Table::kPendingNext, Table::kPendingPrevious};
+
 class RecordTable {
  public:
   RecordTable(Scheduler& scheduler, Store& store, Identity& identity, const Timing& timing);
 
   KeyState& LoadState(const Key& key);
-  // Skips the processor's cache misses in the next LoadState of each key.
-  void WarmStates(const auto& keys) const { states_.Prefetch(keys); }
   Record LoadRecord(const Key& key);
   ShardSummary LoadShard(const Key& guard_key);
   // `version` must have been this replica's own at some time.
@@ -39,14 +40,8 @@ class RecordTable {
 
   // REQUIRES: the acceptor's rules admit the request, and `value` is its decoded value.
   void StoreAccepted(const AcceptRequest& request, const Value& value, KeyState& state);
-  // Installs a chosen record that `holders` hold, unless the local one is as high. Returns true if it did.
-  // With `has_blobs`, the caller stores the missing blobs of the value before it suspends.
-  bool StoreLearned(const Key& key, const Record& record, const Value& value, ReplicaMask holders,
-                    bool has_blobs = false);
-  // Records that the peer durably holds each version. Returns the local versions.
-  std::vector<Version> ClearPendingMarks(std::span<const DigestItem> items, size_t peer_index);
-  // Keeps a sweep over cold keys from filling the processor's cache with their states.
-  void ForgetStates(std::span<const DigestItem> items);
+  // Installs a chosen record that `holders` hold, unless the local one is as high.
+  void StoreLearned(const Key& key, const Record& record, const Value& value, ReplicaMask holders);
   // Writes the rows that the keys of the batch still need, forgets their chosen states, and removes the
   // batch.
   void RetireDeferredBatch(DeferredKeys::BatchIndex batch_index);
@@ -63,10 +58,16 @@ class RecordTable {
   void EvictStates(size_t max_visit_count);
 
  private:
-  void StoreRecord(const Key& key, KeyState& state, const Record& record, const Value& value,
-                   ReplicaMask pending_peers);
-  // Returns the blobs that `value` deletes, or none if that is not cheap to tell.
-  std::vector<BlobId> ListDeletedBlobs(const Key& key, const KeyState& state, const Value& value);
+  friend class StateBatch;
+
+  // These two may add a tombstone, so TombstoneQueue::Flush must follow them. `state` need not be in states_.
+  void StoreRecord(const Key& key, KeyState& state, EncodedRecord record, ReplicaMask pending_peers);
+  // See StateBatch::StoreLearned. REQUIRES: `record` is above `state`.
+  void StoreLearned(const Key& key, KeyState& state, EncodedRecord record, ReplicaMask holders,
+                    bool has_blobs);
+  Record LoadRecord(const Key& key, KeyState& state);
+  // Returns the blobs that a value with `traits` deletes, or none if that is not cheap to tell.
+  std::vector<BlobId> ListDeletedBlobs(const Key& key, KeyState& state, const ValueTraits& traits);
   std::vector<BlobId> ListReplacedPages(const Key& key, const KeyState& state, const Value& value);
   Record ReadRecord(const Key& key);
   // Erases a state whose version, marks and promise can be loaded again.
@@ -81,8 +82,9 @@ class RecordTable {
   AuditTable audits_;
   WorkTables work_tables_;
   uint64_t created_orphan_count_ = 0;
-  TimePoint eviction_time_;  // Of the latest EvictStates. Precise enough as the time of a use.
-  Ballot floor_;             // The promise of every key that has no state in memory.
+  TimePoint eviction_time_;            // Of the latest EvictStates. Precise enough as the time of a use.
+  Ballot floor_;                       // The promise of every key that has no state in memory.
+  LogPosition unmapped_position_ = 0;  // Covers the records that were stored without a state in states_.
   ExpiringMap<KeyState> states_;
   // Encoded records of recent orphans. Their deletion would otherwise read each from the index.
   absl::flat_hash_map<Key, std::string> orphan_records_;

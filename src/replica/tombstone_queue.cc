@@ -6,7 +6,8 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kOverwriteClockCount = 16384;
+// Far more than the overwrites within the lifetime of a tombstone, because each collision costs a read.
+constexpr size_t kOverwriteClockCount = 131072;
 
 }  // namespace
 

@@ -57,6 +57,7 @@ class Overlay {
   // kAppend to a row that the overlay does not hold.
   bool Apply(RecordType type, std::string_view key, std::string_view value);
   const Entry* Find(const HashedKey& key) const { return entries_.Find(key); }
+  void PrefetchSlots(std::span<const HashedKey> keys) const { entries_.PrefetchSlots(keys); }
 
   size_t GetEntryCount() const { return entries_.GetSize(); }
   // Excludes tombstones.

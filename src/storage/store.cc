@@ -13,7 +13,13 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kBlobsPerJob = 16;
+constexpr size_t kBlobsPerJob = 32;
+
+// Takes a failed lookup for an absent blob.
+BlobLocation LookUpBlob(Index& index, std::string_view key) {
+  const std::optional<std::string> row = index.Get(static_cast<char>(kBlobTable), key).value_or(std::nullopt);
+  return row ? FromBytes<BlobLocation>(*row) : BlobLocation();
+}
 
 class LogStore final : public Store {
  public:
@@ -45,7 +51,7 @@ class LogStore final : public Store {
     Mutate({RecordType::kErase, static_cast<TableId>(table), key});
   }
   void Append(Table table, std::string_view key, std::string_view bytes) override {
-    if (core_.state.tables[static_cast<TableId>(table)].active->Find(HashedKey(key)) != nullptr) {
+    if (GetLayers(table).active->Find(HashedKey(key)) != nullptr) {
       Mutate({RecordType::kAppend, static_cast<TableId>(table), key, bytes});
     } else {
       Replace(table, key, Get(table, key).value_or("").append(bytes));
@@ -63,6 +69,22 @@ class LogStore final : public Store {
     std::ranges::transform(tables, table_ids.begin(),
                            [](Table table) { return static_cast<TableId>(table); });
     return core_.tables.Prefetch(std::move(table_ids), std::move(keys));
+  }
+
+  Task<std::optional<IndexGeneration>> RunRepairJob(std::function<void(IndexReader)> job) override {
+    return core_.tables.RunRepairJob(std::move(job));
+  }
+  IndexGeneration GetIndexGeneration() const override { return core_.tables.GetIndexGeneration(); }
+  bool IsIndexCurrent(IndexGeneration generation, std::span<const Table> tables,
+                      const HashedKey& key) const override {
+    return generation == GetIndexGeneration() &&
+           std::ranges::none_of(tables, [&](Table table) { return GetLayers(table).Find(key) != nullptr; });
+  }
+  void WarmRows(std::span<const Table> tables, std::span<const HashedKey> keys) const override {
+    for (const Table table : tables) {
+      GetLayers(table).active->PrefetchSlots(keys);
+      if (GetLayers(table).frozen) GetLayers(table).frozen->PrefetchSlots(keys);
+    }
   }
 
   void AddToCounter(size_t index, int64_t delta) override {
@@ -105,7 +127,6 @@ class LogStore final : public Store {
   }
 
   Task<std::vector<std::optional<Buffer>>> ReadBlobsForRepair(std::vector<std::string> keys) override {
-    const PrefetchHandle locations = co_await PrefetchBlobKeys(keys);
     std::vector<std::optional<Buffer>> blobs(keys.size());
     TaskGroup reads(core_.scheduler);
     for (size_t index = 0; index < keys.size(); index += kBlobsPerJob) {
@@ -151,6 +172,8 @@ class LogStore final : public Store {
   }
 
  private:
+  const TableLayers& GetLayers(Table table) const { return core_.state.tables[static_cast<TableId>(table)]; }
+
   // Returns true if the blob has not been read recently. Only a repeated read should fill the page cache.
   bool RecordWholeRead(const BlobLocation& location) {
     const uint64_t hash = ComputeChecksum(AsBytes(location), 0);
@@ -158,17 +181,20 @@ class LogStore final : public Store {
   }
 
   Task<> ReadInOneJob(std::span<const std::string> keys, std::span<std::optional<Buffer>> output) {
-    std::vector<StoredBlob> blobs;
+    // The job looks up the locations that no overlay has. An outdated one fails the checksum or the read.
+    std::vector<std::pair<std::string, std::optional<BlobLocation>>> blobs;
     for (const std::string& key : keys) {
-      const BlobLocation location = core_.FindBlob(key);
-      const bool is_written = location.size != 0 && core_.log.FindUnwrittenBlob(location) == nullptr;
-      blobs.push_back({key, is_written ? location : BlobLocation()});
+      std::optional<BlobLocation> location;
+      if (core_.state.tables[kBlobTable].Find(key) != nullptr) location = core_.FindBlob(key);
+      if (location && core_.log.FindUnwrittenBlob(*location) != nullptr) location = BlobLocation();
+      blobs.emplace_back(key, location);
     }
-    auto read = [&volume = *volume_, blobs = std::move(blobs)] {
-      std::vector<Buffer> buffers(blobs.size());
-      for (size_t index = 0; index < blobs.size(); ++index) {
-        const auto& [key, location] = blobs[index];
-        if (location.size != 0) buffers[index] = ReadBlobOnce(volume, key, location).value_or(Buffer());
+    auto read = [&volume = *volume_, &index = core_.index, blobs = std::move(blobs)] {
+      std::vector<Buffer> buffers;
+      for (const auto& [key, known_location] : blobs) {
+        const BlobLocation location = known_location ? *known_location : LookUpBlob(index, key);
+        buffers.push_back(location.size == 0 ? Buffer()
+                                             : ReadBlobOnce(volume, key, location).value_or(Buffer()));
       }
       return buffers;
     };

@@ -1,16 +1,20 @@
 // One replica's durable state: ordered tables, counters and blobs behind one append-only log.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/key_index.h"
 #include "base/result.h"
 #include "base/scheduler.h"
 #include "base/task.h"
@@ -69,6 +73,11 @@ struct StoreStatistics {
 // Keeps prefetched rows in memory. It may outlive the store.
 using PrefetchHandle = std::shared_ptr<const void>;
 
+// Changes whenever the index has taken over the rows of a checkpoint.
+using IndexGeneration = uint64_t;
+// Like Store::Get, but it misses the changes since the latest checkpoint.
+using IndexReader = absl::FunctionRef<std::optional<std::string>(Table table, std::string_view key)>;
+
 // All calls come from the scheduler's thread. A mutation is visible at once and durable later. Mutations
 // become durable in order, and those made without an intervening suspension become durable atomically.
 // Destruction is equivalent to a process crash. REQUIRES at destruction: the callers' tasks are cancelled.
@@ -96,6 +105,16 @@ class Store {
   // Reads these keys of each table off the scheduler's thread, so that Get does not wait for the index while
   // the handle exists. It changes no result.
   virtual Task<PrefetchHandle> Prefetch(std::vector<Table> tables, std::vector<std::string> keys) = 0;
+
+  // Runs `job` on a repair thread. It may outlive a cancelled caller, so it must own what it uses. Returns
+  // the generation at its start, or nothing if one of its reads failed.
+  virtual Task<std::optional<IndexGeneration>> RunRepairJob(std::function<void(IndexReader)> job) = 0;
+  virtual IndexGeneration GetIndexGeneration() const = 0;
+  // True if Get returns, for `key` in each table, what a job of that generation has read.
+  virtual bool IsIndexCurrent(IndexGeneration generation, std::span<const Table> tables,
+                              const HashedKey& key) const = 0;
+  // Overlaps the processor's cache misses of later calls for these keys.
+  virtual void WarmRows(std::span<const Table> tables, std::span<const HashedKey> keys) const = 0;
 
   // Durable sums with the atomicity of rows. REQUIRES: index < kCounterCount.
   virtual void AddToCounter(size_t index, int64_t delta) = 0;

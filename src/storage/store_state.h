@@ -39,10 +39,10 @@ class SegmentTable {
 
 // A lookup tries `active`, then `frozen`, then the index.
 struct TableLayers {
-  const Overlay::Entry* Find(std::string_view key) const {
-    const HashedKey hashed_key(key);
-    const Overlay::Entry* entry = active->Find(hashed_key);
-    return entry == nullptr && frozen ? frozen->Find(hashed_key) : entry;
+  const Overlay::Entry* Find(std::string_view key) const { return Find(HashedKey(key)); }
+  const Overlay::Entry* Find(const HashedKey& key) const {
+    const Overlay::Entry* entry = active->Find(key);
+    return entry == nullptr && frozen ? frozen->Find(key) : entry;
   }
 
   std::shared_ptr<Overlay> active = std::make_shared<Overlay>();

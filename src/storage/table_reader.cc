@@ -1,6 +1,7 @@
 #include "storage/table_reader.h"
 
 #include <algorithm>
+#include <bitset>
 
 #include "base/key_order.h"
 #include "storage/checkpoint.h"
@@ -70,13 +71,29 @@ std::optional<std::string> TableReader::Get(TableId table, std::string_view key)
 Task<PrefetchHandle> TableReader::Prefetch(std::vector<TableId> tables, std::vector<std::string> keys) {
   std::erase_if(tables, [this](TableId table) { return !HasRowsBelowActive(table); });
   if (tables.empty() || keys.empty()) co_return nullptr;
-  const uint64_t generation = index_generation_;
+  const IndexGeneration generation = index_generation_;
   auto read = [&index = index_, tables = std::move(tables), keys = std::move(keys)]() mutable {
     return std::make_unique<PrefetchedRows>(index, std::move(tables), std::move(keys));
   };
   std::unique_ptr<PrefetchedRows> rows = co_await volume_.RunJob(WorkQueue::kRepair, std::move(read));
   if (generation == index_generation_) prefetched_.push_front(*rows);
   co_return std::move(rows);
+}
+
+Task<std::optional<IndexGeneration>> TableReader::RunRepairJob(std::function<void(IndexReader)> job) {
+  std::bitset<kTableCount> has_rows;
+  for (TableId table = 0; table < kTableCount; ++table) has_rows[table] = HasRowsBelowActive(table);
+  auto run = [&index = index_, has_rows, generation = index_generation_, job = std::move(job)] {
+    std::optional<IndexGeneration> output = generation;
+    job([&](Table table, std::string_view key) -> std::optional<std::string> {
+      if (!has_rows[static_cast<TableId>(table)]) return std::nullopt;
+      Result<std::optional<std::string>> row = index.Get(static_cast<char>(table), key);
+      if (!row) output.reset();
+      return std::move(row).value_or(std::nullopt);
+    });
+    return output;
+  };
+  return volume_.RunJob(WorkQueue::kRepair, std::move(run));
 }
 
 Task<std::vector<Row>> TableReader::Scan(TableId table, KeyRange range, size_t row_limit) {
@@ -115,7 +132,7 @@ Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers,
   const bool starts_at_floor = range.begin <= floor;
   if (starts_at_floor) range.begin = floor;
   if (!range.end.empty() && range.begin >= range.end) co_return IndexPage{.is_last = true};
-  const uint64_t generation = index_generation_;
+  const IndexGeneration generation = index_generation_;
   Result<IndexPage> page;
   if (mode == ScanMode::kBounded) {
     page = index_.Scan(static_cast<char>(table), range, std::min(row_limit, kInlineRowCount), mode);

@@ -22,11 +22,12 @@ class TableReader {
   std::optional<std::string> Get(TableId table, std::string_view key);
   Task<std::vector<Row>> Scan(TableId table, KeyRange range, size_t row_limit);
   Task<PrefetchHandle> Prefetch(std::vector<TableId> tables, std::vector<std::string> keys);
+  Task<std::optional<IndexGeneration>> RunRepairJob(std::function<void(IndexReader)> job);
 
   // Removes the frozen overlays, which the index now holds.
   void DropFrozenOverlays();
   // While this is unchanged, what the index returned is current for the keys that no overlay has.
-  uint64_t GetIndexGeneration() const { return index_generation_; }
+  IndexGeneration GetIndexGeneration() const { return index_generation_; }
 
  private:
   bool HasRowsBelowActive(TableId table) const;
@@ -38,7 +39,7 @@ class TableReader {
   Index& index_;
   FailureLatch& failure_;
   StoreState& state_;
-  uint64_t index_generation_ = 0;
+  IndexGeneration index_generation_ = 0;
   PrefetchedRows::List prefetched_;  // Of the current generation, the most recently used first.
   // The overlays hide every row of the index before this key. Scans start here, so that a table that is
   // erased in key order does not make each of them skip all the erased rows again.
