@@ -8,6 +8,7 @@ namespace {
 // Bounds a step and the debt of a step, either of which a pause of the process would inflate.
 constexpr Duration kMaxStep = 10ms;
 constexpr int kRepairWeight = 3;
+constexpr int kAveragedTurnCount = 8;
 
 }  // namespace
 
@@ -38,13 +39,21 @@ void Scheduler::RunReadyTasks() {
   while (HasReadyTask(TaskPriority::kForeground)) ResumeFirst(TaskPriority::kForeground);
 }
 
+Duration Scheduler::ChooseStepLength(TimePoint now, std::optional<TimePoint> backlog_time) {
+  const Duration foreground_time = now - backlog_time.value_or(now);
+  if (backlog_time)
+    average_foreground_time_ +=
+        (std::min(foreground_time, kMaxStep) - average_foreground_time_) / kAveragedTurnCount;
+  const auto min_step = std::chrono::duration_cast<Duration>(foreground_time * budget_.min_time_ratio);
+  return std::max(std::min(budget_.step, budget_.target_turn - average_foreground_time_),
+                  std::min(min_step, kMaxStep));
+}
+
 void Scheduler::RunBackgroundStep() {
   const std::optional<TimePoint> backlog_time = std::exchange(backlog_time_, std::nullopt);
   if (!HasBackgroundTask()) return;
   TimePoint now = GetTime();
-  const auto earned_time = std::chrono::duration_cast<Duration>((now - backlog_time.value_or(now)) *
-                                                                budget_.foreground_time_ratio);
-  step_end_ = now + std::max(budget_.min_step, std::min(earned_time, kMaxStep)) - step_debt_;
+  step_end_ = now + ChooseStepLength(now, backlog_time) - step_debt_;
   for (bool has_time = now <= step_end_; has_time && HasBackgroundTask();) {
     const bool is_repair = HasReadyTask(TaskPriority::kRepair) &&
                            (repair_lead_ <= Duration::zero() || !HasReadyTask(TaskPriority::kCleanup));

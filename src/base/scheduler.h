@@ -25,10 +25,13 @@ class Scheduler;
 // While both background priorities have ready tasks, however many, kCleanup gets a quarter of their time.
 enum class TaskPriority : uint8_t { kForeground, kRepair, kCleanup };
 
-// Background tasks together get one step in each turn. Its length is the longer of these two.
+// Background tasks together get one step in each turn.
 struct BackgroundBudget {
-  Duration min_step = 200us;
-  double foreground_time_ratio = 0;  // Of the time since the previous step.
+  // The step has this length if the average turn then stays below `target_turn`, and otherwise shrinks.
+  Duration step = 200us;
+  Duration target_turn = Duration::max();
+  // The step is never shorter than this share of the time since the previous one.
+  double min_time_ratio = 0;
 };
 
 // A suspended coroutine that resumes at its deadline or when notified. co_await yields true if notified.
@@ -104,10 +107,12 @@ class Scheduler {
     return HasReadyTask(TaskPriority::kRepair) || HasReadyTask(TaskPriority::kCleanup);
   }
   void ResumeFirst(TaskPriority priority);
+  Duration ChooseStepLength(TimePoint now, std::optional<TimePoint> backlog_time);
 
   TaskPriority priority_ = TaskPriority::kForeground;  // Of the running task.
   BackgroundBudget budget_;
   Duration step_debt_{};
+  Duration average_foreground_time_{};  // Between two steps.
   TimePoint step_end_;
   std::optional<TimePoint> backlog_time_;  // The end of the previous step, if it left tasks ready.
   Duration repair_lead_{};                 // By how much the recent time of kRepair exceeds its share.

@@ -5,12 +5,16 @@
 namespace mendfs {
 namespace {
 
-constexpr double kMinTimeRatio = 0.125;
-// Deleting an orphan takes about as long as this many accepts.
-constexpr double kAcceptsPerDeletion = 3;
+constexpr double kMinTimeRatio = 1.0 / 16;
+// A publish crosses the event loop about 15 times.
+constexpr int kStepsPerTargetTurn = 3;
+// Deleting an orphan takes at most as long as this many accepts.
+constexpr double kAcceptsPerDeletion = 4;
 constexpr double kAveragedIntervalCount = 16;
 // The pending tables of a healthy set stay below this.
 constexpr uint64_t kDegradedRowCount = 4096;
+
+void UpdateAverage(double& average, double sample) { average += (sample - average) / kAveragedIntervalCount; }
 
 bool IsDegraded(const Replica& replica) {
   return replica.IsCatchingUp() || std::ranges::any_of(replica.identity.GetPeerIndexes(), [&](size_t index) {
@@ -21,19 +25,30 @@ bool IsDegraded(const Replica& replica) {
 
 }  // namespace
 
-// Deletions must keep up with the unlinks that cause them. They may lag in a degraded set, where requests
-// cost more, as long as there is space.
+// Deletions must keep up with the unlinks that cause them, but a backlog of them waits for idle time as long
+// as there is space. They may also lag in a degraded set, where requests cost more.
 Task<> UpdateBackgroundBudget(Replica& replica) {
-  for (double orphan_share = 0;;) {
-    const bool may_lag = IsDegraded(replica) && replica.store.GetSpaceLevel() == SpaceLevel::kAvailable;
-    replica.scheduler.SetBackgroundBudget(
-        {replica.timing.repair_step, kMinTimeRatio + (may_lag ? 0 : kAcceptsPerDeletion * orphan_share)});
-    const uint64_t accept_count = replica.counters.accept_count;
-    const uint64_t orphan_count = replica.records.GetCreatedOrphanCount();
+  const WorkTables& work_tables = replica.records.GetWorkTables();
+  double orphans_per_interval = 0;
+  double accepts_per_interval = 0;
+  double backlog_growth = 0;
+  while (true) {
+    const double max_growth = kAveragedIntervalCount * orphans_per_interval + 1;
+    backlog_growth = IsDegraded(replica) ? 0 : std::clamp(backlog_growth, 0.0, max_growth);
+    const double urgency =
+        replica.store.GetSpaceLevel() == SpaceLevel::kAvailable ? backlog_growth / max_growth : 1;
+    const double deletion_ratio = kAcceptsPerDeletion * orphans_per_interval / (accepts_per_interval + 1);
+    replica.scheduler.SetBackgroundBudget({.step = replica.timing.repair_step,
+                                           .target_turn = kStepsPerTargetTurn * replica.timing.repair_step,
+                                           .min_time_ratio = kMinTimeRatio + urgency * deletion_ratio});
+    const auto accept_count = static_cast<double>(replica.counters.accept_count);
+    const auto orphan_count = static_cast<double>(replica.records.GetCreatedOrphanCount());
+    backlog_growth -= static_cast<double>(work_tables.GetUnsettledCount());
     co_await replica.scheduler.Sleep(replica.timing.digest_interval);
-    const double latest_share = static_cast<double>(replica.records.GetCreatedOrphanCount() - orphan_count) /
-                                static_cast<double>(replica.counters.accept_count - accept_count + 1);
-    orphan_share += (latest_share - orphan_share) / kAveragedIntervalCount;
+    backlog_growth += static_cast<double>(work_tables.GetUnsettledCount());
+    UpdateAverage(accepts_per_interval, static_cast<double>(replica.counters.accept_count) - accept_count);
+    UpdateAverage(orphans_per_interval,
+                  static_cast<double>(replica.records.GetCreatedOrphanCount()) - orphan_count);
   }
 }
 

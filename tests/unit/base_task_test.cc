@@ -126,7 +126,7 @@ TEST_F(TaskTest, ChildOfBackgroundTaskRunsAfterForegroundTasks) {
 }
 
 TEST_F(TaskTest, LongBackgroundStepShortensTheNextSteps) {
-  SetBackgroundBudget({.min_step = 1ms});
+  SetBackgroundBudget({.step = 1ms});
   scope.Spawn(WorkInBackground(3500us, 1));
   scope.Spawn(WorkInBackground(1ms, 2));
   for (int turn = 0; turn < 3; ++turn) RunBackgroundStep();
@@ -136,13 +136,30 @@ TEST_F(TaskTest, LongBackgroundStepShortensTheNextSteps) {
 }
 
 TEST_F(TaskTest, BackgroundStepGrowsWithForegroundTime) {
-  SetBackgroundBudget({.min_step = 1ms, .foreground_time_ratio = 0.5});
+  SetBackgroundBudget({.step = 1ms, .min_time_ratio = 0.5});
   for (int event = 1; event <= 5; ++event) scope.Spawn(WorkInBackground(1ms, event));
   RunBackgroundStep();
   EXPECT_THAT(events, ElementsAre(1));
   now += 6ms;
   RunBackgroundStep();
   EXPECT_THAT(events, ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(TaskTest, BackgroundStepShrinksWhileTurnsExceedTheirTarget) {
+  SetBackgroundBudget({.step = 400us, .target_turn = 1200us, .min_time_ratio = 0.05});
+  for (int event = 0; event < 10000; ++event) scope.Spawn(WorkInBackground(10us, event));
+  const auto measure_step = [this](Duration foreground_time) {
+    TimePoint start_time;
+    for (int turn = 0; turn < 60; ++turn) {
+      start_time = now += foreground_time;
+      RunBackgroundStep();
+    }
+    return std::chrono::duration<double, std::micro>(now - start_time).count();
+  };
+  EXPECT_NEAR(measure_step(500us), 400, 10);
+  EXPECT_NEAR(measure_step(1000us), 200, 10);
+  EXPECT_NEAR(measure_step(2000us), 100, 10);
+  EXPECT_NEAR(measure_step(0us), 400, 10);
 }
 
 TEST_F(TaskTest, CleanupGetsQuarterOfBackgroundTime) {

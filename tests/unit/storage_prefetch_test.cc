@@ -20,6 +20,13 @@ class StoragePrefetchTest : public ::testing::Test, public SimulatedStore {
     }
     Sleep(5s);
   }
+
+  std::vector<std::string> ReadForRepair(std::vector<std::string> keys) {
+    std::vector<std::string> contents;
+    for (const auto& blob : Run(store->ReadBlobsForRepair(std::move(keys))))
+      contents.emplace_back(blob ? blob->GetView() : "none");
+    return contents;
+  }
 };
 
 TEST_F(StoragePrefetchTest, PrefetchedRowsNeverHideLaterChanges) {
@@ -39,6 +46,40 @@ TEST_F(StoragePrefetchTest, PrefetchedRowsNeverHideLaterChanges) {
   }
 }
 
+TEST_F(StoragePrefetchTest, IndexIsCurrentOnlyForUnchangedKeysOfItsGeneration) {
+  for (const char* key : {"erased", "kept", "marked", "replaced"}) store->Insert(Table::kRecords, key, "old");
+  FlushRows();
+  const auto row = std::make_shared<std::optional<std::string>>();
+  const std::optional<IndexGeneration> generation =
+      Run(store->RunRepairJob([row](IndexReader get_row) { *row = get_row(Table::kRecords, "kept"); }));
+  ASSERT_EQ(generation, store->GetIndexGeneration());
+  EXPECT_EQ(*row, "old");
+  store->Insert(Table::kRecords, "added", "new");
+  store->Erase(Table::kRecords, "erased");
+  store->Insert(Table::kPendingNext, "marked", "");
+  store->Replace(Table::kRecords, "replaced", "new");
+  const auto list_current_keys = [&, job_generation = store->GetIndexGeneration()] {
+    std::vector<std::string> keys{"absent", "added", "erased", "kept", "marked", "replaced"};
+    std::erase_if(keys, [&](const std::string& key) {
+      return !store->IsIndexCurrent(job_generation, std::array{Table::kRecords, Table::kPendingNext},
+                                    HashedKey(key));
+    });
+    return keys;
+  };
+  EXPECT_EQ(list_current_keys(), (std::vector<std::string>{"absent", "kept"}));
+  FlushRows();
+  EXPECT_TRUE(list_current_keys().empty());
+}
+
+TEST_F(StoragePrefetchTest, RepairReadsFollowChangesThatTheIndexLacks) {
+  for (const char* key : {"erased", "kept", "rewritten"}) store->PutBlob(key, Buffer::Copy(key));
+  FlushRows();
+  store->EraseBlob("erased");
+  store->PutBlob("rewritten", Buffer::Copy("rewritten"));
+  EXPECT_EQ(ReadForRepair({"erased", "kept", "rewritten"}),
+            (std::vector<std::string>{"none", "kept", "rewritten"}));
+}
+
 TEST_F(StoragePrefetchTest, RepairReadsReturnOnlyVerifiedBlobs) {
   const std::string large = MakeBytes(1, 100'000);
   store->PutBlob("damaged", Buffer::Copy(large + "marker"));
@@ -50,11 +91,8 @@ TEST_F(StoragePrefetchTest, RepairReadsReturnOnlyVerifiedBlobs) {
       segment.bytes[offset] ^= 1;
   }
   store->PutBlob("unwritten", Buffer::Copy("fresh"));
-  std::vector<std::string> contents;
-  for (const auto& blob :
-       Run(store->ReadBlobsForRepair({"absent", "damaged", "large", "small", "unwritten"})))
-    contents.emplace_back(blob ? blob->GetView() : "none");
-  EXPECT_EQ(contents, (std::vector<std::string>{"none", "none", large, "bytes", "fresh"}));
+  EXPECT_EQ(ReadForRepair({"absent", "damaged", "large", "small", "unwritten"}),
+            (std::vector<std::string>{"none", "none", large, "bytes", "fresh"}));
   EXPECT_EQ(lost_blobs, std::vector<std::string>{"damaged"});
 }
 
