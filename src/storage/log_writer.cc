@@ -99,7 +99,8 @@ bool LogWriter::ShouldSeal() const {
 Task<> LogWriter::SealBatches() {
   while (!failure_.HasFailed()) {
     if (ShouldSeal()) {
-      co_await scheduler_.Yield();
+      // The tasks that are ready join the batch. Waiting for the next turn would add one to every write.
+      co_await scheduler_.SwitchPriority(TaskPriority::kForeground);
       SealBatch();
     } else if (!sealed_.empty() || (is_tail_sealed_ && free_buffers_.empty())) {
       co_await seal_needed_.Wait();
