@@ -15,8 +15,14 @@ constexpr int kRetainedLeaseCount = 600;
 // The servers of this many shards cache a directory's summary.
 constexpr uint32_t kCachingShardCount = 4;
 
-Task<> AddShard(Session& session, Key guard_key, ShardSummary& summary) {
+Task<> AddShard(Session& session, Key guard_key, ShardTotals& summary) {
+  if (ReplicaSet& set = session.cluster.GetSetOfKey(guard_key); !set.HasQuorum()) {
+    // The outage may have ended long ago, and no other call need have noticed that.
+    for (size_t index = 0; index < kReplicaCount; ++index) set.GetChannel(index).Probe();
+    co_await session.scheduler.Sleep(set.GetHedgeDelay());
+  }
   const Result<SnapshotPointer> guard = co_await session.reader.Read(guard_key, {.is_optional = true});
+  summary.is_complete &= guard.has_value();
   if (!guard) co_return;
   summary.change_time = std::max(summary.change_time, (*guard)->shard.change_time);
   summary.subdirectory_count += (*guard)->shard.subdirectory_count;
@@ -33,15 +39,15 @@ Task<std::optional<RecentSummary>> FetchRecentSummary(Session& session, FileId d
 
 }  // namespace
 
-Task<ShardSummary> ReadShardSummaries(Session& session, FileId directory_id) {
-  ShardSummary summary;
+Task<ShardTotals> ReadShardSummaries(Session& session, FileId directory_id) {
+  ShardTotals summary;
   TaskGroup reads(session.scheduler);
   for (const Key& guard_key : MakeGuardKeys(directory_id)) reads.Spawn(AddShard(session, guard_key, summary));
   co_await reads.WaitForAll();
   co_return summary;
 }
 
-Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id) {
+Task<ShardTotals> LoadDirectorySummary(Session& session, FileId directory_id) {
   const Key key = MakeInodeKey(directory_id);
   const TimePoint now = session.scheduler.GetTime();
   const Duration lifetime = session.cluster.timing.lease_duration;
@@ -56,7 +62,7 @@ Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id) {
   const WallTime known_change_time = cached.summary.change_time;
   std::optional<RecentSummary> recent;
   if (cached.expiry != TimePoint::min()) recent = co_await FetchRecentSummary(session, directory_id);
-  if (recent) {
+  if (recent && recent->summary.is_complete) {
     CountBranch("directory summary taken from a server's cache");
     loaded.summary = recent->summary;
     loaded.summary.change_time = std::max(loaded.summary.change_time, known_change_time);
@@ -73,7 +79,16 @@ Task<ShardSummary> LoadDirectorySummary(Session& session, FileId directory_id) {
   co_return loaded.summary;
 }
 
-std::optional<ShardSummary> FindDirectorySummary(Session& session, FileId directory_id) {
+Task<Result<ShardTotals>> LoadCompleteSummary(Session& session, FileId directory_id) {
+  for (const Key& guard_key : MakeGuardKeys(directory_id))
+    CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(guard_key).WaitForQuorum());
+  const ShardTotals summary = co_await ReadShardSummaries(session, directory_id);
+  if (!summary.is_complete)
+    co_return MakeError(EROFS, "a shard of directory {:x} has no quorum", directory_id);
+  co_return summary;
+}
+
+std::optional<ShardTotals> FindDirectorySummary(Session& session, FileId directory_id) {
   const CachedSummary* cached = session.directory_summaries.Find(MakeInodeKey(directory_id));
   return cached != nullptr && session.scheduler.GetTime() < cached->expiry ? std::optional(cached->summary)
                                                                            : std::nullopt;
@@ -89,11 +104,14 @@ void InvalidateDirectorySummary(Session& session, FileId directory_id) {
   session.directory_summaries.Erase(MakeInodeKey(directory_id));
 }
 
-void ApplyDirectorySummary(const ShardSummary& summary, const Inode& directory, Attributes& attributes) {
+void ApplyDirectorySummary(const ShardTotals& summary, const Inode& directory, Attributes& attributes) {
   if (summary.change_time > directory.overridden_shard_time)
     attributes.modification_time = summary.change_time;
   attributes.change_time = std::max(attributes.change_time, summary.change_time);
-  if (attributes.link_count > 0) attributes.link_count += static_cast<uint32_t>(summary.subdirectory_count);
+  if (attributes.link_count == 0) return;
+  // Programs that walk a tree take 1 as unknown, and would skip subdirectories if the count were too low.
+  attributes.link_count =
+      summary.is_complete ? attributes.link_count + static_cast<uint32_t>(summary.subdirectory_count) : 1;
 }
 
 }  // namespace mendfs

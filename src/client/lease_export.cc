@@ -116,7 +116,7 @@ std::optional<LeaseExport::CacheableAttributes> LeaseExport::ExportAttributes(Fi
   Attributes attributes = MakeAttributes(file_id, *inode);
   const TimePoint now = session_.scheduler.GetTime();
   if (S_ISDIR(inode->mode)) {
-    const std::optional<ShardSummary> summary = FindDirectorySummary(session_, file_id);
+    const std::optional<ShardTotals> summary = FindDirectorySummary(session_, file_id);
     if (!summary) return std::nullopt;
     ApplyDirectorySummary(*summary, *inode, attributes);
     // An invalidation makes the kernel discard an answer that is on its way, and check the caller against the

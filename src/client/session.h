@@ -31,7 +31,7 @@ struct LocalCreation {
 };
 
 struct CachedSummary {
-  ShardSummary summary;
+  ShardTotals summary;
   TimePoint expiry = TimePoint::min();
   OperationId load_id;  // Of the latest load.
 };

@@ -61,7 +61,7 @@ void ApplyChanges(const Credentials& credentials, Proposal& proposal, const Attr
 
 Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& credentials, FileId file_id,
                                        AttributeChanges changes, bool is_open_for_writing, LockFence fence) {
-  std::optional<ShardSummary> summary;
+  std::optional<ShardTotals> summary;
   Attributes attributes;
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
@@ -76,7 +76,12 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
   Result<> result = co_await (changes.size ? EditFile : UpdateInode)(session, file_id, update, fence);
   if (HasErrorCode(result, kNeedsSummary)) {
     InvalidateDirectorySummary(session, file_id);
-    summary = co_await LoadDirectorySummary(session, file_id);
+    if (changes.modification_time) {
+      // The time of a skipped shard would later replace the new one.
+      CO_ASSIGN_OR_RETURN(summary, co_await LoadCompleteSummary(session, file_id));
+    } else {
+      summary = co_await LoadDirectorySummary(session, file_id);
+    }
     result = co_await UpdateInode(session, file_id, update, fence);
   }
   CO_RETURN_IF_ERROR(result);

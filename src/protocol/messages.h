@@ -229,8 +229,15 @@ struct RecallLeasesRequest {
   Key key;
 };
 
+// The summaries of a directory's shards, merged.
+struct ShardTotals {
+  WallTime change_time = 0;
+  int64_t subdirectory_count = 0;
+  bool is_complete = true;  // False if the set of some shard had no quorum.
+};
+
 struct RecentSummary {
-  ShardSummary summary;  // Of all shards.
+  ShardTotals summary;
   int64_t age_nanoseconds = 0;
 };
 

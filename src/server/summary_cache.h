@@ -18,7 +18,7 @@ class SummaryCache {
 
  private:
   struct Item {
-    ShardSummary summary;
+    ShardTotals summary;
     TimePoint load_time = TimePoint::min();  // When the reads of `summary` began.
     TimePoint request_time = TimePoint::min();
     bool is_loading = false;

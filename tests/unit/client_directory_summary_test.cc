@@ -1,0 +1,67 @@
+// A directory's attributes while the set of some of its shards has no quorum.
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "client/operations.h"
+#include "unit/simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+class DirectorySummaryTest : public testing::Test, public DirectedRun {
+ protected:
+  static constexpr uint32_t kSubdirectoryCount = 8;
+
+  DirectorySummaryTest() : DirectedRun({.set_count = 2}) {}
+
+  // Stops two servers of the set that does not hold the directory's inode.
+  Task<> StartOutage() {
+    directory_id_ = co_await MakeDirectory({kRootId, "shot"});
+    for (uint32_t index = 0; index < kSubdirectoryCount; ++index)
+      co_await MakeDirectory({directory_id_, std::to_string(index)});
+    co_await Sleep(5s);
+    first_server_index_ =
+        kReplicaCount * (1 - session_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(directory_id_))));
+    for (const size_t index : {0, 1}) GetServer(first_server_index_ + index).Crash(CrashType::kProcess);
+  }
+
+  Task<> EndOutage() {
+    for (const size_t index : {0, 1}) GetServer(first_server_index_ + index).Start();
+    co_await Sleep(30s);
+  }
+
+  Task<uint32_t> GetLinkCount() {
+    co_return (co_await GetAttributes(session_, directory_id_)).value_or(Attributes{}).link_count;
+  }
+
+  Session& session_ = client_.GetSession();
+  FileId directory_id_ = 0;
+  size_t first_server_index_ = 0;
+};
+
+TEST_F(DirectorySummaryTest, LinkCountIsUnknownOnlyDuringTheOutage) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartOutage();
+    EXPECT_EQ(co_await GetLinkCount(), 1);
+    co_await EndOutage();
+    EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(DirectorySummaryTest, ModificationTimeIsRefusedRatherThanUndone) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartOutage();
+    const AttributeChanges changes{.modification_time = 1};
+    EXPECT_TRUE(HasErrorCode(co_await SetAttributes(session_, {}, directory_id_, changes), EROFS));
+    co_await EndOutage();
+    EXPECT_TRUE(co_await SetAttributes(session_, {}, directory_id_, changes));
+    co_await Sleep(5s);
+    EXPECT_EQ((co_await GetAttributes(session_, directory_id_)).value_or(Attributes{}).modification_time, 1);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+}  // namespace
+}  // namespace mendfs
