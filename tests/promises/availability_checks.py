@@ -1,18 +1,20 @@
 """Checks of errors against the intervals of the injected faults."""
 
 import math
+from bisect import bisect_left
 from collections import defaultdict
 
 from call_log import DISCONNECTION_ERRORS, UNAVAILABILITY_ERRORS, Call
 from fault_log import Fault
 from namespace_checks import MOVED_PATHS
 from tree_layout import TOGGLE_SUFFIX
-from verdict import Verdict
+from verdict import Verdict, group_by
 
 CHANGE_OPERATIONS = {"create", "write_frame", "write_cells", "truncate", "append", "rename", "unlink",
                      "mkdir", "rmdir", "chmod"}
 OPEN_FILE_TIMEOUT_SECONDS = 7
 LEASE_SECONDS = 1
+LATENCY_LIMIT_SECONDS = 0.2
 # By kind, how long a fault must last to explain an unavailability error.
 MINIMUM_FAULT_SECONDS = {"quorum": 0, "outage": 0, "partition": 0, "client": 0, "freeze": 30}
 # The documented bound for any call, including one that is in progress when the quorum is lost.
@@ -21,6 +23,8 @@ FIRST_REFUSAL_LIMIT_SECONDS = 8
 REFUSAL_LIMIT_SECONDS = 7.5
 # The documented "a second" of a call that starts after the first refusals, with a margin of a quarter.
 LATE_REFUSAL_LIMIT_SECONDS = 1.25
+# Half of the documented 0.1 s, because the mount refuses before a call ends and is asked after one starts.
+REPEATED_CALL_INTERVAL_SECONDS = 0.05
 
 
 def is_posix_outcome(call: Call) -> bool:
@@ -126,3 +130,21 @@ def check_refusal_times(calls: list[Call], faults: list[Fault], asserts_latency:
             if asserts_latency:
                 verdict.require(wait <= limit_seconds, "refusal_time", f"waited {wait:.1f} s", call)
     verdict.figures["max_refusal_ms"] = round(1000 * longest_wait)
+
+
+def check_repeated_refusals(calls: list[Call], faults: list[Fault], verdict: Verdict) -> None:
+    """Late in an outage, a call fails at once if its mount has just refused a call with the same path.
+
+    The record does not name replica sets, but equal paths need the same one. Descriptors may not.
+    """
+    for fault in (fault for fault in faults if fault.kind == "outage"):
+        late_calls = (call for call in calls if fault.start + REFUSAL_LIMIT_SECONDS < call.start < fault.end
+                      and fault.affects(call) and "opened" not in call.arguments)
+        for path_calls in group_by(late_calls, lambda call: (call.get_recorder_id(), call.path)).values():
+            refusal_times = sorted(call.end for call in path_calls if call.error in ("EROFS", "EIO"))
+            for call in path_calls:
+                index = bisect_left(refusal_times, call.start)
+                if index and call.start - refusal_times[index - 1] < REPEATED_CALL_INTERVAL_SECONDS:
+                    wait = min(call.end, fault.end) - call.start
+                    verdict.require(wait <= LATENCY_LIMIT_SECONDS, "repeated_refusal",
+                                    f"waited {wait:.2f} s just after a refusal", call)

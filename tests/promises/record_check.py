@@ -3,7 +3,7 @@
 import json
 from collections import Counter
 
-from availability_checks import check_errors, check_outages, check_refusal_times
+from availability_checks import check_errors, check_outages, check_refusal_times, check_repeated_refusals
 from call_log import Call
 from content_checks import check_cells, check_logs
 from fault_log import Fault
@@ -27,6 +27,8 @@ def check_record(calls: list[Call], faults: list[Fault] | None, asserts_latency:
     if faults is not None:
         check_outages(calls, faults, verdict)
         check_refusal_times(calls, faults, asserts_latency, verdict)
+        if asserts_latency:
+            check_repeated_refusals(calls, faults, verdict)
         check_latencies(calls, faults, asserts_latency, verdict)
         verdict.figures["faults"] = Counter(fault.kind for fault in faults)
     verdict.figures["calls"] = len(calls)

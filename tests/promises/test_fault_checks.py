@@ -1,4 +1,4 @@
-"""A fault or a busy directory excuses only the errors and delays that docs/guarantees.md describes."""
+"""A fault excuses only the errors and delays that docs/guarantees.md describes."""
 
 import math
 
@@ -75,62 +75,37 @@ def test_linked_file_never_expires(path, open_time):
     assert check_stale_read(PARTITION, path, open_time, replace_time=21) == {"open_files"}
 
 
-def resolve_directory(path, count=30, end=10, interval=0.01, recorder_count=1):
-    return [make_call(end - interval * (index + 1), "stat", f"{path}/anchor", 0, duration=0.001,
-                      client=f"reader{index % recorder_count}-0") for index in range(count)]
+@pytest.mark.parametrize("call_options, violations", [
+    ({}, {"repeated_refusal"}), ({"client": "node-1"}, {"repeated_refusal"}), ({"duration": 0.19}, set()),
+    ({"start": 20.57}, set()), ({"start": 20.4}, set()), ({"client": "other-0"}, set()),
+    ({"path": "modes/1"}, set())])
+def test_call_that_repeats_a_refused_call_fails_at_once(call_options, violations):
+    options = {"start": 20, "operation": "get_mode", "path": "modes/0", "error": "EROFS", "duration": 0.5}
+    calls = [make_call(**options), make_call(**options | {"start": 20.54, "duration": 0.21} | call_options)]
+    assert find_violations(calls, [Fault("outage", 12, 30)]) == violations
+    assert find_violations(calls, [Fault("outage", 13, 30)]) == set()
 
 
-def rename_directory(source="moved/0.a", destination="moved/0.b", start=10, duration=0.35):
-    return make_call(start, "rename", source, duration=duration, destination=destination)
+def rename_busy_directory(duration):
+    lookups = [make_call(9 + index / 100, "stat", "moved/0.a/anchor", 0, duration=0.001, client="reader-0")
+               for index in range(100)]
+    return [*lookups, make_call(10, "rename", "moved/0.a", duration=duration, destination="moved/0.b")]
 
 
-@pytest.mark.parametrize("lookup_options, duration, is_excused", [
-    ({}, 0.54, True), ({}, 0.56, False), ({"count": 0}, 0.21, False), ({"count": 29}, 0.21, False),
-    ({"end": 9.6}, 0.21, False), ({"interval": 0.2}, 0.21, True), ({"recorder_count": 2}, 0.21, False)])
-def test_only_a_busy_directory_delays_its_rename(lookup_options, duration, is_excused):
-    calls = [*resolve_directory("moved/0.a", **lookup_options), rename_directory(duration=duration)]
-    assert find_violations(calls, SERVER_FAULT) == (set() if is_excused else {"latency"})
+def remove_directory(duration):
+    path = "shots/0/dir.toggle"
+    return [make_call(1, "mkdir", path), make_call(10, "rmdir", path, duration=duration)]
 
 
-def test_lookups_before_the_previous_change_do_not_make_a_directory_busy():
-    calls = [*resolve_directory("moved/0.a", end=9.9), rename_directory(start=9.91, duration=0.01),
-             rename_directory("moved/0.b", "moved/0.a", start=9.93, duration=0.01), rename_directory()]
-    assert find_violations(calls, SERVER_FAULT) == {"latency"}
+@pytest.mark.parametrize("change_directory", [rename_busy_directory, remove_directory])
+@pytest.mark.parametrize("promise, faults, limit_seconds", [
+    ("directory_delay", [], 0.32), ("latency", SERVER_FAULT, 0.2),
+    ("lease_delay", [Fault("freeze", 0, 30, ["x"])], 1.2)])
+def test_directory_change_has_no_allowance(change_directory, promise, faults, limit_seconds):
+    assert find_violations(change_directory(limit_seconds - 0.01), faults) == set()
+    assert find_violations(change_directory(limit_seconds + 0.01), faults) == {promise}
 
 
-def test_removal_of_an_idle_directory_is_not_excused():
-    calls = [make_call(1, "mkdir", "shots/0/dir.toggle"),
-             make_call(2, "rmdir", "shots/0/dir.toggle", duration=0.21)]
-    assert find_violations(calls, SERVER_FAULT) == {"latency"}
-
-
-def look_up(start=10, path="moved/1.a/anchor", client="node-1", duration=0.3):
-    return [make_call(start, "stat", path, 0, client=client, duration=duration)]
-
-
-def rename_file(destination, client="node-1"):
-    return [make_call(1, "create", FIRST, token=FIRST),
-            make_call(10, "rename", FIRST, client=client, duration=0.3, destination=destination)]
-
-
-WITHIN_PARENT, ACROSS_PARENTS = ("moved/0.a", "moved/0.b"), ("moved/2.a", "modes/2.b")
-# Each case is the renamed busy directory, the slow calls, and whether they wait for its kernel locks.
-WAITER_CASES = {
-    "lookup in the locked parent": (WITHIN_PARENT, look_up(), True),
-    "lookup on another mount": (WITHIN_PARENT, look_up(client="other-0"), False),
-    "lookup that mostly follows the rename": (WITHIN_PARENT, look_up(start=10.3), False),
-    "lookup that outlasts the delay": (WITHIN_PARENT, look_up(duration=0.56), False),
-    "lookup in an unlocked directory": (WITHIN_PARENT, look_up(path="modes/0/anchor"), False),
-    "lookup in the new parent": (ACROSS_PARENTS, look_up(path="modes/0/anchor"), True),
-    "rename while the mutex is free": (WITHIN_PARENT, rename_file("shots/1/hot.exr"), False),
-    "rename that needs the mutex": (ACROSS_PARENTS, rename_file("shots/1/hot.exr"), True),
-    "rename within one directory": (ACROSS_PARENTS, rename_file(HOT), False),
-    "rename on another mount": (ACROSS_PARENTS, rename_file("shots/1/hot.exr", "other-0"), False),
-    "append": (ACROSS_PARENTS, [make_call(10, "append", LOG, duration=0.3, token="a", opened=9)], False),
-}
-
-
-@pytest.mark.parametrize("paths, slow_calls, is_excused", WAITER_CASES.values(), ids=WAITER_CASES)
-def test_only_waiters_for_a_kernel_lock_share_the_delay(paths, slow_calls, is_excused):
-    calls = [*resolve_directory(paths[0]), rename_directory(*paths), *slow_calls]
-    assert find_violations(calls, SERVER_FAULT) == (set() if is_excused else {"latency"})
+def test_waiter_for_a_kernel_lock_has_no_allowance():
+    lookup = make_call(10, "stat", "moved/1.a/anchor", 0, client="node-1", duration=0.21)
+    assert find_violations([*rename_busy_directory(0.19), lookup], SERVER_FAULT) == {"latency"}
