@@ -24,6 +24,7 @@ class Commit {
     Receipt& receipt = change_.receipt;
     const Result<> result =
         co_await RetryWhile(session_.cluster, kNeedsDisplacementCheck, [this] { return Attempt(); });
+    reservation_.reset();
     if (!result) {
       if (result.error().code == EIO) co_return result;
       closed_guard_keys_.insert(closed_guard_keys_.end(), receipt.intent_keys.begin(),
@@ -49,6 +50,7 @@ class Commit {
  private:
   Task<Result<>> Attempt() {
     EntryUpdateOptions options{.uses_max_receipt_limit = checked_link_id_.has_value()};
+    if (std::exchange(reservation_, nullptr)) options.mode = UpdateMode::kReserved;
     if (!change_.receipt.intent_keys.empty() || !closed_guard_keys_.empty())
       options.own_id = change_.receipt.id;
     if (!change_.link) options.condition = NameCondition::kPresent;
@@ -86,6 +88,15 @@ class Commit {
     return MakeResult(needs_check ? kNeedsDisplacementCheck : 0);
   }
 
+  // In a race, another operation would replace the file while this one reads its owner.
+  void ReserveKey(Proposal& proposal, const Link& displaced) {
+    // Closing a directory takes many rounds, and a read without a quorum takes until its timeout.
+    if (displaced.IsDirectory() || !session_.cluster.GetSetOfKey(MakeInodeKey(displaced.file_id)).HasQuorum())
+      return;
+    reservation_ = std::make_shared<CompletionSignal>(session_.scheduler);
+    proposal.ReserveKey(reservation_);
+  }
+
   Result<> Mutate(Proposal& proposal, const Entry& entry) {
     Receipt& receipt = change_.receipt;
     if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
@@ -98,8 +109,7 @@ class Commit {
     receipt.displaced_link = entry.link;
     if (entry.link) {
       const Result<> result = CheckDisplacedLink(*entry.link);
-      // In a race, another client would replace the file while this one reads its owner.
-      if (HasErrorCode(result, kNeedsDisplacementCheck) && !change_.is_directory) proposal.RetainLock();
+      if (HasErrorCode(result, kNeedsDisplacementCheck)) ReserveKey(proposal, *entry.link);
       RETURN_IF_ERROR(result);
     } else if (!change_.link) {
       return MakeError(ENOENT);
@@ -121,6 +131,7 @@ class Commit {
   EntryChange change_;
   std::optional<OperationId> checked_link_id_;
   Result<> check_result_;
+  std::shared_ptr<CompletionSignal> reservation_;
   std::vector<Key> closed_guard_keys_;
   std::unique_ptr<FifoLock> protection_;
 };
@@ -128,10 +139,6 @@ class Commit {
 }  // namespace
 
 Task<Result<>> CommitEntry(Session& session, const Credentials& credentials, EntryChange change) {
-  // Concurrent commits would each replace the file whose owner the others have just read.
-  std::shared_ptr<CommitOrder::Turn> turn;
-  if (IsRemovalRestricted(credentials, *change.directory))
-    turn = co_await session.commit_order.WaitForTurn(change.key);
   co_return co_await Commit(session, credentials, std::move(change)).Run();
 }
 

@@ -22,6 +22,7 @@ struct EntryChange {
 
 // Commits the change and arranges its settling. If it certainly did not commit, withdraws the intents of the
 // receipt. Fails with ECANCELED if another client fenced the id; the caller starts again with a new one.
+// The caller has waited for its turn in Session::commit_order.
 Task<Result<>> CommitEntry(Session& session, const Credentials& credentials, EntryChange change);
 
 // Fails with EPERM if the sticky bit of `directory` protects the file from the caller.

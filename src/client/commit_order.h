@@ -1,34 +1,46 @@
-// Orders the commits of one session on one key. Safety does not depend on it.
+// Orders the operations of one session that may replace or remove one name in a sticky directory. Each would
+// otherwise replace the file whose owner the others have just read. Safety does not depend on it.
 #pragma once
 
+#include <map>
 #include <memory>
 
-#include "base/expiring_map.h"
+#include "base/scheduler.h"
 #include "base/task.h"
-#include "rpc/cluster_client.h"
+#include "client/credentials.h"
+#include "protocol/value.h"
 
 namespace mendfs {
 
 class CommitOrder {
  public:
   // Its destruction starts the next turn.
-  using Turn = CompletionSignal;
+  class Turn : public AutoUnlinkHook {
+   public:
+    Turn(CommitOrder& order, Key key) : order_(order), key_(std::move(key)), started_(order.scheduler_) {}
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+    ~Turn();
 
-  explicit CommitOrder(ClusterClient& cluster) : cluster_(cluster) {}
+   private:
+    friend class CommitOrder;
 
-  // Waits for the previous turn on `key`, but at most one round timeout.
-  Task<std::shared_ptr<Turn>> WaitForTurn(const Key& key) {
-    const TimePoint now = cluster_.scheduler.GetTime();
-    last_turns_.Evict(now, cluster_.timing.round_timeout, SIZE_MAX, kEvictionsPerUse);
-    auto turn = std::make_shared<Turn>(cluster_.scheduler);
-    if (Turn* previous = std::exchange(last_turns_.Touch(key, now), turn).lock().get())
-      co_await previous->Wait(now + cluster_.timing.round_timeout);
-    co_return turn;
-  }
+    CommitOrder& order_;
+    Key key_;
+    Signal started_;
+  };
+
+  explicit CommitOrder(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Returns null at once unless the sticky bit of `directory` restricts the caller. Has no timeout, because
+  // each operation has one. Servers fence an intent that waits, so the caller places its intents afterwards,
+  // and keeps the turn for all its attempts. REQUIRES: the caller is in no queue of operations.
+  Task<std::unique_ptr<Turn>> WaitForTurn(const Credentials& credentials, const Inode& directory,
+                                          const Key& key);
 
  private:
-  ClusterClient& cluster_;
-  ExpiringMap<std::weak_ptr<Turn>> last_turns_;
+  Scheduler& scheduler_;
+  std::map<Key, IntrusiveList<Turn>> queues_;
 };
 
 }  // namespace mendfs

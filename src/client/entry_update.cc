@@ -23,8 +23,9 @@ class EntryUpdate {
       : session_(session), key_(key), options_(options), mutator_(mutator) {}
 
   Task<Result<>> Attempt() {
-    const Result<> result =
-        co_await session_.proposer.Update(key_, [this](Proposal& proposal) { return Mutate(proposal); });
+    const Result<> result = co_await session_.proposer.Update(
+        key_, [this](Proposal& proposal) { return Mutate(proposal); },
+        std::exchange(options_.mode, UpdateMode::kCombined));
     if (result) {
       session_.local_creations.erase(created_file_id_);
       RecordEntryChange(session_, GetFileId(key_), change_time_);

@@ -19,6 +19,7 @@ struct EntryUpdateOptions {
   std::optional<Link>* existing_link = nullptr;  // Set with that EEXIST. Its file is materialized.
   // For an operation that has already had a turn on the key, and would lose this one by settling receipts.
   bool uses_max_receipt_limit = false;
+  UpdateMode mode = UpdateMode::kCombined;  // Of the first attempt.
 };
 
 using EntryMutator = absl::FunctionRef<Result<>(Proposal&, const Entry&)>;

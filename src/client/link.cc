@@ -46,6 +46,8 @@ Link AnnounceLink(Session& session, Proposal& proposal, const LinkRequest& reque
 
 Task<Result<>> LinkFile(Session& session, const Credentials& credentials, const LinkRequest& request,
                         std::optional<Link> announced_link) {
+  const auto turn =
+      co_await session.commit_order.WaitForTurn(credentials, *request.directory, request.entry_key);
   bool is_retry = false;
   co_return co_await RetryWhile(session.cluster, ECANCELED, [&]() -> Task<Result<>> {
     session.proposer.StartPrepare(request.entry_key);

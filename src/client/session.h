@@ -55,7 +55,7 @@ class Session {
   FileIdAllocator file_ids;
   absl::flat_hash_map<FileId, LocalCreation> local_creations;
   RecentNames recent_names;
-  CommitOrder commit_order{cluster};
+  CommitOrder commit_order{scheduler};
   ExpiringMap<std::shared_ptr<const Extents>> pages;  // By blob key.
   ExpiringMap<CachedSummary> directory_summaries;     // By inode key.
   absl::flat_hash_set<FileId> merging_files;

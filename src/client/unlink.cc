@@ -15,6 +15,7 @@ Task<Result<>> RemoveName(Session& session, const Credentials& credentials, cons
     co_return MakeError(location.name == "." ? EINVAL : ENOTEMPTY);
   }
   const Key key = MakeEntryKey(location.directory_id, location.name);
+  const auto turn = co_await session.commit_order.WaitForTurn(credentials, *directory, key);
   std::unique_ptr<FifoLock> queue_lock;
   co_return co_await RetryWhile(session.cluster, ECANCELED, [&]() -> Task<Result<>> {
     if (queue_lock && !queue_lock->IsHeld()) co_await queue_lock->Acquire();

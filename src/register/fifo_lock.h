@@ -23,6 +23,8 @@ class FifoLock {
   // Returns without the lock if no replica answers. Has no timeout, because the turn of each holder has one.
   // After the loss of the lock, a further call queues ahead of the locks that were created later.
   Task<LockReply> Acquire();
+  // Later calls of Acquire queue as if this lock had been created `credit` earlier.
+  void AddWaitCredit(Duration credit) { creation_time_ -= credit; }
   void StartAcquire() { acquisition_.Spawn(Acquire()); }
   // False if the lock has probably expired, or if other clients now queue on another replica.
   bool IsHeld();

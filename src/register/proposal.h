@@ -4,11 +4,13 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/scheduler.h"
 #include "protocol/messages.h"
 
 namespace mendfs {
@@ -47,9 +49,10 @@ class Proposal {
   // Some file bytes of the base may no longer be referenced.
   void MarkFreesBlobs() { frees_blobs_ = true; }
 
-  // The mutator fails, and its caller will submit again after one read. If the round holds the
-  // FIFO lock, it keeps it for that submission, at most twice Timing::lock_duration.
-  void RetainLock() { retains_lock_ = true; }
+  // The mutator fails, and its caller will submit again after one read, with UpdateMode::kReserved. Until
+  // `reservation` is destroyed, but for at most Timing::round_timeout, the proposer runs no other mutator on
+  // the key and keeps its FIFO lock. The caller must not suspend between that destruction and its submission.
+  void ReserveKey(const std::shared_ptr<CompletionSignal>& reservation) { reservation_ = reservation; }
 
   // Precedes a change that takes space. Fails with ENOSPC if full disks have refused it.
   Result<> RequireSpace(SpaceNeed need = SpaceNeed::kData) {
@@ -68,7 +71,7 @@ class Proposal {
   Refusals refusals_;
   bool is_modified_ = false;
   bool frees_blobs_ = false;
-  bool retains_lock_ = false;
+  std::weak_ptr<CompletionSignal> reservation_;
   SpaceNeed space_need_ = SpaceNeed::kNone;
   size_t blob_bytes_ = 0;
   std::vector<Buffer> blobs_;

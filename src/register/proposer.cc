@@ -65,9 +65,9 @@ void Proposer::StartPrepare(const Key& key) {
 
 Task<Result<>> Proposer::Submit(const Key& key, Submission& submission) {
   ProposerKeyState& state = TouchKey(key);
-  state.queue.push_back(submission);
+  state.queue.insert(submission.mode == UpdateMode::kReserved ? state.queue.begin() : state.queue.end(),
+                     submission);
   if (!state.is_busy) rounds_.Spawn(RunRounds(key, state, false));
-  if (state.retained_lock) state.retained_lock->submitted.NotifyAll();
   if (submission.is_linked()) co_await submission.finished.Wait();
   co_return std::move(submission.result);
 }
@@ -78,10 +78,9 @@ Task<> Proposer::RunRounds(Key key, ProposerKeyState& state, bool prepares_first
     co_await Round(*this, cluster_, key, state).AcquireKey();
   while (!state.queue.empty()) {
     co_await Round(*this, cluster_, key, state).Run();
-    if (state.retained_lock && state.queue.empty()) {
-      co_await state.retained_lock->submitted.Wait(cluster_.scheduler.GetTime() +
-                                                   2 * cluster_.timing.lock_duration);
-    }
+    // Holds no reference while it waits, because the destruction ends the wait.
+    if (CompletionSignal* reservation = std::exchange(state.reservation, {}).lock().get())
+      co_await reservation->Wait(cluster_.scheduler.GetTime() + cluster_.timing.round_timeout);
   }
   state.retained_lock.reset();
   state.ownership_expiry = cluster_.scheduler.GetTime() + cluster_.timing.ownership_lifetime;

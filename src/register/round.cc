@@ -56,8 +56,8 @@ void AddAuthor(Value& value, OperationId author, Duration history_lifetime) {
 }  // namespace
 
 Task<> Round::Run() {
-  const std::unique_ptr<RetainedLock> inherited_lock = std::move(state_.retained_lock);
-  if (inherited_lock) lock_ = std::move(inherited_lock->lock);
+  lock_ = std::move(state_.retained_lock);
+  is_lock_inherited_ = lock_ != nullptr;
   Retry retry(cluster_);
   Result<bool> is_finished = co_await RunAttempt();
   while (is_finished && !*is_finished) {
@@ -68,11 +68,7 @@ Task<> Round::Run() {
     is_finished = co_await RunAttempt();
   }
   if (is_finished) {
-    // A turn has at most two rounds.
-    if (retains_lock_ && lock_ && !inherited_lock) {
-      CountBranch("lock retained for the next round");
-      state_.retained_lock = std::make_unique<RetainedLock>(std::move(lock_), cluster_.scheduler);
-    }
+    if (lock_ && !state_.reservation.expired()) RetainLock();
     FinishSubmissions({});
   } else if (!attempt_) {
     FinishSubmissions(tl::unexpected(std::move(is_finished.error())));
@@ -81,6 +77,16 @@ Task<> Round::Run() {
     FinishSubmissions(
         MakeError(EIO, "the outcome of the change is unknown: {}", is_finished.error().message));
   }
+}
+
+void Round::RetainLock() {
+  CountBranch("lock retained for the next round");
+  // Another client has changed the key during the reservation, so the replica has let the lock expire.
+  if (is_lock_inherited_) {
+    lock_->Release();
+    state_.ownership.reset();
+  }
+  state_.retained_lock = std::move(lock_);
 }
 
 void Round::FinishSubmissions(const Result<>& result) {
@@ -139,7 +145,14 @@ void Round::TakeSubmissions() {
 }
 
 Task<> Round::LockKey() {
+  // An interrupted turn resumes at the front of the queue. Each turn ahead of it adds an author, and after
+  // kMaxAuthorCount of them an attempt can no longer be decided.
+  const bool is_interrupted = lock_ || attempt_;
+  const TimePoint now = cluster_.scheduler.GetTime();
+  if (is_interrupted) priority_deadline_ = std::min(priority_deadline_, now + cluster_.timing.round_timeout);
   lock_ = std::make_unique<FifoLock>(cluster_, LockRequest{key_, kRoundLockScope});
+  is_lock_inherited_ = false;
+  if (is_interrupted && now < priority_deadline_) lock_->AddWaitCredit(cluster_.timing.history_lifetime);
   const LockReply reply = co_await lock_->Acquire();
   has_waited_ = reply.has_waited;
   if (has_waited_) MarkContended();
@@ -238,10 +251,11 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
                     {is_directory_removed_, refused_space_need_});
   auto submission = submissions_.begin();
   for (; submission != submissions_.end() && proposal.blob_bytes_ < kMaxBatchBytes / 2; ++submission) {
+    if (!proposal.reservation_.expired()) break;
     submission->result = submission->mutator(proposal);
   }
   state_.queue.splice(state_.queue.begin(), submissions_, submission, submissions_.end());
-  retains_lock_ = proposal.retains_lock_;
+  state_.reservation = proposal.reservation_;
   if (!proposal.is_modified_) {
     // A result that changes nothing is a read. A value from an earlier round may be outdated.
     const auto will_retry = [](const Submission& each) { return HasErrorCode(each.result, EAGAIN); };

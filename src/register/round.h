@@ -17,6 +17,7 @@ class Proposer;
 enum class UpdateMode : uint8_t {
   kCombined,  // May share an accept with other updates of the key.
   kAlone,     // The mutator sees exactly the chosen value.
+  kReserved,  // Like kCombined, and ahead of the queued updates. See Proposal::ReserveKey.
 };
 
 struct Ownership {
@@ -38,21 +39,14 @@ struct Submission : AutoUnlinkHook {
   Signal finished;
 };
 
-// Passes the FIFO lock from one round to the next. See Proposal::RetainLock.
-struct RetainedLock {
-  RetainedLock(std::unique_ptr<FifoLock> lock, Scheduler& scheduler)
-      : lock(std::move(lock)), submitted(scheduler) {}
-
-  std::unique_ptr<FifoLock> lock;
-  Signal submitted;
-};
-
 // What a proposer keeps about a key between rounds.
 struct ProposerKeyState {
   IntrusiveList<Submission> queue;
   bool is_busy = false;
   std::unique_ptr<Ownership> ownership;
-  std::unique_ptr<RetainedLock> retained_lock;
+  // See Proposal::ReserveKey.
+  std::weak_ptr<CompletionSignal> reservation;
+  std::unique_ptr<FifoLock> retained_lock;
   TimePoint ownership_expiry;
   TimePoint contention_expiry = TimePoint::min();
 };
@@ -71,6 +65,8 @@ class Round {
  private:
   enum class AcceptResult : uint8_t { kChosen, kRefused, kUnknown };
 
+  // Passes the lock to the next round, which queues again if it is no longer held.
+  void RetainLock();
   void FinishSubmissions(const Result<>& result);
   // Returns true if the submissions have their results.
   Task<Result<bool>> RunAttempt();
@@ -103,8 +99,10 @@ class Round {
   bool needs_all_promises_ = false;
   bool has_lost_replica_ = false;  // One has promised a higher ballot than the owned one.
   std::unique_ptr<FifoLock> lock_;
-  bool has_waited_ = false;  // For the lock.
-  bool retains_lock_ = false;
+  bool has_waited_ = false;         // For the lock.
+  bool is_lock_inherited_ = false;  // From the previous round.
+  // Keeps a client whose turns always fail from staying at the front of the lock's queue.
+  TimePoint priority_deadline_ = kNoDeadline;
 };
 
 }  // namespace mendfs
