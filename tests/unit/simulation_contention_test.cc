@@ -18,6 +18,7 @@ namespace {
 // In a sticky directory, a turn has two reads besides its accept.
 constexpr int kStickyLatencyFactor = 2;
 const Credentials kRoot;
+const Credentials kUser{.user_id = 1000};
 
 enum class Fault : uint8_t { kNone, kFreezeServers, kKillServers, kFreezeClients };
 
@@ -31,6 +32,7 @@ struct Conditions {
   // In the queue of a directory, each turn is a whole operation instead of one round.
   int directory_latency_factor = 1;
   size_t client_count = 20;
+  uint64_t seed = 1;
 };
 
 void PrintTo(const Conditions& conditions, std::ostream* stream) { *stream << conditions.name; }
@@ -70,23 +72,25 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
     std::ignore = co_await MeasureCall(Write(session, kRoot, file_id, 0, Buffer::Copy("frame")));
   }
 
-  Task<> PublishFrame(Session& session, const Credentials& credentials, size_t client_index) {
+  Task<> PublishFrame(Session& session, const Credentials& owner, const Credentials& credentials,
+                      size_t client_index) {
     const Location source{frame_.directory_id,
                           fmt::format("frame.tmp{}.{}", client_index, session.cluster.clock.Tick())};
-    const auto created = co_await MeasureCall(Create(session, credentials, source, {.mode = S_IFREG}));
+    const auto created = co_await MeasureCall(Create(session, owner, source, {.mode = S_IFREG}));
     if (created) co_await WriteFrame(session, created->file_id);
     std::ignore = co_await MeasureCall(Rename(session, credentials, source, frame_, RenameMode::kReplace));
     std::ignore = co_await MeasureCall(LookUp(session, credentials, frame_));
   }
 
-  // Each rename must read the owner of the file that it replaces.
-  void RunStickyRace(size_t session_count) {
+  // Each rename must read the owner of the file that it replaces. Those of the first `root_count` racers need
+  // not.
+  void RunStickyRace(size_t session_count, size_t root_count = 0) {
     latency_factor_ = kStickyLatencyFactor;
-    const Credentials user{.user_id = 1000};
     const NewFile directory{.mode = S_IFDIR | S_ISVTX | ACCESSPERMS};
     RunClients(
         [&](Session& /*session*/, size_t client_index) {
-          return PublishFrame(clients_[client_index % session_count]->GetSession(), user, client_index);
+          return PublishFrame(clients_[client_index % session_count]->GetSession(), kUser,
+                              client_index < root_count ? kRoot : kUser, client_index);
         },
         [&](Session& session) -> Task<> {
           frame_.directory_id = co_await MakeFile(session, {kRootId, "shared"}, directory);
@@ -153,7 +157,7 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
     if (GetParam().fault == Fault::kKillServers) co_await driver_.host.Sleep(1500ms);
   }
 
-  Simulation simulation_{1};
+  Simulation simulation_{GetParam().seed};
   SimulatedCluster cluster_{simulation_, {.set_count = 2, .store = {.segment_bytes = 1U << 20U}}};
   SimulatedClient& driver_ = cluster_.AddClient("driver", Role::kAdmin);
   std::vector<SimulatedClient*> clients_;
@@ -163,8 +167,9 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
 };
 
 TEST_P(SimulatedContentionTest, RenamesOntoOneName) {
-  RunClients(
-      [&](Session& session, size_t client_index) { return PublishFrame(session, kRoot, client_index); });
+  RunClients([&](Session& session, size_t client_index) {
+    return PublishFrame(session, kRoot, kRoot, client_index);
+  });
 }
 
 TEST_P(SimulatedContentionTest, RenamesOntoOneNameInAStickyDirectory) {
@@ -227,6 +232,33 @@ INSTANTIATE_TEST_SUITE_P(
                     Conditions{"ManyClients", 100us, 400us, Fault::kNone, 1s, 500ms, 5, 200},
                     Conditions{"Slow", 10ms, 20ms, Fault::kNone, 30s, 10s, 5},
                     Conditions{"VerySlow", 25ms, 40ms, Fault::kFreezeClients, 60s, 20s, 5}),
+    testing::PrintToStringParamName());
+
+// One pass of the queue takes about 60 s, far longer than Timing::server_settle_delay and round_timeout.
+class SimulatedLongQueueTest : public SimulatedContentionTest {};
+
+TEST_P(SimulatedLongQueueTest, RenamesOfOneSessionInAStickyDirectory) { RunStickyRace(1); }
+TEST_P(SimulatedLongQueueTest, RenamesOfRootAndAUserOfOneSessionInAStickyDirectory) {
+  RunStickyRace(1, GetParam().client_count - 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, SimulatedLongQueueTest,
+                         testing::Values(Conditions{"VerySlow", 25ms, 40ms, Fault::kNone, 10s, 60s, 5, 200}),
+                         testing::PrintToStringParamName());
+
+// With these seeds an accept is preempted while more clients queue than a value has authors.
+class SimulatedAuthorHistoryTest : public SimulatedContentionTest {};
+
+TEST_P(SimulatedAuthorHistoryTest, PreemptedRenameLearnsItsOutcome) {
+  RunClients([&](Session& session, size_t client_index) {
+    return PublishFrame(session, kRoot, kRoot, client_index);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Servers, SimulatedAuthorHistoryTest,
+    testing::Values(Conditions{"Seed16", 100us, 400us, Fault::kNone, 1s, 500ms, 5, 200, 16},
+                    Conditions{"Seed21", 100us, 400us, Fault::kNone, 1s, 500ms, 5, 200, 21}),
     testing::PrintToStringParamName());
 
 }  // namespace
