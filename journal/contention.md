@@ -104,3 +104,35 @@ A review then found that the racers of one session, which share its turns, still
 | no pause before the retry | 28; 1,156 |
 | a loser waits in the replica's queue of operations | 1,021; 1,229 |
 | the session orders them itself (kept) | 16; 164 |
+
+## Turns that were lost on slow servers
+
+A change of repair timing made the test of one session's sticky renames fail with EBUSY on very slow servers. It had passed by luck:
+2 of 30 seeds failed. The suspect was that settling uses up the retained lock. Reading the code showed that and three more ways to
+lose a turn. A sweep of every contention test over 30 seeds found the last row. The first five rows went in together.
+
+| cause | change |
+|---|---|
+| The session's queue gave up after 2 s, which 20 slow turns exceed. This repeats the first entry of "What failed". | No timeout. |
+| A rename waited in that queue with its intent placed. Servers fence it after 3 s, and the retry went to the back. | The queue comes before the intent, and a turn covers all attempts. |
+| The next round of the session took the retained lock, whoever had submitted it. Root's renames could replace the file too. | `Proposal::ReserveKey` defers other updates, and the retry goes first. |
+| The lock was retained for 100 ms, which a slow read exceeds. | It lasts as long as the read, at most 2 s. |
+| A retry that had to queue again could not retain its new lock. | It can. |
+| Jitter lets the lock expire on the replica, often unknown to its holder, who then went to the back. | An interrupted turn resumes at the front. A second check of the owner counts as proof of the expiry. |
+| With 200 clients and no fault, 2 of 30 seeds had EIO: a preempted accept queued behind more turns than a value has authors (128). | It resumes at the front too. |
+
+Longest call on very slow servers, as the median and the maximum of 30 seeds (60 for the sticky cells of the last row):
+
+| | sticky, 20 sessions | sticky, one session | not sticky |
+|---|---|---|---|
+| before | 29.8 s; 50.7 s | 17.7 s; 26.9 s | 6.4 s; 9.4 s |
+| the first five rows, and the last | 16.3 s; 20.8 s | 6.3 s; 6.8 s | not measured |
+| a holder that knows of the expiry resumes at the front | 17.7 s; 28.7 s | the same | 3.9 s; 4.4 s |
+| and one that infers it | 7.2 s; 11.9 s | the same | unchanged code |
+
+On fast servers, 20 sticky sessions went from 881 to 1,068 cycles/s. One session went from 1,258 to 1,053, because its intents no
+longer overlap. On a mount the kernel serializes those renames anyway.
+
+Still open: mkdir and rmdir with a frozen server exceed the test's 200 ms in about 12 of 30 seeds, before and after (median 197 ms,
+maximum 240 ms). No call fails, and a pass of that queue takes 137 ms without a fault. A client that is frozen with an accept in
+flight while 128 others change the key still gets EIO.
