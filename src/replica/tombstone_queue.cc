@@ -43,6 +43,7 @@ void TombstoneQueue::ShrinkRow(const Row& row, size_t previous_count,
 }
 
 void TombstoneQueue::RecordOverwrite(const Key& key) {
+  Flush();  // The row that lists the tombstone must get a lower clock than its overwrite.
   overwrite_clocks_[HashBytes(key) % kOverwriteClockCount] = identity_.GetClock().Tick();
 }
 
