@@ -32,6 +32,8 @@ restarted server waited up to 20 s for its peers to agree. It returned with that
 - **Found by the simulator** (3 of 30,000 seeds, with the new fault `zero the last batch`): recovery reported the corruption, the store
   stayed in place because a peer was down, and a power cut took the watermark back. The next recovery saw a torn write, and the server
   voted without an acknowledged change. Recovery now syncs the watermark before it reports. 60,000 seeds then passed.
+- **That fix covered only one of the reports** (seed 90056761). The header of an unsynced batch can reveal the damage first, and the power
+  cut took that back too. Recovery now syncs the watermark whenever the replay reports corruption.
 
 **The price.** A zeroed empty batch at the end of the log now causes a rebuild, although nothing was lost. Truncating the file under a
 running server kills it with SIGBUS, which is an ordinary crash. A store of an earlier release waits once.

@@ -150,8 +150,6 @@ class LogReplayer {
   Result<> CheckReachesWatermark() {
     if (store_.cursor.position > store_.watermark.GetPosition() || discards_corrupt_tail_) return {};
     CountBranch("the watermark reveals a lost batch");
-    // The store stays in place until both peers vote, and must still be corrupt after a power cut.
-    RETURN_IF_ERROR(store_.watermark.Save(volume_));
     return MakeError(EUCLEAN, "batch {} in log segment {} is corrupt, and batch {} was durable",
                      store_.cursor.position, store_.cursor.segment, store_.watermark.GetPosition());
   }
@@ -276,7 +274,12 @@ Result<RecoveredStore> RecoverStore(Volume& volume, const StoreOptions& options,
   store.watermark = Watermark::Load(volume, store.superblock.store_id);
   store.checkpoint_segment = store.cursor.segment;
   ASSIGN_OR_RETURN(const std::vector<SegmentNumber> files, volume.ListSegments());
-  RETURN_IF_ERROR(LogReplayer(volume, store, files, options.discards_corrupt_tail).Replay());
+  const Result<> replayed = LogReplayer(volume, store, files, options.discards_corrupt_tail).Replay();
+  // The store stays in place until both peers vote, and must still be corrupt after a power cut. That can
+  // take back both the watermark and an unsynced batch whose header revealed the damage.
+  if (HasErrorCode(replayed, EUCLEAN) && store.watermark.GetPosition() > 0)
+    RETURN_IF_ERROR(store.watermark.Save(volume));
+  RETURN_IF_ERROR(replayed);
   RETURN_IF_ERROR(ReconcileSegments(volume, files, store));
   ASSIGN_OR_RETURN(store.next_file, volume.OpenSegment(store.cursor.segment + kSegmentNumberStep,
                                                        store.superblock.segment_bytes));

@@ -109,6 +109,19 @@ TEST_F(StorageWatermarkTest, ZeroedDurableBatchIsCorruption) {
   EXPECT_TRUE(ReadContent() == model);
 }
 
+TEST_F(StorageWatermarkTest, CorruptionOutlastsTheUnsyncedBatchThatRevealedIt) {
+  store->Insert(Table::kRecords, "acknowledged", "pattern");
+  Sync();
+  const std::string watermark = disk.GetImage().watermark;
+  WriteLastBatch();
+  disk.GetImage().watermark = watermark;
+  ZeroPattern("pattern", kBlockBytes);
+  EXPECT_EQ(Reopen(), EUCLEAN);
+  CutPower();
+  ZeroPattern("marker", kBlockBytes);
+  EXPECT_EQ(Reopen(), EUCLEAN);
+}
+
 TEST_F(StorageWatermarkTest, ZeroedSectorInDurableBlobLosesOnlyThatBlob) {
   const std::string filler(kBlockBytes, 'b');
   store->PutBlob("blob", Buffer::Copy(filler + "pattern" + filler));
