@@ -30,3 +30,8 @@ the set needs `server recover`, which discards a corrupt last batch so that it w
 
 **What remains.** After a crash, damage that zeroes a whole sector of the last batch, or hits a chunk or records that hold such a
 sector anyway, still looks torn. The peers' agreement covers it as before. restart-wait.md narrows that to power cuts.
+
+**A failed sync of the zeros** (seed 90385349). Recovery zeroed a torn batch, that sync failed, and the next recovery read the zeros from
+the cache. The disk kept the remains, so a later torn write at that offset looked like corruption, and the server rebuilt without need.
+Recovery now writes the remains back after a failed sync, so that the next one finds them. A crash between those two steps still costs
+that rebuild.

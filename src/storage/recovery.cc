@@ -57,6 +57,14 @@ Result<bool> MayBeTorn(SegmentReader& reader, uint64_t offset, uint64_t size) {
   return false;
 }
 
+// Pads `bytes` with zeros.
+Result<> WriteBlock(SegmentFile& file, uint64_t offset, std::string_view bytes) {
+  AlignedBuffer buffer;
+  const std::span<char> block = buffer.Allocate(kBlockBytes);
+  std::fill(std::ranges::copy(bytes, block.begin()).out, block.end(), '\0');
+  return file.Write(offset, {block.data(), block.size()});
+}
+
 // Returns false for an intact blob, and for one whose damage no torn write explains.
 Result<bool> HasTornChunk(SegmentReader& reader, const StoredBlob& blob) {
   const uint64_t stored_size = GetStoredBlobSize(blob.location.size);
@@ -222,15 +230,19 @@ class LogReplayer {
 
   // Restores the zeros that MayBeTorn relies on. An interruption leaves the batch torn.
   Result<> ZeroDiscardedBlocks() {
-    AlignedBuffer buffer;
-    const std::span<char> zeros = buffer.Allocate(kBlockBytes);
-    std::ranges::fill(zeros, '\0');
     for (const auto& [number, offsets] : discarded_blocks_) {
       CountBranch("recovery zeroes a torn batch");
       ASSIGN_OR_RETURN(const auto file, volume_.OpenSegment(number, store_.superblock.segment_bytes));
-      for (const uint64_t offset : offsets)
-        RETURN_IF_ERROR(file->Write(offset, {zeros.data(), zeros.size()}));
-      RETURN_IF_ERROR(file->Sync());
+      std::map<uint64_t, std::string> blocks;
+      for (const uint64_t offset : offsets) {
+        ASSIGN_OR_RETURN(blocks[offset], GetReader(number).ReadBytes(offset, kBlockBytes));
+      }
+      for (const uint64_t offset : offsets) RETURN_IF_ERROR(WriteBlock(*file, offset, {}));
+      Result<> synced = file->Sync();
+      if (synced) continue;
+      // The zeros may be only in the cache, where they would hide the blocks from the next recovery.
+      for (const auto& [offset, bytes] : blocks) RETURN_IF_ERROR(WriteBlock(*file, offset, bytes));
+      return synced;
     }
     return {};
   }
