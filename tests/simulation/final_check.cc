@@ -9,6 +9,7 @@
 #include "admin/fsck.h"
 #include "admin/server_statuses.h"
 #include "admin/wait_for_heal.h"
+#include "client/directory_summary.h"
 
 namespace mendfs {
 namespace {
@@ -35,8 +36,7 @@ class TreeReader {
       }
     }
     for (const auto& [file_id, link_count] : link_counts_) {
-      CO_ASSIGN_OR_RETURN(const RecordedOperation* status,
-                          co_await Execute({.type = kGetAttributes, .file_id = file_id}));
+      CO_ASSIGN_OR_RETURN(const RecordedOperation* status, co_await ReadAttributes(file_id));
       if (status->attributes->link_count == link_count) continue;
       co_return MakeViolation(
           EUCLEAN, fmt::format("link_count is {} instead of {}", status->attributes->link_count, link_count),
@@ -50,6 +50,20 @@ class TreeReader {
     const RecordedOperation* operation = co_await recorder_.Execute(session_, std::move(request));
     if (operation->error_code == 0) co_return operation;
     co_return MakeViolation(EAGAIN, "an operation failed after the heal", *operation);
+  }
+
+  // Failed syncs that were injected earlier can strike only now, and a directory's link count is unknown
+  // while a shard has no quorum.
+  Task<Result<const RecordedOperation*>> ReadAttributes(FileId file_id) {
+    const RecordedOperation request{.type = kGetAttributes, .file_id = file_id};
+    const Result<const RecordedOperation*> status = co_await Execute(request);
+    bool has_all_quorums = true;
+    for (size_t index = 0; index < session_.cluster.GetSetCount(); ++index)
+      has_all_quorums &= session_.cluster.GetSet(index).HasQuorum();
+    if (!status || has_all_quorums || (*status)->attributes->link_count != 1) co_return status;
+    CO_RETURN_IF_ERROR(co_await WaitForHeal(session_));
+    InvalidateDirectorySummary(session_, file_id);
+    co_return co_await Execute(request);
   }
 
   Task<Result<>> ReadEntry(Location location) {
