@@ -295,6 +295,7 @@ void SimulatedDisk::Wipe() { RestoreSnapshot({}, RestoreMode::kBlockLevel); }
 void SimulatedDisk::RestoreSnapshot(const Image& snapshot, RestoreMode mode) {
   CrashProcess();
   image_ = snapshot;
+  has_opened_watermark_ = false;  // The snapshot may be of a disk that has just lost power.
   if (mode == RestoreMode::kFileCopy && image_.superblock) image_.superblock->identity = DrawIdentity();
 }
 
