@@ -93,6 +93,9 @@ class Scheduler {
   void RunReadyTasks();
   // The second half. A step that exceeds its budget shortens the following ones.
   void RunBackgroundStep();
+  bool HasBackgroundTask() const {
+    return HasReadyTask(TaskPriority::kRepair) || HasReadyTask(TaskPriority::kCleanup);
+  }
   // When the driver must run the next turn: a past time if a task is ready, kNoDeadline if idle.
   TimePoint GetNextDeadline() const;
 
@@ -103,9 +106,6 @@ class Scheduler {
   void MakeReady(Waiter& waiter, bool is_notified);
   IntrusiveList<Waiter>& GetQueue(TaskPriority priority) { return queues_[static_cast<size_t>(priority)]; }
   bool HasReadyTask(TaskPriority priority) const { return !queues_[static_cast<size_t>(priority)].empty(); }
-  bool HasBackgroundTask() const {
-    return HasReadyTask(TaskPriority::kRepair) || HasReadyTask(TaskPriority::kCleanup);
-  }
   void ResumeFirst(TaskPriority priority);
   Duration ChooseStepLength(TimePoint now, std::optional<TimePoint> backlog_time);
 

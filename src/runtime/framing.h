@@ -22,6 +22,12 @@ class SendQueue {
  public:
   void AppendMessage(std::span<const Buffer> fragments);
   size_t GetSize() const { return size_; }
+  // Unlike std::swap, it allocates nothing.
+  void Swap(SendQueue& other) {
+    segments_.swap(other.segments_);
+    tail_.swap(other.tail_);
+    std::swap(size_, other.size_);
+  }
 
   // Returns the queued bytes in order. No element is empty.
   const std::deque<Buffer>& GetSegments();

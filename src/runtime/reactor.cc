@@ -39,20 +39,12 @@ void Reactor::RequestTurn() {
   asio::post(context_, [this] { RunTurn(); });
 }
 
-void Reactor::FlushTargets() {
-  while (!flush_targets_.empty()) {
-    FlushTarget& target = flush_targets_.front();
-    flush_targets_.pop_front();
-    target.Flush();
-  }
-}
-
 void Reactor::RunTurn() {
   is_turn_requested_ = false;
   scheduler_.RunReadyTasks();
-  FlushTargets();
-  scheduler_.RunBackgroundStep();
-  FlushTargets();
+  // The replies of a busy turn take about as long to write as a background step lasts.
+  if (scheduler_.HasBackgroundTask()) flush_queue_.FlushDuring([this] { scheduler_.RunBackgroundStep(); });
+  flush_queue_.FlushAll();
   if ((*is_finished_)()) {
     context_.stop();
     return;

@@ -9,18 +9,13 @@
 #include <utility>
 
 #include "base/scheduler.h"
+#include "runtime/flush_queue.h"
 #include "runtime/poll_policy.h"
 
 namespace mendfs {
 
 namespace asio = boost::asio;
 using boost::system::error_code;
-
-class FlushTarget : public AutoUnlinkHook {
- public:
-  virtual ~FlushTarget() = default;
-  virtual void Flush() = 0;
-};
 
 class Reactor {
  public:
@@ -44,23 +39,20 @@ class Reactor {
     asio::post(context_, WrapHandler(std::move(handler)));
   }
 
-  // Calls target.Flush() once at the end of this turn.
-  void RequestFlush(FlushTarget& target) {
-    if (!target.is_linked()) flush_targets_.push_back(target);
-  }
+  // Flushes the target once at the end of this turn.
+  void RequestFlush(FlushTarget& target) { flush_queue_.Add(target); }
 
   // Evaluates `is_finished` after each turn.
   void RunUntil(const std::function<bool()>& is_finished);
 
  private:
   void RequestTurn();
-  void FlushTargets();
   void RunTurn();
   void RunHandlers();
   void ArmTimer(TimePoint deadline, TimePoint now);
 
   Scheduler& scheduler_;
-  IntrusiveList<FlushTarget> flush_targets_;
+  FlushQueue flush_queue_;
   // Other threads only post, so descriptors need no locks.
   asio::io_context context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
   asio::steady_timer timer_{context_};

@@ -43,7 +43,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   }
 
   void SetHandler(ConnectionHandler& handler) { handler_ = &handler; }
-  size_t GetQueuedBytes() const { return send_queue_.GetSize(); }
+  size_t GetQueuedBytes() const { return send_queue_.GetSize() + flushed_queue_bytes_; }
   Role GetRole() const { return role_; }
 
   void Send(std::span<const Buffer> fragments) {
@@ -56,25 +56,43 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
     is_closed_ = true;
     unlink();
     setup_scope_.CancelAll();
-    socket_.reset();
     send_queue_ = {};
     parser_ = {};
+    if (is_flushing_) return;
+    socket_.reset();
+    flushed_queue_ = {};
+    flushed_queue_bytes_ = 0;
   }
 
-  void Flush() override {
-    const auto self = shared_from_this();
-    const Result<bool> is_sent = socket_->stream->Write(send_queue_);
-    if (!is_sent) {
-      Fail(is_sent.error());
+  std::shared_ptr<FlushTarget> BeginFlush() override {
+    is_flushing_ = true;
+    if (flushed_queue_.GetSize() == 0) flushed_queue_.Swap(send_queue_);
+    flushed_queue_bytes_ = flushed_queue_.GetSize();
+    return shared_from_this();
+  }
+
+  void WriteOutput() override { is_sent_ = socket_->stream->Write(flushed_queue_); }
+
+  void EndFlush() override {
+    is_flushing_ = false;
+    flushed_queue_bytes_ = flushed_queue_.GetSize();
+    if (is_closed_) {
+      Close();
       return;
     }
-    if (!*is_sent) {
+    if (!is_sent_) {
+      Fail(is_sent_.error());
+      return;
+    }
+    if (!*is_sent_) {
       is_write_blocked_ = true;
+      unlink();
       socket_->socket.async_wait(Tcp::socket::wait_write, MakeHandler([this] {
                                    is_write_blocked_ = false;
                                    RequestFlush();
                                  }));
     }
+    if (send_queue_.GetSize() > 0) RequestFlush();
     if (is_read_paused_ && !HasBackPressure()) {
       is_read_paused_ = false;
       PostRead();
@@ -96,7 +114,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
     if (socket_ && !is_write_blocked_) context_.reactor.RequestFlush(*this);
   }
 
-  bool HasBackPressure() const { return is_accepted_ && send_queue_.GetSize() > kBackPressureBytes; }
+  bool HasBackPressure() const { return is_accepted_ && GetQueuedBytes() > kBackPressureBytes; }
 
   void WaitForInput() {
     socket_->socket.async_wait(Tcp::socket::wait_read, MakeHandler([this] { ReadInput(); }));
@@ -154,6 +172,11 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   ConnectionHandler* handler_ = nullptr;
   std::optional<AuthenticatedSocket> socket_;
   SendQueue send_queue_;
+  // While this is set, WriteOutput owns the stream, flushed_queue_ and is_sent_.
+  bool is_flushing_ = false;
+  SendQueue flushed_queue_;  // Precedes send_queue_.
+  size_t flushed_queue_bytes_ = 0;
+  Result<bool> is_sent_;
   FrameParser parser_;
   TaskScope setup_scope_;
 };

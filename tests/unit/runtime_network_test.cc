@@ -230,6 +230,37 @@ TEST_P(TcpNetworkTest, StopsReadingFromAPeerThatDoesNotRead) {
   }));
 }
 
+// Another thread writes the output of the earlier turns while the background task sends and closes.
+TEST_P(TcpNetworkTest, KeepsTheOrderOfMessagesThatABackgroundTaskSendsDuringAFlush) {
+  constexpr size_t kConnectionCount = 8;
+  constexpr size_t kMessageCount = 400;
+  StartServer();
+  for (size_t index = 0; index < kConnectionCount; ++index) ExpectEcho(client_options);
+  const auto make_message = [](size_t index) { return MakeRandomBytes(index % 50 == 0 ? 4U << 20U : index); };
+  const auto send_messages = [&]() -> Task<> {
+    for (size_t index = 0; index < kMessageCount; ++index) {
+      co_await loop.SwitchPriority(index % 2 == 0 ? TaskPriority::kForeground : TaskPriority::kRepair);
+      if (index == kMessageCount / 2 + 1) accepted.pop_back();
+      const Buffer message = make_message(index);
+      for (const Peer& peer : accepted) peer.Send(message);
+      co_await loop.Yield();
+    }
+  };
+  const auto stay_ready = [&]() -> Task<> {
+    while (true) co_await loop.SwitchPriority(TaskPriority::kCleanup);
+  };
+  TaskScope tasks;
+  tasks.Spawn(stay_ready());
+  loop.RunUntilComplete(send_messages());
+  ASSERT_TRUE(WaitUntil([&] { return clients.back().close_error.has_value(); }));
+  clients.pop_back();
+  for (const Peer& client : clients) {
+    ASSERT_TRUE(WaitUntil([&] { return client.messages.size() == 1 + kMessageCount; }));
+    for (size_t index = 0; index < kMessageCount; ++index)
+      ASSERT_TRUE(client.messages[1 + index].GetView() == make_message(index).GetView()) << index;
+  }
+}
+
 TEST_P(TcpNetworkTest, AllowsDestructionInsideACallback) {
   server_callback = [](Peer& peer) { peer.connection.reset(); };
   StartServer();
