@@ -41,9 +41,8 @@ void Scheduler::RunReadyTasks() {
 
 Duration Scheduler::ChooseStepLength(TimePoint now, std::optional<TimePoint> backlog_time) {
   const Duration foreground_time = now - backlog_time.value_or(now);
-  if (backlog_time)
-    average_foreground_time_ +=
-        (std::min(foreground_time, kMaxStep) - average_foreground_time_) / kAveragedTurnCount;
+  const Duration sample = std::min(foreground_time, kMaxStep);
+  if (backlog_time) average_foreground_time_ += (sample - average_foreground_time_) / kAveragedTurnCount;
   const auto min_step = std::chrono::duration_cast<Duration>(foreground_time * budget_.min_time_ratio);
   return std::max(std::min(budget_.step, budget_.target_turn - average_foreground_time_),
                   std::min(min_step, kMaxStep));

@@ -58,7 +58,7 @@ bool InstallRecord(Replica& replica, StateBatch& batch, BatchItem& item, Receive
   const bool has_blobs = !blobs.empty() && replica.store.GetSpaceLevel() != SpaceLevel::kExhausted;
   const Version version = record.version;
   const Version previous_version =
-      std::exchange(item.version, batch.StoreLearned(item.index, std::move(record), holders, has_blobs));
+      std::exchange(item.version, batch.StoreLearned(item.index, record, holders, has_blobs));
   if (item.version != version) return false;
   if (version != previous_version) ++replica.counters.learned_record_count;
   for (size_t index = 0; has_blobs && index < blobs.size(); ++index) {

@@ -127,10 +127,10 @@ void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value
   const bool is_successor = request.predecessor == state.version;
   if (!is_successor) state.chain_start = request.record.version;
   const bool may_have_garbage = request.frees_blobs || (!is_successor && state.version.HasRecord());
-  EncodedRecord record(request.record, value);
+  const EncodedRecord record(request.record, value);
   const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(request.key, state, record.traits);
   std::vector<BlobId> replaced_pages = ListReplacedPages(request.key, state, value);
-  StoreRecord(request.key, state, std::move(record), ReplicaMask().set().reset(identity_.GetReplicaIndex()));
+  StoreRecord(request.key, state, record, ReplicaMask().set().reset(identity_.GetReplicaIndex()));
   work_tables_.GetTombstones().Flush();
   for (size_t index = 0; index < request.blobs.size(); ++index) {
     store_.PutBlob(MakeBlobKey(request.key, value.new_blobs[index]), request.blobs[index]);
@@ -152,19 +152,19 @@ void RecordTable::StoreLearned(const Key& key, const Record& record, const Value
   work_tables_.GetTombstones().Flush();
 }
 
-void RecordTable::StoreLearned(const Key& key, KeyState& state, EncodedRecord record, ReplicaMask holders,
-                               bool has_blobs) {
+void RecordTable::StoreLearned(const Key& key, KeyState& state, const EncodedRecord& record,
+                               ReplicaMask holders, bool has_blobs) {
   const bool had_record = state.version.HasRecord();
   state.chain_start = record.version;
   identity_.CoverClock(record.version.ballot.clock);
   const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(key, state, record.traits);
-  StoreRecord(key, state, std::move(record), ~holders.set(identity_.GetReplicaIndex()));
+  StoreRecord(key, state, record, ~holders.set(identity_.GetReplicaIndex()));
   if (GetKind(key) == KeyKind::kInode && (had_record || (state.traits.has_blobs && !has_blobs))) {
     audits_.Mark(key, state.traits.file_bytes, had_record, deleted_blobs);
   }
 }
 
-void RecordTable::StoreRecord(const Key& key, KeyState& state, EncodedRecord record,
+void RecordTable::StoreRecord(const Key& key, KeyState& state, const EncodedRecord& record,
                               ReplicaMask pending_peers) {
   if (state.version.HasRecord() && state.traits.is_tombstone)
     work_tables_.GetTombstones().RecordOverwrite(key);
@@ -172,7 +172,7 @@ void RecordTable::StoreRecord(const Key& key, KeyState& state, EncodedRecord rec
   if (state.traits.is_orphan) orphan_records_.erase(key);
   if (record.traits.is_orphan && record.row.size() <= kMaxCachedValueBytes &&
       orphan_records_.size() < kMaxCachedOrphanCount)
-    orphan_records_.emplace(key, std::move(record.row));
+    orphan_records_.emplace(key, record.row);
   state.version = record.version;
   state.cached_value.clear();
   state.promise = std::max(state.promise, record.version.ballot);

@@ -61,9 +61,9 @@ class RecordTable {
   friend class StateBatch;
 
   // These two may add a tombstone, so TombstoneQueue::Flush must follow them. `state` need not be in states_.
-  void StoreRecord(const Key& key, KeyState& state, EncodedRecord record, ReplicaMask pending_peers);
+  void StoreRecord(const Key& key, KeyState& state, const EncodedRecord& record, ReplicaMask pending_peers);
   // See StateBatch::StoreLearned. REQUIRES: `record` is above `state`.
-  void StoreLearned(const Key& key, KeyState& state, EncodedRecord record, ReplicaMask holders,
+  void StoreLearned(const Key& key, KeyState& state, const EncodedRecord& record, ReplicaMask holders,
                     bool has_blobs);
   Record LoadRecord(const Key& key, KeyState& state);
   // Returns the blobs that a value with `traits` deletes, or none if that is not cheap to tell.

@@ -94,11 +94,12 @@ Version StateBatch::ClearPendingMark(size_t index, const Version& version, size_
   return state.version;
 }
 
-Version StateBatch::StoreLearned(size_t index, EncodedRecord record, ReplicaMask holders, bool has_blobs) {
+Version StateBatch::StoreLearned(size_t index, const EncodedRecord& record, ReplicaMask holders,
+                                 bool has_blobs) {
   KeyState& state = FindState(index);
   if (record.version > state.version) {
     needs_map_[index] = true;
-    records_.StoreLearned(GetKey(index), state, std::move(record), holders, has_blobs);
+    records_.StoreLearned(GetKey(index), state, record, holders, has_blobs);
   }
   return state.version;
 }

@@ -43,7 +43,7 @@ class StateBatch {
   Version ClearPendingMark(size_t index, const Version& version, size_t peer_index);
   // Installs a chosen record that `holders` hold, unless the local one is as high. With `has_blobs`, the
   // caller stores the missing blobs of the value before it suspends.
-  Version StoreLearned(size_t index, EncodedRecord record, ReplicaMask holders, bool has_blobs);
+  Version StoreLearned(size_t index, const EncodedRecord& record, ReplicaMask holders, bool has_blobs);
 
   // Keeps the states that did enter the map from filling the processor's cache.
   void ForgetStates();
