@@ -52,7 +52,8 @@ Identity::Identity(Scheduler& scheduler, Store& store, const Timing& timing, Rep
       clock_(scheduler),
       state_(metadata_.is_learner ? ReplicaState::kRebuilding : ReplicaState::kStarting),
       boot_id_(scheduler.DrawRandom()),
-      boot_position_(store.GetDurablePosition()),
+      // Recovery has appended an empty batch, which would hide the loss of the last one.
+      boot_position_(store.GetDurablePosition() - 1),
       durable_ceiling_(metadata_.ceiling),
       ceiling_lead_(timing.history_lifetime.count() / kCeilingLeadsPerHistory) {
   clock_.Observe(std::max(metadata_.ceiling, metadata_.horizon) + 1);

@@ -1,12 +1,14 @@
 // Scripted reproductions of protocol bugs. Unlike a seed, they survive changes to the schedule.
 #include <gtest/gtest.h>
 
+#include <ranges>
 #include <string>
 
 #include "admin/replace_server.h"
 #include "base/task_group.h"
 #include "rpc/call.h"
 #include "storage/bytes.h"
+#include "storage/log_format.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -35,6 +37,16 @@ class SimulatedRegressionTest : public testing::Test, public DirectedRun {
         segments, [&](const auto& each) { return each.second.bytes.find(bytes) != std::string::npos; });
     MENDFS_CHECK(segment != segments.end());
     return {&segment->second.bytes[RoundDownToBlock(segment->second.bytes.find(bytes))], kSectorBytes};
+  }
+
+  // That is the whole last batch of an idle server.
+  void EraseLastLogBlock(size_t server_index) {
+    for (auto& [number, segment] : std::views::reverse(GetServer(server_index).disk.GetImage().segments)) {
+      const size_t offset = segment.bytes.find_last_not_of('\0');
+      if (!IsLogSegment(number) || offset == std::string::npos) continue;
+      segment.bytes.resize(RoundDownToBlock(offset));
+      return;
+    }
   }
 
   // Afterwards only servers 0 and 1 hold the bytes "acknowledged", in their last batches.
@@ -134,6 +146,27 @@ TEST_F(SimulatedRegressionTest, RestartedServerWaitsForItsPeersOnlyAfterAPowerCu
     EXPECT_TRUE(co_await restart_and_ping());
     KillAndUnblock(other_, {2});
     cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+// The peers may have cleared their pending marks because of that batch, so only a rebuild restores its
+// changes.
+TEST_F(SimulatedRegressionTest, PeersDetectTheLossOfTheLastBatchThatTheyHaveSeen) {
+  const auto get_epoch_after_power_cut = [&](bool loses_last_batch) -> Task<Epoch> {
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    GetServer(0).disk.CutPowerBeforeWriteback();
+    if (loses_last_batch) EraseLastLogBlock(0);
+    GetServer(0).Start();
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_return client_.GetSession().cluster.GetSet(0).GetEpoch();
+  };
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeFile({kRootId, "file"}, "bytes");
+    const Epoch epoch = client_.GetSession().cluster.GetSet(0).GetEpoch();
+    EXPECT_EQ(co_await get_epoch_after_power_cut(false), epoch);
+    EXPECT_GT(co_await get_epoch_after_power_cut(true), epoch);
   };
   ExpectCorrectRun(scenario());
 }
