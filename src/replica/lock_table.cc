@@ -9,7 +9,7 @@ constexpr Duration kMaxWaitCredit = 1min;
 
 }  // namespace
 
-Task<LockReply> LockTable::Lock(LockRequest request) {
+Task<LockReply> LockTable::Lock(LockRequest request, absl::FunctionRef<bool()> is_connected) {
   const auto position = locks_.try_emplace({std::move(request.key), request.scope}).first;
   KeyLock& lock = position->second;
   const TimePoint arrival_time = scheduler_.GetTime() - std::clamp(Duration(request.waited_nanoseconds),
@@ -22,7 +22,7 @@ Task<LockReply> LockTable::Lock(LockRequest request) {
     reply.has_waited = true;
     co_await turn->woken.Wait(turn == lock.waiters.begin() ? lock.expiry : kNoDeadline);
   }
-  if (!turn->is_withdrawn && !request.only_waits) {
+  if (!turn->is_withdrawn && !request.only_waits && is_connected()) {
     lock.holder = request.owner;
     lock.expiry = scheduler_.GetTime() + duration_;
     // Safety needs this: two holders of one ballot could propose different values for one version.

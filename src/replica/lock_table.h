@@ -1,6 +1,8 @@
 // Leased FIFO locks that order contenders. Losing one costs a retry, nothing more.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <list>
 #include <map>
 #include <optional>
@@ -14,7 +16,8 @@ class LockTable {
  public:
   LockTable(Scheduler& scheduler, Duration duration) : scheduler_(scheduler), duration_(duration) {}
 
-  Task<LockReply> Lock(LockRequest request);
+  // A request whose client has disconnected by its turn leaves the lock free, since it would get no reply.
+  Task<LockReply> Lock(LockRequest request, absl::FunctionRef<bool()> is_connected);
   // Extends the lock by its duration if the owner holds it.
   void Renew(const RenewLockRequest& request);
   // Also withdraws a request that still waits, which would otherwise hold the lock until it expires.

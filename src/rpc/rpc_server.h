@@ -33,6 +33,7 @@ class RpcServer {
 
   // False if the requests in flight, on the caller's connection or on all, reserve too much memory.
   bool HasCapacity(const Caller& caller) const;
+  bool IsConnected(const Caller& caller) const { return endpoints_.contains(caller.connection_id); }
 
   // Must be called once per request. Sends nothing if the caller expects no reply or has disconnected.
   template <typename Reply>

@@ -52,8 +52,9 @@ Task<Outcome<ReadBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
   co_return reply;
 }
 
-Task<Outcome<LockReply>> Server::Handle(const Caller& /*caller*/, const LockRequest& request) {
-  co_return co_await locks_.Lock(request);
+Task<Outcome<LockReply>> Server::Handle(const Caller& caller, const LockRequest& request) {
+  const auto is_connected = [&] { return rpc_server_.IsConnected(caller); };
+  co_return co_await locks_.Lock(request, is_connected);
 }
 
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const RenewLockRequest& request) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "replica/lock_table.h"
 #include "support/simulation.h"
@@ -29,10 +30,12 @@ class LockTableTest : public testing::Test {
   SimulatedHost& host_ = simulation_.AddHost("server");
   LockTable locks_{host_, kLockDuration};
   std::map<LockOwner, LockReply> replies_;
+  std::set<LockOwner> disconnected_owners_;
 
  private:
   Task<> RecordReply(LockRequest request) {
-    LockReply reply = co_await locks_.Lock(request);
+    const auto is_connected = [&] { return !disconnected_owners_.contains(request.owner); };
+    LockReply reply = co_await locks_.Lock(request, is_connected);
     replies_[request.owner] = std::move(reply);
   }
 
@@ -45,6 +48,14 @@ TEST_F(LockTableTest, UnlockWithdrawsAWaitingRequest) {
   Unlock(1);
   AdvanceTime(1ms);
   EXPECT_TRUE(replies_.contains(3));
+}
+
+TEST_F(LockTableTest, DisconnectedClientsDelayNobody) {
+  for (const LockOwner owner : {1, 2, 3, 4}) Lock(owner);
+  disconnected_owners_ = {2, 3};
+  Unlock(1);
+  AdvanceTime(1ms);
+  EXPECT_TRUE(replies_.contains(4));
 }
 
 TEST_F(LockTableTest, OrdersRequestsByTheirTotalWait) {
