@@ -213,3 +213,30 @@ and the logs do not show why, so they can neither blame nor clear the fix.
 
 These runs are no evidence that the fix works, because the check had not found the bug before it either. They show only that it broke
 no promise that held before. The longest refusal, 7.7 s, is a rename in run 11, and leaves little room below the 8 s.
+
+## Removing the allowance for busy directories
+
+The documented wait fell from 0.35 s to 60 or 120 ms. It is still 0.3 s after a failed `mkdir`, an `O_PATH` open, or a lookup from
+another PID namespace. The workload fails `mkdir` only on directories that are never removed, or that are removed long before 30 lookups.
+Its only `O_PATH` open is of the tree's root.
+
+| Option | Result |
+|---|---|
+| Subtract 120 ms by the old rule | Not built: the wait fits into the 200 ms, and the brief's promise has no such exception. |
+| Subtract nothing | Chosen. It also deletes the model of busy directories and kernel locks. |
+
+Two changed promises got checks. `directory_delay` limits directory changes without a fault, which nothing judged before.
+`repeated_refusal` covers "further calls fail at once". That promise is per replica set, which system calls do not show, so the check
+judges only a call whose path the same mount has just refused. The watermark got no check: it needs a new fault, a damaged log.
+
+| violations | six-machine record of 2aefccf, old checker | same record, new checker | short local run of 2b2cade |
+|---|---|---|---|
+| `latency` | 3 | 78 | 0 of 142,910 |
+| `directory_delay` | | 34 of 1,086 | 0 of 526 |
+| `repeated_refusal` | | 221 of 5,786 | 0 of 8,092 |
+
+So the checks reject the old behavior on a real record too. The short run used tmpfs, and says nothing about stalls of a disk.
+
+The test of finding 5 was repeated on `cf40bd7`. The first refusals now stay below 8 s up to 1,024 threads. There a later call took 2.6 s,
+against the documented second, at a load average of up to 205 and with all threads in one Python process; the cause was not isolated.
+The first runs with 16 and 256 threads printed nothing, because the script took the maximum of the later calls over 0.3 s and there was none.
