@@ -44,3 +44,19 @@ running server kills it with SIGBUS, which is an ordinary crash. A store of an e
 |---|---|---|---|
 | before | 3,017 | 2 to 22 | 108 s |
 | after | 4,352 | 1.4 to 2.2 | 24 s |
+
+## Restarts hid a lost batch from the peers
+
+A peer compared the position that a server's log had recovered with the last position that it had seen. Every recovery appends a batch,
+so a server that lost a batch in a power cut and then restarted again before it met a peer passed that check. The peers had cleared their
+marks, so nothing repaired it, and a deleted name could return once they dropped its tombstone. A review found it; a directed test fails
+with `fsck: server 0 lacks the newest version`.
+
+| option | result |
+|---|---|
+| Keep the first recovery's position in the watermark until the server votes | Not built. The watermark is not synced then, so a power cut could restore the old position, and all three servers would refuse their stores. |
+| Save the reported position in the metadata row for every header | Built and removed. The row's batch is sealed by an empty one, which advances the position again, so an idle server wrote forever. |
+| Save it only for digests, which are what a peer relies on | Chosen. It needs replica format 2. Losing an empty last batch no longer causes a rebuild. |
+
+Seed 91012460 zeroed the last batch of a disk between its power cut and its move to another machine. The random faults do not combine
+a power cut with a zeroed batch, because they may also stop the peers, which the guarantees exclude. Only directed tests cover that.

@@ -159,7 +159,7 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, StateBatch& batch, std:
   if (!co_await context_.VisitStates(batch, targets, add_item)) co_return false;
   targets = std::move(reported);
   if (targets.empty()) co_return true;
-  request.header = replica.identity.MakeHeader();
+  request.header = replica.identity.AnnouncePosition();
   co_await replica.WaitUntilDurable();
   // Deferred keys must not accumulate while a peer is frozen.
   const TimePoint deadline =
@@ -233,7 +233,7 @@ Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& req
   co_await FetchRecords(context_, peer_index, batch, missing);
   if (!identity.IsVoterInSameEpoch(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
   for (const BatchItem& item : missing) reply.versions[item.index] = item.version;
-  reply.header = identity.MakeHeader();
+  reply.header = identity.AnnouncePosition();
   co_await replica.WaitUntilDurable();
   if (request.is_repair) batch.ForgetStates();
   co_return reply;

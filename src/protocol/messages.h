@@ -308,8 +308,8 @@ struct PeerHeader {
   Membership membership;
   std::optional<uint32_t> generation;  // Empty until a new replica has chosen one.
   uint64_t boot_id = 0;
-  uint64_t boot_position = 0;  // The log position that this boot recovered.
-  uint64_t position = 0;       // The durable log position.
+  uint64_t boot_position = 0;  // The announced position that this boot recovered.
+  uint64_t position = 0;       // The announced position, which is durable.
   Clock clock = 0;
   Clock horizon = 0;
   bool is_sole_survivor = false;  // See Identity::IsSoleSurvivor.

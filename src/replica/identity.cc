@@ -19,14 +19,18 @@ Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t
   ReplicaMetadata expected{.cluster_id = map.cluster_id,
                            .set_count = static_cast<uint32_t>(map.set_addresses.size()),
                            .server_index = static_cast<uint32_t>(server_index)};
-  const std::optional<std::string> row = store.Get(Table::kMetadata, kMetadataKey);
+  std::optional<std::string> row = store.Get(Table::kMetadata, kMetadataKey);
   if (!row) return expected;
   ASSIGN_OR_RETURN(const auto format_version, Decode<uint32_t>(*row));
-  if (format_version != kReplicaFormatVersion) {
-    return MakeError(EPROTO, "the directory has replica format {}, and this release reads format {}",
+  if (format_version == 1) {
+    // Format 1 lacks announced_position, and may have announced any batch before the one of this recovery.
+    *row += Encode(store.GetDurablePosition() - 1);
+  } else if (format_version != kReplicaFormatVersion) {
+    return MakeError(EPROTO, "the directory has replica format {}, and this release reads formats 1 to {}",
                      format_version, kReplicaFormatVersion);
   }
   ASSIGN_OR_RETURN(ReplicaMetadata metadata, Decode<ReplicaMetadata>(*row));
+  metadata.format_version = kReplicaFormatVersion;
   if (metadata.cluster_id != expected.cluster_id || metadata.set_count != expected.set_count ||
       metadata.server_index != expected.server_index) {
     return MakeError(
@@ -52,8 +56,7 @@ Identity::Identity(Scheduler& scheduler, Store& store, const Timing& timing, Rep
       clock_(scheduler),
       state_(metadata_.is_learner ? ReplicaState::kRebuilding : ReplicaState::kStarting),
       boot_id_(scheduler.DrawRandom()),
-      // Recovery has appended an empty batch, which would hide the loss of the last one.
-      boot_position_(store.GetDurablePosition() - 1),
+      boot_position_(metadata_.announced_position),
       durable_ceiling_(metadata_.ceiling),
       ceiling_lead_(timing.history_lifetime.count() / kCeilingLeadsPerHistory) {
   clock_.Observe(std::max(metadata_.ceiling, metadata_.horizon) + 1);
@@ -122,10 +125,16 @@ PeerHeader Identity::MakeHeader() {
           .generation = metadata_.generation,
           .boot_id = boot_id_,
           .boot_position = boot_position_,
-          .position = store_.GetPosition(),
+          .position = metadata_.announced_position,
           .clock = clock_.Tick(),
           .horizon = metadata_.horizon,
           .is_sole_survivor = IsSoleSurvivor()};
+}
+
+PeerHeader Identity::AnnouncePosition() {
+  metadata_.announced_position = store_.GetPosition();
+  Save();
+  return MakeHeader();
 }
 
 bool Identity::IsFromPeer(const PeerHeader& header) const {

@@ -16,7 +16,7 @@
 namespace mendfs {
 
 // Changes whenever the encoding of a key, a value or a row changes.
-inline constexpr uint32_t kReplicaFormatVersion = 1;
+inline constexpr uint32_t kReplicaFormatVersion = 2;
 
 // How far a peer's log is known to have been synced.
 struct PeerPosition {
@@ -38,6 +38,9 @@ struct ReplicaMetadata {
   std::array<PeerPosition, kReplicaCount> peer_positions;
   // The generation that `server recover` gave to the peer that is rebuilt last.
   std::optional<uint32_t> recovery_generation;
+  // The log position that headers report. It advances only while the replica votes, so the batches that
+  // restarts append cannot hide the loss of a batch.
+  LogPosition announced_position = 0;
 };
 
 // Returns the metadata of a new learner if the store is empty. Fails if it belongs to another server.
@@ -74,6 +77,9 @@ class Identity {
 
   // The sender must wait until the store's current position is durable.
   PeerHeader MakeHeader();
+  // The same, for a peer that will rely on the current records, and must detect their loss.
+  // REQUIRES: IsVoting.
+  PeerHeader AnnouncePosition();
   bool IsFromPeer(const PeerHeader& header) const;
   // Learns from a peer's header. Returns false if the peer's disk is older than this replica has seen it.
   bool ObserveHeader(const PeerHeader& header);

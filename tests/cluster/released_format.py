@@ -1,6 +1,6 @@
 """The content of the data directories in fixtures/, and the program that writes a new one.
 
-After a change of the disk format, add a fixture and keep the old ones:
+After a change of the disk or replica format, add a fixture and keep the old ones:
 
     python3 tests/cluster/released_format.py tests/cluster/fixtures/format-N.tar.xz
 """

@@ -9,7 +9,7 @@ from local_cluster import Cluster, run_command, run_mendfs
 from released_format import check_tree
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-RELEASED_FORMAT_VERSIONS = [1]
+RELEASED_FORMAT_VERSIONS = [1, 2]
 
 
 @pytest.mark.parametrize("format_version", RELEASED_FORMAT_VERSIONS)

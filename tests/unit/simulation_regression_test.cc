@@ -1,14 +1,12 @@
 // Scripted reproductions of protocol bugs. Unlike a seed, they survive changes to the schedule.
 #include <gtest/gtest.h>
 
-#include <ranges>
 #include <string>
 
 #include "admin/replace_server.h"
 #include "base/task_group.h"
 #include "rpc/call.h"
 #include "storage/bytes.h"
-#include "storage/log_format.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -30,23 +28,24 @@ class SimulatedRegressionTest : public testing::Test, public DirectedRun {
     EXPECT_GT(corrupted_count, 0);
   }
 
-  // Returns the first sector of the log block that holds `bytes`.
-  std::span<char> FindFirstSector(size_t server_index, std::string_view bytes) {
+  std::string& FindSegment(size_t server_index, std::string_view bytes) {
     auto& segments = GetServer(server_index).disk.GetImage().segments;
     const auto segment = std::ranges::find_if(
         segments, [&](const auto& each) { return each.second.bytes.find(bytes) != std::string::npos; });
     MENDFS_CHECK(segment != segments.end());
-    return {&segment->second.bytes[RoundDownToBlock(segment->second.bytes.find(bytes))], kSectorBytes};
+    return segment->second.bytes;
   }
 
-  // That is the whole last batch of an idle server.
-  void EraseLastLogBlock(size_t server_index) {
-    for (auto& [number, segment] : std::views::reverse(GetServer(server_index).disk.GetImage().segments)) {
-      const size_t offset = segment.bytes.find_last_not_of('\0');
-      if (!IsLogSegment(number) || offset == std::string::npos) continue;
-      segment.bytes.resize(RoundDownToBlock(offset));
-      return;
-    }
+  // Returns the first sector of the log block that holds `bytes`.
+  std::span<char> FindFirstSector(size_t server_index, std::string_view bytes) {
+    std::string& segment = FindSegment(server_index, bytes);
+    return {&segment[RoundDownToBlock(segment.find(bytes))], kSectorBytes};
+  }
+
+  // Loses the batch that holds `bytes`, and the rest of its segment.
+  void TruncateLog(size_t server_index, std::string_view bytes) {
+    std::string& segment = FindSegment(server_index, bytes);
+    segment.resize(RoundDownToBlock(segment.find(bytes)));
   }
 
   // Afterwards only servers 0 and 1 hold the bytes "acknowledged", in their last batches.
@@ -150,23 +149,32 @@ TEST_F(SimulatedRegressionTest, RestartedServerWaitsForItsPeersOnlyAfterAPowerCu
   ExpectCorrectRun(scenario());
 }
 
-// The peers may have cleared their pending marks because of that batch, so only a rebuild restores its
-// changes.
-TEST_F(SimulatedRegressionTest, PeersDetectTheLossOfTheLastBatchThatTheyHaveSeen) {
-  const auto get_epoch_after_power_cut = [&](bool loses_last_batch) -> Task<Epoch> {
-    co_await Sleep(5s);
-    GetServer(0).Crash(CrashType::kPowerLoss);
+// The peers have cleared their pending marks because of that batch, so only a rebuild restores its changes.
+// Each restart appends to the log, which then extends past the position that the peers have seen.
+TEST_F(SimulatedRegressionTest, PeersDetectTheLossOfABatchThatTheyHaveSeen) {
+  const auto is_rebuilt_after_power_cut = [&](bool loses_batch, int restart_count) -> Task<bool> {
+    const std::string name = fmt::format("file {} {}", loses_batch, restart_count);
+    co_await Sleep(10s);
+    co_await MakeFile({kRootId, name}, "bytes");
+    const Epoch epoch = client_.GetSession().cluster.GetSet(0).GetEpoch();
+    co_await Sleep(700ms);  // After the digests, and before the checkpoint of an idle store.
+    for (size_t index = 0; index < kReplicaCount; ++index) GetServer(index).Crash(CrashType::kPowerLoss);
     GetServer(0).disk.CutPowerBeforeWriteback();
-    if (loses_last_batch) EraseLastLogBlock(0);
-    GetServer(0).Start();
+    if (loses_batch) TruncateLog(0, name);
+    for (int count = 0; count < restart_count; ++count) {
+      GetServer(0).Start();
+      co_await Sleep(1s);
+      GetServer(0).Crash(CrashType::kProcess);
+    }
+    for (size_t index = 0; index < kReplicaCount; ++index) GetServer(index).Start();
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
-    co_return client_.GetSession().cluster.GetSet(0).GetEpoch();
+    co_return client_.GetSession().cluster.GetSet(0).GetEpoch() > epoch;
   };
   const auto scenario = [&]() -> Task<> {
-    co_await MakeFile({kRootId, "file"}, "bytes");
-    const Epoch epoch = client_.GetSession().cluster.GetSet(0).GetEpoch();
-    EXPECT_EQ(co_await get_epoch_after_power_cut(false), epoch);
-    EXPECT_GT(co_await get_epoch_after_power_cut(true), epoch);
+    for (const int restart_count : {0, 20}) {
+      EXPECT_FALSE(co_await is_rebuilt_after_power_cut(false, restart_count));
+      EXPECT_TRUE(co_await is_rebuilt_after_power_cut(true, restart_count)) << restart_count;
+    }
   };
   ExpectCorrectRun(scenario());
 }
