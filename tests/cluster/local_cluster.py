@@ -102,6 +102,7 @@ class Cluster:
         self.config = directory / "cluster.toml"
         # Whether a process was controlled, or its id was requested in order to signal or trace it.
         self.has_had_fault = False
+        self.stopped_server_indexes: set[int] = set()
         self.mounts = [directory / "mounts" / str(index) for index in range(mount_count)]
 
     def __enter__(self) -> "Cluster":
@@ -118,14 +119,20 @@ class Cluster:
     def start(self) -> None:
         run_mendfs("cluster", "up", self.directory, "--sets", self.set_count, "--mounts", len(self.mounts),
                    "-o", self.mount_options)
+        self.stopped_server_indexes.clear()
 
     def stop(self) -> None:
         run_mendfs("cluster", "down", self.directory)
+        self.stopped_server_indexes.update(range(self.server_count))
 
     def control_server(self, action: ServerAction, *server_indexes: int) -> None:
         self.has_had_fault = True
         for server_index in server_indexes:
             run_mendfs("cluster", action, self.directory, server_index)
+        if action in ("kill", "pause"):
+            self.stopped_server_indexes.update(server_indexes)
+        elif action != "wipe":
+            self.stopped_server_indexes.difference_update(server_indexes)
 
     @contextmanager
     def kill_temporarily(self, *server_indexes: int) -> Iterator[None]:
@@ -158,8 +165,8 @@ class Cluster:
         run_mendfs("heal", "wait", "--config", self.config, timeout_seconds=timeout_seconds)
 
     def check_consistency(self) -> None:
-        """Starts or resumes every server, waits for the repair, and runs fsck."""
-        self.control_server("start", *range(self.server_count))
+        """Starts or resumes the servers that the test stopped, waits for the repair, and runs fsck."""
+        self.control_server("start", *self.stopped_server_indexes)
         self.wait_for_heal()
         run_mendfs("fsck", "--config", self.config)
 

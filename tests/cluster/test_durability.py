@@ -53,6 +53,7 @@ def test_sigterm_under_load_seals_the_log(cluster):
     with load.run_threads(cluster.mounts, "frame", thread_count=8):
         load.wait_for_frames(100)
         os.kill(cluster.get_process_id("server", 0), signal.SIGTERM)
+        cluster.stopped_server_indexes.add(0)
         wait_until(lambda: any("stopped by a signal" in text for text in cluster.read_logs().values()),
                    "the shutdown of server 0")
     *_, previous_size, last_size = (size for _, _, size in list_batches(cluster.get_server_directory(0)))

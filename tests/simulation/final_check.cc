@@ -9,7 +9,6 @@
 #include "admin/fsck.h"
 #include "admin/server_statuses.h"
 #include "admin/wait_for_heal.h"
-#include "client/directory_summary.h"
 
 namespace mendfs {
 namespace {
@@ -52,17 +51,20 @@ class TreeReader {
     co_return MakeViolation(EAGAIN, "an operation failed after the heal", *operation);
   }
 
-  // Failed syncs that were injected earlier can strike only now, and a directory's link count is unknown
+  // Failed syncs that were injected earlier can take effect only now, and a directory's link count is unknown
   // while a shard has no quorum.
   Task<Result<const RecordedOperation*>> ReadAttributes(FileId file_id) {
     const RecordedOperation request{.type = kGetAttributes, .file_id = file_id};
-    const Result<const RecordedOperation*> status = co_await Execute(request);
+    const Result<const RecordedOperation*> operation = co_await Execute(request);
     bool has_all_quorums = true;
     for (size_t index = 0; index < session_.cluster.GetSetCount(); ++index)
       has_all_quorums &= session_.cluster.GetSet(index).HasQuorum();
-    if (!status || has_all_quorums || (*status)->attributes->link_count != 1) co_return status;
+    if (!operation || has_all_quorums) co_return operation;
+    if (const auto& attributes = (*operation)->attributes;
+        !S_ISDIR(attributes->mode) || attributes->link_count != 1)
+      co_return operation;
     CO_RETURN_IF_ERROR(co_await WaitForHeal(session_));
-    InvalidateDirectorySummary(session_, file_id);
+    co_await session_.scheduler.Sleep(session_.cluster.timing.lease_duration);
     co_return co_await Execute(request);
   }
 
