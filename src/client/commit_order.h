@@ -34,7 +34,8 @@ class CommitOrder {
 
   // Returns null at once unless the sticky bit of `directory` restricts the caller. Has no timeout, because
   // each operation has one. Servers fence an intent that waits, so the caller places its intents afterwards,
-  // and keeps the turn for all its attempts. REQUIRES: the caller is in no queue of operations.
+  // and keeps the turn for all its attempts. PublishFile saves a round by placing its first intent before,
+  // and retries if that is fenced. REQUIRES: the caller is in no queue of operations.
   Task<std::unique_ptr<Turn>> WaitForTurn(const Credentials& credentials, const Inode& directory,
                                           const Key& key);
 

@@ -15,17 +15,17 @@ constexpr int kRetainedLeaseCount = 600;
 // The servers of this many shards cache a directory's summary.
 constexpr uint32_t kCachingShardCount = 4;
 
-Task<> AddShard(Session& session, Key guard_key, ShardTotals& summary) {
+Task<> AddShard(Session& session, Key guard_key, ShardTotals& totals) {
   if (ReplicaSet& set = session.cluster.GetSetOfKey(guard_key); !set.HasQuorum()) {
     // The outage may have ended long ago, and no other call need have noticed that.
     for (size_t index = 0; index < kReplicaCount; ++index) set.GetChannel(index).Probe();
     co_await session.scheduler.Sleep(set.GetHedgeDelay());
   }
   const Result<SnapshotPointer> guard = co_await session.reader.Read(guard_key, {.is_optional = true});
-  summary.is_complete &= guard.has_value();
+  totals.is_complete &= guard.has_value();
   if (!guard) co_return;
-  summary.change_time = std::max(summary.change_time, (*guard)->shard.change_time);
-  summary.subdirectory_count += (*guard)->shard.subdirectory_count;
+  totals.change_time = std::max(totals.change_time, (*guard)->shard.change_time);
+  totals.subdirectory_count += (*guard)->shard.subdirectory_count;
 }
 
 Task<std::optional<RecentSummary>> FetchRecentSummary(Session& session, FileId directory_id) {
@@ -40,11 +40,11 @@ Task<std::optional<RecentSummary>> FetchRecentSummary(Session& session, FileId d
 }  // namespace
 
 Task<ShardTotals> ReadShardSummaries(Session& session, FileId directory_id) {
-  ShardTotals summary;
+  ShardTotals totals;
   TaskGroup reads(session.scheduler);
-  for (const Key& guard_key : MakeGuardKeys(directory_id)) reads.Spawn(AddShard(session, guard_key, summary));
+  for (const Key& guard_key : MakeGuardKeys(directory_id)) reads.Spawn(AddShard(session, guard_key, totals));
   co_await reads.WaitForAll();
-  co_return summary;
+  co_return totals;
 }
 
 Task<ShardTotals> LoadDirectorySummary(Session& session, FileId directory_id) {

@@ -6,7 +6,7 @@ namespace mendfs {
 namespace {
 
 constexpr double kMinTimeRatio = 1.0 / 16;
-// A publish crosses the event loop about 15 times.
+// A publish needs about 15 turns of the event loop.
 constexpr int kStepsPerTargetTurn = 3;
 // Deleting an orphan takes at most as long as this many accepts.
 constexpr double kAcceptsPerDeletion = 4;
@@ -35,12 +35,12 @@ Task<> UpdateBackgroundBudget(Replica& replica) {
   while (true) {
     const double max_growth = kAveragedIntervalCount * orphans_per_interval + 1;
     backlog_growth = IsDegraded(replica) ? 0 : std::clamp(backlog_growth, 0.0, max_growth);
-    const double urgency =
+    const double backlog_ratio =
         replica.store.GetSpaceLevel() == SpaceLevel::kAvailable ? backlog_growth / max_growth : 1;
     const double deletion_ratio = kAcceptsPerDeletion * orphans_per_interval / (accepts_per_interval + 1);
     replica.scheduler.SetBackgroundBudget({.step = replica.timing.repair_step,
                                            .target_turn = kStepsPerTargetTurn * replica.timing.repair_step,
-                                           .min_time_ratio = kMinTimeRatio + urgency * deletion_ratio});
+                                           .min_time_ratio = kMinTimeRatio + backlog_ratio * deletion_ratio});
     const auto accept_count = static_cast<double>(replica.counters.accept_count);
     const auto orphan_count = static_cast<double>(replica.records.GetCreatedOrphanCount());
     backlog_growth -= static_cast<double>(work_tables.GetUnsettledCount());

@@ -15,7 +15,7 @@ namespace mendfs {
 class FlushTarget : public AutoUnlinkHook {
  public:
   virtual ~FlushTarget() = default;
-  // Sets the output aside. Returns an owner of this object.
+  // Moves the output to the flush buffer. Returns an owner of this object.
   virtual std::shared_ptr<FlushTarget> BeginFlush() = 0;
   // May run on another thread. Meanwhile tasks may run, but no I/O handler.
   virtual void WriteOutput() = 0;

@@ -71,7 +71,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
     return shared_from_this();
   }
 
-  void WriteOutput() override { is_sent_ = socket_->stream->Write(flushed_queue_); }
+  void WriteOutput() override { write_result_ = socket_->stream->Write(flushed_queue_); }
 
   void EndFlush() override {
     is_flushing_ = false;
@@ -80,11 +80,11 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
       Close();
       return;
     }
-    if (!is_sent_) {
-      Fail(is_sent_.error());
+    if (!write_result_) {
+      Fail(write_result_.error());
       return;
     }
-    if (!*is_sent_) {
+    if (!*write_result_) {
       is_write_blocked_ = true;
       unlink();
       socket_->socket.async_wait(Tcp::socket::wait_write, MakeHandler([this] {
@@ -172,11 +172,11 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   ConnectionHandler* handler_ = nullptr;
   std::optional<AuthenticatedSocket> socket_;
   SendQueue send_queue_;
-  // While this is set, WriteOutput owns the stream, flushed_queue_ and is_sent_.
+  // While this is set, WriteOutput owns the stream, flushed_queue_ and write_result_.
   bool is_flushing_ = false;
   SendQueue flushed_queue_;  // Precedes send_queue_.
   size_t flushed_queue_bytes_ = 0;
-  Result<bool> is_sent_;
+  Result<bool> write_result_;
   FrameParser parser_;
   TaskScope setup_scope_;
 };

@@ -288,7 +288,7 @@ Result<RecoveredStore> RecoverStore(Volume& volume, const StoreOptions& options,
   ASSIGN_OR_RETURN(const std::vector<SegmentNumber> files, volume.ListSegments());
   const Result<> replayed = LogReplayer(volume, store, files, options.discards_corrupt_tail).Replay();
   // The store stays in place until both peers vote, and must still be corrupt after a power cut. That can
-  // take back both the watermark and an unsynced batch whose header revealed the damage.
+  // revert both the watermark and an unsynced batch whose header revealed the damage.
   if (HasErrorCode(replayed, EUCLEAN) && store.watermark.GetPosition() > 0)
     RETURN_IF_ERROR(store.watermark.Save(volume));
   RETURN_IF_ERROR(replayed);
