@@ -3,7 +3,7 @@
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <mutex>
-#include <vector>
+#include <utility>
 
 namespace mendfs {
 namespace {
@@ -11,8 +11,10 @@ namespace {
 // Waking the writer costs about as much as one write.
 constexpr size_t kMinConcurrentFlushCount = 4;
 
+}  // namespace
+
 // Both threads take targets from it, so the caller never waits for the writer to be scheduled.
-struct SharedWrites {
+struct FlushQueue::SharedWrites {
   void WriteRemainingTargets() {
     for (size_t index = next_index++; index < targets.size(); index = next_index++)
       targets[index]->WriteOutput();
@@ -23,8 +25,6 @@ struct SharedWrites {
   std::mutex writer_mutex;  // Held while the writer may use a target.
 };
 
-}  // namespace
-
 std::shared_ptr<FlushTarget> FlushQueue::BeginFirstFlush() {
   FlushTarget& target = targets_.front();
   targets_.pop_front();
@@ -32,6 +32,7 @@ std::shared_ptr<FlushTarget> FlushQueue::BeginFirstFlush() {
 }
 
 void FlushQueue::FlushAll() {
+  FinishStartedFlushes();
   while (!targets_.empty()) {
     const std::shared_ptr<FlushTarget> target = BeginFirstFlush();
     target->WriteOutput();
@@ -39,24 +40,29 @@ void FlushQueue::FlushAll() {
   }
 }
 
-void FlushQueue::FlushDuring(absl::FunctionRef<void()> work) {
+void FlushQueue::StartFlushes() {
+  FinishStartedFlushes();
   if (targets_.size() < kMinConcurrentFlushCount) {
     FlushAll();
-    work();
     return;
   }
-  const auto writes = std::make_shared<SharedWrites>();
-  std::vector<std::shared_ptr<FlushTarget>> owners;
-  while (!targets_.empty()) writes->targets.push_back(owners.emplace_back(BeginFirstFlush()).get());
+  writes_ = std::make_shared<SharedWrites>();
+  while (!targets_.empty())
+    writes_->targets.push_back(started_targets_.emplace_back(BeginFirstFlush()).get());
   if (!writer_) writer_.emplace(1);
-  boost::asio::post(*writer_, [writes] {
+  boost::asio::post(*writer_, [writes = writes_] {
     const std::lock_guard lock(writes->writer_mutex);
     writes->WriteRemainingTargets();
   });
-  work();
+}
+
+void FlushQueue::FinishStartedFlushes() {
+  const std::shared_ptr<SharedWrites> writes = std::exchange(writes_, nullptr);
+  if (!writes) return;
   writes->WriteRemainingTargets();
   const std::lock_guard lock(writes->writer_mutex);
-  for (const std::shared_ptr<FlushTarget>& target : owners) target->EndFlush();
+  for (const std::shared_ptr<FlushTarget>& target : started_targets_) target->EndFlush();
+  started_targets_.clear();
 }
 
 }  // namespace mendfs

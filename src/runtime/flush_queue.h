@@ -1,11 +1,10 @@
 // The connections that have output at the end of a turn.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <boost/asio/thread_pool.hpp>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/task.h"
 
@@ -17,7 +16,7 @@ class FlushTarget : public AutoUnlinkHook {
   virtual ~FlushTarget() = default;
   // Moves the output to the flush buffer. Returns an owner of this object.
   virtual std::shared_ptr<FlushTarget> BeginFlush() = 0;
-  // May run on another thread. Meanwhile tasks may run, but no I/O handler.
+  // May run on another thread. Meanwhile tasks and I/O handlers may run.
   virtual void WriteOutput() = 0;
   virtual void EndFlush() = 0;
 };
@@ -28,14 +27,20 @@ class FlushQueue {
     if (!target.is_linked()) targets_.push_back(target);
   }
 
+  // Both first complete the flushes that StartFlushes has begun.
   void FlushAll();
-  // Calls `work` after the flushes have begun. If there are enough of them, another thread writes meanwhile.
-  void FlushDuring(absl::FunctionRef<void()> work);
+  // Like FlushAll, but leaves the writes to another thread if there are enough of them.
+  void StartFlushes();
 
  private:
+  struct SharedWrites;
+
   std::shared_ptr<FlushTarget> BeginFirstFlush();
+  void FinishStartedFlushes();
 
   IntrusiveList<FlushTarget> targets_;
+  std::vector<std::shared_ptr<FlushTarget>> started_targets_;
+  std::shared_ptr<SharedWrites> writes_;            // Of started_targets_.
   std::optional<boost::asio::thread_pool> writer_;  // Started by its first use.
 };
 

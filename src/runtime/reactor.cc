@@ -42,10 +42,14 @@ void Reactor::RequestTurn() {
 void Reactor::RunTurn() {
   is_turn_requested_ = false;
   scheduler_.RunReadyTasks();
-  // The replies of a busy turn take about as long to write as a background step lasts.
-  if (scheduler_.HasBackgroundTask()) flush_queue_.FlushDuring([this] { scheduler_.RunBackgroundStep(); });
-  flush_queue_.FlushAll();
+  if (scheduler_.HasBackgroundTask()) {
+    flush_queue_.StartFlushes();
+    scheduler_.RunBackgroundStep();
+  }
+  // With background work left, the next turn follows at once, and completes the flushes.
+  if (!scheduler_.HasBackgroundTask()) flush_queue_.FlushAll();
   if ((*is_finished_)()) {
+    flush_queue_.FlushAll();
     context_.stop();
     return;
   }

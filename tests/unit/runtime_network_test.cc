@@ -230,6 +230,10 @@ TEST_P(TcpNetworkTest, StopsReadingFromAPeerThatDoesNotRead) {
   }));
 }
 
+Task<> RunInBackgroundForever(Scheduler& scheduler) {
+  while (true) co_await scheduler.SwitchPriority(TaskPriority::kCleanup);
+}
+
 // Another thread writes the output of the earlier turns while the background task sends and closes.
 TEST_P(TcpNetworkTest, KeepsTheOrderOfMessagesThatABackgroundTaskSendsDuringAFlush) {
   constexpr size_t kConnectionCount = 8;
@@ -246,11 +250,8 @@ TEST_P(TcpNetworkTest, KeepsTheOrderOfMessagesThatABackgroundTaskSendsDuringAFlu
       co_await loop.Yield();
     }
   };
-  const auto stay_ready = [&]() -> Task<> {
-    while (true) co_await loop.SwitchPriority(TaskPriority::kCleanup);
-  };
   TaskScope tasks;
-  tasks.Spawn(stay_ready());
+  tasks.Spawn(RunInBackgroundForever(loop));
   loop.RunUntilComplete(send_messages());
   ASSERT_TRUE(WaitUntil([&] { return clients.back().close_error.has_value(); }));
   clients.pop_back();
@@ -258,6 +259,27 @@ TEST_P(TcpNetworkTest, KeepsTheOrderOfMessagesThatABackgroundTaskSendsDuringAFlu
     ASSERT_TRUE(WaitUntil([&] { return client.messages.size() == 1 + kMessageCount; }));
     for (size_t index = 0; index < kMessageCount; ++index)
       ASSERT_TRUE(client.messages[1 + index].GetView() == make_message(index).GetView()) << index;
+  }
+}
+
+TEST_P(TcpNetworkTest, ReadsWhileAnotherThreadWrites) {
+  constexpr size_t kConnectionCount = 8;
+  constexpr size_t kMessageCount = 1000;
+  StartServer();
+  for (size_t index = 0; index < kConnectionCount; ++index) ExpectEcho(client_options);
+  const auto send_messages = [&]() -> Task<> {
+    for (size_t index = 0; index < kMessageCount; ++index) {
+      for (const Peer& client : clients) client.Send(MakeRandomBytes(index));
+      co_await loop.Yield();
+    }
+  };
+  TaskScope tasks;
+  tasks.Spawn(RunInBackgroundForever(loop));
+  loop.RunUntilComplete(send_messages());
+  for (const Peer& client : clients) {
+    ASSERT_TRUE(WaitUntil([&] { return client.messages.size() == 1 + kMessageCount; }));
+    for (size_t index = 0; index < kMessageCount; ++index)
+      ASSERT_TRUE(client.messages[1 + index].GetView() == MakeRandomBytes(index).GetView()) << index;
   }
 }
 
