@@ -7,7 +7,6 @@ namespace {
 
 // Bounds a step and the debt of a step, either of which a pause of the process would inflate.
 constexpr Duration kMaxStep = 10ms;
-constexpr int kRepairWeight = 3;
 constexpr int kAveragedTurnCount = 8;
 
 }  // namespace
@@ -58,8 +57,8 @@ void Scheduler::RunBackgroundStep() {
                            (repair_lead_ <= Duration::zero() || !HasReadyTask(TaskPriority::kCleanup));
     ResumeFirst(is_repair ? TaskPriority::kRepair : TaskPriority::kCleanup);
     const TimePoint start_time = std::exchange(now, GetTime());
-    repair_lead_ =
-        std::clamp(repair_lead_ + (is_repair ? 1 : -kRepairWeight) * (now - start_time), -kMaxStep, kMaxStep);
+    repair_lead_ = std::clamp(repair_lead_ + (is_repair ? 1 : -budget_.repair_weight) * (now - start_time),
+                              -kMaxStep, kMaxStep);
     has_time = now < step_end_;
   }
   step_debt_ = std::clamp(now - step_end_, Duration::zero(), kMaxStep);

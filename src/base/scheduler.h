@@ -32,6 +32,8 @@ struct BackgroundBudget {
   Duration target_turn = Duration::max();
   // The step is never shorter than this share of the time since the previous one.
   double min_time_ratio = 0;
+  // While both have ready tasks, repair gets this many times the time of cleanup.
+  int repair_weight = 3;
 };
 
 // A suspended coroutine that resumes at its deadline or when notified. co_await yields true if notified.

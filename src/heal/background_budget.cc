@@ -11,6 +11,7 @@ constexpr int kStepsPerTargetTurn = 3;
 // Deleting an orphan takes at most as long as this many accepts.
 constexpr double kAcceptsPerDeletion = 4;
 constexpr double kAveragedIntervalCount = 16;
+constexpr int kRepairWeightWhileCleanupMayLag = 15;
 // The pending tables of a healthy set stay below this.
 constexpr uint64_t kDegradedRowCount = 4096;
 
@@ -34,13 +35,16 @@ Task<> UpdateBackgroundBudget(Replica& replica) {
   double backlog_growth = 0;
   while (true) {
     const double max_growth = kAveragedIntervalCount * orphans_per_interval + 1;
-    backlog_growth = IsDegraded(replica) ? 0 : std::clamp(backlog_growth, 0.0, max_growth);
-    const double backlog_ratio =
-        replica.store.GetSpaceLevel() == SpaceLevel::kAvailable ? backlog_growth / max_growth : 1;
+    const bool is_degraded = IsDegraded(replica);
+    const bool has_space = replica.store.GetSpaceLevel() == SpaceLevel::kAvailable;
+    backlog_growth = is_degraded ? 0 : std::clamp(backlog_growth, 0.0, max_growth);
+    const double backlog_ratio = has_space ? backlog_growth / max_growth : 1;
     const double deletion_ratio = kAcceptsPerDeletion * orphans_per_interval / (accepts_per_interval + 1);
-    replica.scheduler.SetBackgroundBudget({.step = replica.timing.repair_step,
-                                           .target_turn = kStepsPerTargetTurn * replica.timing.repair_step,
-                                           .min_time_ratio = kMinTimeRatio + backlog_ratio * deletion_ratio});
+    BackgroundBudget budget{.step = replica.timing.repair_step,
+                            .target_turn = kStepsPerTargetTurn * replica.timing.repair_step,
+                            .min_time_ratio = kMinTimeRatio + backlog_ratio * deletion_ratio};
+    if (is_degraded && has_space) budget.repair_weight = kRepairWeightWhileCleanupMayLag;
+    replica.scheduler.SetBackgroundBudget(budget);
     const auto accept_count = static_cast<double>(replica.counters.accept_count);
     const auto orphan_count = static_cast<double>(replica.records.GetCreatedOrphanCount());
     backlog_growth -= static_cast<double>(work_tables.GetUnsettledCount());

@@ -14,7 +14,7 @@ namespace {
 
 constexpr size_t kDigestSize = 256;
 // Covers the index lookups, blob reads and syncs that a digest waits for.
-constexpr size_t kMaxConcurrentDigests = 8;
+constexpr size_t kMaxConcurrentDigests = 16;
 constexpr uint64_t kRowsPerRange = 16 * kDigestSize;
 constexpr uint64_t kMaxRangeCount = 256;
 // Most disagreements are accepts in flight, or end when the other peer proves the version chosen.

@@ -169,6 +169,14 @@ TEST_F(TaskTest, CleanupGetsQuarterOfBackgroundTime) {
   EXPECT_THAT(events, ElementsAre(5, 1, 2, 3, 6, 4));
 }
 
+TEST_F(TaskTest, RepairWeightSetsTheShareOfCleanup) {
+  SetBackgroundBudget({.repair_weight = 9});
+  for (int event = 1; event <= 2; ++event) scope.Spawn(WorkInBackground(1ms, event, TaskPriority::kCleanup));
+  for (int event = 3; event <= 4; ++event) scope.Spawn(WorkInBackground(9ms, event));
+  RunUntilIdle();
+  EXPECT_THAT(events, ElementsAre(3, 1, 4, 2));
+}
+
 TEST_F(TaskTest, SignalQueuesWaitersInOrderAndReportsTimeouts) {
   scope.Spawn(RecordAfterSignal(1, now + 1s));
   scope.Spawn(RecordAfterSignal(2, now + 1s));
