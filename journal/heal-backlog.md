@@ -43,3 +43,32 @@ the overlays. Going further takes more threads per server, or moving whole range
   also raises the promise of its key, and dropping it early needs a new safety argument.
 - Reading blobs in log order. Key order makes each 1 KiB blob a random read, which a solid-state disk sustains and a
   rotating one does not.
+
+## Moving work off the event loop
+
+| change | measurement |
+|---|---|
+| Repair threads read and decode the states of a batch (`replica/state_batch`) | Without load, loop time per file fell from 9.3 to 4.5 µs on a source and from 14.5 to 5.9 µs on the receiver: 42,900 to 56,000 files/s. |
+| Another thread writes a turn's replies during the background step | At 6,000 publishes/s on a quiet host, 25,900 to 28,600 and 26,900 to 31,400 files/s. Four pairs on a noisy host: −2%, −11%, +62%, −8%. |
+| Digests of 512 keys | No gain; removed. |
+
+A profile on a slower host, at 4,500 publishes/s, then gave the background step 19% of a source's loop. Writing replies still took 10%,
+because a step is shorter than the writes, and deletions took about a quarter of the step. Each row below includes those above it: 600,000 files,
+release build, alternating runs, 2 to 7% steal (16% in the very first).
+
+| change | files/s | p99, ms | maximum, ms |
+|---|---|---|---|
+| before | 13,314; 13,767 | 52; 56 | 92; 127 |
+| The writer may finish during the next turn | 16,973; 18,665 | 47; 55 | 119; 99 |
+| Cleanup gets 1/16 of the step instead of 1/4 | 20,390; 20,425; 20,969 | 42; 47; 46 | 67; 78; 84 |
+| 16 digests in flight instead of 8 (chosen) | 25,573; 27,351 | 46; 43 | 88; 76 |
+| 32 digests | 30,774; 27,210 | 43; 55 | 143; 131 |
+
+I had assumed that repair always had a ready task. Cleanup still ran for a quarter of the time after its weight fell, which showed that the
+eight digests were all waiting. 32 gain little more and raise the maximum.
+
+The writer now overlaps with reads, so a mutex guards each stream. No test fails without it: ThreadSanitizer does not see into OpenSSL, and 20
+runs of `ReadsWhileAnotherThreadWrites` passed. OpenSSL's rule that one thread at a time uses a connection is the only reason for it.
+
+**The limit.** The offered load is a share of the measured peak, so faster requests do not leave repair more of the loop; it gets about a
+quarter. Only a lower cost per file helps, and that profile is flat. Every record is still visited three times on one source and twice on the other.

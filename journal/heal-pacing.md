@@ -126,3 +126,12 @@ publish of three runs took 0.4, 2.5 and 4.8 s, and the third set fell behind bef
 so the script now takes the last 10 of 45 s. With that and the change above: 0.09, 0.45 and 0.87 s. Two survivors have about 85% of the
 healthy capacity, and repair leaves at most 89% of that. The margin over 70% is smaller than the drift of a shared host. A smaller share for
 repair would trade against the rate of a long repair, which already misses its goal; I did not measure that.
+
+## Steps that shrink
+
+A fixed step added its length to each of the 15 turns of a publish, even when requests already queued. The step now shrinks once a turn would
+exceed 1.2 ms, down to a sixteenth of the requests' time. Cleanup is guaranteed only what stops its backlog from growing: working off the
+backlog right after a repair had delayed publishes by 450 to 530 ms.
+
+Sealing a log batch in the turn in which the disk becomes free, instead of the next one, lowered the median at 7,000 publishes/s from 11.0 to
+8.3 ms and from 3.2 to 1.9 ms in two pairs of runs.
