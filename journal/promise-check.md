@@ -144,6 +144,17 @@ because the script had made its directories without recording the calls; it then
 and there was no run without the sticky bit to compare its 80 renames a second with. No client moves a directory into itself; only the
 simulator covers that change.
 
+That run's figures follow. On six machines, 21 clients of one user other than root published frames onto one name in a directory of mode 1777,
+for 50 s. Each server machine in turn had its servers killed for 5 s. This is the check's workload reduced to that name.
+
+All 4,015 renames succeeded, every read saw one whole winner, and no check but `latency` found a violation. Another user's 846
+renames onto the name all failed with EPERM. A rename took 125 ms at the median, so the queue alone often exceeds 200 ms:
+
+| | calls over 200 ms | maximum |
+|---|---|---|
+| no fault | 352 of 9,945 | 578 ms |
+| server failure or repair | 175 of 13,363 | 390 ms |
+
 ## Finding 5: refusals queue behind a directory's kernel lock
 
 In run 9 a create failed after 8.08 s, against the documented 8 s. The five clients of that mount were all in one directory when the
@@ -214,6 +225,25 @@ and the logs do not show why, so they can neither blame nor clear the fix.
 These runs are no evidence that the fix works, because the check had not found the bug before it either. They show only that it broke
 no promise that held before. The longest refusal, 7.7 s, is a rename in run 11, and leaves little room below the 8 s.
 
+That build waited 0.35 s for a busy directory; the maximums include that wait, and the counts exclude it.
+
+| run | steal | no fault: over 200 ms | maximum | server failure or repair: over 200 ms (violations) | maximum | longest wait for a refusal |
+|---|---|---|---|---|---|---|
+| 7 | 1.0% | 0 of 358,635 | 364 ms | 11 of 807,646 | 427 ms | 5.5 s |
+| 8 | 0.0% | 0 of 549,323 | 360 ms | 0 of 1,201,219 | 490 ms | 5.5 s |
+| 9 | 2.1% | 0 of 395,215 | 360 ms | 2 of 635,532 | 380 ms | 7.1 s |
+| 10 | 1.9% | 0 of 271,113 | 389 ms | 8 of 616,489 | 490 ms | 5.8 s |
+| 11 | 0.2% | 0 of 378,511 | 382 ms | 24 of 691,729 | 427 ms | 7.7 s |
+| 12 | 0.3% | 0 of 469,823 | 362 ms | 1 of 986,395 | 500 ms | 5.6 s |
+| six machines | 0.5 to 1.9% | 0 of 385,343 | 413 ms | 3 of 201,878 | 423 ms | 6.2 s |
+
+| calls | count | runs | duration | what the records show |
+|---|---|---|---|---|
+| `stat` through a busy directory while another mount renames it | 26 | 7, 10, 11 | up to 347 ms | 25 occurred during rolling restarts, and one at a wipe. The guarantees describe only the wait on the same mount. |
+| Creates, opens, renames and removals on all four mounts | 17 | 11 | up to 360 ms | They are one stall of 0.36 s in a rolling restart, and ended together. Its cause is unknown. |
+| Renames of files | 4 | 12, six machines | up to 220 ms | One server of each set had been killed, or was cut off from the clients. |
+| `rmdir` and `mkdir` of one name | 2 | 9 | up to 214 ms | They occurred just after frozen servers had been resumed. |
+
 ## Removing the allowance for busy directories
 
 The documented wait fell from 0.35 s to 60 or 120 ms. It is still 0.3 s after a failed `mkdir`, an `O_PATH` open, or a lookup from
@@ -240,3 +270,47 @@ So the checks reject the old behavior on a real record too. The short run used t
 The test of finding 5 was repeated on `cf40bd7`. The first refusals now stay below 8 s up to 1,024 threads. There a later call took 2.6 s,
 against the documented second, at a load average of up to 205 and with all threads in one Python process; the cause was not isolated.
 The first runs with 16 and 256 threads printed nothing, because the script took the maximum of the later calls over 0.3 s and there was none.
+
+## The runs of build 6f6c9ff
+
+The same seeds ran once each on the profile-guided build, with the same workload and the stricter checker, which subtracts nothing.
+For the first time, every check passed in every run. With a rehearsal, they cost 10.2 core-hours.
+
+| | 2aefccf | 6f6c9ff |
+|---|---|---|
+| calls | 11.6 million | 11.0 million |
+| `latency` violations in runs 7 to 12 | 11, 0, 2, 8, 24, 1 | none |
+| `latency` violations on six machines, by the current checker | 78 | none |
+| slowest call during a server fault, by run | 380 to 500 ms | 116 to 191 ms |
+| slowest call without a fault, by run | 360 to 413 ms | 79 to 215 ms |
+| slowest call during another client's failure | 1,119 ms | 966 ms |
+| longest wait for a refusal, by run | 5.5 to 7.7 s | 5.4 to 7.5 s |
+
+Most of the gain in the maximums is probably the shorter wait for a busy directory; no run isolates one change. The margins are small:
+9 ms for `latency` in run 11, and 0.5 s for `refusal_time` in runs 9 and 10. Only the summaries of runs 7 to 12 were kept, so the cause
+of the 191 ms is unknown. The sticky run and the table of threads in one directory were not repeated.
+
+The rehearsal tested the scripts on an earlier profile-guided build, on six machines with **one** core each, which were saturated.
+It failed `latency` with 18 of 148,113 calls, up to 307 ms, and passed every other check in 495,931 calls. So the 200 ms need spare
+processor time. A `run small` with seed 5 on one of those machines passed; it asserts no time limit, and had 3 calls over 200 ms.
+
+The six-machine plan had to be rebuilt again, this time from the list in the documents, so its times may differ from earlier runs.
+Servers are on machines 0 to 2, and clients on 3 to 5.
+
+| second | fault | duration |
+|---|---|---|
+| 12, 28, 44, 60 | 0 is cut off from all; what 1 sends is lost; what 2 receives is lost; 0 is cut off from the clients | 8 s each |
+| 76 | 1 is frozen | 8 s |
+| 92, 108 | 2 loses power; 0 loses power and its disk | 5 s, 3 s |
+| 126 | the clocks of 1, 2 and 5 jump by +1 hour, -1 hour and +1 day | to the end |
+| 136, 158 | 0 and 1 are cut off together; 0 and 1 are each cut off alone | 13 s each |
+| 181, 200 | all servers lose power | 3 s, 13 s |
+| 230, 252 | 3 is cut off; 4 is frozen | 10 s, 9 s |
+
+The rules for the intervals were fixed in the rehearsal. A `server` interval ends when `heal wait` returns, or 5 s after the clock jumps.
+After a power loss on all, `quorum` ends at the last server's vote. The others end with the step that undoes the fault. Step times are
+rounded to 0.1 s, so an `outage` is narrowed by 0.1 s at each end, and the other intervals are widened by that much.
+
+A new comparison of the documents with the table of promises added seven rows. This check covers wall clock jumps, and EBUSY in a
+queue. It does not cover corrupt or old disks, the order of a queue, the library or buffered writes, which have other tests. No end-to-end test was
+found for two time bounds: the lag of link counts, directory times and `..`, and the 50 ms after a client's death in a rename.
