@@ -72,3 +72,6 @@ runs of `ReadsWhileAnotherThreadWrites` passed. OpenSSL's rule that one thread a
 
 **The limit.** The offered load is a share of the measured peak, so faster requests do not leave repair more of the loop; it gets about a
 quarter. Only a lower cost per file helps, and that profile is flat. Every record is still visited three times on one source and twice on the other.
+
+The full scenario at `6f6c9ff` healed 5 million files at 23,386 a second under 4,998 publishes/s, with a p99 of 94 ms (healthy: 40) and a maximum of
+200.5 ms. Before these three changes, 1.5 million files had healed at 16,330 a second under the same load, with 60 ms (30) and 178 ms.
