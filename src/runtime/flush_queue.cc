@@ -49,7 +49,7 @@ void FlushQueue::StartFlushes() {
   writes_ = std::make_shared<SharedWrites>();
   while (!targets_.empty())
     writes_->targets.push_back(started_targets_.emplace_back(BeginFirstFlush()).get());
-  if (!writer_) writer_.emplace(1);
+  if (!writer_) writer_ = std::make_unique<boost::asio::thread_pool>(1);
   boost::asio::post(*writer_, [writes = writes_] {
     const std::lock_guard lock(writes->writer_mutex);
     writes->WriteRemainingTargets();

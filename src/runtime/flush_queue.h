@@ -3,7 +3,6 @@
 
 #include <boost/asio/thread_pool.hpp>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "base/task.h"
@@ -40,8 +39,8 @@ class FlushQueue {
 
   IntrusiveList<FlushTarget> targets_;
   std::vector<std::shared_ptr<FlushTarget>> started_targets_;
-  std::shared_ptr<SharedWrites> writes_;            // Of started_targets_.
-  std::optional<boost::asio::thread_pool> writer_;  // Started by its first use.
+  std::shared_ptr<SharedWrites> writes_;              // Of started_targets_.
+  std::unique_ptr<boost::asio::thread_pool> writer_;  // Started by its first use.
 };
 
 }  // namespace mendfs
