@@ -2,7 +2,7 @@
 
 import random
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
@@ -17,9 +17,11 @@ def generate_content(name: str) -> bytes:
     return generator.randbytes(generator.randint(1, 3 << 20 if generator.random() < 0.02 else 16 << 10))
 
 
-def publish_frame(mount: Path, name: str) -> None:
+def publish_frame(mount: Path, name: str, record_create: Callable[[str], None] = lambda _: None) -> None:
     temporary_path = mount / f"{name}.tmp"
-    temporary_path.write_bytes(generate_content(name))
+    with temporary_path.open("wb") as file:
+        record_create(temporary_path.name)
+        file.write(generate_content(name))
     temporary_path.rename(mount / name)
 
 
@@ -44,6 +46,7 @@ class PublishLoad:
 
     def __init__(self) -> None:
         self.acknowledged_names: list[str] = []
+        self.unacknowledged_creates: set[str] = set()
         self.errors: list[OSError] = []
 
     @contextmanager
@@ -64,8 +67,9 @@ class PublishLoad:
         while not stop_event.is_set():
             sequence += 1
             name = f"{prefix}-{sequence}.exr"
+            self.unacknowledged_creates.add(f"{name}.tmp")
             try:
-                publish_frame(mount, name)
+                publish_frame(mount, name, self.unacknowledged_creates.discard)
             except OSError as error:
                 self.errors.append(error)
                 return

@@ -110,10 +110,14 @@ def test_other_clients_finish_the_work_of_a_killed_mount(start_cluster):
         kill_processes([cluster.get_process_id("mount", 0)])
     mount = cluster.mounts[1]
     assert find_damaged_frames(mount, load.acknowledged_names) == []
-    for path in list(mount.iterdir()):
-        assert generate_content(path.name.removesuffix(".tmp")).startswith(path.read_bytes())
-        path.unlink()
-    assert os.listdir(mount) == []
+    listed_names = set(os.listdir(mount))
+    for name in listed_names:
+        assert generate_content(name.removesuffix(".tmp")).startswith((mount / name).read_bytes())
+        (mount / name).unlink()
+    # A create that had reached only one replica may take effect after the first listing.
+    for name in os.listdir(mount):
+        assert name in load.unacknowledged_creates - listed_names
+        assert (mount / name).read_bytes() == b""
 
 
 def test_frame_checker_detects_wrong_content(work_directory):
