@@ -110,13 +110,16 @@ def test_other_clients_finish_the_work_of_a_killed_mount(start_cluster):
         kill_processes([cluster.get_process_id("mount", 0)])
     mount = cluster.mounts[1]
     assert find_damaged_frames(mount, load.acknowledged_names) == []
-    listed_names = set(os.listdir(mount))
+    listed_names = os.listdir(mount)
+    assert len(listed_names) == len(set(listed_names))
     for name in listed_names:
         assert generate_content(name.removesuffix(".tmp")).startswith((mount / name).read_bytes())
         (mount / name).unlink()
     # A create that had reached only one replica may take effect after the first listing.
-    for name in os.listdir(mount):
-        assert name in load.unacknowledged_creates - listed_names
+    late_names = os.listdir(mount)
+    assert len(late_names) == len(set(late_names))
+    for name in late_names:
+        assert name in load.unacknowledged_creates.difference(listed_names)
         assert (mount / name).read_bytes() == b""
 
 
