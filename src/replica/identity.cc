@@ -132,8 +132,8 @@ PeerHeader Identity::MakeHeader() {
 }
 
 PeerHeader Identity::AnnouncePosition() {
-  metadata_.announced_position = store_.GetPosition();
-  Save();
+  const LogPosition position = store_.GetPosition();
+  if (std::exchange(metadata_.announced_position, position) != position) Save();
   return MakeHeader();
 }
 

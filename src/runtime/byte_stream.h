@@ -15,7 +15,7 @@ struct ReadOutput {
   bool is_drained = false;
 };
 
-// Does not own the socket.
+// Does not own the socket. One thread may read while another writes.
 class ByteStream {
  public:
   virtual ~ByteStream() = default;

@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <mutex>
 #include <utility>
+#include <vector>
 
 namespace mendfs {
 namespace {
@@ -20,7 +21,7 @@ struct FlushQueue::SharedWrites {
       targets[index]->WriteOutput();
   }
 
-  std::vector<FlushTarget*> targets;
+  std::vector<std::shared_ptr<FlushTarget>> targets;
   std::atomic<size_t> next_index = 0;
   std::mutex writer_mutex;  // Held while the writer may use a target.
 };
@@ -47,8 +48,7 @@ void FlushQueue::StartFlushes() {
     return;
   }
   writes_ = std::make_shared<SharedWrites>();
-  while (!targets_.empty())
-    writes_->targets.push_back(started_targets_.emplace_back(BeginFirstFlush()).get());
+  while (!targets_.empty()) writes_->targets.push_back(BeginFirstFlush());
   if (!writer_) writer_ = std::make_unique<boost::asio::thread_pool>(1);
   boost::asio::post(*writer_, [writes = writes_] {
     const std::lock_guard lock(writes->writer_mutex);
@@ -61,8 +61,8 @@ void FlushQueue::FinishStartedFlushes() {
   if (!writes) return;
   writes->WriteRemainingTargets();
   const std::lock_guard lock(writes->writer_mutex);
-  for (const std::shared_ptr<FlushTarget>& target : started_targets_) target->EndFlush();
-  started_targets_.clear();
+  for (const std::shared_ptr<FlushTarget>& target : writes->targets) target->EndFlush();
+  writes->targets.clear();  // The writer may be the last owner of `writes`, and must not destroy a target.
 }
 
 }  // namespace mendfs

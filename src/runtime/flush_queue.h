@@ -3,7 +3,6 @@
 
 #include <boost/asio/thread_pool.hpp>
 #include <memory>
-#include <vector>
 
 #include "base/task.h"
 
@@ -38,8 +37,7 @@ class FlushQueue {
   void FinishStartedFlushes();
 
   IntrusiveList<FlushTarget> targets_;
-  std::vector<std::shared_ptr<FlushTarget>> started_targets_;
-  std::shared_ptr<SharedWrites> writes_;              // Of started_targets_.
+  std::shared_ptr<SharedWrites> writes_;              // Of the started flushes.
   std::unique_ptr<boost::asio::thread_pool> writer_;  // Started by its first use.
 };
 

@@ -1,6 +1,5 @@
 #include "runtime/tcp_connection.h"
 
-#include <mutex>
 #include <optional>
 #include <utility>
 
@@ -72,10 +71,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
     return shared_from_this();
   }
 
-  void WriteOutput() override {
-    const std::lock_guard lock(stream_mutex_);
-    write_result_ = socket_->stream->Write(flushed_queue_);
-  }
+  void WriteOutput() override { write_result_ = socket_->stream->Write(flushed_queue_); }
 
   void EndFlush() override {
     is_flushing_ = false;
@@ -147,15 +143,10 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
     PostRead();
   }
 
-  Result<ReadOutput> ReadStream(std::span<char> output) {
-    const std::lock_guard lock(stream_mutex_);
-    return socket_->stream->Read(output);
-  }
-
   Result<ReadOutput> ReadAndDeliver() {
     const bool is_direct = parser_.GetMissingBody().size() >= kMinDirectReadBytes;
     const std::span<char> target = is_direct ? parser_.GetMissingBody() : context_.receive_buffer;
-    ASSIGN_OR_RETURN(const ReadOutput output, ReadStream(target));
+    ASSIGN_OR_RETURN(const ReadOutput output, socket_->stream->Read(target));
     if (is_direct) parser_.CommitBody(output.byte_count);
     std::string_view input(target.data(), is_direct ? 0 : output.byte_count);
     do {
@@ -180,7 +171,6 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   bool is_write_blocked_ = false;
   ConnectionHandler* handler_ = nullptr;
   std::optional<AuthenticatedSocket> socket_;
-  std::mutex stream_mutex_;  // A TLS stream cannot read and write concurrently.
   SendQueue send_queue_;
   // While this is set, WriteOutput owns flushed_queue_ and write_result_.
   bool is_flushing_ = false;

@@ -128,6 +128,7 @@ void TlsStream::EnableReadAhead() {
 }
 
 Result<ReadOutput> TlsStream::Read(std::span<char> output) {
+  const std::lock_guard lock(transfer_mutex_);
   size_t byte_count = 0;
   if (SSL_read_ex(ssl_.get(), output.data(), output.size(), &byte_count) != 1) {
     RETURN_IF_ERROR(CheckFailure(0));
@@ -138,6 +139,7 @@ Result<ReadOutput> TlsStream::Read(std::span<char> output) {
 }
 
 Result<bool> TlsStream::Write(SendQueue& queue) {
+  const std::lock_guard lock(transfer_mutex_);
   while (true) {
     Result<bool> is_sent = SendCiphertext();
     if (is_sent != true || queue.GetSize() == 0) return is_sent;

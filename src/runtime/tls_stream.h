@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "base/network.h"
@@ -64,6 +65,7 @@ class TlsStream final : public ByteStream {
   size_t sent_ciphertext_bytes_ = 0;
   size_t records_under_key_ = 0;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  std::mutex transfer_mutex_;  // OpenSSL cannot read and write concurrently.
 };
 
 }  // namespace mendfs
