@@ -1,6 +1,7 @@
 #include "client/pages.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 #include "client/inodes.h"
@@ -56,7 +57,7 @@ Task<Result<Extents>> LoadExtents(Session& session, const Key& inode_key, const 
 Task<Result<>> ReadContent(Session& session, FileId file_id, const LockFence& fence,
                            absl::FunctionRef<Task<Result<>>(const SnapshotPointer&)> load_blobs) {
   Retry retry(session.cluster, session.cluster.timing.quorum_timeout);
-  std::string failed_map;
+  std::map<std::string, int> previous_error_codes;  // By message, and therefore by missing blob.
   while (true) {
     CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadInodeSnapshot(session, file_id));
     const Inode* inode = snapshot->value.FindInode();
@@ -65,12 +66,13 @@ Task<Result<>> ReadContent(Session& session, FileId file_id, const LockFence& fe
     CO_RETURN_IF_ERROR(fence.CheckKnownState());
     const Result<> result = co_await load_blobs(snapshot);
     if (result) co_return result;
-    // A blob is also missing once a newer map has replaced it, so it is lost only if the map stays the same.
-    const std::string map = Encode(inode->extent_map);
-    const bool is_same_map = std::exchange(failed_map, map) == map;
-    if ((is_same_map && result.error().code != EAGAIN) || !co_await retry.BackOff()) {
-      co_return MakeError(EIO, "cannot read file {}: {}", file_id, result.error().message);
-    }
+    // A blob is also missing once a newer map has replaced it. That is another client's progress, so it does
+    // not count towards the timeout. The blob is lost only if a map that was read after its ENOENT needs it.
+    const auto& [code, message] = result.error();
+    const auto [previous, is_new] = previous_error_codes.try_emplace(message, code);
+    if (is_new) continue;
+    if (std::exchange(previous->second, code) != EAGAIN || !co_await retry.BackOff())
+      co_return MakeError(EIO, "cannot read file {}: {}", file_id, message);
   }
 }
 

@@ -43,8 +43,12 @@ Task<Result<>> FetchBatch(ReplicaSet& set, const Key& key, std::span<const BlobR
   });
   if (is_complete) co_return {};
   CountBranch("blob not found");
-  co_return MakeError(call.CountStatus(Status::kOk) == plan.total_count ? ENOENT : EAGAIN,
-                      "no reachable replica has a blob of {}", FormatKey(key));
+  const size_t reply_count = call.CountStatus(Status::kOk);
+  const int code = reply_count == plan.total_count ? ENOENT : EAGAIN;
+  if (reply_count < kQuorumSize)
+    co_return MakeError(code, "no reachable replica has a blob of {}", FormatKey(key));
+  co_return MakeError(code, "no reachable replica has blob {:x} of {}",
+                      HashBytes(MakeBlobKey(key, ranges[found_count].blob)), FormatKey(key));
 }
 
 }  // namespace

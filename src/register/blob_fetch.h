@@ -16,7 +16,8 @@ struct BlobFetchOptions {
   std::optional<size_t> excluded_replica;
 };
 
-// Fails with ENOENT if every replica lacks some blob, and with EAGAIN if those that answered do.
+// Fails with ENOENT if every replica lacks some blob, and with EAGAIN if those that answered do. If a
+// quorum lacks the blob, the message identifies it.
 Task<Result<std::vector<Buffer>>> FetchBlobs(ReplicaSet& set, const Key& key,
                                              std::span<const BlobRange> ranges,
                                              BlobFetchOptions options = {});
