@@ -7,7 +7,7 @@ import statistics
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from operator import itemgetter, sub
 from pathlib import Path
@@ -37,8 +37,9 @@ class PrioritizedCluster(Cluster):
         for process_id in self.list_process_ids():
             pass_on_priority(process_id)
 
-    def control_server(self, action: ServerAction, *server_indexes: int) -> None:
-        super().control_server(action, *server_indexes)
+    def control_server(self, action: ServerAction, *server_indexes: int,
+                       command_prefix: Sequence[object] = ()) -> None:
+        super().control_server(action, *server_indexes, command_prefix=command_prefix)
         for server_index in server_indexes if action == "start" else ():
             pass_on_priority(self.get_process_id("server", server_index))
 
@@ -92,8 +93,7 @@ class Scenario:
         return self.cluster
 
     def start_server(self, server_index: int, *command_prefix: object) -> None:
-        run_command(*command_prefix, MENDFS_BINARY, "cluster", "start", self.cluster.directory, server_index)
-        pass_on_priority(self.cluster.get_process_id("server", server_index))
+        self.cluster.control_server("start", server_index, command_prefix=command_prefix)
 
     def get_server_status(self, server_index: int) -> dict[str, Any]:
         report = parse_report(run_mendfs("status", "--config", self.cluster.config, "--json", check=False))

@@ -76,18 +76,18 @@ def get_error_code(operation: Callable[[], object]) -> int:
     return 0
 
 
-def kill_processes(process_ids: list[int]) -> None:
-    """Sends SIGKILL to all processes and then waits until each has exited."""
+def kill_processes(process_ids: list[int], kill_signal: signal.Signals = signal.SIGKILL) -> None:
+    """Sends kill_signal to all processes and then waits until each has exited."""
     descriptors = [os.pidfd_open(process_id) for process_id in process_ids]
     for descriptor in descriptors:
-        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+        signal.pidfd_send_signal(descriptor, kill_signal)
     for descriptor in descriptors:
         poller = select.poll()
         poller.register(descriptor, select.POLLIN)
         has_exited = poller.poll(COMMAND_TIMEOUT_SECONDS * 1000)
         os.close(descriptor)
         if not has_exited:
-            raise TimeoutError(f"one of the processes {process_ids} did not exit after SIGKILL")
+            raise TimeoutError(f"one of the processes {process_ids} did not exit after {kill_signal.name}")
 
 
 class Cluster:
@@ -102,7 +102,7 @@ class Cluster:
         self.config = directory / "cluster.toml"
         # Whether a process was controlled, or its id was requested in order to signal or trace it.
         self.has_had_fault = False
-        self.stopped_server_indexes: set[int] = set()
+        self._stopped_server_indexes: set[int] = set()
         self.mounts = [directory / "mounts" / str(index) for index in range(mount_count)]
 
     def __enter__(self) -> "Cluster":
@@ -119,20 +119,27 @@ class Cluster:
     def start(self) -> None:
         run_mendfs("cluster", "up", self.directory, "--sets", self.set_count, "--mounts", len(self.mounts),
                    "-o", self.mount_options)
-        self.stopped_server_indexes.clear()
+        self._stopped_server_indexes.clear()
 
     def stop(self) -> None:
         run_mendfs("cluster", "down", self.directory)
-        self.stopped_server_indexes.update(range(self.server_count))
+        self._stopped_server_indexes.update(range(self.server_count))
 
-    def control_server(self, action: ServerAction, *server_indexes: int) -> None:
+    def control_server(self, action: ServerAction, *server_indexes: int,
+                       command_prefix: Sequence[object] = ()) -> None:
+        """command_prefix is a wrapper such as env or setpriv, whose settings a started server inherits."""
         self.has_had_fault = True
         for server_index in server_indexes:
-            run_mendfs("cluster", action, self.directory, server_index)
+            run_command(*command_prefix, MENDFS_BINARY, "cluster", action, self.directory, server_index)
         if action in ("kill", "pause"):
-            self.stopped_server_indexes.update(server_indexes)
+            self._stopped_server_indexes.update(server_indexes)
         elif action != "wipe":
-            self.stopped_server_indexes.difference_update(server_indexes)
+            self._stopped_server_indexes.difference_update(server_indexes)
+
+    def terminate_server(self, server_index: int) -> None:
+        """Sends SIGTERM and waits until the server has exited. Requires that it is running."""
+        kill_processes([self.get_process_id("server", server_index)], signal.SIGTERM)
+        self._stopped_server_indexes.add(server_index)
 
     @contextmanager
     def kill_temporarily(self, *server_indexes: int) -> Iterator[None]:
@@ -166,7 +173,7 @@ class Cluster:
 
     def check_consistency(self) -> None:
         """Starts or resumes the servers that the test stopped, waits for the repair, and runs fsck."""
-        self.control_server("start", *self.stopped_server_indexes)
+        self.control_server("start", *self._stopped_server_indexes)
         self.wait_for_heal()
         run_mendfs("fsck", "--config", self.config)
 

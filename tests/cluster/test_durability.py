@@ -2,7 +2,6 @@
 
 import os
 import re
-import signal
 import struct
 from contextlib import suppress
 
@@ -52,10 +51,8 @@ def test_sigterm_under_load_seals_the_log(cluster):
     load = PublishLoad()
     with load.run_threads(cluster.mounts, "frame", thread_count=8):
         load.wait_for_frames(100)
-        os.kill(cluster.get_process_id("server", 0), signal.SIGTERM)
-        cluster.stopped_server_indexes.add(0)
-        wait_until(lambda: any("stopped by a signal" in text for text in cluster.read_logs().values()),
-                   "the shutdown of server 0")
+        cluster.terminate_server(0)
+    assert "stopped by a signal" in cluster.read_logs()["server-0.log"]
     *_, previous_size, last_size = (size for _, _, size in list_batches(cluster.get_server_directory(0)))
     assert previous_size > 0 and last_size == 0
     _, boot_id, is_log_complete = read_watermark(cluster.get_server_directory(0))
