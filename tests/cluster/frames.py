@@ -17,11 +17,13 @@ def generate_content(name: str) -> bytes:
     return generator.randbytes(generator.randint(1, 3 << 20 if generator.random() < 0.02 else 16 << 10))
 
 
-def publish_frame(mount: Path, name: str, record_create: Callable[[str], None] = lambda _: None) -> None:
+def publish_frame(mount: Path, name: str, record_create: Callable[[str], None] = lambda _: None,
+                  record_close: Callable[[str], None] = lambda _: None) -> None:
     temporary_path = mount / f"{name}.tmp"
     with temporary_path.open("wb") as file:
         record_create(temporary_path.name)
         file.write(generate_content(name))
+    record_close(name)
     temporary_path.rename(mount / name)
 
 
@@ -47,6 +49,7 @@ class PublishLoad:
     def __init__(self) -> None:
         self.acknowledged_names: list[str] = []
         self.unacknowledged_creates: set[str] = set()
+        self.unacknowledged_renames: set[str] = set()  # The destination names.
         self.errors: list[OSError] = []
 
     @contextmanager
@@ -69,8 +72,10 @@ class PublishLoad:
             name = f"{prefix}-{sequence}.exr"
             self.unacknowledged_creates.add(f"{name}.tmp")
             try:
-                publish_frame(mount, name, self.unacknowledged_creates.discard)
+                publish_frame(mount, name, self.unacknowledged_creates.discard,
+                              self.unacknowledged_renames.add)
             except OSError as error:
                 self.errors.append(error)
                 return
+            self.unacknowledged_renames.remove(name)
             self.acknowledged_names.append(name)

@@ -109,15 +109,28 @@ def test_other_clients_finish_the_work_of_a_killed_mount(start_cluster):
     assert find_damaged_frames(mount, load.acknowledged_names) == []
     listed_names = os.listdir(mount)
     assert len(listed_names) == len(set(listed_names))
+    # A create or a rename that had reached only one replica may take effect during or after the listing.
+    contents = {}
     for name in listed_names:
-        assert generate_content(name.removesuffix(".tmp")).startswith((mount / name).read_bytes())
-        (mount / name).unlink()
-    # A create that had reached only one replica may take effect after the first listing.
+        try:
+            content = (mount / name).read_bytes()
+            assert generate_content(name.removesuffix(".tmp")).startswith(content)
+            (mount / name).unlink()
+            contents[name] = content
+        except FileNotFoundError:
+            assert name.endswith(".tmp") and name.removesuffix(".tmp") in load.unacknowledged_renames
     late_names = os.listdir(mount)
     assert len(late_names) == len(set(late_names))
     for name in late_names:
-        assert name in load.unacknowledged_creates.difference(listed_names)
-        assert (mount / name).read_bytes() == b""
+        assert name not in listed_names
+        contents[name] = (mount / name).read_bytes()
+        if name not in load.unacknowledged_renames:
+            assert name in load.unacknowledged_creates
+            assert contents[name] == b""
+    # The file of an interrupted rename is complete, and has exactly one of its two names.
+    for name in load.unacknowledged_renames:
+        [found_name] = contents.keys() & {name, f"{name}.tmp"}
+        assert contents[found_name] == generate_content(name)
 
 
 def test_frame_checker_detects_wrong_content(work_directory):
