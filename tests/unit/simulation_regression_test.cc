@@ -209,6 +209,117 @@ TEST_F(SimulatedRegressionTest, WriteSurvivesAZeroedSectorAfterAPowerCutAndAFurt
   ExpectCorrectRun(scenario());
 }
 
+// Server 0 loses a write and an unlink that it has acknowledged, while servers 1 and 2 keep running.
+// The parameter is the number of times that it starts and crashes again before its last start.
+class SimulatedLostBatchTest : public SimulatedRegressionTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr std::string_view kNewBytes = "acknowledged";
+
+  Task<> CreateFiles() {
+    file_id_ = co_await MakeFile({kRootId, "file"}, "old");
+    co_await MakeFile(deleted_location_, "deleted");
+    co_await Sleep(10s);
+  }
+
+  // Only servers 0 and 1 receive the changes from the client.
+  Task<> WriteAndUnlink() {
+    cluster_.fabric.Block(other_.host, GetServer(2).host);
+    co_await Execute(other_, {.type = kWrite, .file_id = file_id_, .bytes = std::string(kNewBytes)});
+    co_await Execute(other_, {.type = kUnlink, .location = deleted_location_});
+    // Otherwise the servers would settle the unlink later, which would write the entry to server 0 again.
+    co_await other_.GetSession().Drain();
+    KillAndUnblock(other_, {2});
+  }
+
+  Task<> LoseChangesAndRestart() {
+    SimulatedServer& server = GetServer(0);
+    server.Crash(CrashType::kPowerLoss);
+    server.disk.CutPowerBeforeWriteback();
+    TruncateLog(0, kNewBytes);
+    for (int count = 0; count < GetParam(); ++count) {
+      server.Start();
+      co_await Sleep(300ms);
+      server.Crash(CrashType::kProcess);
+    }
+    server.Start();
+  }
+
+  // Reads through the quorum of server 0 and the peer that is not `excluded_index`, as soon as it exists.
+  Task<> ExpectChangesWithoutServer(size_t excluded_index) {
+    SimulatedClient& reader = cluster_.AddClient("reader");
+    cluster_.fabric.Block(reader.host, GetServer(excluded_index).host);
+    const TimePoint deadline = reader.host.GetTime() + kTiming.operation_timeout;
+    while (!co_await CallReplica(reader.GetSession().cluster.GetSet(0), 0, PingRequest{}) &&
+           reader.host.GetTime() < deadline)
+      co_await reader.host.Sleep(10ms);
+    const RecordedOperation* lookup =
+        co_await Record(reader, {.type = kLookUpEntry, .location = deleted_location_});
+    EXPECT_EQ(lookup->error_code, ENOENT) << "without server " << excluded_index;
+    const RecordedOperation* read =
+        co_await Record(reader, {.type = kRead, .file_id = file_id_, .length = kMaxAtomicBytes});
+    EXPECT_EQ(read->bytes, kNewBytes) << "without server " << excluded_index;
+    KillAndUnblock(reader, {excluded_index});
+  }
+
+  // No client reads the name until the peers have dropped its tombstone, because a read would repair it.
+  Task<> ExpectChangesAfterTombstonesExpire() {
+    co_await Sleep(4 * kTiming.history_lifetime);
+    for (const size_t excluded_index : {1, 2}) co_await ExpectChangesWithoutServer(excluded_index);
+  }
+
+  // The peers then no longer mark the changes as pending for server 0. Its store has no checkpoint of them.
+  Waiter WaitForDigests() { return Sleep(700ms); }
+
+ private:
+  const Location deleted_location_{kRootId, "deleted"};
+  FileId file_id_ = 0;
+};
+
+TEST_P(SimulatedLostBatchTest, ChangesSurviveIfBothPeersHaveThem) {
+  const auto scenario = [&]() -> Task<> {
+    co_await CreateFiles();
+    co_await WriteAndUnlink();
+    co_await WaitForDigests();
+    co_await LoseChangesAndRestart();
+    co_await ExpectChangesAfterTombstonesExpire();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_P(SimulatedLostBatchTest, ChangesSurviveIfOnlyTheLastStartReachesThePeers) {
+  const auto scenario = [&]() -> Task<> {
+    co_await CreateFiles();
+    co_await WriteAndUnlink();
+    co_await WaitForDigests();
+    for (const size_t index : {1, 2}) cluster_.fabric.Block(GetServer(0).host, GetServer(index).host);
+    co_await LoseChangesAndRestart();
+    for (const size_t index : {1, 2}) cluster_.fabric.Unblock(GetServer(0).host, GetServer(index).host);
+    co_await ExpectChangesAfterTombstonesExpire();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+// No digest has announced the lost batches, so the peers cannot detect the loss.
+TEST_P(SimulatedLostBatchTest, ChangesSurviveIfOnePeerHasMissedThem) {
+  const auto unblock_peers_later = [&]() -> Task<> {
+    co_await Sleep(5s);
+    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
+  };
+  const auto scenario = [&]() -> Task<> {
+    co_await CreateFiles();
+    cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
+    co_await WriteAndUnlink();
+    co_await LoseChangesAndRestart();
+    client_.tasks.Spawn(unblock_peers_later());
+    co_await ExpectChangesWithoutServer(1);
+    co_await ExpectChangesAfterTombstonesExpire();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(RestartCounts, SimulatedLostBatchTest, testing::Values(0, 1, 2, 20),
+                         testing::PrintToStringParamName());
+
 TEST_F(SimulatedRegressionTest, KeyStaysWritableAfterTheOnlyCopyOfAnUnchosenBlobRots) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await MakeFile({kRootId, "file"}, "old");
