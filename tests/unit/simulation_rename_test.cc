@@ -12,6 +12,9 @@ using enum OperationType;
 constexpr Duration kTimeStep = 40us;
 
 enum class RenameKind : uint8_t { kFile, kPredicted, kDirectoryMove, kOverDirectory };
+enum class NextChange : uint8_t { kSameRename, kRemoveSource, kRemoveDestination };
+
+bool IsFileRename(RenameKind kind) { return kind == RenameKind::kFile || kind == RenameKind::kPredicted; }
 
 class InterruptedRename : public DirectedRun {
  public:
@@ -20,16 +23,43 @@ class InterruptedRename : public DirectedRun {
 
   // Kills the renamer after `delay`, and then reads and changes both names at once.
   Task<> KillRenamer(RenameKind kind, Duration delay) {
-    const RecordedOperation rename = co_await PrepareRename(kind);
-    renamer_.tasks.Spawn(RenameAndSettle(rename));
-    co_await Sleep(delay);
-    was_interrupted = !renamer_.tasks.IsEmpty();
-    renamer_.Restart(CrashType::kPowerLoss);
+    const RecordedOperation rename = co_await InterruptRename(kind, delay);
     for (const Location& location : {rename.destination, rename.location, rename.destination})
       co_await Record(client_, {.type = kLookUp, .location = location});
     if (delay / kTimeStep % 2 == 0) co_return co_await ExpectServersToSettle(rename);
     const RecordedOperation* retry = co_await Record(client_, rename);
     EXPECT_TRUE(retry->error_code == 0 || retry->error_code == ENOENT) << FormatOutcome(*retry);
+  }
+
+  // Kills the renamer after `delay`, and then makes a change that must return within `max_duration`.
+  Task<> ChangeNameAfterKill(RenameKind kind, Duration delay, NextChange change, Duration max_duration) {
+    RecordedOperation request = co_await InterruptRename(kind, delay);
+    if (change != NextChange::kSameRename) {
+      request = {.type = IsFileRename(kind) ? kUnlink : kRemoveDirectory,
+                 .location = change == NextChange::kRemoveSource ? request.location : request.destination};
+    }
+    const Duration start_time = simulation_.GetTrueTime();
+    const RecordedOperation* result = co_await Record(client_, request);
+    const Duration duration = simulation_.GetTrueTime() - start_time;
+    EXPECT_LE(duration / 1us, max_duration / 1us) << FormatCall(*result);
+    EXPECT_TRUE(result->error_code == 0 || result->error_code == ENOENT) << FormatOutcome(*result);
+  }
+
+  // Kills the mover of a directory after `delay`. No client changes or resolves either name until the check.
+  Task<> CheckLinkCountsAfterKill(Duration delay) {
+    const RecordedOperation rename = co_await InterruptRename(RenameKind::kDirectoryMove, delay);
+    const auto get_link_count = [&](const Location& location) -> Task<uint32_t> {
+      const Result<Attributes> parent = co_await GetAttributes(client_.GetSession(), location.directory_id);
+      co_return parent.value_or(Attributes{}).link_count;
+    };
+    co_await Sleep(10s);  // The bound of docs/guarantees.md.
+    const uint32_t source_link_count = co_await get_link_count(rename.location);
+    const uint32_t destination_link_count = co_await get_link_count(rename.destination);
+    const RecordedOperation* lookup =
+        co_await Record(client_, {.type = kLookUpEntry, .location = rename.destination});
+    const bool has_moved = lookup->error_code == 0;
+    EXPECT_EQ(source_link_count, has_moved ? 3 : 4);
+    EXPECT_EQ(destination_link_count, has_moved ? 3 : 2);
   }
 
   // Stops one set after `delay`, until the rename returns.
@@ -65,7 +95,7 @@ class InterruptedRename : public DirectedRun {
     RecordedOperation rename{
         .type = kRename, .location = {kRootId, "source"}, .destination = {directory_id, "frame"}};
     if (kind == RenameKind::kPredicted) rename.location = {directory_id, "frame.tmp"};
-    const bool is_file = kind == RenameKind::kFile || kind == RenameKind::kPredicted;
+    const bool is_file = IsFileRename(kind);
     if (is_file) co_await MakeFile(rename.destination, "old");
     if (kind == RenameKind::kOverDirectory) co_await MakeDirectory(rename.destination);
     if (!is_file) co_await MakeDirectory(rename.location);
@@ -73,6 +103,15 @@ class InterruptedRename : public DirectedRun {
     if (!is_file) co_return rename;
     const FileId file_id = co_await Execute(renamer_, {.type = kCreate, .location = rename.location});
     co_await Execute(renamer_, {.type = kWrite, .file_id = file_id, .bytes = "new"});
+    co_return rename;
+  }
+
+  Task<RecordedOperation> InterruptRename(RenameKind kind, Duration delay) {
+    const RecordedOperation rename = co_await PrepareRename(kind);
+    renamer_.tasks.Spawn(RenameAndSettle(rename));
+    co_await Sleep(delay);
+    was_interrupted = !renamer_.tasks.IsEmpty();
+    renamer_.Restart(CrashType::kPowerLoss);
     co_return rename;
   }
 
@@ -108,9 +147,40 @@ TEST_P(SimulatedRenameTest, IsAtomicIfTheClientDiesAtAnyStep) {
   EXPECT_GT(step_count, 10);
 }
 
+// docs/guarantees.md allows about 50 ms, and 50 ms more for each queue that the dead client was in.
+TEST_P(SimulatedRenameTest, DelaysOtherChangesBrieflyIfTheClientDiesAtAnyStep) {
+  // The mover of a directory is in the queues of the move lock and of its intent.
+  const int queue_count = IsFileRename(GetParam()) ? 0 : 2;
+  // The waiting client polls the intent at intervals of up to 20 ms, and then needs its own rounds.
+  constexpr Duration kTolerance = 25ms;
+  const Duration max_duration = (1 + queue_count) * 50ms + kTolerance;
+  for (const NextChange change :
+       {NextChange::kSameRename, NextChange::kRemoveSource, NextChange::kRemoveDestination}) {
+    int step_count = 0;
+    for (bool was_interrupted = true; was_interrupted && !HasFailure(); ++step_count) {
+      SCOPED_TRACE(fmt::format("change {}, step {}", fmt::underlying(change), step_count));
+      InterruptedRename run;
+      run.ExpectCorrectRun(run.ChangeNameAfterKill(GetParam(), step_count * kTimeStep, change, max_duration));
+      was_interrupted = run.was_interrupted;
+    }
+    EXPECT_GT(step_count, 10);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Kinds, SimulatedRenameTest,
                          testing::Values(RenameKind::kFile, RenameKind::kPredicted,
                                          RenameKind::kDirectoryMove, RenameKind::kOverDirectory));
+
+TEST(SimulatedMoveTest, LinkCountsAreCurrentTenSecondsAfterTheClientDiesAtAnyStep) {
+  int step_count = 0;
+  for (bool was_interrupted = true; was_interrupted && !HasFailure(); ++step_count) {
+    SCOPED_TRACE(step_count);
+    InterruptedRename run;
+    run.ExpectCorrectRun(run.CheckLinkCountsAfterKill(step_count * kTimeStep));
+    was_interrupted = run.was_interrupted;
+  }
+  EXPECT_GT(step_count, 10);
+}
 
 TEST(SimulatedMoveTest, ParentIsCurrentOnceTheMoveHasSucceeded) {
   constexpr size_t kSetCount = 3;
