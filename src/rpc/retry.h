@@ -16,7 +16,7 @@ class Retry {
       : cluster_(cluster), remaining_time_(timeout), attempt_start_(cluster.scheduler.GetTime()) {}
 
   // Sleeps for a random, growing interval; the first retries are immediate. Returns false at the timeout.
-  Task<bool> BackOff() {
+  Task<bool> BackOff(Duration max_delay = Duration::max()) {
     const Timing& timing = cluster_.timing;
     // An attempt is charged at most one round, so that a pause of this process does not end the operation.
     const TimePoint now = cluster_.scheduler.GetTime();
@@ -24,8 +24,9 @@ class Retry {
     if (remaining_time_ <= Duration::zero()) co_return false;
     if (++retry_count_ > kImmediateRetryCount) {
       const int exponent = std::min(retry_count_ - kImmediateRetryCount, kMaxExponent);
-      co_await cluster_.scheduler.Sleep(
-          cluster_.scheduler.DrawDuration(timing.hedge_delay * (1 << exponent) / kBaseDelayDivisor));
+      const Duration delay =
+          cluster_.scheduler.DrawDuration(timing.hedge_delay * (1 << exponent) / kBaseDelayDivisor);
+      co_await cluster_.scheduler.Sleep(std::min(delay, max_delay));
     }
     co_return true;
   }

@@ -151,8 +151,8 @@ TEST_P(SimulatedRenameTest, IsAtomicIfTheClientDiesAtAnyStep) {
 TEST_P(SimulatedRenameTest, DelaysOtherChangesBrieflyIfTheClientDiesAtAnyStep) {
   // The mover of a directory is in the queues of the move lock and of its intent.
   const int queue_count = IsFileRename(GetParam()) ? 0 : 2;
-  // The waiting client polls the intent at intervals of up to 20 ms, and then needs its own rounds.
-  constexpr Duration kTolerance = 25ms;
+  // For the waiting client's own rounds.
+  constexpr Duration kTolerance = 10ms;
   const Duration max_duration = (1 + queue_count) * 50ms + kTolerance;
   for (const NextChange change :
        {NextChange::kSameRename, NextChange::kRemoveSource, NextChange::kRemoveDestination}) {
