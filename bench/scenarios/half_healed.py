@@ -30,6 +30,7 @@ def run_scenario(scenario: Scenario) -> None:
                 file.check_content()
                 scenario.start_server(stopped_index)
                 scenario.wait_until_voting(stopped_index)
+            wait_until(firewall.has_dropped_packets, "the copy reaches its quota")
             healed_bytes = scenario.get_server_status(VICTIM)["healed_bytes"]
             scenario.record("healed_share", healed_bytes / file_bytes)
             assert healed_bytes <= file_bytes // 2
