@@ -38,12 +38,9 @@ void Scheduler::RunReadyTasks() {
   while (HasReadyTask(TaskPriority::kForeground)) ResumeFirst(TaskPriority::kForeground);
 }
 
-Duration Scheduler::ChooseStepLength(TimePoint now, std::optional<TimePoint> backlog_time) {
-  const Duration foreground_time = now - backlog_time.value_or(now);
-  const Duration sample = std::min(foreground_time, kMaxStep);
-  if (backlog_time) average_foreground_time_ += (sample - average_foreground_time_) / kAveragedTurnCount;
+Duration Scheduler::ChooseStepLength(Duration foreground_time, Duration target_turn) const {
   const auto min_step = std::chrono::duration_cast<Duration>(foreground_time * budget_.min_time_ratio);
-  return std::max(std::min(budget_.step, budget_.target_turn - average_foreground_time_),
+  return std::max(std::min(budget_.step, target_turn - average_foreground_time_),
                   std::min(min_step, kMaxStep));
 }
 
@@ -51,7 +48,14 @@ void Scheduler::RunBackgroundStep() {
   const std::optional<TimePoint> backlog_time = std::exchange(backlog_time_, std::nullopt);
   if (!HasBackgroundTask()) return;
   TimePoint now = GetTime();
-  step_end_ = now + ChooseStepLength(now, backlog_time) - step_debt_;
+  const Duration foreground_time = now - backlog_time.value_or(now);
+  if (backlog_time)
+    average_foreground_time_ +=
+        (std::min(foreground_time, kMaxStep) - average_foreground_time_) / kAveragedTurnCount;
+  step_end_ = now + ChooseStepLength(foreground_time, budget_.target_turn) - step_debt_;
+  const TimePoint cleanup_end =
+      std::min(step_end_, now + ChooseStepLength(foreground_time, budget_.cleanup_target_turn) - step_debt_);
+  if (!HasReadyTask(TaskPriority::kRepair)) step_end_ = cleanup_end;
   for (bool has_time = now <= step_end_; has_time && HasBackgroundTask();) {
     const bool is_repair = HasReadyTask(TaskPriority::kRepair) &&
                            (repair_lead_ <= Duration::zero() || !HasReadyTask(TaskPriority::kCleanup));
@@ -59,6 +63,7 @@ void Scheduler::RunBackgroundStep() {
     const TimePoint start_time = std::exchange(now, GetTime());
     repair_lead_ = std::clamp(repair_lead_ + (is_repair ? 1 : -budget_.repair_weight) * (now - start_time),
                               -kMaxStep, kMaxStep);
+    if (!HasReadyTask(TaskPriority::kRepair)) step_end_ = std::clamp(now, cleanup_end, step_end_);
     has_time = now < step_end_;
   }
   step_debt_ = std::clamp(now - step_end_, Duration::zero(), kMaxStep);

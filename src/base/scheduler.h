@@ -30,6 +30,8 @@ struct BackgroundBudget {
   // The step has this length if the average turn then stays below `target_turn`, and otherwise shrinks.
   Duration step = 200us;
   Duration target_turn = Duration::max();
+  // Also shortens the step, while no repair task is ready.
+  Duration cleanup_target_turn = Duration::max();
   // The step is never shorter than this share of the time since the previous one.
   double min_time_ratio = 0;
   // While both have ready tasks, repair gets this many times the time of cleanup.
@@ -109,7 +111,7 @@ class Scheduler {
   IntrusiveList<Waiter>& GetQueue(TaskPriority priority) { return queues_[static_cast<size_t>(priority)]; }
   bool HasReadyTask(TaskPriority priority) const { return !queues_[static_cast<size_t>(priority)].empty(); }
   void ResumeFirst(TaskPriority priority);
-  Duration ChooseStepLength(TimePoint now, std::optional<TimePoint> backlog_time);
+  Duration ChooseStepLength(Duration foreground_time, Duration target_turn) const;
 
   TaskPriority priority_ = TaskPriority::kForeground;  // Of the running task.
   BackgroundBudget budget_;

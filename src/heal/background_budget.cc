@@ -12,6 +12,8 @@ constexpr int kStepsPerTargetTurn = 3;
 constexpr double kAcceptsPerDeletion = 4;
 constexpr double kAveragedIntervalCount = 16;
 constexpr int kRepairWeightWhileCleanupMayLag = 15;
+// Cleanup then gets more than the minimum only on a server that is mostly idle.
+constexpr int kStepDivisorWhileCleanupMayLag = 2;
 // The pending tables of a healthy set stay below this.
 constexpr uint64_t kDegradedRowCount = 4096;
 
@@ -43,7 +45,10 @@ Task<> UpdateBackgroundBudget(Replica& replica) {
     BackgroundBudget budget{.step = replica.timing.repair_step,
                             .target_turn = kStepsPerTargetTurn * replica.timing.repair_step,
                             .min_time_ratio = kMinTimeRatio + backlog_ratio * deletion_ratio};
-    if (is_degraded && has_space) budget.repair_weight = kRepairWeightWhileCleanupMayLag;
+    if (is_degraded && has_space) {
+      budget.repair_weight = kRepairWeightWhileCleanupMayLag;
+      budget.cleanup_target_turn = budget.step / kStepDivisorWhileCleanupMayLag;
+    }
     replica.scheduler.SetBackgroundBudget(budget);
     const auto accept_count = static_cast<double>(replica.counters.accept_count);
     const auto orphan_count = static_cast<double>(replica.records.GetCreatedOrphanCount());

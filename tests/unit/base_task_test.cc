@@ -162,6 +162,21 @@ TEST_F(TaskTest, BackgroundStepShrinksWhileTurnsExceedTheirTarget) {
   EXPECT_NEAR(measure_step(0us), 400, 10);
 }
 
+TEST_F(TaskTest, CleanupDoesNotInheritTheStepOfRepair) {
+  SetBackgroundBudget({.step = 400us, .cleanup_target_turn = 100us, .repair_weight = 1000});
+  for (int event = 0; event < 1000; ++event)
+    scope.Spawn(WorkInBackground(10us, event, TaskPriority::kCleanup));
+  for (int event = 0; event < 60; ++event) scope.Spawn(WorkInBackground(10us, event));
+  const auto measure_step = [this] {
+    const TimePoint start_time = now;
+    RunBackgroundStep();
+    return now - start_time;
+  };
+  EXPECT_EQ(measure_step(), 400us);
+  EXPECT_EQ(measure_step(), 210us);  // One task of cleanup ran among the 60 of repair.
+  EXPECT_EQ(measure_step(), 100us);
+}
+
 TEST_F(TaskTest, CleanupGetsQuarterOfBackgroundTime) {
   for (int event = 1; event <= 4; ++event) scope.Spawn(WorkInBackground(1ms, event, TaskPriority::kCleanup));
   for (int event = 5; event <= 6; ++event) scope.Spawn(WorkInBackground(9ms, event));
