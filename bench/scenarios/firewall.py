@@ -27,8 +27,11 @@ class Firewall:
               chain faults {{ type filter hook input priority 0; }}
               chain output {{
                 type filter hook output priority 0;
-                ct state new tcp dport {port} ct mark set {CLIENT_MARK}
-                ct state new meta skgid {GROUP_ID} ct mark set {REPAIR_MARK}
+                # Not "ct state new": a connection that reuses a port can inherit a closed one's entry.
+                tcp flags & (syn | ack) != syn accept
+                ct mark set 0
+                tcp dport {port} ct mark set {CLIENT_MARK}
+                meta skgid {GROUP_ID} ct mark set {REPAIR_MARK}
               }}
             }}""")
 
