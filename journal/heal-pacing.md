@@ -135,3 +135,46 @@ backlog right after a repair had delayed publishes by 450 to 530 ms.
 
 Sealing a log batch in the turn in which the disk becomes free, instead of the next one, lowered the median at 7,000 publishes/s from 11.0 to
 8.3 ms and from 3.2 to 1.9 ms in two pairs of runs.
+
+## What a background share costs the requests
+
+Whole runs could not tell settings apart: the host's peak varied between 4,300 and 9,700 publishes/s within an hour. I therefore switched the
+setting every second *within* one repair, in all three servers at once, and counted publishes and learned records per second. The load was 256
+clients in a closed loop, so the rate is the capacity that an open loop could use. A file is 2.3 records. Release build; 9 to 16 seconds per row.
+
+| step, target turn | background share of a source | publishes/s | records/s |
+|---|---|---|---|
+| only the minimum | 10% | 8,460 | 20,600 |
+| 200 µs, 0.7 ms | 17% | 6,780 | 38,100 |
+| 400 µs, 1.2 ms (kept) | 18% | 6,180 | 48,900 |
+| the same with 48 digests | 19% | 5,940 | 53,300 |
+| 800 µs, 2 ms, 48 digests | 29% | 5,070 | 76,400 |
+
+The healthy peak was about 9,000, so 70% of it sits at the kept row. That explains the misses: a slightly slower host lets the queue grow.
+A source spends about 6 µs on a file, so 50,000 files/s need 30% of its loop, and the last row shows what that leaves. No setting meets both goals.
+The rows ran in a fixed order, which may exaggerate the first: a later run that alternated it with one similar setting showed 7%, not 30%.
+
+**A time-weighted average of the turns** was meant to detect a growing queue. It was about 1.4 ms at 6,200 publishes/s and in the closed loop alike,
+and three controllers on it gave the rates of the kept row. A server cannot see a queue that forms in its clients. Removed.
+
+**Cleanup filled every gap of repair.** Its weight was a sixteenth, but it took 5 to 10% of a source's loop, beside 10 to 13% for repair, and 12 to
+15% with a peer dead. A degraded set now gives it a target turn of its own, 200 µs. One run, with the settings in a shuffled order:
+
+| | publishes/s | records/s | mean turn, µs |
+|---|---|---|---|
+| before | 6,040 | 48,900 | 1,309 |
+| own target for cleanup (chosen) | 6,810 | 54,600 | 779 |
+| and 48 digests | 6,340 | 57,500 | 925 |
+| and a target of 0.8 ms for repair | 6,200 | 36,900 | 975 |
+
+The last row should have had the highest rate, so the noise is about as large as the gain. Three alternating pairs of `half-healed` decided nothing:
+888, 204 and 404 ms before; 493 and 1,401 ms after, the second with a healthy maximum of 198 ms, and one run ended by a fault of the firewall.
+I kept the change for its shorter turns.
+
+**Seen in the profiles, and not changed.** A checkpoint copies the carried work tables on the loop, which takes 30 to 45 ms with 6,000 unlinks a second.
+The returning server spends a sixth of its repair time reading the same shard summary for each entry, but the sources are the limit. Socket reads are
+6% of the loop, too little for a reader thread. This machine's disk serves 58,000 random reads a second, which three servers share.
+
+**Two faults of `half-healed` itself** showed on the slow host. The scenario ended before the copy had reached the firewall's quota; it now waits for that.
+And once the copy passed the quota. A SYN that reuses the port of a connection that was reset has the tracked state `established`, as a small
+reproduction confirmed, so `ct state new` did not mark it. One of 18 diagnostic runs had such an unmarked SYN.
