@@ -314,3 +314,40 @@ rounded to 0.1 s, so an `outage` is narrowed by 0.1 s at each end, and the other
 A new comparison of the documents with the table of promises added seven rows. This check covers wall clock jumps, and EBUSY in a
 queue. It does not cover corrupt or old disks, the order of a queue, the library or buffered writes, which have other tests. No end-to-end test was
 found for two time bounds: the lag of link counts, directory times and `..`, and the 50 ms after a client's death in a rename.
+
+## The runs of build 7ac97bc
+
+The cluster budget allowed only the six-machine run (seed 13, the schedule and the rules above, no rehearsal), for 2.7 core-hours. Seeds 7 to 9
+ran once each on the 32-core development machine instead of on 8-core machines, so their figures do not compare with the earlier ones. Run 9
+recorded while the single-threaded checker of run 8 was still running, for its first 150 s. No check but `latency` failed, and no run was repeated.
+
+| | 6f6c9ff | 7ac97bc |
+|---|---|---|
+| `latency` violations in runs 7 to 9 | none | 0, 2, 5 |
+| slowest call during a server fault in runs 7 to 9 | 116, 152, 116 ms | 142, 219, 510 ms |
+| `latency` violations on six machines | none | 1 |
+| slowest call during a server fault on six machines | 158 ms | 240 ms |
+| calls on six machines | 953,033 | 688,510 |
+| refusals after their fault's interval on six machines | 0 | 532, at most 0.3 s late |
+
+On six machines, one mount started three renames between directories within 20 ms, 0.8 s after a one-way partition had ended. They returned
+one after another, after 115, 176 and 240 ms, which fits the kernel's rename mutex. The first moved a directory. Other calls completed at a steady
+rate meanwhile, so the servers did not stall. A rename onto a hot name took 28 ms at the median there, and the least round trip was 4 ms. The
+run made 28% fewer calls than the last one. No run of the old build on the same machines says whether the machines or the build caused that.
+
+In run 8, both violations came 0.6 to 1.0 s after three wiped servers began to vote and to copy blobs. Calls completed at about a fifth of the
+rate that followed the repair, and I/O wait was 16% over those 5 s, against 3 to 7% around them. Nine servers share that disk, so the copy probably
+delayed the syncs; the records cannot prove it. One rename overlapped an `rmdir` of 164 ms in its source directory, and the other a rename of
+194 ms in its directory, each on the same mount.
+
+In run 9, one rename between directories onto a hot name took 510 ms. It began 0.08 s after the wiped servers listened again, and ended 0.5 s before
+they voted. The mount's four other clients needed the same kernel locks, and returned within 3 ms of it. The other mounts completed calls at
+their usual rate, and steal was 0.3%, so load does not explain it. The duration suggests a timer of 0.5 s. The records and the logs do not show which.
+
+The two time bounds without a test now have simulator tests, on idle and healthy sets. Reading the code showed a case that they omit. One
+sweep at the cleanup priority both deletes orphans and settles a dead client's changes, in key order. A busy degraded set lets the orphans
+accumulate, so it can probably exceed the documented 10 s. That was not reproduced. No test bounds the lag of a file's link count.
+
+A model that had not written them compared the changed fault tests of `7c211d0..7ac97bc` with their predecessors. None accepts a wrong answer that
+it rejected before. The test of a killed mount accepts ENOENT only for the source of an unacknowledged rename, and then requires the whole file under
+exactly one name. The SIGTERM test now waits for the exit instead of a log line, but for 120 s instead of 60 s.
