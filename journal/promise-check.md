@@ -342,7 +342,9 @@ delayed the syncs; the records cannot prove it. One rename overlapped an `rmdir`
 
 In run 9, one rename between directories onto a hot name took 510 ms. It began 0.08 s after the wiped servers listened again, and ended 0.5 s before
 they voted. The mount's four other clients needed the same kernel locks, and returned within 3 ms of it. The other mounts completed calls at
-their usual rate, and steal was 0.3%, so load does not explain it. The duration suggests a timer of 0.5 s. The records and the logs do not show which.
+their usual rate, and steal was 0.3%, so load does not explain it. Other mounts renamed onto the same name about 20 times meanwhile, so the name was not blocked.
+The call ended 512 ms after its source's create began, which matches the client's timer for settling a creation (0.5 s, in batches of 20 ms). That is
+only a guess: a short reading found no path on which a rename waits for that timer, and starvation by the other renames is not excluded.
 
 The two time bounds without a test now have simulator tests, on idle and healthy sets. Reading the code showed a case that they omit. One
 sweep at the cleanup priority both deletes orphans and settles a dead client's changes, in key order. A busy degraded set lets the orphans
