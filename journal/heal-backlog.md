@@ -75,3 +75,7 @@ quarter. Only a lower cost per file helps, and that profile is flat. Every recor
 
 The full scenario at `6f6c9ff` healed 5 million files at 23,386 a second under 4,998 publishes/s, with a p99 of 94 ms (healthy: 40) and a maximum of
 200.5 ms. Before these three changes, 1.5 million files had healed at 16,330 a second under the same load, with 60 ms (30) and 178 ms.
+
+At `7ac97bc`, on a host whose peak was 5,680 instead of 7,140, it healed 18,049 a second under 3,976 publishes/s, with a p99 of 91 ms (healthy: 49)
+and a maximum of 249 ms. That is 3.2 files for each publish of the peak, against 3.3. [heal-pacing.md](heal-pacing.md) has the trade-off between
+this rate and the requests.

@@ -353,3 +353,8 @@ accumulate, so it can probably exceed the documented 10 s. That was not reproduc
 A model that had not written them compared the changed fault tests of `7c211d0..7ac97bc` with their predecessors. None accepts a wrong answer that
 it rejected before. The test of a killed mount accepts ENOENT only for the source of an unacknowledged rename, and then requires the whole file under
 exactly one name. The SIGTERM test now waits for the exit instead of a log line, but for 120 s instead of 60 s.
+
+**The rename of 510 ms was not reproduced.** A simulated workload of the same calls, with one server of each of three sets wiped, ran for
+7 core-minutes without a call over 150 ms. A mount that dumped its recent calls after any request of over 250 ms then ran the check's workload through
+195 wipes of three servers, half on tmpfs and half on the disk, and dumped nothing. Those wipes did not follow a 13 s freeze, as that of run 9 did by 4 s.
+A second reading of the rename, the rounds, the FIFO locks, the leases and the directory summaries found no wait that the creation's timer would end.
