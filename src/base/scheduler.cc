@@ -49,9 +49,8 @@ void Scheduler::RunBackgroundStep() {
   if (!HasBackgroundTask()) return;
   TimePoint now = GetTime();
   const Duration foreground_time = now - backlog_time.value_or(now);
-  if (backlog_time)
-    average_foreground_time_ +=
-        (std::min(foreground_time, kMaxStep) - average_foreground_time_) / kAveragedTurnCount;
+  const Duration sample = std::min(foreground_time, kMaxStep);
+  if (backlog_time) average_foreground_time_ += (sample - average_foreground_time_) / kAveragedTurnCount;
   step_end_ = now + ChooseStepLength(foreground_time, budget_.target_turn) - step_debt_;
   const TimePoint cleanup_end =
       std::min(step_end_, now + ChooseStepLength(foreground_time, budget_.cleanup_target_turn) - step_debt_);
