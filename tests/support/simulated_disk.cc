@@ -170,12 +170,16 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
   }
   ~SimulatedVolume() override { disk_.is_open_ = false; }
 
-  Task<> Execute(WorkQueue, std::function<void()> job) override {
+  Task<> Execute(WorkQueue queue, std::function<void()> job) override {
     co_await disk_.WaitForLatency();
+    while (disk_.IsHanging(queue)) co_await disk_.hang_mode_changed_->Wait();
     if (++disk_.job_count_ % kWritebackJobCount == 0) image_.durable_watermark = image_.watermark;
     job();
     const std::vector<SegmentNumber> syncs = std::exchange(job_syncs_, {});
     co_await disk_.WaitForLatency();
+    if (queue == WorkQueue::kLog && disk_.sync_delay_ > Duration::zero())
+      co_await disk_.scheduler_->Sleep(disk_.sync_delay_);
+    while (disk_.IsHanging(queue)) co_await disk_.hang_mode_changed_->Wait();
     SimulatedSegmentFile::CompleteSyncs(image_, syncs);
   }
 
@@ -262,6 +266,16 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
 Waiter SimulatedDisk::WaitForLatency() {
   MENDFS_CHECK(scheduler_ != nullptr);
   return scheduler_->Sleep(Duration(random_() % (options_.max_latency.count() / 2 + 1)));
+}
+
+void SimulatedDisk::SetHangMode(HangMode mode) {
+  hang_mode_ = mode;
+  if (hang_mode_changed_) hang_mode_changed_->NotifyAll();
+}
+
+bool SimulatedDisk::IsHanging(WorkQueue queue) const {
+  const bool is_write = queue == WorkQueue::kLog || queue == WorkQueue::kBackground;
+  return hang_mode_ == HangMode::kReadsAndWrites || (hang_mode_ == HangMode::kWrites && is_write);
 }
 
 void SimulatedDisk::CrashProcess() const { MENDFS_CHECK(!is_open_); }

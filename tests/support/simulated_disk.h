@@ -55,11 +55,17 @@ class SimulatedDisk final : public Disk {
     kBlockLevel,  // The store cannot notice.
   };
 
+  // The jobs that do not complete. Reads of the index on the scheduler's thread never block.
+  enum class HangMode : uint8_t { kNone, kWrites, kReadsAndWrites };
+
   explicit SimulatedDisk(uint64_t seed, SimulatedDiskOptions options = {})
       : options_(options), random_(seed) {}
 
   // Binds the disk to the scheduler of a new process. Must precede OpenStore.
-  void Attach(Scheduler& scheduler) { scheduler_ = &scheduler; }
+  void Attach(Scheduler& scheduler) {
+    scheduler_ = &scheduler;
+    hang_mode_changed_.emplace(scheduler);
+  }
 
   // REQUIRES for these five: the store is destroyed.
   // Unsynced writes stay readable and stay unsynced.
@@ -89,6 +95,10 @@ class SimulatedDisk final : public Disk {
   // Writes fail with ENOSPC beyond the capacity.
   void SetCapacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
   void SetMaxLatency(Duration max_latency) { options_.max_latency = max_latency; }
+  // Each job of the log takes this much longer.
+  void SetSyncDelay(Duration delay) { sync_delay_ = delay; }
+  // A job hangs either before it takes effect, or between its writes and its sync.
+  void SetHangMode(HangMode mode);
 
   uint64_t GetUsedBytes() const;
   // For faults at an exact location.
@@ -104,6 +114,7 @@ class SimulatedDisk final : public Disk {
   class SimulatedVolume;
 
   Waiter WaitForLatency();
+  bool IsHanging(WorkQueue queue) const;
   uint64_t GetIndexBytes() const {
     return image_.index ? image_.index->size() * options_.index_row_bytes : 0;
   }
@@ -113,6 +124,9 @@ class SimulatedDisk final : public Disk {
   SimulatedDiskOptions options_;
   std::mt19937_64 random_;
   Scheduler* scheduler_ = nullptr;
+  HangMode hang_mode_ = HangMode::kNone;
+  std::optional<Signal> hang_mode_changed_;
+  Duration sync_delay_{};
   Image image_;
   std::string synced_watermark_;
   uint64_t boot_id_ = 1;
