@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import Cluster
+from routed_cluster import RoutedCluster
 
 
 @pytest.fixture
@@ -45,6 +46,19 @@ def start_cluster(request, work_directory):
         for cluster in clusters:
             if cluster.has_had_fault and not request.node.get_closest_marker("unrecoverable"):
                 cluster.check_consistency()
+
+
+@pytest.fixture
+def start_routed_cluster(work_directory):
+    """Returns a function that starts a RoutedCluster, which is stopped and checked for crashes afterwards."""
+    with ExitStack() as stack:
+        def start(**options):
+            cluster = RoutedCluster(work_directory, **options)
+            stack.callback(check_logs, cluster)
+            stack.enter_context(cluster).start()
+            return cluster
+
+        yield start
 
 
 @pytest.fixture
