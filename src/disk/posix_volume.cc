@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <cstdio>
+#include <mutex>
 
 #include "disk/file.h"
 #include "disk/posix_segment_file.h"
 #include "disk/rocksdb_index.h"
 #include "disk/worker_pool.h"
 #include "storage/bytes.h"
+#include "storage/damage.h"
 
 namespace mendfs {
 namespace {
@@ -18,6 +21,8 @@ namespace {
 constexpr std::string_view kSuperblockName = "superblock";
 constexpr std::string_view kWatermarkName = "watermark";
 constexpr std::string_view kSegmentsName = "segments";
+constexpr std::string_view kIndexName = "index";
+constexpr std::string_view kReplacementIndexName = "index.new";
 constexpr size_t kForegroundThreadCount = 4;
 // One each for the checkpointer and, mostly, the compactor.
 constexpr size_t kBackgroundThreadCount = 2;
@@ -50,6 +55,18 @@ Result<std::string> ReadFirstBlock(const File& file) {
   ASSIGN_OR_RETURN(const size_t size, file.Read(0, bytes));
   bytes.resize(size);
   return bytes;
+}
+
+Result<> WriteAndReadBlock(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDWR | O_CREAT | O_DIRECT));
+  RETURN_IF_ERROR(DeleteTree(path));
+  AlignedBuffer buffer;
+  const std::span<char> block = buffer.Allocate(kBlockBytes);
+  std::ranges::fill(block, 'p');
+  RETURN_IF_ERROR(file.Write(0, {block.data(), block.size()}));
+  RETURN_IF_ERROR(file.SyncData());
+  RETURN_IF_ERROR(file.Read(0, block));
+  return {};
 }
 
 class PosixVolume final : public Volume {
@@ -137,16 +154,42 @@ class PosixVolume final : public Volume {
   Result<> DeleteSegment(SegmentNumber number) override { return DeleteTree(GetSegmentPath(number)); }
 
   Result<Index*> OpenIndex(bool is_new, uint64_t cache_bytes) override {
-    const std::filesystem::path directory = directory_ / "index";
-    if (is_new) RETURN_IF_ERROR(DeleteTree(directory));
-    RETURN_IF_ERROR(CreateDirectories(directory));
-    ASSIGN_OR_RETURN(index_, OpenRocksDbIndex(directory, is_new, cache_bytes));
-    return index_.get();
+    RETURN_IF_ERROR(DeleteTree(directory_ / kReplacementIndexName));
+    return OpenIndexDirectory(kIndexName, is_new, cache_bytes, index_);
+  }
+
+  Result<Index*> CreateReplacementIndex(uint64_t cache_bytes) override {
+    return OpenIndexDirectory(kReplacementIndexName, /*is_new=*/true, cache_bytes, replacement_index_);
+  }
+
+  Result<> ReplaceIndex() override {
+    index_.reset();
+    replacement_index_.reset();
+    const std::filesystem::path path = directory_ / kReplacementIndexName;
+    if (renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, (directory_ / kIndexName).c_str(), RENAME_EXCHANGE) < 0)
+      return MakeFileError("exchange the index with", path, errno);
+    return SyncDirectory(directory_);
+  }
+
+  Result<> ProbeDisk() override {
+    const std::lock_guard lock(probe_mutex_);
+    Result<> result = WriteAndReadBlock(directory_ / "probe");
+    return HasErrorCode(result, ENOSPC) ? Result<>() : result;
   }
 
   Result<DiskSpace> GetSpace() override { return MeasureSpace(directory_); }
 
  private:
+  Result<Index*> OpenIndexDirectory(std::string_view name, bool is_new, uint64_t cache_bytes,
+                                    std::unique_ptr<Index>& output) {
+    const std::filesystem::path directory = directory_ / name;
+    if (is_new) RETURN_IF_ERROR(DeleteTree(directory));
+    RETURN_IF_ERROR(CreateDirectories(directory));
+    ASSIGN_OR_RETURN(std::unique_ptr<Index> index, OpenRocksDbIndex(directory, is_new, cache_bytes));
+    output = MakeDamageDetectingIndex(*this, std::move(index));
+    return output.get();
+  }
+
   std::string GetSegmentPath(SegmentNumber number) const {
     return fmt::format("{}{:012}.segment", segment_prefix_, number);
   }
@@ -156,7 +199,9 @@ class PosixVolume final : public Volume {
   std::unique_ptr<AsyncWriter> writer_;
   std::optional<File> watermark_file_;
   std::shared_ptr<char> watermark_mapping_;
+  std::mutex probe_mutex_;
   std::unique_ptr<Index> index_;
+  std::unique_ptr<Index> replacement_index_;
   std::array<WorkerPool, 4> pools_;  // By WorkQueue.
 };
 

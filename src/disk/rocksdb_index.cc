@@ -26,9 +26,17 @@ constexpr int kCompactionTriggerFileCount = 6;
 constexpr uint64_t kBacklogFileCount = 24;
 constexpr std::string_view kCommitFileName = "commit.tmp";
 
+// RocksDB keeps only the text of an errno. A shortage of descriptors must not count as a device error.
+int ParseErrorCode(std::string_view message) {
+  for (int code = 1; code <= EHWPOISON; ++code) {
+    if (message.ends_with(": " + std::generic_category().message(code))) return code;
+  }
+  return EIO;
+}
+
 Result<> ConvertStatus(const rocksdb::Status& status) {
   if (status.ok()) return {};
-  int code = EIO;
+  int code = ParseErrorCode(status.ToString());
   // Damaged or missing files also surface as an invalid argument or an unsupported format.
   if (status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound() || status.IsInvalidArgument() ||
       status.IsNotSupported()) {
@@ -43,6 +51,7 @@ class ErrorListener final : public rocksdb::EventListener {
   void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
     const std::lock_guard lock(mutex_);
     if (result_) result_ = ConvertStatus(*status);
+    has_new_failure = true;
   }
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status, bool* auto_recovery) override {
     *auto_recovery = false;
@@ -52,6 +61,8 @@ class ErrorListener final : public rocksdb::EventListener {
     const std::lock_guard lock(mutex_);
     return result_;
   }
+
+  std::atomic<bool> has_new_failure = false;
 
  private:
   std::mutex mutex_;
@@ -104,11 +115,23 @@ std::string MakeIndexKey(char table, std::string_view key) {
   return index_key;
 }
 
+// Each start creates a write-ahead log, which stays empty. RocksDB deletes old ones only after a flush.
+Result<> DeleteEmptyLogFiles(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
+       entry.increment(error)) {
+    if (entry->path().extension() == ".log" && entry->file_size(error) == 0)
+      RETURN_IF_ERROR(DeleteTree(entry->path()));
+  }
+  return MakeFileResult("list", directory, error);
+}
+
 class RocksDbIndex final : public Index {
  public:
   explicit RocksDbIndex(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   Result<> Open(bool is_new, uint64_t cache_bytes) {
+    RETURN_IF_ERROR(DeleteEmptyLogFiles(directory_));
     file_options_ = MakeOptions(cache_bytes);
     rocksdb::Options options = file_options_;
     options.bottommost_compression = rocksdb::kLZ4Compression;
@@ -198,6 +221,8 @@ class RocksDbIndex final : public Index {
     return result;
   }
 
+  bool TakeBackgroundFailure() override { return listener_->has_new_failure.exchange(false); }
+
  private:
   // Whether all keys in [begin, end) start with the first kPrefixBytes of `begin`.
   static bool IsWithinOnePrefix(std::string_view begin, std::string_view end) {
@@ -213,6 +238,7 @@ class RocksDbIndex final : public Index {
     for (iterator->SeekToFirst(); iterator->Valid(); iterator->Next()) {
       if (!visit(iterator->key()[0], iterator->key().ToStringView().substr(1))) return false;
     }
+    if (!iterator->status().ok()) listener_->has_new_failure = true;
     return iterator->status().ok();
   }
 

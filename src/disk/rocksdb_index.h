@@ -9,7 +9,7 @@
 
 namespace mendfs {
 
-// `is_new` creates an index in the missing `directory`. Otherwise a missing file fails with EUCLEAN.
+// `is_new` creates an index in the empty `directory`. Otherwise a missing file fails with EUCLEAN.
 Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory, bool is_new,
                                                 uint64_t cache_bytes);
 

@@ -95,6 +95,8 @@ class Index {
   virtual uint64_t GetDiskBytes() = 0;
   // Fails with EUCLEAN if a file of the index is missing.
   virtual Result<> CheckFiles() = 0;
+  // Whether a scan or compaction that the index runs by itself has failed since the last call. Never blocks.
+  virtual bool TakeBackgroundFailure() = 0;
 };
 
 // The files of one store. All methods but RunJob block, so they belong in a job. They are thread-safe.
@@ -139,6 +141,13 @@ class Volume {
 
   // The index lives as long as the volume. `is_new` discards any existing index and creates an empty one.
   virtual Result<Index*> OpenIndex(bool is_new, uint64_t cache_bytes) = 0;
+  // Creates an empty index beside the current one. OpenIndex deletes it, unless ReplaceIndex has followed.
+  virtual Result<Index*> CreateReplacementIndex(uint64_t cache_bytes) = 0;
+  // Closes both indexes, and atomically and durably makes the replacement the current one.
+  virtual Result<> ReplaceIndex() = 0;
+
+  // Succeeds if the disk can write a new block and read it back, or is full.
+  virtual Result<> ProbeDisk() = 0;
 
   virtual Result<DiskSpace> GetSpace() = 0;
 };

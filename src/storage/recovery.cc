@@ -37,10 +37,12 @@ Result<> CreateStore(Volume& volume, const StoreOptions& options, uint64_t store
 
 Result<> OpenOrCreateStore(Volume& volume, const StoreOptions& options, uint64_t new_store_id,
                            RecoveredStore& store) {
-  const Result<Superblock> superblock = LoadSuperblock(volume, options.adopts_copy);
+  const Result<Superblock> superblock =
+      ReadOrDetectDamage(volume, [&] { return LoadSuperblock(volume, options.adopts_copy); });
   if (HasErrorCode(superblock, ENOENT)) return CreateStore(volume, options, new_store_id, store);
   ASSIGN_OR_RETURN(store.superblock, superblock);
-  ASSIGN_OR_RETURN(store.index, volume.OpenIndex(/*is_new=*/false, GetCacheBytes(options)));
+  const auto open_index = [&] { return volume.OpenIndex(/*is_new=*/false, GetCacheBytes(options)); };
+  ASSIGN_OR_RETURN(store.index, ReadOrDetectDamage(volume, open_index));
   return {};
 }
 

@@ -1,8 +1,12 @@
 #include "storage/scrubber.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <limits>
 
 #include "base/key_order.h"
+#include "base/test_hooks.h"
 #include "storage/segment_reader.h"
 
 namespace mendfs {
@@ -16,6 +20,7 @@ constexpr Duration kMaxPause = 24h;
 constexpr int kBusySlowdown = 4;
 // The pause between two listings of the segment files grows by this much for each file.
 constexpr Duration kListingPausePerFile = 1ms;
+constexpr Duration kIndexPollInterval = 1s;
 constexpr size_t kStepRowCount = 1024;
 
 // Like ListBlobs, but returns only the damaged ones.
@@ -30,21 +35,36 @@ Result<SegmentReader::BlobPage> FindDamagedBlobs(SegmentReader& reader, uint64_t
 
 }  // namespace
 
-Task<> Scrubber::Run() {
-  if (core_.options.scrub_bytes_per_second == 0) co_return;
+// The index has passes of its own, because one over the segments takes weeks on a large disk.
+void Scrubber::Start() {
+  tasks_.Spawn(WatchIndex());
+  if (core_.options.scrub_bytes_per_second == 0) return;
+  tasks_.Spawn(RepeatPass(&Scrubber::ScrubMetadata));
+  tasks_.Spawn(RepeatPass(&Scrubber::ScrubSegments));
+  tasks_.Spawn(WatchSegmentFiles());
+}
+
+Task<> Scrubber::RepeatPass(Pass pass) {
   for (Duration pause = kMinPause; !core_.failure.HasFailed();) {
     co_await core_.scheduler.Sleep(pause);
     const TimePoint start = core_.scheduler.GetTime();
-    co_await ScrubSegments();
-    core_.failure.Check(co_await ScrubIndex());
-    SaveCursor(0);
+    core_.failure.Check(co_await (this->*pass)());
     pause = std::clamp(kPauseFactor * (core_.scheduler.GetTime() - start), kMinPause, kMaxPause);
+  }
+}
+
+Task<> Scrubber::WatchIndex() {
+  while (!core_.failure.HasFailed()) {
+    co_await core_.scheduler.Sleep(kIndexPollInterval);
+    if (!core_.index.TakeBackgroundFailure()) continue;
+    CountBranch("the index reports a failed scan");
+    core_.failure.Check(co_await ReadIndex(/*is_paced=*/false));
   }
 }
 
 Task<> Scrubber::WatchSegmentFiles() {
   const auto& segments = core_.state.segments.GetSegments();
-  while (core_.options.scrub_bytes_per_second != 0) {
+  while (true) {
     co_await core_.scheduler.Sleep(kMinPause + kListingPausePerFile * segments.size());
     std::vector<SegmentNumber> expected;
     for (const auto& [number, usage] : segments) expected.push_back(number);
@@ -63,21 +83,26 @@ Task<> Scrubber::WatchSegmentFiles() {
   }
 }
 
-Task<> Scrubber::ScrubSegments() {
+// Goes from the newest segment to the oldest, so that neither new segments nor restarts prolong a pass.
+Task<Result<>> Scrubber::ScrubSegments() {
   const auto& segments = core_.state.segments.GetSegments();
-  const SegmentNumber last = segments.empty() ? 0 : segments.rbegin()->first;
-  uint64_t saved_bytes = scrubbed_bytes_;
-  for (SegmentNumber cursor = core_.state.totals.scrub_cursor; !core_.failure.HasFailed();) {
-    const auto segment = segments.lower_bound(cursor);
-    if (segment == segments.end() || segment->first > last) break;
-    cursor = segment->first + 1;
-    co_await ScrubSegment(segment->first, segment->second.size);
+  SegmentNumber cursor = core_.state.totals.scrub_cursor;
+  if (cursor == 0) cursor = std::numeric_limits<SegmentNumber>::max();
+  for (uint64_t unsaved_bytes = 0; !core_.failure.HasFailed();) {
+    const auto successor = segments.lower_bound(cursor);
+    if (successor == segments.begin()) break;
+    const auto [number, usage] = *std::prev(successor);
+    co_await ScrubSegment(number, usage.size);
+    cursor = number;
+    unsaved_bytes += usage.size;
     // Saving costs a batch, which would be all that a small idle store ever writes.
-    if (scrubbed_bytes_ - saved_bytes >= 4 * core_.superblock.segment_bytes) {
+    if (unsaved_bytes >= 4 * core_.superblock.segment_bytes) {
       SaveCursor(cursor);
-      saved_bytes = scrubbed_bytes_;
+      unsaved_bytes = 0;
     }
   }
+  SaveCursor(0);
+  co_return {};
 }
 
 Task<> Scrubber::ScrubSegment(SegmentNumber number, uint64_t end) {
@@ -88,6 +113,8 @@ Task<> Scrubber::ScrubSegment(SegmentNumber number, uint64_t end) {
     const auto page = co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(verify));
     if (!core_.state.segments.GetSegments().contains(number)) co_return;
     if (!page) {
+      spdlog::warn("the scrub cannot read segment {}: {}", number, FormatError(page.error()));
+      // The compactor verifies each blob of a damaged segment.
       if (IsDamage(page.error())) core_.damaged_segments.insert(number);
       co_return;
     }
@@ -97,25 +124,30 @@ Task<> Scrubber::ScrubSegment(SegmentNumber number, uint64_t end) {
   }
 }
 
-Task<Result<>> Scrubber::ScrubIndex() {
+Task<Result<>> Scrubber::ScrubMetadata() {
   Volume& volume = core_.volume;
   Index& index = core_.index;
   CO_RETURN_IF_ERROR(co_await volume.RunJob(WorkQueue::kBackground, [&volume, &index]() -> Result<> {
-    const Result<Superblock> superblock = LoadSuperblock(volume, /*adopts_copy=*/false);
+    const Result<Superblock> superblock =
+        ReadOrDetectDamage(volume, [&] { return LoadSuperblock(volume, /*adopts_copy=*/false); });
     if (HasErrorCode(superblock, ENOENT)) return MakeError(EUCLEAN, "the superblock is missing");
     RETURN_IF_ERROR(superblock);
     return index.CheckFiles();
   }));
+  co_return co_await ReadIndex(/*is_paced=*/true);
+}
+
+Task<Result<>> Scrubber::ReadIndex(bool is_paced) {
   for (TableId table = 0; table <= kCheckpointTable; ++table) {
     for (KeyRange range;;) {
-      auto scan = [&index, table, range] {
+      auto scan = [&index = core_.index, table, range] {
         return index.Scan(static_cast<char>(table), range, kStepRowCount, ScanMode::kUncached);
       };
       CO_ASSIGN_OR_RETURN(const IndexPage page,
-                          co_await volume.RunJob(WorkQueue::kBackground, std::move(scan)));
+                          co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(scan)));
       uint64_t bytes = 0;
       for (const Row& row : page.rows) bytes += row.key.size() + row.value.size();
-      co_await Pace(bytes);
+      if (is_paced) co_await Pace(bytes);
       if (page.is_last) break;
       range.begin = GetSuccessorKey(page.rows.back().key);
     }
@@ -132,8 +164,10 @@ Waiter Scrubber::Pace(uint64_t bytes) {
   scrubbed_bytes_ += bytes;
   const std::chrono::duration<double> delay(static_cast<double>(bytes) /
                                             core_.options.scrub_bytes_per_second);
-  return core_.scheduler.Sleep(
-      std::chrono::duration_cast<Duration>(delay * (core_.IsIdle() ? 1 : kBusySlowdown)));
+  const TimePoint now = core_.scheduler.GetTime();
+  next_read_time_ = std::max(next_read_time_, now) +
+                    std::chrono::duration_cast<Duration>(delay * (core_.IsIdle() ? 1 : kBusySlowdown));
+  return core_.scheduler.Sleep(next_read_time_ - now);
 }
 
 }  // namespace mendfs

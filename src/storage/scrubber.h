@@ -11,22 +11,29 @@ class Scrubber {
  public:
   explicit Scrubber(StoreCore& core) : core_(core) {}
 
-  // Returns at once if the scrub rate is 0.
-  Task<> Run();
-  // Finds deleted segment files, much sooner than a pass of Run does.
-  Task<> WatchSegmentFiles();
+  void Start();
   uint64_t GetScrubbedBytes() const { return scrubbed_bytes_; }
 
  private:
-  Task<> ScrubSegments();
+  using Pass = Task<Result<>> (Scrubber::*)();
+
+  Task<> RepeatPass(Pass pass);
+  // Finds deleted segment files, much sooner than a pass does.
+  Task<> WatchSegmentFiles();
+  // Reads the index at full speed once one of its own reads has failed.
+  Task<> WatchIndex();
+  Task<Result<>> ScrubSegments();
   Task<> ScrubSegment(SegmentNumber number, uint64_t end);
-  Task<Result<>> ScrubIndex();
+  Task<Result<>> ScrubMetadata();
+  Task<Result<>> ReadIndex(bool is_paced);
   void SaveCursor(SegmentNumber cursor);
-  // Counts `bytes` and waits as long as the rate demands.
+  // Counts `bytes` and waits as long as the rate, which all passes share, demands.
   Waiter Pace(uint64_t bytes);
 
   StoreCore& core_;
   uint64_t scrubbed_bytes_ = 0;
+  TimePoint next_read_time_ = TimePoint::min();
+  TaskScope tasks_;
 };
 
 }  // namespace mendfs

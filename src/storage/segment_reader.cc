@@ -24,7 +24,9 @@ Result<Buffer> ReadBlobRange(Volume& volume, std::string_view key, const BlobLoc
   const uint64_t size = std::min(end_chunk * kStoredChunkBytes, GetStoredBlobSize(location.size)) - begin;
   Result<size_t> result;
   const Buffer buffer = Buffer::Create(size, [&](char* bytes) {
-    result = volume.ReadSegment(location.segment, location.offset + begin, {bytes, size}, CacheMode::kCached);
+    result = ReadOrDetectDamage(volume, [&] {
+      return volume.ReadSegment(location.segment, location.offset + begin, {bytes, size}, CacheMode::kCached);
+    });
     if (result && *result < size) result = MakeTruncationError(location);
     if (result) result = DecodeBlobChunks(key, first_chunk, {bytes, size}, bytes);
   });
@@ -38,8 +40,8 @@ Result<Buffer> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLoca
   const uint64_t end = location.offset + GetStoredBlobSize(location.size);
   const auto storage = std::make_shared<AlignedBuffer>();
   const std::span<char> bytes = storage->Allocate(RoundUpToBlock(end) - begin);
-  ASSIGN_OR_RETURN(const size_t size,
-                   volume.ReadSegment(location.segment, begin, bytes, CacheMode::kUncached));
+  const auto read = [&] { return volume.ReadSegment(location.segment, begin, bytes, CacheMode::kUncached); };
+  ASSIGN_OR_RETURN(const size_t size, ReadOrDetectDamage(volume, read));
   if (size < end - begin) return MakeTruncationError(location);
   const std::string_view stored(&bytes[location.offset - begin], end - location.offset);
   RETURN_IF_ERROR(DecodeBlobChunks(key, 0, stored, bytes.data()));
@@ -68,8 +70,7 @@ Result<std::string_view> SegmentReader::ReadBytes(uint64_t offset, uint64_t leng
     window_offset_ = RoundDownToBlock(offset);
     const uint64_t needed_bytes = RoundUpToBlock(offset + length) - window_offset_;
     const std::span<char> bytes = buffer_.Allocate(std::max(needed_bytes, GetWindowBytes()));
-    ASSIGN_OR_RETURN(const size_t size,
-                     volume_.ReadSegment(number_, window_offset_, bytes, CacheMode::kUncached));
+    ASSIGN_OR_RETURN(const size_t size, ReadSegmentAroundDamage(volume_, number_, window_offset_, bytes));
     window_ = {bytes.data(), size};
   }
   return window_.substr(std::min(offset - window_offset_, window_.size()), length);

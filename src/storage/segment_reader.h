@@ -6,15 +6,11 @@
 #include <string_view>
 #include <vector>
 
+#include "storage/damage.h"
 #include "storage/log_format.h"
 #include "storage/superblock.h"
 
 namespace mendfs {
-
-// Whether `error` means that stored bytes are lost, as opposed to a shortage of memory or descriptors.
-inline bool IsDamage(const Error& error) {
-  return error.code == EUCLEAN || error.code == ENOENT || error.code == EIO;
-}
 
 // Reads only the chunks that the range needs. REQUIRES: the range is within the blob and not empty.
 Result<Buffer> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
@@ -31,7 +27,7 @@ struct StoredBlob {
 void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>& blobs);
 
 // Reads one segment through a window, bypassing the page cache. A returned view lasts until the next call.
-// Corruption fails with EUCLEAN.
+// Damage fails with EUCLEAN.
 class SegmentReader {
  public:
   struct BlobPage {

@@ -33,8 +33,7 @@ class LogStore final : public Store {
     tasks_.Spawn(space_.Run());
     tasks_.Spawn(checkpointer_.Run());
     tasks_.Spawn(compactor_.Run());
-    tasks_.Spawn(scrubber_.Run());
-    tasks_.Spawn(scrubber_.WatchSegmentFiles());
+    scrubber_.Start();
     co_return {};
   }
 

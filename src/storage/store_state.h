@@ -53,7 +53,7 @@ struct StoreTotals {
   std::array<uint64_t, kRowTableCount> row_counts{};
   std::array<int64_t, kCounterCount> counters{};
   uint64_t blob_bytes = 0;
-  SegmentNumber scrub_cursor = 0;  // The next segment to scrub.
+  SegmentNumber scrub_cursor = 0;  // The running scrub pass still has to read the segments below this one.
 };
 
 struct StoreState {

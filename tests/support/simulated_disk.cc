@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/key_order.h"
+#include "storage/damage.h"
 #include "storage/log_format.h"
 
 namespace mendfs {
@@ -42,11 +44,12 @@ std::vector<BatchExtent> ListSyncedBatches(SimulatedDisk::Image& image) {
 
 class SimulatedDisk::SimulatedIndex final : public Index {
  public:
-  explicit SimulatedIndex(SimulatedDisk& disk) : disk_(disk), image_(disk.image_) {}
+  SimulatedIndex(SimulatedDisk& disk, Image& image)
+      : disk_(disk), image_(image), has_failed_scan_(!image.index_damage.empty()) {}
 
   Result<std::optional<std::string>> Get(char table, std::string_view key) override {
     const std::string index_key = MakeKey(table, key);
-    RETURN_IF_ERROR(CheckRow(index_key));
+    RETURN_IF_ERROR(CheckRange(index_key, GetSuccessorKey(index_key)));
     const auto row = image_.index->find(index_key);
     return row == image_.index->end() ? std::nullopt : std::optional(row->second);
   }
@@ -55,15 +58,17 @@ class SimulatedDisk::SimulatedIndex final : public Index {
     RETURN_IF_ERROR(CheckFiles());
     if (mode == ScanMode::kBounded)
       row_limit -= disk_.random_() % 8 == 0 ? disk_.random_() % (row_limit + 1) : 0;
+    const std::string begin = MakeKey(table, range.begin);
     const std::string end = range.end.empty() ? MakeKey(table + 1, {}) : MakeKey(table, range.end);
     IndexPage page;
-    for (auto row = image_.index->lower_bound(MakeKey(table, range.begin)); page.rows.size() < row_limit;
-         ++row) {
+    for (auto row = image_.index->lower_bound(begin); page.rows.size() < row_limit; ++row) {
       page.is_last = row == image_.index->end() || row->first >= end;
       if (page.is_last) break;
-      RETURN_IF_ERROR(CheckRow(row->first));
       page.rows.push_back({row->first.substr(1), row->second});
     }
+    if (page.is_last) RETURN_IF_ERROR(CheckRange(begin, end));
+    if (!page.is_last && !page.rows.empty())
+      RETURN_IF_ERROR(CheckRange(begin, GetSuccessorKey(MakeKey(table, page.rows.back().key))));
     return page;
   }
 
@@ -73,7 +78,6 @@ class SimulatedDisk::SimulatedIndex final : public Index {
     for (const IndexChange& change : changes) {
       const std::string key = MakeKey(change.table, change.key);
       MENDFS_CHECK(std::exchange(previous_key, key) < key);
-      if (image_.corrupt_index_key == key) image_.corrupt_index_key.reset();
       if (change.value) {
         (*image_.index)[key] = *change.value;
       } else {
@@ -88,17 +92,24 @@ class SimulatedDisk::SimulatedIndex final : public Index {
   Result<> CheckFiles() override {
     return image_.index ? Result<>() : MakeError(EUCLEAN, "the index is missing");
   }
+  // Like the real index, it reads all its keys when it is opened.
+  bool TakeBackgroundFailure() override { return std::exchange(has_failed_scan_, false); }
 
  private:
   static std::string MakeKey(char table, std::string_view key) { return std::string(1, table).append(key); }
 
-  Result<> CheckRow(const std::string& key) {
-    return image_.corrupt_index_key == key ? MakeError(EUCLEAN, "a row of the index is corrupt")
-                                           : CheckFiles();
+  Result<> CheckRange(const std::string& begin, const std::string& end) {
+    const auto damage = std::ranges::find_if(image_.index_damage, [&](const IndexDamage& each) {
+      return each.first_key < end && begin <= each.last_key;
+    });
+    const bool is_damaged = damage != image_.index_damage.end();
+    RETURN_IF_ERROR(disk_.CheckRead(is_damaged && damage->is_unreadable));
+    return is_damaged ? MakeError(EUCLEAN, "a block of the index is corrupt") : CheckFiles();
   }
 
   SimulatedDisk& disk_;
   Image& image_;
+  bool has_failed_scan_;
 };
 
 // A sync takes effect at the job's next write or at its completion, so a crash can come between the two.
@@ -128,6 +139,7 @@ class SimulatedDisk::SimulatedSegmentFile final : public SegmentFile {
       segment.size = std::max(segment.size, end);
     }
     for (uint64_t sector = offset; sector < end; sector += kSectorBytes) {
+      segment.unreadable_sectors.erase(sector);
       segment.unsynced_sectors.insert(segment.abandoned_sectors.extract(sector));
       // An empty string stands for zeros.
       segment.unsynced_sectors.try_emplace(sector, segment.bytes, sector,
@@ -165,7 +177,7 @@ class SimulatedDisk::SimulatedSegmentFile final : public SegmentFile {
 
 class SimulatedDisk::SimulatedVolume final : public Volume {
  public:
-  explicit SimulatedVolume(SimulatedDisk& disk) : disk_(disk), image_(disk.image_), index_(disk) {
+  explicit SimulatedVolume(SimulatedDisk& disk) : disk_(disk), image_(disk.image_) {
     MENDFS_CHECK(!std::exchange(disk_.is_open_, true));
   }
   ~SimulatedVolume() override { disk_.is_open_ = false; }
@@ -185,6 +197,7 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
 
   Result<SuperblockFile> ReadSuperblock() override {
     if (!image_.superblock) return MakeError(ENOENT);
+    RETURN_IF_ERROR(disk_.CheckRead(image_.is_superblock_unreadable));
     return *image_.superblock;
   }
 
@@ -231,6 +244,9 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
                  (offset % kBlockBytes == 0 && output.size() % kBlockBytes == 0));
     if (!image_.segments.contains(number)) return MakeError(ENOENT, "segment {} is missing", number);
     const Segment& segment = image_.segments[number];
+    const auto sector = segment.unreadable_sectors.lower_bound(offset - offset % kSectorBytes);
+    RETURN_IF_ERROR(
+        disk_.CheckRead(sector != segment.unreadable_sectors.end() && *sector < offset + output.size()));
     const size_t size = std::min(output.size(), segment.size - std::min(offset, segment.size));
     const size_t copied = offset < segment.bytes.size() ? segment.bytes.copy(output.data(), size, offset) : 0;
     std::ranges::fill(output.subspan(copied, size - copied), '\0');
@@ -245,11 +261,25 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
   Result<Index*> OpenIndex(bool is_new, uint64_t) override {
     if (is_new) {
       image_.index.emplace();
-      image_.corrupt_index_key.reset();
+      image_.index_damage.clear();
     }
-    RETURN_IF_ERROR(index_.CheckFiles());
-    return &index_;
+    index_ = MakeDamageDetectingIndex(*this, std::make_unique<SimulatedIndex>(disk_, image_));
+    RETURN_IF_ERROR(index_->CheckFiles());
+    return index_.get();
   }
+
+  Result<Index*> CreateReplacementIndex(uint64_t) override {
+    replacement_.index.emplace();
+    return &replacement_index_;
+  }
+
+  Result<> ReplaceIndex() override {
+    image_.index = std::move(replacement_.index);
+    image_.index_damage.clear();
+    return {};
+  }
+
+  Result<> ProbeDisk() override { return disk_.CheckRead(false); }
 
   Result<DiskSpace> GetSpace() override {
     const uint64_t capacity = disk_.options_.capacity_bytes;
@@ -259,7 +289,9 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
  private:
   SimulatedDisk& disk_;
   Image& image_;
-  SimulatedIndex index_;
+  std::unique_ptr<Index> index_;
+  Image replacement_;  // Holds only an index.
+  SimulatedIndex replacement_index_{disk_, replacement_};
   std::vector<SegmentNumber> job_syncs_;  // The segments that the running job has synced.
 };
 
@@ -346,10 +378,31 @@ bool SimulatedDisk::ZeroLastBatch() {
   return true;
 }
 
-bool SimulatedDisk::CorruptIndex() {
-  if (!image_.index || image_.index->empty() || image_.corrupt_index_key) return false;
-  image_.corrupt_index_key = std::next(image_.index->begin(), random_() % image_.index->size())->first;
+bool SimulatedDisk::MakeSectorUnreadable() {
+  const std::vector<BatchExtent> batches = ListSyncedBatches(image_);
+  if (batches.empty()) return false;
+  const auto& [bytes, offset, header] = batches[random_() % batches.size()];
+  const uint64_t sector = offset + random_() % header.GetBatchSize() / kSectorBytes * kSectorBytes;
+  for (auto& [number, segment] : image_.segments) {
+    if (&segment.bytes == bytes) segment.unreadable_sectors.insert(sector);
+  }
   return true;
+}
+
+bool SimulatedDisk::CorruptIndex() {
+  constexpr size_t kMaxRowCount = 8;
+  if (!image_.index || image_.index->empty()) return false;
+  const size_t first_index = random_() % image_.index->size();
+  const size_t last_index = std::min(first_index + random_() % kMaxRowCount, image_.index->size() - 1);
+  image_.index_damage.push_back({std::next(image_.index->begin(), first_index)->first,
+                                 std::next(image_.index->begin(), last_index)->first, random_() % 2 == 0});
+  return true;
+}
+
+Result<> SimulatedDisk::CheckRead(bool is_unreadable) {
+  if (failing_read_count_ == 0 && !is_unreadable) return {};
+  if (failing_read_count_ > 0) --failing_read_count_;
+  return MakeError(read_error_code_, "the simulated disk cannot read");
 }
 
 bool SimulatedDisk::DeleteFile() {
@@ -374,12 +427,14 @@ Task<Result<std::unique_ptr<Volume>>> SimulatedDisk::OpenVolume() {
 Task<Result<>> SimulatedDisk::SetVolumeAside() {
   co_await WaitForLatency();
   Wipe();
+  has_set_aside_volume_ = true;
   co_await WaitForLatency();
   co_return {};
 }
 
 Task<Result<>> SimulatedDisk::DeleteSetAsideVolumes() {
   co_await WaitForLatency();
+  has_set_aside_volume_ = false;
   co_return {};
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,16 @@ class SimulatedDisk final : public Disk {
     std::map<uint64_t, std::string> unsynced_sectors;
     // The same for the sectors of a failed sync, which no later sync covers unless they are written again.
     std::map<uint64_t, std::string> abandoned_sectors;
+    std::set<uint64_t> unreadable_sectors;  // Offsets. A write makes a sector readable again.
+  };
+
+  using IndexRows = std::map<std::string, std::string, std::less<>>;
+
+  // A block of the index. Each read that touches the keys from `first_key` to `last_key` fails.
+  struct IndexDamage {
+    std::string first_key;
+    std::string last_key;
+    bool is_unreadable = false;  // Otherwise its checksum is wrong.
   };
 
   // The content of the disk, as a value.
@@ -46,8 +57,9 @@ class SimulatedDisk final : public Disk {
     std::string watermark;          // What reads see.
     std::string durable_watermark;  // Lags until a sync or a writeback.
     std::map<SegmentNumber, Segment> segments;
-    std::optional<std::map<std::string, std::string, std::less<>>> index;
-    std::optional<std::string> corrupt_index_key;
+    std::optional<IndexRows> index;
+    std::vector<IndexDamage> index_damage;
+    bool is_superblock_unreadable = false;
   };
 
   enum class RestoreMode : uint8_t {
@@ -87,8 +99,15 @@ class SimulatedDisk final : public Disk {
   // Zeroes one random sector of the newest synced batch of the log, or all of that batch. It has no target
   // between a power cut and the next recovery, when that damage is indistinguishable from a torn write.
   bool ZeroLastBatch();
-  // Makes one random row of the index unreadable.
+  // Makes one random sector of a synced batch unreadable.
+  bool MakeSectorUnreadable();
+  // Damages a few adjacent rows of the index.
   bool CorruptIndex();
+  // The errno of a read that meets an unreadable sector.
+  void SetReadErrorCode(int code) { read_error_code_ = code; }
+  // The next `read_count` reads and probes fail, as during the loss of a path. SIZE_MAX is a dead disk.
+  void FailNextReads(size_t read_count) { failing_read_count_ = read_count; }
+  bool HasSetAsideVolume() const { return has_set_aside_volume_; }
   // Deletes a random segment, the index or the superblock.
   bool DeleteFile();
   void FailNextSync() { fails_next_sync_ = true; }
@@ -120,6 +139,7 @@ class SimulatedDisk final : public Disk {
   }
   FileIdentity DrawIdentity() { return {.inode_number = random_(), .birth_time_ns = 1}; }
   bool CorruptBatch(bool targets_blobs);
+  Result<> CheckRead(bool is_unreadable);
 
   SimulatedDiskOptions options_;
   std::mt19937_64 random_;
@@ -134,6 +154,9 @@ class SimulatedDisk final : public Disk {
   bool has_opened_watermark_ = false;   // In this boot.
   bool has_unexamined_damage_ = false;  // From ZeroLastBatch until the watermark is read.
   bool is_open_ = false;
+  bool has_set_aside_volume_ = false;
+  int read_error_code_ = EIO;
+  size_t failing_read_count_ = 0;
   bool fails_next_sync_ = false;
 };
 
