@@ -1,4 +1,4 @@
-// An LD_PRELOAD library: the wall clock is ahead by the seconds in the file $CLOCK_SKEW_FILE, which holds one
+// An LD_PRELOAD library that shifts clocks by the values in the file $CLOCK_SKEW_FILE, which holds one or two
 // int64_t. libfaketime cannot serve, because it deadlocks while jemalloc initializes.
 #include <fcntl.h>
 #include <pthread.h>
@@ -14,18 +14,28 @@
 
 namespace {
 
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+
+struct Skew {
+  std::atomic<int64_t> wall_seconds;
+  // Subtracted from CLOCK_BOOTTIME, which excludes the pauses of a virtual machine.
+  std::atomic<int64_t> paused_nanoseconds;
+};
+
 // Must not allocate.
-int64_t GetSkewSeconds() {
+const Skew& GetSkew() {
   static const auto* const kSkew = [] {
     const char* path = std::getenv("CLOCK_SKEW_FILE");  // NOLINT(concurrency-mt-unsafe)
     const int descriptor = path != nullptr ? open(path, O_RDONLY | O_CLOEXEC) : -1;
-    void* mapping = mmap(nullptr, sizeof(int64_t), PROT_READ, MAP_SHARED, descriptor, 0);
+    void* mapping = mmap(nullptr, sizeof(Skew), PROT_READ, MAP_SHARED, descriptor, 0);
     if (mapping == MAP_FAILED) std::abort();
     close(descriptor);
-    return static_cast<const std::atomic<int64_t>*>(mapping);
+    return static_cast<const Skew*>(mapping);
   }();
   return *kSkew;
 }
+
+int64_t GetSkewSeconds() { return GetSkew().wall_seconds; }
 
 }  // namespace
 
@@ -33,6 +43,10 @@ int64_t GetSkewSeconds() {
 extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const auto status = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
   if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) time->tv_sec += GetSkewSeconds();
+  if (clock == CLOCK_BOOTTIME) {
+    const int64_t total = time->tv_sec * kNanosecondsPerSecond + time->tv_nsec - GetSkew().paused_nanoseconds;
+    *time = {total / kNanosecondsPerSecond, total % kNanosecondsPerSecond};
+  }
   return status;
 }
 

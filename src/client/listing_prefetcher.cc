@@ -52,6 +52,7 @@ void ListingPrefetcher::EvictListings() {
 
 void ListingPrefetcher::RecordListing(FileId directory_id, std::span<const DirectoryEntry> entries,
                                       bool is_first_page) {
+  if (!session_.reader.UsesLeases()) return;
   Listing& listing = listings_.Touch(MakeInodeKey(directory_id), session_.scheduler.GetTime());
   if (is_first_page) listing = {};
   entries = entries.first(std::min(entries.size(), kMaxEntryCount - listing.entries.size()));

@@ -10,10 +10,6 @@
 #include "runtime/event_loop.h"
 
 namespace mendfs {
-namespace {
-
-constexpr std::string_view kVolumeName = "mendfs-store";
-constexpr std::string_view kSetAsideName = "mendfs-set-aside";
 
 Result<File> LockDirectory(const std::filesystem::path& directory) {
   RETURN_IF_ERROR(CreateDirectories(directory));
@@ -25,8 +21,6 @@ Result<File> LockDirectory(const std::filesystem::path& directory) {
   RETURN_IF_ERROR(locked);
   return file;
 }
-
-}  // namespace
 
 struct PosixDisk::State {
   explicit State(EventLoop& loop) : pool(loop, 1) {}

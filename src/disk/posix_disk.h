@@ -5,11 +5,19 @@
 #include <functional>
 #include <memory>
 
+#include "disk/file.h"
 #include "storage/disk.h"
 
 namespace mendfs {
 
 class EventLoop;
+
+// The entries that a PosixDisk creates in its directory.
+inline constexpr std::string_view kVolumeName = "mendfs-store";
+inline constexpr std::string_view kSetAsideName = "mendfs-set-aside";
+
+// Creates `directory` if it is absent. Fails with EBUSY while a PosixDisk or another caller holds the lock.
+Result<File> LockDirectory(const std::filesystem::path& directory);
 
 // Creates `directory` on first use, and locks it from then until destruction. Entries of `directory` whose
 // names do not start with "mendfs-" are never touched. `loop` must outlive the disk, and the disk its stores.

@@ -18,6 +18,9 @@ struct MountOptions {
   // journal/packaging.md.
   bool allows_unavailable = false;
   bool buffers_writes = false;  // See fuse::Adapter::buffers_writes.
+  // Turn it off in a virtual machine that may be paused: every lookup and read then asks a quorum. See
+  // journal/paused-virtual-machines.md.
+  bool uses_leases = true;
   // The other values of "-o", for libfuse, such as "ro" and "noexec".
   std::vector<std::string> fuse_options;
   // Optional. Called once, when the mount point serves requests. It must not access the mount point.

@@ -78,6 +78,7 @@ ReadRequest Reader::MakeRequest(const Key& key, uint64_t key_hash, ReadOptions o
 }
 
 Task<Result<SnapshotPointer>> Reader::Read(const Key& key, ReadOptions options) {
+  options.is_cacheable &= uses_leases_;
   if (!options.is_cacheable) co_return co_await ReadReplicas(key, options);
   const TimePoint now = cluster_.scheduler.GetTime();
   const LeaseCache::Item* item = leases_.Use(key, now);

@@ -37,6 +37,9 @@ class Reader {
   // Returns null unless the key is held under a lease.
   SnapshotPointer FindLeasedValue(const Key& key);
   Task<> ReleaseLeases();
+  // Makes every read ask a quorum, for a client whose clock can stop. REQUIRES: no read has started.
+  void DisableLeases() { uses_leases_ = false; }
+  bool UsesLeases() const { return uses_leases_; }
 
   // Optional, for a cache above this one. See ClusterClient::handle_recall.
   std::function<TimePoint(const Key& key)> handle_recall;
@@ -65,6 +68,7 @@ class Reader {
 
   ClusterClient& cluster_;
   Proposer& proposer_;
+  bool uses_leases_ = true;
   LeaseCache leases_;
   std::array<Bucket, kBucketCount> buckets_{};
   TaskScope background_renewals_;

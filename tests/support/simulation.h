@@ -33,6 +33,11 @@ class SimulatedHost final : public Scheduler {
   void Post(Duration true_time, std::function<void()> callback);
   // A frozen host takes no turn, while its clocks advance.
   void SetFrozen(bool is_frozen) { is_frozen_ = is_frozen; }
+  // Ends a freeze as a virtual machine does: the monotonic clock continues from `freeze_time`.
+  void ResumeAt(TimePoint freeze_time) {
+    clock_offset_ -= GetTime() - freeze_time;
+    is_frozen_ = false;
+  }
   // After each turn the host stalls with this probability, for up to `max_duration`.
   void SetStalls(double probability, Duration max_duration) {
     stall_probability_ = probability;
