@@ -91,13 +91,13 @@ Result<> RunBenchmark(const Options& options) {
     connection->SetHandler(endpoint);
     endpoint.connection = std::move(connection);
   };
-  ASSIGN_OR_RETURN(const auto listener, server.network.Listen(address, accept));
+  ASSIGN_OR_RETURN(const auto listener, server.network.Listen(address, {}, accept));
   const Buffer request = Buffer::Adopt(std::string(options.request_bytes, 'r'));
   std::string client_report;
   std::thread client_thread([&] {
     for (size_t index = 0; index < options.connection_count; ++index) {
       Endpoint& endpoint = client.endpoints.emplace_back(request);
-      endpoint.connection = client.network.Connect(address, endpoint);
+      endpoint.connection = client.network.Connect(address, {}, endpoint);
     }
     client.loop.Run();
     for (const Endpoint& endpoint : client.endpoints) {

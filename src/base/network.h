@@ -10,6 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/server_identity.h"
 
 namespace mendfs {
 
@@ -25,7 +26,8 @@ class ConnectionHandler {
   virtual ~ConnectionHandler() = default;
   // `message` may share a larger receive buffer, so copy the bytes that are kept for long.
   virtual void HandleMessage(Buffer message) = 0;
-  // The last callback. EACCES means that authentication failed; EPROTO, another protocol version.
+  // The last callback. EACCES means that authentication failed; EPROTO, another protocol version;
+  // kIdentityMismatchCode, another server than the expected one.
   virtual void HandleClose(const Error& error) = 0;
 };
 
@@ -54,9 +56,11 @@ class Network {
 
   virtual ~Network() = default;
   // `address` is HOST:PORT. Returns at once; a failure arrives through HandleClose.
-  virtual std::unique_ptr<Connection> Connect(const std::string& address, ConnectionHandler& handler) = 0;
-  // `callback` receives authenticated connections only.
-  virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address, AcceptCallback callback) = 0;
+  virtual std::unique_ptr<Connection> Connect(const std::string& address, const ServerIdentity& expected,
+                                              ConnectionHandler& handler) = 0;
+  // `callback` receives only authenticated connections whose other end expects `identity`.
+  virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address, const ServerIdentity& identity,
+                                                   AcceptCallback callback) = 0;
 };
 
 }  // namespace mendfs

@@ -7,6 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "base/scheduler.h"
+#include "base/server_identity.h"
+
 namespace mendfs {
 
 inline constexpr size_t kReplicaCount = 3;
@@ -29,6 +32,12 @@ struct ClusterMap {
   size_t GetSetIndex(Slot slot) const { return slot % set_addresses.size(); }
   const std::string& GetServerAddress(size_t server_index) const {
     return set_addresses[server_index / kReplicaCount][server_index % kReplicaCount];
+  }
+  ServerIdentity MakeServerIdentity(size_t server_index, Duration lease_duration) const {
+    return {.cluster_id = cluster_id,
+            .placement = {.set_count = static_cast<uint32_t>(set_addresses.size())},
+            .server_index = static_cast<uint32_t>(server_index),
+            .lease_nanoseconds = lease_duration.count()};
   }
 };
 

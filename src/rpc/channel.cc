@@ -54,7 +54,7 @@ void Channel::SendOneWay(const Request& request) {
 bool Channel::Transmit(const Fragments& request) {
   if (connection_ == nullptr) {
     if (scheduler_.GetTime() < next_connect_time_) return false;
-    connection_ = set_.GetCluster().network.Connect(address_, *this);
+    connection_ = set_.GetCluster().network.Connect(address_, set_.MakeIdentity(replica_index_), *this);
   }
   if (outstanding_count_++ == 0) silence_start_ = scheduler_.GetTime();
   connection_->Send(request);

@@ -19,7 +19,8 @@ constexpr int kRefusalDelayDivisor = 100;
 bool QuorumProber::IsOutageConfirmed() const {
   const TimePoint now = scheduler_.GetTime();
   const Duration timeout = set_.GetTiming().quorum_timeout;
-  return set_.GetQuorumLossTime() <= now - timeout && now - series_start_ >= timeout / kMinSeriesDivisor;
+  return (set_.GetQuorumLossTime() <= now - timeout || set_.IsMisconfigured()) &&
+         now - series_start_ >= timeout / kMinSeriesDivisor;
 }
 
 Task<Result<>> QuorumProber::WaitForQuorum() {

@@ -19,6 +19,11 @@ ReplicaSet::ReplicaSet(ClusterClient& cluster, size_t set_index)
 
 const Timing& ReplicaSet::GetTiming() const { return cluster_.timing; }
 
+ServerIdentity ReplicaSet::MakeIdentity(size_t replica_index) const {
+  return cluster_.map.MakeServerIdentity(set_index_ * kReplicaCount + replica_index,
+                                         GetTiming().lease_duration);
+}
+
 void ReplicaSet::MergeMembership(const Membership& membership) {
   if (!membership_.Merge(membership)) return;
   for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -70,6 +75,13 @@ TimePoint ReplicaSet::GetQuorumLossTime() const {
 bool ReplicaSet::RejectsKey() const {
   const auto has_rejected = [](const Channel& channel) { return channel.GetLastError().code == EACCES; };
   return std::ranges::any_of(channels_, has_rejected) && !has_received_reply_;
+}
+
+bool ReplicaSet::IsMisconfigured() const {
+  const auto is_mismatch = [](const Channel& channel) {
+    return channel.GetLastError().code == kIdentityMismatchCode;
+  };
+  return std::cmp_greater(std::ranges::count_if(channels_, is_mismatch), kReplicaCount - kQuorumSize);
 }
 
 tl::unexpected<Error> ReplicaSet::MakeNoQuorumError() const {

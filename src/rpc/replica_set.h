@@ -29,6 +29,7 @@ class ReplicaSet {
   // set, because hedges and pings feed congestion. See journal/scale.md.
   Duration GetHedgeDelay() const { return hedge_delay_; }
   Channel& GetChannel(size_t replica_index) { return channels_[replica_index]; }
+  ServerIdentity MakeIdentity(size_t replica_index) const;
   Epoch GetEpoch() const { return epoch_; }
   void ObserveEpoch(Epoch epoch) { epoch_ = std::max(epoch_, epoch); }
   void MergeMembership(const Membership& membership);
@@ -46,6 +47,8 @@ class ReplicaSet {
   TimePoint GetQuorumLossTime() const;
   // A replica has failed the authentication, and none has ever passed it.
   bool RejectsKey() const;
+  // So many addresses lead to other servers than the expected ones that no quorum remains.
+  bool IsMisconfigured() const;
   // A quorum is reachable and no replica is known to be full.
   bool AcceptsNewFiles() const;
   // No two replicas lacked the space in their latest replies.

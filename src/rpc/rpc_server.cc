@@ -68,11 +68,12 @@ RpcServer::RpcServer(RequestHandler handle_request) : handle_request_(std::move(
 
 RpcServer::~RpcServer() = default;
 
-Result<> RpcServer::Listen(Network& network, const std::string& address) {
-  ASSIGN_OR_RETURN(listener_, network.Listen(address, [this](std::unique_ptr<Connection> connection) {
-    const ConnectionId id = ++last_connection_id_;
-    endpoints_.emplace(id, std::make_unique<Endpoint>(*this, id, std::move(connection)));
-  }));
+Result<> RpcServer::Listen(Network& network, const std::string& address, const ServerIdentity& identity) {
+  ASSIGN_OR_RETURN(listener_,
+                   network.Listen(address, identity, [this](std::unique_ptr<Connection> connection) {
+                     const ConnectionId id = ++last_connection_id_;
+                     endpoints_.emplace(id, std::make_unique<Endpoint>(*this, id, std::move(connection)));
+                   }));
   return {};
 }
 

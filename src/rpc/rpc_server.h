@@ -29,7 +29,7 @@ class RpcServer {
   explicit RpcServer(RequestHandler handle_request);
   ~RpcServer();
 
-  Result<> Listen(Network& network, const std::string& address);
+  Result<> Listen(Network& network, const std::string& address, const ServerIdentity& identity);
 
   // False if the requests in flight, on the caller's connection or on all, reserve too much memory.
   bool HasCapacity(const Caller& caller) const;

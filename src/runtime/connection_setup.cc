@@ -4,9 +4,9 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/endian/arithmetic.hpp>
 #include <vector>
 
+#include "base/codec.h"
 #include "runtime/address.h"
 
 namespace mendfs {
@@ -21,11 +21,15 @@ constexpr int kUserTimeoutMilliseconds = 30'000;
 // to an address that is unknown here, so a listener with such a name binds all addresses.
 constexpr std::string_view kDebianHostnameAddress = "127.0.1.1";
 
-// The first message in each direction, inside TLS. Its layout is the same in every wire version.
+// The first TLS record in each direction. Its layout is the same in every wire version, so that any two
+// programs can report their versions. The second record is a ServerIdentity.
 struct Greeting {
-  boost::endian::little_uint32_t wire_version;
-  boost::endian::little_uint32_t requires_encryption;
+  uint32_t remaining_bytes = 2 * sizeof(uint32_t);
+  uint32_t wire_version = 0;
+  uint32_t requires_encryption = 0;
 };
+
+constexpr size_t kMaxGreetingRecordBytes = 256;
 
 Result<> ToResult(error_code error) { return MakeResult(error.value()); }
 
@@ -109,27 +113,47 @@ Task<Result<Tcp::socket>> ConnectSocket(TransportContext& context, Tcp::endpoint
   co_return socket;
 }
 
-Task<Result<Greeting>> ExchangeGreetings(TransportContext& context, Tcp::socket& socket, TlsStream& stream,
-                                         TimePoint deadline) {
-  Greeting greeting{context.options.wire_version, context.options.requires_encryption ? 1U : 0U};
+template <typename T>
+Task<Result<T>> ReceiveRecord(TransportContext& context, Tcp::socket& socket, TlsStream& stream,
+                              TimePoint deadline) {
+  std::array<char, kMaxGreetingRecordBytes> record{};
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const ReadOutput output, stream.Read(record));
+    if (output.byte_count > 0) {
+      Result<T> value = Decode<T>({record.data(), output.byte_count});
+      if (!value) co_return MakeError(EPROTO, "the greeting is malformed");
+      co_return value;
+    }
+    CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
+  }
+}
+
+// Returns true if either end requires encryption.
+Task<Result<bool>> ExchangeGreetings(TransportContext& context, Tcp::socket& socket, TlsStream& stream,
+                                     TlsSide side, const ServerIdentity& identity, TimePoint deadline) {
+  const NetworkOptions& options = context.options;
   SendQueue queue;
-  queue.AppendMessage(std::array{Buffer::Copy({reinterpret_cast<const char*>(&greeting), sizeof(greeting)})});
+  queue.AppendSegment(Buffer::Adopt(Encode(Greeting{
+      .wire_version = options.wire_version, .requires_encryption = options.requires_encryption ? 1U : 0U})));
+  queue.AppendSegment(Buffer::Adopt(Encode(identity)));
   CO_ASSIGN_OR_RETURN(const bool is_sent, stream.Write(queue));
   if (!is_sent) co_return MakeError(ENOBUFS, "the socket did not accept the greeting");
 
-  std::array<char, kFrameHeaderBytes + sizeof(Greeting) + 1> record{};
-  ReadOutput output;
-  while (output.byte_count == 0) {
-    CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
-    CO_ASSIGN_OR_RETURN(output, stream.Read(record));
+  CO_ASSIGN_OR_RETURN(const auto greeting,
+                      co_await ReceiveRecord<Greeting>(context, socket, stream, deadline));
+  if (greeting.wire_version != options.wire_version) {
+    co_return MakeError(EPROTO, "the peer has wire version {}, and this program has version {}",
+                        greeting.wire_version, options.wire_version);
   }
-  if (output.byte_count != record.size() - 1) co_return MakeError(EPROTO, "the greeting is malformed");
-  std::memcpy(&greeting, &record[kFrameHeaderBytes], sizeof(greeting));
-  co_return greeting;
+  CO_ASSIGN_OR_RETURN(const auto stated_identity,
+                      co_await ReceiveRecord<ServerIdentity>(context, socket, stream, deadline));
+  CO_RETURN_IF_ERROR(side == TlsSide::kConnector ? CheckIdentity(identity, stated_identity)
+                                                 : CheckIdentity(stated_identity, identity));
+  co_return options.requires_encryption || greeting.requires_encryption != 0;
 }
 
 Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::socket socket, TlsSide side,
-                                               TimePoint deadline) {
+                                               const ServerIdentity& identity, TimePoint deadline) {
   // A peer that sends nothing costs no TLS state.
   if (side == TlsSide::kAcceptor) CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
   co_await context.throttle.WaitForAdmission();
@@ -139,14 +163,11 @@ Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::s
     if (is_complete) break;
     CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
   }
-  CO_ASSIGN_OR_RETURN(const Greeting greeting, co_await ExchangeGreetings(context, socket, *tls, deadline));
-  if (greeting.wire_version != context.options.wire_version) {
-    co_return MakeError(EPROTO, "the peer has wire version {}, and this program has version {}",
-                        greeting.wire_version.value(), context.options.wire_version);
-  }
+  CO_ASSIGN_OR_RETURN(const bool is_encrypted,
+                      co_await ExchangeGreetings(context, socket, *tls, side, identity, deadline));
   const Role role = tls->GetRole();
   std::unique_ptr<ByteStream> stream;
-  if (context.options.requires_encryption || greeting.requires_encryption != 0) {
+  if (is_encrypted) {
     tls->EnableReadAhead();
     stream = std::move(tls);
   } else {
@@ -157,22 +178,25 @@ Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::s
 
 }  // namespace
 
-Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address) {
+Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address,
+                                                         ServerIdentity expected) {
   const TimePoint deadline = context.loop.GetTime() + context.options.setup_timeout;
   CO_ASSIGN_OR_RETURN(const Address parsed_address, ParseAddress(address));
   CO_ASSIGN_OR_RETURN(const auto endpoints, co_await ResolveAddress(context, parsed_address, deadline));
   Error last_error;
   for (const Tcp::endpoint& endpoint : endpoints) {
     Result<Tcp::socket> socket = co_await ConnectSocket(context, endpoint, deadline);
-    if (socket) co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, deadline);
+    if (socket)
+      co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, expected, deadline);
     last_error = std::move(socket.error());
   }
   co_return tl::unexpected(last_error);
 }
 
-Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context, Tcp::socket socket) {
+Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context, Tcp::socket socket,
+                                                       ServerIdentity identity) {
   CO_RETURN_IF_ERROR(ConfigureSocket(socket.native_handle()));
-  co_return co_await Authenticate(context, std::move(socket), TlsSide::kAcceptor,
+  co_return co_await Authenticate(context, std::move(socket), TlsSide::kAcceptor, identity,
                                   context.loop.GetTime() + context.options.setup_timeout);
 }
 

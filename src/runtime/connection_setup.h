@@ -20,9 +20,11 @@ struct AuthenticatedSocket {
   Role role = Role::kClient;
 };
 
-// Both fail with ETIMEDOUT after NetworkOptions::setup_timeout.
-Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address);
-Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context, Tcp::socket socket);
+// Both fail with ETIMEDOUT after NetworkOptions::setup_timeout, and as CheckIdentity does.
+Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address,
+                                                         ServerIdentity expected);
+Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context, Tcp::socket socket,
+                                                       ServerIdentity identity);
 
 // Returns a listening, non-blocking socket.
 Result<Tcp::acceptor> OpenAcceptor(TransportContext& context, const std::string& address);

@@ -41,6 +41,13 @@ void SendQueue::AppendMessage(std::span<const Buffer> fragments) {
   }
 }
 
+void SendQueue::AppendSegment(Buffer bytes) {
+  MENDFS_CHECK(bytes.GetSize() > 0);
+  SealTail();
+  size_ += bytes.GetSize();
+  segments_.push_back(std::move(bytes));
+}
+
 const std::deque<Buffer>& SendQueue::GetSegments() {
   SealTail();
   return segments_;

@@ -21,6 +21,8 @@ inline constexpr size_t kFrameHeaderBytes = 4;
 class SendQueue {
  public:
   void AppendMessage(std::span<const Buffer> fragments);
+  // Appends `bytes` without a frame header, as a segment of their own. REQUIRES: not empty.
+  void AppendSegment(Buffer bytes);
   size_t GetSize() const { return size_; }
   // Unlike std::swap, it allocates nothing.
   void Swap(SendQueue& other) {

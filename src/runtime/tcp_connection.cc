@@ -33,7 +33,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
         is_accepted_(is_accepted),
         role_(context.options.admin_key ? Role::kAdmin : Role::kClient) {}
 
-  void StartSetup() { setup_scope_.Spawn(RunSetup()); }
+  void StartSetup(const ServerIdentity& expected) { setup_scope_.Spawn(RunSetup(expected)); }
 
   void StartTransfer(AuthenticatedSocket socket) {
     role_ = socket.role;
@@ -100,8 +100,9 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   }
 
  private:
-  Task<> RunSetup() {
-    Result<AuthenticatedSocket> socket = co_await ConnectAndAuthenticate(context_, peer_address_);
+  Task<> RunSetup(ServerIdentity expected) {
+    Result<AuthenticatedSocket> socket =
+        co_await ConnectAndAuthenticate(context_, peer_address_, std::move(expected));
     if (socket) {
       StartTransfer(std::move(*socket));
     } else {
@@ -198,10 +199,11 @@ class TcpConnection final : public Connection {
 }  // namespace
 
 std::unique_ptr<Connection> MakeOutgoingConnection(TransportContext& context, const std::string& address,
+                                                   const ServerIdentity& expected,
                                                    ConnectionHandler& handler) {
   auto socket = std::make_shared<MessageSocket>(context, address, /*is_accepted=*/false);
   socket->SetHandler(handler);
-  socket->StartSetup();
+  socket->StartSetup(expected);
   return std::make_unique<TcpConnection>(std::move(socket));
 }
 

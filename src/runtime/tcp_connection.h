@@ -10,6 +10,7 @@
 namespace mendfs {
 
 std::unique_ptr<Connection> MakeOutgoingConnection(TransportContext& context, const std::string& address,
+                                                   const ServerIdentity& expected,
                                                    ConnectionHandler& handler);
 
 // The connection stops reading while its peer leaves replies unread. Outgoing connections always read, so

@@ -32,9 +32,11 @@ void GrowDescriptorTable(int descriptor) {
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(TransportContext& context, Tcp::acceptor acceptor, Network::AcceptCallback callback)
+  TcpListener(TransportContext& context, Tcp::acceptor acceptor, ServerIdentity identity,
+              Network::AcceptCallback callback)
       : context_(context),
         acceptor_(std::move(acceptor)),
+        identity_(std::move(identity)),
         callback_(std::move(callback)),
         handshakes_(context.loop) {
     scope_.Spawn(AcceptConnections());
@@ -65,7 +67,8 @@ class TcpListener final : public Listener {
   }
 
   Task<> AuthenticatePeer(Tcp::socket socket, std::string peer_address) {
-    Result<AuthenticatedSocket> result = co_await AuthenticateAccepted(context_, std::move(socket));
+    Result<AuthenticatedSocket> result =
+        co_await AuthenticateAccepted(context_, std::move(socket), identity_);
     if (result) {
       callback_(MakeAcceptedConnection(context_, std::move(*result), std::move(peer_address)));
     } else if (result.error().code != ECONNRESET) {  // A port probe is not worth a warning.
@@ -83,6 +86,7 @@ class TcpListener final : public Listener {
 
   TransportContext& context_;
   Tcp::acceptor acceptor_;
+  ServerIdentity identity_;
   Network::AcceptCallback callback_;
   TimePoint next_warning_time_;
   TaskGroup handshakes_;
@@ -98,14 +102,17 @@ TcpNetwork::TcpNetwork(EventLoop& loop, NetworkOptions options)
 
 TcpNetwork::~TcpNetwork() = default;
 
-std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address, ConnectionHandler& handler) {
-  return MakeOutgoingConnection(*context_, address, handler);
+std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address, const ServerIdentity& expected,
+                                                ConnectionHandler& handler) {
+  return MakeOutgoingConnection(*context_, address, expected, handler);
 }
 
-Result<std::unique_ptr<Listener>> TcpNetwork::Listen(const std::string& address, AcceptCallback callback) {
+Result<std::unique_ptr<Listener>> TcpNetwork::Listen(const std::string& address,
+                                                     const ServerIdentity& identity,
+                                                     AcceptCallback callback) {
   ASSIGN_OR_RETURN(Tcp::acceptor acceptor, OpenAcceptor(*context_, address));
   GrowDescriptorTable(acceptor.native_handle());
-  return std::make_unique<TcpListener>(*context_, std::move(acceptor), std::move(callback));
+  return std::make_unique<TcpListener>(*context_, std::move(acceptor), identity, std::move(callback));
 }
 
 }  // namespace mendfs

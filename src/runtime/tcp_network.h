@@ -19,9 +19,11 @@ class TcpNetwork final : public Network {
   TcpNetwork(EventLoop& loop, NetworkOptions options);
   ~TcpNetwork() override;
 
-  std::unique_ptr<Connection> Connect(const std::string& address, ConnectionHandler& handler) override;
+  std::unique_ptr<Connection> Connect(const std::string& address, const ServerIdentity& expected,
+                                      ConnectionHandler& handler) override;
   // Resolves a host name synchronously. `callback` must not destroy the listener.
-  Result<std::unique_ptr<Listener>> Listen(const std::string& address, AcceptCallback callback) override;
+  Result<std::unique_ptr<Listener>> Listen(const std::string& address, const ServerIdentity& identity,
+                                           AcceptCallback callback) override;
 
  private:
   std::unique_ptr<TransportContext> context_;

@@ -55,7 +55,8 @@ Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk
 
   auto server = std::make_unique<Server>(scheduler, network, **store, options, std::move(*metadata),
                                          [&](Error error) { interrupt(std::move(error), false); });
-  if (const Result<> started = server->Start(network, GetListenAddress(options)); !started)
+  if (const Result<> started = server->Start(network, GetListenAddress(options), options.MakeIdentity());
+      !started)
     co_return Interruption{started.error()};
   spdlog::info("server {} listens on {}", options.server_index, GetListenAddress(options));
   const auto wait_for_shutdown = [&]() -> Task<> {
@@ -82,7 +83,7 @@ Task<Result<>> WaitForVotingPeers(Scheduler& scheduler, Network& network, const 
     rpc_server.SendReply(caller, {},
                          asks_status ? Outcome<ServerStatus>() : tl::unexpected(Status::kRebuilding));
   });
-  CO_RETURN_IF_ERROR(rpc_server.Listen(network, GetListenAddress(options)));
+  CO_RETURN_IF_ERROR(rpc_server.Listen(network, GetListenAddress(options), options.MakeIdentity()));
   ClusterClient cluster(scheduler, network, options.cluster_map, options.timing);
   ReplicaSet& set = cluster.GetSet(options.server_index / kReplicaCount);
   while (true) {

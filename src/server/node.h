@@ -23,6 +23,9 @@ struct NodeOptions {
   StoreOptions store;
 
   const std::string& GetAdvertisedAddress() const { return cluster_map.GetServerAddress(server_index); }
+  ServerIdentity MakeIdentity() const {
+    return cluster_map.MakeServerIdentity(server_index, timing.lease_duration);
+  }
 };
 
 // Makes `disk` a voting member of a new cluster. Fails with EEXIST if it already holds a replica.

@@ -12,7 +12,7 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
       : remote_role(remote_role), fabric_(fabric), host_(host), remote_host_(remote_host) {}
 
   static std::shared_ptr<Endpoint> Connect(NetworkFabric& fabric, SimulatedHost& host, Role role,
-                                           const std::string& address) {
+                                           const std::string& address, const ServerIdentity& expected) {
     // An address that nothing has ever listened on refuses the connection.
     const ListeningSocket& socket = fabric.sockets_[fabric.sockets_.contains(address) ? address : ""];
     SimulatedHost& remote_host = socket.host == nullptr ? host : *socket.host;
@@ -21,6 +21,7 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     initiator->peer_ = acceptor;
     acceptor->peer_ = initiator;
     acceptor->socket_ = &socket;
+    acceptor->expected_identity_ = expected;
     initiator->connection_number_ = acceptor->connection_number_ = ++fabric.connection_count_;
     acceptor->Enqueue({.type = PacketType::kOpen}, fabric.DrawDelay() + fabric.DrawDelay());
     std::erase_if(fabric.endpoints_, [](const auto& endpoint) { return endpoint.expired(); });
@@ -141,6 +142,8 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
   SimulatedHost& remote_host_;
   std::weak_ptr<Endpoint> peer_;
   const ListeningSocket* socket_ = nullptr;  // Null at the initiating end.
+  ServerIdentity expected_identity_;
+  std::string close_message_;
   uint64_t connection_number_ = 0;
   std::deque<Packet> packets_;
   size_t queued_bytes_ = 0;
@@ -183,13 +186,18 @@ void NetworkFabric::Endpoint::DeliverPacket(const Packet& packet) {
     if (socket_ != nullptr && fabric_.observe_request) fabric_.observe_request(packet.message);
     handler->HandleMessage(packet.message);
   } else if (packet.type == PacketType::kOpen && socket_->callback) {
-    socket_->callback(std::make_unique<EndpointHandle>(shared_from_this()));
+    if (const Result<> match = CheckIdentity(expected_identity_, socket_->identity)) {
+      socket_->callback(std::make_unique<EndpointHandle>(shared_from_this()));
+    } else {
+      if (const std::shared_ptr<Endpoint> peer = peer_.lock()) peer->close_message_ = match.error().message;
+      Close(match.error().code);
+    }
   } else if (packet.type == PacketType::kOpen) {
     Close(ECONNREFUSED);
   } else {
     simulation.Trace("<- {} closed, errno {}", remote_host_.GetName(), packet.error_code);
     is_closed_ = true;
-    if (handler != nullptr) handler->HandleClose({packet.error_code, {}});
+    if (handler != nullptr) handler->HandleClose({packet.error_code, close_message_});
   }
 }
 
@@ -229,18 +237,20 @@ Duration NetworkFabric::DrawDelay() {
 }
 
 std::unique_ptr<Connection> SimulatedNetwork::Connect(const std::string& address,
+                                                      const ServerIdentity& expected,
                                                       ConnectionHandler& handler) {
   auto connection = std::make_unique<NetworkFabric::EndpointHandle>(
-      NetworkFabric::Endpoint::Connect(fabric_, host_, role_, address));
+      NetworkFabric::Endpoint::Connect(fabric_, host_, role_, address, expected));
   connection->SetHandler(handler);
   return connection;
 }
 
 Result<std::unique_ptr<Listener>> SimulatedNetwork::Listen(const std::string& address,
+                                                           const ServerIdentity& identity,
                                                            AcceptCallback callback) {
   NetworkFabric::ListeningSocket& socket = fabric_.sockets_[address];
   if (socket.callback) return MakeError(EADDRINUSE, "address {} has a listener", address);
-  socket = {&host_, std::move(callback)};
+  socket = {&host_, identity, std::move(callback)};
   return std::make_unique<NetworkFabric::ListenerHandle>(socket);
 }
 

@@ -55,6 +55,7 @@ class NetworkFabric {
 
   struct ListeningSocket {
     SimulatedHost* host = nullptr;
+    ServerIdentity identity;
     Network::AcceptCallback callback;  // Empty while nothing listens.
   };
 
@@ -75,8 +76,10 @@ class SimulatedNetwork final : public Network {
   SimulatedNetwork(NetworkFabric& fabric, SimulatedHost& host, Role role)
       : fabric_(fabric), host_(host), role_(role) {}
 
-  std::unique_ptr<Connection> Connect(const std::string& address, ConnectionHandler& handler) override;
-  Result<std::unique_ptr<Listener>> Listen(const std::string& address, AcceptCallback callback) override;
+  std::unique_ptr<Connection> Connect(const std::string& address, const ServerIdentity& expected,
+                                      ConnectionHandler& handler) override;
+  Result<std::unique_ptr<Listener>> Listen(const std::string& address, const ServerIdentity& identity,
+                                           AcceptCallback callback) override;
 
  private:
   NetworkFabric& fabric_;

@@ -52,7 +52,8 @@ class StateBatchTest : public ::testing::Test, public SimulatedStore {
     RpcServer peer([&](const Caller& caller, const Request& request) {
       if (std::holds_alternative<FetchRequest>(request)) fetcher = caller;
     });
-    ASSERT_TRUE(peer.Listen(network, "s1:1"));
+    const ClusterMap map{"cluster", {{"s0:1", "s1:1", "s2:1"}}};
+    ASSERT_TRUE(peer.Listen(network, "s1:1", map.MakeServerIdentity(1, replica.timing.lease_duration)));
     const auto send_reply = [&]() -> Task<> {
       while (!fetcher) co_await host.Sleep(100us);
       co_await delay_reply();
@@ -61,7 +62,7 @@ class StateBatchTest : public ::testing::Test, public SimulatedStore {
     };
     TaskScope replies;
     replies.Spawn(send_reply());
-    HealContext context(replica, network, {"cluster", {{"s0:1", "s1:1", "s2:1"}}});
+    HealContext context(replica, network, map);
     StateBatch batch(records, {key});
     std::vector<BatchItem> items = batch.ListItems();
     Run(FetchRecords(context, kPeerIndex, batch, items));

@@ -50,7 +50,7 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
 
   void StartServer() {
     listener = networks.emplace_back(loop, server_options)
-                   .Listen(address,
+                   .Listen(address, server_identity,
                            [this](std::unique_ptr<Connection> connection) {
                              Peer& peer = accepted.emplace_back();
                              peer.message_callback = server_callback;
@@ -62,7 +62,7 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
 
   Peer& Connect(const NetworkOptions& options) {
     Peer& peer = clients.emplace_back();
-    peer.connection = networks.emplace_back(loop, options).Connect(address, peer);
+    peer.connection = networks.emplace_back(loop, options).Connect(address, expected_identity, peer);
     return peer;
   }
 
@@ -109,6 +109,8 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
   TransportContext raw_context{loop, {.cluster_id = "studio", .client_key = SecretKey{1}}};
   Tcp::socket port_reservation{loop.GetReactor().GetContext()};
   std::string address;
+  ServerIdentity server_identity{"studio", {.set_count = 2}, 4, 1000};
+  ServerIdentity expected_identity = server_identity;
   NetworkOptions client_options = raw_context.options;
   NetworkOptions server_options{
       .cluster_id = "studio", .client_key = SecretKey{1}, .admin_key = SecretKey{2}};
@@ -155,14 +157,25 @@ TEST_P(TcpNetworkTest, RejectsWrongKeyClusterAndVersion) {
                   "this program has version 999");
 }
 
+TEST_P(TcpNetworkTest, RejectsAnotherServerThanTheExpectedOne) {
+  StartServer();
+  expected_identity = {"studio", {.set_count = 3}, 4, 1000};
+  ExpectRejection(client_options, kIdentityMismatchCode, "expected set count 3, found set count 2");
+  expected_identity = {"studio", {.set_count = 2}, 5, 1000};
+  ExpectRejection(client_options, kIdentityMismatchCode, "expected server 5, found server 4");
+  expected_identity = {"studio", {.set_count = 2}, 4, 7};
+  ExpectRejection(server_options, kIdentityMismatchCode, "expected lease nanoseconds 7, found");
+}
+
 TEST_P(TcpNetworkTest, EncryptsIfEitherEndRequiresIt) {
   StartServer();
-  const auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address));
+  const auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address, expected_identity));
   EXPECT_EQ(dynamic_cast<TlsStream*>(socket.value().stream.get()) != nullptr, GetParam());
 
   client_options.requires_encryption = true;
   TransportContext encrypting_context(loop, client_options);
-  const auto encrypted_socket = loop.RunUntilComplete(ConnectAndAuthenticate(encrypting_context, address));
+  const auto encrypted_socket =
+      loop.RunUntilComplete(ConnectAndAuthenticate(encrypting_context, address, expected_identity));
   EXPECT_NE(dynamic_cast<TlsStream*>(encrypted_socket.value().stream.get()), nullptr);
   ExpectEcho(client_options);
 }
@@ -184,7 +197,7 @@ TEST_P(TcpNetworkTest, ReportsSetupFailuresThroughTheHandler) {
 
 TEST_P(TcpNetworkTest, RefusesAnAddressInUse) {
   StartServer();
-  EXPECT_TRUE(HasErrorCode(networks.front().Listen(address, nullptr), EADDRINUSE));
+  EXPECT_TRUE(HasErrorCode(networks.front().Listen(address, server_identity, nullptr), EADDRINUSE));
 }
 
 TEST_P(TcpNetworkTest, ClosesSilentAndMalformedHandshakes) {
@@ -201,7 +214,7 @@ TEST_P(TcpNetworkTest, ClosesSilentAndMalformedHandshakes) {
 // Without encryption the bytes are an oversized frame header; with it they are not a TLS record.
 TEST_P(TcpNetworkTest, ClosesOnMalformedInputAfterAuthentication) {
   StartServer();
-  auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address));
+  auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address, expected_identity));
   socket.value().socket.send(asio::buffer(std::string(64, '\xff')));
   ASSERT_TRUE(WaitUntilClosed(socket->socket));
   EXPECT_EQ(accepted.front().close_error->code, GetParam() ? EPROTO : EMSGSIZE);
@@ -211,7 +224,7 @@ TEST_P(TcpNetworkTest, ClosesOnMalformedInputAfterAuthentication) {
 
 TEST_P(TcpNetworkTest, StopsReadingFromAPeerThatDoesNotRead) {
   StartServer();
-  auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address));
+  auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address, expected_identity));
   ByteStream& stream = *socket.value().stream;
   constexpr size_t kMessageCount = 128;
   const std::array message = {MakeRandomBytes(1U << 20U)};
@@ -299,7 +312,7 @@ TEST_P(TcpNetworkTest, CompletesConcurrentHandshakesWhileOthersAreCancelled) {
   TcpNetwork& network = networks.emplace_back(loop, client_options);
   for (int index = 0; index < 300; ++index) {
     Peer& peer = clients.emplace_back();
-    peer.connection = network.Connect(address, peer);
+    peer.connection = network.Connect(address, expected_identity, peer);
     peer.Send(Buffer::Copy("request"));
   }
   EXPECT_TRUE(WaitUntil([&] {

@@ -40,7 +40,8 @@ class MalformedRequestTest : public testing::Test, public ConnectionHandler {
   Signal reply_received{loop};
   std::vector<Status> statuses;
   TcpNetwork network{loop, config.MakeNetworkOptions(Role::kClient).value()};
-  const std::unique_ptr<Connection> connection = network.Connect(config.GetServerAddress(0), *this);
+  const std::unique_ptr<Connection> connection = network.Connect(
+      config.GetServerAddress(0), config.cluster_map.MakeServerIdentity(0, Timing().lease_duration), *this);
 };
 
 std::string MakeMessage(std::string_view fields) {
