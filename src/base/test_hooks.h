@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/result.h"
+
 namespace mendfs {
 
 // Rules that the simulator disables one at a time, to show that its checkers detect the consequence.
@@ -66,3 +68,6 @@ inline void CountBranch(std::string_view name) {
 }
 
 }  // namespace mendfs
+
+// A MENDFS_CHECK that costs too much for production, and runs only in the simulator.
+#define MENDFS_SLOW_CHECK(condition) MENDFS_CHECK(::mendfs::test_hooks == nullptr || (condition))

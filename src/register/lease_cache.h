@@ -68,7 +68,6 @@ class LeaseCache {
   // Returns the key's renewal in flight, if the lease that it asks for would cover `now`.
   Renewal* FindRenewal(const Key& key, TimePoint now);
   // The renewal of a directory's key includes the recently used directories of its set.
-  // REQUIRES: Find(key) is not null.
   std::shared_ptr<Renewal> StartRenewal(const Key& key, TimePoint now);
 
  private:

@@ -37,8 +37,9 @@ class Proposal {
     return value_;
   }
 
-  // REQUIRES: 1 byte to kMaxAtomicBytes.
   BlobId AddBlob(Buffer bytes) {
+    MENDFS_CHECK(bytes.GetSize() >= 1 && bytes.GetSize() <= kMaxAtomicBytes);
+    MENDFS_CHECK(blobs_.size() <= UINT16_MAX);
     const BlobId id{version_, static_cast<uint16_t>(blobs_.size()), static_cast<uint32_t>(bytes.GetSize())};
     Modify().new_blobs.push_back(id);
     blob_bytes_ += bytes.GetSize();

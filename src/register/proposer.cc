@@ -33,6 +33,7 @@ void Proposer::MarkContended(const Key& key) {
 }
 
 void Proposer::AssumeOwnership(const Key& key, Ballot ballot, Clock horizon) {
+  MENDFS_CHECK(ballot.proposer == id_);
   ProposerKeyState& state = TouchKey(key);
   if (state.is_busy || (state.ownership && state.ownership->ballot > ballot)) return;
   state.ownership =

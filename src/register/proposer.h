@@ -37,7 +37,8 @@ class Proposer {
   // Makes the next update queue in the key's FIFO lock before it prepares.
   void MarkContended(const Key& key);
 
-  // Owns a new key without a prepare. REQUIRES: every other ballot on the key is above `ballot`.
+  // Owns a new key without a prepare. Safe because `ballot` is this proposer's, and either two replicas have
+  // promised it, or it predates every other client's knowledge of `key`.
   void AssumeOwnership(const Key& key, Ballot ballot, Clock horizon = 0);
   // Takes ownership if two of the replies to a read promised `ballot` on a key without a record.
   void AdoptPromises(const Key& key, Ballot ballot, const ReadReplies& replies);

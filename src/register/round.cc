@@ -294,6 +294,7 @@ Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request) {
                         .initial_count = is_small && request.predecessor ? kQuorumSize : kReplicaCount,
                         .hedge_delay = cluster_.timing.vote_hedge_delay};
   if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
+  MENDFS_CHECK(!request.predecessor || *request.predecessor < request.record.version);
   const SpaceNeed space_need = request.space_need;
   Call call(set_, std::move(request));
   if (co_await GatherAcceptances(call, plan, cluster_)) {

@@ -132,6 +132,7 @@ PeerHeader Identity::MakeHeader() {
 }
 
 PeerHeader Identity::AnnouncePosition() {
+  MENDFS_CHECK(IsVoting());
   const LogPosition position = store_.GetPosition();
   if (std::exchange(metadata_.announced_position, position) != position) Save();
   return MakeHeader();

@@ -78,7 +78,6 @@ class Identity {
   // The sender must wait until the store's current position is durable.
   PeerHeader MakeHeader();
   // The same, for a peer that will rely on the current records, and must detect their loss.
-  // REQUIRES: IsVoting.
   PeerHeader AnnouncePosition();
   bool IsFromPeer(const PeerHeader& header) const;
   // Learns from a peer's header. Returns false if the peer's disk is older than this replica has seen it.

@@ -1,6 +1,7 @@
 #include "replica/key_state.h"
 
 #include "base/codec.h"
+#include "base/test_hooks.h"
 #include "replica/blob_lists.h"
 
 namespace mendfs {
@@ -22,7 +23,10 @@ ValueTraits GetTraits(const Value& value) {
 }
 
 EncodedRecord::EncodedRecord(const Record& record, const Value& value)
-    : version(record.version), traits(GetTraits(value)), row(Encode(record)) {}
+    : version(record.version), traits(GetTraits(value)), row(Encode(record)) {
+  MENDFS_CHECK(version.HasRecord());
+  MENDFS_SLOW_CHECK(Encode(DecodeTrusted<Value>(record.value)) == Encode(value));
+}
 
 void KeyState::SetRecord(Record record) {
   version = chain_start = record.version;

@@ -31,7 +31,7 @@ ValueTraits GetTraits(const Value& value);
 
 // A record in the form in which a replica stores it. Any thread can prepare one.
 struct EncodedRecord {
-  // REQUIRES: `value` is the decoded value of `record`.
+  // `value` is the decoded value of `record`, which the simulator checks.
   EncodedRecord(const Record& record, const Value& value);
 
   Version version;

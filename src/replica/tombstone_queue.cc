@@ -18,7 +18,10 @@ std::vector<Tombstone> TombstoneQueue::DecodeRow(const Row& row) {
   return DecodeTrusted<std::vector<Tombstone>>(row.value);
 }
 
-uint64_t TombstoneQueue::GetCount() const { return store_.GetCounter(kTombstoneCounter); }
+uint64_t TombstoneQueue::GetCount() const {
+  MENDFS_CHECK(IsFlushed());
+  return store_.GetCounter(kTombstoneCounter);
+}
 
 void TombstoneQueue::Flush() {
   if (added_.empty()) return;

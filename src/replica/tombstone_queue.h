@@ -23,8 +23,10 @@ class TombstoneQueue {
   static std::vector<Tombstone> DecodeRow(const Row& row);
 
   uint64_t GetCount() const;
-  // REQUIRES: Flush follows before the caller suspends.
+  // Flush must follow before the caller suspends, so that both reach one disk write. See IsFlushed.
   void Add(const Key& key, const Version& version) { added_.push_back({key, version}); }
+  // Checked wherever a task can only arrive after the previous one has suspended.
+  bool IsFlushed() const { return added_.empty(); }
   void Flush();
   // Leaves only `remaining` of the row's `previous_count` tombstones in it.
   void ShrinkRow(const Row& row, size_t previous_count, const std::vector<Tombstone>& remaining);

@@ -48,13 +48,12 @@ void WorkTables::CountIfDeferred(const KeyState& state, int sign) {
   if (state.traits.is_tombstone && state.pending_peers.none()) deferred_totals_.tombstone_count += sign;
 }
 
-ReplicaMask WorkTables::LoadPendingPeers(const Key& key) {
-  ReplicaMask pending_peers;
+void WorkTables::LoadPendingPeers(const Key& key, KeyState& state) {
+  MENDFS_CHECK(!state.is_deferred);  // A deferred key has no rows.
   for (const size_t peer_index : identity_.GetPeerIndexes()) {
     const Table table = GetPendingTable(peer_index);
-    pending_peers[peer_index] = store_.GetRowCount(table) > 0 && store_.Get(table, key).has_value();
+    state.pending_peers[peer_index] = store_.GetRowCount(table) > 0 && store_.Get(table, key).has_value();
   }
-  return pending_peers;
 }
 
 void WorkTables::TryDefer(const Key& key, KeyState& state, bool will_be_unsettled) {

@@ -32,8 +32,8 @@ class WorkTables {
   uint64_t GetTombstoneCount() const;
   DeferredKeys& GetDeferredKeys() { return deferred_keys_; }
   TombstoneQueue& GetTombstones() { return tombstones_; }
-  // REQUIRES: the key is not deferred.
-  ReplicaMask LoadPendingPeers(const Key& key);
+  // Sets the pending peers of `state` from the rows of `key`.
+  void LoadPendingPeers(const Key& key, KeyState& state);
 
   // Precedes an accept. Defers the key unless it keeps a row anyway.
   void TryDefer(const Key& key, KeyState& state, bool will_be_unsettled);

@@ -38,6 +38,7 @@ TEST_F(IdentityTest, RefusesAPeerThatRecoveredOnePositionLessThanItAnnounced) {
 TEST_F(IdentityTest, RecoversExactlyTheAnnouncedPositionAfterEachRestart) {
   Identity identity = MakeIdentity(LoadOwnMetadata().value());
   identity.StartVoting();
+  Sync();
   const LogPosition position = store->GetPosition();
   EXPECT_EQ(identity.AnnouncePosition().position, position);
   Run(store->WaitUntilDurable(store->GetPosition()));

@@ -24,10 +24,19 @@ class StateBatchTest : public ::testing::Test, public SimulatedStore {
 
   Replica MakeVotingReplica() {
     MENDFS_CHECK(Reopen() == 0);
-    return {host, *store, {}, Identity(host, *store, {}, {.is_learner = false}, "s0:1", [](const Error&) {})};
+    // With history_lifetime 0, a tombstone may be dropped at once.
+    return {host,
+            *store,
+            {.history_lifetime = 0s},
+            Identity(host, *store, {}, {.is_learner = false}, "s0:1", [](const Error&) {})};
   }
 
-  void SetUp() override { replica.identity.StartVoting(); }
+  void SetUp() override {
+    replica.identity.StartVoting();
+    for (const uint32_t peer_index : {1, 2})
+      replica.identity.ObserveHeader(
+          {.server_index = peer_index, .state = ReplicaState::kVoting, .generation = 0});
+  }
 
   // The sequence of the stored row, or 0 if there is none.
   uint32_t ReadStoredSequence() {
@@ -39,7 +48,6 @@ class StateBatchTest : public ::testing::Test, public SimulatedStore {
     batch.StoreLearned(index, {MakeRecord(sequence, value), value}, kAllReplicas, /*has_blobs=*/false);
   }
 
-  // Drops the tombstones without waiting for their lifetime.
   Task<> DropTombstones() {
     for (const Row& row : co_await store->Scan(Table::kTombstones, {}, 100)) records.DropTombstones(row);
   }
