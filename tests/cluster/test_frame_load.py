@@ -28,6 +28,7 @@ def test_healthy_cluster(start_cluster, workload):
     cluster.wait_for_heal()
 
 
+@pytest.mark.quick
 @pytest.mark.sanitized
 @pytest.mark.parametrize("workload", WORKLOADS)
 def test_each_server_is_killed_and_restarted(start_cluster, workload):
@@ -44,6 +45,7 @@ def test_each_server_is_killed_and_restarted(start_cluster, workload):
             check_report(load.result())
 
 
+@pytest.mark.quick
 @pytest.mark.sanitized
 @pytest.mark.parametrize("size", [4096, 3 << 20])
 def test_publish_benchmark(start_cluster, size):

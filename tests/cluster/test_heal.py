@@ -23,6 +23,7 @@ def wipe_and_heal(cluster, server_index):
     cluster.wait_for_heal()
 
 
+@pytest.mark.quick
 @pytest.mark.sanitized
 def test_restarted_server_catches_up(cluster):
     mount = cluster.mounts[0]
@@ -40,6 +41,7 @@ def test_restarted_server_catches_up(cluster):
     check_every_pair(cluster, names[50:])
 
 
+@pytest.mark.quick
 @pytest.mark.sanitized
 def test_frames_survive_the_loss_of_every_disk_in_turn(cluster):
     names = publish_frames(cluster.mounts[0], "frame", 300)
