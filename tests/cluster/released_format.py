@@ -2,18 +2,17 @@
 
 After a change of the disk or replica format, add a fixture and keep the old ones:
 
-    python3 tests/cluster/released_format.py tests/cluster/fixtures/format-N.tar.xz
+    python3 tests/cluster/released_format.py tests/cluster/fixtures/format-N-interrupted.tar.xz
 """
 
 import os
-import signal
 import stat
 import sys
 import tempfile
-import time
 from pathlib import Path
 
-from local_cluster import Cluster, run_command
+from interrupted_changes import start_interrupted_changes
+from local_cluster import Cluster, kill_processes, run_command
 
 FRAME_COUNT = 300
 PIECE_COUNT = 100
@@ -49,8 +48,8 @@ def write_owed_changes(root: Path) -> None:
 
 
 def check_tree(root: Path) -> None:
-    assert sorted(os.listdir(root)) == [
-        "fifo", "hard link", "large", "moved", "shot", "sparse", "symbolic link"]
+    assert set(os.listdir(root)) - {"interrupted"} == {
+        "fifo", "hard link", "large", "moved", "shot", "sparse", "symbolic link"}
     assert {path.name: path.read_bytes() for path in (root / "shot").iterdir()} == {
         f"{index}.exr": make_content(f"frame {index}", 100 + index)
         for index in range(FRAME_COUNT) if index != 2}
@@ -72,17 +71,17 @@ def check_tree(root: Path) -> None:
 def write_fixture(archive: Path) -> None:
     """Leaves rows in the index and in the log, changes that server 2 has missed, and an unclean shutdown."""
     with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Path(directory) / "cluster")
+        cluster = Cluster(Path(directory) / "cluster", set_count=3, mount_count=2)
         with cluster:
             cluster.set_store_option("memory_bytes", 1 << 20)
         with cluster:
             write_tree(cluster.mounts[0])
             cluster.wait_for_heal()
-            cluster.control_server("kill", 2)
+            process_ids = cluster.list_process_ids()
+            kill_processes([process_ids.pop(2)])
             write_owed_changes(cluster.mounts[0])
-            time.sleep(0.3)
-            for server_index in (0, 1):
-                os.kill(cluster.get_process_id("server", server_index), signal.SIGKILL)
+            with start_interrupted_changes([mount / "interrupted" for mount in cluster.mounts]):
+                kill_processes(process_ids)
         run_command("tar", "--create", "--xz", "--sparse", "--exclude=LOG*", "--file", archive.resolve(),
                     "--directory", cluster.directory, "cluster.toml", "servers")
 

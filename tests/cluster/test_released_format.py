@@ -1,31 +1,63 @@
-"""Every release opens, whole, what any earlier release has stored."""
+"""Every release opens, whole, what any earlier release has stored, and can change it."""
 
+import os
 import secrets
+import shutil
 from pathlib import Path
 
 import pytest
 
+from interrupted_changes import check_interrupted_changes
 from local_cluster import Cluster, run_command, run_mendfs
-from released_format import check_tree
+from released_format import (FRAME_COUNT, PIECE_STRIDE, check_tree, make_content, write_owed_changes,
+                             write_tree)
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-RELEASED_FORMAT_VERSIONS = [1, 2]
+SET_COUNTS = {"format-1": 1, "format-2": 1, "format-2-interrupted": 3}
 
 
-@pytest.mark.parametrize("format_version", RELEASED_FORMAT_VERSIONS)
-def test_released_format_opens(work_directory, format_version):
-    run_command("tar", "--extract", "--file", FIXTURE_DIRECTORY / f"format-{format_version}.tar.xz",
+def change_stored_files(root):
+    for index in range(3, FRAME_COUNT, 10):
+        with open(root / "shot" / f"{index}.exr", "ab") as file:
+            file.write(b"appended")
+        os.rename(root / "shot" / f"{index}.exr", root / "shot" / f"{index + 1}.exr")
+        assert (root / "shot" / f"{index + 1}.exr").read_bytes() == (
+            make_content(f"frame {index}", 100 + index) + b"appended")
+    with open(root / "sparse", "r+b", buffering=0) as file:
+        for index in range(40):
+            os.pwrite(file.fileno(), b"new", index * PIECE_STRIDE + 1)
+        assert os.pread(file.fileno(), 8, 39 * PIECE_STRIDE) == b"pnewe 39"
+    for path in root.iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
+    assert os.listdir(root) == []
+
+
+@pytest.mark.quick
+@pytest.mark.parametrize("fixture_name", SET_COUNTS)
+def test_released_format_opens(work_directory, fixture_name):
+    run_command("tar", "--extract", "--file", FIXTURE_DIRECTORY / f"{fixture_name}.tar.xz",
                 "--directory", work_directory)
     for key_name in ("client.key", "admin.key"):
         (work_directory / key_name).touch(0o600)
         (work_directory / key_name).write_text(secrets.token_hex(32))
-    cluster = Cluster(work_directory)
+    cluster = Cluster(work_directory, SET_COUNTS[fixture_name])
+    root = cluster.mounts[0]
     for server_index in range(cluster.server_count):
         run_mendfs("server", "adopt", "--config", cluster.config, "--index", server_index)
     with cluster:
-        check_tree(cluster.mounts[0])
-        cluster.wait_for_heal()
-        run_mendfs("fsck", "--config", cluster.config)
+        check_tree(root)
+        if fixture_name.endswith("interrupted"):
+            check_interrupted_changes(root / "interrupted")
+        cluster.check_consistency()
         with cluster.kill_temporarily(0):
-            check_tree(cluster.mounts[0])
+            check_tree(root)
+        change_stored_files(root)
+        write_tree(root)
+        write_owed_changes(root)
+    with cluster:
+        check_tree(root)
+        cluster.check_consistency()
         assert not any("rebuil" in text for text in cluster.read_logs().values())
