@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "runtime/address.h"
+#include "runtime/fork_safety.h"
 
 namespace mendfs {
 namespace {
@@ -76,7 +77,9 @@ template <typename Socket>
 Result<Socket> OpenSocket(TransportContext& context, const Tcp::endpoint& endpoint) {
   Socket socket(context.reactor.GetContext());
   error_code error;
+  const auto fork_lock = DeferFork();
   RETURN_IF_ERROR(ToResult(socket.open(endpoint.protocol(), error)));
+  CloseSocketInChildren(socket.native_handle());
   RETURN_IF_ERROR(ConfigureSocket(socket.native_handle()));
   return socket;
 }

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/fork_safety.h"
+
 namespace mendfs {
 namespace {
 
@@ -49,8 +51,10 @@ BIO_METHOD* CreateAppendMethod() {
 
 }  // namespace
 
-TlsContext::TlsContext()
-    : append_method_(CreateAppendMethod(), BIO_meth_free), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+TlsContext::TlsContext() : append_method_(nullptr, BIO_meth_free), context_(nullptr, SSL_CTX_free) {
+  const auto fork_lock = DeferFork();
+  append_method_.reset(CreateAppendMethod());
+  context_.reset(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = context_.get();
   MENDFS_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                SSL_CTX_set_ciphersuites(context, kCipherName) == 1);
@@ -68,7 +72,12 @@ TlsStream::TlsStream(const TlsContext& context, const NetworkOptions& options, i
     : options_(options),
       socket_(socket),
       role_(side == TlsSide::kConnector && options.admin_key ? Role::kAdmin : Role::kClient),
-      ssl_(SSL_new(context.context_.get()), SSL_free) {
+      ssl_(nullptr, [](SSL* ssl) {
+        const auto fork_lock = DeferFork();
+        SSL_free(ssl);
+      }) {
+  const auto fork_lock = DeferFork();
+  ssl_.reset(SSL_new(context.context_.get()));
   BIO* input = BIO_new_socket(socket, BIO_NOCLOSE);
   BIO* output = BIO_new(context.append_method_.get());
   MENDFS_CHECK(ssl_ != nullptr && input != nullptr && output != nullptr);
@@ -111,6 +120,7 @@ int TlsStream::FindKey(SSL* ssl, const unsigned char* identity, size_t identity_
 }
 
 Result<bool> TlsStream::ContinueHandshake() {
+  const auto fork_lock = DeferFork();
   const int return_value = SSL_do_handshake(ssl_.get());
   const Result<> status = return_value == 1 ? Result<>() : CheckFailure(return_value);
   Result<bool> is_sent = SendCiphertext();  // After a failure, this sends the alert.
