@@ -38,6 +38,10 @@ struct Timing {
   Duration orphan_lifetime = 10s;
   // Servers evict the holder of a flock or fcntl lock that has not been renewed for this long.
   Duration file_lock_timeout = 10s;
+  // A server is reported as behind once it is not known to hold what its set stored this long ago.
+  Duration max_backlog_age = 5s;
+  // A client probes the servers of each set at this interval, or less often in a large cluster.
+  Duration reachability_interval = 5s;
   // Tombstones, and the authors of a value, are kept for this long. Must exceed operation_timeout.
   Duration history_lifetime = 30s;
 };

@@ -204,6 +204,7 @@ Task<Result<Extents>> BlobAuditor::LoadPage(const Audit& audit, const BlobId& pa
 }
 
 Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
+  const TimePoint start_time = context_.scheduler.GetTime();
   const Record record = context_.replica.records.LoadRecord(key);
   Audit audit{std::move(key), record.version};
   const Value value = record.version.HasRecord() ? DecodeTrusted<Value>(record.value) : Value{};
@@ -220,6 +221,7 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
     pages.Spawn(CopyBlobsOfPage(audit, map, index));
   }
   co_await pages.WaitForAll();
+  if (audit.has_all_blobs) context_.replica.records.GetAudits().MarkComplete(audit.key, start_time);
   co_return audit;
 }
 

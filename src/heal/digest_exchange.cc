@@ -21,18 +21,73 @@ constexpr uint64_t kMaxRangeCount = 256;
 constexpr int kDigestCountBeforeRepair = 3;
 constexpr size_t kMaxConcurrentRepairs = 16;
 constexpr size_t kMaxRetiredLaggingCount = 8;
+constexpr size_t kMaxSkippedCount = 32'768;
+// Skipped keys cost a digest once the backlog's age exceeds this fraction of Timing::max_backlog_age.
+constexpr int kConfirmationDivisor = 5;
 
 }  // namespace
 
 Task<> DigestExchange::Run(size_t peer_index) {
   const Duration interval = context_.replica.timing.digest_interval;
-  while (true) {
+  const Duration confirmation_age = context_.replica.timing.max_backlog_age / kConfirmationDivisor;
+  for (Confirmation awaited;;) {
     co_await context_.scheduler.Sleep(interval / 2 + context_.scheduler.DrawDuration(interval));
+    if (!monitor_.IsVoting(peer_index)) behind_times_[peer_index] = context_.scheduler.GetTime();
     // Reading the pending table sorts its new rows, which is wasted on a peer that cannot answer.
     if (is_sweeping_[peer_index] || !monitor_.IsVoting(peer_index)) continue;
+    if (!awaited.skipped.empty()) {
+      co_await RemoveReachedKeys(peer_index, awaited.skipped);
+      if (awaited.skipped.empty()) RecordConfirmation(peer_index, awaited.time);
+      if (is_sweeping_[peer_index]) continue;
+    }
     // A key that has just changed will probably change again, and its accept may still be in flight.
-    co_await RunSweep(peer_index, context_.scheduler.GetTime() - interval / 2);
+    Sweep sweep{peer_index, context_.scheduler.GetTime() - interval / 2};
+    const TimePoint covered_time = GetOldestDeferralTime();
+    if (!co_await RunSweep(sweep) || sweep.skipped.size() >= kMaxSkippedCount) continue;
+    if (sweep.skipped.empty()) {
+      RecordConfirmation(peer_index, covered_time);
+      awaited = {};
+    } else if (awaited.skipped.empty() &&
+               GetBacklogAge(peer_index).value_or(Duration::max()) > confirmation_age) {
+      awaited = {covered_time, std::move(sweep.skipped)};
+    }
   }
+}
+
+TimePoint DigestExchange::GetOldestDeferralTime() const {
+  TimePoint time = seal_time_;
+  for (const auto& [batch_index, batch_time] : reported_batches_) time = std::min(time, batch_time);
+  return time;
+}
+
+Task<> DigestExchange::RemoveReachedKeys(size_t peer_index, std::vector<LaggingKey>& keys) {
+  while (!keys.empty()) {
+    const std::span<const LaggingKey> last_keys = std::span(keys).last(std::min(kDigestSize, keys.size()));
+    StateBatch batch(context_.replica.records, GetKeys(last_keys));
+    std::vector<BatchItem> targets = batch.ListItems();
+    for (BatchItem& target : targets) target.version = last_keys[target.index].version;
+    if (!co_await SendDigest(peer_index, batch, targets, /*is_repair=*/false) || !targets.empty()) co_return;
+    keys.resize(keys.size() - last_keys.size());
+  }
+}
+
+void DigestExchange::RecordConfirmation(size_t peer_index, TimePoint time) {
+  const TimePoint now = context_.scheduler.GetTime();
+  if (confirmation_times_[peer_index] < now - context_.replica.timing.max_backlog_age)
+    behind_times_[peer_index] = now;
+  if (time > confirmation_times_[peer_index].value_or(TimePoint::min()))
+    confirmation_times_[peer_index] = time;
+}
+
+bool DigestExchange::WasRecentlyBehind(size_t peer_index) const {
+  const TimePoint limit = context_.scheduler.GetTime() - context_.replica.timing.max_backlog_age;
+  return confirmation_times_[peer_index] < limit || behind_times_[peer_index] >= limit;
+}
+
+std::optional<Duration> DigestExchange::GetBacklogAge(size_t peer_index) const {
+  if (context_.replica.records.GetWorkTables().GetBacklog(peer_index).key_count == 0) return Duration::zero();
+  const std::optional<TimePoint>& time = confirmation_times_[peer_index];
+  return time ? std::optional(context_.scheduler.GetTime() - *time) : std::nullopt;
 }
 
 // Any limit on the batches in flight would fall behind the accepts once turns are long.
@@ -42,8 +97,9 @@ Task<> DigestExchange::ReportDeferredKeys() {
     co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval);
     for (const DeferredKeys::BatchIndex index :
          context_.replica.records.GetWorkTables().GetDeferredKeys().SealBatches()) {
-      if (reported_batches_.insert(index).second) reports.Spawn(ReportDeferredBatch(index));
+      if (reported_batches_.emplace(index, seal_time_).second) reports.Spawn(ReportDeferredBatch(index));
     }
+    seal_time_ = context_.scheduler.GetTime();
   }
 }
 
@@ -79,6 +135,7 @@ Task<size_t> DigestExchange::SendDeferredDigests(DeferredKeys::BatchIndex batch_
 
 Task<bool> DigestExchange::BringPeersUpToDate(std::optional<size_t> excluded_replica) {
   RecordTable& records = context_.replica.records;
+  const TimePoint start_time = context_.scheduler.GetTime();
   for (const DeferredKeys::BatchIndex batch_index : records.GetWorkTables().GetDeferredKeys().SealBatches()) {
     records.RetireDeferredBatch(batch_index);
     co_await context_.scheduler.Yield();
@@ -86,7 +143,9 @@ Task<bool> DigestExchange::BringPeersUpToDate(std::optional<size_t> excluded_rep
   for (const size_t peer_index : context_.replica.identity.GetPeerIndexes()) {
     if (peer_index == excluded_replica) continue;
     while (is_sweeping_[peer_index]) co_await sweep_finished_.Wait();
-    if (!co_await RunSweep(peer_index, kNoDeadline)) co_return false;
+    Sweep sweep{peer_index, kNoDeadline};
+    if (!co_await RunSweep(sweep)) co_return false;
+    RecordConfirmation(peer_index, start_time);
   }
   co_return true;
 }
@@ -105,10 +164,10 @@ std::vector<KeyRange> DigestExchange::PlanSweep(size_t peer_index) const {
   return ranges;
 }
 
-Task<bool> DigestExchange::RunSweep(size_t peer_index, TimePoint change_time_limit) {
+Task<bool> DigestExchange::RunSweep(Sweep& sweep) {
+  const size_t peer_index = sweep.peer_index;
   Replica& replica = context_.replica;
   is_sweeping_[peer_index] = true;
-  Sweep sweep{peer_index, change_time_limit};
   TaskGroup digests(context_.scheduler);
   TaskGroup repairs(context_.scheduler);
   const auto start_repairs = [&](size_t min_key_count) -> Task<> {
@@ -137,22 +196,26 @@ Task<bool> DigestExchange::RunSweep(size_t peer_index, TimePoint change_time_lim
 Task<> DigestExchange::ReportBatch(Sweep& sweep, std::vector<Key> keys) {
   StateBatch batch(context_.replica.records, std::move(keys));
   std::vector<BatchItem> targets = batch.ListItems();
-  const bool has_answered =
-      co_await SendDigest(sweep.peer_index, batch, targets, /*is_repair=*/true, sweep.change_time_limit);
+  const bool has_answered = co_await SendDigest(sweep.peer_index, batch, targets, /*is_repair=*/true, &sweep);
   (has_answered ? sweep.has_answered : sweep.has_failed) = true;
   for (const BatchItem& target : targets)
     sweep.lagging.push_back({batch.GetKey(target.index), target.version});
 }
 
 Task<bool> DigestExchange::SendDigest(size_t peer_index, StateBatch& batch, std::vector<BatchItem>& targets,
-                                      bool is_repair, TimePoint change_time_limit) {
+                                      bool is_repair, Sweep* sweep) {
   Replica& replica = context_.replica;
   DigestRequest request{.is_repair = is_repair};
   request.items.reserve(targets.size());
   std::vector<BatchItem> reported;
   const auto add_item = [&](const BatchItem& target) {
     const KeyState& state = batch.GetState(target.index);
-    if (!state.pending_peers[peer_index] || state.change_time >= change_time_limit) return;
+    if (!state.pending_peers[peer_index]) return;
+    if (sweep != nullptr && state.change_time >= sweep->change_time_limit) {
+      if (sweep->skipped.size() < kMaxSkippedCount)
+        sweep->skipped.push_back({batch.GetKey(target.index), state.version});
+      return;
+    }
     request.items.push_back({batch.GetKey(target.index), state.version, state.IsChosen()});
     reported.push_back({target.index, target.version.HasRecord() ? target.version : state.version});
   };

@@ -3,7 +3,7 @@
 #pragma once
 
 #include <array>
-#include <set>
+#include <map>
 #include <vector>
 
 #include "heal/heal_context.h"
@@ -22,6 +22,10 @@ class DigestExchange {
   Task<> ReportDeferredKeys();
   // See HealStage::kRecords. Returns false if a peer is unreachable or a repair failed.
   Task<bool> BringPeersUpToDate(std::optional<size_t> excluded_replica);
+  // How long ago the peer was last known to hold every record of this replica, or nothing if that is unknown.
+  std::optional<Duration> GetBacklogAge(size_t peer_index) const;
+  // See PeerBacklog::was_recently_behind.
+  bool WasRecentlyBehind(size_t peer_index) const;
 
   // Clears the sender's pending marks. For a repair, it also fetches the chosen versions that this replica
   // lacks.
@@ -38,18 +42,32 @@ class DigestExchange {
     size_t peer_index = 0;
     TimePoint change_time_limit;  // Keys that changed at or after it are skipped.
     std::vector<LaggingKey> lagging;
+    std::vector<LaggingKey> skipped;  // Incomplete once it has kMaxSkippedCount keys.
     bool has_answered = false;
     bool has_failed = false;
     bool has_unrepaired_key = false;
   };
 
-  Task<bool> RunSweep(size_t peer_index, TimePoint change_time_limit);
+  // Once the peer has reached the versions of `skipped`, it holds every record that this replica held at
+  // `time`.
+  struct Confirmation {
+    TimePoint time;
+    std::vector<LaggingKey> skipped;
+  };
+
+  Task<bool> RunSweep(Sweep& sweep);
+  // Every mark from before this time has been cleared or has a row.
+  TimePoint GetOldestDeferralTime() const;
+  // Removes the keys whose version the peer has reached, and repairs nothing.
+  Task<> RemoveReachedKeys(size_t peer_index, std::vector<LaggingKey>& keys);
+  void RecordConfirmation(size_t peer_index, TimePoint time);
   std::vector<KeyRange> PlanSweep(size_t peer_index) const;
   Task<> ReportBatch(Sweep& sweep, std::vector<Key> keys);
   // Sends one digest and removes the targets whose version the peer has reached. A target without a version
-  // gets the local one. Returns false if the peer does not answer.
+  // gets the local one. The keys that `sweep` skips move to its list. Returns false if the peer does not
+  // answer.
   Task<bool> SendDigest(size_t peer_index, StateBatch& batch, std::vector<BatchItem>& targets,
-                        bool is_repair = true, TimePoint change_time_limit = kNoDeadline);
+                        bool is_repair = true, Sweep* sweep = nullptr);
   // Takes up to one digest of the sweep's lagging keys.
   Task<> RepairLaggingKeys(Sweep& sweep);
 
@@ -60,7 +78,11 @@ class DigestExchange {
   HealContext& context_;
   const PeerMonitor& monitor_;
   std::array<bool, kReplicaCount> is_sweeping_{};
-  std::set<DeferredKeys::BatchIndex> reported_batches_;  // Those that have a task.
+  // The batches that have a task, each with a time before its first key was deferred.
+  std::map<DeferredKeys::BatchIndex, TimePoint> reported_batches_;
+  TimePoint seal_time_ = TimePoint::min();
+  std::array<std::optional<TimePoint>, kReplicaCount> confirmation_times_;
+  std::array<TimePoint, kReplicaCount> behind_times_{TimePoint::min(), TimePoint::min(), TimePoint::min()};
   Signal sweep_finished_;
 };
 

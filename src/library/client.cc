@@ -82,7 +82,8 @@ Result<BasicClient<Reply>> BasicClient<Reply>::Connect(const std::filesystem::pa
   ASSIGN_OR_RETURN(const Config config, LoadConfig(config_path));
   ASSIGN_OR_RETURN(const NetworkOptions network_options, config.MakeNetworkOptions(Role::kClient));
   return BasicClient(
-      ClientSession::Create(std::make_shared<ClientThread>(config.cluster_map, network_options), options));
+      ClientSession::Create(std::make_shared<ClientThread>(config.cluster_map, network_options), options,
+                            /*reports_reachability=*/true));
 }
 
 template <template <typename> class Reply>

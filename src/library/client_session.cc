@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <future>
 
+#include "client/reachability_reporter.h"
+#include "runtime/host_name.h"
+
 namespace mendfs {
 namespace {
 
@@ -33,10 +36,14 @@ FileHandleState::~FileHandleState() {
 }
 
 std::shared_ptr<ClientSession> ClientSession::Create(std::shared_ptr<ClientThread> thread,
-                                                     const ClientOptions& options) {
+                                                     const ClientOptions& options,
+                                                     bool reports_reachability) {
   auto self = std::make_shared<ClientSession>(std::move(thread), options);
-  self->Dispatch([self] {
-    self->session_.emplace(self->loop_, self->thread_->GetNetwork(), self->thread_->GetClusterMap());
+  self->Dispatch([self, reports_reachability] {
+    Session& session =
+        self->session_.emplace(self->loop_, self->thread_->GetNetwork(), self->thread_->GetClusterMap());
+    if (reports_reachability)
+      session.background_tasks.Spawn(ReportReachability(session.cluster, GetHostName()));
   });
   return self;
 }

@@ -31,7 +31,8 @@ struct FileHandleState {
 class ClientSession : public std::enable_shared_from_this<ClientSession> {
  public:
   static std::shared_ptr<ClientSession> Create(std::shared_ptr<ClientThread> thread,
-                                               const ClientOptions& options);
+                                               const ClientOptions& options,
+                                               bool reports_reachability = false);
   ClientSession(std::shared_ptr<ClientThread> thread, const ClientOptions& options);
 
   // Thread-safe members.

@@ -3,6 +3,9 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "cluster/membership.h"
 #include "protocol/latency_histogram.h"
@@ -21,6 +24,18 @@ struct PeerBacklog {
   uint64_t key_count = 0;
   uint64_t file_bytes = 0;  // The whole size of the files among those keys.
   bool is_reachable = false;
+  // How long ago the peer was last known to hold every record of this replica. Empty if that is unknown.
+  std::optional<int64_t> age_nanoseconds;
+  // Within the last Timing::max_backlog_age, the age has exceeded that limit or the peer has not voted.
+  bool was_recently_behind = true;
+};
+
+// The clients that have reported that they cannot reach the same replicas.
+struct ClientFailure {
+  uint32_t client_count = 0;
+  // From the report of one of them.
+  std::string client_name;
+  std::array<std::string, kReplicaCount> errors;
 };
 
 // Sums since the replica was opened.
@@ -45,6 +60,8 @@ struct ServerStatus {
   uint64_t record_count = 0;
   uint64_t audit_count = 0;  // Files whose local blobs await repair or deletion.
   uint64_t audit_bytes = 0;  // The whole size of those files.
+  // How long ago the replica last held every blob of its records. Empty if that is unknown.
+  std::optional<int64_t> missing_blob_age_nanoseconds;
   uint64_t unsettled_count = 0;
   uint64_t tombstone_count = 0;
   uint64_t capacity_bytes = 0;
@@ -55,6 +72,8 @@ struct ServerStatus {
   uint64_t damaged_blob_count = 0;
   uint64_t scrubbed_bytes = 0;
   ReplicaCounters counters;
+  uint32_t client_count = 0;  // The connected clients that send a ReachabilityReport.
+  std::vector<ClientFailure> client_failures;
 };
 
 struct StatusRequest {

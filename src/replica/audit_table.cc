@@ -29,7 +29,7 @@ std::vector<BlobId> AuditTable::DecodeDeletedBlobs(std::string_view row_value) {
 }
 
 void AuditTable::Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage,
-                      std::span<const BlobId> deleted_blobs) {
+                      std::span<const BlobId> deleted_blobs, bool may_lack_blobs) {
   replaced_pages_.erase(key);
   const std::optional<AuditRow> previous = Find(key);
   Encoder encoder;
@@ -39,12 +39,13 @@ void AuditTable::Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage
   store_.InsertOrReplace(Table::kAudits, key, encoder.GetFields(), previous.has_value());
   store_.AddToCounter(kAuditBytesCounter,
                       static_cast<int64_t>(file_bytes - (previous ? previous->file_bytes : 0)));
+  incomplete_files_.HandleMark(key, file_bytes, previous ? previous->file_bytes : 0, may_lack_blobs);
 }
 
 void AuditTable::MarkReplacedPages(const Key& key, uint64_t file_bytes, ReplacedPages pages) {
   const auto earlier = replaced_pages_.extract(key);
   const bool needs_full_audit = !earlier && Find(key);
-  Mark(key, file_bytes, true);
+  Mark(key, file_bytes, true, {}, /*may_lack_blobs=*/false);
   if (earlier) std::ranges::copy(earlier.mapped().blob_ids, std::back_inserter(pages.blob_ids));
   if (!needs_full_audit && replaced_pages_.size() < kMaxMergedFileCount &&
       pages.blob_ids.size() <= kMaxReplacedPageCount) {
@@ -61,9 +62,19 @@ bool AuditTable::Clear(const Key& key, const AuditRow& row) {
   const std::optional<AuditRow> current = Find(key);
   if (!current || current->token != row.token) return false;
   replaced_pages_.erase(key);
+  incomplete_files_.Erase(key);
   store_.Erase(Table::kAudits, key);
   store_.AddToCounter(kAuditBytesCounter, -static_cast<int64_t>(row.file_bytes));
   return true;
+}
+
+void AuditTable::MarkComplete(const Key& key, TimePoint start_time) {
+  if (const std::optional<AuditRow> row = Find(key))
+    incomplete_files_.HandleCompleteAudit(key, row->file_bytes, start_time);
+}
+
+std::optional<Duration> AuditTable::GetMissingBlobAge() const {
+  return incomplete_files_.GetAge(static_cast<uint64_t>(store_.GetCounter(kAuditBytesCounter)));
 }
 
 }  // namespace mendfs

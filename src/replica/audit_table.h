@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/keys.h"
+#include "replica/incomplete_files.h"
 #include "storage/store.h"
 
 namespace mendfs {
@@ -32,26 +33,33 @@ struct ReplacedPages {
 
 class AuditTable {
  public:
-  AuditTable(Store& store, uint64_t first_token) : store_(store), next_token_(first_token) {}
+  AuditTable(Scheduler& scheduler, Store& store)
+      : store_(store), next_token_(scheduler.DrawRandom()), incomplete_files_(scheduler) {}
 
   // All local blobs of a deleted file, if the value of its row lists them. They need no search.
   static std::vector<BlobId> DecodeDeletedBlobs(std::string_view row_value);
 
   std::optional<AuditRow> Find(const Key& key);
-  // `deleted_blobs` are those that the file referenced before its deletion.
+  // `deleted_blobs` are those that the file referenced before its deletion. Without `may_lack_blobs`, the
+  // mark adds only garbage.
   void Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage,
-            std::span<const BlobId> deleted_blobs = {});
+            std::span<const BlobId> deleted_blobs = {}, bool may_lack_blobs = true);
   // Marks the file, and remembers in memory that its audit needs to free only these pages.
   void MarkReplacedPages(const Key& key, uint64_t file_bytes, ReplacedPages pages);
   // Returns nothing if the file needs a full audit.
   std::optional<ReplacedPages> FindReplacedPages(const Key& key) const;
   // Returns false, and does nothing, if the file has been marked again since `row` was read.
   bool Clear(const Key& key, const AuditRow& row);
+  // An audit that began at `start_time` has found or copied every blob of the file.
+  void MarkComplete(const Key& key, TimePoint start_time);
+  // See IncompleteFiles::GetAge.
+  std::optional<Duration> GetMissingBlobAge() const;
 
  private:
   Store& store_;
   uint64_t next_token_;
   absl::flat_hash_map<Key, ReplacedPages> replaced_pages_;
+  IncompleteFiles incomplete_files_;
 };
 
 }  // namespace mendfs

@@ -101,6 +101,7 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   ObserveEpoch(header.epoch);
   if (header.id == kUnsolicitedId) {
     Result<Key> key = decoder.DecodeNext<Key>();
+    if (key && key->empty() && cluster_.handle_survey) cluster_.handle_survey(set_index_);
     if (key && IsValidKey(*key)) StartLeaseRelease(replica_index, std::move(*key));
   } else if (header.id == kPingId) {
     if (header.status != Status::kOk) return;

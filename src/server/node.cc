@@ -42,8 +42,7 @@ Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk
   const auto handle_lost_blob = [&](std::string_view blob_key) {
     spdlog::warn("a blob of {} is damaged, and will be copied from a peer",
                  FormatKey(GetInodeKeyOfBlob(blob_key)));
-    AuditTable(*open_store, scheduler.DrawRandom())
-        .Mark(GetInodeKeyOfBlob(blob_key), GetBlobId(blob_key).size, false);
+    AuditTable(scheduler, *open_store).Mark(GetInodeKeyOfBlob(blob_key), GetBlobId(blob_key).size, false);
   };
   const Result<std::unique_ptr<Store>> store =
       co_await OpenStore(scheduler, disk, options.store,

@@ -57,7 +57,7 @@ bool IsWellFormed(const Request& request) {
 
 bool NeedsAdminKey(const Request& request) {
   return IsAnyOf<HelloRequest, DigestRequest, FetchRequest, ListAuditsRequest, HealBarrierRequest,
-                 MergeMembershipRequest, ListBlobsRequest>(request);
+                 MergeMembershipRequest, ListBlobsRequest, SurveyClientsRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

@@ -17,12 +17,13 @@ inline constexpr bool kIsAnyOf = (std::is_same_v<RequestType, Types> || ...);
 template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, HelloRequest, MergeMembershipRequest, ReleaseLeasesRequest,
-              UnlockRequest, RenewLockRequest>;
+              UnlockRequest, RenewLockRequest, ReachabilityReport>;
 
 // A digest chooses its own priority.
 template <typename RequestType>
 inline constexpr bool kMayWaitForBackground =
-    kNeedsVotingReplica<RequestType> && !kIsAnyOf<RequestType, PingRequest, LockRequest, DigestRequest>;
+    kNeedsVotingReplica<RequestType> &&
+    !kIsAnyOf<RequestType, PingRequest, LockRequest, DigestRequest, ProbeRequest, SurveyClientsRequest>;
 
 // Nearly all Paxos rounds of a healer delete orphans.
 TaskPriority GetBackgroundPriority(const auto& request) {
