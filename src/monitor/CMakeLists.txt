@@ -1,8 +1,7 @@
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 add_module(monitor mendfs_admin mendfs_config nlohmann_json::nlohmann_json)
-target_link_libraries(mendfs_monitor PRIVATE PkgConfig::httplib prometheus-cpp::core)
+target_link_libraries(mendfs_monitor PRIVATE prometheus-cpp::core)
 
 # The status page is compiled into the executable.
 foreach(extension html css js)

@@ -1,80 +1,146 @@
 #include "monitor/document_server.h"
 
-#include <httplib.h>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+#include <chrono>
+#include <map>
+#include <thread>
 
 #include "runtime/address.h"
 
 namespace mendfs {
 namespace {
 
-constexpr size_t kThreadCount = 8;
-constexpr int kNotFound = 404;
-constexpr int kMethodNotAllowed = 405;
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using Tcp = asio::ip::tcp;
+using Stream = boost::beast::tcp_stream;
+using Response = http::response<http::span_body<const char>>;
+
+constexpr size_t kMaxHeaderBytes = size_t{32} << 10U;
+// A further connection closes the oldest one, so that idle connections cannot exclude a scrape.
+constexpr size_t kMaxConnectionCount = 256;
+constexpr std::chrono::seconds kRequestTimeout{10};
+constexpr std::chrono::seconds kResponseTimeout{60};
+constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
+
+struct Document {
+  std::string content_type;
+  std::string content;
+};
+
+// `document` is null if the path names none, and must outlive the response.
+Response MakeResponse(http::verb method, const Document* document) {
+  Response response;
+  response.keep_alive(false);
+  response.set(http::field::cache_control, "no-store");
+  response.set("Content-Security-Policy", "default-src 'self'; img-src data:");
+  response.set("X-Content-Type-Options", "nosniff");
+  response.content_length(0);
+  if (method != http::verb::get && method != http::verb::head) {
+    response.result(http::status::method_not_allowed);
+  } else if (document == nullptr) {
+    response.result(http::status::not_found);
+  } else {
+    response.set(http::field::content_type, document->content_type);
+    response.content_length(document->content.size());
+    if (method == http::verb::get) response.body() = {document->content.data(), document->content.size()};
+  }
+  return response;
+}
 
 }  // namespace
 
-DocumentServer::DocumentServer() : server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  // An idle connection would occupy a thread.
-  server_->set_keep_alive_max_count(1);
-  // The default, SO_REUSEPORT, would let a second process share the port unnoticed.
-  server_->set_socket_options([](int descriptor) {
-    const int is_enabled = 1;
-    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-  });
-  server_->set_default_headers({{"Cache-Control", "no-store"},
-                                {"Content-Security-Policy", "default-src 'self'; img-src data:"},
-                                {"X-Content-Type-Options", "nosniff"}});
-  server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
-    if (request.method != "GET" && request.method != "HEAD") {
-      response.status = kMethodNotAllowed;
-    } else if (const auto document = FindDocument(request.path)) {
-      // A content provider bypasses httplib's Brotli compression, which takes seconds for a large cluster.
-      response.set_content_provider(document->content.size(), document->content_type,
-                                    [document](size_t offset, size_t length, httplib::DataSink& sink) {
-                                      return offset <= document->content.size() &&
-                                             length <= document->content.size() - offset &&
-                                             sink.write(document->content.data() + offset, length);
-                                    });
-    } else {
-      response.status = kNotFound;
-    }
-    return httplib::Server::HandlerResponse::Handled;
-  });
-}
+// Only `thread_` uses the members once it runs.
+class DocumentServer::Implementation {
+ public:
+  ~Implementation() {
+    context_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
 
-DocumentServer::~DocumentServer() {
-  if (!thread_.joinable()) return;
-  server_->stop();
-  thread_.join();
-}
+  Result<uint16_t> Listen(const std::string& address) {
+    MENDFS_CHECK(!thread_.joinable());
+    ASSIGN_OR_RETURN(const Address parsed, ParseAddress(address));
+    boost::system::error_code error;
+    const auto endpoints = Tcp::resolver(context_).resolve(parsed.host, std::to_string(parsed.port), error);
+    if (error) return MakeError(EADDRNOTAVAIL, "cannot listen on {}: {}", address, error.message());
+    try {
+      acceptor_ = Tcp::acceptor(context_, *endpoints.begin());
+    } catch (const boost::system::system_error& failure) {
+      return MakeError(failure.code().value(), "cannot listen on {}", address);
+    }
+    const uint16_t port = acceptor_.local_endpoint().port();
+    asio::co_spawn(context_, AcceptConnections(), asio::detached);
+    thread_ = std::thread([this] { context_.run(); });
+    return port;
+  }
+
+  void SetDocument(std::string path, std::shared_ptr<const Document> document) {
+    asio::post(context_, [this, path = std::move(path), document = std::move(document)] {
+      documents_[path] = document;
+    });
+  }
+
+ private:
+  asio::awaitable<void> AcceptConnections() {
+    for (uint64_t number = 0;; ++number) {
+      boost::system::error_code error;
+      Tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(asio::use_awaitable, error));
+      if (!streams_.empty() &&
+          (streams_.size() >= kMaxConnectionCount || error == asio::error::no_descriptors))
+        streams_.extract(streams_.begin()).mapped()->close();
+      if (error) {
+        asio::steady_timer timer(context_, kAcceptRetryDelay);
+        co_await timer.async_wait(asio::use_awaitable);
+        continue;
+      }
+      const auto stream = streams_[number] = std::make_shared<Stream>(std::move(socket));
+      // An exception means a timeout, a limit or a closed connection, and only ends this connection.
+      asio::co_spawn(context_, AnswerRequest(stream),
+                     [this, number](const std::exception_ptr& /*failure*/) { streams_.erase(number); });
+    }
+  }
+
+  asio::awaitable<void> AnswerRequest(std::shared_ptr<Stream> stream) {
+    boost::beast::flat_buffer buffer(kMaxHeaderBytes);
+    http::request_parser<http::empty_body> parser;
+    parser.header_limit(kMaxHeaderBytes);
+    stream->expires_after(kRequestTimeout);
+    co_await http::async_read_header(*stream, buffer, parser, asio::use_awaitable);
+    const std::string_view target = parser.get().target();
+    const auto entry = documents_.find(target.substr(0, target.find('?')));
+    const std::shared_ptr<const Document> document = entry == documents_.end() ? nullptr : entry->second;
+    Response response = MakeResponse(parser.get().method(), document.get());
+    stream->expires_after(kResponseTimeout);
+    co_await http::async_write(*stream, response, asio::use_awaitable);
+  }
+
+  asio::io_context context_{1};
+  Tcp::acceptor acceptor_{context_};
+  std::map<std::string, std::shared_ptr<const Document>, std::less<>> documents_;
+  std::map<uint64_t, std::shared_ptr<Stream>> streams_;  // In the order of their arrival.
+  std::thread thread_;
+};
+
+DocumentServer::DocumentServer() : implementation_(std::make_unique<Implementation>()) {}
+
+DocumentServer::~DocumentServer() = default;
 
 Result<uint16_t> DocumentServer::Listen(const std::string& address) {
-  ASSIGN_OR_RETURN(const Address parsed, ParseAddress(address));
-  int port = parsed.port;
-  errno = EADDRNOTAVAIL;  // A failed name resolution sets none.
-  if (port == 0) {
-    port = server_->bind_to_any_port(parsed.host);
-  } else if (!server_->bind_to_port(parsed.host, port)) {
-    port = -1;
-  }
-  if (port < 0) return MakeError(errno, "cannot listen on {}", address);
-  thread_ = std::thread([this] { MENDFS_CHECK(server_->listen_after_bind()); });
-  // Until then, stop() would have no effect.
-  while (!server_->is_running()) std::this_thread::yield();
-  return static_cast<uint16_t>(port);
+  return implementation_->Listen(address);
 }
 
-void DocumentServer::SetDocument(const std::string& path, std::string content_type, std::string content) {
-  auto document = std::make_shared<const Document>(std::move(content_type), std::move(content));
-  const std::scoped_lock lock(mutex_);
-  documents_[path] = std::move(document);
-}
-
-std::shared_ptr<const DocumentServer::Document> DocumentServer::FindDocument(const std::string& path) {
-  const std::scoped_lock lock(mutex_);
-  const auto document = documents_.find(path);
-  return document == documents_.end() ? nullptr : document->second;
+void DocumentServer::SetDocument(std::string path, std::string content_type, std::string content) {
+  implementation_->SetDocument(std::move(path),
+                               std::make_shared<const Document>(std::move(content_type), std::move(content)));
 }
 
 }  // namespace mendfs
