@@ -9,6 +9,7 @@
 #include "admin/fsck_namespace.h"
 #include "admin/referenced_blobs.h"
 #include "base/task_group.h"
+#include "protocol/value_rules.h"
 
 namespace mendfs {
 namespace {
@@ -62,8 +63,12 @@ class Pass {
     const auto report = [&](std::string description) {
       findings_.Add(key, HashVersion(newest.version), std::move(description));
     };
-    const Result<Value> value = newest.version.HasRecord() ? DecodeValue(key, newest.value) : Value{};
-    if (!value) co_return report("the value is malformed");
+    Result<Value> value = newest.version.HasRecord() ? DecodeValidValue(key, newest.value) : Value{};
+    if (!value) {
+      report(value.error().message);
+      value = DecodeValue(key, newest.value);
+    }
+    if (!value) co_return;
     namespace_.AddRecord(key, newest.version, *value);
     CountValue(newest.version, *value);
     if (const char* leftover = FindLeftover(*value)) report(fmt::format("{} was never cleaned up", leftover));

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "admin/repair_keys.h"
 #include "admin/tree_repairs.h"
 #include "base/codec.h"
 #include "base/task_group.h"
@@ -93,6 +94,7 @@ class TreeWalk {
 }  // namespace
 
 Task<Result<>> RepairTree(Session& session, const TreeRepairOptions& options) {
+  CO_RETURN_IF_ERROR(co_await RepairKeys(session, options));
   co_return co_await TreeWalk(session, options).Run();
 }
 

@@ -33,6 +33,7 @@ enum class SafetyRule : uint8_t {
   kCacheChecksVersion,
   kLearnerCopiesBothPeers,
   kRecallWaitsForKernel,
+  kAcceptChecksValue,
 };
 
 // A fault of the simulator waits for this branch.

@@ -6,6 +6,7 @@
 #include "base/key_order.h"
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "client/invalid_keys.h"
 #include "client/operations.h"
 #include "client/settle.h"
 #include "rpc/call.h"
@@ -59,6 +60,7 @@ Task<Result<>> CloseShard(Session& session, const Key& guard_key, const Intent& 
 }
 
 Task<Result<>> SettleAndRepair(Session& session, const Key& key) {
+  if (!IsCanonicalKey(key)) co_return co_await RemoveInvalidKey(session, key);
   CO_RETURN_IF_ERROR(co_await SettleKey(session, key));
   co_return MarkNotApplied(co_await session.proposer.Repair(key));
 }

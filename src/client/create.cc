@@ -7,24 +7,20 @@
 #include "client/materialize.h"
 #include "client/operations.h"
 #include "client/permissions.h"
+#include "protocol/value_rules.h"
 #include "rpc/call.h"
 
 namespace mendfs {
 namespace {
 
 Result<> CheckNewFile(const NewFile& file) {
-  const uint32_t mode = file.mode;
-  if (!S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode) && !S_ISFIFO(mode) && !S_ISSOCK(mode) &&
-      !S_ISCHR(mode) && !S_ISBLK(mode)) {
-    return MakeError(EINVAL, "mode {:#o} has no valid file type", mode);
-  }
+  RETURN_IF_ERROR(CheckFileMode(file.mode));
   if (file.shard_count > kMaxShardCount || std::popcount(file.shard_count) > 1) {
     return MakeError(EINVAL, "shard_count is {}, and must be a power of two up to {}", file.shard_count,
                      kMaxShardCount);
   }
-  if (S_ISLNK(mode) && file.symlink_target.empty())
-    return MakeError(ENOENT, "the symbolic link target is empty");
-  return MakeResult(file.symlink_target.size() > kMaxPathBytes ? ENAMETOOLONG : 0);
+  if (S_ISLNK(file.mode)) return CheckSymlinkTarget(file.symlink_target);
+  return MakeResult(file.symlink_target.empty() ? 0 : EINVAL);
 }
 
 // Guards are written after the commit, when a lack of space may no longer refuse them.
@@ -47,7 +43,7 @@ uint32_t ChooseShardCount(const Session& session, FileId parent_id, const NewFil
 
 std::optional<Intent> PredictRename(Session& session, const Location& location, const Link& link) {
   const std::optional<std::string_view> final_name = PredictFinalName(location.name);
-  if (!final_name || !S_ISREG(link.type)) return std::nullopt;
+  if (!final_name || IsDotName(*final_name) || !S_ISREG(link.type)) return std::nullopt;
   Key commit_key = MakeEntryKey(location.directory_id, *final_name);
   // Other clients can read the name only through the commit key.
   if (!session.cluster.GetSetOfKey(commit_key).HasQuorum()) return std::nullopt;

@@ -6,20 +6,6 @@
 #include "rpc/retry.h"
 
 namespace mendfs {
-namespace {
-
-Result<> CheckName(std::string_view name) {
-  if (name.empty()) return MakeError(ENOENT, "the name is empty");
-  if (name.size() > kMaxNameBytes) {
-    return MakeError(ENAMETOOLONG, "the name has {} bytes, and the limit is {}", name.size(), kMaxNameBytes);
-  }
-  if (name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
-    return MakeError(EINVAL, "the name {:?} contains a slash or a null byte", name);
-  }
-  return {};
-}
-
-}  // namespace
 
 Task<Result<SnapshotPointer>> FollowIntents(Session& session, const Key& key, SnapshotPointer snapshot) {
   Retry retry(session.cluster);

@@ -9,8 +9,6 @@
 
 namespace mendfs {
 
-inline bool IsDotName(std::string_view name) { return name == "." || name == ".."; }
-
 // Checks the name, and that the caller may search its directory. Returns the directory.
 Task<Result<InodePointer>> OpenParent(Session& session, const Credentials& credentials,
                                       const Location& location);

@@ -10,10 +10,9 @@
 namespace mendfs {
 namespace {
 
-// Bound the value of a hot name. An update that has helped to settle gets the higher limit, because newer
+// Bounds the value of a hot name. An update that has helped to settle gets kMaxReceiptCount, because newer
 // ones refill the list while it waits for its next turn.
 constexpr size_t kInitialReceiptLimit = 64;
-constexpr size_t kMaxReceiptLimit = 1024;
 // An internal result of the mutator. Unlike EAGAIN, it never rests on an outdated value.
 constexpr int kIsBlocked = EDEADLK;
 
@@ -96,7 +95,7 @@ class EntryUpdate {
       is_committed_ = receipt.has_value();
     }
     if (entry.receipts.size() < receipt_limit_) co_return {};
-    receipt_limit_ = kMaxReceiptLimit;
+    receipt_limit_ = kMaxReceiptCount;
     co_return MarkNotApplied(co_await SettleReceipts(session_, key_, entry.receipts));
   }
 
@@ -109,7 +108,7 @@ class EntryUpdate {
   FileId materialized_file_id_ = 0;
   std::optional<OperationId> decided_id_;
   bool is_committed_ = false;
-  size_t receipt_limit_ = options_.uses_max_receipt_limit ? kMaxReceiptLimit : kInitialReceiptLimit;
+  size_t receipt_limit_ = options_.uses_max_receipt_limit ? kMaxReceiptCount : kInitialReceiptLimit;
   WallTime change_time_ = 0;
 };
 

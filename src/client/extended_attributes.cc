@@ -4,42 +4,26 @@
 #include "client/inodes.h"
 #include "client/operations.h"
 #include "client/permissions.h"
+#include "protocol/value_rules.h"
 
 namespace mendfs {
 namespace {
 
-bool IsTrustedName(std::string_view name) { return name.starts_with("trusted."); }
-
-// Needs no round, which matters because the kernel and `ls` ask for security labels and ACLs all the time.
-Result<> CheckName(std::string_view name) {
-  if (!name.starts_with("user.") && !IsTrustedName(name)) return MakeError(EOPNOTSUPP);
-  if (name.size() > kMaxNameBytes) return MakeError(ERANGE);
-  const bool has_suffix = name.find('.') + 1 < name.size();
-  return MakeResult(has_suffix && name.find('\0') == std::string_view::npos ? 0 : EINVAL);
-}
-
 Result<> CheckChangePermission(const Credentials& credentials, const Inode& inode, std::string_view name) {
-  if (IsTrustedName(name)) return MakeResult(IsRoot(credentials) ? 0 : EPERM);
+  if (IsTrustedAttributeName(name)) return MakeResult(IsRoot(credentials) ? 0 : EPERM);
   // The mode of other file types does not govern their storage, and anyone may write a sticky directory.
   const bool is_governed_by_mode =
       S_ISREG(inode.mode) || (S_ISDIR(inode.mode) && !IsRemovalRestricted(credentials, inode));
   return is_governed_by_mode ? CheckPermission(credentials, inode, W_OK) : MakeError(EPERM);
 }
 
-Result<> CheckTotalSize(const std::vector<ExtendedAttribute>& attributes) {
-  size_t total_bytes = 0;
-  for (const auto& [name, value] : attributes) total_bytes += name.size() + value.size();
-  if (total_bytes <= kMaxExtendedAttributeBytes) return {};
-  return MakeError(ENOSPC, "the extended attributes take {} bytes, and the limit is {}", total_bytes,
-                   kMaxExtendedAttributeBytes);
-}
-
 }  // namespace
 
 Task<Result<std::string>> GetExtendedAttribute(Session& session, const Credentials& credentials,
                                                FileId file_id, std::string name) {
-  CO_RETURN_IF_ERROR(CheckName(name));
-  if (IsTrustedName(name) && !IsRoot(credentials)) co_return MakeError(ENODATA);
+  // Needs no round, which matters because the kernel and `ls` ask for security labels and ACLs all the time.
+  CO_RETURN_IF_ERROR(CheckAttributeName(name));
+  if (IsTrustedAttributeName(name) && !IsRoot(credentials)) co_return MakeError(ENODATA);
   CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id));
   CO_RETURN_IF_ERROR(CheckPermission(credentials, *inode, R_OK));
   const auto attribute = std::ranges::find(inode->extended_attributes, name, &ExtendedAttribute::name);
@@ -53,7 +37,7 @@ Task<Result<std::vector<std::string>>> ListExtendedAttributes(Session& session,
   CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id));
   std::vector<std::string> names;
   for (const auto& [name, value] : inode->extended_attributes) {
-    if (IsRoot(credentials) || !IsTrustedName(name)) names.push_back(name);
+    if (IsRoot(credentials) || !IsTrustedAttributeName(name)) names.push_back(name);
   }
   co_return names;
 }
@@ -61,7 +45,7 @@ Task<Result<std::vector<std::string>>> ListExtendedAttributes(Session& session,
 Task<Result<>> SetExtendedAttribute(Session& session, const Credentials& credentials, FileId file_id,
                                     std::string name, std::optional<std::string> value,
                                     ExistenceCondition condition) {
-  CO_RETURN_IF_ERROR(CheckName(name));
+  CO_RETURN_IF_ERROR(CheckAttributeName(name));
   co_return co_await UpdateInode(session, file_id, [&](Proposal& proposal, const Inode& current) -> Result<> {
     RETURN_IF_ERROR(CheckChangePermission(credentials, current, name));
     std::vector<ExtendedAttribute> attributes = current.extended_attributes;
@@ -70,7 +54,7 @@ Task<Result<>> SetExtendedAttribute(Session& session, const Credentials& credent
     if (!existed && condition == ExistenceCondition::kPresent) return MakeError(ENODATA);
     if (value) {
       attributes.push_back({name, *value});
-      RETURN_IF_ERROR(CheckTotalSize(attributes));
+      RETURN_IF_ERROR(CheckAttributeBytes(attributes));
       RETURN_IF_ERROR(proposal.RequireSpace());
     }
     Inode& inode = ModifyInode(proposal);

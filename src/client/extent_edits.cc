@@ -1,5 +1,7 @@
 #include "client/extent_edits.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/test_hooks.h"
@@ -9,14 +11,10 @@
 namespace mendfs {
 namespace {
 
-// A merge starts in the background at the first count, and writers wait for it at the second.
+// A merge starts in the background at the first count, and writers wait for it at the second. A writer that
+// has waited once gets kMaxEditCount, because newer writers add edits while it waits for its next turn.
 constexpr size_t kMergeEditCount = 24;
-constexpr size_t kMaxEditCount = 96;
-// For a writer that has waited once, because newer writers add edits while it waits for its next turn.
-constexpr size_t kMaxRetriedEditCount = 1024;
-constexpr size_t kMaxPageExtentCount = 512;
-// At least 4 million extents, in an inode of under 1 MiB.
-constexpr size_t kMaxPageCount = 16384;
+constexpr size_t kInitialEditLimit = 96;
 
 struct MergedPage {
   Page page;
@@ -35,16 +33,32 @@ void AppendPages(std::vector<MergedPage>& pages, uint64_t begin, std::span<const
   }
 }
 
-Task<Result<std::vector<MergedPage>>> MergePages(Session& session, const Key& key, const ExtentMap& map) {
-  const auto is_edited = [&](size_t index) {
-    return std::ranges::any_of(
-        map.edits, [&](const Extent& edit) { return edit.range.Overlaps(map.GetPageRange(index)); });
-  };
+// Returns the leading edits that one accept can merge. Only the pages at the ends of an edit keep extents.
+std::span<const Extent> SelectEdits(const ExtentMap& map) {
+  absl::flat_hash_set<size_t> page_indexes;
+  uint64_t page_bytes = 0;
+  size_t count = 0;
+  for (; count < std::min(map.edits.size(), kMaxEditCount); ++count) {
+    const ByteRange range = map.edits[count].range;
+    for (const size_t index : {map.FindPage(range.begin), map.FindPage(range.end - 1)}) {
+      if (!map.pages.empty() && page_indexes.insert(index).second) page_bytes += map.pages[index].blob.size;
+    }
+    if (page_bytes > kMaxMergedPageBytes && count > 0) break;
+  }
+  return std::span(map.edits).first(count);
+}
+
+// REQUIRES: `edits` are flattened.
+Task<Result<std::vector<MergedPage>>> MergePages(Session& session, const Key& key, const ExtentMap& map,
+                                                 std::vector<Extent> edits) {
+  const auto is_edited = [&](size_t index) { return !FindOverlap(edits, map.GetPageRange(index)).empty(); };
   const auto is_replaced = [&](size_t index) {
     const ByteRange range = map.GetPageRange(index);
-    return std::ranges::any_of(map.edits, [&](const Extent& edit) {
-      return edit.range.begin <= range.begin && range.end <= edit.range.end;
-    });
+    uint64_t covered_end = range.begin;
+    for (const Extent& edit : FindOverlap(edits, range)) {
+      if (edit.range.begin <= covered_end) covered_end = edit.range.end;
+    }
+    return covered_end >= range.end;
   };
   std::vector<size_t> needed_indexes;
   for (size_t index = 0; index < map.GetPageCount(); ++index) {
@@ -58,7 +72,7 @@ Task<Result<std::vector<MergedPage>>> MergePages(Session& session, const Key& ke
     const ByteRange range = map.GetPageRange(index);
     if (is_edited(index)) {
       const auto old_extents = is_replaced(index) ? std::span<const Extent>() : **next_loaded++;
-      AppendPages(pages, range.begin, ResolveExtents(old_extents, map.edits, range));
+      AppendPages(pages, range.begin, ResolveExtents(old_extents, FindOverlap(edits, range), range));
     } else {
       pages.push_back({map.pages[index]});
     }
@@ -71,7 +85,10 @@ Task<Result<>> MergeEdits(Session& session, FileId file_id) {
   CO_ASSIGN_OR_RETURN(const InodePointer base, co_await ReadInode(session, file_id));
   const ExtentMap& base_map = base->extent_map;
   if (base_map.edits.size() < kMergeEditCount) co_return {};
-  const Result<std::vector<MergedPage>> pages = co_await MergePages(session, MakeInodeKey(file_id), base_map);
+  const std::span<const Extent> edits = SelectEdits(base_map);
+  const Result<std::vector<MergedPage>> pages =
+      co_await MergePages(session, MakeInodeKey(file_id), base_map, FlattenEdits(edits));
+  if (HasErrorCode(pages, EBADMSG)) co_return MakeError(EIO, "{}", pages.error().message);
   if (!pages) co_return MakeError(EAGAIN, "{}", pages.error().message);
   CountBranch("edits merged");
   co_return MarkNotApplied(
@@ -87,7 +104,7 @@ Task<Result<>> MergeEdits(Session& session, FileId file_id) {
           map.pages.push_back(page);
           if (bytes.GetSize() > 0) map.pages.back().blob = proposal.AddBlob(bytes);
         }
-        map.edits.erase(map.edits.begin(), map.edits.begin() + std::ssize(base_map.edits));
+        map.edits.erase(map.edits.begin(), map.edits.begin() + std::ssize(edits));
         ++map.generation;
         return {};
       }));
@@ -105,7 +122,7 @@ Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
 
 Task<Result<>> EditFile(Session& session, FileId file_id,
                         absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence) {
-  size_t edit_limit = kMaxEditCount;
+  size_t edit_limit = kInitialEditLimit;
   co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
     size_t edit_count = 0;
     const auto edit = [&](Proposal& proposal, const Inode& inode) -> Result<> {
@@ -117,7 +134,7 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
     };
     const Result<> result = co_await UpdateInode(session, file_id, edit, fence);
     if (HasErrorCode(result, EAGAIN)) {
-      if (session.proposer.IsContended(MakeInodeKey(file_id))) edit_limit = kMaxRetriedEditCount;
+      if (session.proposer.IsContended(MakeInodeKey(file_id))) edit_limit = kMaxEditCount;
       CO_RETURN_IF_ERROR(co_await MergeEditsOnce(session, file_id));
     }
     if (result && edit_count >= kMergeEditCount)
@@ -127,8 +144,8 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
 }
 
 Result<> CheckExtentLimit(const Inode& inode) {
-  if (inode.extent_map.pages.size() < kMaxPageCount) return {};
-  return MakeError(EFBIG, "the file has reached the limit of {} pages of extents", kMaxPageCount);
+  if (inode.extent_map.pages.size() < kFullPageCount) return {};
+  return MakeError(EFBIG, "the file has reached the limit of {} pages of extents", kFullPageCount);
 }
 
 void AddDataEdit(Proposal& proposal, uint64_t offset, Buffer bytes) {

@@ -7,7 +7,6 @@ namespace {
 
 // A serial number is: block number (25 bits), allocator (8 bits), index in the block (14 bits).
 constexpr uint64_t kBlockSize = 1U << 14U;
-constexpr uint64_t kMaxBlockCount = (1U << 25U) - 1;
 
 }  // namespace
 
@@ -35,11 +34,12 @@ Task<Result<>> FileIdAllocator::ReserveBlock(Slot allocator) {
   uint64_t block_count = 0;
   CO_RETURN_IF_ERROR(MarkNotApplied(
       co_await proposer_.Update(MakeAllocatorKey(allocator), [&](Proposal& proposal) -> Result<> {
+        const auto* counter = std::get_if<Counter>(&proposal.GetValue().content);
+        if (counter != nullptr && counter->count >= kMaxIdBlockCount)
+          return MakeError(ENOSPC, "allocator {} has no file ids left", allocator);
         block_count = ++proposal.Modify().GetOrCreate<Counter>().count;
         return {};
       })));
-  if (block_count > kMaxBlockCount)
-    co_return MakeError(ENOSPC, "allocator {} has no file ids left", allocator);
   next_serial_number_ = (block_count * kAllocatorCount + allocator) * kBlockSize;
   end_serial_number_ = next_serial_number_ + kBlockSize;
   co_return {};

@@ -15,15 +15,16 @@ tl::unexpected<Error> MakeDeletedError(FileId file_id) {
 // Loads no page, so it overestimates if an unmerged edit overlaps data in a page that has holes.
 uint64_t CountAllocatedBytes(const Inode& inode) {
   const ExtentMap& map = inode.extent_map;
+  const std::vector<Extent> edits = FlattenEdits(map.edits);
   uint64_t byte_count = 0;
   for (size_t index = 0; index < map.GetPageCount() && map.GetPageRange(index).begin < inode.size; ++index) {
     ByteRange range = map.GetPageRange(index);
     range.end = std::min(range.end, inode.size);
-    const Extent placeholder{range, BlobId{}};
-    uint64_t unedited_bytes = 0;
-    for (const Extent& extent : ResolveExtents({&placeholder, 1}, map.edits, range)) {
-      (extent.blob == placeholder.blob ? unedited_bytes : byte_count) +=
-          extent.range.end - extent.range.begin;
+    uint64_t unedited_bytes = range.end - range.begin;
+    for (const Extent& edit : FindOverlap(edits, range)) {
+      const uint64_t length = std::min(edit.range.end, range.end) - std::max(edit.range.begin, range.begin);
+      unedited_bytes -= length;
+      if (edit.blob) byte_count += length;
     }
     if (!map.pages.empty()) byte_count += std::min(unedited_bytes, map.pages[index].data_bytes);
   }
@@ -84,7 +85,7 @@ Attributes MakeAttributes(FileId file_id, const Inode& inode) {
           .user_id = inode.user_id,
           .group_id = inode.group_id,
           .link_count = static_cast<uint32_t>(link_count),
-          .size = inode.size,
+          .size = std::min(inode.size, kMaxFileBytes),
           .allocated_bytes = CountAllocatedBytes(inode),
           .device = inode.device,
           .access_time = inode.access_time,
@@ -93,6 +94,7 @@ Attributes MakeAttributes(FileId file_id, const Inode& inode) {
 }
 
 Result<> CheckRegularFile(const Inode& inode) {
+  if (inode.size > kMaxFileBytes) return MakeError(EIO, "the file has the invalid size {}", inode.size);
   if (S_ISREG(inode.mode)) return {};
   return MakeError(S_ISDIR(inode.mode) ? EISDIR : EINVAL, "the file is not a regular file");
 }

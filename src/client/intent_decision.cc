@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "protocol/value_rules.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -14,9 +15,12 @@ std::optional<Receipt> CopyReceipt(const Value& commit, const Intent& intent) {
 }
 
 // REQUIRES: the commit key has no receipt for the intent.
-bool IsPermanentlyAborted(const Intent& intent, const Snapshot& commit) {
+bool IsPermanentlyAborted(const Key& key, const Intent& intent, const Snapshot& commit) {
+  if (!IsValidIntent(key, intent)) return true;
   const std::optional<Link>& link = commit.value.GetEntry().link;
-  if (intent.required_link_id && (!link || link->id != *intent.required_link_id)) return true;
+  if (intent.required_link_id &&
+      (!link || link->id != *intent.required_link_id || link->file_id != GetFileId(key)))
+    return true;
   // The fence of a key without a record differs between replicas, so it decides nothing.
   return commit.version.HasRecord() && commit.value.fence >= intent.id.clock;
 }
@@ -48,7 +52,7 @@ Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& k
   for (Retry retry(session.cluster);;) {
     CO_ASSIGN_OR_RETURN(const SnapshotPointer commit, co_await session.reader.Read(intent.commit_key));
     std::optional<Receipt> receipt = CopyReceipt(commit->value, intent);
-    if (receipt || IsPermanentlyAborted(intent, *commit)) co_return receipt;
+    if (receipt || IsPermanentlyAborted(key, intent, *commit)) co_return receipt;
     // A fence also aborts the older operations on the commit key, so none is raised for a settled intent.
     CO_ASSIGN_OR_RETURN(const SnapshotPointer current, co_await session.reader.Read(key));
     if (!current->value.intent || current->value.intent->id != intent.id) co_return std::nullopt;

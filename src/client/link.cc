@@ -7,9 +7,6 @@
 namespace mendfs {
 namespace {
 
-// Every accept carries the whole inode.
-constexpr size_t kMaxLinkCount = 8192;
-
 Task<Result<Link>> AddPendingLink(Session& session, const LinkRequest& request) {
   Link link;
   std::optional<Intent> other_intent;

@@ -3,10 +3,22 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "client/entries.h"
+#include "protocol/value_rules.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
+
+// No replica accepts an invalid inode, which an earlier release may have stored in a creation. It has no
+// data, so an empty file takes its place, which can be removed.
+Inode GetInitialInode(const Creation& creation) {
+  const Inode& inode = creation.inode;
+  if (CheckInitialInode(inode)) return inode;
+  Inode empty{.mode = static_cast<uint32_t>(S_ISDIR(inode.mode) ? S_IFDIR : S_IFREG),
+              .parent_id = inode.parent_id};
+  if (!inode.link_ids.empty()) empty.link_ids = {inode.link_ids.front()};
+  return empty;
+}
 
 // An empty register is either new or deleted. Deletion raises the fence above the creation's clock, and so
 // does any later tombstone drop on the set. The entry then tells: no file is deleted while its creation's
@@ -23,7 +35,7 @@ Task<Result<>> MaterializeKey(Session& session, Key key, const Key& entry_key, F
       if (GetKind(key) == KeyKind::kGuard) {
         proposal.Modify().content = Guard{};
       } else {
-        proposal.Modify().content = creation.inode;
+        proposal.Modify().content = GetInitialInode(creation);
       }
       return {};
     });

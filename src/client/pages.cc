@@ -25,6 +25,7 @@ Task<Result<std::vector<PagePointer>>> LoadPages(Session& session, const Key& in
   std::vector<PagePointer> pages;
   std::vector<BlobId> missing_ids;
   for (const size_t index : page_indexes) {
+    CO_RETURN_IF_ERROR(map.CheckPage(index));
     pages.push_back(session.pages.Touch(MakeBlobKey(inode_key, map.pages[index].blob), now));
     if (pages.back() == nullptr) missing_ids.push_back(map.pages[index].blob);
   }

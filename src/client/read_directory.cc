@@ -6,8 +6,7 @@
 #include "client/entries.h"
 #include "client/operations.h"
 #include "protocol/scan_merge.h"
-#include "rpc/call.h"
-#include "rpc/retry.h"
+#include "register/quorum_scan.h"
 
 namespace mendfs {
 namespace {
@@ -18,7 +17,7 @@ constexpr size_t kSparseRowsPerCandidate = 4;
 constexpr size_t kMaxConcurrentResolutions = 64;
 
 struct ShardPage {
-  // The snapshot is null if the replicas disagree. Keys that both hold as absent are left out.
+  // The snapshot is null if the replicas disagree. Invalid keys, and those absent on both, are left out.
   std::vector<std::pair<Key, SnapshotPointer>> candidates;
   std::optional<Key> next_key;
   size_t row_count = 0;  // Tombstones included.
@@ -33,29 +32,13 @@ Result<> AddCandidates(const ScanReply& first, const ScanReply& second, ShardPag
     for (const ScanRow* row : {pair.first, is_agreed ? nullptr : pair.second}) {
       if (row == nullptr) continue;
       ASSIGN_OR_RETURN(Value value, DecodeValue(row->key, row->record.value));
-      if (value.IsTombstone()) continue;
+      if (value.IsTombstone() || !IsCanonicalKey(row->key)) continue;
       page.candidates.emplace_back(
           row->key, is_agreed ? std::make_shared<Snapshot>(row->record.version, std::move(value)) : nullptr);
       break;
     }
   }
   return {};
-}
-
-Task<Result<>> ExtendPage(Session& session, const ScanRequest& request, ShardPage& page) {
-  ReplicaSet& set = session.cluster.GetSetOfKey(request.begin);
-  Retry retry(session.cluster);
-  do {
-    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
-    Call call(set, request);
-    if (!co_await call.GatherQuorum({set.OrderReplicas(session.scheduler.DrawRandom())})) continue;
-    std::vector<const ScanReply*> replies;
-    for (const std::optional<ScanReply>& reply : call.replies) {
-      if (reply) replies.push_back(&*reply);
-    }
-    co_return AddCandidates(*replies[0], *replies[1], page);
-  } while (co_await retry.BackOff());
-  co_return set.MakeNoQuorumError();
 }
 
 // Scans on through tombstones. Otherwise a small directory with many recent renames would be listed like a
@@ -65,7 +48,9 @@ Task<Result<>> ScanShard(Session& session, Key guard_key, const std::string& fir
   const Key prefix = GetEntryPrefix(guard_key);
   ScanRequest request{prefix + first_name, GetPrefixEnd(prefix), row_limit};
   while (true) {
-    CO_RETURN_IF_ERROR(co_await ExtendPage(session, request, page));
+    CO_ASSIGN_OR_RETURN(const auto replies,
+                        co_await ScanQuorum(session.cluster.GetSetOfKey(prefix), request));
+    CO_RETURN_IF_ERROR(AddCandidates(replies[0], replies[1], page));
     const bool is_sparse = page.candidates.size() * kSparseRowsPerCandidate < page.row_count;
     if (!page.next_key || !is_sparse || page.candidates.size() >= row_limit) co_return {};
     request.begin = *page.next_key;

@@ -1,5 +1,7 @@
 #include "client/settle.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "base/task_group.h"
@@ -68,6 +70,31 @@ Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Recei
   co_return co_await steps.Join();
 }
 
+// The caller's round waits for a round on the commit key, which may wait for another guard in turn.
+// Directories that contain each other close that chain into a cycle, which only the timeout ends.
+Task<Result<>> ResolveGuardIntent(Session& session, const Key& guard_key, const Intent& intent) {
+  struct Resolution {
+    explicit Resolution(Scheduler& scheduler) : finished(scheduler) {}
+
+    Signal finished;
+    std::optional<Result<>> result;
+  };
+  const auto resolve = [](Session& session, Key key, Intent intent,
+                          std::shared_ptr<Resolution> resolution) -> Task<> {
+    resolution->result = co_await ResolveIntent(session, key, intent, FencePolicy::kIgnoreOwner);
+    resolution->finished.NotifyAll();
+  };
+  const auto resolution = std::make_shared<Resolution>(session.scheduler);
+  session.background_tasks.Spawn(resolve(session, guard_key, intent, resolution));
+  const Timing& timing = session.cluster.timing;
+  // In steps, so that a pause of this process does not end the wait.
+  for (Duration waited{}; !resolution->result && waited < timing.operation_timeout;
+       waited += timing.round_timeout)
+    co_await resolution->finished.Wait(session.scheduler.GetTime() + timing.round_timeout);
+  co_return resolution->result.value_or(
+      MakeError(EROFS, "the intent on the {} was not decided within the timeout", FormatKey(guard_key)));
+}
+
 }  // namespace
 
 void EraseIntent(Value& value, bool is_committed) {
@@ -117,15 +144,20 @@ Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span
 
 Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
   TaskGroup steps(session.scheduler);
-  for (const Receipt& receipt : receipts) steps.Spawn(ApplyReceipt(session, commit_key, receipt));
+  for (const Receipt& receipt : receipts) {
+    co_await steps.WaitUntilBelow(kMaxReceiptCount);
+    if (steps.HasFailed()) break;
+    steps.Spawn(ApplyReceipt(session, commit_key, receipt));
+  }
   co_return co_await steps.Join();
 }
 
 Task<Result<>> DropReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
+  absl::InlinedVector<OperationId, 4> ids;
+  for (const Receipt& receipt : receipts) ids.push_back(receipt.id);
+  std::ranges::sort(ids);
+  const auto is_settled = [&](const Receipt& receipt) { return std::ranges::binary_search(ids, receipt.id); };
   co_return co_await session.proposer.Update(commit_key, [&](Proposal& proposal) -> Result<> {
-    const auto is_settled = [&](const Receipt& receipt) {
-      return std::ranges::count(receipts, receipt.id, &Receipt::id) > 0;
-    };
     if (std::ranges::any_of(proposal.GetValue().GetEntry().receipts, is_settled)) {
       std::erase_if(proposal.Modify().GetOrCreate<Entry>().receipts, is_settled);
     }
@@ -167,8 +199,7 @@ Task<Result<>> DeleteOrphan(Session& session, Key inode_key, OperationId last_au
       std::move(inode_key),
       [&](Proposal& proposal) -> Result<> {
         const Value& value = proposal.GetValue();
-        if (value.IsOrphan() && !value.authors.empty() && value.authors.back() == last_author)
-          DeleteContent(session, proposal);
+        if (value.IsOrphan() && value.GetLastAuthor() == last_author) DeleteContent(session, proposal);
         return {};
       },
       UpdateMode::kAlone);
@@ -178,7 +209,7 @@ Task<Result<bool>> ResolveGuard(Session& session, Key guard_key) {
   CountBranch("guard refused an accept");
   CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session.reader.Read(guard_key));
   if (const std::optional<Intent>& intent = guard->value.intent) {
-    CO_RETURN_IF_ERROR(co_await ResolveIntent(session, guard_key, *intent, FencePolicy::kIgnoreOwner));
+    CO_RETURN_IF_ERROR(co_await ResolveGuardIntent(session, guard_key, *intent));
     co_return false;
   }
   // The refusing replica may have missed the guard's latest change.

@@ -207,10 +207,11 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
   const TimePoint start_time = context_.scheduler.GetTime();
   const Record record = context_.replica.records.LoadRecord(key);
   Audit audit{std::move(key), record.version};
-  const Value value = record.version.HasRecord() ? DecodeTrusted<Value>(record.value) : Value{};
-  const Inode* inode = value.FindInode();
+  Value value = record.version.HasRecord() ? DecodeTrusted<Value>(record.value) : Value{};
+  auto* inode = std::get_if<Inode>(&value.content);
   if (inode == nullptr) co_return audit;
-  const ExtentMap& map = inode->extent_map;
+  ExtentMap& map = inode->extent_map;
+  map.edits = FlattenEdits(map.edits);
   audit.page_count = map.pages.size();
   // Pages come first: a writer soon replaces them, and the peers then free them.
   for (const Page& page : map.pages) audit.referenced_ids.push_back(page.blob);
@@ -228,8 +229,9 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
 Task<> BlobAuditor::CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t page_index) {
   Result<Extents> page;
   if (!map.pages.empty()) page = co_await LoadPage(audit, map.pages[page_index].blob);
+  const ByteRange range = map.GetPageRange(page_index);
   const std::vector<BlobId> blob_ids =
-      ListBlobIds(ResolveExtents(page.value_or(Extents()), map.edits, map.GetPageRange(page_index)));
+      ListBlobIds(ResolveExtents(page.value_or(Extents()), FindOverlap(map.edits, range), range));
   const bool has_all_blobs = co_await copier_.CopyMissingBlobs(audit.key, audit.version, blob_ids);
   audit.has_all_pages &= page.has_value();
   audit.has_all_blobs &= has_all_blobs && page;

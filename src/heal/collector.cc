@@ -3,16 +3,14 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "base/task_group.h"
-#include "base/test_hooks.h"
 #include "client/settle.h"
+#include "heal/settle_pool.h"
 #include "heal/table_cursor.h"
 
 namespace mendfs {
 namespace {
 
 constexpr size_t kBatchSize = 256;
-constexpr size_t kMaxConcurrentSettles = 256;
 constexpr int kSweepsPerDelay = 4;
 
 // No client can renew an orphan while the set has no quorum, so the lifetime restarts after an outage. The
@@ -49,40 +47,21 @@ class OutageMonitor {
   TaskScope poller_;
 };
 
-// A current peer has settled most of what a replica that is catching up still lists.
-bool IsBehindPeer(HealContext& context) {
-  const auto is_current = [&](size_t peer_index) {
-    const Channel& channel = context.GetPeers().GetChannel(peer_index);
-    return !channel.GetFailureTime() && !channel.HasReportedCatchingUp();
-  };
-  return context.replica.IsCatchingUp() &&
-         std::ranges::any_of(context.replica.identity.GetPeerIndexes(), is_current);
-}
-
-// The replicas take turns, so that a key is normally settled by one of them.
 bool IsDue(HealContext& context, const Key& key, const UnsettledRow& row, OutageMonitor& monitor) {
   Replica& replica = context.replica;
-  if (row.is_orphan && monitor.MustKeepOrphans()) return false;
-  const TimePoint start_time = row.boot_id == replica.identity.GetBootId()
-                                   ? TimePoint(Duration(row.start_nanoseconds))
-                                   : monitor.GetBootTime();
-  const auto turn =
-      static_cast<int>((HashBytes(key) % kReplicaCount + replica.identity.GetReplicaIndex()) % kReplicaCount);
-  const Duration delay = row.is_orphan ? replica.timing.orphan_lifetime : replica.timing.server_settle_delay;
-  return replica.scheduler.GetTime() - start_time >= delay + turn * replica.timing.server_settle_delay;
+  if (!row.is_orphan || monitor.MustKeepOrphans()) return false;
+  const TimePoint start_time = row.GetStartTime(replica.identity.GetBootId(), monitor.GetBootTime());
+  return replica.scheduler.GetTime() - start_time >=
+         replica.timing.orphan_lifetime + GetTurnDelay(replica, key);
 }
 
-Task<Result<>> SettleIfDue(HealContext& context, Key key, OutageMonitor& monitor) {
+Task<Result<>> DeleteIfDue(HealContext& context, Key key, OutageMonitor& monitor) {
   Replica& replica = context.replica;
   // The scanned row may be outdated, and an orphan that has changed since must not be deleted.
   const std::optional<std::string> row = replica.store.Get(Table::kUnsettled, key);
   if (!row || !IsDue(context, key, DecodeTrusted<UnsettledRow>(*row), monitor)) co_return {};
-  const Result<Value> value = Decode<Value>(replica.records.LoadRecord(key).value);
-  if (value && value->IsOrphan() && !value->authors.empty()) {
-    co_return co_await DeleteOrphan(context.GetSession(), key, value->authors.back());
-  }
-  CountBranch("server settles an abandoned change");
-  co_return co_await SettleKey(context.GetSession(), key);
+  CO_ASSIGN_OR_RETURN(const Value value, Decode<Value>(replica.records.LoadRecord(key).value));
+  co_return co_await DeleteOrphan(context.GetSession(), key, value.GetLastAuthor());
 }
 
 // Returns false once a tombstone must stay.
@@ -101,23 +80,21 @@ Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
 
 }  // namespace
 
-Task<> SettleAbandonedChanges(HealContext& context) {
+Task<> DeleteUnusedOrphans(HealContext& context) {
   Replica& replica = context.replica;
   OutageMonitor monitor(context);
-  TaskGroup settles(context.scheduler);
+  SettlePool pool(context);
   while (true) {
-    co_await context.scheduler.Sleep(replica.timing.server_settle_delay / kSweepsPerDelay);
+    co_await pool.WaitForNextSweep();
     for (TableCursor cursor(replica.store, Table::kUnsettled, kBatchSize); !cursor.IsAtEnd();) {
       co_await context.scheduler.YieldIfStepOver();
-      std::vector<Row> rows = co_await cursor.ReadBatch();
+      const std::vector<Row> rows = co_await cursor.ReadBatch();
       if (IsBehindPeer(context)) break;
-      for (Row& row : rows) {
+      for (const Row& row : rows) {
         if (!IsDue(context, row.key, DecodeTrusted<UnsettledRow>(row.value), monitor)) continue;
-        co_await settles.WaitUntilBelow(kMaxConcurrentSettles);
-        settles.Spawn(SettleIfDue(context, std::move(row.key), monitor));
+        co_await pool.StartTask(row.key, DeleteIfDue(context, row.key, monitor));
       }
     }
-    co_await settles.WaitForAll();
   }
 }
 

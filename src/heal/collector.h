@@ -1,11 +1,11 @@
-// Finishes the changes of dead clients, deletes unused orphans and drops old tombstones.
+// Deletes unused orphans and drops old tombstones.
 #pragma once
 
 #include "heal/heal_context.h"
 
 namespace mendfs {
 
-Task<> SettleAbandonedChanges(HealContext& context);
+Task<> DeleteUnusedOrphans(HealContext& context);
 Task<> DropOldTombstones(HealContext& context);
 
 }  // namespace mendfs

@@ -7,6 +7,10 @@
 namespace mendfs {
 namespace {
 
+// Of an encoded page: the count, and each extent with its blob id.
+constexpr uint64_t kPageHeaderBytes = 4;
+constexpr uint64_t kExtentBytes = 51;
+
 // REQUIRES: the extent overlaps `range`.
 Extent ClipExtent(Extent extent, ByteRange range) {
   if (range.begin > extent.range.begin) {
@@ -17,26 +21,36 @@ Extent ClipExtent(Extent extent, ByteRange range) {
   return extent;
 }
 
-template <typename Container>
-auto FindOverlap(Container& extents, ByteRange range) {
-  const auto first = std::ranges::partition_point(
-      extents, [range](const Extent& extent) { return extent.range.end <= range.begin; });
-  const auto last = std::partition_point(
-      first, extents.end(), [range](const Extent& extent) { return extent.range.begin < range.end; });
-  return std::ranges::subrange(first, last);
+// REQUIRES: both arguments are sorted and disjoint. So is the result, which keeps the holes.
+std::vector<Extent> OverlayExtents(std::span<const Extent> lower, std::span<const Extent> upper) {
+  std::vector<Extent> extents;
+  extents.reserve(lower.size() + upper.size());
+  uint64_t gap_begin = 0;
+  const auto fill_gap = [&](uint64_t gap_end) {
+    const ByteRange gap{gap_begin, gap_end};
+    for (const Extent& extent : FindOverlap(lower, gap)) extents.push_back(ClipExtent(extent, gap));
+  };
+  for (const Extent& extent : upper) {
+    fill_gap(extent.range.begin);
+    extents.push_back(extent);
+    gap_begin = extent.range.end;
+  }
+  fill_gap(kMaxFileBytes);
+  return extents;
 }
 
-void ApplyEdit(Extents& extents, const Extent& edit) {
-  const auto overlap = FindOverlap(extents, edit.range);
-  Extents replacement;
-  if (!overlap.empty() && overlap.front().range.begin < edit.range.begin) {
-    replacement.push_back(ClipExtent(overlap.front(), {0, edit.range.begin}));
+bool AreSortedAndDisjoint(std::span<const Extent> extents) {
+  return std::ranges::adjacent_find(extents, [](const Extent& left, const Extent& right) {
+           return left.range.end > right.range.begin;
+         }) == extents.end();
+}
+
+std::vector<Extent> ClipExtents(std::span<const Extent> extents, ByteRange range) {
+  std::vector<Extent> clipped;
+  for (const Extent& extent : extents) {
+    if (extent.range.Overlaps(range)) clipped.push_back(ClipExtent(extent, range));
   }
-  if (edit.blob) replacement.push_back(edit);
-  if (!overlap.empty() && overlap.back().range.end > edit.range.end) {
-    replacement.push_back(ClipExtent(overlap.back(), {edit.range.end, kMaxFileBytes}));
-  }
-  extents.insert(extents.erase(overlap.begin(), overlap.end()), replacement.begin(), replacement.end());
+  return clipped;
 }
 
 }  // namespace
@@ -68,6 +82,19 @@ size_t ExtentMap::FindPage(uint64_t offset) const {
   return next_index == 0 ? 0 : next_index - 1;
 }
 
+Result<> ExtentMap::CheckPage(size_t page_index) const {
+  const Page& page = pages[page_index];
+  const ByteRange range = GetPageRange(page_index);
+  const uint64_t length = range.end - std::min(range.end, page.begin);
+  const uint64_t max_extent_count = std::min<uint64_t>(length, kMaxPageExtentCount);
+  if (page.blob.size > kPageHeaderBytes &&
+      page.blob.size <= kPageHeaderBytes + (max_extent_count * kExtentBytes) &&
+      page.data_bytes <= std::min(length, max_extent_count * kMaxAtomicBytes))
+    return {};
+  return MakeError(EBADMSG, "the page for the range {} to {} has a size of {} bytes and maps {} bytes",
+                   page.begin, range.end, page.blob.size, page.data_bytes);
+}
+
 uint64_t ExtentMap::CountDataBytes() const {
   uint64_t byte_count = 0;
   for (const Page& page : pages) byte_count += page.data_bytes;
@@ -75,12 +102,28 @@ uint64_t ExtentMap::CountDataBytes() const {
   return byte_count;
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): the depth is the logarithm of the count.
+std::vector<Extent> FlattenEdits(std::span<const Extent> edits) {
+  if (AreSortedAndDisjoint(edits)) return {edits.begin(), edits.end()};
+  const size_t older_count = edits.size() / 2;
+  return OverlayExtents(FlattenEdits(edits.first(older_count)), FlattenEdits(edits.subspan(older_count)));
+}
+
+std::span<const Extent> FindOverlap(std::span<const Extent> extents, ByteRange range) {
+  if (range.begin >= range.end) return {};
+  const auto first = std::ranges::partition_point(
+      extents, [range](const Extent& extent) { return extent.range.end <= range.begin; });
+  const auto last = std::partition_point(
+      first, extents.end(), [range](const Extent& extent) { return extent.range.begin < range.end; });
+  return {first, last};
+}
+
 Extents ResolveExtents(std::span<const Extent> page, std::span<const Extent> edits, ByteRange range) {
-  Extents extents;
-  for (const Extent& extent : FindOverlap(page, range)) extents.push_back(ClipExtent(extent, range));
-  for (const Extent& edit : edits) {
-    if (edit.range.Overlaps(range)) ApplyEdit(extents, ClipExtent(edit, range));
-  }
+  if (range.begin >= range.end) return {};
+  Extents extents = ClipExtents(edits, range);
+  if (!AreSortedAndDisjoint(extents)) extents = FlattenEdits(extents);
+  if (!page.empty()) extents = OverlayExtents(ClipExtents(FindOverlap(page, range), range), extents);
+  std::erase_if(extents, [](const Extent& extent) { return !extent.blob; });
   return extents;
 }
 

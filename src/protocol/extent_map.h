@@ -10,11 +10,10 @@
 #include <vector>
 
 #include "base/result.h"
+#include "protocol/limits.h"
 #include "protocol/version.h"
 
 namespace mendfs {
-
-inline constexpr uint64_t kMaxFileBytes = INT64_MAX;
 
 struct ByteRange {
   uint64_t begin = 0;
@@ -49,6 +48,8 @@ struct ExtentMap {
   size_t GetPageCount() const { return pages.empty() ? 1 : pages.size(); }
   ByteRange GetPageRange(size_t page_index) const;
   size_t FindPage(uint64_t offset) const;
+  // Fails with EBADMSG if no merge can have written the page. Valid pages hold no more extents than bytes.
+  Result<> CheckPage(size_t page_index) const;
   // An upper bound: overwritten bytes count until the next merge.
   uint64_t CountDataBytes() const;
 };
@@ -56,7 +57,13 @@ struct ExtentMap {
 // Fails with EBADMSG.
 Result<Extents> DecodePage(std::string_view bytes);
 
-// Returns the data extents within `range` after `edits` are applied to `page`.
+// Returns sorted, disjoint edits, holes included, that have the same effect as `edits`.
+std::vector<Extent> FlattenEdits(std::span<const Extent> edits);
+// Returns those that overlap `range`. REQUIRES: `extents` are sorted and disjoint.
+std::span<const Extent> FindOverlap(std::span<const Extent> extents, ByteRange range);
+
+// Returns the data extents within `range` after `edits` are applied to `page`. It visits every edit, so a
+// loop over pages passes the overlap of the flattened edits.
 Extents ResolveExtents(std::span<const Extent> page, std::span<const Extent> edits, ByteRange range);
 
 }  // namespace mendfs

@@ -65,11 +65,43 @@ Key MakeAllocatorKey(Slot slot) { return MakeKey(slot, KeyKind::kAllocator, 0); 
 
 Key MakeMoveLockKey() { return MakeKey(0, KeyKind::kMoveLock, 0); }
 
+Result<> CheckName(std::string_view name) {
+  if (name.empty()) return MakeError(ENOENT, "the name is empty");
+  if (name.size() > kMaxNameBytes) {
+    return MakeError(ENAMETOOLONG, "the name has {} bytes, and the limit is {}", name.size(), kMaxNameBytes);
+  }
+  if (name.find('/') != std::string_view::npos || name.find('\0') != std::string_view::npos) {
+    return MakeError(EINVAL, "the name {:?} contains a slash or a null byte", name);
+  }
+  return {};
+}
+
 bool IsValidKey(std::string_view key) {
   if (key.size() < kFixedBytes || GetSlot(key) >= kSlotCount || GetKind(key) > KeyKind::kMoveLock)
     return false;
   const size_t name_size = key.size() - kFixedBytes;
   return GetKind(key) == KeyKind::kEntry ? name_size >= 1 && name_size <= kMaxNameBytes : name_size == 0;
+}
+
+bool IsCanonicalKey(std::string_view key) {
+  const FileId file_id = GetFileId(key);
+  const auto get_shard_index = [&] {
+    return (GetSlot(key) - HashBytes(key.substr(kFileIdOffset, sizeof(FileId)))) % kSlotCount;
+  };
+  switch (GetKind(key)) {
+    case KeyKind::kInode:
+      return GetSlot(key) == file_id % kSlotCount;
+    case KeyKind::kGuard:
+      return get_shard_index() < GetShardCount(file_id);
+    case KeyKind::kEntry:
+      return CheckName(GetName(key)) && !IsDotName(GetName(key)) &&
+             get_shard_index() == HashBytes(GetName(key)) % GetShardCount(file_id);
+    case KeyKind::kAllocator:
+      return file_id == 0 && GetSlot(key) < kAllocatorCount;
+    case KeyKind::kMoveLock:
+      break;
+  }
+  return key == MakeMoveLockKey();
 }
 
 Slot GetSlot(std::string_view key) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/result.h"
 #include "cluster/cluster_map.h"
 #include "mendfs/types.h"
 #include "protocol/version.h"
@@ -43,8 +44,15 @@ Key MakeEntryKey(FileId directory_id, std::string_view name);
 Key MakeAllocatorKey(Slot slot);
 Key MakeMoveLockKey();
 
+// Fails with the errno of a lookup. Accepts "." and "..", which no entry has.
+Result<> CheckName(std::string_view name);
+inline bool IsDotName(std::string_view name) { return name == "." || name == ".."; }
+
 // The accessors below require IsValidKey(key).
 bool IsValidKey(std::string_view key);
+// The functions above make this key, from a name that an entry can have. Servers store only a tombstone under
+// any other key, but a disk may hold values of earlier releases there.
+bool IsCanonicalKey(std::string_view key);
 Slot GetSlot(std::string_view key);
 KeyKind GetKind(std::string_view key);
 // The file of an inode key; the directory of a guard or entry key.

@@ -84,7 +84,12 @@ Clock Value::GetMaxClock() const {
 }
 
 Result<Value> DecodeValue(std::string_view key, std::string_view bytes) {
-  Result<Value> value = Decode<Value>(bytes);
+  Decoder decoder(bytes);
+  return DecodeValue(key, decoder);
+}
+
+Result<Value> DecodeValue(std::string_view key, Decoder& decoder) {
+  Result<Value> value = decoder.DecodeNext<Value>();
   if (value &&
       ((value->HasContent() && !HasContentOfKind(*value, GetKind(key))) || !HasValidReferences(*value))) {
     return MakeError(EBADMSG, "the value is not valid for {}", FormatKey(key));

@@ -19,6 +19,8 @@
 
 namespace mendfs {
 
+class Decoder;
+
 struct ExtendedAttribute {
   std::string name;
   std::string value;
@@ -128,6 +130,7 @@ struct Value {
   bool IsOrphan() const;
   // Someone must still finish a change, or delete an orphan.
   bool IsUnsettled() const;
+  OperationId GetLastAuthor() const { return authors.empty() ? OperationId() : authors.back(); }
   // Of its fence, horizon, creation and operation ids.
   Clock GetMaxClock() const;
 };
@@ -138,7 +141,8 @@ struct Record {
   std::string value;  // Encoded. Empty if there is no record.
 };
 
-// Decodes a value from the network and checks that it is well-formed for `key`. Fails with EBADMSG.
+// Checks the structure that the stored values of every release have. Fails with EBADMSG. See value_rules.h.
 Result<Value> DecodeValue(std::string_view key, std::string_view bytes);
+Result<Value> DecodeValue(std::string_view key, Decoder& decoder);
 
 }  // namespace mendfs

@@ -1,8 +1,10 @@
 #include "register/round.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/test_hooks.h"
+#include "protocol/value_rules.h"
 #include "register/blob_fetch.h"
 #include "register/proposer.h"
 #include "register/quorum.h"
@@ -11,7 +13,6 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kMaxAuthorCount = 128;
 constexpr size_t kMaxCombinedCount = 32;
 // Above this size, batching saves little beside the cost of the bytes.
 constexpr size_t kMaxDeferredBlobBytes = size_t{64} << 10U;
@@ -30,10 +31,21 @@ void EraseOverwrittenBlobs(Value& value) {
   const Inode* inode = value.FindInode();
   if (inode == nullptr) return;
   const Extents extents = ResolveExtents({}, inode->extent_map.edits, {});
-  std::erase_if(value.new_blobs, [&](const BlobId& id) {
-    return std::ranges::count(inode->extent_map.pages, id, &Page::blob) == 0 &&
-           std::ranges::none_of(extents, [&](const Extent& extent) { return extent.blob == id; });
-  });
+  std::set<std::optional<BlobId>> referenced_ids;
+  for (const Extent& extent : extents) referenced_ids.insert(extent.blob);
+  for (const Page& page : inode->extent_map.pages) referenced_ids.insert(page.blob);
+  std::erase_if(value.new_blobs, [&](const BlobId& id) { return !referenced_ids.contains(id); });
+}
+
+// Only a replica that holds an invalid value accepts one, so no quorum would accept the rewrite of this base.
+bool IsBaseUnwritable(const Key& key, const ReadReplies& promises) {
+  const auto is_invalid = [&](const Record& record) {
+    return record.version.HasRecord() && !DecodeValidValue(key, record.value);
+  };
+  const BasePromise base = FindBase(promises);
+  if (base.reply == nullptr || base.is_chosen || !is_invalid(base.reply->record)) return false;
+  return std::ranges::count_if(promises,
+                               [&](const auto& reply) { return reply && is_invalid(reply->record); }) == 1;
 }
 
 // A kernel may cache such an entry, and its leases then outlast a recall. See client/lease_export.
@@ -105,6 +117,7 @@ void Round::MarkContended() {
 }
 
 Task<Result<bool>> Round::RunAttempt() {
+  CO_RETURN_IF_ERROR(value_check_);
   CO_RETURN_IF_ERROR(co_await set_.WaitForQuorum());
   if (std::exchange(is_guard_closed_, false)) {
     UnlockKey();
@@ -163,11 +176,10 @@ Task<> Round::LockKey() {
 void Round::AdoptTransfer(const BallotTransfer& transfer) {
   Result<Value> value = DecodeValue(key_, transfer.record.value);
   if (!value) return;
-  // A prepare would have raised this client's clock above those of the earlier changes.
-  const Clock clock = std::max(transfer.ballot.clock, value->GetMaxClock());
-  if (clock > kMaxClock) return;
+  // This client's clock must be above those of the earlier changes. Only servers raise it, because a client
+  // whose clock is too high would be refused everywhere.
+  if (std::max(transfer.ballot.clock, value->GetMaxClock()) >= cluster_.clock.Tick()) return;
   CountBranch("ballot transferred");
-  cluster_.clock.Observe(clock);
   state_.ownership = std::make_unique<Ownership>(transfer.ballot, transfer.record.version, std::move(*value));
 }
 
@@ -200,8 +212,10 @@ Task<> Round::AcquireKey() {
            (yields_to_lock && call.CountStatus(Status::kPreempted) > 0);
   });
   if (call.CountStatus(Status::kPreempted) > 0) MarkContended();
-  if (!HasErrorCode(co_await AdoptBase(ballot, call.replies, IsRepair()), ENOENT)) co_return;
-  // The highest version is on one replica, which has lost its blobs. The other two still form a quorum.
+  if (!IsBaseUnwritable(key_, call.replies) &&
+      !HasErrorCode(co_await AdoptBase(ballot, call.replies, IsRepair()), ENOENT))
+    co_return;
+  // The highest version is on one replica, and is invalid or has lost its blobs. The other two form a quorum.
   CountBranch("unchosen value without blobs superseded");
   needs_all_promises_ = true;
   const ReadReply* const highest = FindBase(call.replies).reply;
@@ -238,7 +252,7 @@ Task<Result<>> Round::RewriteValue(std::unique_ptr<Ownership> ownership) {
   }
   ownership->version = ownership->GetNextVersion();
   request.record = {ownership->version, Encode(ownership->value)};
-  if (co_await SendAccept(std::move(request)) == AcceptResult::kChosen) {
+  if (co_await SendAccept(std::move(request), ownership->value) == AcceptResult::kChosen) {
     state_.ownership = std::move(ownership);
   }
   co_return {};
@@ -270,7 +284,8 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
                                                    .predecessor = ownership->version,
                                                    .blobs = std::move(proposal.blobs_),
                                                    .frees_blobs = proposal.frees_blobs_,
-                                                   .space_need = proposal.space_need_});
+                                                   .space_need = proposal.space_need_},
+                                                  ownership->value);
   if (result == AcceptResult::kUnknown) attempt_ = {version, author};
   if (result != AcceptResult::kChosen) co_return false;
   ownership->version = version;
@@ -287,7 +302,7 @@ Task<> Round::RecallLeases() {
   co_await call.GatherQuorum({.order = set_.OrderVoters(), .initial_count = kReplicaCount});
 }
 
-Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request) {
+Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& value) {
   const bool is_small = std::ranges::all_of(
       request.blobs, [](const Buffer& blob) { return blob.GetSize() <= kMaxDeferredBlobBytes; });
   const GatherPlan plan{.order = set_.OrderVoters(),
@@ -301,6 +316,10 @@ Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request) {
     call.SendLaterToRemainingReplicas();
     has_lost_replica_ = call.CountStatus(Status::kPreempted) > 0;
     co_return AcceptResult::kChosen;
+  }
+  if (call.CountStatus(Status::kMalformed) >= kQuorumSize) {
+    if (const Result<Value> valid = DecodeValidValue(key_, Encode(value)); !valid)
+      value_check_ = MakeError(EIO, "the replicas refused {}: {}", FormatKey(key_), valid.error().message);
   }
   const size_t preempted_count = call.CountStatus(Status::kPreempted);
   const size_t guard_count = call.CountStatus(Status::kGuardClosed);

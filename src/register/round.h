@@ -81,7 +81,8 @@ class Round {
   // `is_confirmed`: a round trip that began after the submissions arrived has shown the owned value.
   Task<bool> ProposeChange(std::unique_ptr<Ownership> ownership, bool is_confirmed);
   Task<> RecallLeases();
-  Task<AcceptResult> SendAccept(AcceptRequest request);
+  // `value` is the decoded value of `request`.
+  Task<AcceptResult> SendAccept(AcceptRequest request, const Value& value);
   void MarkContended();
   bool IsRepair() const { return !submissions_.empty() && submissions_.front().is_repair; }
 
@@ -96,6 +97,7 @@ class Round {
   bool is_directory_removed_ = false;
   bool is_guard_closed_ = false;
   std::optional<SpaceNeed> refused_space_need_;
+  Result<> value_check_;  // An error once the replicas have refused an invalid value, which no retry changes.
   bool needs_all_promises_ = false;
   bool has_lost_replica_ = false;  // One has promised a higher ballot than the owned one.
   std::unique_ptr<FifoLock> lock_;

@@ -5,6 +5,7 @@
 
 #include "base/task.h"
 #include "protocol/messages.h"
+#include "replica/clock_limit.h"
 #include "replica/lease_table.h"
 #include "replica/replica.h"
 
@@ -19,9 +20,11 @@ class Acceptor {
   Task<Outcome<EmptyReply>> Accept(const AcceptRequest& request);
   Task<Outcome<ScanReply>> Scan(const ScanRequest& request);
 
+  ClockLimit& GetClockLimit() { return clock_limit_; }
+
  private:
-  bool IsPlausibleClock(Clock clock) const;
-  Status CheckBallot(const KeyState& state, const Ballot& ballot) const;
+  Result<Value> DecodeAcceptedValue(const AcceptRequest& request);
+  Status CheckBallot(const KeyState& state, const Ballot& ballot);
   Duration RenewLease(const LeaseRenewal& renewal, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
   bool ConflictsWithLeases(const AcceptRequest& request, const KeyState& state);
@@ -31,6 +34,7 @@ class Acceptor {
 
   Replica& replica_;
   LeaseTable& leases_;
+  ClockLimit clock_limit_{replica_.scheduler, replica_.identity.GetClock()};
   size_t unsynced_blob_bytes_ = 0;
 };
 

@@ -60,7 +60,7 @@ void WorkTables::TryDefer(const Key& key, KeyState& state, bool will_be_unsettle
   if (state.is_deferred || state.pending_peers.any() || (state.traits.is_unsettled && will_be_unsettled))
     return;
   state.is_deferred = deferred_keys_.Add(key);
-  if (state.is_deferred && state.traits.is_unsettled) store_.Erase(Table::kUnsettled, key);
+  if (state.is_deferred && state.traits.is_unsettled) EraseUnsettledRow(key);
   CountIfDeferred(state, 1);
 }
 
@@ -119,7 +119,7 @@ void WorkTables::UpdatePendingRows(const Key& key, const KeyState& state, Replic
 void WorkTables::UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state) {
   if (state.is_deferred) return;
   if (!state.traits.is_unsettled) {
-    if (was_unsettled) store_.Erase(Table::kUnsettled, key);
+    if (was_unsettled) EraseUnsettledRow(key);
     return;
   }
   // Only an inode's time restarts with each change, which is how an open orphan stays alive.
@@ -127,6 +127,16 @@ void WorkTables::UpdateUnsettledRow(const Key& key, bool was_unsettled, const Ke
   const std::string row = Encode(UnsettledRow{
       identity_.GetBootId(), scheduler_.GetTime().time_since_epoch().count(), state.traits.is_orphan});
   store_.InsertOrReplace(Table::kUnsettled, key, row, was_unsettled);
+  if (!state.traits.is_orphan) {
+    unfinished_changes_.Add(key, scheduler_.GetTime());
+  } else if (was_unsettled) {
+    unfinished_changes_.Remove(key);
+  }
+}
+
+void WorkTables::EraseUnsettledRow(const Key& key) {
+  store_.Erase(Table::kUnsettled, key);
+  unfinished_changes_.Remove(key);
 }
 
 }  // namespace mendfs

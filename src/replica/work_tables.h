@@ -11,6 +11,7 @@
 #include "replica/identity.h"
 #include "replica/key_state.h"
 #include "replica/tombstone_queue.h"
+#include "replica/unfinished_changes.h"
 #include "storage/store.h"
 
 namespace mendfs {
@@ -20,6 +21,11 @@ struct UnsettledRow {
   uint64_t boot_id = 0;
   int64_t start_nanoseconds = 0;  // Monotonic time within that boot.
   bool is_orphan = false;
+
+  // A row of an earlier boot starts at `boot_time`.
+  TimePoint GetStartTime(uint64_t current_boot_id, TimePoint boot_time) const {
+    return boot_id == current_boot_id ? TimePoint(Duration(start_nanoseconds)) : boot_time;
+  }
 };
 
 class WorkTables {
@@ -32,6 +38,7 @@ class WorkTables {
   uint64_t GetTombstoneCount() const;
   DeferredKeys& GetDeferredKeys() { return deferred_keys_; }
   TombstoneQueue& GetTombstones() { return tombstones_; }
+  UnfinishedChanges& GetUnfinishedChanges() { return unfinished_changes_; }
   // Sets the pending peers of `state` from the rows of `key`.
   void LoadPendingPeers(const Key& key, KeyState& state);
 
@@ -61,6 +68,7 @@ class WorkTables {
   void UpdatePendingRows(const Key& key, const KeyState& state, ReplicaMask previous_peers,
                          uint64_t previous_file_bytes);
   void UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state);
+  void EraseUnsettledRow(const Key& key);
   // Adds a deferred state to deferred_totals_ (sign 1) or subtracts it (sign -1).
   void CountIfDeferred(const KeyState& state, int sign);
   size_t GetPeerRank(size_t peer_index) const;
@@ -71,6 +79,7 @@ class WorkTables {
   DeferredKeys deferred_keys_;
   DeferredTotals deferred_totals_;
   TombstoneQueue tombstones_;
+  UnfinishedChanges unfinished_changes_;
 };
 
 }  // namespace mendfs

@@ -10,33 +10,52 @@ bool IsAnyOf(const Request& request) {
   return (std::holds_alternative<Types>(request) || ...);
 }
 
-template <typename RequestType>
-bool HasValidFields(const RequestType& request) {
-  if constexpr (requires { request.key; }) return IsValidKey(request.key);
-  if constexpr (requires { request.keys; }) return std::ranges::all_of(request.keys, IsValidKey);
-  return true;
+bool AreValidKeys(const std::vector<Key>& keys) {
+  return keys.size() <= kMaxBatchCount && std::ranges::all_of(keys, IsValidKey);
 }
 
+bool IsValidMembership(const Membership& membership) {
+  return std::ranges::all_of(membership.members,
+                             [](const Member& member) { return member.address.size() <= kMaxAddressBytes; });
+}
+
+// The fields that several requests have.
+bool HasValidCommonFields(const auto& request) {
+  bool is_valid = true;
+  if constexpr (requires { request.key; }) is_valid &= IsValidKey(request.key);
+  if constexpr (requires { request.keys; }) is_valid &= AreValidKeys(request.keys);
+  if constexpr (requires { request.begin; }) is_valid &= request.begin.size() <= kMaxScanBoundBytes;
+  if constexpr (requires { request.membership; }) is_valid &= IsValidMembership(request.membership);
+  if constexpr (requires { request.header; })
+    is_valid &=
+        request.header.state <= ReplicaState::kDamaged && IsValidMembership(request.header.membership);
+  return is_valid;
+}
+
+bool HasValidFields(const auto& /*request*/) { return true; }
+
 bool HasValidFields(const ReadRequest& request) {
-  return IsValidKey(request.key) && request.renewals.size() <= kMaxRenewalCount &&
+  return request.lease_condition <= LeaseCondition::kIfIdle && request.renewals.size() <= kMaxRenewalCount &&
          std::ranges::all_of(request.renewals, IsValidKey, &LeaseRenewal::key);
 }
 
+// The acceptor checks the value.
 bool HasValidFields(const AcceptRequest& request) {
-  return IsValidKey(request.key) && request.record.value.size() <= kMaxValueBytes;
+  return request.record.value.size() <= kMaxValueBytes && request.blobs.size() <= kMaxNewBlobCount &&
+         request.space_need <= SpaceNeed::kData;
 }
 
 bool HasValidFields(const UnlockRequest& request) {
-  return IsValidKey(request.key) && request.silent_servers.size() <= kMaxSilentServerCount &&
+  return request.silent_servers.size() <= kMaxSilentServerCount &&
          (!request.transfer || request.transfer->record.value.size() <= kMaxTransferBytes);
 }
 
-bool HasValidFields(const FetchRequest& request) {
-  return request.keys.size() <= kMaxBatchCount && std::ranges::all_of(request.keys, IsValidKey);
+bool HasValidFields(const ScanRequest& request) {
+  return request.end.size() <= kMaxScanBoundBytes && (!request.guard_key || IsValidKey(*request.guard_key));
 }
 
-bool HasValidFields(const ScanRequest& request) {
-  return !request.guard_key || IsValidKey(*request.guard_key);
+bool HasValidFields(const HealBarrierRequest& request) {
+  return request.stage <= HealStage::kBlobs && request.excluded_replica.value_or(0) < kReplicaCount;
 }
 
 bool HasValidFields(const DigestRequest& request) {
@@ -45,14 +64,15 @@ bool HasValidFields(const DigestRequest& request) {
 }
 
 bool HasValidFields(const ReadBlobsRequest& request) {
-  return IsValidKey(request.key) && GetKind(request.key) == KeyKind::kInode &&
-         request.ranges.size() <= kMaxBatchCount && request.CountReplyBytes() <= kMaxBatchBytes;
+  return GetKind(request.key) == KeyKind::kInode && request.ranges.size() <= kMaxBatchCount &&
+         request.CountReplyBytes() <= kMaxBatchBytes;
 }
 
 }  // namespace
 
 bool IsWellFormed(const Request& request) {
-  return std::visit([](const auto& each) { return HasValidFields(each); }, request);
+  return std::visit([](const auto& each) { return HasValidCommonFields(each) && HasValidFields(each); },
+                    request);
 }
 
 bool NeedsAdminKey(const Request& request) {

@@ -6,7 +6,7 @@
 
 namespace mendfs {
 
-// Keys are valid and batches are within their limits.
+// Keys are valid, and every field is within its limit in protocol/limits.h.
 bool IsWellFormed(const Request& request);
 bool NeedsAdminKey(const Request& request);
 bool NeedsVotingReplica(const Request& request);

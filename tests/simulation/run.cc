@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "simulation/fault_injector.h"
+#include "simulation/faulty_client.h"
 #include "simulation/final_check.h"
 #include "simulation/history_checker.h"
 #include "simulation/message_format.h"
@@ -56,6 +57,7 @@ class Run final : public TestHooks {
         verdict = MakeError(EAGAIN, "{} exited: {}", server.host.GetName(), FormatError(*error));
       }
     }
+    if (!validation_) verdict = validation_;
     // A wrong answer is the more precise symptom.
     if (Result<> result = CheckHistory(recorder_.GetHistory(), kRootId); !result) verdict = std::move(result);
     for (const RecordedOperation& operation : recorder_.GetHistory()) {
@@ -96,6 +98,11 @@ class Run final : public TestHooks {
     TaskScope monitor;
     if (scenario_.workload.focus == Focus::kOneFile || simulation_.GetRandom().DrawChance(0.5))
       monitor.Spawn(MonitorRedundancy(injector));
+    TaskScope faulty_client;
+    if (Random& random = simulation_.GetRandom(); random.DrawChance(0.1)) {
+      faulty_client.Spawn(SendInvalidValues(cluster_.AddClient("faulty").GetSession(), random,
+                                            recorder_.GetHistory(), validation_));
+    }
     co_await injector.Run();
     is_workload_finished_ = true;
 
@@ -116,6 +123,7 @@ class Run final : public TestHooks {
   Recorder recorder_;
   EventCounts event_counts_;
   Result<> redundancy_;
+  Result<> validation_;
   bool is_workload_finished_ = false;
 };
 

@@ -44,6 +44,7 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"CacheChecksVersion", kCacheChecksVersion},
     {"LearnerCopiesBothPeers", kLearnerCopiesBothPeers},
     {"RecallWaitsForKernel", kRecallWaitsForKernel},
+    {"AcceptChecksValue", kAcceptChecksValue},
 };
 
 const std::map<std::string, FaultLevel> kFaultLevelsByName = {{"none", FaultLevel::kNone},

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/task_group.h"
+#include "protocol/value_rules.h"
 #include "rpc/call.h"
 #include "unit/simulation_fixture.h"
 
@@ -47,22 +48,23 @@ TEST_F(SimulatedLimitsTest, RefusesAValueWithAClockNearTheMaximum) {
   const Link link{GetFileId(key_), {}, S_IFREG};
   const Link late_link{link.file_id, kId, S_IFREG};
   const std::vector<std::pair<Key, Value>> records = {
-      {entry_key, {.intent = Intent{kId, entry_key}}},
-      {entry_key, {.intent = Intent{{}, entry_key, kId}}},
+      {key_, {.intent = Intent{kId, entry_key}}},
+      {MakeGuardKey(link.file_id, 0), {.intent = Intent{{}, entry_key, kId}}},
       {entry_key, {.fence = kMaxClock}},
       {entry_key, {.fence = UINT64_MAX}},
       {entry_key, {.authors = {kId}}},
       {entry_key, {.horizon = kMaxClock}},
       {entry_key, {Entry{late_link}}},
-      {entry_key, {Entry{link, Creation{.ballot = {.clock = kMaxClock}}}}},
-      {entry_key, {Entry{link, Creation{{.link_ids = {kId}}}}}},
+      {entry_key, {Entry{link, Creation{{.mode = S_IFREG}, {.clock = kMaxClock}}}}},
+      {entry_key, {Entry{link, Creation{{.mode = S_IFREG, .link_ids = {kId}}}}}},
       {entry_key, {Entry{.receipts = {{kId}}}}},
       {entry_key, {Entry{.receipts = {{.displaced_link = late_link}}}}},
-      {key_, {Inode{.link_ids = {kId}}}},
-      {key_, {Inode{.lock_holders = {{kId}}}}}};
+      {key_, {Inode{.mode = S_IFREG, .link_ids = {kId}}}},
+      {key_, {Inode{.mode = S_IFREG, .lock_holders = {{kId}}}}}};
   const auto scenario = [&]() -> Task<> {
     for (size_t index = 0; index < records.size(); ++index) {
       const auto& [key, value] = records[index];
+      EXPECT_TRUE(DecodeValidValue(key, Encode(value))) << index;
       const Version version{client_.GetSession().proposer.MakeBallot(key), 1};
       EXPECT_EQ(co_await Send(client_, AcceptRequest{key, {version, Encode(value)}}), Status::kMalformed)
           << index;

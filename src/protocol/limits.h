@@ -1,0 +1,63 @@
+// The limits of requests and of stored values. Clients stay within them, and servers refuse what exceeds
+// them. mendfs/types.h has those of the public interface, and docs/security.md lists all of them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "mendfs/types.h"
+
+namespace mendfs {
+
+// ---- One request or reply ----
+
+inline constexpr size_t kMaxBatchBytes = size_t{8} << 20U;
+inline constexpr size_t kMaxBatchCount = 1024;
+inline constexpr size_t kMaxRenewalCount = 32;
+inline constexpr size_t kMaxSilentServerCount = 64;
+// Of an encoded Value. The limits below keep one under 2 MiB. A disk may hold one of 4 MiB from an earlier
+// release, whose removal adds authors.
+inline constexpr size_t kMaxValueBytes = (size_t{4} << 20U) + (size_t{64} << 10U);
+// Of the value in a BallotTransfer.
+inline constexpr size_t kMaxTransferBytes = size_t{64} << 10U;
+// Of the encoded fields of a request, without its blobs. Decoding takes a multiple of it in memory.
+inline constexpr size_t kMaxRequestFieldBytes = kMaxValueBytes + (size_t{512} << 10U);
+// Of the start or end of a scan, which is at most a key with a blob id or a byte appended.
+inline constexpr size_t kMaxScanBoundBytes = 512;
+inline constexpr size_t kMaxAddressBytes = 1024;
+
+// ---- Any value ----
+
+inline constexpr size_t kMaxAuthorCount = 128;
+// The blobs of one accept. A proposer adds one more change while they total under kMaxBatchBytes / 2, and the
+// largest change is a merge: kMaxMergedPageBytes, and a page of one extent for each replaced page.
+inline constexpr size_t kMaxNewBlobCount = 32768;
+inline constexpr size_t kMaxNewBlobBytes = size_t{12} << 20U;
+
+// ---- Inodes, which every accept carries whole ----
+
+inline constexpr uint64_t kMaxFileBytes = INT64_MAX;
+inline constexpr size_t kMaxLinkCount = 8192;
+inline constexpr size_t kMaxExtendedAttributeBytes = 4096;  // Names included.
+inline constexpr size_t kMaxLockHolderCount = 256;
+inline constexpr size_t kMaxLockedRangeCount = 1024;
+// Unmerged edits. A writer waits for a merge.
+inline constexpr size_t kMaxEditCount = 1024;
+inline constexpr size_t kMaxPageExtentCount = 512;
+// A file with this many pages, or at least 4 million extents, takes no more data.
+inline constexpr size_t kFullPageCount = 16384;
+// The merge of each remaining edit can split a page at both of its ends.
+inline constexpr size_t kMaxPageCount = kFullPageCount + (2 * kMaxEditCount);
+// Of the pages that one merge loads and rewrites.
+inline constexpr size_t kMaxMergedPageBytes = size_t{4} << 20U;
+
+// ---- Entries and allocators ----
+
+// An update waits until receipts are settled.
+inline constexpr size_t kMaxReceiptCount = 1024;
+// The source or the inode, and the move lock.
+inline constexpr size_t kMaxIntentKeyCount = 2;
+// The blocks of file ids of one allocator.
+inline constexpr uint64_t kMaxIdBlockCount = (1U << 25U) - 1;
+
+}  // namespace mendfs
