@@ -33,6 +33,9 @@ struct ClientOptions {
   std::optional<UserIdentity> identity;
   // Destruction waits this long for outstanding operations. The rest end with ECANCELED, outcome unknown.
   std::chrono::milliseconds shutdown_timeout{5000};
+  // Turn it off in a virtual machine that may be paused, whose clock then stops, so that an expired lease
+  // appears valid. Every lookup and read then asks a quorum.
+  bool uses_leases = true;
 };
 
 // An open file of one client. Copies share it, and it is closed by Close or with its last copy. It stays
@@ -60,6 +63,8 @@ enum class SymlinkMode : uint8_t { kFollow, kNoFollow };
 
 // Thread-safe. Paths start at the root of the file system, and permissions are not reduced by a umask.
 // A change is durable when its result arrives. `Reply` is Operation for Client and Result for BlockingClient.
+// In a child of fork, every call on an inherited client fails with ENOTCONN, and its destruction does
+// nothing.
 template <template <typename> class Reply>
 class BasicClient {
  public:

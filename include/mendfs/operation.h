@@ -23,7 +23,7 @@ class [[nodiscard]] Operation {
 
   // Calls `callback` exactly once, later, on the client's thread. It must not block or throw. Starting an
   // operation from a callback costs no system call. Once the destruction of the client has begun, the result
-  // is ECANCELED and the callback may run inside Start.
+  // is ECANCELED and the callback may run inside Start. So it does, with ENOTCONN, in a child of fork.
   void Start(Callback<T> callback) &&;
 
   // Blocks until the result is known. Fails with EDEADLK on the client's thread.

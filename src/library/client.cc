@@ -88,6 +88,7 @@ Result<BasicClient<Reply>> BasicClient<Reply>::Connect(const std::filesystem::pa
 
 template <template <typename> class Reply>
 BasicClient<Reply> BasicClient<Reply>::CreateSession(const ClientOptions& options) const {
+  if (session_->IsInherited()) return BasicClient(session_);
   return BasicClient(ClientSession::Create(session_->GetThread(), options));
 }
 

@@ -1,5 +1,6 @@
 #include "library/client_session.h"
 
+#include <absl/debugging/leak_check.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -39,9 +40,10 @@ std::shared_ptr<ClientSession> ClientSession::Create(std::shared_ptr<ClientThrea
                                                      const ClientOptions& options,
                                                      bool reports_reachability) {
   auto self = std::make_shared<ClientSession>(std::move(thread), options);
-  self->Dispatch([self, reports_reachability] {
+  self->Dispatch([self, reports_reachability, uses_leases = options.uses_leases] {
     Session& session =
         self->session_.emplace(self->loop_, self->thread_->GetNetwork(), self->thread_->GetClusterMap());
+    if (!uses_leases) session.reader.DisableLeases();
     if (reports_reachability)
       session.background_tasks.Spawn(ReportReachability(session.cluster, GetHostName()));
   });
@@ -58,6 +60,7 @@ ClientSession::ClientSession(std::shared_ptr<ClientThread> thread, const ClientO
       shutdown_progress_(loop_) {}
 
 void ClientSession::Dispatch(absl::AnyInvocable<void()> function) {
+  if (IsInherited()) return;
   if (IsOnOwnThread()) {
     function();
     return;
@@ -73,6 +76,11 @@ Task<> ClientSession::DeferStart() {
 }
 
 void ClientSession::Shutdown() {
+  if (IsInherited()) {
+    // Destructors would join a missing thread, and change the epoll instance that the parent still uses.
+    absl::IgnoreLeak(new std::shared_ptr(shared_from_this()));
+    return;
+  }
   MENDFS_CHECK(!IsOnOwnThread());
   std::promise<void> promise;
   const std::future<void> future = promise.get_future();

@@ -15,6 +15,7 @@
 #include "client/session.h"
 #include "library/client_thread.h"
 #include "mendfs/client.h"
+#include "runtime/fork_safety.h"
 
 namespace mendfs {
 
@@ -37,14 +38,24 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
 
   // Thread-safe members.
   const std::shared_ptr<ClientThread>& GetThread() const { return thread_; }
-  bool IsOnOwnThread() const { return !is_closed_ && std::this_thread::get_id() == thread_id_; }
-  // Runs `function` on the client's thread, inline if that is the caller's. Discards it after Shutdown.
+  // True in a child of fork, where the thread is gone and may have left any member locked or half changed.
+  bool IsInherited() const { return fork_generation_ != GetForkGeneration(); }
+  bool IsOnOwnThread() const {
+    return !IsInherited() && !is_closed_ && std::this_thread::get_id() == thread_id_;
+  }
+  // Runs `function` on the client's thread, inline if that is the caller's. Discards it after Shutdown, and
+  // if inherited.
   void Dispatch(absl::AnyInvocable<void()> function);
   // Blocks until the operations have ended and the Session is drained and destroyed.
   void Shutdown();
 
   template <typename T>
   void StartOperation(Task<Result<T>> task, Callback<T> callback) {
+    if (IsInherited()) {
+      Completion<T>(std::move(callback))
+          .Complete(MakeError(ENOTCONN, "the client was inherited through fork; call Connect in the child"));
+      return;
+    }
     Dispatch([self = shared_from_this(), task = std::move(task),
               completion = Completion<T>(std::move(callback))]() mutable {
       if (self->is_closing_) return;
@@ -87,6 +98,8 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
     ++running_count_;
     co_await DeferStart();
     completion.Complete(co_await task);
+    // The child of a callback that has called fork must not return into the loop, which is the parent's.
+    MENDFS_CHECK(!IsInherited());
     if (--running_count_ == 0) shutdown_progress_.NotifyAll();
   }
 
@@ -97,6 +110,7 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
   std::shared_ptr<ClientThread> thread_;
   EventLoop& loop_;
   const std::thread::id thread_id_;
+  const uint64_t fork_generation_ = GetForkGeneration();
   const Duration shutdown_timeout_;
   const Credentials credentials_;
 

@@ -1,0 +1,3 @@
+add_executable(fork_scenarios fork_scenarios.cc)
+target_link_libraries(fork_scenarios PRIVATE mendfs_library mendfs_base)
+set_target_properties(fork_scenarios PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
