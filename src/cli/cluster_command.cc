@@ -84,7 +84,7 @@ void AddClusterCommand(CLI::App& app) {
   add_server_command("resume", "Send SIGCONT to a server", [](const LocalCluster& cluster, size_t index) {
     return cluster.GetServerProcess(index).SendSignal(SIGCONT);
   });
-  add_server_command("wipe", "Empty the directory of a stopped server", &LocalCluster::WipeServer);
+  add_server_command("wipe", "Delete the replica of a stopped server", &LocalCluster::WipeServer);
 }
 
 const CommandRegistration kRegistration(AddClusterCommand);

@@ -8,8 +8,10 @@ namespace mendfs {
 Result<> CreateClusterConfig(Config config, const std::filesystem::path& config_path) {
   config.cluster_map.cluster_id = GenerateClusterId();
   create_directories(absolute(config_path).parent_path());
-  RETURN_IF_ERROR(SaveConfig(config, config_path));
-  return LoadConfig(config_path).and_then(GenerateKeys);
+  RETURN_IF_ERROR(SaveConfig(config, config_path, RenameMode::kNoReplace));
+  Result<> result = LoadConfig(config_path).and_then(GenerateKeys);
+  if (!result) std::filesystem::remove(config_path);
+  return result;
 }
 
 Result<> FormatServer(const ServerSelection& selection) {

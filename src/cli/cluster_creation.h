@@ -11,7 +11,7 @@ namespace mendfs {
 // Gives `config` a new cluster id, and writes it and new keys into the directory of `config_path`.
 Result<> CreateClusterConfig(Config config, const std::filesystem::path& config_path);
 
-// Makes the server's directory a voting member of a new cluster.
+// Makes the server's directory a voting member of a new cluster. REQUIRES: a PrivateUmask exists.
 Result<> FormatServer(const ServerSelection& selection);
 
 }  // namespace mendfs

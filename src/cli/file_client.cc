@@ -1,5 +1,6 @@
 #include "cli/file_client.h"
 
+#include <sys/random.h>
 #include <unistd.h>
 
 #include "cli/command_client.h"
@@ -7,6 +8,8 @@
 
 namespace mendfs {
 namespace {
+
+constexpr size_t kWorkerCount = 8;
 
 Task<> ShowProgress(const FileClient& client) {
   Scheduler& scheduler = client.session.scheduler;
@@ -30,14 +33,15 @@ Task<> ShowProgress(const FileClient& client) {
 Result<> RunFileAction(const std::filesystem::path& config_path,
                        const std::function<Task<Result<>>(FileClient&)>& action) {
   ASSIGN_OR_RETURN(const auto connection, CommandClient::Connect(config_path, Role::kClient));
-  FileClient client{connection->session,
-                    {geteuid(), getegid(), [](uint32_t group_id) { return group_member(group_id) != 0; }}};
+  WorkerPool workers(connection->loop, kWorkerCount);
+  FileClient client{connection->session, workers, {geteuid(), getegid(), [](uint32_t group_id) {
+                                                     return group_member(group_id) != 0;
+                                                   }}};
   TaskScope progress;
   progress.Spawn(ShowProgress(client));
   Result<> result = connection->loop.RunUntilComplete(action(client));
   progress.CancelAll();
   if (!HasErrorCode(result, EROFS)) connection->loop.RunUntilComplete(client.session.Drain());
-  if (result && std::fflush(stdout) != 0) return MakeError(errno, "cannot write to the standard output");
   return result;
 }
 
@@ -74,6 +78,12 @@ Task<Result<>> VisitDirectory(FileClient& client, FileId directory_id,
     if (entries.empty()) co_return {};
     CO_RETURN_IF_ERROR(co_await visit(std::move(entries)));
   }
+}
+
+std::string MakeTemporaryName() {
+  uint64_t number = 0;
+  MENDFS_CHECK(getrandom(&number, sizeof(number), 0) == sizeof(number));
+  return fmt::format(".mendfs-{:016x}", number);
 }
 
 std::string GetBaseName(const std::filesystem::path& path) {

@@ -4,15 +4,32 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
+#include <type_traits>
 
 #include "cli/command.h"
 #include "client/operations.h"
+#include "disk/worker_pool.h"
 
 namespace mendfs {
 
+// The mode bits that a copy of a directory keeps. Without the sticky bit, users could delete each other's
+// files.
+inline constexpr uint32_t kCopiedDirectoryBits = ACCESSPERMS | S_ISVTX;
+
 struct FileClient {
+  // Returns job(), which runs off the event loop: a slow disk or pipe must not stop the renewals that keep
+  // open files alive. REQUIRES: the task is not cancelled.
+  template <typename Job>
+  Task<std::invoke_result_t<const Job&>> RunBlocking(const Job& job) {
+    std::optional<std::invoke_result_t<const Job&>> output;
+    co_await workers.Execute([&] { output.emplace(job()); });
+    co_return std::move(*output);
+  }
+
   Session& session;
+  WorkerPool& workers;
   Credentials credentials;  // Of this process.
 
   // A command that adds to these shows its progress once it has run for a while.
@@ -40,6 +57,9 @@ Task<Result<Location>> ResolveDestination(FileClient& client, const std::string&
 // Calls `visit` with each page of the listing. Checks the read permission.
 Task<Result<>> VisitDirectory(FileClient& client, FileId directory_id,
                               std::function<Task<Result<>>(std::vector<DirectoryEntry>)> visit);
+
+// A random hidden name, under which a copy is completed.
+std::string MakeTemporaryName();
 
 // The last component of `path`, whether or not a slash follows it.
 std::string GetBaseName(const std::filesystem::path& path);

@@ -6,6 +6,7 @@
 
 #include "cli/cluster_creation.h"
 #include "cli/command.h"
+#include "cli/server_directory.h"
 #include "runtime/address.h"
 
 namespace mendfs {
@@ -83,6 +84,13 @@ Result<> FormatCluster(const FormatClusterArguments& arguments) {
   return {};
 }
 
+Result<> FormatSelectedServer(const ServerSelection& selection) {
+  ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(selection));
+  RETURN_IF_ERROR(PrepareServerDirectory(server.directory));
+  const PrivateUmask private_umask;
+  return FormatServer(selection);
+}
+
 void AddFormatCommand(CLI::App& app) {
   CLI::App& format =
       *app.add_subcommand("format", "Create a cluster on several machines")->require_subcommand(1);
@@ -102,7 +110,7 @@ void AddFormatCommand(CLI::App& app) {
   server.footer(
       "Never format a replacement disk: start the server on the empty directory, and it is rebuilt.");
   AddServerSelectionOptions(server, *selection);
-  SetAction(server, [selection] { return FormatServer(*selection); });
+  SetAction(server, [selection] { return FormatSelectedServer(*selection); });
 }
 
 const CommandRegistration kRegistration(AddFormatCommand);

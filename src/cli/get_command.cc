@@ -1,5 +1,4 @@
 // mendfs get.
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -7,8 +6,8 @@
 
 #include "base/task_group.h"
 #include "cli/file_client.h"
+#include "cli/local_destination.h"
 #include "client/entries.h"
-#include "config/files.h"
 
 namespace mendfs {
 namespace {
@@ -25,41 +24,61 @@ struct GetArguments {
   bool is_recursive = false;
 };
 
+tl::unexpected<Error> MakeModifiedError() { return MakeError(EIO, "the file was modified during the copy"); }
+
 class Download {
  public:
   explicit Download(FileClient& client)
       : client_(client), session_(client.session), files_(session_.scheduler) {}
 
-  // An empty `path` means the standard output. Opens the destination only if the source is readable.
-  Task<Result<>> GetFile(FileId file_id, fs::path path, int open_flags) {
+  Task<Result<>> GetFile(FileId file_id, const fs::path& destination, const std::string& source_name) {
     const std::shared_ptr<void> handle = session_.KeepOpen(file_id);
-    CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                        co_await CheckAccess(session_, client_.credentials, file_id, R_OK));
-    if (!S_ISREG(attributes.mode)) co_return MakeError(EINVAL, "special files are not copied");
-    if (!is_tree_) client_.total_bytes = attributes.size;
-    const int descriptor = path.empty()
-                               ? dup(STDOUT_FILENO)
-                               : open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | open_flags,
-                                      attributes.mode & ACCESSPERMS);
-    if (descriptor < 0) co_return tl::unexpected(AddPath(path, Error{errno}));
-    absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
-    CO_RETURN_IF_ERROR(co_await CopyContent(file_id, attributes.size, descriptor));
-    std::move(close_descriptor).Cancel();
-    if (close(descriptor) != 0) co_return tl::unexpected(AddPath(path, Error{errno}));
-    ++client_.file_count;
-    co_return {};
+    CO_ASSIGN_OR_RETURN(const Attributes source, co_await CheckSource(file_id));
+    client_.total_bytes = source.size;
+    CO_ASSIGN_OR_RETURN(const std::optional<LocalFile> stream,
+                        co_await client_.RunBlocking([&] { return OpenStreamDestination(destination); }));
+    if (stream) co_return co_await CopyContent(source, *stream);
+    CO_ASSIGN_OR_RETURN(const LocalLocation location, co_await ResolveDestination(destination, source_name));
+    if (!destination.has_filename() && location.directory.GetPath() != destination)
+      co_return tl::unexpected(AddPath(destination, Error{ENOENT}));
+    co_return co_await ReplaceFile(source, location);
   }
 
-  Task<Result<>> GetTree(FileId directory_id, const fs::path& path) {
-    is_tree_ = true;
-    const Result<> result = co_await GetDirectory(directory_id, path);
+  Task<Result<>> GetTree(FileId directory_id, const fs::path& destination, const std::string& source_name) {
+    CO_ASSIGN_OR_RETURN(const LocalLocation location, co_await ResolveDestination(destination, source_name));
+    const Result<> result = co_await GetDirectory(directory_id, location);
     CO_RETURN_IF_ERROR(co_await files_.Join());
     co_return result;
   }
 
  private:
+  Task<Result<LocalLocation>> ResolveDestination(const fs::path& path, const std::string& source_name) {
+    co_return co_await client_.RunBlocking([&] { return ResolveLocalDestination(path, source_name); });
+  }
+
+  Task<Result<Attributes>> CheckSource(FileId file_id) {
+    CO_ASSIGN_OR_RETURN(const Attributes source,
+                        co_await CheckAccess(session_, client_.credentials, file_id, R_OK));
+    if (!S_ISREG(source.mode)) co_return MakeError(EINVAL, "special files are not copied");
+    co_return source;
+  }
+
+  Task<Result<>> ReplaceFile(const Attributes& source, const LocalLocation& location) {
+    CO_ASSIGN_OR_RETURN(std::shared_ptr<PendingFile> pending,
+                        co_await client_.RunBlocking([&] { return PendingFile::Create(location, source); }));
+    const Result<> copied = co_await CopyContent(source, pending->GetFile());
+    CO_RETURN_IF_ERROR(co_await client_.RunBlocking([&] {
+      const std::shared_ptr<PendingFile> file = std::move(pending);  // Its destructor blocks too.
+      return copied ? file->Commit() : copied;
+    }));
+    ++client_.file_count;
+    co_return {};
+  }
+
   // Reads ahead, and writes in order so that the destination may be a pipe.
-  Task<Result<>> CopyContent(FileId file_id, uint64_t size, int descriptor) {
+  Task<Result<>> CopyContent(const Attributes& source, const LocalFile& output) {
+    const FileId file_id = source.file_id;
+    const uint64_t size = source.size;
     std::deque<std::optional<Result<Buffer>>> chunks;
     Signal chunk_read(session_.scheduler);
     const auto read_chunk = [&](uint64_t offset, std::optional<Result<Buffer>>& chunk) -> Task<> {
@@ -76,42 +95,46 @@ class Download {
       }
       while (!chunks.front()) co_await chunk_read.Wait();
       CO_ASSIGN_OR_RETURN(const Buffer bytes, *chunks.front());
-      if (bytes.GetSize() < std::min<uint64_t>(size - write_offset, kMaxAtomicBytes))
-        co_return MakeError(EIO, "the file was truncated during the copy");
-      CO_RETURN_IF_ERROR(WriteAll(descriptor, bytes.GetView(), "the destination"));
+      if (bytes.GetSize() != std::min<uint64_t>(size - write_offset, kMaxAtomicBytes))
+        co_return MakeModifiedError();
+      CO_RETURN_IF_ERROR(co_await client_.RunBlocking([&] { return output.Write(bytes.GetView()); }));
       write_offset += bytes.GetSize();
       client_.transferred_bytes += bytes.GetSize();
     }
+    // One read is atomic. The change time is not compared, because replacing the name also sets it.
+    if (size < kMaxAtomicBytes) co_return {};
+    CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, file_id));
+    if (inode->size != size || inode->modification_time != source.modification_time)
+      co_return MakeModifiedError();
     co_return {};
   }
 
-  Task<Result<>> GetListedFile(DirectoryEntry entry, fs::path path) {
-    if (!S_ISLNK(entry.type))
-      co_return AddPath(entry.name, co_await GetFile(entry.file_id, path, O_NOFOLLOW));
-    CO_ASSIGN_OR_RETURN(const std::string target,
-                        AddPath(entry.name, co_await ReadSymlink(session_, entry.file_id)));
-    unlink(path.c_str());
-    co_return AddPath(path, MakeResult(symlink(target.c_str(), path.c_str()) == 0 ? 0 : errno));
+  Task<Result<>> GetListedFile(DirectoryEntry entry, LocalLocation location) {
+    if (S_ISLNK(entry.type)) {
+      CO_ASSIGN_OR_RETURN(const std::string target,
+                          AddPath(entry.name, co_await ReadSymlink(session_, entry.file_id)));
+      co_return co_await client_.RunBlocking([&] { return InstallSymlink(location, target); });
+    }
+    const std::shared_ptr<void> handle = session_.KeepOpen(entry.file_id);
+    CO_ASSIGN_OR_RETURN(const Attributes source, AddPath(entry.name, co_await CheckSource(entry.file_id)));
+    co_return AddPath(entry.name, co_await ReplaceFile(source, location));
   }
 
-  // Follows no symbolic link below the destination, so nothing is written outside it.
-  Task<Result<>> GetDirectory(FileId directory_id, const fs::path& path) {
+  Task<Result<>> GetDirectory(FileId directory_id, const LocalLocation& location) {
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, directory_id));
-    if (mkdir(path.c_str(), S_IRWXU | (inode->mode & ACCESSPERMS)) != 0) {
-      const Error mkdir_error{errno};
-      if (std::error_code error; !is_directory(symlink_status(path, error)))
-        co_return tl::unexpected(AddPath(path, mkdir_error));
-    }
+    const mode_t permissions = S_IRWXU | (inode->mode & kCopiedDirectoryBits);
+    const auto make_directory = [&] { return location.directory.MakeDirectory(location.name, permissions); };
+    CO_ASSIGN_OR_RETURN(const LocalFile directory, co_await client_.RunBlocking(make_directory));
     const auto get_page = [&](std::vector<DirectoryEntry> entries) -> Task<Result<>> {
       for (const DirectoryEntry& entry : entries) {
-        if (IsDotName(entry.name) || entry.name.find('/') != std::string::npos)
-          co_return MakeError(EIO, "the listing has the invalid name {:?}", entry.name);
+        if (IsDotName(entry.name)) co_return MakeError(EINVAL, "invalid file name {:?}", entry.name);
         co_await files_.WaitUntilBelow(kMaxConcurrentFiles);
         if (files_.HasFailed()) co_return co_await files_.Join();
+        const LocalLocation child{directory, entry.name};
         if (S_ISDIR(entry.type)) {
-          CO_RETURN_IF_ERROR(AddPath(entry.name, co_await GetDirectory(entry.file_id, path / entry.name)));
+          CO_RETURN_IF_ERROR(AddPath(entry.name, co_await GetDirectory(entry.file_id, child)));
         } else {
-          files_.Spawn(GetListedFile(entry, path / entry.name));
+          files_.Spawn(GetListedFile(entry, child));
         }
       }
       co_return {};
@@ -121,7 +144,6 @@ class Download {
 
   FileClient& client_;
   Session& session_;
-  bool is_tree_ = false;
   size_t chunk_count_ = 0;
   TaskGroup files_;
 };
@@ -131,24 +153,18 @@ Task<Result<>> GetPath(FileClient& client, const GetArguments& arguments) {
                                                                     arguments.source, /*follows_last=*/true));
   CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
                       co_await LookUpEntry(client.session, client.credentials, location));
-  fs::path destination = arguments.destination;
-  if (std::error_code error; destination == "-") {
-    destination.clear();
-  } else if (is_directory(destination, error)) {
-    const std::string name = GetBaseName(arguments.source);
-    destination /= name == ".." ? "." : name;
-  }
+  const std::string name = GetBaseName(arguments.source);
   Download download(client);
-  if (!S_ISDIR(entry.type)) co_return co_await download.GetFile(entry.file_id, destination, 0);
-  if (!arguments.is_recursive || destination.empty())
+  if (!S_ISDIR(entry.type)) co_return co_await download.GetFile(entry.file_id, arguments.destination, name);
+  if (!arguments.is_recursive || arguments.destination == "-")
     co_return MakeError(EISDIR, "--recursive and a destination path are required");
-  co_return co_await download.GetTree(entry.file_id, destination);
+  co_return co_await download.GetTree(entry.file_id, arguments.destination, name);
 }
 
 void AddGetCommand(CLI::App& app) {
   const auto arguments = std::make_shared<GetArguments>();
   CLI::App& get = *app.add_subcommand("get", "Copy a file out of the file system, without a mount");
-  get.footer("As with cp, a failed copy leaves a partial destination.");
+  get.footer("Each file appears atomically and complete. A device, a FIFO or - is written directly.");
   get.add_option("SOURCE", arguments->source, "A path from the root of the file system")->required();
   get.add_option("DESTINATION", arguments->destination,
                  "A local path or directory, or - for the standard output; default: .");

@@ -15,6 +15,7 @@
 namespace mendfs {
 namespace {
 
+constexpr std::string_view kMountType = "fuse.mendfs";
 constexpr uint16_t kFirstPort = 20000;
 constexpr uint16_t kFirstEphemeralPort = 32768;
 // Without it, connect() retransmits a dropped SYN for two minutes.
@@ -38,7 +39,7 @@ bool ProbeAddress(const Address& address, decltype(&connect) operation) {
 bool IsMountPoint(const std::filesystem::path& path) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "r"), endmntent);
   while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
-    if (path == entry->mnt_dir) return true;
+    if (path == entry->mnt_dir && entry->mnt_type == kMountType) return true;
   }
   return false;
 }

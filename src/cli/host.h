@@ -10,10 +10,11 @@
 
 namespace mendfs {
 
-// Does not access the mounted file system, which may be dead. REQUIRES: `path` is canonical.
+// Whether mendfs is mounted there. Does not access the mount, which may be dead. REQUIRES: `path` is
+// canonical.
 bool IsMountPoint(const std::filesystem::path& path);
 
-// Detaches a FUSE mount even if it is busy or dead. Does nothing if `path` is not a mount point.
+// Detaches a mendfs mount even if it is busy or dead. Leaves any other file system mounted.
 Result<> DetachMount(const std::filesystem::path& path);
 
 // Returns free ports below the default ephemeral range, on one random address of 127.0.0.0/8. A separate

@@ -12,6 +12,7 @@
 #include "cli/cluster_creation.h"
 #include "cli/command_client.h"
 #include "cli/host.h"
+#include "cli/server_directory.h"
 
 namespace mendfs {
 namespace {
@@ -21,7 +22,13 @@ using std::chrono::steady_clock;
 constexpr Duration kPollInterval = 10ms;
 constexpr size_t kParallelFormatCount = 24;
 
+std::filesystem::path GetRelativeServerDirectory(size_t server_index) {
+  return std::filesystem::path("servers") / std::to_string(server_index);
+}
+
 Result<> FormatServers(const std::filesystem::path& config_path, size_t server_count) {
+  RETURN_IF_ERROR(PrepareServerDirectory(config_path.parent_path() / GetRelativeServerDirectory(0)));
+  const PrivateUmask private_umask;
   for (size_t first = 0; first < server_count; first += kParallelFormatCount) {
     std::vector<std::future<Result<>>> results;
     for (size_t index = first; index < std::min(server_count, first + kParallelFormatCount); ++index) {
@@ -56,13 +63,13 @@ Result<> LocalCluster::Create(const std::filesystem::path& directory, size_t set
   config.cluster_map.set_addresses.resize(set_count);
   for (size_t index = 0; index < addresses.size(); ++index) {
     config.cluster_map.set_addresses[index / kReplicaCount][index % kReplicaCount] = addresses[index];
-    config.servers.push_back({.directory = std::filesystem::path("servers") / std::to_string(index)});
+    config.servers.push_back({.directory = GetRelativeServerDirectory(index)});
   }
   const std::filesystem::path incomplete_path = directory / "cluster.toml.new";
   RETURN_IF_ERROR(CreateClusterConfig(config, incomplete_path));
   RETURN_IF_ERROR(FormatServers(incomplete_path, addresses.size()));
   ASSIGN_OR_RETURN(config, LoadConfig(incomplete_path));
-  RETURN_IF_ERROR(SaveConfig(config, GetConfigPath(directory)));
+  RETURN_IF_ERROR(SaveConfig(config, GetConfigPath(directory), RenameMode::kNoReplace));
   std::filesystem::remove(incomplete_path);
   return {};
 }
@@ -127,9 +134,12 @@ Result<> LocalCluster::WipeServer(size_t server_index) const {
     return MakeError(EBUSY, "server {} is running; stop it with `mendfs cluster kill`", server_index);
   }
   const std::filesystem::path& directory = config_.servers[server_index].directory;
-  create_directories(directory);
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) remove_all(entry.path());
-  return {};
+  if (weakly_canonical(directory) !=
+      weakly_canonical(directory_ / GetRelativeServerDirectory(server_index))) {
+    return MakeError(EINVAL, "the directory {} of server {} was not created by `mendfs cluster up`",
+                     directory.string(), server_index);
+  }
+  return WipeServerDirectory(directory);
 }
 
 // A process that was running, or still exiting after SIGKILL, is started when it disappears.

@@ -1,10 +1,13 @@
 // mendfs ls.
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "base/task_group.h"
 #include "cli/file_client.h"
+#include "cli/local_file.h"
 #include "cli/terminal.h"
 #include "client/inodes.h"
 
@@ -49,7 +52,7 @@ Task<Result<>> FormatLongLine(Session& session, const DirectoryEntry& entry, std
   co_return {};
 }
 
-Task<Result<>> PrintLongLines(Session& session, const std::vector<DirectoryEntry>& entries) {
+Task<Result<std::string>> FormatLongLines(Session& session, const std::vector<DirectoryEntry>& entries) {
   std::vector<std::string> lines(entries.size());
   TaskGroup reads(session.scheduler);
   for (size_t index = 0; index < entries.size() && !reads.HasFailed(); ++index) {
@@ -57,8 +60,7 @@ Task<Result<>> PrintLongLines(Session& session, const std::vector<DirectoryEntry
     reads.Spawn(FormatLongLine(session, entries[index], lines[index]));
   }
   CO_RETURN_IF_ERROR(co_await reads.Join());
-  for (const std::string& line : lines) fmt::print("{}", line);
-  co_return {};
+  co_return fmt::to_string(fmt::join(lines, ""));
 }
 
 Task<Result<>> ListPath(FileClient& client, const ListArguments& arguments) {
@@ -78,11 +80,15 @@ Task<Result<>> ListPath(FileClient& client, const ListArguments& arguments) {
     entries.push_back({arguments.path, entry.file_id, entry.type});
   }
   std::ranges::sort(entries, {}, &DirectoryEntry::name);
-  if (arguments.is_long) co_return co_await PrintLongLines(client.session, entries);
-  for (const DirectoryEntry& each : entries) {
-    fmt::print("{}", arguments.prints_raw_names ? each.name + '\0' : EscapeName(each.name) + '\n');
+  std::string text;
+  if (arguments.is_long) {
+    CO_ASSIGN_OR_RETURN(text, co_await FormatLongLines(client.session, entries));
+  } else {
+    for (const DirectoryEntry& each : entries)
+      text += arguments.prints_raw_names ? each.name + '\0' : EscapeName(each.name) + '\n';
   }
-  co_return {};
+  CO_ASSIGN_OR_RETURN(const LocalFile output, LocalFile::Duplicate(STDOUT_FILENO, "the standard output"));
+  co_return co_await client.RunBlocking([&] { return output.Write(text); });
 }
 
 void AddListCommand(CLI::App& app) {

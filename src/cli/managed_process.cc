@@ -15,6 +15,8 @@ extern "C" {  // glibc 2.36 omits the linkage specification.
 #include <csignal>
 #include <fstream>
 
+#include "cli/local_file.h"
+
 namespace mendfs {
 namespace {
 
@@ -29,13 +31,13 @@ void ExecuteDetached(const char* pid_path, const char* log_path, char* const* ar
   setsid();
   const int input = open("/dev/null", O_RDONLY);
   if (input < 0) return;
-  const int log = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644);
+  const int log = open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0600);
   if (log < 0 || dup2(input, STDIN_FILENO) < 0 || dup2(log, STDOUT_FILENO) < 0 ||
       dup2(log, STDERR_FILENO) < 0 || chdir("/") != 0 ||
       close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) != 0) {
     return;
   }
-  const int pid_file = open(pid_path, O_WRONLY | O_CREAT, 0644);
+  const int pid_file = open(pid_path, O_WRONLY | O_CREAT | O_NOFOLLOW, 0644);
   if (pid_file >= 0 && fcntl(pid_file, F_SETLK, &kWholeFileLock) == 0) execv(arguments[0], arguments);
 }
 
@@ -88,9 +90,12 @@ Result<> ManagedProcess::Start(std::vector<std::string> arguments) const {
   close(error_pipe[1]);
   const bool has_failed = read(error_pipe[0], &error_code, sizeof(error_code)) != 0 || child_id < 0;
   close(error_pipe[0]);
-  if (has_failed) return MakeError(error_code, "cannot start {} with pid file {}", name_, pid_path_.string());
-  std::ofstream(pid_path_) << child_id << '\n';
-  return {};
+  if (has_failed)
+    return MakeError(error_code, "cannot start {} with pid file {} and log {}", name_, pid_path_.string(),
+                     log_path_.string());
+  ASSIGN_OR_RETURN(const LocalFile pid_file,
+                   LocalFile::OpenArgument(pid_path_, O_WRONLY | O_TRUNC | O_NOFOLLOW));
+  return pid_file.Write(fmt::format("{}\n", child_id));
 }
 
 Result<> ManagedProcess::SendSignal(int signal_number) const {

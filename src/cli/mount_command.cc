@@ -7,6 +7,7 @@
 
 #include <array>
 
+#include "allocator/background_thread.h"
 #include "cli/command.h"
 #include "fuse/mount.h"
 
@@ -22,6 +23,7 @@ struct MountArguments {
 void ExtractOwnOptions(MountOptions& options) {
   options.allows_unavailable = std::erase(options.fuse_options, "allow_unavailable") > 0;
   options.buffers_writes = std::erase(options.fuse_options, "buffered_writes") > 0;
+  options.uses_leases = std::erase(options.fuse_options, "no_leases") == 0;
 }
 
 // Leaves the caller's terminal, working directory and standard streams, and reports that on `ready_pipe`.
@@ -46,6 +48,7 @@ Result<> MountInBackground(MountOptions options) {
   if (child_id < 0) return MakeError(errno, "cannot fork");
   if (child_id == 0) {
     close(ready_pipe[0]);
+    RestartAllocatorThread();
     spdlog::default_logger()->sinks().push_back(
         std::make_shared<spdlog::sinks::syslog_sink_mt>("mendfs", LOG_PID, LOG_DAEMON, false));
     options.on_mounted = [&] { DetachFromCaller(ready_pipe[1]); };

@@ -1,11 +1,10 @@
 // mendfs put.
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <poll.h>
 #include <unistd.h>
 
 #include "base/task_group.h"
 #include "cli/file_client.h"
+#include "cli/local_file.h"
 
 namespace mendfs {
 namespace {
@@ -13,8 +12,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxConcurrentFiles = 128;
-constexpr uint32_t kStandardInputPermissions = 0644;
-constexpr int kPollMilliseconds = 5;
 
 struct PutArguments {
   fs::path source;
@@ -23,56 +20,54 @@ struct PutArguments {
   bool keeps_existing = false;
 };
 
+// REQUIRES: no other thread creates a file.
+mode_t ReadUmask() {
+  const mode_t mask = umask(0);
+  umask(mask);
+  return mask;
+}
+
+// Returns an empty buffer at the end. Fails once the source has been modified.
+Result<Buffer> ReadChunk(const LocalFile& source) {
+  const off_t source_bytes = source.GetStatus().st_size;
+  const size_t capacity =
+      source_bytes > 0 ? std::min<size_t>(source_bytes, kMaxAtomicBytes) : kMaxAtomicBytes;
+  Result<size_t> size;
+  const Buffer buffer =
+      Buffer::Create(capacity, [&](char* output) { size = source.Read({output, capacity}); });
+  RETURN_IF_ERROR(size);
+  RETURN_IF_ERROR(source.CheckUnmodified());
+  return buffer.Slice(0, *size);
+}
+
 class Upload {
  public:
   Upload(FileClient& client, RenameMode mode)
       : client_(client), mode_(mode), small_files_(client.session.scheduler) {}
 
-  Task<Result<>> PutStream(int descriptor, const Location& location, uint32_t permissions,
-                           size_t buffer_bytes) {
-    const ContentSource read_content = [&] { return ReadChunk(descriptor, buffer_bytes); };
-    const Result<Attributes> published = co_await PublishFile(client_.session, client_.credentials, location,
-                                                              permissions, mode_, read_content);
-    if (HasErrorCode(published, EEXIST)) co_return MakeError(EEXIST, "the destination exists");
-    CO_RETURN_IF_ERROR(published);
+  Task<Result<>> PutFile(LocalFile source, Location location, uint32_t permissions) {
+    bool has_source_failed = false;
+    const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
+      Result<Buffer> chunk = co_await client_.RunBlocking([&] { return ReadChunk(source); });
+      has_source_failed = !chunk;
+      if (chunk) client_.transferred_bytes += chunk->GetSize();
+      co_return chunk;
+    };
+    Result<Attributes> published = co_await PublishFile(client_.session, client_.credentials, location,
+                                                        permissions, mode_, read_content);
+    if (HasErrorCode(published, EEXIST)) published = MakeError(EEXIST, "the destination exists");
+    CO_RETURN_IF_ERROR(has_source_failed ? published : AddPath(source.GetPath(), published));
     ++client_.file_count;
     co_return {};
   }
 
-  Task<Result<>> PutFile(fs::path path, Location location) {
-    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-    const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
-    struct stat status{};
-    if (descriptor < 0 || fstat(descriptor, &status) != 0)
-      co_return tl::unexpected(AddPath(path, Error{errno}));
-    const size_t buffer_bytes =
-        status.st_size > 0 ? std::min<size_t>(status.st_size, kMaxAtomicBytes) : kMaxAtomicBytes;
-    co_return AddPath(path,
-                      co_await PutStream(descriptor, location, status.st_mode & ACCESSPERMS, buffer_bytes));
-  }
-
-  Task<Result<>> PutTree(const fs::path& path, const Location& location) {
-    const Result<> result = co_await PutDirectory(path, location);
+  Task<Result<>> PutTree(const LocalFile& directory, const Location& location) {
+    const Result<> result = co_await PutDirectory(directory, location);
     CO_RETURN_IF_ERROR(co_await small_files_.Join());
     co_return result;
   }
 
  private:
-  // A slow pipe must not block the loop, which keeps the unpublished file alive.
-  Task<Result<Buffer>> ReadChunk(int descriptor, size_t buffer_bytes) {
-    char* bytes = nullptr;
-    const Buffer buffer = Buffer::Create(buffer_bytes, [&](char* output) { bytes = output; });
-    size_t size = 0;
-    for (ssize_t count = 1; count > 0 && size < buffer_bytes; size += count) {
-      for (pollfd input{descriptor, POLLIN}; poll(&input, 1, kPollMilliseconds) == 0;)
-        co_await client_.session.scheduler.Yield();
-      count = read(descriptor, bytes + size, buffer_bytes - size);
-      if (count < 0) co_return MakeError(errno, "cannot read the source");
-    }
-    client_.transferred_bytes += size;
-    co_return buffer.Slice(0, size);
-  }
-
   Task<Result<FileId>> MakeDirectory(const Location& location, uint32_t permissions) {
     const Result<Attributes> created =
         co_await Create(client_.session, client_.credentials, location, {S_IFDIR | S_IRWXU | permissions});
@@ -84,43 +79,48 @@ class Upload {
   }
 
   Task<Result<>> PutSymlink(const std::string& target, const Location& location) {
-    if (mode_ == RenameMode::kReplace) {
-      const Result<> removed = co_await Unlink(client_.session, client_.credentials, location);
-      if (!HasErrorCode(removed, ENOENT)) CO_RETURN_IF_ERROR(removed);
-    }
-    CO_RETURN_IF_ERROR(co_await Create(client_.session, client_.credentials, location,
-                                       {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target}));
-    co_return {};
+    Session& session = client_.session;
+    const Credentials& credentials = client_.credentials;
+    const NewFile link{.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target};
+    const Result<Attributes> created = co_await Create(session, credentials, location, link);
+    if (!HasErrorCode(created, EEXIST) || mode_ != RenameMode::kReplace)
+      co_return created.map([](const Attributes& /*attributes*/) {});
+    const Location temporary{location.directory_id, MakeTemporaryName()};
+    CO_RETURN_IF_ERROR(co_await Create(session, credentials, temporary, link));
+    const Result<> renamed = co_await Rename(session, credentials, temporary, location, mode_);
+    if (!renamed) std::ignore = co_await Unlink(session, credentials, temporary);
+    co_return renamed;
   }
 
-  Task<Result<>> PutEntry(const fs::path& path, Location location) {
-    struct stat status{};
-    if (lstat(path.c_str(), &status) != 0) co_return tl::unexpected(AddPath(path, Error{errno}));
-    if (S_ISDIR(status.st_mode)) co_return co_await PutDirectory(path, location);
+  Task<Result<>> PutEntry(const LocalFile& directory, const Location& location) {
+    CO_ASSIGN_OR_RETURN(const LocalFile source,
+                        co_await client_.RunBlocking([&] { return directory.OpenSource(location.name); }));
+    const struct stat& status = source.GetStatus();
+    if (S_ISDIR(status.st_mode)) co_return co_await PutDirectory(source, location);
     if (S_ISLNK(status.st_mode)) {
-      std::error_code error;
-      const fs::path target = read_symlink(path, error);
-      co_return AddPath(path, error ? MakeResult(error.value()) : co_await PutSymlink(target, location));
+      CO_ASSIGN_OR_RETURN(const std::string target,
+                          co_await client_.RunBlocking([&] { return source.ReadSymlink(); }));
+      co_return AddPath(source.GetPath(), co_await PutSymlink(target, location));
     }
-    if (!S_ISREG(status.st_mode))
-      co_return tl::unexpected(AddPath(path, Error{EINVAL, "special files are not copied"}));
+    const uint32_t permissions = status.st_mode & ACCESSPERMS;
     // A large file has many writes in flight itself.
-    if (status.st_size > kMaxAtomicBytes) co_return co_await PutFile(path, std::move(location));
+    if (status.st_size > kMaxAtomicBytes) co_return co_await PutFile(source, location, permissions);
     co_await small_files_.WaitUntilBelow(kMaxConcurrentFiles);
-    small_files_.Spawn(PutFile(path, std::move(location)));
+    small_files_.Spawn(PutFile(source, location, permissions));
     co_return small_files_.HasFailed() ? co_await small_files_.Join() : Result<>();
   }
 
-  Task<Result<>> PutDirectory(const fs::path& path, const Location& location) {
-    std::error_code error;
-    const auto permissions = static_cast<uint32_t>(status(path, error).permissions() & fs::perms::all);
+  Task<Result<>> PutDirectory(const LocalFile& directory, const Location& location) {
+    CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                        co_await client_.RunBlocking([&] { return directory.ListNames(); }));
+    const uint32_t permissions = directory.GetStatus().st_mode & kCopiedDirectoryBits;
     CO_ASSIGN_OR_RETURN(const FileId directory_id,
-                        AddPath(path, co_await MakeDirectory(location, permissions)));
-    for (fs::directory_iterator entry(path, error); entry != fs::directory_iterator();
-         entry.increment(error)) {
-      CO_RETURN_IF_ERROR(co_await PutEntry(entry->path(), {directory_id, entry->path().filename()}));
+                        AddPath(directory.GetPath(), co_await MakeDirectory(location, permissions)));
+    for (const std::string& name : names) {
+      const Location child{directory_id, name};
+      CO_RETURN_IF_ERROR(co_await PutEntry(directory, child));
     }
-    co_return AddPath(path, MakeResult(error.value()));
+    co_return {};
   }
 
   FileClient& client_;
@@ -137,21 +137,21 @@ Task<Result<>> PutPath(FileClient& client, const PutArguments& arguments) {
                       AddPath(arguments.destination, co_await ResolveDestination(
                                                          client, arguments.destination,
                                                          reads_standard_input || name == ".." ? "." : name)));
+  CO_ASSIGN_OR_RETURN(const LocalFile file, co_await client.RunBlocking([&] {
+    return reads_standard_input ? LocalFile::Duplicate(STDIN_FILENO, "the standard input")
+                                : LocalFile::OpenArgument(source, O_RDONLY);
+  }));
+  const struct stat& status = file.GetStatus();
   Upload upload(client, arguments.keeps_existing ? RenameMode::kNoReplace : RenameMode::kReplace);
-  if (reads_standard_input) {
-    co_return AddPath(
-        arguments.destination,
-        co_await upload.PutStream(STDIN_FILENO, location, kStandardInputPermissions, kMaxAtomicBytes));
-  }
-  struct stat status{};
-  if (stat(source.c_str(), &status) != 0) co_return tl::unexpected(AddPath(source, Error{errno}));
-  if (!S_ISDIR(status.st_mode)) {
-    client.total_bytes = status.st_size;
-    co_return co_await upload.PutFile(source, location);
-  }
-  if (!arguments.is_recursive)
+  if (S_ISDIR(status.st_mode)) {
+    if (arguments.is_recursive) co_return co_await upload.PutTree(file, location);
     co_return tl::unexpected(AddPath(source, Error{EISDIR, "--recursive is required"}));
-  co_return co_await upload.PutTree(source, location);
+  }
+  client.total_bytes = status.st_size;
+  // The mode of a pipe or a device says nothing about its content.
+  const bool keeps_mode = !reads_standard_input && S_ISREG(status.st_mode);
+  const uint32_t permissions = keeps_mode ? status.st_mode & ACCESSPERMS : DEFFILEMODE & ~ReadUmask();
+  co_return co_await upload.PutFile(file, location, permissions);
 }
 
 void AddPutCommand(CLI::App& app) {

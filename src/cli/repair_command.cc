@@ -1,8 +1,10 @@
 // mendfs repair.
 #include "admin/repair_tree.h"
+#include "base/task_group.h"
 #include "cli/command.h"
 #include "cli/command_client.h"
 #include "cli/terminal.h"
+#include "disk/worker_pool.h"
 
 namespace mendfs {
 namespace {
@@ -15,12 +17,18 @@ struct RepairArguments {
 Result<> RunRepair(const RepairArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   size_t problem_count = 0;
+  // A slow reader of the output must not stop the event loop. One thread keeps the order.
+  WorkerPool printer(client->loop, 1);
+  TaskGroup prints(client->loop);
   const auto report_problem = [&](const std::string& path, std::string_view problem) {
     ++problem_count;
-    fmt::print("{}: {}\n", EscapeName(path), EscapeName(problem));
+    const std::string line = fmt::format("{}: {}\n", EscapeName(path), EscapeName(problem));
+    prints.Spawn(printer.Execute([line] { std::fputs(line.c_str(), stdout); }));
   };
-  RETURN_IF_ERROR(
-      client->loop.RunUntilComplete(RepairTree(client->session, {arguments.is_dry_run, report_problem})));
+  const Result<> repaired =
+      client->loop.RunUntilComplete(RepairTree(client->session, {arguments.is_dry_run, report_problem}));
+  client->loop.RunUntilComplete(prints.WaitForAll());
+  RETURN_IF_ERROR(repaired);
   client->loop.RunUntilComplete(client->session.Drain());
   fmt::print("{} {} problems.\n", arguments.is_dry_run ? "Found" : "Repaired", problem_count);
   return {};

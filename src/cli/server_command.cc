@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
+#include "cli/server_directory.h"
 #include "cli/server_selection.h"
 #include "cli/server_subcommands.h"
 #include "disk/posix_disk.h"
@@ -26,6 +27,8 @@ Result<> RunServer(const ServerArguments& arguments) {
   spdlog::info("mendfs {}: server {} at {}, directory {}", MENDFS_VERSION, index,
                server.config.GetServerAddress(index), server.directory.string());
 
+  RETURN_IF_ERROR(PrepareServerDirectory(server.directory));
+  const PrivateUmask private_umask;
   EventLoop loop;
   loop.StopOnTerminationSignals();
   TcpNetwork network(loop, std::move(network_options));

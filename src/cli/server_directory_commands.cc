@@ -1,6 +1,7 @@
 // mendfs server adopt, mendfs server recover.
 #include "admin/heal_summary.h"
 #include "cli/command_client.h"
+#include "cli/server_directory.h"
 #include "cli/server_selection.h"
 #include "cli/server_subcommands.h"
 #include "cli/terminal.h"
@@ -19,8 +20,9 @@ struct RecoverArguments {
 // Opens the replica of a stopped server, applies `change`, and waits until that is durable.
 Result<> ChangeStore(const SelectedServer& server, const std::function<Result<>(Store&)>& change) {
   const auto no_replica = MakeError(ENOENT, "{} holds no replica", server.directory.string());
-  if (!exists(server.directory) || is_empty(server.directory)) return no_replica;
+  if (!exists(server.directory / kVolumeName)) return no_replica;
 
+  const PrivateUmask private_umask;
   StoreOptions options = server.config.store;
   options.scrub_bytes_per_second = 0;
   EventLoop loop;

@@ -1,6 +1,7 @@
 #include "cli/terminal.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -34,6 +35,8 @@ ProgressLine::~ProgressLine() {
 }
 
 void ProgressLine::Draw(std::string_view text) const {
+  // A stopped terminal or a full pipe would block the caller's event loop.
+  if (pollfd output{STDERR_FILENO, POLLOUT}; poll(&output, 1, 0) != 1 || output.revents != POLLOUT) return;
   fmt::print(stderr, "{}{}", text, is_terminal_ ? "\x1b[K\r" : "\n");
 }
 

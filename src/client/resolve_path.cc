@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/inodes.h"
 #include "client/operations.h"
 
 namespace mendfs {
@@ -16,6 +17,18 @@ void PushComponents(std::vector<std::string>& names, std::string_view path) {
     if (!component.empty()) names.emplace_back(component.begin(), component.end());
   }
   std::reverse(names.begin() + old_size, names.end());
+}
+
+// The rule of Linux's fs.protected_symlinks, which also applies only to the last component, and to root too.
+Task<Result<>> CheckMayFollow(Session& session, const Credentials& credentials, const Location& location,
+                              FileId link_id) {
+  constexpr uint32_t kSharedBits = S_ISVTX | S_IWOTH;
+  CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await ReadInode(session, location.directory_id));
+  if ((directory->mode & kSharedBits) != kSharedBits) co_return {};
+  CO_ASSIGN_OR_RETURN(const InodePointer link, co_await ReadInode(session, link_id));
+  if (link->user_id == credentials.user_id || link->user_id == directory->user_id) co_return {};
+  co_return MakeError(EACCES, "{:?} is a symbolic link of user {} in a sticky, world-writable directory",
+                      location.name, link->user_id);
 }
 
 }  // namespace
@@ -39,6 +52,8 @@ Task<Result<Location>> ResolvePath(Session& session, const Credentials& credenti
     CO_RETURN_IF_ERROR(entry);
     if (S_ISLNK(entry->type)) {
       if (++symlink_count > kMaxSymlinkCount) co_return MakeError(ELOOP);
+      if (names.empty())
+        CO_RETURN_IF_ERROR(co_await CheckMayFollow(session, credentials, location, entry->file_id));
       CO_ASSIGN_OR_RETURN(const std::string target, co_await ReadSymlink(session, entry->file_id));
       if (target.starts_with('/')) location.directory_id = kRootId;
       PushComponents(names, target);

@@ -1,9 +1,12 @@
 #include "config/config.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <boost/asio/ip/address.hpp>
 #include <sstream>
 
 #include "config/files.h"
@@ -20,6 +23,16 @@ constexpr int64_t kMinMemoryBytes = 1 << 20;
 
 fs::path GetBaseDirectory(const fs::path& config_path) {
   return fs::absolute(config_path).lexically_normal().parent_path();
+}
+
+// Spellings of one host that need no resolver give the same string.
+std::string NormalizeHost(const std::string& host) {
+  namespace ip = boost::asio::ip;
+  boost::system::error_code error;
+  const ip::address_v6 address = ip::make_address_v6(host, error);
+  if (error) return absl::AsciiStrToLower(absl::StripSuffix(host, "."));
+  return address.is_v4_mapped() ? ip::make_address_v4(ip::v4_mapped, address).to_string()
+                                : address.to_string();
 }
 
 class ConfigParser {
@@ -105,8 +118,12 @@ class ConfigParser {
     const Result<Address> parsed = ParseAddress(address);
     if (!parsed) return table.MakeErrorAt("address", parsed.error().message);
     if (parsed->port == 0) return table.MakeErrorAt("address", "the port of a server must not be 0");
-    if (!endpoints_.emplace(absl::AsciiStrToLower(parsed->host), parsed->port).second) {
-      return table.MakeErrorAt("address", fmt::format("two servers have address {:?}", address));
+    const size_t index = config_.servers.size() - 1;
+    const auto [first, is_new] =
+        server_indexes_.try_emplace({NormalizeHost(parsed->host), parsed->port}, index);
+    if (!is_new) {
+      return table.MakeErrorAt("address", fmt::format("two servers have address {:?}: servers {} and {}",
+                                                      address, first->second, index));
     }
     RETURN_IF_ERROR(table.ReadString("failure_domain", server.failure_domain));
     if (!server.failure_domain.empty() && !set_failure_domains_.insert(server.failure_domain).second) {
@@ -120,7 +137,7 @@ class ConfigParser {
   const fs::path path_;
   const fs::path base_directory_;
   Config config_;
-  absl::flat_hash_set<std::pair<std::string, uint16_t>> endpoints_;
+  absl::flat_hash_map<std::pair<std::string, uint16_t>, size_t> server_indexes_;  // By host and port.
   absl::flat_hash_set<std::string> set_failure_domains_;
 };
 
@@ -169,11 +186,11 @@ Result<Config> LoadConfig(const fs::path& path) {
   return ConfigParser(path).Parse(text);
 }
 
-Result<> SaveConfig(const Config& config, const fs::path& path) {
+Result<> SaveConfig(const Config& config, const fs::path& path, RenameMode mode) {
   MENDFS_CHECK(config.servers.size() == config.cluster_map.set_addresses.size() * kReplicaCount);
   const std::string text = FormatConfig(config, GetBaseDirectory(path));
   RETURN_IF_ERROR(ConfigParser(path).Parse(text));
-  return WriteFileAtomically(path, text, 0644, RenameMode::kReplace);
+  return WriteFileAtomically(path, text, 0644, mode);
 }
 
 }  // namespace mendfs

@@ -37,6 +37,7 @@ struct Config {
   }
 
   // Reads the client key, and for Role::kAdmin (servers and administrative commands) the admin key too.
+  // $MENDFS_CLIENT_KEY_FILE overrides client_key_file.
   Result<NetworkOptions> MakeNetworkOptions(Role role) const;
 };
 
@@ -45,9 +46,11 @@ Result<Config> LoadConfig(const std::filesystem::path& path);
 
 // Validates `config` as LoadConfig would, then replaces `path` atomically and durably. An absolute path
 // below the file's directory is written as a relative one, so that the directory can be moved.
-Result<> SaveConfig(const Config& config, const std::filesystem::path& path);
+Result<> SaveConfig(const Config& config, const std::filesystem::path& path,
+                    RenameMode mode = RenameMode::kReplace);
 
-// Creates the missing key files of a loaded `config`, with mode 0600. Never replaces a key.
+// Creates the missing key files of a loaded `config`, with mode 0600. Never replaces a key, and fails if an
+// existing one would be refused.
 Result<> GenerateKeys(const Config& config);
 
 // Returns a new random cluster id.

@@ -8,21 +8,9 @@
 #include <array>
 #include <cstdio>
 #include <cstdlib>
-#include <fstream>
 
 namespace mendfs {
-
-Result<std::string> ReadSmallFile(const std::filesystem::path& path, size_t max_bytes) {
-  std::ifstream file(path, std::ios::binary);
-  std::string content;
-  std::array<char, 4096> chunk{};
-  while (file && content.size() <= max_bytes) {
-    content.append(chunk.data(), file.read(chunk.data(), chunk.size()).gcount());
-  }
-  if (content.size() > max_bytes) return MakeError(EFBIG, "{} exceeds {} bytes", path.string(), max_bytes);
-  if (!file.eof()) return MakeError(errno, "cannot read {}", path.string());
-  return content;
-}
+namespace {
 
 Result<> WriteAll(int descriptor, std::string_view bytes, std::string_view description) {
   while (!bytes.empty()) {
@@ -31,6 +19,22 @@ Result<> WriteAll(int descriptor, std::string_view bytes, std::string_view descr
     bytes.remove_prefix(byte_count);
   }
   return {};
+}
+
+}  // namespace
+
+Result<std::string> ReadSmallFile(const std::filesystem::path& path, size_t max_bytes, struct stat* status) {
+  const auto make_error = [&] { return MakeError(errno, "cannot read {}", path.native()); };
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
+  if (!file || (status != nullptr && fstat(fileno(file.get()), status) != 0)) return make_error();
+  std::string content;
+  std::array<char, 4096> chunk{};
+  while (std::feof(file.get()) == 0) {
+    content.append(chunk.data(), std::fread(chunk.data(), 1, chunk.size(), file.get()));
+    if (std::ferror(file.get()) != 0) return make_error();
+    if (content.size() > max_bytes) return MakeError(EFBIG, "{} exceeds {} bytes", path.string(), max_bytes);
+  }
+  return content;
 }
 
 Result<> WriteFileAtomically(const std::filesystem::path& path, std::string_view content, mode_t permissions,

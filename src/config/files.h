@@ -1,7 +1,7 @@
 // Whole-file reads and atomic writes of small files.
 #pragma once
 
-#include <sys/types.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <string>
@@ -12,11 +12,9 @@
 
 namespace mendfs {
 
-// Fails with EFBIG above `max_bytes`.
-Result<std::string> ReadSmallFile(const std::filesystem::path& path, size_t max_bytes);
-
-// Continues after a short write. An error names `description`.
-Result<> WriteAll(int descriptor, std::string_view bytes, std::string_view description);
+// Fails with EFBIG above `max_bytes`. Sets `status`, if given, to that of the file that was read.
+Result<std::string> ReadSmallFile(const std::filesystem::path& path, size_t max_bytes,
+                                  struct stat* status = nullptr);
 
 // After a crash, `path` has its old or its new content. With RenameMode::kNoReplace, fails with EEXIST.
 Result<> WriteFileAtomically(const std::filesystem::path& path, std::string_view content, mode_t permissions,

@@ -1,9 +1,11 @@
-// Key files: 64 hexadecimal digits, readable only by their owner.
+// Key files: 64 hexadecimal digits, which only root or the user of this process can change.
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <openssl/rand.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "config/config.h"
 #include "config/files.h"
@@ -22,16 +24,27 @@ std::string GenerateHexadecimal(size_t byte_count) {
   return absl::BytesToHexString(bytes);
 }
 
+// Whoever can write a key file chooses the key.
+Result<> CheckKeyAccess(const fs::path& path, const struct stat& status) {
+  if (status.st_uid != 0 && status.st_uid != geteuid()) {
+    return MakeError(EACCES, "key file {} belongs to user {}; its owner must be root or this user ({})",
+                     path.string(), status.st_uid, geteuid());
+  }
+  if ((status.st_mode & S_IRWXO) != 0)
+    return MakeError(EACCES, "key file {} is accessible to all users; set its mode to 0600", path.string());
+  if ((status.st_mode & S_IWGRP) != 0)
+    return MakeError(EACCES, "key file {} is writable by its group; set its mode to 0640", path.string());
+  return {};
+}
+
 Result<SecretKey> ReadKey(const fs::path& path, std::string_view missing_file_advice) {
-  Result<std::string> content = ReadSmallFile(path, kMaxKeyFileBytes);
+  struct stat status{};
+  Result<std::string> content = ReadSmallFile(path, kMaxKeyFileBytes, &status);
   if (HasErrorCode(content, ENOENT)) {
     return MakeError(ENOENT, "key file {} is missing; {}", path.string(), missing_file_advice);
   }
   if (!content) return tl::unexpected(content.error());
-  std::error_code error;
-  if ((fs::status(path, error).permissions() & fs::perms::others_all) != fs::perms::none) {
-    return MakeError(EACCES, "key file {} is accessible to all users; set its mode to 0600", path.string());
-  }
+  RETURN_IF_ERROR(CheckKeyAccess(path, status));
   absl::StripAsciiWhitespace(&*content);
   SecretKey key{};
   if (content->size() != 2 * key.size() || !std::ranges::all_of(*content, absl::ascii_isxdigit)) {
@@ -45,24 +58,27 @@ Result<SecretKey> ReadKey(const fs::path& path, std::string_view missing_file_ad
 
 Result<NetworkOptions> Config::MakeNetworkOptions(Role role) const {
   NetworkOptions options{.cluster_id = cluster_map.cluster_id, .requires_encryption = encryption};
-  ASSIGN_OR_RETURN(options.client_key, ReadKey(client_key_file, "copy it from a machine of the cluster"));
+  const char* override_path = secure_getenv("MENDFS_CLIENT_KEY_FILE");
+  const fs::path client_key_path = override_path != nullptr ? override_path : client_key_file;
+  ASSIGN_OR_RETURN(options.client_key, ReadKey(client_key_path, "copy it from a machine of the cluster"));
   if (role == Role::kClient) return options;
   ASSIGN_OR_RETURN(options.admin_key,
                    ReadKey(admin_key_file, "servers and administrative commands need the admin key"));
   if (options.admin_key == options.client_key) {
     return MakeError(EINVAL, "key files {} and {} hold the same key, which would make every client an admin",
-                     client_key_file.string(), admin_key_file.string());
+                     client_key_path.string(), admin_key_file.string());
   }
   return options;
 }
 
 Result<> GenerateKeys(const Config& config) {
   for (const fs::path& path : {config.client_key_file, config.admin_key_file}) {
-    std::error_code error;
-    if (fs::exists(path, error)) continue;
-    Result<> result = WriteFileAtomically(path, GenerateHexadecimal(sizeof(SecretKey)) + "\n", 0600,
-                                          RenameMode::kNoReplace);
-    if (!result && result.error().code != EEXIST) return result;
+    if (std::error_code error; !fs::exists(path, error)) {
+      const Result<> written = WriteFileAtomically(path, GenerateHexadecimal(sizeof(SecretKey)) + "\n", 0600,
+                                                   RenameMode::kNoReplace);
+      if (!HasErrorCode(written, EEXIST)) RETURN_IF_ERROR(written);
+    }
+    RETURN_IF_ERROR(ReadKey(path, "it is a dangling symbolic link"));
   }
   return {};
 }

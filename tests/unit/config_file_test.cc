@@ -82,6 +82,20 @@ TEST_F(ConfigTest, NamesTheLineAndTheCauseOfEachError) {
   EXPECT_TRUE(HasErrorCode(LoadConfig(directory), EISDIR));
 }
 
+TEST_F(ConfigTest, RefusesTwoSpellingsOfOneAddress) {
+  const std::vector<std::array<std::string, 2>> cases = {{"store:7000", "STORE.:07000"},
+                                                         {"[::1]:7000", "[0:0::01]:7000"},
+                                                         {"127.0.0.2:1", "[::ffff:127.0.0.2]:1"}};
+  for (const auto& [first, second] : cases) {
+    Config config = LoadText(kValidText).value();
+    config.cluster_map.set_addresses[0][0] = first;
+    config.cluster_map.set_addresses[0][2] = second;
+    const Result<> saved = SaveConfig(config, path);
+    ASSERT_FALSE(saved) << second;
+    EXPECT_THAT(saved.error().message, HasSubstr('"' + second + "\": servers 0 and 2"));
+  }
+}
+
 TEST_F(ConfigTest, DoesNotSaveAnInvalidConfiguration) {
   Config config = LoadText(kValidText).value();
   config.servers[1].failure_domain = "rack1";

@@ -1,0 +1,154 @@
+#include "cli/local_destination.h"
+
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "cli/file_client.h"
+
+namespace mendfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string GetDescriptorPath(const LocalFile& file) {
+  return fmt::format("/proc/self/fd/{}", file.GetDescriptor());
+}
+
+Result<LocalLocation> OpenParentDirectory(const fs::path& path) {
+  const fs::path parent = (path.has_filename() ? path : path.parent_path()).parent_path();
+  ASSIGN_OR_RETURN(LocalFile directory,
+                   LocalFile::OpenArgument(parent.empty() ? "." : parent, O_PATH | O_DIRECTORY));
+  return LocalLocation{std::move(directory), GetBaseName(path)};
+}
+
+// REQUIRES: `location` resolves, so ELOOP cannot mean a cycle.
+bool IsDescriptorLink(const LocalLocation& location) {
+  const open_how options{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
+  const int64_t descriptor = syscall(SYS_openat2, location.directory.GetDescriptor(), location.name.c_str(),
+                                     &options, sizeof(options));
+  if (descriptor < 0) return errno == ELOOP;
+  close(static_cast<int>(descriptor));
+  return false;
+}
+
+Result<> CheckReplaceable(const LocalLocation& location, const struct stat& status,
+                          const Attributes& source) {
+  const auto refuse = [&](int code, std::string message) -> Result<> {
+    return tl::unexpected(AddPath(location.directory.GetPath() / location.name, {code, std::move(message)}));
+  };
+  if (S_ISDIR(status.st_mode)) return refuse(EISDIR, "");
+  if (S_ISLNK(status.st_mode)) return refuse(ELOOP, "the destination is a symbolic link");
+  if (!S_ISREG(status.st_mode)) return refuse(EEXIST, "the destination is a special file");
+  if (status.st_ino == source.file_id && GetModificationTime(status) == source.modification_time)
+    return refuse(EINVAL, "the source and the destination are the same file");
+  return location.directory.CheckCall(
+      faccessat(location.directory.GetDescriptor(), location.name.c_str(), W_OK, AT_EACCESS), location.name);
+}
+
+// Only root can keep another user's ownership. Another group must not inherit the permissions of the old one.
+Result<> CopyOwnerAndPermissions(const struct stat& status, const LocalFile& file) {
+  const bool keeps_group = fchown(file.GetDescriptor(), status.st_uid, status.st_gid) == 0 ||
+                           fchown(file.GetDescriptor(), -1, status.st_gid) == 0;
+  const mode_t permissions = status.st_mode & (keeps_group ? ACCESSPERMS : S_IRWXU | S_IRWXO);
+  const Result<> changed = file.CheckCall(fchmod(file.GetDescriptor(), permissions));
+  // A file system without modes, such as FAT, refuses.
+  return HasErrorCode(changed, EPERM) || HasErrorCode(changed, EOPNOTSUPP) ? Result<>() : changed;
+}
+
+Result<> RenameOnto(const LocalLocation& location, const std::string& temporary_name) {
+  const int directory = location.directory.GetDescriptor();
+  return location.directory.CheckCall(
+      renameat(directory, temporary_name.c_str(), directory, location.name.c_str()), location.name);
+}
+
+}  // namespace
+
+Result<LocalLocation> ResolveLocalDestination(const fs::path& path, const std::string& source_name) {
+  const Result<LocalFile> existing = LocalFile::OpenArgument(path, O_PATH);
+  if (HasErrorCode(existing, ENOENT)) return OpenParentDirectory(path);
+  RETURN_IF_ERROR(existing);
+  if (S_ISDIR(existing->GetStatus().st_mode))
+    return LocalLocation{*existing, source_name.empty() || source_name == ".." ? "." : source_name};
+  std::error_code error;
+  if (!is_symlink(path, error)) return OpenParentDirectory(path);
+  // Unlike a walk in user space, the kernel's open has applied fs.protected_symlinks.
+  const fs::path target = fs::read_symlink(GetDescriptorPath(*existing), error);
+  if (error) return tl::unexpected(AddPath(path, Error{error.value()}));
+  return OpenParentDirectory(target);
+}
+
+Result<std::optional<LocalFile>> OpenStreamDestination(const fs::path& path) {
+  if (path == "-") return LocalFile::Duplicate(STDOUT_FILENO, "the standard output");
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || S_ISDIR(status.st_mode)) return std::nullopt;
+  if (!S_ISREG(status.st_mode)) {
+    ASSIGN_OR_RETURN(const LocalFile stream, LocalFile::OpenArgument(path, O_WRONLY));
+    return S_ISREG(stream.GetStatus().st_mode) ? std::nullopt : std::optional(stream);
+  }
+  ASSIGN_OR_RETURN(const LocalLocation location, OpenParentDirectory(path));
+  if (!IsDescriptorLink(location)) return std::nullopt;
+  return LocalFile::OpenArgument(path, O_WRONLY | O_APPEND);
+}
+
+Result<> InstallSymlink(const LocalLocation& location, const std::string& target) {
+  const LocalFile& directory = location.directory;
+  RETURN_IF_ERROR(directory.FindEntry(location.name));  // Validates the name.
+  if (target.find('\0') != std::string::npos) return MakeError(EINVAL, "invalid link target {:?}", target);
+  const std::string temporary_name = MakeTemporaryName();
+  RETURN_IF_ERROR(directory.CheckCall(
+      symlinkat(target.c_str(), directory.GetDescriptor(), temporary_name.c_str()), location.name));
+  Result<> result = RenameOnto(location, temporary_name);
+  if (!result) unlinkat(directory.GetDescriptor(), temporary_name.c_str(), 0);
+  return result;
+}
+
+Result<std::shared_ptr<PendingFile>> PendingFile::Create(LocalLocation location, const Attributes& source) {
+  ASSIGN_OR_RETURN(const std::optional<struct stat> existing, location.directory.FindEntry(location.name));
+  if (existing) RETURN_IF_ERROR(CheckReplaceable(location, *existing, source));
+  auto pending = std::make_shared<PendingFile>(std::move(location));
+  pending->replaces_file_ = existing.has_value();
+  RETURN_IF_ERROR(pending->OpenTemporaryFile(existing ? S_IRUSR | S_IWUSR : source.mode & ACCESSPERMS));
+  if (existing) RETURN_IF_ERROR(CopyOwnerAndPermissions(*existing, pending->file_));
+  return pending;
+}
+
+PendingFile::~PendingFile() {
+  if (!temporary_name_.empty()) unlinkat(location_.directory.GetDescriptor(), temporary_name_.c_str(), 0);
+}
+
+// A file without a name leaves nothing behind if the process is killed. Linking it needs /proc.
+Result<> PendingFile::OpenTemporaryFile(mode_t permissions) {
+  const LocalFile& directory = location_.directory;
+  const Result<LocalFile> unnamed = directory.OpenEntry(".", O_WRONLY | O_TMPFILE, permissions);
+  if (unnamed && access(GetDescriptorPath(*unnamed).c_str(), F_OK) == 0) {
+    file_ = *unnamed;
+    return {};
+  }
+  const std::string name = MakeTemporaryName();
+  ASSIGN_OR_RETURN(file_, directory.OpenEntry(name, O_WRONLY | O_CREAT | O_EXCL, permissions));
+  temporary_name_ = name;
+  return {};
+}
+
+Result<> PendingFile::Commit() {
+  // Without the sync, a power cut could lose both versions. Network file systems report write errors at
+  // close.
+  const int descriptor = file_.GetDescriptor();
+  RETURN_IF_ERROR(file_.CheckCall(replaces_file_ ? fdatasync(descriptor) : close(dup(descriptor))));
+  if (temporary_name_.empty()) {
+    const std::string name = MakeTemporaryName();
+    RETURN_IF_ERROR(
+        file_.CheckCall(linkat(AT_FDCWD, GetDescriptorPath(file_).c_str(),
+                               location_.directory.GetDescriptor(), name.c_str(), AT_SYMLINK_FOLLOW)));
+    temporary_name_ = name;
+  }
+  RETURN_IF_ERROR(RenameOnto(location_, temporary_name_));
+  temporary_name_.clear();
+  return {};
+}
+
+}  // namespace mendfs

@@ -1,0 +1,44 @@
+#include "cli/server_directory.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/local_file.h"
+#include "disk/file.h"
+#include "disk/posix_disk.h"
+
+namespace mendfs {
+namespace {
+
+// A directory changes after its content, so a private one needs no walk, also after an interrupted call.
+Result<> RestrictToOwner(const LocalFile& parent, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::optional<struct stat> status, parent.FindEntry(name));
+  if (!status || S_ISLNK(status->st_mode) || (status->st_mode & (S_IRWXG | S_IRWXO)) == 0) return {};
+  ASSIGN_OR_RETURN(const LocalFile file, parent.OpenSource(name));
+  if (S_ISDIR(file.GetStatus().st_mode)) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, file.ListNames());
+    for (const std::string& child_name : names) RETURN_IF_ERROR(RestrictToOwner(file, child_name));
+  }
+  return file.CheckCall(fchmod(file.GetDescriptor(), file.GetStatus().st_mode & S_IRWXU));
+}
+
+}  // namespace
+
+Result<> PrepareServerDirectory(const std::filesystem::path& directory) {
+  const Result<LocalFile> existing = LocalFile::OpenArgument(directory, O_PATH | O_DIRECTORY);
+  if (!existing) return CreateDirectories((absolute(directory) / "").parent_path().parent_path());
+  for (const std::string_view name : {kVolumeName, kSetAsideName}) {
+    // The store decides what a damaged or read-only disk means for the server.
+    if (const Result<> restricted = RestrictToOwner(*existing, std::string(name)); !restricted)
+      spdlog::warn("cannot restrict the store to its owner: {}", FormatError(restricted.error()));
+  }
+  return {};
+}
+
+Result<> WipeServerDirectory(const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(const File lock, LockDirectory(directory));
+  RETURN_IF_ERROR(DeleteTree(directory / kVolumeName));
+  return DeleteTree(directory / kSetAsideName);
+}
+
+}  // namespace mendfs
