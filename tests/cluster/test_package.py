@@ -81,6 +81,26 @@ def test_remount_keeps_the_other_options(package_root, packaged_cluster, work_di
     assert result.stdout.split() == ["ro,nosuid,nodev,noatime", "rw,nosuid,nodev,noatime"]
 
 
+def test_mount_in_another_namespace_with_user_options(package_root, packaged_cluster, work_directory):
+    mount_point = work_directory / "mount"
+    mount_point.mkdir()
+    result = run_in_overlay(package_root, """
+        unshare --mount sleep 100 >/dev/null 2>&1 &
+        trap 'umount -N $! "$2"; kill $!' EXIT
+        until [ "$(cat /proc/$!/comm)" = sleep ]; do sleep 0.01; done
+        mount -N $! -t mendfs -o owner,group "$1" "$2"
+        findmnt --task $! --noheadings --output FSTYPE --mountpoint "$2"
+        findmnt --mountpoint "$2" || echo absent
+        """, packaged_cluster.config, mount_point)
+    assert result.stdout.split() == ["fuse.mendfs", "absent"]
+
+
+def test_monitor_unit_shares_no_user_or_group_with_the_servers(package_root):
+    lines = (package_root / "usr/lib/systemd/system/mendfs-monitor.service").read_text().splitlines()
+    assert "DynamicUser=yes" in lines and "LoadCredential=client.key:/etc/mendfs/client.key" in lines
+    assert not [line for line in lines if re.match(r"(User|Group|SupplementaryGroups)=", line)]
+
+
 def test_units_and_manual_page(package_root):
     result = run_in_overlay(package_root,
                             "systemd-analyze verify --man=no mendfs-server@7.service mendfs-monitor.service")
