@@ -24,7 +24,8 @@ def test_wipe_deletes_only_the_replica_of_a_stopped_local_server(start_cluster, 
     (directory / "mendfs-notes").write_text("notes")
     with run_in_background(work_directory / "log", "server", "--config", cluster.config, "--index", 0):
         cluster.wait_for_heal()
-        assert "another process uses" in run_mendfs("cluster", "wipe", cluster.directory, 0, check=False).stderr
+        result = run_mendfs("cluster", "wipe", cluster.directory, 0, check=False)
+        assert result.returncode == 1 and "another process uses" in result.stderr
         assert (directory / "mendfs-store/superblock").exists()
 
     config_text = cluster.config.read_text()
@@ -53,7 +54,8 @@ def test_cluster_commands_leave_other_files_and_mounts(start_cluster, work_direc
         path.unlink()
 
     before = sorted(os.listdir(work_directory))
-    expect_failure(cluster, "holds no replica", "server", "adopt", "--index", 0, "--directory", work_directory)
+    expect_failure(cluster, "holds no replica", "server", "adopt", "--index", 0,
+                   "--directory", work_directory)
     assert sorted(os.listdir(work_directory)) == before
 
     run_command("unshare", "--mount", "bash", "-euc", """
@@ -82,8 +84,8 @@ def test_stores_are_private(start_cluster):
 
 def test_format_server_keeps_its_ancestors_traversable(start_cluster, work_directory):
     cluster = start_cluster(1, 0)
-    subprocess.run([MENDFS_BINARY, "format", "server", "--config", cluster.config, "--index", "0", "--directory",
-                    work_directory / "disks/0"], umask=0o022, check=True)
+    subprocess.run([MENDFS_BINARY, "format", "server", "--config", cluster.config, "--index", "0",
+                    "--directory", work_directory / "disks/0"], umask=0o022, check=True)
     assert stat.S_IMODE((work_directory / "disks").stat().st_mode) == 0o755
     assert list_accessible_paths(work_directory / "disks") == []
 

@@ -61,7 +61,8 @@ def test_get_refuses_its_own_source(cluster):
 
 
 def test_get_stays_in_a_directory_that_is_replaced_by_a_link(cluster, work_directory):
-    source, private, copy = cluster.mounts[0] / "frames", work_directory / "private", work_directory / "frames"
+    source = cluster.mounts[0] / "frames"
+    private, copy = work_directory / "private", work_directory / "frames"
     for directory in (source, private, copy):
         directory.mkdir()
     for index in range(300):
@@ -168,8 +169,9 @@ def test_get_writes_to_streams_and_through_a_named_link(cluster, work_directory)
         assert fifo.read_text() == "new"
     run_on_cluster(cluster, "get", "/frame", "/dev/null")
     assert run_on_cluster(cluster, "get", "/frame", "/dev/stdout").stdout == "new"
-    with target.open("w+") as file, start_command(cluster, "get", "/frame", "/dev/stdout", stdout=file) as process:
-        assert process.wait() == 0 and file.read() == "new"
+    with target.open("w+") as file:
+        with start_command(cluster, "get", "/frame", "/dev/stdout", stdout=file) as process:
+            assert process.wait() == 0 and file.read() == "new"
 
     target.write_text("old content")
     target.chmod(0o640)
@@ -189,7 +191,8 @@ def test_copies_keep_the_sticky_bit_and_streams_get_the_umask(cluster, work_dire
         assert process.wait() == 0
     assert get_mode(cluster.mounts[0] / "shared") == get_mode(work_directory / "copy") == 0o1777
     for source in ("-", "/dev/null"):
-        with start_command(cluster, "put", source, "/secret", stdin=subprocess.DEVNULL, umask=0o077) as process:
+        with start_command(cluster, "put", source, "/secret", stdin=subprocess.DEVNULL,
+                           umask=0o077) as process:
             assert process.wait() == 0
         assert get_mode(cluster.mounts[0] / "secret") == 0o600
 
@@ -220,7 +223,8 @@ def test_links_of_other_users_in_sticky_directories_are_not_followed(cluster):
         (mount / "home").mkdir()
         (mount / "home").chmod(0o1777)
         (mount / "home/file").symlink_to("../private/frame")
-    for arguments in (["get", "/file", "-"], ["put", "/dev/null", "/directory"], ["mv", "/own", "/directory"]):
+    for arguments in (["get", "/file", "-"], ["put", "/dev/null", "/directory"],
+                      ["mv", "/own", "/directory"]):
         assert expect_failure(cluster, f"symbolic link of user {USER_ID}", *arguments) == ""
     for path in ("/own", "/home/file"):
         assert run_on_cluster(cluster, "get", path, "-").stdout == "private"
