@@ -3,6 +3,7 @@ include(GoogleTest)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(unit_tests ${sources})
+target_sources(unit_tests PRIVATE ../../src/cli/local_file.cc ../../src/cli/terminal.cc)
 target_include_directories(unit_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(unit_tests PRIVATE GTest::gmock GTest::gtest_main)
 foreach(build_file ${build_files})
