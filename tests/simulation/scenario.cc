@@ -111,6 +111,8 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
   } else if (random.DrawChance(0.08)) {
     FocusOnDirectoryLeases(random, scenario);
   }
+  // A sixth of the seeds, without a draw that would change the others.
+  scenario.workload.has_virtual_machine = scenario.max_scan_row_count == 2;
   return scenario;
 }
 

@@ -29,6 +29,8 @@ enum class Focus : uint8_t {
 struct WorkloadOptions {
   Focus focus = Focus::kGeneral;
   bool has_kernel_caches = false;
+  // The first client uses no leases, and its clock stops while it is frozen.
+  bool has_virtual_machine = false;
   size_t client_count = 1;
   size_t tasks_per_client = 1;
   size_t operation_count = 0;

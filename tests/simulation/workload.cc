@@ -42,6 +42,10 @@ Workload::Workload(Simulation& simulation, SimulatedCluster& cluster, const Scen
   for (size_t index = 0; index < options_.client_count; ++index) {
     clients_.push_back({cluster.AddClient(fmt::format("c{}", index))});
   }
+  if (options_.has_virtual_machine) {
+    clients_.front().process.host.MakeVirtual();
+    clients_.front().process.GetSession().reader.DisableLeases();
+  }
   for (Client& client : clients_) StartClient(client);
 }
 

@@ -83,9 +83,11 @@ SimulatedClient::SimulatedClient(SimulatedHost& host, NetworkFabric& fabric, Rol
 void SimulatedClient::Restart(CrashType type) {
   fabric_.SetPowered(host, type != CrashType::kPowerLoss);
   tasks.CancelAll();
+  const bool uses_leases = session_->reader.UsesLeases();
   session_.reset();
   fabric_.SetPowered(host, true);
   session_.emplace(host, network_, cluster_map_, timing_);
+  if (!uses_leases) session_->reader.DisableLeases();
 }
 
 SimulatedCluster::SimulatedCluster(Simulation& simulation, const SimulatedClusterOptions& options)

@@ -33,7 +33,16 @@ void SimulatedHost::ResetMonotonicClock() {
   clock_offset_ = random.DrawDuration(1s, 1000h) - GetTime().time_since_epoch();
 }
 
+void SimulatedHost::SetFrozen(bool is_frozen) {
+  const TimePoint time = GetTime();
+  is_frozen_ = is_frozen;
+  stopped_time_.reset();
+  clock_offset_ -= GetTime() - time;
+  if (is_frozen && is_virtual_) stopped_time_ = time;
+}
+
 TimePoint SimulatedHost::GetTime() const {
+  if (stopped_time_) return *stopped_time_;
   const Duration true_time = simulation_.GetTrueTime();
   return TimePoint(clock_offset_ + true_time + true_time * rate_error_ppm_ / kMillion);
 }

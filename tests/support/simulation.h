@@ -32,12 +32,9 @@ class SimulatedHost final : public Scheduler {
   // Calls `callback` in the first turn of this host at or after `true_time`.
   void Post(Duration true_time, std::function<void()> callback);
   // A frozen host takes no turn, while its clocks advance.
-  void SetFrozen(bool is_frozen) { is_frozen_ = is_frozen; }
-  // Ends a freeze as a virtual machine does: the monotonic clock continues from `freeze_time`.
-  void ResumeAt(TimePoint freeze_time) {
-    clock_offset_ -= GetTime() - freeze_time;
-    is_frozen_ = false;
-  }
+  void SetFrozen(bool is_frozen);
+  // From now on a freeze stops the monotonic clock, as the pause of a virtual machine does.
+  void MakeVirtual() { is_virtual_ = true; }
   // After each turn the host stalls with this probability, for up to `max_duration`.
   void SetStalls(double probability, Duration max_duration) {
     stall_probability_ = probability;
@@ -59,6 +56,8 @@ class SimulatedHost final : public Scheduler {
   int64_t rate_error_ppm_ = 0;
   Duration wall_clock_skew_{};
   bool is_frozen_ = false;
+  bool is_virtual_ = false;
+  std::optional<TimePoint> stopped_time_;
   double stall_probability_ = 0;
   Duration max_stall_duration_{};
   Duration busy_until_{};

@@ -55,12 +55,12 @@ class StoppedClockTest : public testing::Test {
     for (int index = 0; index < 20; ++index) CO_RETURN_IF_ERROR(co_await Observe(file.file_id));
 
     co_await writer_.scheduler.Yield();
-    const TimePoint pause_time = guest_.host.GetTime();
+    guest_.host.MakeVirtual();
     guest_.host.SetFrozen(true);
     CO_RETURN_IF_ERROR(co_await Write(writer_, {}, file.file_id, 0, Buffer::Copy("new")));
     CO_RETURN_IF_ERROR(co_await Create(writer_, {}, new_directory_, directory));
     co_await writer_.scheduler.Sleep(3s);
-    guest_.host.ResumeAt(pause_time);
+    guest_.host.SetFrozen(false);
     // Starts before the guest has received any recall.
     co_return co_await Observe(file.file_id);
   }
