@@ -1,4 +1,5 @@
-# One libFuzzer executable per *_fuzzer.cc, in builds with AddressSanitizer. ctest runs each briefly.
+# One libFuzzer executable per *_fuzzer.cc, in builds with AddressSanitizer. ctest runs each briefly, and
+# replays the inputs that once failed, which are in NAME_inputs.
 if(NOT CMAKE_CXX_FLAGS MATCHES "fsanitize=address")
   return()
 endif()
@@ -17,9 +18,14 @@ foreach(source ${sources})
     target_link_libraries(${name} PRIVATE $<TARGET_NAME_IF_EXISTS:mendfs_${module}>)
   endforeach()
   add_test(NAME ${name} COMMAND ${name} -seed=1 -max_total_time=10)
+  string(REPLACE "_fuzzer" "_inputs" input_directory ${name})
+  file(GLOB inputs CONFIGURE_DEPENDS ${input_directory}/*)
+  if(inputs)
+    add_test(NAME ${input_directory} COMMAND ${name} ${inputs})
+  endif()
 endforeach()
 
 # Coverage feedback from the decoders that are compiled into libraries.
-foreach(module storage protocol replica heal server)
+foreach(module storage protocol replica heal server register client admin)
   target_compile_options(mendfs_${module} PRIVATE -fsanitize=fuzzer-no-link)
 endforeach()

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/value_rules.h"
 #include "rpc/call.h"
 #include "support/simulated_cluster.h"
 
@@ -25,6 +26,7 @@ void CheckDecoders(std::string_view input) {
   std::ignore = DecodePage(input);
   for (const Key& key : {MakeInodeKey(kRootId), MakeEntryKey(kRootId, "name"), MakeMoveLockKey()}) {
     const Result<Value> value = DecodeValue(key, input);
+    MENDFS_CHECK(value || !DecodeValidValue(key, input));
     if (value) MENDFS_CHECK(Encode(DecodeValue(key, Encode(*value)).value()) == Encode(*value));
   }
 }
@@ -69,12 +71,14 @@ std::vector<Request> MakeValidRequests() {
   const BlobId blob{{.sequence = 1}, 0, 8};
   const Link link{GetFileId(inode_key), {}, S_IFREG};
   const Inode inode{.mode = S_IFREG, .size = 8, .extent_map = {{{.blob = blob}}, {{{0, 8}, blob}}}};
-  const Entry entry{link, Creation{inode}, {{.intent_keys = {inode_key}, .displaced_link = link}}};
+  const Entry entry{
+      link, Creation{{.mode = S_IFREG}}, {{.intent_keys = {inode_key}, .displaced_link = link}}};
   return {
       ReadRequest{inode_key, LeaseCondition::kIfStable, Ballot{}, false, {{entry_key, blob.version}}},
       SummaryRequest{kRootId},
       AcceptRequest{inode_key, {blob.version, Encode(Value{.content = inode, .new_blobs = {blob}})}},
-      AcceptRequest{entry_key, {blob.version, Encode(Value{entry, Intent{{}, inode_key}})}},
+      AcceptRequest{entry_key,
+                    {blob.version, Encode(Value{entry, Intent{{}, MakeEntryKey(kRootId, "other")}})}},
       ReadBlobsRequest{inode_key, {{blob, 0, 8}}},
       ScanRequest{inode_key, entry_key, 1, GetGuardKey(entry_key)},
       LockRequest{inode_key},
