@@ -44,8 +44,9 @@ Task<> CopyDisputedKey(HealContext& context, Key key) {
 bool IsCoveredByHorizon(const ScanRowPair& pair, Clock horizon) {
   if (pair.first != nullptr && pair.second != nullptr) return false;
   const Record& record = (pair.first != nullptr ? pair.first : pair.second)->record;
-  const auto value = DecodeTrusted<Value>(record.value);
-  return value.IsTombstone() && std::max(record.version.ballot.clock, value.GetMaxClock()) <= horizon;
+  const Result<Value> value = Decode<Value>(record.value);
+  return value && value->IsTombstone() &&
+         std::max(record.version.ballot.clock, value->GetMaxClock()) <= horizon;
 }
 
 using PagePair = std::array<ScanReply, 2>;
@@ -72,12 +73,13 @@ Task<> InstallPage(HealContext& context, const MergedScan& merged, TaskGroup& re
     const auto [first, second] = pair;
     if (IsCoveredByHorizon(pair, replica.identity.GetMetadata().horizon)) {
       CountBranch("learner skips a tombstone below the horizon");
-    } else if (!pair.IsAgreed()) {
+    } else if (const Result<Value> value =
+                   pair.IsAgreed() ? Decode<Value>(first->record.value) : MakeError(EAGAIN);
+               !value) {
       co_await reads.WaitUntilBelow(kMaxConcurrentReads);
       reads.Spawn(CopyDisputedKey(context, pair.GetKey()));
     } else {
-      replica.records.StoreLearned(first->key, first->record, DecodeTrusted<Value>(first->record.value),
-                                   ReplicaMask().set());
+      replica.records.StoreLearned(first->key, first->record, *value, ReplicaMask().set());
       if (GetKind(first->key) == KeyKind::kGuard)
         replica.records.UpdateShard(first->key, {std::max(first->shard_time, second->shard_time)});
     }

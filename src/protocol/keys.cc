@@ -122,6 +122,10 @@ std::string MakeBlobKey(std::string_view inode_key, const BlobId& blob_id) {
   return Encode(blob_id).insert(0, inode_key);
 }
 
+bool IsValidBlobKey(std::string_view blob_key) {
+  return IsValidKey(blob_key.substr(0, kFixedBytes)) && Decode<BlobId>(blob_key.substr(kFixedBytes));
+}
+
 Key GetInodeKeyOfBlob(std::string_view blob_key) { return Key(blob_key.substr(0, kFixedBytes)); }
 
 BlobId GetBlobId(std::string_view blob_key) { return DecodeTrusted<BlobId>(blob_key.substr(kFixedBytes)); }

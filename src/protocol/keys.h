@@ -64,6 +64,8 @@ Key GetEntryPrefix(std::string_view guard_key);
 
 // The store's key for a blob: the inode key and then the encoded id.
 std::string MakeBlobKey(std::string_view inode_key, const BlobId& blob_id);
+// The two accessors require IsValidBlobKey(blob_key).
+bool IsValidBlobKey(std::string_view blob_key);
 Key GetInodeKeyOfBlob(std::string_view blob_key);
 BlobId GetBlobId(std::string_view blob_key);
 

@@ -25,6 +25,9 @@ inline constexpr size_t kMaxRequestFieldBytes = kMaxValueBytes + (size_t{512} <<
 // Of the start or end of a scan, which is at most a key with a blob id or a byte appended.
 inline constexpr size_t kMaxScanBoundBytes = 512;
 inline constexpr size_t kMaxAddressBytes = 1024;
+// Of a lease or an age in a reply: about three days. It and the next limit rule out overflows.
+inline constexpr int64_t kMaxReplyNanoseconds = int64_t{1} << 48U;
+inline constexpr int64_t kMaxSubdirectoryCount = int64_t{1} << 48U;
 
 // ---- Any value ----
 

@@ -37,17 +37,6 @@ void EraseOverwrittenBlobs(Value& value) {
   std::erase_if(value.new_blobs, [&](const BlobId& id) { return !referenced_ids.contains(id); });
 }
 
-// Only a replica that holds an invalid value accepts one, so no quorum would accept the rewrite of this base.
-bool IsBaseUnwritable(const Key& key, const ReadReplies& promises) {
-  const auto is_invalid = [&](const Record& record) {
-    return record.version.HasRecord() && !DecodeValidValue(key, record.value);
-  };
-  const BasePromise base = FindBase(promises);
-  if (base.reply == nullptr || base.is_chosen || !is_invalid(base.reply->record)) return false;
-  return std::ranges::count_if(promises,
-                               [&](const auto& reply) { return reply && is_invalid(reply->record); }) == 1;
-}
-
 // A kernel may cache such an entry, and its leases then outlast a recall. See client/lease_export.
 bool IsExportable(const Value& value) {
   const std::optional<Link>& link = value.GetEntry().link;
@@ -212,10 +201,8 @@ Task<> Round::AcquireKey() {
            (yields_to_lock && call.CountStatus(Status::kPreempted) > 0);
   });
   if (call.CountStatus(Status::kPreempted) > 0) MarkContended();
-  if (!IsBaseUnwritable(key_, call.replies) &&
-      !HasErrorCode(co_await AdoptBase(ballot, call.replies, IsRepair()), ENOENT))
-    co_return;
-  // The highest version is on one replica, and is invalid or has lost its blobs. The other two form a quorum.
+  if (!HasErrorCode(co_await AdoptBase(ballot, call.replies, IsRepair()), ENOENT)) co_return;
+  // The highest version is on one replica, which has lost its blobs. The other two still form a quorum.
   CountBranch("unchosen value without blobs superseded");
   needs_all_promises_ = true;
   const ReadReply* const highest = FindBase(call.replies).reply;
@@ -311,13 +298,15 @@ Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& 
   if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
   MENDFS_CHECK(!request.predecessor || *request.predecessor < request.record.version);
   const SpaceNeed space_need = request.space_need;
+  const bool is_change = request.predecessor.has_value();
   Call call(set_, std::move(request));
   if (co_await GatherAcceptances(call, plan, cluster_)) {
     call.SendLaterToRemainingReplicas();
     has_lost_replica_ = call.CountStatus(Status::kPreempted) > 0;
     co_return AcceptResult::kChosen;
   }
-  if (call.CountStatus(Status::kMalformed) >= kQuorumSize) {
+  // The servers complete a refused rewrite by themselves.
+  if (is_change && call.CountStatus(Status::kMalformed) >= kQuorumSize) {
     if (const Result<Value> valid = DecodeValidValue(key_, Encode(value)); !valid)
       value_check_ = MakeError(EIO, "the replicas refused {}: {}", FormatKey(key_), valid.error().message);
   }

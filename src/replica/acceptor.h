@@ -3,6 +3,7 @@
 
 #include <cstddef>
 
+#include "base/network.h"
 #include "base/task.h"
 #include "protocol/messages.h"
 #include "replica/clock_limit.h"
@@ -17,19 +18,19 @@ class Acceptor {
   Acceptor(Replica& replica, LeaseTable& leases) : replica_(replica), leases_(leases) {}
 
   Task<Outcome<ReadReply>> Read(const ReadRequest& request, LeaseTable::HolderId holder);
-  Task<Outcome<EmptyReply>> Accept(const AcceptRequest& request);
+  Task<Outcome<EmptyReply>> Accept(const AcceptRequest& request, Role role);
   Task<Outcome<ScanReply>> Scan(const ScanRequest& request);
 
   ClockLimit& GetClockLimit() { return clock_limit_; }
 
  private:
-  Result<Value> DecodeAcceptedValue(const AcceptRequest& request);
+  Result<Value> DecodeAcceptedValue(const AcceptRequest& request, Role role);
   Status CheckBallot(const KeyState& state, const Ballot& ballot);
   Duration RenewLease(const LeaseRenewal& renewal, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
   bool ConflictsWithLeases(const AcceptRequest& request, const KeyState& state);
   // Returns kPending, and stores nothing, if the key's leases must be recalled first.
-  Status TryAccept(const AcceptRequest& request, bool has_recalled_leases);
+  Status TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases);
   Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);
 
   Replica& replica_;

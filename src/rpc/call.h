@@ -8,6 +8,7 @@
 
 #include "base/scheduler.h"
 #include "base/task.h"
+#include "protocol/reply_rules.h"
 #include "rpc/cluster_client.h"
 #include "rpc/replica_set.h"
 
@@ -82,8 +83,9 @@ class Call final : public CallBase {
  private:
   bool DecodeReply(size_t replica_index, Decoder& decoder) override {
     Result<Reply> reply = decoder.DecodeNext<Reply>();
-    if (reply) replies[replica_index] = std::move(*reply);
-    return reply.has_value();
+    if (!reply || !IsWellFormedReply(std::type_identity<RequestType>(), *reply)) return false;
+    replies[replica_index] = std::move(*reply);
+    return true;
   }
 };
 

@@ -32,7 +32,7 @@ class SimulatedInvalidValueTest : public testing::Test, public DirectedRun {
   Task<> StoreUnchecked(Key key, Value value, size_t replica_count = kReplicaCount) {
     co_await Sleep(2s);  // Leases and ownerships end.
     const UncheckedAccepts unchecked;
-    EXPECT_THAT(co_await SendAccept(faulty_, key, Encode(value), replica_count), Each(Status::kOk));
+    EXPECT_THAT(co_await SendAccept(user_, key, Encode(value), replica_count), Each(Status::kOk));
   }
 
   Task<> RestartServers() {
@@ -63,14 +63,14 @@ class SimulatedInvalidValueTest : public testing::Test, public DirectedRun {
   // Closes each of two new directories by an intent that commits within the other one. Every value is valid.
   Task<std::array<FileId, 2>> StoreGuardCycle(uint64_t index) {
     const std::array ids = {MakeFileId(2 * index + 1, 1, 0), MakeFileId(2 * index + 2, 1, 0)};
-    for (const FileId id : ids) co_await SendAccept(faulty_, MakeGuardKey(id, 0), Encode(Value{Guard{}}));
+    for (const FileId id : ids) co_await SendAccept(user_, MakeGuardKey(id, 0), Encode(Value{Guard{}}));
     for (const size_t side : {0, 1}) {
       const Value entry{Entry{Link{ids[1 - side], kId, S_IFDIR}}};
-      co_await SendAccept(faulty_, MakeEntryKey(ids[side], "child"), Encode(entry));
+      co_await SendAccept(user_, MakeEntryKey(ids[side], "child"), Encode(entry));
     }
     for (const size_t side : {0, 1}) {
       const Value guard{Guard{}, Intent{kId, MakeEntryKey(ids[1 - side], "child"), kId}};
-      EXPECT_THAT(co_await SendAccept(faulty_, MakeGuardKey(ids[side], 0), Encode(guard)), Each(Status::kOk));
+      EXPECT_THAT(co_await SendAccept(user_, MakeGuardKey(ids[side], 0), Encode(guard)), Each(Status::kOk));
     }
     co_return ids;
   }
@@ -78,7 +78,7 @@ class SimulatedInvalidValueTest : public testing::Test, public DirectedRun {
   void Run(Task<> scenario) {
     const auto run = [&]() -> Task<> {
       EXPECT_TRUE(co_await WaitForHeal(session_));
-      EXPECT_TRUE(co_await faulty_.reader.Read(MakeMoveLockKey()));  // Sets its clock.
+      EXPECT_TRUE(co_await user_.reader.Read(MakeMoveLockKey()));  // Sets its clock.
       co_await scenario;
     };
     ASSERT_TRUE(simulation_.Run(run(), 1h));
@@ -86,18 +86,19 @@ class SimulatedInvalidValueTest : public testing::Test, public DirectedRun {
   }
 
   Session& session_ = client_.GetSession();
-  Session& faulty_ = cluster_.AddClient("faulty").GetSession();
+  Session& user_ = cluster_.AddClient("user").GetSession();  // Has only the client key.
 };
 
 TEST_F(SimulatedInvalidValueTest, RefusesEveryInvalidValue) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await MakeFile({kRootId, "file"}, "content");
+    EXPECT_TRUE(co_await user_.reader.Read(MakeMoveLockKey()));  // Sets its clock.
     for (const auto& [violation, key, value] : MakeInvalidRecords(kRootId, "file", file_id)) {
       const Result<Value> decoded = DecodeValidValue(key, Encode(value));
       EXPECT_THAT(decoded ? "" : decoded.error().message, HasSubstr(violation));
-      EXPECT_THAT(co_await SendAccept(session_, key, Encode(value)), Each(Status::kMalformed)) << violation;
+      EXPECT_THAT(co_await SendAccept(user_, key, Encode(value)), Each(Status::kMalformed)) << violation;
     }
-    EXPECT_THAT(co_await SendAccept(session_, MakeInodeKey(file_id), Encode(Value()) + "x"),
+    EXPECT_THAT(co_await SendAccept(user_, MakeInodeKey(file_id), Encode(Value()) + "x"),
                 Each(Status::kMalformed));
   };
   ExpectCorrectRun(scenario());
@@ -148,12 +149,20 @@ TEST_F(SimulatedInvalidValueTest, StoredOversizedExtentMapStaysReadableAndIsMerg
   Run(scenario());
 }
 
-TEST_F(SimulatedInvalidValueTest, InvalidValueOnOneReplicaIsSuperseded) {
+TEST_F(SimulatedInvalidValueTest, InvalidValueOnOneReplicaDoesNotStallALearner) {
   const auto scenario = [&]() -> Task<> {
-    const FileId file_id = co_await MakeFile({kRootId, "file"}, "content");
-    co_await StoreUnchecked(MakeInodeKey(file_id), {Inode{.size = UINT64_MAX, .link_ids = {kId}}}, 1);
+    const FileId file_id = co_await CreateFile({kRootId, "file"}, S_IFREG);
+    Value value = (co_await session_.reader.Read(MakeInodeKey(file_id))).value()->value;
+    value.GetOrCreate<Inode>().size = UINT64_MAX;
+    co_await StoreUnchecked(MakeInodeKey(file_id), value, 1);
+    co_await RebuildServer(2);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    EXPECT_TRUE(HasErrorCode(co_await Read(user_, file_id, UINT64_MAX - 2, 4096), EIO));
+    EXPECT_TRUE(co_await Unlink(user_, {}, {kRootId, "file"}));
+    co_await Sleep(20s);
+    EXPECT_FALSE(co_await HasContent(file_id));
   };
-  ExpectCorrectRun(scenario());
+  Run(scenario());
 }
 
 TEST_F(SimulatedInvalidValueTest, RmdirRemovesAStoredInvalidName) {
@@ -162,7 +171,7 @@ TEST_F(SimulatedInvalidValueTest, RmdirRemovesAStoredInvalidName) {
     co_await StoreUnchecked(MakeEntryKey(directory_id, "a/b"), {Entry{Link{1, kId, S_IFREG}}});
     DirectoryCursor cursor;
     EXPECT_TRUE((co_await ReadDirectory(session_, directory_id, cursor)).value().empty());
-    EXPECT_TRUE(co_await RemoveDirectory(session_, {}, {kRootId, "shot"}));
+    EXPECT_TRUE(co_await RemoveDirectory(user_, {}, {kRootId, "shot"}));
   };
   ExpectCorrectRun(scenario());
 }
@@ -177,7 +186,7 @@ TEST_F(SimulatedInvalidValueTest, CyclesOfGuardsDelayNeitherOtherKeysNorClientsP
     const FileId unlinked_id = co_await CreateFile({kRootId, "unlinked"}, S_IFREG);
     EXPECT_TRUE(co_await Unlink(session_, {}, {kRootId, "unlinked"}));
     const Key key = MakeEntryKey(kRootId, "abandoned");
-    co_await SendAccept(faulty_, key, Encode(Value{Entry{.receipts = {{kId}}}}));
+    co_await SendAccept(user_, key, Encode(Value{Entry{.receipts = {{kId}}}}));
     co_await Sleep(5s);
     EXPECT_FALSE((co_await session_.reader.Read(key)).value()->value.IsUnsettled());
     co_await Sleep(7s);
@@ -227,9 +236,9 @@ TEST_P(SimulatedStoredValueTest, SurvivesARebuildAndCanBeRemoved) {
     }
 
     EXPECT_TRUE(co_await RepairTree(session_, {false, [](const std::string&, std::string_view) {}}));
-    const Result<> unlinked = co_await Unlink(session_, {}, {directory_id, "file"});
+    const Result<> unlinked = co_await Unlink(user_, {}, {directory_id, "file"});
     EXPECT_TRUE(unlinked || HasErrorCode(unlinked, ENOENT)) << FormatError(unlinked.error());
-    EXPECT_TRUE(co_await RemoveDirectory(session_, {}, {kRootId, "shot"}));
+    EXPECT_TRUE(co_await RemoveDirectory(user_, {}, {kRootId, "shot"}));
     co_await Sleep(30s);
     EXPECT_TRUE(co_await WaitForHeal(session_));
     EXPECT_THAT(co_await GetProblems(key), testing::Not(HasSubstr("invalid")));

@@ -1,0 +1,57 @@
+#include "protocol/reply_rules.h"
+
+#include <algorithm>
+
+#include "base/key_order.h"
+
+namespace mendfs {
+namespace {
+
+bool IsValidDuration(int64_t nanoseconds) { return nanoseconds >= 0 && nanoseconds <= kMaxReplyNanoseconds; }
+
+bool IsValidCount(int64_t count) { return count >= -kMaxSubdirectoryCount && count <= kMaxSubdirectoryCount; }
+
+bool HasValidClock(const Record& record) { return record.version.ballot.clock <= kMaxClock; }
+
+template <typename Items, typename GetKey>
+bool IsSortedBatch(const Items& items, GetKey get_key) {
+  return items.size() <= kMaxBatchCount &&
+         std::ranges::adjacent_find(items, std::greater_equal(), get_key) == items.end();
+}
+
+}  // namespace
+
+bool IsWellFormedReply(std::type_identity<ReadRequest> /*type*/, const ReadReply& reply) {
+  return HasValidClock(reply.record) && reply.horizon <= kMaxClock &&
+         IsValidDuration(reply.lease_nanoseconds) &&
+         std::ranges::all_of(reply.renewal_nanoseconds, IsValidDuration) &&
+         IsValidCount(reply.shard.subdirectory_count);
+}
+
+bool IsWellFormedReply(std::type_identity<ScanRequest> /*type*/, const ScanReply& reply) {
+  const auto is_valid = [](const ScanRow& row) {
+    return IsValidKey(row.key) && row.record.version.HasRecord() && HasValidClock(row.record);
+  };
+  return IsSortedBatch(reply.rows, &ScanRow::key) && std::ranges::all_of(reply.rows, is_valid) &&
+         (!reply.next_key ||
+          (!reply.rows.empty() && *reply.next_key == GetSuccessorKey(reply.rows.back().key)));
+}
+
+bool IsWellFormedReply(std::type_identity<SummaryRequest> /*type*/, const SummaryRequest::Reply& reply) {
+  return !reply || IsValidDuration(reply->age_nanoseconds);
+}
+
+bool IsWellFormedReply(std::type_identity<FetchRequest> /*type*/, const FetchRequest::Reply& reply) {
+  return std::ranges::all_of(reply, HasValidClock, &FetchedRecord::record);
+}
+
+bool IsWellFormedReply(std::type_identity<ListBlobsRequest> /*type*/, const ListBlobsRequest::Reply& reply) {
+  return IsSortedBatch(reply, std::identity()) && std::ranges::all_of(reply, IsValidBlobKey);
+}
+
+bool IsWellFormedReply(std::type_identity<ListAuditsRequest> /*type*/,
+                       const ListAuditsRequest::Reply& reply) {
+  return IsSortedBatch(reply, std::identity()) && std::ranges::all_of(reply, IsValidKey);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,19 @@
+// What a reply must satisfy before its caller sees it. Callers check values when they decode them.
+#pragma once
+
+#include <type_traits>
+
+#include "protocol/messages.h"
+
+namespace mendfs {
+
+// The first argument selects the type of the request, since two of them may have the same type of reply.
+bool IsWellFormedReply(std::type_identity<ReadRequest> type, const ReadReply& reply);
+bool IsWellFormedReply(std::type_identity<ScanRequest> type, const ScanReply& reply);
+bool IsWellFormedReply(std::type_identity<SummaryRequest> type, const SummaryRequest::Reply& reply);
+bool IsWellFormedReply(std::type_identity<FetchRequest> type, const FetchRequest::Reply& reply);
+bool IsWellFormedReply(std::type_identity<ListBlobsRequest> type, const ListBlobsRequest::Reply& reply);
+bool IsWellFormedReply(std::type_identity<ListAuditsRequest> type, const ListAuditsRequest::Reply& reply);
+bool IsWellFormedReply(const auto& /*request_type*/, const auto& /*reply*/) { return true; }
+
+}  // namespace mendfs
