@@ -63,7 +63,22 @@ class Download {
     co_return source;
   }
 
+  // One atomic read, and one job for all local steps.
+  Task<Result<>> ReplaceSmallFile(const Attributes& source, const LocalLocation& location) {
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(session_, source.file_id, 0, kMaxAtomicBytes));
+    if (bytes.GetSize() != source.size) co_return MakeModifiedError();
+    CO_RETURN_IF_ERROR(co_await client_.RunBlocking([&]() -> Result<> {
+      ASSIGN_OR_RETURN(const std::shared_ptr<PendingFile> pending, PendingFile::Create(location, source));
+      RETURN_IF_ERROR(pending->GetFile().Write(bytes.GetView()));
+      return pending->Commit();
+    }));
+    client_.transferred_bytes += source.size;
+    ++client_.file_count;
+    co_return {};
+  }
+
   Task<Result<>> ReplaceFile(const Attributes& source, const LocalLocation& location) {
+    if (source.size < kMaxAtomicBytes) co_return co_await ReplaceSmallFile(source, location);
     CO_ASSIGN_OR_RETURN(std::shared_ptr<PendingFile> pending,
                         co_await client_.RunBlocking([&] { return PendingFile::Create(location, source); }));
     const Result<> copied = co_await CopyContent(source, pending->GetFile());
@@ -101,8 +116,7 @@ class Download {
       write_offset += bytes.GetSize();
       client_.transferred_bytes += bytes.GetSize();
     }
-    // One read is atomic. The change time is not compared, because replacing the name also sets it.
-    if (size < kMaxAtomicBytes) co_return {};
+    // The change time is not compared, because replacing the name also sets it.
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, file_id));
     if (inode->size != size || inode->modification_time != source.modification_time)
       co_return MakeModifiedError();

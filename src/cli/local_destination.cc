@@ -140,10 +140,16 @@ Result<> PendingFile::Commit() {
   const int descriptor = file_.GetDescriptor();
   RETURN_IF_ERROR(file_.CheckCall(replaces_file_ ? fdatasync(descriptor) : close(dup(descriptor))));
   if (temporary_name_.empty()) {
+    const auto link_as = [&](const std::string& name) {
+      const LocalFile& directory = location_.directory;
+      const std::string path = GetDescriptorPath(file_);
+      return directory.CheckCall(
+          linkat(AT_FDCWD, path.c_str(), directory.GetDescriptor(), name.c_str(), AT_SYMLINK_FOLLOW),
+          location_.name);
+    };
+    if (Result<> linked = link_as(location_.name); !HasErrorCode(linked, EEXIST)) return linked;
     const std::string name = MakeTemporaryName();
-    RETURN_IF_ERROR(
-        file_.CheckCall(linkat(AT_FDCWD, GetDescriptorPath(file_).c_str(),
-                               location_.directory.GetDescriptor(), name.c_str(), AT_SYMLINK_FOLLOW)));
+    RETURN_IF_ERROR(link_as(name));
     temporary_name_ = name;
   }
   RETURN_IF_ERROR(RenameOnto(location_, temporary_name_));

@@ -12,6 +12,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxConcurrentFiles = 128;
+// Opening each file in a job of its own would make the walk wait for two thread switches per file.
+constexpr size_t kOpenBatchCount = 32;
 
 struct PutArguments {
   fs::path source;
@@ -27,17 +29,27 @@ mode_t ReadUmask() {
   return mask;
 }
 
-// Returns an empty buffer at the end. Fails once the source has been modified.
-Result<Buffer> ReadChunk(const LocalFile& source) {
-  const off_t source_bytes = source.GetStatus().st_size;
+// Sets `is_at_end` with the last chunk. Fails once the source has been modified.
+Result<Buffer> ReadChunk(const LocalFile& source, bool& is_at_end) {
+  // The additional byte lets one call see the end of a small file.
+  const size_t source_bytes = source.GetStatus().st_size;
   const size_t capacity =
-      source_bytes > 0 ? std::min<size_t>(source_bytes, kMaxAtomicBytes) : kMaxAtomicBytes;
+      source_bytes > 0 ? std::min<size_t>(source_bytes + 1, kMaxAtomicBytes) : kMaxAtomicBytes;
   Result<size_t> size;
   const Buffer buffer =
       Buffer::Create(capacity, [&](char* output) { size = source.Read({output, capacity}); });
   RETURN_IF_ERROR(size);
   RETURN_IF_ERROR(source.CheckUnmodified());
+  is_at_end = *size < capacity;
   return buffer.Slice(0, *size);
+}
+
+Result<std::vector<LocalFile>> OpenSources(const LocalFile& directory, std::span<const std::string> names) {
+  std::vector<LocalFile> sources;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(sources.emplace_back(), directory.OpenSource(name));
+  }
+  return sources;
 }
 
 class Upload {
@@ -47,8 +59,10 @@ class Upload {
 
   Task<Result<>> PutFile(LocalFile source, Location location, uint32_t permissions) {
     bool has_source_failed = false;
+    bool is_at_end = false;
     const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
-      Result<Buffer> chunk = co_await client_.RunBlocking([&] { return ReadChunk(source); });
+      if (is_at_end) co_return Buffer();
+      Result<Buffer> chunk = co_await client_.RunBlocking([&] { return ReadChunk(source, is_at_end); });
       has_source_failed = !chunk;
       if (chunk) client_.transferred_bytes += chunk->GetSize();
       co_return chunk;
@@ -92,9 +106,7 @@ class Upload {
     co_return renamed;
   }
 
-  Task<Result<>> PutEntry(const LocalFile& directory, const Location& location) {
-    CO_ASSIGN_OR_RETURN(const LocalFile source,
-                        co_await client_.RunBlocking([&] { return directory.OpenSource(location.name); }));
+  Task<Result<>> PutEntry(const LocalFile& source, const Location& location) {
     const struct stat& status = source.GetStatus();
     if (S_ISDIR(status.st_mode)) co_return co_await PutDirectory(source, location);
     if (S_ISLNK(status.st_mode)) {
@@ -116,9 +128,14 @@ class Upload {
     const uint32_t permissions = directory.GetStatus().st_mode & kCopiedDirectoryBits;
     CO_ASSIGN_OR_RETURN(const FileId directory_id,
                         AddPath(directory.GetPath(), co_await MakeDirectory(location, permissions)));
-    for (const std::string& name : names) {
-      const Location child{directory_id, name};
-      CO_RETURN_IF_ERROR(co_await PutEntry(directory, child));
+    for (size_t first = 0; first < names.size(); first += kOpenBatchCount) {
+      const auto batch = std::span(names).subspan(first, std::min(kOpenBatchCount, names.size() - first));
+      CO_ASSIGN_OR_RETURN(const std::vector<LocalFile> sources,
+                          co_await client_.RunBlocking([&] { return OpenSources(directory, batch); }));
+      for (size_t index = 0; index < batch.size(); ++index) {
+        const Location child{directory_id, batch[index]};
+        CO_RETURN_IF_ERROR(co_await PutEntry(sources[index], child));
+      }
     }
     co_return {};
   }
