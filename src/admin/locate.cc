@@ -43,7 +43,7 @@ Task<> CountMissingBlobs(Session& session, Key key, const std::set<BlobId>& blob
         co_await CallReplica(session.cluster.GetSetOfKey(key), copy.server_index % kReplicaCount,
                              std::move(request), GetDeadline(session));
     if (!reply) co_return;
-    missing_count += std::ranges::count(*reply, false, &std::optional<Buffer>::has_value);
+    missing_count += std::ranges::count(*reply, false, &std::optional<BlobBytes>::has_value);
   }
   copy.missing_blob_count = missing_count;
 }

@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "rpc/call.h"
+#include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
@@ -9,9 +10,17 @@ namespace {
 Task<> AskServer(Session& session, size_t server_index, ServerReport& report) {
   ReplicaSet& set = session.cluster.GetSet(server_index / kReplicaCount);
   const Channel& channel = set.GetChannel(server_index % kReplicaCount);
-  const TimePoint deadline = session.scheduler.GetTime() + session.cluster.timing.round_timeout / 2;
-  Outcome<ServerStatus> status =
-      co_await CallReplica(set, server_index % kReplicaCount, StatusRequest{}, deadline);
+  const auto request_status = [&] {
+    const TimePoint deadline = session.scheduler.GetTime() + session.cluster.timing.round_timeout / 2;
+    return CallReplica(set, server_index % kReplicaCount, StatusRequest{}, deadline);
+  };
+  Outcome<ServerStatus> status = co_await request_status();
+  // A pending DNS lookup says nothing about the server.
+  for (Retry retry(session.cluster, session.cluster.timing.quorum_timeout);
+       !status && channel.GetLastError().code == EINPROGRESS;) {
+    if (!co_await retry.BackOff()) break;
+    status = co_await request_status();
+  }
   report.address = channel.GetAddress();
   if (status) {
     if (status->state == ReplicaState::kVoting) set.MergeMembership(status->membership);

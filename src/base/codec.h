@@ -19,7 +19,7 @@
 #include <type_traits>
 #include <vector>
 
-#include "base/buffer.h"
+#include "base/blob_bytes.h"
 #include "base/result.h"
 
 namespace mendfs {
@@ -27,8 +27,9 @@ namespace mendfs {
 static_assert(std::endian::native == std::endian::little, "integers are encoded in little-endian order");
 
 using Fragments = absl::InlinedVector<Buffer, 2>;
+using BlobList = absl::InlinedVector<BlobBytes, 1>;
 
-// A Buffer field is encoded as its size. Its bytes are a payload, which travels uncopied after the fields.
+// A BlobBytes field is encoded as its size. Its bytes travel uncopied after the fields: see rpc/envelope.
 class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
  public:
   Encoder() : OutputArchive(this) {}
@@ -41,17 +42,22 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
   std::string_view GetFields() const { return {fields.data(), fields.size()}; }
 
   fmt::basic_memory_buffer<char, 1024> fields;
-  Fragments payloads;
+  absl::InlinedVector<const BlobBytes*, 2> blobs;  // They point into the encoded values.
 };
 
 class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
  public:
-  explicit Decoder(std::string_view fields, Buffer payloads = {})
-      : InputArchive(this), fields_(fields), payloads_(std::move(payloads)) {}
+  explicit Decoder(std::string_view fields) : InputArchive(this), fields_(fields) {}
+  // If `blobs` is an error, the input as a whole is unusable, and nothing decodes.
+  Decoder(std::string_view fields, Result<BlobList> blobs)
+      : InputArchive(this), fields_(fields), blobs_(std::move(blobs)) {}
+
+  const Error* FindInputError() const { return blobs_ ? nullptr : &blobs_.error(); }
 
   // Fails with EBADMSG if the input is truncated or invalid.
   template <typename T>
   Result<T> DecodeNext() {
+    if (!blobs_) return tl::unexpected(blobs_.error());
     try {
       Result<T> value;
       (*this)(*value);
@@ -73,17 +79,19 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
     fields_.remove_prefix(size);
   }
 
-  Buffer ReadPayload(size_t size) {
-    if (size > payloads_.GetSize()) throw cereal::Exception("a payload size exceeds the input");
-    return std::exchange(payloads_, payloads_.Slice(size)).Slice(0, size);
+  BlobBytes TakeBlob(size_t size) {
+    if (next_blob_index_ == blobs_->size() || (*blobs_)[next_blob_index_].GetSize() != size)
+      throw cereal::Exception("a blob is missing or has another size");
+    return std::move((*blobs_)[next_blob_index_++]);
   }
 
  private:
   std::string_view fields_;
-  Buffer payloads_;
+  Result<BlobList> blobs_;
+  size_t next_blob_index_ = 0;
 };
 
-// REQUIRES: T has no Buffer field.
+// REQUIRES: T has no BlobBytes field.
 template <typename T>
 std::string Encode(const T& value) {
   Encoder encoder;
@@ -155,15 +163,15 @@ void load(Decoder& decoder, std::vector<T>& elements) {
   while (elements.size() < count) decoder(elements.emplace_back());
 }
 
-inline void save(Encoder& encoder, const Buffer& buffer) {
-  encoder(static_cast<uint32_t>(buffer.GetSize()));
-  encoder.payloads.push_back(buffer);
+inline void save(Encoder& encoder, const BlobBytes& blob) {
+  encoder(static_cast<uint32_t>(blob.GetSize()));
+  encoder.blobs.push_back(&blob);
 }
 
-inline void load(Decoder& decoder, Buffer& buffer) {
+inline void load(Decoder& decoder, BlobBytes& blob) {
   uint32_t size = 0;
   decoder(size);
-  buffer = decoder.ReadPayload(size);
+  blob = decoder.TakeBlob(size);
 }
 
 template <typename Archive, typename T>

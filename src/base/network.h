@@ -15,6 +15,8 @@
 namespace mendfs {
 
 inline constexpr size_t kMaxMessageBytes = size_t{24} << 20U;
+// Bytes were changed in transit.
+inline constexpr int kCorruptionCode = EBADMSG;
 
 // Which key the remote end proved. Servers and administrators hold the admin key; render nodes do not.
 enum class Role : uint8_t { kClient, kAdmin };
@@ -40,6 +42,7 @@ class Connection {
   virtual void Send(std::span<const Buffer> fragments) = 0;
   virtual size_t GetQueuedBytes() const = 0;
   virtual Role GetRemoteRole() const = 0;
+  virtual const std::string& GetRemoteAddress() const = 0;
   // For an accepted connection. Must be called in the accept callback.
   virtual void SetHandler(ConnectionHandler& handler) = 0;
 };

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/test_hooks.h"
+
 namespace mendfs {
 
 Result<> CheckIdentity(const ServerIdentity& expected, const ServerIdentity& found) {
@@ -17,7 +19,7 @@ Result<> CheckIdentity(const ServerIdentity& expected, const ServerIdentity& fou
   compare("set count", expected.placement.set_count, found.placement.set_count);
   compare("server", expected.server_index, found.server_index);
   compare("lease nanoseconds", expected.lease_nanoseconds, found.lease_nanoseconds);
-  if (differences.empty()) return {};
+  if (differences.empty() || !IsEnabled(SafetyRule::kVerifyIdentity)) return {};
   return MakeError(kIdentityMismatchCode, "the server does not match the caller's configuration: {}",
                    fmt::join(differences, ", and "));
 }

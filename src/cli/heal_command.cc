@@ -102,12 +102,21 @@ Task<> ShowProgress(Session& session) {
   }
 }
 
+// No wait ends while an address leads to another server.
+Task<Result<>> CheckAddressesAndWaitForHeal(Session& session) {
+  for (const ServerReport& report : co_await GetServerStatuses(session)) {
+    if (HasErrorCode(report.status, kIdentityMismatchCode))
+      co_return MakeError(kIdentityMismatchCode, "{}: {}", report.address, report.status.error().message);
+  }
+  co_return co_await WaitForHeal(session);
+}
+
 Result<> RunHealWait(const HealArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   TaskScope progress;
   progress.Spawn(ShowProgress(client->session));
   const std::optional<Result<>> result =
-      client->RunWithTimeout(WaitForHeal(client->session), arguments.timeout_seconds);
+      client->RunWithTimeout(CheckAddressesAndWaitForHeal(client->session), arguments.timeout_seconds);
   progress.CancelAll();
   if (!result) {
     ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());

@@ -47,11 +47,11 @@ Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot
     blob_ranges.push_back({extent.blob.value_or(BlobId{}), extent.blob_offset,
                            static_cast<uint32_t>(extent.range.end - extent.range.begin)});
   }
-  CO_ASSIGN_OR_RETURN(std::vector<Buffer> blobs,
+  CO_ASSIGN_OR_RETURN(const std::vector<BlobBytes> blobs,
                       co_await FetchBlobs(session.cluster.GetSetOfKey(key), key, blob_ranges));
   std::vector<Piece> pieces(blobs.size());
   for (size_t index = 0; index < blobs.size(); ++index)
-    pieces[index] = {extents[index].range.begin, std::move(blobs[index])};
+    pieces[index] = {extents[index].range.begin, blobs[index].GetBuffer()};
   co_return JoinPieces(pieces, range);
 }
 

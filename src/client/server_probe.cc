@@ -7,8 +7,8 @@ namespace {
 
 Task<bool> SendProbe(ReplicaSet& set, size_t replica_index, size_t padding_bytes) {
   const TimePoint deadline = set.GetCluster().scheduler.GetTime() + set.GetTiming().round_timeout;
-  const Outcome<Buffer> reply = co_await CallReplica(
-      set, replica_index, ProbeRequest{Buffer::Adopt(std::string(padding_bytes, '\0'))}, deadline);
+  const Outcome<std::string> reply =
+      co_await CallReplica(set, replica_index, ProbeRequest{std::string(padding_bytes, '\0')}, deadline);
   co_return reply || reply.error() != Status::kUnreachable;
 }
 

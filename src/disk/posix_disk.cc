@@ -10,6 +10,19 @@
 #include "runtime/event_loop.h"
 
 namespace mendfs {
+namespace {
+
+constexpr std::string_view kOwnerLabelName = "owner";
+
+// Empty if the label is missing or unreadable.
+std::string ReadOwnerLabel(const std::filesystem::path& volume_directory) {
+  std::string label(kBlockBytes, '\0');
+  const Result<File> file = File::Open(volume_directory / kOwnerLabelName, O_RDONLY);
+  label.resize(file ? file->Read(0, label).value_or(0) : 0);
+  return label;
+}
+
+}  // namespace
 
 Result<File> LockDirectory(const std::filesystem::path& directory) {
   RETURN_IF_ERROR(CreateDirectories(directory));
@@ -51,6 +64,29 @@ Task<Result<std::unique_ptr<Volume>>> PosixDisk::OpenVolume() {
   const std::filesystem::path volume_directory = directory_ / kVolumeName;
   CO_RETURN_IF_ERROR(co_await RunLocked([volume_directory] { return PreparePosixVolume(volume_directory); }));
   co_return MakePosixVolume(loop_, volume_directory);
+}
+
+Task<Result<std::vector<std::string>>> PosixDisk::ReadOwnerLabels() {
+  const auto labels = std::make_shared<std::vector<std::string>>();
+  CO_RETURN_IF_ERROR(co_await RunLocked([&directory = directory_, labels]() -> Result<> {
+    labels->push_back(ReadOwnerLabel(directory / kVolumeName));
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory / kSetAsideName, error), end;
+         !error && entry != end; entry.increment(error))
+      labels->push_back(ReadOwnerLabel(entry->path()));
+    return {};
+  }));
+  co_return std::move(*labels);
+}
+
+Task<Result<>> PosixDisk::WriteOwnerLabel(std::string label) {
+  return RunLocked([directory = directory_ / kVolumeName, label = std::move(label)]() -> Result<> {
+    if (ReadOwnerLabel(directory) == label) return {};
+    ASSIGN_OR_RETURN(const File file, File::Open(directory / "owner.tmp", O_WRONLY | O_CREAT | O_TRUNC));
+    RETURN_IF_ERROR(file.Write(0, label));
+    RETURN_IF_ERROR(file.Sync());
+    return RenameDurably(file.GetPath(), directory / kOwnerLabelName);
+  });
 }
 
 Task<Result<>> PosixDisk::SetVolumeAside() {

@@ -27,6 +27,8 @@ class PosixDisk final : public Disk {
   ~PosixDisk() override;
 
   Task<Result<std::unique_ptr<Volume>>> OpenVolume() override;
+  Task<Result<std::vector<std::string>>> ReadOwnerLabels() override;
+  Task<Result<>> WriteOwnerLabel(std::string label) override;
   Task<Result<>> SetVolumeAside() override;
   Task<Result<>> DeleteSetAsideVolumes() override;
 

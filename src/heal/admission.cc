@@ -70,6 +70,7 @@ Task<> ScanPeers(HealContext& context, Key begin, std::optional<size_t> survivor
 Task<> InstallPage(HealContext& context, const MergedScan& merged, TaskGroup& reads) {
   Replica& replica = context.replica;
   for (const ScanRowPair& pair : merged.pairs) {
+    if (!context.IsInOwnSet(pair.GetKey())) continue;
     const auto [first, second] = pair;
     if (IsCoveredByHorizon(pair, replica.identity.GetMetadata().horizon)) {
       CountBranch("learner skips a tombstone below the horizon");

@@ -197,8 +197,8 @@ Task<bool> BlobAuditor::ConfirmChosen(const Audit& audit) {
 }
 
 Task<Result<Extents>> BlobAuditor::LoadPage(const Audit& audit, const BlobId& page_id) {
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await context_.replica.store.ReadBlob(
-                                              MakeBlobKey(audit.key, page_id), 0, page_id.size));
+  CO_ASSIGN_OR_RETURN(const BlobBytes bytes, co_await context_.replica.store.ReadBlob(
+                                                 MakeBlobKey(audit.key, page_id), 0, page_id.size));
   co_await context_.scheduler.YieldIfStepOver();
   co_return DecodePage(bytes.GetView());
 }

@@ -99,7 +99,7 @@ Task<Result<>> BlobCopier::CopyRange(const Key& key, Version referrer, std::span
   Replica& replica = context_.replica;
   if (replica.store.GetSpaceLevel() == SpaceLevel::kExhausted) co_return MakeError(ENOSPC);
   const BlobFetchOptions options{.is_repair = true, .excluded_replica = replica.identity.GetReplicaIndex()};
-  CO_ASSIGN_OR_RETURN(std::vector<Buffer> blobs,
+  CO_ASSIGN_OR_RETURN(std::vector<BlobBytes> blobs,
                       co_await FetchWholeBlobs(context_.GetPeers(), key, blob_ids, options));
   // The other ranges in flight can exceed the reserve of a small disk.
   if (replica.store.GetSpaceLevel() == SpaceLevel::kExhausted) co_return MakeError(ENOSPC);

@@ -216,6 +216,10 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, StateBatch& batch, std:
         sweep->skipped.push_back({batch.GetKey(target.index), state.version});
       return;
     }
+    if (!context_.IsInOwnSet(batch.GetKey(target.index))) {
+      batch.ClearPendingMark(target.index, state.version, peer_index);
+      return;
+    }
     request.items.push_back({batch.GetKey(target.index), state.version, state.IsChosen()});
     reported.push_back({target.index, target.version.HasRecord() ? target.version : state.version});
   };

@@ -25,6 +25,15 @@ class HealContext {
   Session& GetSession();
   // Observes the clocks of all replies that have arrived from the peers.
   void ObservePeerClocks() { replica.identity.GetClock().Observe(peer_connections_.clock.Tick()); }
+  const ClusterMap& GetMap() const { return peer_connections_.map; }
+  // Earlier releases stored other sets' keys for a client with a wrong map. No client can read those, and
+  // peers refuse them, so heal skips them.
+  bool IsInOwnSet(const Key& key) const {
+    return GetMap().GetSetIndex(GetSlot(key)) == replica.identity.GetSetIndex();
+  }
+  uint64_t GetCorruptMessageCount() const {
+    return peer_connections_.corruptions.GetCount() + session_.cluster.corruptions.GetCount();
+  }
 
   // Calls visit(item) for each item, and yields at the end of a background step. Stops and returns false if
   // the epoch changes or the replica stops voting.

@@ -22,7 +22,7 @@ std::vector<BlobId> ListSmallFileBlobs(const Value& value) {
 struct ReceivedRecord {
   EncodedRecord record;
   ReplicaMask holders;
-  std::vector<Buffer> blobs;
+  std::vector<BlobBytes> blobs;
   std::vector<std::string> blob_keys;
 };
 
@@ -34,8 +34,11 @@ std::optional<ReceivedRecord> CheckRecord(const Key& key, FetchedRecord fetched)
   for (size_t index = 0; index < kReplicaCount; ++index) received.holders[index] = fetched.holders[index];
   if (received.blobs.empty()) return received;
   const std::vector<BlobId> ids = ListSmallFileBlobs(*value);
-  if (!std::ranges::equal(ids, received.blobs, {}, &BlobId::size, &Buffer::GetSize)) return std::nullopt;
-  for (const BlobId& id : ids) received.blob_keys.push_back(MakeBlobKey(key, id));
+  if (!std::ranges::equal(ids, received.blobs, {}, &BlobId::size, &BlobBytes::GetSize)) return std::nullopt;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    received.blob_keys.push_back(MakeBlobKey(key, ids[index]));
+    if (!received.blobs[index].StartsAt(received.blob_keys.back(), 0)) return std::nullopt;
+  }
   return received;
 }
 
@@ -97,11 +100,12 @@ Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const Fetch
   if (!co_await context.VisitStates(batch, items, add_record)) co_return tl::unexpected(Status::kWrongEpoch);
   const LogPosition position = replica.store.GetPosition();
 
-  std::vector<std::optional<Buffer>> blobs = co_await replica.store.ReadBlobsForRepair(std::move(blob_keys));
+  std::vector<std::optional<BlobBytes>> blobs =
+      co_await replica.store.ReadBlobsForRepair(std::move(blob_keys));
   auto blob = blobs.begin();
   for (FetchedRecord& fetched : reply) {
-    for (Buffer& bytes : fetched.blobs) bytes = std::move(*blob++).value_or(Buffer());
-    if (std::ranges::count(fetched.blobs, 0U, &Buffer::GetSize) > 0) fetched.blobs.clear();
+    for (BlobBytes& bytes : fetched.blobs) bytes = std::move(*blob++).value_or(BlobBytes());
+    if (std::ranges::count(fetched.blobs, 0U, &BlobBytes::GetSize) > 0) fetched.blobs.clear();
   }
   co_await replica.store.WaitUntilDurable(position);
   co_return reply;

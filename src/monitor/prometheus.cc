@@ -70,6 +70,8 @@ void AddStatusMetrics(MetricList& metrics, const Labels& labels, const ServerSta
   metrics.Add("healed_bytes_total", "File data copied from peers.", labels, counters.healed_bytes);
   metrics.Add("scrubbed_bytes_total", "Bytes that the scrub has verified.", labels, status.scrubbed_bytes);
   metrics.Add("damaged_blobs_total", "Blobs that failed their checksum.", labels, status.damaged_blob_count);
+  metrics.Add("corrupt_messages_total", "Received messages that failed their checksum.", labels,
+              status.corrupt_message_count);
   metrics.AddLatency(labels, "read", counters.read_latency);
   metrics.AddLatency(labels, "write", counters.accept_latency);
 }

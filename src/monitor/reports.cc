@@ -72,6 +72,7 @@ Report MakeStatusReport(const Config& config, const HealSummary& summary) {
                    {"data_bytes", status->blob_bytes},
                    {"read_count", status->counters.read_count},
                    {"accept_count", status->counters.accept_count},
+                   {"corrupt_message_count", status->corrupt_message_count},
                    {"healed_bytes", status->counters.healed_bytes},
                    {"skipped_range_count", status->counters.skipped_range_count}});
   }

@@ -71,6 +71,7 @@ struct ServerStatus {
   uint64_t blob_bytes = 0;
   uint64_t damaged_blob_count = 0;
   uint64_t scrubbed_bytes = 0;
+  uint64_t corrupt_message_count = 0;  // Received since the replica was opened.
   ReplicaCounters counters;
   uint32_t client_count = 0;  // The connected clients that send a ReachabilityReport.
   std::vector<ClientFailure> client_failures;

@@ -26,13 +26,16 @@ GatherPlan MakePlan(ReplicaSet& set, BlobFetchOptions options) {
 }
 
 Task<Result<>> FetchBatch(ReplicaSet& set, const Key& key, std::span<const BlobRange> ranges,
-                          BlobFetchOptions options, std::vector<Buffer>& output) {
+                          BlobFetchOptions options, std::vector<BlobBytes>& output) {
   Call call(set, ReadBlobsRequest{key, {ranges.begin(), ranges.end()}, options.is_repair});
   size_t found_count = 0;
   const auto take_next_blob = [&](const std::optional<ReadBlobsRequest::Reply>& reply) {
     if (!reply || reply->size() != ranges.size()) return false;
-    const std::optional<Buffer>& bytes = (*reply)[found_count];
-    if (!bytes || bytes->GetSize() != ranges[found_count].length) return false;
+    const std::optional<BlobBytes>& bytes = (*reply)[found_count];
+    const BlobRange& range = ranges[found_count];
+    if (!bytes || bytes->GetSize() != range.length ||
+        !bytes->StartsAt(MakeBlobKey(key, range.blob), range.offset))
+      return false;
     output.push_back(*bytes);
     return true;
   };
@@ -53,9 +56,9 @@ Task<Result<>> FetchBatch(ReplicaSet& set, const Key& key, std::span<const BlobR
 
 }  // namespace
 
-Task<Result<std::vector<Buffer>>> FetchBlobs(ReplicaSet& set, const Key& key,
-                                             std::span<const BlobRange> ranges, BlobFetchOptions options) {
-  std::vector<Buffer> blobs;
+Task<Result<std::vector<BlobBytes>>> FetchBlobs(ReplicaSet& set, const Key& key,
+                                                std::span<const BlobRange> ranges, BlobFetchOptions options) {
+  std::vector<BlobBytes> blobs;
   while (!ranges.empty()) {
     size_t count = 1;
     size_t byte_count = ranges[0].length;
@@ -68,9 +71,9 @@ Task<Result<std::vector<Buffer>>> FetchBlobs(ReplicaSet& set, const Key& key,
   co_return blobs;
 }
 
-Task<Result<std::vector<Buffer>>> FetchWholeBlobs(ReplicaSet& set, const Key& key,
-                                                  std::span<const BlobId> blob_ids,
-                                                  BlobFetchOptions options) {
+Task<Result<std::vector<BlobBytes>>> FetchWholeBlobs(ReplicaSet& set, const Key& key,
+                                                     std::span<const BlobId> blob_ids,
+                                                     BlobFetchOptions options) {
   std::vector<BlobRange> ranges;
   for (const BlobId& id : blob_ids) ranges.push_back({id, 0, id.size});
   co_return co_await FetchBlobs(set, key, ranges, options);

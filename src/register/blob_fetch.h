@@ -18,11 +18,11 @@ struct BlobFetchOptions {
 
 // Fails with ENOENT if every replica lacks some blob, and with EAGAIN if those that answered do. If a
 // quorum lacks the blob, the message identifies it.
-Task<Result<std::vector<Buffer>>> FetchBlobs(ReplicaSet& set, const Key& key,
-                                             std::span<const BlobRange> ranges,
-                                             BlobFetchOptions options = {});
-Task<Result<std::vector<Buffer>>> FetchWholeBlobs(ReplicaSet& set, const Key& key,
-                                                  std::span<const BlobId> blob_ids,
-                                                  BlobFetchOptions options = {});
+Task<Result<std::vector<BlobBytes>>> FetchBlobs(ReplicaSet& set, const Key& key,
+                                                std::span<const BlobRange> ranges,
+                                                BlobFetchOptions options = {});
+Task<Result<std::vector<BlobBytes>>> FetchWholeBlobs(ReplicaSet& set, const Key& key,
+                                                     std::span<const BlobId> blob_ids,
+                                                     BlobFetchOptions options = {});
 
 }  // namespace mendfs

@@ -66,6 +66,14 @@ class Proposal {
  private:
   friend class Round;
 
+  std::vector<BlobBytes> TakeBlobs(const Key& key) {
+    std::vector<BlobBytes> blobs;
+    for (size_t index = 0; index < blobs_.size(); ++index)
+      blobs.push_back(BlobBytes::ComputeChecksums(MakeBlobKey(key, value_.new_blobs.at(index)),
+                                                  std::move(blobs_[index])));
+    return blobs;
+  }
+
   Value& value_;
   Version base_version_;
   Version version_;

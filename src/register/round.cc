@@ -269,7 +269,7 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
   const AcceptResult result = co_await SendAccept({.key = key_,
                                                    .record = {version, Encode(ownership->value)},
                                                    .predecessor = ownership->version,
-                                                   .blobs = std::move(proposal.blobs_),
+                                                   .blobs = proposal.TakeBlobs(key_),
                                                    .frees_blobs = proposal.frees_blobs_,
                                                    .space_need = proposal.space_need_},
                                                   ownership->value);
@@ -291,7 +291,7 @@ Task<> Round::RecallLeases() {
 
 Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& value) {
   const bool is_small = std::ranges::all_of(
-      request.blobs, [](const Buffer& blob) { return blob.GetSize() <= kMaxDeferredBlobBytes; });
+      request.blobs, [](const BlobBytes& blob) { return blob.GetSize() <= kMaxDeferredBlobBytes; });
   const GatherPlan plan{.order = set_.OrderVoters(),
                         .initial_count = is_small && request.predecessor ? kQuorumSize : kReplicaCount,
                         .hedge_delay = cluster_.timing.vote_hedge_delay};

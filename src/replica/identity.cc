@@ -8,7 +8,6 @@
 namespace mendfs {
 namespace {
 
-constexpr std::string_view kMetadataKey = "replica";
 // The ceiling is raised ahead of need, so that promises do not wait for the disk. A restart moves the clock
 // past it, which ages every history, so it leads by a small part of their lifetime.
 constexpr int kCeilingLeadsPerHistory = 30;

@@ -25,6 +25,9 @@ struct PeerPosition {
   uint64_t position = 0;
 };
 
+// The row of ReplicaMetadata in Table::kMetadata.
+inline constexpr std::string_view kMetadataKey = "replica";
+
 struct ReplicaMetadata {
   uint32_t format_version = kReplicaFormatVersion;
   std::string cluster_id;

@@ -22,7 +22,7 @@ struct Replica {
   void MarkCatchingUp() { catch_up_expiry = scheduler.GetTime() + 2 * timing.digest_interval; }
   bool IsCatchingUp() const { return scheduler.GetTime() < catch_up_expiry; }
 
-  void StoreHealedBlob(std::string_view blob_key, Buffer bytes) {
+  void StoreHealedBlob(std::string_view blob_key, BlobBytes bytes) {
     ++counters.healed_blob_count;
     counters.healed_bytes += bytes.GetSize();
     MarkCatchingUp();

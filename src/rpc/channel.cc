@@ -125,7 +125,7 @@ void Channel::HandleMessage(Buffer message) {
   Decoder decoder = OpenMessage(message);
   const Result<ReplyHeader> header = decoder.DecodeNext<ReplyHeader>();
   if (!header || header->status >= Status::kUnsent || header->clock > 2 * kMaxClock) {
-    HandleClose({EBADMSG, "the server sent a malformed reply"});
+    HandleClose(header ? Error{EBADMSG, "the server sent a malformed reply"} : header.error());
     return;
   }
   // The bound keeps one stall, such as a pause of this process, from dominating the average.
@@ -148,6 +148,7 @@ void Channel::HandleClose(const Error& error) {
   const Duration hedge_delay = set_.GetTiming().hedge_delay;
   failure_time_ = GetFailureTime().value_or(now);
   last_error_ = error;
+  set_.GetCluster().corruptions.RecordClose(address_, error);
   next_connect_time_ = now + connect_backoff_ / 2 + scheduler_.DrawDuration(connect_backoff_ / 2);
   connect_backoff_ = std::clamp(2 * connect_backoff_, hedge_delay, kMaxConnectBackoffFactor * hedge_delay);
   outstanding_count_ = 0;

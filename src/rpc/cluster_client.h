@@ -11,6 +11,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/logical_clock.h"
 #include "cluster/timing.h"
+#include "rpc/corruption_log.h"
 #include "rpc/replica_set.h"
 
 namespace mendfs {
@@ -45,6 +46,7 @@ class ClusterClient {
   const ClusterMap map;
   const Timing timing;
   LogicalClock clock;
+  CorruptionLog corruptions;
   // Invalidates whatever is cached under the key's lease. If some of it stays in use, returns until when, and
   // is called again then.
   std::function<TimePoint(const Key& key)> handle_recall;

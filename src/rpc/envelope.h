@@ -1,4 +1,5 @@
-// A message is: the size of its fields (4 bytes), the fields, and the payloads.
+// A message is: a MessageHeader, the fields, a table with the checksums of each blob, and the bytes of the
+// blobs.
 #pragma once
 
 #include <cstdint>
@@ -14,6 +15,15 @@ using RequestId = uint64_t;
 // A request with this id gets no reply. A reply with this id recalls the lease on the key that follows.
 inline constexpr RequestId kUnsolicitedId = 0;
 inline constexpr RequestId kPingId = 1;
+
+// A reply with the smallest files has the most: up to an unmerged extent map for each fetched key.
+inline constexpr size_t kMaxMessageBlobCount = 256 * kMaxBatchCount;
+
+struct MessageHeader {
+  uint64_t checksum = 0;  // Of what follows, up to the bytes of the blobs, which the table covers.
+  uint32_t field_bytes = 0;
+  uint32_t table_bytes = 0;
+};
 
 struct RequestEnvelope {
   RequestId id = 0;
@@ -35,14 +45,15 @@ Fragments FinishMessage(Encoder& encoder);
 template <typename... Parts>
 Fragments EncodeMessage(const Parts&... parts) {
   Encoder encoder;
-  encoder(uint32_t{0}, parts...);
+  encoder(MessageHeader{}, parts...);
   return FinishMessage(encoder);
 }
 
 Fragments EncodeRequest(RequestId id, const Request& request);
 Result<RequestEnvelope> DecodeRequest(const Buffer& message);
 
-// `message` must outlive the decoder. A message with an invalid size gives a decoder without input.
+// Verifies every checksum of `message`, which must outlive the decoder. After a mismatch the decoder has an
+// input error, and the receiver must close the connection, because it cannot tell which call to fail.
 Decoder OpenMessage(const Buffer& message);
 
 }  // namespace mendfs

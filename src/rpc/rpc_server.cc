@@ -48,13 +48,16 @@ class RpcServer::Endpoint final : public ConnectionHandler {
       reserved_bytes += caller.reserved_bytes;
       server_.reserved_bytes_ += caller.reserved_bytes;
       server_.handle_request_(caller, std::move(envelope->request));
+    } else if (Decoder decoder = OpenMessage(message); decoder.FindInputError() != nullptr) {
+      HandleClose(*decoder.FindInputError());
     } else {
-      const RequestId request_id = OpenMessage(message).DecodeNext<RequestId>().value_or(kUnsolicitedId);
+      const RequestId request_id = decoder.DecodeNext<RequestId>().value_or(kUnsolicitedId);
       Send(EncodeMessage(ReplyHeader{.id = request_id, .status = Status::kMalformed}));
     }
   }
 
-  void HandleClose(const Error& /*error*/) override {
+  void HandleClose(const Error& error) override {
+    server_.corruptions_.RecordClose(connection_->GetRemoteAddress(), error);
     const ConnectionId id = id_;  // The erasure destroys this object.
     server_.endpoints_.erase(id);
   }

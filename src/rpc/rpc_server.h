@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/network.h"
+#include "rpc/corruption_log.h"
 #include "rpc/envelope.h"
 
 namespace mendfs {
@@ -33,6 +34,7 @@ class RpcServer {
 
   // False if the requests in flight, on the caller's connection or on all, reserve too much memory.
   bool HasCapacity(const Caller& caller) const;
+  uint64_t GetCorruptMessageCount() const { return corruptions_.GetCount(); }
   bool IsConnected(const Caller& caller) const { return endpoints_.contains(caller.connection_id); }
 
   // Must be called once per request. Sends nothing if the caller expects no reply or has disconnected.
@@ -53,6 +55,7 @@ class RpcServer {
   void FinishRequest(const Caller& caller);
 
   RequestHandler handle_request_;
+  CorruptionLog corruptions_;
   size_t reserved_bytes_ = 0;
   ConnectionId last_connection_id_ = 0;
   absl::btree_map<ConnectionId, std::unique_ptr<Endpoint>> endpoints_;

@@ -84,27 +84,6 @@ Result<Socket> OpenSocket(TransportContext& context, const Tcp::endpoint& endpoi
   return socket;
 }
 
-// Asio resolves on a background thread, which a numeric address does not need.
-Task<Result<std::vector<Tcp::endpoint>>> ResolveAddress(TransportContext& context, const Address& address,
-                                                        TimePoint deadline) {
-  error_code parse_error;
-  const asio::ip::address numeric_host = asio::ip::make_address(address.host, parse_error);
-  if (!parse_error) co_return std::vector{Tcp::endpoint(numeric_host, address.port)};
-
-  Tcp::resolver resolver(context.reactor.GetContext());
-  const auto endpoints = std::make_shared<std::vector<Tcp::endpoint>>();
-  const Result<> status = co_await WaitForOperation(context, deadline, [&](auto handler) {
-    resolver.async_resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service,
-                           [endpoints, handler](error_code error, const auto& results) mutable {
-                             endpoints->assign(results.begin(), results.end());
-                             handler(error);
-                           });
-  });
-  if (!status || endpoints->empty())
-    co_return MakeError(EHOSTUNREACH, "cannot resolve host {:?}", address.host);
-  co_return *endpoints;
-}
-
 Task<Result<Tcp::socket>> ConnectSocket(TransportContext& context, Tcp::endpoint endpoint,
                                         TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(Tcp::socket socket, OpenSocket<Tcp::socket>(context, endpoint));
@@ -185,10 +164,13 @@ Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& conte
                                                          ServerIdentity expected) {
   const TimePoint deadline = context.loop.GetTime() + context.options.setup_timeout;
   CO_ASSIGN_OR_RETURN(const Address parsed_address, ParseAddress(address));
-  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await ResolveAddress(context, parsed_address, deadline));
+  CO_ASSIGN_OR_RETURN(
+      const HostAddresses host_addresses,
+      co_await context.resolver.Resolve(parsed_address.host, context.options.resolution_timeout));
   Error last_error;
-  for (const Tcp::endpoint& endpoint : endpoints) {
-    Result<Tcp::socket> socket = co_await ConnectSocket(context, endpoint, deadline);
+  for (const asio::ip::address& host_address : host_addresses) {
+    Result<Tcp::socket> socket =
+        co_await ConnectSocket(context, {host_address, parsed_address.port}, deadline);
     if (socket)
       co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, expected, deadline);
     last_error = std::move(socket.error());
@@ -205,17 +187,14 @@ Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context
 
 Result<Tcp::acceptor> OpenAcceptor(TransportContext& context, const std::string& address) {
   ASSIGN_OR_RETURN(const Address parsed, ParseAddress(address));
-  error_code error;
-  const auto results = Tcp::resolver(context.reactor.GetContext())
-                           .resolve(parsed.host, std::to_string(parsed.port),
-                                    Tcp::resolver::passive | Tcp::resolver::numeric_service, error);
-  if (error) return MakeError(EADDRNOTAVAIL, "cannot resolve host {:?}: {}", parsed.host, error.message());
-  Tcp::endpoint endpoint = *results.begin();
+  ASSIGN_OR_RETURN(const HostAddresses host_addresses, LookUpHost(parsed.host));
+  Tcp::endpoint endpoint(host_addresses.front(), parsed.port);
   if (parsed.host != kDebianHostnameAddress && endpoint.address().to_string() == kDebianHostnameAddress) {
     spdlog::info("{} resolves to {}; binding all IPv4 addresses", parsed.host, kDebianHostnameAddress);
     endpoint = Tcp::endpoint(Tcp::v4(), parsed.port);
   }
   ASSIGN_OR_RETURN(Tcp::acceptor acceptor, OpenSocket<Tcp::acceptor>(context, endpoint));
+  error_code error;
   if (acceptor.non_blocking(true, error) || acceptor.bind(endpoint, error) ||
       acceptor.listen(Tcp::acceptor::max_listen_connections, error)) {
     return MakeError(error.value(), "cannot listen on {}", address);

@@ -4,6 +4,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
+#include "base/checksum.h"
 #include "base/network.h"
 
 namespace mendfs {
@@ -12,6 +13,17 @@ namespace {
 // Below this size, a copy is cheaper than an element of a gather write or a TLS record.
 constexpr size_t kMaxCoalescedFragmentBytes = 2048;
 constexpr size_t kMaxTailBytes = 32 * 1024;
+
+using FrameHeader = std::array<unsigned char, kFrameHeaderBytes>;
+
+FrameHeader MakeFrameHeader(uint32_t message_bytes) {
+  FrameHeader header{};
+  boost::endian::store_little_u32(header.data(), message_bytes);
+  const uint64_t checksum =
+      ComputeChecksum({reinterpret_cast<const char*>(header.data()), sizeof(message_bytes)}, 0);
+  boost::endian::store_little_u32(&header[sizeof(message_bytes)], static_cast<uint32_t>(checksum));
+  return header;
+}
 
 size_t MovePrefix(std::string_view& input, void* output, size_t limit) {
   const size_t byte_count = input.copy(static_cast<char*>(output), limit);
@@ -28,8 +40,7 @@ void SendQueue::AppendMessage(std::span<const Buffer> fragments) {
   size_ += kFrameHeaderBytes + message_bytes;
 
   if (tail_.size() >= kMaxTailBytes) SealTail();
-  std::array<unsigned char, kFrameHeaderBytes> header{};
-  boost::endian::store_little_u32(header.data(), message_bytes);
+  const FrameHeader header = MakeFrameHeader(message_bytes);
   tail_.append(reinterpret_cast<const char*>(header.data()), header.size());
   for (const Buffer& fragment : fragments) {
     if (fragment.GetSize() <= kMaxCoalescedFragmentBytes) {
@@ -71,6 +82,8 @@ Result<> FrameParser::Parse(std::string_view& input) {
     header_size_ += MovePrefix(input, &header_[header_size_], kFrameHeaderBytes - header_size_);
     if (header_size_ < kFrameHeaderBytes) return {};
     const size_t message_bytes = boost::endian::load_little_u32(header_.data());
+    if (header_ != MakeFrameHeader(message_bytes))
+      return MakeError(kCorruptionCode, "a frame header has a wrong checksum");
     if (message_bytes > kMaxMessageBytes) {
       return MakeError(EMSGSIZE, "message of {} bytes exceeds the limit of {}", message_bytes,
                        kMaxMessageBytes);

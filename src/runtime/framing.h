@@ -1,4 +1,5 @@
-// Message framing on a byte stream: a 32-bit little-endian length, then that many bytes.
+// Message framing on a byte stream: a 32-bit little-endian length, its checksum, and that many bytes.
+// A wrong length would make the receiver wait for bytes that never come. rpc/envelope protects the content.
 #pragma once
 
 #include <array>
@@ -15,7 +16,7 @@
 
 namespace mendfs {
 
-inline constexpr size_t kFrameHeaderBytes = 4;
+inline constexpr size_t kFrameHeaderBytes = 8;
 
 // Framed bytes that await sending. Small fragments are coalesced; large ones are never copied.
 class SendQueue {
@@ -47,7 +48,8 @@ class SendQueue {
 // Reassembles messages, each in an allocation of its exact size. Holds no memory between messages.
 class FrameParser {
  public:
-  // Consumes `input` up to the end of the next message. Fails with EMSGSIZE above kMaxMessageBytes.
+  // Consumes `input` up to the end of the next message. Fails with kCorruptionCode, and with
+  // EMSGSIZE above kMaxMessageBytes.
   Result<> Parse(std::string_view& input);
 
   // The bytes that the current message lacks. A caller may fill a prefix and report it with CommitBody.

@@ -24,7 +24,9 @@ struct NetworkOptions {
   std::optional<SecretKey> admin_key;
   // A connection stays in TLS after the handshake if either end sets this.
   bool requires_encryption = false;
-  // Covers name resolution, the TCP connection and the handshake.
+  // A connection attempt then fails with an error that names DNS, and the lookup continues for the next one.
+  Duration resolution_timeout = 500ms;
+  // Covers the TCP connection and the handshake.
   Duration setup_timeout = 10s;
   uint32_t wire_version = kWireVersion;
 };

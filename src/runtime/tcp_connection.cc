@@ -45,6 +45,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   void SetHandler(ConnectionHandler& handler) { handler_ = &handler; }
   size_t GetQueuedBytes() const { return send_queue_.GetSize() + flushed_queue_bytes_; }
   Role GetRole() const { return role_; }
+  const std::string& GetPeerAddress() const { return peer_address_; }
 
   void Send(std::span<const Buffer> fragments) {
     if (is_closed_) return;
@@ -159,8 +160,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
 
   void Fail(const Error& error) {
     Close();
-    // The owner of an outgoing connection knows the address.
-    handler_->HandleClose(is_accepted_ ? Error{error.code, peer_address_ + ": " + error.message} : error);
+    handler_->HandleClose(error);
   }
 
   TransportContext& context_;
@@ -190,6 +190,7 @@ class TcpConnection final : public Connection {
   void Send(std::span<const Buffer> fragments) override { socket_->Send(fragments); }
   size_t GetQueuedBytes() const override { return socket_->GetQueuedBytes(); }
   Role GetRemoteRole() const override { return socket_->GetRole(); }
+  const std::string& GetRemoteAddress() const override { return socket_->GetPeerAddress(); }
   void SetHandler(ConnectionHandler& handler) override { socket_->SetHandler(handler); }
 
  private:

@@ -108,6 +108,7 @@ int TlsStream::FindKey(SSL* ssl, const unsigned char* identity, size_t identity_
   auto& stream = *static_cast<TlsStream*>(SSL_get_app_data(ssl));
   const std::string_view offered(reinterpret_cast<const char*>(identity), identity_bytes);
   *session = nullptr;
+  stream.offered_identity_ = offered.substr(0, 2 * kMaxClusterIdBytes);
   if (!stream.identity_.empty() && offered != stream.identity_) return 1;
   for (const Role role : {Role::kClient, Role::kAdmin}) {
     const std::optional<SecretKey>& key = GetKey(stream.options_, role);
@@ -206,11 +207,15 @@ Result<> TlsStream::CheckFailure(int return_value) {
     case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
       return MakeError(EACCES, "authentication failed: the two ends have different {} keys",
                        role_ == Role::kAdmin ? "admin" : "client");
+    case SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC:
+      return MakeError(kCorruptionCode, "a TLS record has a wrong authentication tag");
     // With no known identity, the acceptor looks for a certificate and has none.
     case SSL_R_NO_SHARED_CIPHER:
     case SSL_R_NO_SUITABLE_SIGNATURE_ALGORITHM:
     case SSL_R_SSLV3_ALERT_HANDSHAKE_FAILURE:
-      return MakeError(EACCES, "authentication failed: the peer is not in cluster {:?}", options_.cluster_id);
+      return MakeError(
+          EACCES, "authentication failed: the peer is not in cluster {:?}{}", options_.cluster_id,
+          offered_identity_.empty() ? "" : fmt::format("; it has identity {:?}", offered_identity_));
     default:
       const char* reason = ERR_reason_error_string(error);
       return MakeError(EPROTO, "TLS failure: {}", reason == nullptr ? "unknown reason" : reason);

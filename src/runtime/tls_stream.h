@@ -60,7 +60,8 @@ class TlsStream final : public ByteStream {
   const NetworkOptions& options_;
   int socket_;
   Role role_;
-  std::string identity_;  // Empty on the accepting side until the peer has named a known key.
+  std::string identity_;          // Empty on the accepting side until the peer has named a known key.
+  std::string offered_identity_;  // On the accepting side, for the error of a failed handshake.
   std::string ciphertext_;
   size_t sent_ciphertext_bytes_ = 0;
   size_t records_under_key_ = 0;

@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "runtime/event_loop.h"
+#include "runtime/host_resolver.h"
 #include "runtime/network_options.h"
 #include "runtime/reactor.h"
 #include "runtime/tls_stream.h"
@@ -47,13 +48,14 @@ class HandshakeThrottle {
 
 struct TransportContext {
   TransportContext(EventLoop& loop, NetworkOptions options)
-      : loop(loop), reactor(loop.GetReactor()), options(std::move(options)), throttle(loop) {}
+      : loop(loop), reactor(loop.GetReactor()), options(std::move(options)), throttle(loop), resolver(loop) {}
 
   EventLoop& loop;
   Reactor& reactor;
   const NetworkOptions options;
   TlsContext tls;
   HandshakeThrottle throttle;
+  HostResolver resolver;
   // Receives for every connection, so that an idle one holds no buffer.
   std::array<char, 64 * 1024> receive_buffer;
 };

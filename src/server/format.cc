@@ -2,6 +2,7 @@
 #include "base/codec.h"
 #include "replica/identity.h"
 #include "server/node.h"
+#include "server/store_owner.h"
 
 namespace mendfs {
 
@@ -20,6 +21,7 @@ Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options)
   // A learner without a generation holds nothing: the server was started before it was formatted.
   if (metadata.generation)
     co_return MakeError(EEXIST, "the directory already holds server {}", options.server_index);
+  co_await SaveOwnerLabel(disk, options);
   metadata.is_learner = false;
   metadata.generation = 0;
   SaveMetadata(*store, metadata);

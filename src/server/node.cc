@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "rpc/call.h"
 #include "server/server.h"
+#include "server/store_owner.h"
 
 namespace mendfs {
 namespace {
@@ -51,6 +52,7 @@ Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk
   open_store = store->get();
   Result<ReplicaMetadata> metadata = LoadMetadata(**store, options.cluster_map, options.server_index);
   if (!metadata) co_return Interruption{metadata.error()};
+  co_await SaveOwnerLabel(disk, options);
 
   auto server = std::make_unique<Server>(scheduler, network, **store, options, std::move(*metadata),
                                          [&](Error error) { interrupt(std::move(error), false); });
@@ -99,9 +101,12 @@ Task<Result<>> WaitForVotingPeers(Scheduler& scheduler, Network& network, const 
 
 Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options,
                     Signal* shutdown) {
+  if (const Result<> owner = co_await CheckOwnerLabels(disk, options); !owner) co_return owner.error();
   while (true) {
     const auto [error, is_store_failure] = co_await ServeStore(scheduler, network, disk, options, shutdown);
     if (error.code == EUCLEAN || error.code == ESTALE) {
+      if (const Result<> owner = co_await CheckOwnerOfUnusableStore(disk, options); !owner)
+        co_return owner.error();
       CountBranch("store replaced");
       spdlog::error("the store is unusable, and will be rebuilt once both peers vote: {}",
                     FormatError(error));

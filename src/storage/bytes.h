@@ -2,10 +2,6 @@
 #pragma once
 
 #include <sys/mman.h>
-#include <xxhash.h>
-#ifdef __x86_64__
-#include <xxh_x86dispatch.h>  // Redirects XXH3 to the widest vector instructions. The results are equal.
-#endif
 
 #include <cstdlib>
 #include <cstring>
@@ -14,6 +10,7 @@
 #include <string_view>
 #include <type_traits>
 
+#include "base/checksum.h"
 #include "storage/disk.h"
 
 namespace mendfs {
@@ -32,10 +29,6 @@ T FromBytes(std::string_view bytes) {
   T value;
   bytes.copy(reinterpret_cast<char*>(&value), sizeof(T));
   return value;
-}
-
-inline uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
 constexpr uint64_t RoundDownToBlock(uint64_t bytes) { return bytes / kBlockBytes * kBlockBytes; }

@@ -45,11 +45,9 @@ Result<CopiedBlobs> CopyBlobs(SegmentReader& reader, const std::vector<StoredBlo
   CopiedBlobs copied;
   Batch batch({.position = 0, .segment = target.number, .offset = target.size});
   for (const StoredBlob& blob : blobs) {
-    Result<> result;
-    Buffer bytes =
-        Buffer::Create(blob.location.size, [&](char* output) { result = reader.VerifyBlob(blob, output); });
+    Result<BlobBytes> result = reader.ReadBlob(blob);
     if (!result && !IsDamage(result.error())) return tl::unexpected(result.error());
-    const BlobChange change{.current = result ? batch.AddBlob(blob.key, std::move(bytes)) : BlobLocation()};
+    const BlobChange change{.current = result ? batch.AddBlob(blob.key, std::move(*result)) : BlobLocation()};
     if (result) batch.AddRecord({.type = RecordType::kChangeBlob, .key = blob.key, .value = AsBytes(change)});
     copied.locations.push_back(change.current);
   }

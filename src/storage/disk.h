@@ -159,6 +159,10 @@ class Disk {
   // Creates an empty volume if there is none. Fails with EBUSY if another process uses the directory.
   // REQUIRES: no other volume of this disk is open.
   virtual Task<Result<std::unique_ptr<Volume>>> OpenVolume() = 0;
+  // The readable labels of the volume and of those that were set aside. See server/store_owner.
+  virtual Task<Result<std::vector<std::string>>> ReadOwnerLabels() = 0;
+  // Atomic and durable. Writes nothing if the volume has this label. REQUIRES: the volume exists.
+  virtual Task<Result<>> WriteOwnerLabel(std::string label) = 0;
   // See SetStoreAside and DeleteSetAsideStores.
   virtual Task<Result<>> SetVolumeAside() = 0;
   virtual Task<Result<>> DeleteSetAsideVolumes() = 0;

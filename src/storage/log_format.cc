@@ -44,12 +44,10 @@ uint64_t ComputeHeaderChecksum(const BatchHeader& header, uint64_t store_id, Seg
   return ComputeChecksum(AsBytes(header).substr(sizeof(header.checksum)), seed);
 }
 
-char* EncodeBlob(uint64_t key_checksum, std::string_view bytes, char* output) {
-  for (size_t offset = 0; offset < bytes.size(); offset += kBlobChunkBytes) {
-    const std::string_view chunk = bytes.substr(offset, kBlobChunkBytes);
-    const uint64_t checksum = ComputeChecksum(chunk, key_checksum + offset / kBlobChunkBytes);
-    output = std::ranges::copy(AsBytes(checksum), output).out;
-    output = std::ranges::copy(chunk, output).out;
+char* EncodeBlob(const BlobBytes& blob, char* output) {
+  for (size_t index = 0; index < blob.GetChecksums().size(); ++index) {
+    output = std::ranges::copy(AsBytes(blob.GetChecksums()[index]), output).out;
+    output = std::ranges::copy(blob.GetView().substr(index * kBlobChunkBytes, kBlobChunkBytes), output).out;
   }
   return output;
 }
@@ -94,12 +92,13 @@ std::optional<BatchHeader> ParseBatchHeader(std::string_view block, uint64_t sto
   return header;
 }
 
-BlobLocation Batch::AddBlob(std::string_view key, Buffer bytes) {
+BlobLocation Batch::AddBlob(std::string_view key, BlobBytes bytes) {
   const size_t size = bytes.GetSize();
   const uint64_t offset = cursor_.offset + sizeof(BatchHeader) + blob_bytes_;
   MENDFS_CHECK(size > 0 && size <= kMaxBlobBytes);
+  MENDFS_CHECK(bytes.StartsAt(key, 0) && bytes.GetChecksums().size() == BlobBytes::CountChunks(0, size));
   MENDFS_CHECK(offset + GetStoredBlobSize(size) <= std::numeric_limits<uint32_t>::max());
-  blobs_.push_back({static_cast<uint32_t>(offset), ComputeChecksum(key, 0), std::move(bytes)});
+  blobs_.push_back({static_cast<uint32_t>(offset), std::move(bytes)});
   blob_bytes_ += GetStoredBlobSize(size);
   return {cursor_.segment, static_cast<uint32_t>(offset), static_cast<uint32_t>(size)};
 }
@@ -112,7 +111,7 @@ BatchHeader Batch::GetHeader() const {
           .ends_segment = ends_segment_ ? 1U : 0U};
 }
 
-const Buffer* Batch::FindBlob(const BlobLocation& location) const {
+const BlobBytes* Batch::FindBlob(const BlobLocation& location) const {
   if (location.segment != cursor_.segment) return nullptr;
   const auto blob = std::ranges::lower_bound(blobs_, location.offset, {}, &PendingBlob::offset);
   return blob != blobs_.end() && blob->offset == location.offset ? &blob->bytes : nullptr;
@@ -124,7 +123,7 @@ std::string_view Batch::Encode(uint64_t store_id, AlignedBuffer& buffer) const {
   header.checksum = ComputeHeaderChecksum(header, store_id, cursor_.segment, cursor_.offset);
   const std::span<char> bytes = buffer.Allocate(header.GetBatchSize());
   char* output = std::ranges::copy(AsBytes(header), bytes.data()).out;
-  for (const PendingBlob& blob : blobs_) output = EncodeBlob(blob.key_checksum, blob.bytes.GetView(), output);
+  for (const PendingBlob& blob : blobs_) output = EncodeBlob(blob.bytes, output);
   output = std::ranges::copy(records_, output).out;
   // Recovery takes a sector of zeros for an unwritten one.
   std::fill(output, bytes.data() + bytes.size(), '\xff');
@@ -136,15 +135,17 @@ uint64_t GetBlobFootprint(std::string_view key, uint32_t size) {
 }
 
 Result<size_t> DecodeBlobChunks(std::string_view key, uint64_t first_chunk, std::string_view stored,
-                                char* output) {
-  const uint64_t key_checksum = ComputeChecksum(key, 0);
+                                char* output, ChunkChecksums* checksums) {
+  const uint64_t key_checksum = ComputeBlobKeyChecksum(key);
   size_t size = 0;
   for (uint64_t index = first_chunk; !stored.empty(); ++index) {
     const std::string_view chunk = stored.substr(0, kStoredChunkBytes);
     const std::string_view data = chunk.substr(std::min(chunk.size(), sizeof(uint64_t)));
-    if (data.empty() || FromBytes<uint64_t>(chunk) != ComputeChecksum(data, key_checksum + index)) {
+    if (data.empty() ||
+        FromBytes<uint64_t>(chunk) != ComputeChunkChecksum(key_checksum, index * kBlobChunkBytes, data)) {
       return MakeError(EUCLEAN, "chunk {} of a blob has a wrong checksum", index);
     }
+    if (checksums != nullptr) checksums->push_back(FromBytes<uint64_t>(chunk));
     if (output != nullptr) std::memmove(output + size, data.data(), data.size());
     size += data.size();
     stored.remove_prefix(chunk.size());

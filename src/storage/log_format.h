@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/buffer.h"
+#include "base/blob_bytes.h"
 #include "storage/bytes.h"
 #include "storage/disk.h"
 
@@ -21,8 +21,6 @@ inline constexpr TableId kSegmentTable = kBlobTable + 1;     // Segment number -
 inline constexpr TableId kCheckpointTable = kBlobTable + 2;  // One row, with an empty key.
 
 inline constexpr size_t kMaxBlobBytes = size_t{1} << 20U;
-// Each chunk of a blob has its own checksum.
-inline constexpr size_t kBlobChunkBytes = size_t{16} << 10U;
 inline constexpr size_t kStoredChunkBytes = sizeof(uint64_t) + kBlobChunkBytes;
 
 // Log segments have even numbers. Cold segments, which hold the blobs that compaction moved, have odd ones.
@@ -103,7 +101,7 @@ class Batch {
   explicit Batch(LogCursor cursor) : cursor_(cursor) {}
 
   void AddRecord(const LogRecord& record) { AppendRecord(record, records_); }
-  BlobLocation AddBlob(std::string_view key, Buffer bytes);
+  BlobLocation AddBlob(std::string_view key, BlobBytes bytes);
   void EndSegment() { ends_segment_ = true; }
   void ReserveRecordBytes(size_t size) { records_.reserve(size); }
 
@@ -111,7 +109,7 @@ class Batch {
   const LogCursor& GetCursor() const { return cursor_; }
   // Without checksums.
   BatchHeader GetHeader() const;
-  const Buffer* FindBlob(const BlobLocation& location) const;
+  const BlobBytes* FindBlob(const BlobLocation& location) const;
 
   // Returns the bytes of the batch, which `buffer` holds.
   std::string_view Encode(uint64_t store_id, AlignedBuffer& buffer) const;
@@ -119,8 +117,7 @@ class Batch {
  private:
   struct PendingBlob {
     uint32_t offset;
-    uint64_t key_checksum;
-    Buffer bytes;
+    BlobBytes bytes;
   };
 
   LogCursor cursor_;
@@ -138,8 +135,8 @@ constexpr uint64_t GetStoredBlobSize(uint64_t size) {
 uint64_t GetBlobFootprint(std::string_view key, uint32_t size);
 
 // Verifies consecutive stored chunks and copies their data to `output`, which may be stored.data(), or null.
-// Returns the data size. Fails with EUCLEAN.
+// Appends their checksums to `checksums` unless that is null. Returns the data size. Fails with EUCLEAN.
 Result<size_t> DecodeBlobChunks(std::string_view key, uint64_t first_chunk, std::string_view stored,
-                                char* output);
+                                char* output, ChunkChecksums* checksums = nullptr);
 
 }  // namespace mendfs

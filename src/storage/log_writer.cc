@@ -44,9 +44,9 @@ void LogWriter::AppendRecord(const LogRecord& record) {
   if (ShouldSeal()) seal_needed_.NotifyOne();
 }
 
-const Buffer* LogWriter::FindUnwrittenBlob(const BlobLocation& location) const {
+const BlobBytes* LogWriter::FindUnwrittenBlob(const BlobLocation& location) const {
   for (const auto& sealed : sealed_) {
-    if (const Buffer* bytes = sealed->batch.FindBlob(location)) return bytes;
+    if (const BlobBytes* bytes = sealed->batch.FindBlob(location)) return bytes;
   }
   return open_.FindBlob(location);
 }

@@ -16,25 +16,28 @@ tl::unexpected<Error> MakeTruncationError(const BlobLocation& location) {
 
 }  // namespace
 
-Result<Buffer> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
-                             uint32_t offset, uint32_t length) {
+Result<BlobBytes> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
+                                uint32_t offset, uint32_t length) {
   const uint64_t first_chunk = offset / kBlobChunkBytes;
   const uint64_t end_chunk = (offset + length - 1) / kBlobChunkBytes + 1;
   const uint64_t begin = first_chunk * kStoredChunkBytes;
   const uint64_t size = std::min(end_chunk * kStoredChunkBytes, GetStoredBlobSize(location.size)) - begin;
   Result<size_t> result;
+  ChunkChecksums checksums;
   const Buffer buffer = Buffer::Create(size, [&](char* bytes) {
     result = ReadOrDetectDamage(volume, [&] {
       return volume.ReadSegment(location.segment, location.offset + begin, {bytes, size}, CacheMode::kCached);
     });
     if (result && *result < size) result = MakeTruncationError(location);
-    if (result) result = DecodeBlobChunks(key, first_chunk, {bytes, size}, bytes);
+    if (result) result = DecodeBlobChunks(key, first_chunk, {bytes, size}, bytes, &checksums);
   });
   RETURN_IF_ERROR(result);
-  return buffer.Slice(offset % kBlobChunkBytes, length);
+  const BlobBytes chunks(ComputeBlobKeyChecksum(key), first_chunk * kBlobChunkBytes, buffer.Slice(0, *result),
+                         std::move(checksums));
+  return chunks.Slice(offset, length);
 }
 
-Result<Buffer> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLocation& location) {
+Result<BlobBytes> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLocation& location) {
   if (location.size < kMinUncachedBytes) return ReadBlobRange(volume, key, location, 0, location.size);
   const uint64_t begin = RoundDownToBlock(location.offset);
   const uint64_t end = location.offset + GetStoredBlobSize(location.size);
@@ -44,8 +47,10 @@ Result<Buffer> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLoca
   ASSIGN_OR_RETURN(const size_t size, ReadOrDetectDamage(volume, read));
   if (size < end - begin) return MakeTruncationError(location);
   const std::string_view stored(&bytes[location.offset - begin], end - location.offset);
-  RETURN_IF_ERROR(DecodeBlobChunks(key, 0, stored, bytes.data()));
-  return Buffer(storage, {bytes.data(), location.size});
+  ChunkChecksums checksums;
+  RETURN_IF_ERROR(DecodeBlobChunks(key, 0, stored, bytes.data(), &checksums));
+  return BlobBytes(ComputeBlobKeyChecksum(key), 0, Buffer(storage, {bytes.data(), location.size}),
+                   std::move(checksums));
 }
 
 void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>& blobs) {
@@ -89,12 +94,28 @@ Result<std::string_view> SegmentReader::ReadRecords(uint64_t offset, const Batch
   return MakeError(EUCLEAN, "the batch at offset {} of segment {} has a wrong checksum", offset, number_);
 }
 
-Result<> SegmentReader::VerifyBlob(const StoredBlob& blob, char* output) {
-  const uint64_t size = GetStoredBlobSize(blob.location.size);
-  ASSIGN_OR_RETURN(const std::string_view stored, ReadBytes(blob.location.offset, size));
-  if (stored.size() < size) return MakeTruncationError(blob.location);
-  RETURN_IF_ERROR(DecodeBlobChunks(blob.key, 0, stored, output));
+Result<std::string_view> SegmentReader::ReadStoredChunks(const BlobLocation& location) {
+  const uint64_t size = GetStoredBlobSize(location.size);
+  ASSIGN_OR_RETURN(const std::string_view stored, ReadBytes(location.offset, size));
+  if (stored.size() < size) return MakeTruncationError(location);
+  return stored;
+}
+
+Result<> SegmentReader::VerifyBlob(const StoredBlob& blob) {
+  ASSIGN_OR_RETURN(const std::string_view stored, ReadStoredChunks(blob.location));
+  RETURN_IF_ERROR(DecodeBlobChunks(blob.key, 0, stored, nullptr));
   return {};
+}
+
+Result<BlobBytes> SegmentReader::ReadBlob(const StoredBlob& blob) {
+  ASSIGN_OR_RETURN(const std::string_view stored, ReadStoredChunks(blob.location));
+  Result<size_t> result;
+  ChunkChecksums checksums;
+  Buffer bytes = Buffer::Create(blob.location.size, [&](char* output) {
+    result = DecodeBlobChunks(blob.key, 0, stored, output, &checksums);
+  });
+  RETURN_IF_ERROR(result);
+  return BlobBytes(ComputeBlobKeyChecksum(blob.key), 0, std::move(bytes), std::move(checksums));
 }
 
 Result<SegmentReader::BlobPage> SegmentReader::ListBlobs(uint64_t offset, uint64_t end) {

@@ -13,10 +13,10 @@
 namespace mendfs {
 
 // Reads only the chunks that the range needs. REQUIRES: the range is within the blob and not empty.
-Result<Buffer> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
-                             uint32_t offset, uint32_t length);
+Result<BlobBytes> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
+                                uint32_t offset, uint32_t length);
 // For a blob that is read only once: a large one bypasses the cache.
-Result<Buffer> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLocation& location);
+Result<BlobBytes> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLocation& location);
 
 struct StoredBlob {
   std::string key;
@@ -44,12 +44,13 @@ class SegmentReader {
   Result<std::string_view> ReadBytes(uint64_t offset, uint64_t length);
   Result<BatchHeader> ReadHeader(uint64_t offset);
   Result<std::string_view> ReadRecords(uint64_t offset, const BatchHeader& header);
-  // Copies the blob to `output` unless that is null.
-  Result<> VerifyBlob(const StoredBlob& blob, char* output = nullptr);
+  Result<> VerifyBlob(const StoredBlob& blob);
+  Result<BlobBytes> ReadBlob(const StoredBlob& blob);
   // Lists the blobs, live or not, of about one window of the batches in [offset, end).
   Result<BlobPage> ListBlobs(uint64_t offset, uint64_t end);
 
  private:
+  Result<std::string_view> ReadStoredChunks(const BlobLocation& location);
   uint64_t GetWindowBytes() const;
   bool IsInWindow(uint64_t offset, uint64_t length) const;
 

@@ -94,7 +94,7 @@ class LogStore final : public Store {
   }
   int64_t GetCounter(size_t index) const override { return core_.state.totals.counters.at(index); }
 
-  void PutBlob(std::string_view key, Buffer bytes) override {
+  void PutBlob(std::string_view key, BlobBytes bytes) override {
     const BlobLocation previous = core_.FindBlob(key);
     ChangeBlob(key, {core_.log.AppendBlob(key, std::move(bytes)), previous});
   }
@@ -104,19 +104,20 @@ class LogStore final : public Store {
     if (previous.size != 0) ChangeBlob(key, {.previous = previous});
   }
 
-  Task<Result<Buffer>> ReadBlob(std::string key, uint32_t offset, uint32_t length) override {
+  Task<Result<BlobBytes>> ReadBlob(std::string key, uint32_t offset, uint32_t length) override {
     // Repeats only if the blob was moved or written again during the read.
     while (true) {
       const BlobLocation location = core_.FindBlob(key);
       if (location.size == 0) co_return MakeError(ENOENT);
-      if (offset >= location.size || length == 0) co_return Buffer();
-      if (const Buffer* bytes = core_.log.FindUnwrittenBlob(location)) co_return bytes->Slice(offset, length);
+      if (offset >= location.size || length == 0) co_return BlobBytes();
+      if (const BlobBytes* bytes = core_.log.FindUnwrittenBlob(location))
+        co_return bytes->Slice(offset, length);
       auto read = [&volume = *volume_, key, location, offset, size = std::min(length, location.size - offset),
                    is_first_read = offset == 0 && length >= location.size && RecordWholeRead(location)] {
         return is_first_read ? ReadBlobOnce(volume, key, location)
                              : ReadBlobRange(volume, key, location, offset, size);
       };
-      Result<Buffer> bytes = co_await volume_->RunJob(WorkQueue::kForeground, std::move(read));
+      Result<BlobBytes> bytes = co_await volume_->RunJob(WorkQueue::kForeground, std::move(read));
       if (bytes || !IsDamage(bytes.error())) co_return bytes;
       if (core_.DiscardDamagedBlob(key, location)) {
         if (bytes.error().code == ENOENT) core_.damaged_segments.insert(location.segment);
@@ -125,8 +126,8 @@ class LogStore final : public Store {
     }
   }
 
-  Task<std::vector<std::optional<Buffer>>> ReadBlobsForRepair(std::vector<std::string> keys) override {
-    std::vector<std::optional<Buffer>> blobs(keys.size());
+  Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys) override {
+    std::vector<std::optional<BlobBytes>> blobs(keys.size());
     TaskGroup reads(core_.scheduler);
     for (size_t index = 0; index < keys.size(); index += kBlobsPerJob) {
       const size_t count = std::min(kBlobsPerJob, keys.size() - index);
@@ -179,7 +180,7 @@ class LogStore final : public Store {
     return std::exchange(recent_read_hashes_[hash % recent_read_hashes_.size()], hash) != hash;
   }
 
-  Task<> ReadInOneJob(std::span<const std::string> keys, std::span<std::optional<Buffer>> output) {
+  Task<> ReadInOneJob(std::span<const std::string> keys, std::span<std::optional<BlobBytes>> output) {
     // The job looks up the locations that no overlay has. An outdated one fails the checksum or the read.
     std::vector<std::pair<std::string, std::optional<BlobLocation>>> blobs;
     for (const std::string& key : keys) {
@@ -189,19 +190,19 @@ class LogStore final : public Store {
       blobs.emplace_back(key, location);
     }
     auto read = [&volume = *volume_, &index = core_.index, blobs = std::move(blobs)] {
-      std::vector<Buffer> buffers;
+      std::vector<BlobBytes> buffers;
       for (const auto& [key, known_location] : blobs) {
         const BlobLocation location = known_location ? *known_location : LookUpBlob(index, key);
-        buffers.push_back(location.size == 0 ? Buffer()
-                                             : ReadBlobOnce(volume, key, location).value_or(Buffer()));
+        buffers.push_back(location.size == 0 ? BlobBytes()
+                                             : ReadBlobOnce(volume, key, location).value_or(BlobBytes()));
       }
       return buffers;
     };
-    std::vector<Buffer> buffers = co_await volume_->RunJob(WorkQueue::kRepair, std::move(read));
+    std::vector<BlobBytes> buffers = co_await volume_->RunJob(WorkQueue::kRepair, std::move(read));
     for (size_t index = 0; index < keys.size(); ++index) {
       // ReadBlob handles a blob that is unwritten, moved or damaged.
       if (buffers[index].GetSize() == 0)
-        buffers[index] = (co_await ReadBlob(keys[index], 0, UINT32_MAX)).value_or(Buffer());
+        buffers[index] = (co_await ReadBlob(keys[index], 0, UINT32_MAX)).value_or(BlobBytes());
       if (buffers[index].GetSize() != 0) output[index] = std::move(buffers[index]);
     }
   }

@@ -13,7 +13,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/buffer.h"
+#include "base/blob_bytes.h"
 #include "base/key_index.h"
 #include "base/result.h"
 #include "base/scheduler.h"
@@ -121,15 +121,20 @@ class Store {
   virtual int64_t GetCounter(size_t index) const = 0;
 
   // A key always names the same bytes. REQUIRES: 1 byte to 1 MiB. An existing blob is written again.
-  virtual void PutBlob(std::string_view key, Buffer bytes) = 0;
+  // The log takes the checksums as they are.
+  virtual void PutBlob(std::string_view key, BlobBytes bytes) = 0;
+  // For bytes that originate in this process.
+  void PutBlob(std::string_view key, Buffer bytes) {
+    PutBlob(key, BlobBytes::ComputeChecksums(key, std::move(bytes)));
+  }
   virtual bool HasBlob(std::string_view key) = 0;
   // Does nothing if the blob is absent. The disk space returns in the background.
   virtual void EraseBlob(std::string_view key) = 0;
   // Returns verified bytes, fewer than `length` only at the end of the blob; an unsynced blob is readable.
   // Fails with ENOENT if the blob is absent, or was damaged and has therefore been erased.
-  virtual Task<Result<Buffer>> ReadBlob(std::string key, uint32_t offset, uint32_t length) = 0;
+  virtual Task<Result<BlobBytes>> ReadBlob(std::string key, uint32_t offset, uint32_t length) = 0;
   // Like ReadBlob for whole blobs, in batches that never occupy the threads of foreground reads.
-  virtual Task<std::vector<std::optional<Buffer>>> ReadBlobsForRepair(std::vector<std::string> keys) = 0;
+  virtual Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys) = 0;
   // Like Prefetch, for HasBlob, PutBlob and EraseBlob.
   virtual Task<PrefetchHandle> PrefetchBlobKeys(std::vector<std::string> keys) = 0;
   // Like Scan, for blob keys.

@@ -14,11 +14,7 @@ struct SuperblockContent {
   FileIdentity identity;
 };
 
-}  // namespace
-
-Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy) {
-  ASSIGN_OR_RETURN(const SuperblockFile file, volume.ReadSuperblock());
-  std::string_view bytes = file.bytes;
+Result<SuperblockContent> DecodeSuperblock(std::string_view bytes) {
   if (bytes.size() < kMagic.size() + 2 * sizeof(uint64_t) || !bytes.starts_with(kMagic)) {
     return MakeError(EUCLEAN, "the superblock is truncated or has a wrong magic number");
   }
@@ -31,7 +27,21 @@ Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy) {
                      version, kDiskFormatVersion);
   }
   if (bytes.size() != sizeof(SuperblockContent)) return MakeError(EUCLEAN, "the superblock has a wrong size");
-  const auto content = FromBytes<SuperblockContent>(bytes);
+  return FromBytes<SuperblockContent>(bytes);
+}
+
+}  // namespace
+
+Result<Superblock> InspectSuperblock(Volume& volume) {
+  ASSIGN_OR_RETURN(const SuperblockFile file, volume.ReadSuperblock());
+  return DecodeSuperblock(file.bytes).map([](const SuperblockContent& content) {
+    return content.superblock;
+  });
+}
+
+Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy) {
+  ASSIGN_OR_RETURN(const SuperblockFile file, volume.ReadSuperblock());
+  ASSIGN_OR_RETURN(const SuperblockContent content, DecodeSuperblock(file.bytes));
   if (content.identity != file.identity) {
     if (!adopts_copy)
       return MakeError(ESTALE, "the store is a copy: its superblock is not the original file");

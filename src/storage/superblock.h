@@ -17,6 +17,8 @@ struct Superblock {
 // Blocks. Fails with ENOENT if it is missing, EUCLEAN if it is corrupt, ENOTSUP if it has another format
 // version, and ESTALE if it is a copy, unless `adopts_copy`.
 Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy);
+// The same for a store that is only inspected: it accepts a copy, and does not adopt it.
+Result<Superblock> InspectSuperblock(Volume& volume);
 Result<> SaveSuperblock(Volume& volume, const Superblock& superblock);
 
 }  // namespace mendfs

@@ -37,7 +37,7 @@ void CheckRecords(std::string_view input) {
 // A batch with the input as its blob decodes, and stops decoding when a byte of its header or blob changes.
 void CheckBatch(std::string_view input) {
   Batch batch({});
-  const BlobLocation location = batch.AddBlob("key", Buffer::Copy(input));
+  const BlobLocation location = batch.AddBlob("key", BlobBytes::ComputeChecksums("key", Buffer::Copy(input)));
   AlignedBuffer buffer;
   std::string bytes(batch.Encode(kStoreId, buffer));
   std::string output(input.size(), '\0');

@@ -17,7 +17,8 @@ constexpr Timing kTiming{.lease_duration = 1ms, .server_settle_delay = 20ms, .di
 
 template <typename... RequestTypes>
 void DecodeReplies(const Buffer& message, const std::variant<RequestTypes...>& /*request_types*/) {
-  ((std::ignore = OpenMessage(message).DecodeNext<typename RequestTypes::Reply>()), ...);
+  std::ignore = OpenMessage(message);
+  ((std::ignore = Decoder(message.GetView()).DecodeNext<typename RequestTypes::Reply>()), ...);
 }
 
 // Whatever decodes must encode to something that decodes to the same.
@@ -37,7 +38,8 @@ void CompleteRequest(Session& session, AcceptRequest& accept) {
   if (!value || !accept.blobs.empty() || !IsValidKey(accept.key)) return;
   accept.record.version.ballot = session.proposer.MakeBallot(accept.key);
   for (const BlobId& id : value->new_blobs)
-    accept.blobs.push_back(Buffer::Adopt(std::string(id.size % 64, 'x')));
+    accept.blobs.push_back(BlobBytes::ComputeChecksums(MakeBlobKey(accept.key, id),
+                                                       Buffer::Adopt(std::string(id.size % 64, 'x'))));
 }
 
 template <typename RequestType>
@@ -50,7 +52,7 @@ Task<> SendRequest(Session& session, RequestType request) {
 // The input is a sequence of requests. Afterwards the healers get time to work on what was stored.
 Task<> SendRequests(Session& session, std::string_view input) {
   co_await session.scheduler.Sleep(2 * kTiming.lease_duration + kTiming.digest_interval);
-  Decoder decoder(input, Buffer::Copy(input));
+  Decoder decoder(input);
   for (Result<Request> request; (request = decoder.DecodeNext<Request>());) {
     co_await std::visit([&](auto& each) { return SendRequest(session, std::move(each)); }, *request);
   }
@@ -58,7 +60,7 @@ Task<> SendRequests(Session& session, std::string_view input) {
 }
 
 void CheckHandlers(std::string_view input) {
-  if (!Decoder(input, Buffer::Copy(input)).DecodeNext<Request>()) return;
+  if (!Decoder(input).DecodeNext<Request>()) return;
   Simulation simulation(1);
   SimulatedCluster cluster(simulation, {.timing = kTiming});
   MENDFS_CHECK(

@@ -83,6 +83,9 @@ class FaultInjector {
   Task<> CutAllPower(size_t server_index);
   Task<> PartitionNetwork(size_t server_index);
   Task<> DegradeNetwork(size_t server_index);
+  Task<> FlipBits(size_t server_index);
+  Task<> RedirectAddress(size_t server_index);
+  Task<> MisconfigureClient(size_t server_index);
   Task<> SkewClock(size_t server_index);
   Task<> StallHosts(size_t server_index);
   Task<> FlapLinks(size_t server_index);

@@ -14,8 +14,9 @@
 namespace mendfs {
 namespace {
 
-constexpr std::array kStatusNames = {"ok",   "PREEMPTED", "WRONG_EPOCH", "GUARD_CLOSED", "NO_SPACE",
-                                     "BUSY", "STARTING",  "REBUILDING",  "MALFORMED",    "FORBIDDEN"};
+constexpr std::array kStatusNames = {"ok",        "PREEMPTED", "WRONG_EPOCH", "GUARD_CLOSED",
+                                     "NO_SPACE",  "BUSY",      "STARTING",    "REBUILDING",
+                                     "MALFORMED", "WRONG_SET", "FORBIDDEN"};
 
 template <typename T>
 std::string FormatField(const T& field);
@@ -34,7 +35,7 @@ std::string FormatField(const Version& version) {
   return version.HasRecord() ? fmt::format("{}#{}", FormatField(version.ballot), version.sequence) : "none";
 }
 
-std::string FormatField(const Buffer& buffer) { return fmt::format("{}B", buffer.GetSize()); }
+std::string FormatField(const BlobBytes& buffer) { return fmt::format("{}B", buffer.GetSize()); }
 
 std::string FormatField(const std::string& key) {
   if (!IsValidKey(key)) return fmt::format("0x{:02x}", fmt::join(std::as_bytes(std::span(key)), ""));
@@ -109,6 +110,7 @@ std::string FormatReply(const T& request, const ReplyHeader& header, Decoder& de
 }  // namespace
 
 std::string MessageFormatter::operator()(uint64_t connection_number, const Buffer& message, bool is_request) {
+  if (OpenMessage(message).FindInputError() != nullptr) return "CORRUPT";
   if (is_request) {
     const RequestEnvelope envelope = DecodeRequest(message).value();
     requests_[{connection_number, envelope.id}] = envelope.request;

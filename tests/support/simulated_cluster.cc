@@ -80,13 +80,13 @@ SimulatedClient::SimulatedClient(SimulatedHost& host, NetworkFabric& fabric, Rol
       timing_(timing),
       session_(std::in_place, host, network_, cluster_map_, timing_) {}
 
-void SimulatedClient::Restart(CrashType type) {
+void SimulatedClient::Restart(CrashType type, const ClusterMap* cluster_map) {
   fabric_.SetPowered(host, type != CrashType::kPowerLoss);
   tasks.CancelAll();
   const bool uses_leases = session_->reader.UsesLeases();
   session_.reset();
   fabric_.SetPowered(host, true);
-  session_.emplace(host, network_, cluster_map_, timing_);
+  session_.emplace(host, network_, cluster_map != nullptr ? *cluster_map : cluster_map_, timing_);
   if (!uses_leases) session_->reader.DisableLeases();
 }
 

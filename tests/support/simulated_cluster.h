@@ -66,7 +66,8 @@ class SimulatedClient {
                   Timing timing);
 
   // Cancels `tasks`, and replaces the session as a restarted process would.
-  void Restart(CrashType type);
+  // `cluster_map` replaces the cluster's own until the next restart.
+  void Restart(CrashType type, const ClusterMap* cluster_map = nullptr);
   Session& GetSession() { return *session_; }
 
   SimulatedHost& host;

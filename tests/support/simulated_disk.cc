@@ -424,6 +424,15 @@ Task<Result<std::unique_ptr<Volume>>> SimulatedDisk::OpenVolume() {
   co_return std::make_unique<SimulatedVolume>(*this);
 }
 
+Task<Result<std::vector<std::string>>> SimulatedDisk::ReadOwnerLabels() {
+  co_return std::vector{image_.owner_label};
+}
+
+Task<Result<>> SimulatedDisk::WriteOwnerLabel(std::string label) {
+  image_.owner_label = std::move(label);
+  co_return {};
+}
+
 Task<Result<>> SimulatedDisk::SetVolumeAside() {
   co_await WaitForLatency();
   Wipe();

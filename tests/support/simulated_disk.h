@@ -54,6 +54,7 @@ class SimulatedDisk final : public Disk {
   // The content of the disk, as a value.
   struct Image {
     std::optional<SuperblockFile> superblock;
+    std::string owner_label;
     std::string watermark;          // What reads see.
     std::string durable_watermark;  // Lags until a sync or a writeback.
     std::map<SegmentNumber, Segment> segments;
@@ -124,6 +125,8 @@ class SimulatedDisk final : public Disk {
   Image& GetImage() { return image_; }
 
   Task<Result<std::unique_ptr<Volume>>> OpenVolume() override;
+  Task<Result<std::vector<std::string>>> ReadOwnerLabels() override;
+  Task<Result<>> WriteOwnerLabel(std::string label) override;
   Task<Result<>> SetVolumeAside() override;
   Task<Result<>> DeleteSetAsideVolumes() override;
 

@@ -35,6 +35,9 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     std::string bytes;
     for (const Buffer& fragment : fragments) bytes += fragment.GetView();
     MENDFS_CHECK(bytes.size() <= kMaxMessageBytes);
+    const size_t payload_bytes = fragments.empty() ? 0 : bytes.size() - fragments.front().GetSize();
+    fabric_.CorruptMessage(host_, bytes, payload_bytes);
+    fabric_.CorruptMessage(remote_host_, bytes, payload_bytes);
     fabric_.simulation_.AddToHash(bytes);
     peer->Enqueue({.message = Buffer::Adopt(std::move(bytes))}, fabric_.DrawDelay());
     if (GetRandom().DrawChance(fabric_.conditions.reset_probability)) Reset(ECONNRESET);
@@ -60,6 +63,7 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     if (const std::shared_ptr<Endpoint> peer = peer_.lock()) peer->EndInput(error_code, fabric_.DrawDelay());
   }
 
+  const std::string& GetRemoteName() const { return remote_host_.GetName(); }
   bool Involves(const SimulatedHost& host) const { return &host == &host_ || &host == &remote_host_; }
 
   const Role remote_role;
@@ -161,6 +165,7 @@ class NetworkFabric::EndpointHandle final : public Connection {
   void Send(std::span<const Buffer> fragments) override { endpoint_->Send(fragments); }
   size_t GetQueuedBytes() const override { return endpoint_->GetSentBytesInFlight(); }
   Role GetRemoteRole() const override { return endpoint_->remote_role; }
+  const std::string& GetRemoteAddress() const override { return endpoint_->GetRemoteName(); }
   void SetHandler(ConnectionHandler& handler) override { endpoint_->handler = &handler; }
 
  private:
@@ -228,6 +233,21 @@ void NetworkFabric::SetPowered(const SimulatedHost& host, bool is_powered) {
   }
 }
 
+void NetworkFabric::CorruptMessage(const SimulatedHost& host, std::string& bytes, size_t payload_bytes) {
+  const auto rates = corruption_rates_.find(&host);
+  if (rates == corruption_rates_.end() || bytes.empty()) return;
+  Random& random = simulation_.GetRandom();
+  const bool hits_payload = payload_bytes > 0 && random.DrawChance(rates->second.payload_probability);
+  if (!hits_payload && !random.DrawChance(rates->second.message_probability)) return;
+  char& byte = bytes[bytes.size() - 1 - random.DrawBelow(hits_payload ? payload_bytes : bytes.size())];
+  byte = static_cast<char>(static_cast<uint8_t>(byte) ^ (1U << random.DrawBelow(8)));
+}
+
+const std::string& NetworkFabric::ResolveAddress(const std::string& address) const {
+  const auto redirection = redirections_.find(address);
+  return redirection == redirections_.end() ? address : redirection->second;
+}
+
 Duration NetworkFabric::DrawDelay() {
   Random& random = simulation_.GetRandom();
   if (random.DrawChance(conditions.slow_probability)) {
@@ -240,7 +260,7 @@ std::unique_ptr<Connection> SimulatedNetwork::Connect(const std::string& address
                                                       const ServerIdentity& expected,
                                                       ConnectionHandler& handler) {
   auto connection = std::make_unique<NetworkFabric::EndpointHandle>(
-      NetworkFabric::Endpoint::Connect(fabric_, host_, role_, address, expected));
+      NetworkFabric::Endpoint::Connect(fabric_, host_, role_, fabric_.ResolveAddress(address), expected));
   connection->SetHandler(handler);
   return connection;
 }

@@ -27,6 +27,12 @@ struct NetworkConditions {
   Duration keepalive_timeout = 1s;
 };
 
+// The probabilities that one bit is inverted.
+struct CorruptionRates {
+  double message_probability = 0;
+  double payload_probability = 0;  // Of the file bytes, which are a small part of a simulated run's traffic.
+};
+
 // Connects the SimulatedNetwork objects of one simulation, and must outlive them.
 class NetworkFabric {
  public:
@@ -39,6 +45,14 @@ class NetworkFabric {
   void ResetConnections(const SimulatedHost& host);
   // The connections of a host without power end silently, and attempts to connect to it time out.
   void SetPowered(const SimulatedHost& host, bool is_powered);
+  // Applies to the messages from and to `host`.
+  void SetCorruptionRates(const SimulatedHost& host, CorruptionRates rates) {
+    corruption_rates_[&host] = rates;
+  }
+  // New connections to `address` reach the listener of `target_address`.
+  void RedirectAddress(const std::string& address, const std::string& target_address) {
+    redirections_[address] = target_address;
+  }
 
   NetworkConditions conditions;
   // Optional. Renders a message for the trace.
@@ -60,12 +74,16 @@ class NetworkFabric {
   };
 
   Duration DrawDelay();
+  void CorruptMessage(const SimulatedHost& host, std::string& bytes, size_t payload_bytes);
+  const std::string& ResolveAddress(const std::string& address) const;
   bool IsBlocked(const SimulatedHost& source, const SimulatedHost& destination) const;
 
   Simulation& simulation_;
   std::map<std::string, ListeningSocket> sockets_;
   std::multiset<std::pair<const SimulatedHost*, const SimulatedHost*>> blocked_links_;
   std::set<const SimulatedHost*> unpowered_hosts_;
+  std::map<const SimulatedHost*, CorruptionRates> corruption_rates_;
+  std::map<std::string, std::string> redirections_;
   std::vector<std::weak_ptr<Endpoint>> endpoints_;
   uint64_t connection_count_ = 0;
 };

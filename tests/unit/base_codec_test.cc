@@ -27,8 +27,8 @@ struct CodecMessage {
 };
 
 struct CodecPayloads {
-  Buffer first;
-  Buffer second;
+  BlobBytes first;
+  BlobBytes second;
 };
 
 CodecMessage MakeMessage() { return {true, {{"a\0b"s, 7}, {"", std::nullopt}}, "text"}; }
@@ -74,15 +74,19 @@ TEST(CodecTest, DecodesOrRejectsEverySingleByteChange) {
 
 TEST(CodecTest, SlicesPayloadsWithoutCopyingAndBoundsTheirSizes) {
   Encoder encoder;
-  encoder(CodecPayloads{Buffer::Copy("abc"), Buffer::Copy("de")});
-  EXPECT_EQ(encoder.payloads.size(), 2);
+  const CodecPayloads payloads{BlobBytes::ComputeChecksums("first", Buffer::Copy("abc")),
+                               BlobBytes::ComputeChecksums("second", Buffer::Copy("de"))};
+  encoder(payloads);
+  EXPECT_EQ(encoder.blobs.size(), 2);
 
-  const Buffer payloads = Buffer::Copy("abcde");
-  const CodecPayloads decoded = Decoder(encoder.GetFields(), payloads).DecodeNext<CodecPayloads>().value();
-  EXPECT_EQ(decoded.first.GetView().data(), payloads.GetView().data());
+  const auto decode = [&](BlobList blobs) {
+    return Decoder(encoder.GetFields(), std::move(blobs)).DecodeNext<CodecPayloads>();
+  };
+  const CodecPayloads decoded = decode({payloads.first, payloads.second}).value();
+  EXPECT_EQ(decoded.first.GetView().data(), payloads.first.GetView().data());
   EXPECT_EQ(decoded.second.GetView(), "de");
-  EXPECT_TRUE(
-      HasErrorCode(Decoder(encoder.GetFields(), payloads.Slice(1)).DecodeNext<CodecPayloads>(), EBADMSG));
+  EXPECT_TRUE(HasErrorCode(decode({payloads.first}), EBADMSG));
+  EXPECT_TRUE(HasErrorCode(decode({payloads.first, payloads.second.Slice(1, 1)}), EBADMSG));
 }
 
 }  // namespace

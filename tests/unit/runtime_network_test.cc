@@ -211,14 +211,14 @@ TEST_P(TcpNetworkTest, ClosesSilentAndMalformedHandshakes) {
   EXPECT_TRUE(accepted.empty());
 }
 
-// Without encryption the bytes are an oversized frame header; with it they are not a TLS record.
+// Without encryption the bytes are a corrupt frame header; with it they are not a TLS record.
 TEST_P(TcpNetworkTest, ClosesOnMalformedInputAfterAuthentication) {
   StartServer();
   auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address, expected_identity));
   socket.value().socket.send(asio::buffer(std::string(64, '\xff')));
   ASSERT_TRUE(WaitUntilClosed(socket->socket));
-  EXPECT_EQ(accepted.front().close_error->code, GetParam() ? EPROTO : EMSGSIZE);
-  EXPECT_THAT(accepted.front().close_error->message, HasSubstr("127.0.0.1:"));
+  EXPECT_EQ(accepted.front().close_error->code, GetParam() ? EPROTO : kCorruptionCode);
+  EXPECT_THAT(accepted.front().connection->GetRemoteAddress(), HasSubstr("127.0.0.1:"));
   ExpectEcho(client_options);
 }
 

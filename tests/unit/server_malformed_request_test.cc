@@ -45,7 +45,10 @@ class MalformedRequestTest : public testing::Test, public ConnectionHandler {
 };
 
 std::string MakeMessage(std::string_view fields) {
-  return Encode(static_cast<uint32_t>(fields.size())) + std::string(fields);
+  Encoder encoder;
+  encoder(MessageHeader{});
+  encoder.WriteBytes(fields.data(), fields.size());
+  return std::string(FinishMessage(encoder).front().GetView());
 }
 
 std::string EncodeFields(const Request& request) { return Encode(RequestEnvelope{kRequestId, request}); }
@@ -73,8 +76,9 @@ TEST_F(MalformedRequestTest, RefusesTruncatedRequests) {
       ASSERT_EQ(Exchange(MakeMessage(fields.substr(0, size))), Status::kMalformed) << request.index();
     }
   }
-  EXPECT_EQ(Exchange(Encode(UINT32_MAX)), Status::kMalformed);
-  EXPECT_EQ(Exchange(std::string(kMaxMessageBytes, '\xff')), Status::kMalformed);
+  EXPECT_EQ(Exchange(MakeMessage(Encode(UINT32_MAX))), Status::kMalformed);
+  EXPECT_EQ(Exchange(MakeMessage(std::string(kMaxMessageBytes - sizeof(MessageHeader), '\xff'))),
+            Status::kMalformed);
   EXPECT_EQ(client.ReadFile("/frame").value(), "content");
 }
 

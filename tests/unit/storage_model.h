@@ -108,7 +108,7 @@ inline Task<StoreModel> ReadStoreContent(Store& store) {
   for (size_t index = 0; index < kCounterCount; ++index) content.counters[index] = store.GetCounter(index);
   uint64_t blob_bytes = 0;
   for (const std::string& key : co_await store.ListBlobs({}, SIZE_MAX)) {
-    const Result<Buffer> bytes = co_await store.ReadBlob(key, 0, UINT32_MAX);
+    const Result<BlobBytes> bytes = co_await store.ReadBlob(key, 0, UINT32_MAX);
     if (bytes) blob_bytes += (content.blobs[key] = bytes->GetView()).size();
   }
   EXPECT_EQ(store.GetStatistics().blob_count, content.blobs.size());

@@ -141,7 +141,7 @@ class RandomRun : public SimulatedStore {
         const std::string expected = model.blobs.at(key);
         const uint32_t offset = random_.DrawBelow(expected.size() + 1);
         const uint32_t length = random_.DrawBelow(2 * expected.size());
-        const Result<Buffer> bytes = co_await store->ReadBlob(key, offset, length);
+        const Result<BlobBytes> bytes = co_await store->ReadBlob(key, offset, length);
         EXPECT_TRUE(bytes ? bytes->GetView() == expected.substr(offset, length) : !model.blobs.contains(key));
       }
       co_await host.Sleep(random_.DrawDuration(10us, 3ms));
