@@ -37,6 +37,7 @@ enum class SafetyRule : uint8_t {
   kLearnerCopiesBothPeers,
   kRecallWaitsForKernel,
   kAcceptChecksValue,
+  kLostKeysAreRestored,
 };
 
 // A fault of the simulator waits for this branch.

@@ -7,6 +7,7 @@
 #include "cli/terminal.h"
 #include "disk/posix_disk.h"
 #include "replica/audit_table.h"
+#include "replica/lost_keys.h"
 #include "server/offline_changes.h"
 
 namespace mendfs {
@@ -80,6 +81,22 @@ void DescribeLoss(Store& store, size_t server_index) {
       FormatBytes(store.GetCounter(kAuditBytesCounter)));
 }
 
+Result<> RecoverKeys(const RecoverArguments& arguments) {
+  ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(arguments.selection));
+  return ChangeStore(server, [&](Store& store) -> Result<> {
+    LostKeys lost_keys(store);
+    for (const LostKey& lost : lost_keys.List()) fmt::print("{}\n", FormatKey(lost.key));
+    fmt::print("Server {} has {} lost keys.\n", arguments.selection.server_index, lost_keys.GetCount());
+    if (lost_keys.GetCount() == 0) return {};
+    if (!arguments.accepts_data_loss)
+      return MakeError(ECANCELED, "nothing was changed; add --accept-data-loss to proceed");
+    lost_keys.AcceptLoss();
+    fmt::print(
+        "Start the server, which then takes them from a peer. Run `mendfs repair` and `mendfs fsck`.\n");
+    return {};
+  });
+}
+
 Result<> RecoverSet(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(arguments.selection));
   server.config.store.discards_corrupt_tail = arguments.accepts_data_loss;
@@ -125,6 +142,17 @@ void AddDirectorySubcommands(CLI::App& server) {
   recover.add_flag("--accept-data-loss", arguments->accepts_data_loss,
                    "Give up every change that the survivor lacks");
   SetAction(recover, [arguments] { return RecoverSet(*arguments); });
+
+  CLI::App& recover_keys =
+      *server.add_subcommand("recover-keys", "Replace the lost records of a server with a peer's older ones");
+  recover_keys.footer(
+      "For keys whose latest record was only in a damaged index block and on a disk that is lost for good.\n"
+      "Run it on the machine with the damaged index, with its server stopped. Without --accept-data-loss it\n"
+      "lists the keys and changes nothing.");
+  AddServerSelectionOptions(recover_keys, arguments->selection);
+  recover_keys.add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                        "Give up the changes of these keys that the peer lacks");
+  SetAction(recover_keys, [arguments] { return RecoverKeys(*arguments); });
 }
 
 }  // namespace mendfs

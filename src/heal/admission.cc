@@ -6,6 +6,7 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "heal/lost_key_repair.h"
 #include "protocol/scan_merge.h"
 #include "rpc/call.h"
 
@@ -16,8 +17,8 @@ constexpr size_t kMaxConcurrentReads = 128;
 
 Task<> ScanPeer(HealContext& context, size_t peer_index, const Key& begin, ScanReply& page) {
   while (true) {
-    if (Outcome<ScanReply> reply =
-            co_await CallReplica(context.GetPeers(), peer_index, ScanRequest{.begin = begin})) {
+    if (Outcome<ScanReply> reply = co_await CallReplica(
+            context.GetPeers(), peer_index, ScanRequest{.begin = begin, .lists_lost_keys = true})) {
       page = std::move(*reply);
       co_return;
     }
@@ -72,6 +73,7 @@ Task<> InstallPage(HealContext& context, const MergedScan& merged, TaskGroup& re
   for (const ScanRowPair& pair : merged.pairs) {
     if (!context.IsInOwnSet(pair.GetKey())) continue;
     const auto [first, second] = pair;
+    if (replica.lost_keys.Contains(pair.GetKey())) continue;
     if (IsCoveredByHorizon(pair, replica.identity.GetMetadata().horizon)) {
       CountBranch("learner skips a tombstone below the horizon");
     } else if (const Result<Value> value =
@@ -104,6 +106,7 @@ Task<> CopyPages(HealContext& context, std::optional<size_t> survivor_index) {
     has_next_page = merged.next_key.has_value();
     if (merged.next_key) scans.Spawn(ScanPeers(context, *merged.next_key, survivor_index, next_pages));
     co_await context.scheduler.Yield();  // Sends the requests.
+    InheritLostKeys(context.replica, pages);
     co_await InstallPage(context, merged, reads);
     co_await store.WaitUntilDurable(std::exchange(previous_page_position, store.GetPosition()));
   }
@@ -127,6 +130,7 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
   spdlog::info("rebuilding from both peers; this server does not vote until it has their registers");
   const std::optional<size_t> survivor_index = co_await WaitForSources(identity, monitor);
   identity.ChooseGeneration();
+  replica.lost_keys.Clear();  // The copy starts at the first key again.
   // In the new epoch the peers refuse old ballots, and drop no tombstone until this replica votes.
   Clock horizon = 0;
   co_await monitor.WaitForPeers(survivor_index ? 1 : 2, [&](const PeerHeader& header) {
@@ -169,7 +173,7 @@ Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor) {
 Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor) {
   Replica& replica = context.replica;
   const bool is_learner = replica.identity.GetMetadata().is_learner;
-  if (is_learner) co_await CopyRegisters(context, monitor);
+  co_await (is_learner ? CopyRegisters(context, monitor) : ListAndRestoreLostKeys(context, monitor));
   // The leases that an earlier boot or incarnation granted must expire first.
   co_await context.scheduler.Sleep(replica.timing.lease_duration);
   co_await monitor.WaitForPeers(replica.identity.IsSoleSurvivor() ? 0 : 1, [](const PeerHeader& header) {

@@ -22,6 +22,9 @@ constexpr int kPriorityPauseFactor = 4;
 constexpr int kMaxAttemptCount = 8;
 // A large file that keeps changing is audited again only after this many digest intervals per page.
 constexpr double kPauseIntervalsPerPage = 0.1;
+// A file that is unchanged for this many digest intervals waits only for a multiple of its audit's duration.
+constexpr int kQuietIntervalCount = 5;
+constexpr int kQuietPauseFactor = 2;
 
 }  // namespace
 
@@ -36,7 +39,7 @@ Task<> BlobAuditor::Run() {
 Task<> BlobAuditor::SweepTable(TaskGroup& audits, SweepMode mode) {
   TaskGroup batches(context_.scheduler);
   for (TableCursor cursor(context_.replica.store, Table::kAudits, kBatchSize); !cursor.IsAtEnd();) {
-    while (has_priority_work_) co_await priority_ended_.Wait();
+    while (priority_audit_count_ > 0) co_await priority_ended_.Wait();
     co_await context_.scheduler.YieldIfStepOver();
     batches.Spawn(AuditBatch(co_await cursor.ReadBatch(), audits, mode));
     co_await batches.WaitUntilBelow(kMaxConcurrentBatches);
@@ -129,14 +132,34 @@ Task<> BlobAuditor::AuditFilesQueuedByPeer(size_t peer_index) {
       const std::optional<AuditRow> row = replica.records.GetAudits().Find(key);
       if (!row || row->file_bytes == 0) continue;
       CountBranch("file with one copy is audited first");
-      has_priority_work_ = true;
       co_await audits.WaitUntilBelow(kMaxConcurrentAudits);
-      audits.Spawn(CopyReferencedBlobs(key));
+      audits.Spawn(AuditWithPriority(key));
     }
   }
   co_await audits.WaitForAll();
-  has_priority_work_ = false;
-  priority_ended_.NotifyAll();
+}
+
+Task<> BlobAuditor::AuditWithPriority(Key key) {
+  ++priority_audit_count_;
+  co_await CopyReferencedBlobs(std::move(key));
+  if (--priority_audit_count_ == 0) priority_ended_.NotifyAll();
+}
+
+// Ends early if the file has become empty, or if it has stopped changing and the audit's cost is covered.
+Task<> BlobAuditor::PauseAfterAudit(const Audit& audit, Duration audit_duration) {
+  const Duration interval = context_.replica.timing.digest_interval;
+  const TimePoint start_time = context_.scheduler.GetTime();
+  const auto pause = interval * (kPauseIntervalsPerPage * static_cast<double>(audit.page_count));
+  const TimePoint end_time = start_time + std::chrono::duration_cast<Duration>(pause);
+  for (TimePoint now = start_time; now < end_time;) {
+    co_await context_.scheduler.Sleep(std::min(end_time - now, interval));
+    const KeyState& state = context_.replica.records.LoadState(audit.key);
+    now = context_.scheduler.GetTime();
+    if (state.traits.file_bytes == 0) co_return;
+    if (state.change_time < now - kQuietIntervalCount * interval &&
+        now - start_time >= kQuietPauseFactor * audit_duration)
+      co_return;
+  }
 }
 
 Task<Result<>> BlobAuditor::AuditInBackground(Key key) {
@@ -152,26 +175,41 @@ Task<Result<>> BlobAuditor::AuditInBackground(Key key) {
       table.Clear(key, *row);
     }
   } else if (row) {
+    const TimePoint start_time = context_.scheduler.GetTime();
     Audit audit = co_await CopyReferencedBlobs(key);
     const bool has_no_garbage =
         !row->may_have_garbage || (audit.has_all_pages && co_await FreeUnreferencedBlobs(audit));
     if (has_no_garbage && audit.has_all_blobs) table.Clear(key, *row);
-    if (audit.page_count > 0) {
-      const auto pause = context_.replica.timing.digest_interval *
-                         (kPauseIntervalsPerPage * static_cast<double>(audit.page_count));
-      co_await context_.scheduler.Sleep(std::chrono::duration_cast<Duration>(pause));
-    }
+    co_await PauseAfterAudit(audit, context_.scheduler.GetTime() - start_time);
   }
   background_keys_.erase(key);
   co_return {};
 }
 
+// A sweep outlives a caller that has left, so all callers that arrive during one share the next.
 Task<bool> BlobAuditor::CopyAllMissingBlobs() {
+  const uint64_t sweep_number = started_barrier_count_ + 1;
+  while (finished_barrier_count_ < sweep_number) {
+    if (started_barrier_count_ > finished_barrier_count_) {
+      co_await barrier_finished_.Wait();
+      continue;
+    }
+    ++started_barrier_count_;
+    barriers_.Spawn(RunBarrierSweep());
+  }
+  co_return is_last_barrier_complete_;
+}
+
+Task<> BlobAuditor::RunBarrierSweep() {
+  CountBranch("blob barrier started");
   TaskGroup audits(context_.scheduler);
   co_await SweepTable(audits, SweepMode::kBarrier);
   const Result<> result = co_await audits.Join();
   co_await context_.replica.WaitUntilDurable();
-  co_return result.has_value();
+  CountBranch("blob barrier finished");
+  is_last_barrier_complete_ = result.has_value();
+  ++finished_barrier_count_;
+  barrier_finished_.NotifyAll();
 }
 
 Task<Result<>> BlobAuditor::CopyUntilComplete(Key key) {

@@ -43,7 +43,10 @@ class BlobAuditor {
   Task<> FreeDeletedFiles(std::vector<Row>& rows);
   Task<> SweepTable(TaskGroup& audits, SweepMode mode);
   Task<> AuditFilesQueuedByPeer(size_t peer_index);
+  Task<> AuditWithPriority(Key key);
+  Task<> RunBarrierSweep();
   Task<Result<>> AuditInBackground(Key key);
+  Task<> PauseAfterAudit(const Audit& audit, Duration audit_duration);
   Task<Result<>> CopyUntilComplete(Key key);
   Task<Audit> CopyReferencedBlobs(Key key);
   Task<> CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t page_index);
@@ -59,8 +62,13 @@ class BlobAuditor {
   BlobCopier& copier_;
   std::set<Key> background_keys_;
   std::set<Key> locked_small_files_;  // Their lock in the heal domain covers the whole file.
-  bool has_priority_work_ = false;
+  size_t priority_audit_count_ = 0;
   Signal priority_ended_;
+  uint64_t started_barrier_count_ = 0;
+  uint64_t finished_barrier_count_ = 0;
+  bool is_last_barrier_complete_ = false;
+  Signal barrier_finished_{context_.scheduler};
+  TaskScope barriers_;
 };
 
 }  // namespace mendfs

@@ -70,6 +70,8 @@ struct ServerStatus {
   uint64_t blob_count = 0;
   uint64_t blob_bytes = 0;
   uint64_t damaged_blob_count = 0;
+  uint64_t lost_key_count =
+      0;  // Keys that the replica refuses, because it may have lost their latest record.
   uint64_t scrubbed_bytes = 0;
   uint64_t corrupt_message_count = 0;  // Received since the replica was opened.
   ReplicaCounters counters;

@@ -36,11 +36,14 @@ std::vector<DeferredKeys::BatchIndex> DeferredKeys::SealBatches() {
   return indexes;
 }
 
-std::vector<Key> DeferredKeys::LoadBatch(BatchIndex batch_index) {
-  const std::string row = store_.Get(Table::kDeferredKeys, EncodeBigEndian(batch_index)).value_or("");
+std::vector<Key> DeferredKeys::DecodeBatch(std::string_view row_value) {
   std::vector<Key> keys;
-  for (Decoder decoder(row); !decoder.IsAtEnd();) decoder(keys.emplace_back());
+  for (Decoder decoder(row_value); !decoder.IsAtEnd();) decoder(keys.emplace_back());
   return keys;
+}
+
+std::vector<Key> DeferredKeys::LoadBatch(BatchIndex batch_index) {
+  return DecodeBatch(store_.Get(Table::kDeferredKeys, EncodeBigEndian(batch_index)).value_or(""));
 }
 
 void DeferredKeys::RemoveBatch(BatchIndex batch_index) {

@@ -20,6 +20,8 @@ class DeferredKeys {
 
   explicit DeferredKeys(Store& store);
 
+  static std::vector<Key> DecodeBatch(std::string_view row_value);
+
   // Returns false if all batches are full.
   bool Add(const Key& key);
   // Returns every batch. Later keys go to other batches, until one of these is removed and reused.

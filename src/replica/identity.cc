@@ -131,7 +131,7 @@ PeerHeader Identity::MakeHeader() {
 }
 
 PeerHeader Identity::AnnouncePosition() {
-  MENDFS_CHECK(IsVoting());
+  MENDFS_CHECK(state_ == ReplicaState::kVoting);  // Not IsVoting, which any failed read makes false.
   const LogPosition position = store_.GetPosition();
   if (std::exchange(metadata_.announced_position, position) != position) Save();
   return MakeHeader();

@@ -25,6 +25,9 @@ struct ValueTraits {
   uint64_t file_bytes = 0;
   uint64_t map_generation = 0;
   WallTime entry_time = 0;
+
+  // For the traits of a guard.
+  bool RefusesEntry(const Value& entry) const { return has_intent || (is_tombstone && !entry.IsTombstone()); }
 };
 
 ValueTraits GetTraits(const Value& value);

@@ -4,6 +4,7 @@
 #include "cluster/timing.h"
 #include "protocol/messages.h"
 #include "replica/identity.h"
+#include "replica/lost_keys.h"
 #include "replica/record_table.h"
 #include "storage/store.h"
 
@@ -15,6 +16,7 @@ struct Replica {
   const Timing timing;
   Identity identity;
   RecordTable records{scheduler, store, identity, timing};
+  LostKeys lost_keys{store};
   ReplicaCounters counters;
   // Until this time clients prefer the peers, because this replica is being repaired.
   TimePoint catch_up_expiry = TimePoint::min();

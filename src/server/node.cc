@@ -3,27 +3,20 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "heal/table_repair.h"
 #include "rpc/call.h"
+#include "server/damaged_store.h"
 #include "server/server.h"
 #include "server/store_owner.h"
 
 namespace mendfs {
 namespace {
 
+// Damage that keeps appearing during one run of the server calls for a new store.
+constexpr int kMaxSalvageCount = 8;
+
 const std::string& GetListenAddress(const NodeOptions& options) {
   return options.listen_address.empty() ? options.GetAdvertisedAddress() : options.listen_address;
-}
-
-// A store that was set aside may hold the only copy of a blob, until every blob has been copied again.
-Task<> DeleteOldStoresWhenHealed(Scheduler& scheduler, Disk& disk, Store& store, Server& server,
-                                 Duration interval) {
-  const auto is_healed = [&] {
-    return server.GetStatus().state == ReplicaState::kVoting && store.GetRowCount(Table::kAudits) == 0;
-  };
-  while (!is_healed() && store.GetSpaceLevel() == SpaceLevel::kAvailable) co_await scheduler.Sleep(interval);
-  if (const Result<> result = co_await DeleteSetAsideStores(disk); !result) {
-    spdlog::warn("cannot delete the store that was set aside: {}", FormatError(result.error()));
-  }
 }
 
 struct Interruption {
@@ -40,10 +33,16 @@ Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk
     interrupted.NotifyAll();
   };
   Store* open_store = nullptr;
+  Server* running_server = nullptr;
   const auto handle_lost_blob = [&](std::string_view blob_key) {
-    spdlog::warn("a blob of {} is damaged, and will be copied from a peer",
-                 FormatKey(GetInodeKeyOfBlob(blob_key)));
-    AuditTable(scheduler, *open_store).Mark(GetInodeKeyOfBlob(blob_key), GetBlobId(blob_key).size, false);
+    const Key key = GetInodeKeyOfBlob(blob_key);
+    spdlog::warn("a blob of {} is damaged, and will be copied from a peer", FormatKey(key));
+    // A running server's table also has state in memory, which the mark must update.
+    if (running_server != nullptr) {
+      running_server->MarkDamagedFile(key, GetBlobId(blob_key).size);
+    } else {
+      AuditTable(scheduler, *open_store).Mark(key, GetBlobId(blob_key).size, false);
+    }
   };
   const Result<std::unique_ptr<Store>> store =
       co_await OpenStore(scheduler, disk, options.store,
@@ -53,9 +52,15 @@ Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk
   Result<ReplicaMetadata> metadata = LoadMetadata(**store, options.cluster_map, options.server_index);
   if (!metadata) co_return Interruption{metadata.error()};
   co_await SaveOwnerLabel(disk, options);
+  if (const Result<> repaired =
+          co_await RepairTables(scheduler, **store, options.server_index % kReplicaCount);
+      !repaired)
+    co_return Interruption{repaired.error()};
+  if (interruption) co_return *interruption;
 
   auto server = std::make_unique<Server>(scheduler, network, **store, options, std::move(*metadata),
                                          [&](Error error) { interrupt(std::move(error), false); });
+  running_server = server.get();
   if (const Result<> started = server->Start(network, GetListenAddress(options), options.MakeIdentity());
       !started)
     co_return Interruption{started.error()};
@@ -65,11 +70,11 @@ Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk
     interrupt({ECANCELED}, false);
   };
   TaskScope tasks;
-  tasks.Spawn(
-      DeleteOldStoresWhenHealed(scheduler, disk, **store, *server, options.timing.server_settle_delay));
+  tasks.Spawn(DeleteOldStoresWhenRedundant(scheduler, network, disk, options, *server));
   if (shutdown != nullptr) tasks.Spawn(wait_for_shutdown());
   while (!interruption) co_await interrupted.Wait();
   tasks.CancelAll();
+  running_server = nullptr;
   server.reset();
   if (interruption->error.code == ECANCELED) co_await (*store)->SealLog();
   co_return *interruption;
@@ -102,12 +107,20 @@ Task<Result<>> WaitForVotingPeers(Scheduler& scheduler, Network& network, const 
 Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options,
                     Signal* shutdown) {
   if (const Result<> owner = co_await CheckOwnerLabels(disk, options); !owner) co_return owner.error();
-  while (true) {
-    const auto [error, is_store_failure] = co_await ServeStore(scheduler, network, disk, options, shutdown);
+  for (int salvage_count = 0;;) {
+    auto [error, is_store_failure] = co_await ServeStore(scheduler, network, disk, options, shutdown);
+    if (error.code == EUCLEAN && salvage_count++ < kMaxSalvageCount) {
+      spdlog::error("the store is damaged: {}", FormatError(error));
+      const Result<> salvaged = co_await SalvageStore(disk, options);
+      if (salvaged) continue;
+      if (salvaged.error().code != EUCLEAN)
+        std::tie(error, is_store_failure) = std::pair(salvaged.error(), true);
+    }
     if (error.code == EUCLEAN || error.code == ESTALE) {
       if (const Result<> owner = co_await CheckOwnerOfUnusableStore(disk, options); !owner)
         co_return owner.error();
       CountBranch("store replaced");
+      salvage_count = 0;
       spdlog::error("the store is unusable, and will be rebuilt once both peers vote: {}",
                     FormatError(error));
       Result<> result = co_await WaitForVotingPeers(scheduler, network, options);

@@ -2,6 +2,8 @@
 
 #include "base/codec.h"
 #include "replica/identity.h"
+#include "replica/lost_keys.h"
+#include "storage/index_salvage.h"
 
 namespace mendfs {
 namespace {
@@ -38,6 +40,11 @@ Result<> DeclareSoleSurvivor(Store& store, const NodeOptions& options) {
   ASSIGN_OR_RETURN(ReplicaMetadata metadata, LoadMetadata(store, options.cluster_map, options.server_index));
   if (metadata.is_learner) {
     return MakeError(EINVAL, "server {} was being rebuilt and holds only a part of the set's records",
+                     options.server_index);
+  }
+  if (!LostKeys(store).IsEmpty() || store.Get(Table::kMetadata, kLostRangesKey)) {
+    return MakeError(EINVAL,
+                     "server {} has lost records to a damaged index, and needs a peer to restore them",
                      options.server_index);
   }
   const size_t set_index = options.server_index / kReplicaCount;

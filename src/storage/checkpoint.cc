@@ -25,16 +25,6 @@ void AppendSortedChanges(TableId table, const Overlay& overlay, std::vector<Inde
   }
 }
 
-Result<> LoadSegments(Index& index, SegmentTable& segments) {
-  ASSIGN_OR_RETURN(const IndexPage page,
-                   index.Scan(kSegmentTable, {}, std::numeric_limits<size_t>::max(), ScanMode::kUncached));
-  for (const Row& row : page.rows) {
-    segments.Load(boost::endian::big_to_native(FromBytes<SegmentNumber>(row.key)),
-                  FromBytes<SegmentUsage>(row.value));
-  }
-  return {};
-}
-
 }  // namespace
 
 Checkpoint::Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_bytes)
@@ -84,8 +74,28 @@ Result<LogCursor> LoadCheckpoint(Index& index, StoreState& state) {
   for (const LogRecord& record : carried) {
     state.tables[record.table].active->Apply(record.type, record.key, record.value);
   }
-  RETURN_IF_ERROR(LoadSegments(index, state.segments));
   return header.cursor;
+}
+
+Result<> LoadSegments(Index& index, SegmentTable& segments) {
+  ASSIGN_OR_RETURN(const IndexPage page,
+                   index.Scan(kSegmentTable, {}, std::numeric_limits<size_t>::max(), ScanMode::kUncached));
+  for (const Row& row : page.rows) {
+    segments.Load(boost::endian::big_to_native(FromBytes<SegmentNumber>(row.key)),
+                  FromBytes<SegmentUsage>(row.value));
+  }
+  return {};
+}
+
+Result<> LoadReadableSegments(Index& index, std::span<const SegmentNumber> numbers, SegmentTable& segments) {
+  for (const SegmentNumber number : numbers) {
+    const auto row = index.Get(kSegmentTable, AsBytes(boost::endian::native_to_big(number)));
+    if (HasErrorCode(row, EUCLEAN)) continue;
+    RETURN_IF_ERROR(row);
+    if (const std::optional<std::string>& value = *row)
+      segments.Load(number, FromBytes<SegmentUsage>(*value));
+  }
+  return {};
 }
 
 }  // namespace mendfs

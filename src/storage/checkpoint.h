@@ -33,7 +33,10 @@ class Checkpoint {
   std::string checkpoint_row_;
 };
 
-// Blocks. Fills the empty `state` from the latest checkpoint and returns where replay starts.
+// These block. The first fills the empty `state`, but for its segments, and returns where replay starts.
 Result<LogCursor> LoadCheckpoint(Index& index, StoreState& state);
+Result<> LoadSegments(Index& index, SegmentTable& segments);
+// Looks up each of `numbers`, and skips the damaged rows.
+Result<> LoadReadableSegments(Index& index, std::span<const SegmentNumber> numbers, SegmentTable& segments);
 
 }  // namespace mendfs

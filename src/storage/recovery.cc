@@ -35,11 +35,15 @@ Result<> CreateStore(Volume& volume, const StoreOptions& options, uint64_t store
   return SaveSuperblock(volume, store.superblock);
 }
 
-Result<> OpenOrCreateStore(Volume& volume, const StoreOptions& options, uint64_t new_store_id,
+// Creates no store without `new_store_id`.
+Result<> OpenOrCreateStore(Volume& volume, const StoreOptions& options, std::optional<uint64_t> new_store_id,
                            RecoveredStore& store) {
   const Result<Superblock> superblock =
       ReadOrDetectDamage(volume, [&] { return LoadSuperblock(volume, options.adopts_copy); });
-  if (HasErrorCode(superblock, ENOENT)) return CreateStore(volume, options, new_store_id, store);
+  if (HasErrorCode(superblock, ENOENT)) {
+    return new_store_id ? CreateStore(volume, options, *new_store_id, store)
+                        : MakeError(EUCLEAN, "the superblock is missing");
+  }
   ASSIGN_OR_RETURN(store.superblock, superblock);
   const auto open_index = [&] { return volume.OpenIndex(/*is_new=*/false, GetCacheBytes(options)); };
   ASSIGN_OR_RETURN(store.index, ReadOrDetectDamage(volume, open_index));
@@ -279,24 +283,40 @@ Result<> ReconcileSegments(Volume& volume, const std::vector<SegmentNumber>& fil
   return {};
 }
 
+Result<> ReplayLog(Volume& volume, const StoreOptions& options, const std::vector<SegmentNumber>& files,
+                   RecoveredStore& store) {
+  store.watermark = Watermark::Load(volume, store.superblock.store_id);
+  store.checkpoint_segment = store.cursor.segment;
+  Result<> replayed = LogReplayer(volume, store, files, options.discards_corrupt_tail).Replay();
+  // The store stays in place until both peers vote, and must still be corrupt after a power cut. That can
+  // revert both the watermark and an unsynced batch whose header revealed the damage.
+  if (HasErrorCode(replayed, EUCLEAN) && store.watermark.GetPosition() > 0)
+    RETURN_IF_ERROR(store.watermark.Save(volume));
+  return replayed;
+}
+
 }  // namespace
 
 Result<RecoveredStore> RecoverStore(Volume& volume, const StoreOptions& options, uint64_t new_store_id) {
   RecoveredStore store;
   RETURN_IF_ERROR(OpenOrCreateStore(volume, options, new_store_id, store));
   ASSIGN_OR_RETURN(store.cursor, LoadCheckpoint(*store.index, store.state));
-  store.watermark = Watermark::Load(volume, store.superblock.store_id);
-  store.checkpoint_segment = store.cursor.segment;
+  RETURN_IF_ERROR(LoadSegments(*store.index, store.state.segments));
   ASSIGN_OR_RETURN(const std::vector<SegmentNumber> files, volume.ListSegments());
-  const Result<> replayed = LogReplayer(volume, store, files, options.discards_corrupt_tail).Replay();
-  // The store stays in place until both peers vote, and must still be corrupt after a power cut. That can
-  // revert both the watermark and an unsynced batch whose header revealed the damage.
-  if (HasErrorCode(replayed, EUCLEAN) && store.watermark.GetPosition() > 0)
-    RETURN_IF_ERROR(store.watermark.Save(volume));
-  RETURN_IF_ERROR(replayed);
+  RETURN_IF_ERROR(ReplayLog(volume, options, files, store));
   RETURN_IF_ERROR(ReconcileSegments(volume, files, store));
   ASSIGN_OR_RETURN(store.next_file, volume.OpenSegment(store.cursor.segment + kSegmentNumberStep,
                                                        store.superblock.segment_bytes));
+  return store;
+}
+
+Result<RecoveredStore> RecoverDamagedStore(Volume& volume, const StoreOptions& options) {
+  RecoveredStore store;
+  RETURN_IF_ERROR(OpenOrCreateStore(volume, options, std::nullopt, store));
+  ASSIGN_OR_RETURN(store.cursor, LoadCheckpoint(*store.index, store.state));
+  ASSIGN_OR_RETURN(const std::vector<SegmentNumber> files, volume.ListSegments());
+  RETURN_IF_ERROR(LoadReadableSegments(*store.index, files, store.state.segments));
+  RETURN_IF_ERROR(ReplayLog(volume, options, files, store));
   return store;
 }
 

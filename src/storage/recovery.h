@@ -25,5 +25,7 @@ struct RecoveredStore {
 
 // Blocks. Creates a store with `new_store_id` if the volume has none. See OpenStore for the errors.
 Result<RecoveredStore> RecoverStore(Volume& volume, const StoreOptions& options, uint64_t new_store_id);
+// Blocks. For SalvageIndex: only replays the log of an existing store, whose segment table may be incomplete.
+Result<RecoveredStore> RecoverDamagedStore(Volume& volume, const StoreOptions& options);
 
 }  // namespace mendfs

@@ -51,6 +51,8 @@ struct Row {
 struct KeyRange {
   std::string begin;
   std::string end;
+
+  bool Contains(std::string_view key) const { return key >= begin && (end.empty() || key < end); }
 };
 
 enum class SpaceLevel : uint8_t {

@@ -62,6 +62,8 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"stop beyond the history lifetime", &FaultInjector::StopBeyondHistoryLifetime, true},
       {"replace a machine", &FaultInjector::ReplaceMachine, true, DiskDamage::kEndsWithRebuild},
       {"zero the last batch", &FaultInjector::ZeroLastBatch, false, DiskDamage::kLatent},
+      {"damage the index", &FaultInjector::DamageIndex, false, DiskDamage::kLatent},
+      {"fail reads", &FaultInjector::FailReads, false},
   };
   return kFaultTypes;
 }
@@ -236,11 +238,27 @@ Task<> FaultInjector::RestoreDisk(size_t server_index) {
 
 Task<> FaultInjector::CorruptDisk(size_t server_index) {
   SimulatedDisk& disk = cluster_.servers[server_index].disk;
-  const auto corrupt =
-      random_.DrawOneOf({&SimulatedDisk::CorruptBlob, &SimulatedDisk::CorruptBlob, &SimulatedDisk::CorruptLog,
-                         &SimulatedDisk::CorruptIndex, &SimulatedDisk::DeleteFile});
+  const auto corrupt = random_.DrawOneOf({&SimulatedDisk::CorruptBlob, &SimulatedDisk::CorruptBlob,
+                                          &SimulatedDisk::CorruptLog, &SimulatedDisk::CorruptIndex,
+                                          &SimulatedDisk::DeleteFile, &SimulatedDisk::MakeSectorUnreadable});
+  disk.SetReadErrorCode(random_.DrawOneOf({EIO, ENODATA, EILSEQ}));
   (disk.*corrupt)();
   if (random_.DrawChance(0.5)) co_await CrashServer(server_index);
+}
+
+// A restart reads the whole index, so the salvage overlaps the workload and the other faults.
+Task<> FaultInjector::DamageIndex(size_t server_index) {
+  while (!cluster_.servers[server_index].disk.CorruptInnerIndexRows()) {
+    if (workload_.IsFinished() || simulation_.GetTrueTime() > kMaxInjectionTime) co_return;
+    co_await administrator_.host.Sleep(scenario_.cluster.timing.digest_interval);
+  }
+  if (random_.DrawChance(0.8)) co_await CrashServer(server_index);
+}
+
+// No byte is lost, so this may hit any number of disks.
+Task<> FaultInjector::FailReads(size_t server_index) {
+  cluster_.servers[server_index].disk.FailNextReads(1);
+  co_return;
 }
 
 // The watermark must cover this without the peers, which other faults may stop or separate.

@@ -75,6 +75,8 @@ class FaultInjector {
   Task<> WipeDisk(size_t server_index);
   Task<> RestoreDisk(size_t server_index);
   Task<> CorruptDisk(size_t server_index);
+  Task<> DamageIndex(size_t server_index);
+  Task<> FailReads(size_t server_index);
   Task<> ZeroLastBatch(size_t server_index);
   Task<> FailSync(size_t server_index);
   Task<> FillDisk(size_t server_index);

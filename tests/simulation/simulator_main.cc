@@ -48,6 +48,7 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"LearnerCopiesBothPeers", kLearnerCopiesBothPeers},
     {"RecallWaitsForKernel", kRecallWaitsForKernel},
     {"AcceptChecksValue", kAcceptChecksValue},
+    {"LostKeysAreRestored", kLostKeysAreRestored},
 };
 
 const std::map<std::string, FaultLevel> kFaultLevelsByName = {{"none", FaultLevel::kNone},

@@ -389,11 +389,16 @@ bool SimulatedDisk::MakeSectorUnreadable() {
   return true;
 }
 
-bool SimulatedDisk::CorruptIndex() {
+bool SimulatedDisk::CorruptIndex() { return CorruptIndexRows(/*spared_count=*/0); }
+
+bool SimulatedDisk::CorruptInnerIndexRows() { return CorruptIndexRows(/*spared_count=*/1); }
+
+bool SimulatedDisk::CorruptIndexRows(size_t spared_count) {
   constexpr size_t kMaxRowCount = 8;
-  if (!image_.index || image_.index->empty()) return false;
-  const size_t first_index = random_() % image_.index->size();
-  const size_t last_index = std::min(first_index + random_() % kMaxRowCount, image_.index->size() - 1);
+  if (!image_.index || image_.index->size() <= 2 * spared_count) return false;
+  const size_t end_index = image_.index->size() - spared_count;
+  const size_t first_index = spared_count + random_() % (end_index - spared_count);
+  const size_t last_index = std::min(first_index + random_() % kMaxRowCount, end_index - 1);
   image_.index_damage.push_back({std::next(image_.index->begin(), first_index)->first,
                                  std::next(image_.index->begin(), last_index)->first, random_() % 2 == 0});
   return true;

@@ -104,6 +104,8 @@ class SimulatedDisk final : public Disk {
   bool MakeSectorUnreadable();
   // Damages a few adjacent rows of the index.
   bool CorruptIndex();
+  // Spares the replica's metadata and the checkpoint, which in a large index are seldom hit.
+  bool CorruptInnerIndexRows();
   // The errno of a read that meets an unreadable sector.
   void SetReadErrorCode(int code) { read_error_code_ = code; }
   // The next `read_count` reads and probes fail, as during the loss of a path. SIZE_MAX is a dead disk.
@@ -142,6 +144,7 @@ class SimulatedDisk final : public Disk {
   }
   FileIdentity DrawIdentity() { return {.inode_number = random_(), .birth_time_ns = 1}; }
   bool CorruptBatch(bool targets_blobs);
+  bool CorruptIndexRows(size_t spared_count);
   Result<> CheckRead(bool is_unreadable);
 
   SimulatedDiskOptions options_;

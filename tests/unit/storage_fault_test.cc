@@ -16,22 +16,6 @@ class StorageFaultTest : public ::testing::Test, public SimulatedStore {
 
   void SetUp() override { ASSERT_EQ(Reopen(), 0); }
 
-  // Flips a bit in the stored copy of `pattern`.
-  void CorruptPattern(std::string_view pattern) {
-    for (auto& [number, segment] : disk.GetImage().segments) {
-      const size_t offset = segment.bytes.find(pattern);
-      if (offset == std::string::npos) continue;
-      segment.bytes[offset] ^= 1;
-      return;
-    }
-    FAIL() << "no segment holds the pattern";
-  }
-
-  void PutDurableBlob(const std::string& key, const std::string& bytes) {
-    store->PutBlob(key, Buffer::Copy(bytes));
-    Sync();
-  }
-
   // Returns the number of blobs that fit.
   int FillDisk() {
     int blob_count = 0;

@@ -58,6 +58,26 @@ struct SimulatedStore {
 
   void Sync() { Run(store->WaitUntilDurable(store->GetPosition())); }
 
+  void PutDurableBlob(const std::string& key, const std::string& bytes) {
+    store->PutBlob(key, Buffer::Copy(bytes));
+    Sync();
+  }
+
+  // Returns the first segment that holds `pattern`, and the offset in it. REQUIRES: there is one.
+  std::pair<SimulatedDisk::Segment*, size_t> FindPattern(std::string_view pattern) {
+    for (auto& [number, segment] : disk.GetImage().segments) {
+      if (const size_t offset = segment.bytes.find(pattern); offset != std::string::npos)
+        return {&segment, offset};
+    }
+    AbortOnInvariant("a segment holds the pattern");
+  }
+
+  // Flips a bit in the stored copy of `pattern`.
+  void CorruptPattern(std::string_view pattern) {
+    const auto [segment, offset] = FindPattern(pattern);
+    segment->bytes[offset] ^= 1;
+  }
+
   void ApplyDurableSteps(int step_count) {
     for (int step = 0; step < step_count; ++step) {
       model.ApplyStep(seed, store.get());

@@ -1,0 +1,220 @@
+#include "heal/lost_key_repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/key_order.h"
+#include "base/task_group.h"
+#include "base/test_hooks.h"
+#include "register/blob_fetch.h"
+#include "rpc/call.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxConcurrentRestores = 128;
+constexpr size_t kMaxLoggedKeyCount = 10;
+
+// Returns false if the peer stops answering.
+Task<bool> ListKeysOnPeer(HealContext& context, size_t peer_index) {
+  Replica& replica = context.replica;
+  std::vector<LostKey> lost_keys;
+  const auto add_if_absent = [&](const Key& key) {
+    if (!replica.records.LoadRecord(key).version.HasRecord()) lost_keys.push_back({key, {true, true, true}});
+  };
+  for (const KeyRange& range : replica.lost_keys.GetUnlistedRanges()) {
+    for (std::optional<Key> begin = range.begin; begin;) {
+      const ScanRequest request{.begin = *begin, .end = range.end, .lists_lost_keys = true};
+      const Outcome<ScanReply> page = co_await CallReplica(context.GetPeers(), peer_index, request);
+      if (!page) co_return false;
+      for (const ScanRow& row : page->rows) add_if_absent(row.key);
+      for (const LostKey& lost : page->lost_keys) add_if_absent(lost.key);
+      begin = page->next_key;
+    }
+  }
+  if (IsEnabled(SafetyRule::kLostKeysAreRestored)) replica.lost_keys.Add(lost_keys);
+  co_return true;
+}
+
+// A key that the peer does not list had no record here either, or a tombstone that the peer has dropped.
+Task<> ListLostKeys(HealContext& context, PeerMonitor& monitor) {
+  Identity& identity = context.replica.identity;
+  for (size_t rank = 0; !context.replica.lost_keys.GetUnlistedRanges().empty(); rank = 1 - rank) {
+    const size_t peer_index = identity.GetPeerIndexes()[rank];
+    if (!monitor.IsVoting(peer_index) || !co_await ListKeysOnPeer(context, peer_index)) {
+      co_await context.scheduler.Sleep(context.replica.timing.digest_interval / 4);
+      continue;
+    }
+    context.ObservePeerClocks();
+    const Clock scan_clock = identity.GetClock().Tick();
+    while (monitor.IsVoting(peer_index) && monitor.GetHeader(peer_index)->clock <= scan_clock)
+      co_await context.scheduler.Sleep(context.replica.timing.digest_interval / 4);
+    const std::optional<PeerHeader>& header = monitor.GetHeader(peer_index);
+    if (!header || !monitor.IsVoting(peer_index)) continue;
+    identity.RaiseHorizon(header->horizon);
+    context.replica.lost_keys.SetUnlistedRanges({});
+  }
+}
+
+// One holder's record is at or above the lost one. Otherwise the two peers are a quorum of their own.
+bool AreSufficient(ReplicaMask peers, const LostKey& lost) {
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (peers[index] && (lost.holders[index] || !IsEnabled(SafetyRule::kLostKeysAreRestored))) return true;
+  }
+  return peers.count() >= kQuorumSize;
+}
+
+// The highest record among the promises.
+struct PeerRecord {
+  Record record;
+  bool is_chosen = false;
+  ReplicaMask holders;
+  Clock horizon = 0;
+  WallTime shard_time = 0;
+};
+
+Task<std::optional<PeerRecord>> PreparePeers(HealContext& context, const LostKey& lost, Ballot ballot) {
+  const auto [next_index, previous_index] = context.replica.identity.GetPeerIndexes();
+  Call call(context.GetPeers(), ReadRequest{.key = lost.key, .ballot = ballot});
+  const GatherPlan plan{.order = {next_index, previous_index}, .total_count = 2};
+  const bool has_promises = co_await call.Gather(plan, [&] {
+    ReplicaMask peers;
+    for (size_t index = 0; index < kReplicaCount; ++index) peers[index] = call.replies[index].has_value();
+    return AreSufficient(peers, lost);
+  });
+  context.ObservePeerClocks();
+  if (!has_promises) co_return std::nullopt;
+  PeerRecord base;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const std::optional<ReadReply>& reply = call.replies[index];
+    if (!reply) continue;
+    base.horizon = std::max(base.horizon, reply->horizon);
+    base.shard_time = std::max(base.shard_time, reply->shard.change_time);
+    if (reply->record.version < base.record.version) continue;
+    if (reply->record.version > base.record.version) base.holders.reset();
+    base.record = reply->record;
+    base.is_chosen = reply->is_chosen || base.holders.any();
+    base.holders.set(index);
+  }
+  co_return base;
+}
+
+// The promises and this replica are a quorum for `ballot`, so this is the first vote of an ordinary rewrite.
+Task<bool> AcceptRewrite(HealContext& context, const Key& key, const Record& record, Value value,
+                         Ballot ballot) {
+  Replica& replica = context.replica;
+  const BlobFetchOptions options{.is_repair = true, .excluded_replica = replica.identity.GetReplicaIndex()};
+  Result<std::vector<BlobBytes>> blobs =
+      co_await FetchWholeBlobs(context.GetPeers(), key, value.new_blobs, options);
+  if (!blobs || !replica.identity.IsVoting() || ballot.epoch != replica.identity.GetEpoch()) co_return false;
+  if (GetKind(key) == KeyKind::kEntry) {
+    const Key guard_key = GetGuardKey(key);
+    if (replica.lost_keys.Contains(guard_key) ||
+        replica.records.LoadState(guard_key).traits.RefusesEntry(value))
+      co_return false;
+  }
+  KeyState& state = replica.records.LoadState(key);
+  if (state.version >= record.version) co_return true;
+  if (ballot < state.promise) co_return false;
+  CountBranch("unchosen record of a lost key rewritten");
+  replica.identity.CoverClock(std::max(ballot.clock, value.GetMaxClock()));
+  replica.records.StoreAccepted({key, {{ballot, 1}, record.value}, {}, std::move(*blobs)}, value, state);
+  co_return true;
+}
+
+// Without a record, the blobs of a file are garbage that no audit would find.
+Task<> EraseBlobsOfDeletedFile(Replica& replica, const Key& key) {
+  for (const KeyRange range{key, GetPrefixEnd(key)};;) {
+    const std::vector<std::string> blob_keys = co_await replica.store.ListBlobs(range, kMaxBatchCount);
+    if (blob_keys.empty() || replica.records.LoadState(key).version.HasRecord()) co_return;
+    for (const std::string& blob_key : blob_keys) replica.store.EraseBlob(blob_key);
+  }
+}
+
+Task<> RestoreKey(HealContext& context, const LostKey& lost, std::vector<Key>& restored_keys) {
+  Replica& replica = context.replica;
+  const Key& key = lost.key;
+  const Ballot ballot = context.GetSession().proposer.MakeBallot(key);
+  const std::optional<PeerRecord> base = co_await PreparePeers(context, lost, ballot);
+  if (!base || ballot.epoch != replica.identity.GetEpoch()) co_return;
+  if (base->record.version.HasRecord()) {
+    const Result<Value> value = DecodeValue(key, base->record.value);
+    if (!value) co_return;
+    if (base->is_chosen) {
+      replica.records.StoreLearned(key, base->record, *value, base->holders);
+    } else if (!co_await AcceptRewrite(context, key, base->record, *value, ballot)) {
+      co_return;
+    }
+  } else {
+    replica.identity.RaiseHorizon(base->horizon);
+    replica.records.RaiseFloorToClock();
+    if (GetKind(key) == KeyKind::kInode) co_await EraseBlobsOfDeletedFile(replica, key);
+  }
+  if (GetKind(key) == KeyKind::kGuard) replica.records.UpdateShard(key, {base->shard_time});
+  const KeyState& state = replica.records.LoadState(key);
+  if (GetKind(key) == KeyKind::kInode && state.version.HasRecord())
+    replica.records.GetAudits().Mark(key, state.traits.file_bytes, /*may_have_garbage=*/true);
+  CountBranch("lost key restored");
+  restored_keys.push_back(key);
+}
+
+// Returns whether it has restored a key.
+Task<bool> RestoreKeys(HealContext& context, const PeerMonitor& monitor) {
+  Replica& replica = context.replica;
+  const std::vector<LostKey> lost_keys = replica.lost_keys.List();
+  std::vector<Key> restored_keys;
+  TaskGroup restores(context.scheduler);
+  for (const LostKey& lost : lost_keys) {
+    ReplicaMask voting_peers;
+    for (const size_t index : replica.identity.GetPeerIndexes())
+      voting_peers[index] = monitor.IsVoting(index);
+    if (!AreSufficient(voting_peers, lost)) continue;
+    co_await restores.WaitUntilBelow(kMaxConcurrentRestores);
+    restores.Spawn(RestoreKey(context, lost, restored_keys));
+  }
+  co_await restores.WaitForAll();
+  replica.lost_keys.Remove(restored_keys);
+  co_return !restored_keys.empty();
+}
+
+}  // namespace
+
+Task<> ListAndRestoreLostKeys(HealContext& context, PeerMonitor& monitor) {
+  if (context.replica.lost_keys.IsEmpty()) co_return;
+  spdlog::info("restoring the records that the index has lost; this needs one voting peer");
+  co_await ListLostKeys(context, monitor);
+  // An entry may have to wait for its guard.
+  for (bool has_progress = true; has_progress;) has_progress = co_await RestoreKeys(context, monitor);
+}
+
+void InheritLostKeys(Replica& replica, const std::array<ScanReply, 2>& pages) {
+  for (size_t rank = 0; rank < pages.size(); ++rank) {
+    std::vector<LostKey> keys = pages[rank].lost_keys;
+    for (LostKey& lost : keys) {
+      CountBranch("learner inherits a lost key");
+      lost.holders[replica.identity.GetReplicaIndex()] = false;
+      lost.holders[replica.identity.GetPeerIndexes()[rank]] = false;
+    }
+    replica.lost_keys.Add(keys);
+  }
+}
+
+Task<> RestoreRemainingLostKeys(HealContext& context, const PeerMonitor& monitor) {
+  const LostKeys& lost_keys = context.replica.lost_keys;
+  if (lost_keys.IsEmpty()) co_return;
+  co_await RestoreKeys(context, monitor);
+  const std::vector<LostKey> keys = lost_keys.List();
+  for (const LostKey& lost : std::span(keys).first(std::min(keys.size(), kMaxLoggedKeyCount))) {
+    spdlog::error("{} is one of {} keys that are refused until a peer has their latest record",
+                  FormatKey(lost.key), keys.size());
+  }
+  while (!lost_keys.IsEmpty()) {
+    co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
+    co_await RestoreKeys(context, monitor);
+  }
+  spdlog::info("all lost keys are restored");
+}
+
+}  // namespace mendfs

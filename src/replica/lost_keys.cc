@@ -1,0 +1,84 @@
+#include "replica/lost_keys.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace mendfs {
+namespace {
+
+constexpr std::string_view kLostKeysKey = "lost keys";
+
+struct LostKeysRow {
+  std::vector<LostKey> keys;
+  std::vector<KeyRange> unlisted_ranges;
+};
+
+}  // namespace
+
+LostKeys::LostKeys(Store& store) : store_(store) {
+  const std::optional<std::string> value = store_.Get(Table::kMetadata, kLostKeysKey);
+  if (!value) return;
+  auto row = DecodeTrusted<LostKeysRow>(*value);
+  for (const LostKey& lost : row.keys) holders_.emplace(lost.key, lost.holders);
+  unlisted_ranges_ = std::move(row.unlisted_ranges);
+}
+
+std::vector<LostKey> LostKeys::List(const KeyRange& range) const {
+  std::vector<LostKey> keys;
+  for (auto item = holders_.lower_bound(range.begin); item != holders_.end() && range.Contains(item->first);
+       ++item)
+    keys.push_back({item->first, item->second});
+  return keys;
+}
+
+bool LostKeys::AffectsRequest(const ReadRequest& request) const {
+  return Contains(request.key) || std::ranges::any_of(request.renewals, [this](const LeaseRenewal& each) {
+           return Contains(each.key);
+         });
+}
+
+bool LostKeys::AffectsRequest(const AcceptRequest& request) const {
+  return !holders_.empty() && (Contains(request.key) || (GetKind(request.key) == KeyKind::kEntry &&
+                                                         Contains(GetGuardKey(request.key))));
+}
+
+void LostKeys::Add(std::span<const LostKey> keys) {
+  for (const LostKey& lost : keys) {
+    LostKey::Holders& holders = holders_.try_emplace(lost.key, lost.holders).first->second;
+    std::ranges::transform(holders, lost.holders, holders.begin(), std::logical_and());
+  }
+  if (!keys.empty()) Save();
+}
+
+void LostKeys::SetUnlistedRanges(std::vector<KeyRange> ranges) {
+  unlisted_ranges_ = std::move(ranges);
+  Save();
+}
+
+void LostKeys::Remove(std::span<const Key> keys) {
+  for (const Key& key : keys) holders_.erase(key);
+  if (!keys.empty()) Save();
+}
+
+void LostKeys::Clear() {
+  holders_.clear();
+  SetUnlistedRanges({});
+}
+
+void LostKeys::AcceptLoss() {
+  for (auto& [key, holders] : holders_) holders.fill(true);
+  Save();
+}
+
+void LostKeys::Save() {
+  const bool is_present = store_.Get(Table::kMetadata, kLostKeysKey).has_value();
+  if (!IsEmpty()) {
+    store_.InsertOrReplace(Table::kMetadata, kLostKeysKey, Encode(LostKeysRow{List(), unlisted_ranges_}),
+                           is_present);
+  } else if (is_present) {
+    store_.Erase(Table::kMetadata, kLostKeysKey);
+  }
+}
+
+}  // namespace mendfs

@@ -1,0 +1,47 @@
+// The keys whose latest record this replica may have lost. It neither answers nor votes for them, because its
+// older or absent record could complete a quorum that misses an acknowledged change.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/messages.h"
+#include "storage/store.h"
+
+namespace mendfs {
+
+// Each change is one durable write of the whole list.
+class LostKeys {
+ public:
+  explicit LostKeys(Store& store);
+
+  bool IsEmpty() const { return holders_.empty() && unlisted_ranges_.empty(); }
+  size_t GetCount() const { return holders_.size(); }
+  bool Contains(const Key& key) const { return !holders_.empty() && holders_.contains(key); }
+  std::vector<LostKey> List(const KeyRange& range = {}) const;
+  // Whether the reply would depend on a lost key.
+  bool AffectsRequest(const ReadRequest& request) const;
+  bool AffectsRequest(const AcceptRequest& request) const;
+  // Ranges that may have further lost keys, which both peers hold. The replica must not vote meanwhile.
+  const std::vector<KeyRange>& GetUnlistedRanges() const { return unlisted_ranges_; }
+
+  // A key that is listed already keeps only the holders that both lists name.
+  void Add(std::span<const LostKey> keys);
+  void SetUnlistedRanges(std::vector<KeyRange> ranges);
+  void Remove(std::span<const Key> keys);
+  void Clear();
+  // Lets the record of either peer replace each lost one, although it may be older.
+  void AcceptLoss();
+
+ private:
+  void Save();
+
+  Store& store_;
+  absl::btree_map<Key, LostKey::Holders> holders_;
+  std::vector<KeyRange> unlisted_ranges_;
+};
+
+}  // namespace mendfs
