@@ -68,7 +68,8 @@ class HealContext {
       } while (!items.empty() && !scheduler.IsStepOver());
       replica.records.GetWorkTables().GetTombstones().Flush();
     }
-    co_return true;
+    // A read during the last chunk may have failed the store.
+    co_return replica.identity.IsVoting();
   }
 
   Replica& replica;
