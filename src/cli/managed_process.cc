@@ -90,9 +90,10 @@ Result<> ManagedProcess::Start(std::vector<std::string> arguments) const {
   close(error_pipe[1]);
   const bool has_failed = read(error_pipe[0], &error_code, sizeof(error_code)) != 0 || child_id < 0;
   close(error_pipe[0]);
-  if (has_failed)
+  if (has_failed) {
     return MakeError(error_code, "cannot start {} with pid file {} and log {}", name_, pid_path_.string(),
                      log_path_.string());
+  }
   ASSIGN_OR_RETURN(const LocalFile pid_file,
                    LocalFile::OpenArgument(pid_path_, O_WRONLY | O_TRUNC | O_NOFOLLOW));
   return pid_file.Write(fmt::format("{}\n", child_id));

@@ -9,6 +9,7 @@
 #include "replica/audit_table.h"
 #include "replica/lost_keys.h"
 #include "server/offline_changes.h"
+#include "server/store_owner.h"
 
 namespace mendfs {
 namespace {
@@ -33,6 +34,9 @@ Result<> ChangeStore(const SelectedServer& server, const std::function<Result<>(
     loop.Stop();
   };
   PosixDisk disk(loop, server.directory);
+  // Opening the store already adopts it, or discards its corrupt tail.
+  RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerLabels(disk, server.node_options)));
+  RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerOfUnusableStore(disk, server.node_options)));
   ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(
                                          loop, disk, options, {[](std::string_view) {}, handle_failure})));
   if (store->GetRowCount(Table::kMetadata) == 0) return no_replica;

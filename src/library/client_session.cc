@@ -79,6 +79,7 @@ void ClientSession::Shutdown() {
   if (IsInherited()) {
     // Destructors would join a missing thread, and change the epoll instance that the parent still uses.
     absl::IgnoreLeak(new std::shared_ptr(shared_from_this()));
+    // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the leak is the purpose.
     return;
   }
   MENDFS_CHECK(!IsOnOwnThread());

@@ -1,6 +1,7 @@
 """Commands leave other files alone, and keep stores and keys from other users."""
 
 import os
+import shutil
 import stat
 import subprocess
 from pathlib import Path
@@ -64,6 +65,15 @@ def test_cluster_commands_leave_other_files_and_mounts(start_cluster, work_direc
         mountpoint "$1/mounts/0"
         """, MENDFS_BINARY, cluster.directory)
     cluster.start()
+
+
+def test_refused_adopt_leaves_a_copy_unadopted(start_cluster, work_directory):
+    cluster = start_cluster(1, 0)
+    cluster.stop()
+    backup = shutil.copytree(cluster.get_server_directory(0), work_directory / "backup")
+    superblock = (backup / "mendfs-store/superblock").read_bytes()
+    expect_failure(cluster, "server 0", "server", "adopt", "--index", 1, "--directory", backup)
+    assert (backup / "mendfs-store/superblock").read_bytes() == superblock
 
 
 def test_stores_are_private(start_cluster):

@@ -100,6 +100,7 @@ def test_put_follows_no_link_that_replaces_an_entry(cluster, work_directory, kin
     with run_until_exit([exchange_entries]):
         for attempt in range(50):
             run_on_cluster(cluster, "put", "-r", source, f"/copy{attempt}", check=False)
+    run_on_cluster(cluster, "put", "-r", source, "/undisturbed")
     copies = [path for directory, _, names in os.walk(cluster.mounts[0]) for name in names
               if not (path := cluster.mounts[0] / directory / name).is_symlink()]
     assert {path.read_text() for path in copies} == {"public"}
