@@ -71,6 +71,8 @@ std::string_view ServerBacklog::GetStateName() const {
   switch (status->state) {
     case ReplicaState::kStarting:
       return "starting";
+    case ReplicaState::kStalled:
+      return "stalled";
     case ReplicaState::kVoting:
       return "voting";
     case ReplicaState::kRebuilding:

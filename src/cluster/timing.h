@@ -18,6 +18,10 @@ struct Timing {
   Duration vote_hedge_delay = 2ms;
   // A round is retried after this long. Must exceed lease_duration, for which an accept may be withheld.
   Duration round_timeout = 2s;
+  // A server stops voting when a write to its log has been pending for this long.
+  Duration disk_stall_timeout = 2s;
+  // An idle server writes to its log at this interval.
+  Duration disk_probe_interval = 1s;
   // Must be equal on all servers. A grant tells the client its duration.
   Duration lease_duration = 1s;
   // A FIFO lock passes to the next waiter if its holder has not renewed it for this long.

@@ -46,6 +46,7 @@ Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) 
   const Epoch epoch = identity.GetEpoch();
   const bool is_sender_rolled_back = !identity.ObserveHeader(request.header);
   if (identity.GetEpoch() != epoch) wake_.NotifyAll();
+  if (identity.IsStalled()) co_return tl::unexpected(Status::kStalled);
   const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back};
   co_await context_.replica.WaitUntilDurable();
   co_return reply;

@@ -14,6 +14,7 @@ namespace mendfs {
 
 enum class ReplicaState : uint8_t {
   kStarting,
+  kStalled,  // It would vote, but a write has been pending for Timing::disk_stall_timeout.
   kVoting,
   kRebuilding,
   kDamaged,  // The store is unusable, and is kept until both peers vote.
@@ -56,6 +57,7 @@ struct ServerStatus {
   Membership membership;
   bool is_sole_survivor = false;  // See Identity::IsSoleSurvivor.
   int64_t uptime_nanoseconds = 0;
+  int64_t pending_sync_nanoseconds = 0;  // For how long the disk has owed the completion of a write.
   std::array<PeerBacklog, kReplicaCount> backlogs;  // By replica index; the server's own is empty.
   uint64_t record_count = 0;
   uint64_t audit_count = 0;  // Files whose local blobs await repair or deletion.

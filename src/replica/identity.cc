@@ -119,7 +119,7 @@ void Identity::Stop(Error reason) {
 
 PeerHeader Identity::MakeHeader() {
   return {.server_index = metadata_.server_index,
-          .state = state_,
+          .state = GetState(),
           .membership = metadata_.membership,
           .generation = metadata_.generation,
           .boot_id = boot_id_,

@@ -59,10 +59,14 @@ class Identity {
   size_t GetReplicaIndex() const { return metadata_.server_index % kReplicaCount; }
   size_t GetSetIndex() const { return metadata_.server_index / kReplicaCount; }
   std::array<size_t, 2> GetPeerIndexes() const;
-  ReplicaState GetState() const { return state_; }
-  // False while a new epoch awaits the disk, so that no client learns an epoch that a crash could undo.
+  ReplicaState GetState() const {
+    return state_ == ReplicaState::kVoting && is_stalled_ ? ReplicaState::kStalled : state_;
+  }
+  bool IsStalled() const { return is_stalled_; }
+  // The replica has been admitted, and its disk completes writes. False while a new epoch awaits the disk, so
+  // that no client learns an epoch that a crash could undo.
   bool IsVoting() const {
-    return state_ == ReplicaState::kVoting && store_.GetDurablePosition() >= epoch_position_;
+    return GetState() == ReplicaState::kVoting && store_.GetDurablePosition() >= epoch_position_;
   }
   Epoch GetEpoch() const { return metadata_.membership.GetEpoch(); }
   const ReplicaMetadata& GetMetadata() const { return metadata_; }
@@ -76,6 +80,8 @@ class Identity {
   // Voids the votes of every earlier incarnation of this replica. Keeps a generation chosen earlier.
   void ChooseGeneration();
   void StartVoting();
+  // See MonitorDisk.
+  void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }
   void Stop(Error reason);
 
   // The sender must wait until the store's current position is durable.
@@ -105,6 +111,7 @@ class Identity {
   LogicalClock clock_;
   ReplicaState state_;
   bool is_stopped_ = false;
+  bool is_stalled_ = false;
   uint64_t boot_id_;
   LogPosition boot_position_;
   LogPosition epoch_position_ = 0;

@@ -91,7 +91,9 @@ void Channel::SetAddress(const std::string& address) {
   HandleClose({ECONNRESET, "the server was replaced"});
 }
 
-bool Channel::IsResponsive() const {
+bool Channel::IsResponsive() const { return IsAnswering() && !set_.IsDiskLagging(replica_index_); }
+
+bool Channel::IsAnswering() const {
   return !failure_time_ && GetSilence() < kUnresponsiveSilenceFactor * set_.GetHedgeDelay();
 }
 
@@ -112,9 +114,10 @@ void Channel::RecordStatus(Status status) {
   if (status == Status::kStarting) {
     failure_time_ = silence_start_;  // The failure is about to end, so callers wait their full timeout.
     last_error_ = {EAGAIN, "the server is starting"};
-  } else if (status == Status::kRebuilding) {
+  } else if (status == Status::kRebuilding || status == Status::kStalled) {
     failure_time_ = failure_time_.value_or(silence_start_);
-    last_error_ = {EAGAIN, "the server is rebuilding"};
+    last_error_ = {EAGAIN, status == Status::kStalled ? "the server's disk completes no write"
+                                                      : "the server is rebuilding"};
   } else {
     failure_time_.reset();
     last_error_ = {};

@@ -33,6 +33,8 @@ class Channel final : public ConnectionHandler {
   void SetAddress(const std::string& address);
 
   // The replica votes and has answered within about three hedge delays.
+  bool IsAnswering() const;
+  // Callers should wait for the replica: it answers, and its disk does not lag.
   bool IsResponsive() const;
   // Since when the replica has been unreachable or not voting, if it is.
   std::optional<TimePoint> GetFailureTime() const;

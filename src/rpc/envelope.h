@@ -37,7 +37,8 @@ struct ReplyHeader {
   Clock clock = 0;
   Epoch epoch = 0;
   uint8_t free_reserve_percent = 100;
-  bool is_catching_up = false;  // The replica is learning records that it missed.
+  bool is_catching_up = false;     // The replica is learning records that it missed.
+  uint32_t sync_microseconds = 0;  // See SyncLatency::GetEstimate.
 };
 
 Fragments FinishMessage(Encoder& encoder);

@@ -47,6 +47,11 @@ ReplicaOrder ReplicaSet::OrderReplicas(uint64_t hash) {
   return order;
 }
 
+bool ReplicaSet::IsDiskLagging(size_t replica_index) const {
+  return sync_reports_.IsOutlier(replica_index, hedge_delay_, cluster_.scheduler, GetTiming()) &&
+         std::ranges::all_of(channels_, &Channel::IsAnswering);
+}
+
 bool ReplicaSet::HasQuorum() const {
   const auto is_usable = [](const Channel& channel) {
     return !channel.GetFailureTime() && channel.HasQueueSpace();
@@ -99,6 +104,8 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   has_received_reply_ = true;
   cluster_.clock.Observe(header.clock);
   ObserveEpoch(header.epoch);
+  sync_reports_.Record(replica_index, std::chrono::microseconds(header.sync_microseconds),
+                       cluster_.scheduler);
   if (header.id == kUnsolicitedId) {
     Result<Key> key = decoder.DecodeNext<Key>();
     if (key && key->empty() && cluster_.handle_survey) cluster_.handle_survey(set_index_);

@@ -11,6 +11,7 @@
 #include "cluster/timing.h"
 #include "rpc/channel.h"
 #include "rpc/quorum_prober.h"
+#include "rpc/sync_reports.h"
 
 namespace mendfs {
 
@@ -39,6 +40,8 @@ class ReplicaSet {
   // The order in which all clients ask for votes. The first two replicas therefore agree, and the third one
   // can take its accepts in batches.
   ReplicaOrder OrderVoters() { return OrderReplicas(set_index_); }
+  // The replica's syncs take much longer than those of both others, which answer.
+  bool IsDiskLagging(size_t replica_index) const;
   // Two replicas are not known to be failing and can take requests.
   bool HasQuorum() const;
   // Fails with EROFS once two replicas have been failing for the quorum timeout.
@@ -75,6 +78,7 @@ class ReplicaSet {
   RequestId last_request_id_ = kPingId;
   absl::flat_hash_map<RequestId, CallBase*> calls_;
   std::array<Channel, kReplicaCount> channels_;
+  SyncReports sync_reports_;
   QuorumProber prober_;
   TaskScope lease_releases_;
 };

@@ -16,8 +16,8 @@ inline constexpr bool kIsAnyOf = (std::is_same_v<RequestType, Types> || ...);
 
 template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
-    !kIsAnyOf<RequestType, StatusRequest, HelloRequest, MergeMembershipRequest, ReleaseLeasesRequest,
-              UnlockRequest, RenewLockRequest, ReachabilityReport>;
+    !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
+              ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport>;
 
 // A digest chooses its own priority.
 template <typename RequestType>

@@ -15,6 +15,7 @@ constexpr uint64_t kMaxSubmittedBatchBytes = uint64_t{128} << 10U;
 // After a power cut, a zeroed sector in the last batch looks torn, so an idle log ends with an empty batch.
 constexpr Duration kTailSealDelay = 100ms;
 constexpr Duration kIdleBufferLifetime = 2s;
+constexpr Duration kPeakLatencyHalfLife = 1s;
 constexpr size_t kMaxReservedRecordBytes = size_t{256} << 10U;
 
 }  // namespace
@@ -61,6 +62,25 @@ void LogWriter::EndSegment() {
   QueueOpenBatch();
 }
 
+void LogWriter::StartSync() {
+  if (sealed_.empty() && !failure_.HasFailed()) QueueOpenBatch();
+}
+
+SyncLatency LogWriter::GetSyncLatency() const {
+  const TimePoint now = scheduler_.GetTime();
+  const int64_t half_life_count = std::min<int64_t>((now - peak_time_) / kPeakLatencyHalfLife, 63);
+  return {.pending = sealed_.empty() ? Duration::zero() : now - write_start_,
+          .recent = Duration(peak_latency_.count() >> half_life_count)};
+}
+
+void LogWriter::RecordSyncTime() {
+  const SyncLatency latency = GetSyncLatency();
+  write_start_ += latency.pending;
+  if (latency.pending < latency.recent) return;
+  peak_latency_ = latency.pending;
+  peak_time_ = write_start_;
+}
+
 Task<> LogWriter::SealTail() {
   SealBatch();
   QueueOpenBatch();
@@ -87,6 +107,7 @@ void LogWriter::QueueOpenBatch() {
   is_tail_sealed_ = open_.IsEmpty();
   const BatchHeader header = open_.GetHeader();
   sealed_bytes_ += header.GetBatchSize();
+  if (sealed_.empty()) write_start_ = scheduler_.GetTime();
   sealed_.push_back(std::make_shared<SealedBatch>(std::exchange(open_, Batch(cursor.GetSuccessor(header)))));
   open_.ReserveRecordBytes(std::min(size_t{2} * header.record_bytes, kMaxReservedRecordBytes));
   write_possible_.NotifyOne();
@@ -125,6 +146,7 @@ Task<> LogWriter::WriteBatches() {
     if (sealed_.size() > 1) encoding.Spawn(EncodeAhead(sealed_[1]));
     const std::shared_ptr<SealedBatch> sealed = sealed_.front();
     if (!failure_.Check(co_await WriteBatch(sealed)) || failure_.HasFailed()) co_return;
+    RecordSyncTime();
     sealed_.pop_front();
     free_buffers_.push_back(std::move(sealed->buffer));
     watermark_.Advance(++durable_position_);

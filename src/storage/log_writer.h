@@ -30,6 +30,8 @@ class LogWriter {
   // Returns the cursor of the next batch.
   LogCursor SealBatch();
   void EndSegment();
+  // See Store::StartSync.
+  void StartSync();
   // See Store::SealLog.
   Task<> SealTail();
 
@@ -39,6 +41,7 @@ class LogWriter {
   SegmentNumber GetCurrentSegment() const { return open_.GetCursor().segment; }
   LogPosition GetPosition() const { return open_.GetCursor().position - (open_.IsEmpty() ? 1 : 0); }
   LogPosition GetDurablePosition() const { return durable_position_; }
+  SyncLatency GetSyncLatency() const;
   uint64_t GetSyncCount() const { return sync_count_; }
   // Since the store was opened.
   uint64_t GetWrittenBytes() const { return written_bytes_; }
@@ -58,6 +61,7 @@ class LogWriter {
   };
 
   void QueueOpenBatch();
+  void RecordSyncTime();
   bool ShouldSeal() const;
   Task<> SealBatches();
   Task<> WriteBatches();
@@ -82,6 +86,9 @@ class LogWriter {
   uint64_t sealed_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   Duration write_delay_{};
+  TimePoint write_start_;  // When the first sealed batch became the first.
+  Duration peak_latency_{};
+  TimePoint peak_time_ = scheduler_.GetTime();
   bool is_tail_sealed_ = true;  // The newest sealed batch is empty.
   Signal seal_needed_;
   Signal write_possible_;

@@ -154,6 +154,8 @@ class LogStore final : public Store {
     return core_.failure.HasFailed() ? 0 : core_.log.GetDurablePosition();
   }
   Task<> WaitUntilDurable(LogPosition position) override { return core_.log.WaitUntilDurable(position); }
+  void StartSync() override { core_.log.StartSync(); }
+  SyncLatency GetSyncLatency() const override { return core_.log.GetSyncLatency(); }
   Task<> SealLog() override { return core_.log.SealTail(); }
   bool IsLogComplete() const override { return core_.recovered.watermark.IsLogComplete(); }
   void DeclareLogComplete() override { core_.recovered.watermark.DeclareLogComplete(); }

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -70,6 +71,13 @@ struct StoreStatistics {
   uint64_t sync_count = 0;
   uint64_t scrubbed_bytes = 0;
   uint64_t damaged_blob_count = 0;
+};
+
+struct SyncLatency {
+  Duration pending{};  // For how long the next batch has been waiting to become durable. Zero if idle.
+  Duration recent{};   // The peak of the completed batches, which decays within seconds.
+
+  Duration GetEstimate() const { return std::max(pending, recent); }
 };
 
 // Keeps prefetched rows in memory. It may outlive the store.
@@ -148,6 +156,9 @@ class Store {
   // After a failure of the store this never completes, for any position. Whatever was read from the store
   // may leave the process only after this call, because a failed Get or Scan looks like absence.
   virtual Task<> WaitUntilDurable(LogPosition position) = 0;
+  // Makes the durable position advance, if necessary with an empty batch. Counts as a suspension.
+  virtual void StartSync() = 0;
+  virtual SyncLatency GetSyncLatency() const = 0;
   // Ends the log with an empty batch and syncs the watermark, so that the log is complete after a reboot too.
   // REQUIRES: no later mutation is acknowledged.
   virtual Task<> SealLog() = 0;

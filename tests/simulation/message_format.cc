@@ -14,9 +14,9 @@
 namespace mendfs {
 namespace {
 
-constexpr std::array kStatusNames = {"ok",        "PREEMPTED", "WRONG_EPOCH", "GUARD_CLOSED",
-                                     "NO_SPACE",  "BUSY",      "STARTING",    "REBUILDING",
-                                     "MALFORMED", "WRONG_SET", "FORBIDDEN"};
+constexpr std::array kStatusNames = {"ok",       "PREEMPTED", "WRONG_EPOCH", "GUARD_CLOSED",
+                                     "NO_SPACE", "BUSY",      "STARTING",    "REBUILDING",
+                                     "STALLED",  "MALFORMED", "WRONG_SET",   "FORBIDDEN"};
 
 template <typename T>
 std::string FormatField(const T& field);

@@ -17,6 +17,8 @@ Timing DrawTiming(Random& random, FaultLevel fault_level) {
   timing.quorum_timeout = timing.round_timeout * 5 / 2;
   timing.operation_timeout = timing.round_timeout * (has_tight_timeouts ? 4 : 12);
   timing.history_lifetime = timing.operation_timeout * 3 / 2;
+  timing.disk_stall_timeout = timing.round_timeout;
+  timing.disk_probe_interval = timing.round_timeout / 2;
   timing.lock_duration = random.DrawDuration(has_tight_timeouts ? 1ms : 10ms, 20ms);
   timing.promise_lifetime = random.DrawDuration(has_tight_timeouts ? 2ms : 50ms, 200ms);
   timing.ownership_lifetime = random.DrawDuration(1ms, 200ms);
