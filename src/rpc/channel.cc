@@ -64,6 +64,8 @@ bool Channel::Transmit(const Fragments& request) {
 void Channel::Probe(bool pings_healthy_replica) {
   const Timing& timing = set_.GetTiming();
   if (GetSilence() > 2 * timing.round_timeout) HandleClose({ETIMEDOUT, "the server does not answer"});
+  // A later growth of the hedge delay must not make callers return to the replica.
+  is_silent_ |= GetSilence() >= kUnresponsiveSilenceFactor * set_.GetHedgeDelay();
   const bool is_suspect = failure_time_ || GetSilence() >= set_.GetHedgeDelay();
   if ((is_suspect || pings_healthy_replica) && scheduler_.GetTime() >= next_ping_time_) SendPing();
 }
@@ -94,7 +96,7 @@ void Channel::SetAddress(const std::string& address) {
 bool Channel::IsResponsive() const { return IsAnswering() && !set_.IsDiskLagging(replica_index_); }
 
 bool Channel::IsAnswering() const {
-  return !failure_time_ && GetSilence() < kUnresponsiveSilenceFactor * set_.GetHedgeDelay();
+  return !failure_time_ && !is_silent_ && GetSilence() < kUnresponsiveSilenceFactor * set_.GetHedgeDelay();
 }
 
 std::optional<TimePoint> Channel::GetFailureTime() const {
@@ -137,6 +139,7 @@ void Channel::HandleMessage(Buffer message) {
   set_.UpdateHedgeDelay();
   if (GetFailureTime()) recovery_expiry_ = scheduler_.GetTime() + set_.GetTiming().round_timeout;
   silence_start_ = scheduler_.GetTime();
+  is_silent_ = false;
   connect_backoff_ = Duration::zero();
   free_reserve_percent_ = header->free_reserve_percent;
   is_catching_up_ = header->is_catching_up;

@@ -68,6 +68,7 @@ class Channel final : public ConnectionHandler {
   std::string address_;
   size_t outstanding_count_ = 0;
   bool is_ping_outstanding_ = false;
+  bool is_silent_ = false;  // It has been found unresponsive since its latest message.
   uint8_t free_reserve_percent_ = 100;
   bool is_catching_up_ = false;
   TimePoint silence_start_;
