@@ -18,6 +18,7 @@
 namespace mendfs {
 namespace {
 
+constexpr size_t kMaxPageBytes = size_t{4} << 20U;
 // The table byte and the slot, kind and file id of a key. The filters hold these prefixes too, so a scan of
 // one file's blobs or one directory's entries skips the table files without any.
 constexpr size_t kPrefixBytes = 12;
@@ -169,10 +170,12 @@ class RocksDbIndex final : public Index {
     options.max_skippable_internal_keys = mode == ScanMode::kBounded ? kMaxBoundedSkipCount : 0;
     const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
     IndexPage page;
+    size_t byte_count = 0;
     for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
       page.rows.push_back(
           {std::string(iterator->key().ToStringView().substr(1)), iterator->value().ToString()});
-      if (page.rows.size() == row_limit) return page;
+      byte_count += iterator->value().size();
+      if (page.rows.size() == row_limit || (byte_count > kMaxPageBytes && row_limit != SIZE_MAX)) return page;
     }
     if (iterator->status().IsIncomplete()) return page;
     RETURN_IF_ERROR(ConvertStatus(iterator->status()));

@@ -13,6 +13,8 @@ namespace mendfs {
 
 inline constexpr size_t kMaxBatchBytes = size_t{8} << 20U;
 inline constexpr size_t kMaxBatchCount = 1024;
+// A scan ends with the value that exceeds this total.
+inline constexpr size_t kMaxScanBytes = kMaxBatchBytes / 2;
 inline constexpr size_t kMaxRenewalCount = 32;
 inline constexpr size_t kMaxSilentServerCount = 64;
 // Of an encoded Value. The limits below keep one under 2 MiB. A disk may hold one of 4 MiB from an earlier
@@ -28,6 +30,13 @@ inline constexpr size_t kMaxAddressBytes = 1024;
 // Of a lease or an age in a reply: about three days. It and the next limit rule out overflows.
 inline constexpr int64_t kMaxReplyNanoseconds = int64_t{1} << 48U;
 inline constexpr int64_t kMaxSubdirectoryCount = int64_t{1} << 48U;
+
+// ---- The memory of a server ----
+
+// Of FIFO locks, and of the waiters for one. A further contender proceeds without a turn.
+inline constexpr size_t kMaxFifoLockCount = 262144;
+inline constexpr size_t kMaxLockWaiterCount = 16384;
+inline constexpr size_t kMaxLeasedKeyCount = 262144;
 
 // ---- Any value ----
 

@@ -4,13 +4,9 @@
 #include <bit>
 
 #include "base/test_hooks.h"
+#include "protocol/limits.h"
 
 namespace mendfs {
-namespace {
-
-constexpr size_t kMaxLeasedKeyCount = 262144;
-
-}  // namespace
 
 LeaseTable::LeaseTable(Scheduler& scheduler, Duration duration,
                        std::function<void(HolderId, const Key&)> send_recall)

@@ -10,8 +10,10 @@ constexpr Duration kMaxWaitCredit = 1min;
 }  // namespace
 
 Task<LockReply> LockTable::Lock(LockRequest request, absl::FunctionRef<bool()> is_connected) {
+  if (locks_.size() >= kMaxFifoLockCount) co_return LockReply{.has_waited = true};
   const auto position = locks_.try_emplace({std::move(request.key), request.scope}).first;
   KeyLock& lock = position->second;
+  if (lock.waiters.size() >= kMaxLockWaiterCount) co_return LockReply{.has_waited = true};
   const TimePoint arrival_time = scheduler_.GetTime() - std::clamp(Duration(request.waited_nanoseconds),
                                                                    Duration::zero(), kMaxWaitCredit);
   auto successor = lock.waiters.end();

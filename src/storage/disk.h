@@ -87,6 +87,7 @@ class Index {
  public:
   virtual ~Index() = default;
   virtual Result<std::optional<std::string>> Get(char table, std::string_view key) = 0;
+  // A page of large values may have fewer rows, unless `row_limit` is SIZE_MAX.
   virtual Result<IndexPage> Scan(char table, const KeyRange& range, size_t row_limit, ScanMode mode) = 0;
   // Atomic, and durable on return. REQUIRES: not empty, strictly ascending by table and key; one caller.
   virtual Result<> Commit(std::span<const IndexChange> changes) = 0;

@@ -59,8 +59,9 @@ class LogStore final : public Store {
   uint64_t GetRowCount(Table table) const override {
     return core_.state.totals.row_counts[static_cast<TableId>(table)];
   }
-  Task<std::vector<Row>> Scan(Table table, KeyRange range, size_t row_limit) override {
-    return core_.tables.Scan(static_cast<TableId>(table), std::move(range), row_limit);
+  Task<std::vector<Row>> ScanBytes(Table table, KeyRange range, size_t row_limit,
+                                   size_t byte_limit) override {
+    return core_.tables.Scan(static_cast<TableId>(table), std::move(range), row_limit, byte_limit);
   }
 
   Task<PrefetchHandle> Prefetch(std::vector<Table> tables, std::vector<std::string> keys) override {

@@ -110,7 +110,12 @@ class Store {
 
   // Returns the first `row_limit` rows of `range` in key order; fewer only at the end of the range. Each
   // row, and each absence, was current at some time during the call.
-  virtual Task<std::vector<Row>> Scan(Table table, KeyRange range, size_t row_limit) = 0;
+  Task<std::vector<Row>> Scan(Table table, KeyRange range, size_t row_limit) {
+    return ScanBytes(table, std::move(range), row_limit, SIZE_MAX);
+  }
+  // May also return fewer rows once their values exceed `byte_limit`.
+  virtual Task<std::vector<Row>> ScanBytes(Table table, KeyRange range, size_t row_limit,
+                                           size_t byte_limit) = 0;
 
   // Reads these keys of each table off the scheduler's thread, so that Get does not wait for the index while
   // the handle exists. It changes no result.

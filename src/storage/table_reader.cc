@@ -96,11 +96,13 @@ Task<std::optional<IndexGeneration>> TableReader::RunRepairJob(std::function<voi
   return volume_.RunJob(WorkQueue::kRepair, std::move(run));
 }
 
-Task<std::vector<Row>> TableReader::Scan(TableId table, KeyRange range, size_t row_limit) {
+Task<std::vector<Row>> TableReader::Scan(TableId table, KeyRange range, size_t row_limit, size_t byte_limit) {
   std::vector<Row> rows;
+  size_t byte_count = 0;
   const bool may_be_short = !IsWorkTable(table) && (!range.end.empty() || row_limit <= kInlineRowCount);
   ScanMode mode = may_be_short ? ScanMode::kBounded : ScanMode::kComplete;
-  for (size_t min_page_rows = 1; rows.size() < row_limit && !failure_.HasFailed();) {
+  for (size_t min_page_rows = 1;
+       rows.size() < row_limit && byte_count <= byte_limit && !failure_.HasFailed();) {
     // These overlays stay valid, and cover the index, even if checkpoints complete during this step.
     TableLayers layers = state_.tables[table];
     const size_t step_limit = std::min(row_limit - rows.size(), kStepRowCount);
@@ -118,6 +120,7 @@ Task<std::vector<Row>> TableReader::Scan(TableId table, KeyRange range, size_t r
     std::erase_if(page.rows, [&layers](const Row& row) { return layers.Find(row.key) != nullptr; });
     std::vector<Row> merged = MergeLayers(layers, step_range, std::move(page.rows), step_limit);
     const bool is_step_full = merged.size() == step_limit;
+    for (const Row& row : merged) byte_count += row.value.size();
     rows.insert(rows.end(), std::make_move_iterator(merged.begin()), std::make_move_iterator(merged.end()));
     if (!is_step_full && page.is_last) break;
     range.begin = is_step_full ? GetSuccessorKey(rows.back().key) : step_range.end;

@@ -20,7 +20,7 @@ class TableReader {
       : scheduler_(scheduler), volume_(volume), index_(index), failure_(failure), state_(state) {}
 
   std::optional<std::string> Get(TableId table, std::string_view key);
-  Task<std::vector<Row>> Scan(TableId table, KeyRange range, size_t row_limit);
+  Task<std::vector<Row>> Scan(TableId table, KeyRange range, size_t row_limit, size_t byte_limit = SIZE_MAX);
   Task<PrefetchHandle> Prefetch(std::vector<TableId> tables, std::vector<std::string> keys);
   Task<std::optional<IndexGeneration>> RunRepairJob(std::function<void(IndexReader)> job);
 

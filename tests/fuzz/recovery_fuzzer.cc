@@ -28,7 +28,8 @@ Task<> WriteSteps(Scheduler& scheduler, Disk& disk) {
   const std::unique_ptr<Store> store = (co_await OpenTestStore(scheduler, disk, kOptions)).value();
   for (size_t step = 0; step < kStepCount; ++step) {
     store->Insert(Table::kRecords, std::to_string(step), MakeContent(step).substr(0, 200));
-    store->PutBlob(std::to_string(step), Buffer::Adopt(MakeContent(step)));
+    store->PutBlob(std::to_string(step),
+                   BlobBytes::ComputeChecksums(std::to_string(step), Buffer::Adopt(MakeContent(step))));
     if (step % 3 == 2) store->EraseBlob(std::to_string(step - 1));
     co_await store->WaitUntilDurable(store->GetPosition());
   }
@@ -91,7 +92,7 @@ Task<> CheckRecovery(Scheduler& scheduler, Disk& disk, StoreOptions options) {
   const Result<std::unique_ptr<Store>> store = co_await OpenTestStore(scheduler, disk, options);
   if (!store) co_return;
   for (size_t step = 0; step < kStepCount; ++step) {
-    const Result<Buffer> bytes = co_await (*store)->ReadBlob(std::to_string(step), 0, UINT32_MAX);
+    const Result<BlobBytes> bytes = co_await (*store)->ReadBlob(std::to_string(step), 0, UINT32_MAX);
     MENDFS_CHECK(!bytes || bytes->GetView() == MakeContent(step));
     const std::optional<std::string> row = (*store)->Get(Table::kRecords, std::to_string(step));
     MENDFS_CHECK(!row || *row == MakeContent(step).substr(0, 200));

@@ -176,7 +176,8 @@ Task<> StoreInvalidValue(Session& session, FuzzedDataProvider& input, const Tree
   AcceptRequest request{.key = key, .record = {version, Encode(value)}, .frees_blobs = (flags & 16U) != 0};
   if ((flags & 32U) != 0) request.predecessor = (*snapshot)->version;
   for (const BlobId& id : value.new_blobs)
-    request.blobs.push_back(Buffer::Adopt(std::string(id.size % 4096, 'x')));
+    request.blobs.push_back(
+        BlobBytes::ComputeChecksums(MakeBlobKey(key, id), Buffer::Adopt(std::string(id.size % 4096, 'x'))));
   const size_t replica_count = (flags & 192U) == 192U ? 1 : kReplicaCount;
   const UncheckedAccepts unchecked;
   for (size_t index = 0; index < replica_count; ++index)

@@ -103,6 +103,23 @@ int64_t RunAndKillWriter(const fs::path& directory, Duration delay) {
   return step_count;
 }
 
+TEST_F(DiskPosixTest, ScanOfLargeRowsEndsNearItsByteLimit) {
+  constexpr size_t kRowCount = 32;
+  constexpr size_t kRowBytes = size_t{1} << 20U;
+  RealStore real(directory);
+  ASSERT_EQ(real.Reopen(), 0);
+  for (size_t index = 0; index < kRowCount; ++index) {
+    real.store->Insert(Table::kRecords, std::to_string(index), std::string(kRowBytes, 'x'));
+    real.Sync();
+  }
+  ASSERT_EQ(real.Reopen(), 0);
+  const size_t row_count =
+      real.loop.RunUntilComplete(real.store->ScanBytes(Table::kRecords, {}, 1024, kRowBytes)).size();
+  EXPECT_GT(row_count, 1U);
+  EXPECT_LT(row_count, kRowCount / 4);
+  EXPECT_EQ(real.loop.RunUntilComplete(real.store->Scan(Table::kRecords, {}, 1024)).size(), kRowCount);
+}
+
 TEST_F(DiskPosixTest, SurvivesSigkill) {
   Random random(1);
   StoreModel model;

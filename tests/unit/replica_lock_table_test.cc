@@ -50,6 +50,12 @@ TEST_F(LockTableTest, UnlockWithdrawsAWaitingRequest) {
   EXPECT_TRUE(replies_.contains(3));
 }
 
+TEST_F(LockTableTest, AnswersAWaiterBeyondTheLimitAtOnce) {
+  for (LockOwner owner = 0; owner <= kMaxLockWaiterCount + 1; ++owner) Lock(owner);
+  EXPECT_FALSE(replies_.contains(kMaxLockWaiterCount));
+  EXPECT_TRUE(replies_.contains(kMaxLockWaiterCount + 1));
+}
+
 TEST_F(LockTableTest, DisconnectedClientsDelayNobody) {
   for (const LockOwner owner : {1, 2, 3, 4}) Lock(owner);
   disconnected_owners_ = {2, 3};
