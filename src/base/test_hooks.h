@@ -38,6 +38,7 @@ enum class SafetyRule : uint8_t {
   kRecallWaitsForKernel,
   kAcceptChecksValue,
   kLostKeysAreRestored,
+  kRevertNeedsTwoRefusals,
 };
 
 // A fault of the simulator waits for this branch.

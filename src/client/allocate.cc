@@ -1,19 +1,41 @@
-// fallocate. Blobs are never written in place, so there is no space to reserve and a zeroed range is a hole.
+// fallocate. Blobs are never written in place, so it only checks the free space, and a zeroed range is a
+// hole.
 #include <algorithm>
 
+#include "base/saturating.h"
 #include "client/extent_edits.h"
+#include "client/get_capacity.h"
 #include "client/operations.h"
 #include "client/permissions.h"
 
 namespace mendfs {
+namespace {
+
+// Takes as much of `range` for written as the file's data could cover, which needs no page of its map.
+Result<> CheckRangeFits(const Inode& inode, ByteRange range, uint64_t free_bytes) {
+  const uint64_t bytes_below_size = SubtractSaturating(std::min(range.end, inode.size), range.begin);
+  const uint64_t needed_bytes =
+      range.end - range.begin - std::min(bytes_below_size, inode.extent_map.CountDataBytes());
+  if (needed_bytes <= free_bytes) return {};
+  return MakeError(ENOSPC, "the range needs {} bytes, and the file's replica set has {} free", needed_bytes,
+                   free_bytes);
+}
+
+}  // namespace
 
 Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId file_id, uint64_t offset,
                         uint64_t length, AllocateOptions options, LockFence fence) {
   if (length == 0) co_return MakeError(EINVAL, "length is 0");
   if (length > kMaxFileBytes || offset > kMaxFileBytes - length) co_return MakeError(EFBIG);
   const ByteRange range{offset, offset + length};
+  std::optional<SetCapacity> capacity;
+  if (!options.makes_hole || !options.keeps_size) {
+    CO_ASSIGN_OR_RETURN(capacity,
+                        co_await GetSetCapacity(session.cluster.GetSetOfKey(MakeInodeKey(file_id))));
+  }
   const auto allocate = [&](Proposal& proposal, const Inode& current) -> Result<> {
     RETURN_IF_ERROR(CheckRegularFile(current));
+    if (capacity) RETURN_IF_ERROR(CheckRangeFits(current, range, capacity->free_bytes));
     const uint64_t size = options.keeps_size ? current.size : std::max(current.size, range.end);
     if (options.makes_hole) {
       // A hole inside an extent splits it.

@@ -98,6 +98,7 @@ Task<Result<>> MergeEdits(Session& session, FileId file_id) {
             inode.extent_map.edits.size() < base_map.edits.size()) {
           return {};
         }
+        RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kPages));
         ExtentMap& map = ModifyInode(proposal).extent_map;
         map.pages.clear();
         for (const auto& [page, bytes] : *pages) {

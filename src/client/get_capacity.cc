@@ -1,40 +1,38 @@
 // statfs.
-#include <algorithm>
+#include "client/get_capacity.h"
 
 #include "base/task_group.h"
 #include "client/operations.h"
 #include "rpc/call.h"
+#include "rpc/retry.h"
 
 namespace mendfs {
-namespace {
 
-// Every replica stores all data of the set, so the smallest one counts.
-Task<> AddSetCapacity(ReplicaSet& set, Capacity& capacity) {
-  Call<StatusRequest> call(set, {});
-  co_await call.GatherQuorum({.order = set.OrderReplicas(set.GetCluster().scheduler.DrawRandom())});
-  std::optional<Capacity> smallest;
-  for (const std::optional<ServerStatus>& status : call.replies) {
-    if (!status || status->state != ReplicaState::kVoting) continue;
-    if (!smallest || status->free_bytes < smallest->free_bytes) {
-      smallest = {.total_bytes = status->capacity_bytes, .free_bytes = status->free_bytes};
-    }
-  }
-  if (!smallest) co_return;
-  capacity.total_bytes += smallest->total_bytes;
-  capacity.free_bytes += smallest->free_bytes;
+Task<Result<SetCapacity>> GetSetCapacity(ReplicaSet& set) {
+  Retry retry(set.GetCluster());
+  do {
+    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+    Call<StatusRequest> call(set, {});
+    co_await call.Gather({.order = set.OrderVoters(), .initial_count = kReplicaCount},
+                         [&] { return call.CountStatus(Status::kOk) == kReplicaCount; });
+    if (const std::optional<SetCapacity> capacity = ComputeSetCapacity(call.replies)) co_return *capacity;
+  } while (co_await retry.BackOff());
+  co_return set.MakeNoQuorumError();
 }
 
-}  // namespace
-
 Task<Result<Capacity>> GetCapacity(Session& session) {
-  Capacity capacity;
+  Capacity sum;
+  const auto add_set = [&](ReplicaSet& set) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const SetCapacity capacity, co_await GetSetCapacity(set));
+    sum.total_bytes += capacity.total_bytes;
+    sum.free_bytes += capacity.free_bytes;
+    co_return {};
+  };
   TaskGroup calls(session.scheduler);
-  for (size_t set_index = 0; set_index < session.cluster.GetSetCount(); ++set_index) {
-    calls.Spawn(AddSetCapacity(session.cluster.GetSet(set_index), capacity));
-  }
-  co_await calls.WaitForAll();
-  if (capacity.total_bytes == 0) co_return MakeError(EROFS, "no server reported its capacity");
-  co_return capacity;
+  for (size_t set_index = 0; set_index < session.cluster.GetSetCount(); ++set_index)
+    calls.Spawn(add_set(session.cluster.GetSet(set_index)));
+  CO_RETURN_IF_ERROR(co_await calls.Join());
+  co_return sum;
 }
 
 }  // namespace mendfs

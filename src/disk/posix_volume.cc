@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "disk/file.h"
+#include "disk/file_allocation.h"
 #include "disk/posix_segment_file.h"
 #include "disk/rocksdb_index.h"
 #include "disk/worker_pool.h"
@@ -28,17 +29,6 @@ constexpr size_t kForegroundThreadCount = 4;
 constexpr size_t kBackgroundThreadCount = 2;
 // The queue depth of the random reads that repair needs.
 constexpr size_t kRepairThreadCount = 8;
-constexpr uint64_t kReserveFileBytes = uint64_t{4} << 20U;
-
-// If another user fills the file system, deleting this file lets the store erase blobs and reclaim segments.
-Result<> MaintainReserveFile(const std::filesystem::path& path, uint64_t free_bytes) {
-  if (free_bytes < kReserveFileBytes / 4) return DeleteTree(path);
-  std::error_code error;
-  if (free_bytes < 16 * kReserveFileBytes || std::filesystem::file_size(path, error) == kReserveFileBytes)
-    return {};
-  ASSIGN_OR_RETURN(const File file, File::Open(path, O_WRONLY | O_CREAT));
-  return file.Allocate(0, kReserveFileBytes);
-}
 
 Result<DiskSpace> MeasureSpace(const std::filesystem::path& directory) {
   std::error_code error;
@@ -46,7 +36,6 @@ Result<DiskSpace> MeasureSpace(const std::filesystem::path& directory) {
   if (error == std::errc::no_such_file_or_directory)
     return MakeError(EUCLEAN, "{} was deleted", directory.native());
   RETURN_IF_ERROR(MakeFileResult("measure the free space of", directory, error));
-  RETURN_IF_ERROR(MaintainReserveFile(directory / "reserve", space.available));
   return DiskSpace{.total_bytes = space.capacity, .free_bytes = space.available};
 }
 
@@ -153,6 +142,14 @@ class PosixVolume final : public Volume {
 
   Result<> DeleteSegment(SegmentNumber number) override { return DeleteTree(GetSegmentPath(number)); }
 
+  Result<uint64_t> AllocateSegment(SegmentNumber number, uint64_t size, bool may_create) override {
+    return AllocateFile(GetSegmentPath(number), size, may_create);
+  }
+
+  Result<> RecycleSegment(SegmentNumber number, uint64_t size, SegmentNumber new_number) override {
+    return RecycleFile(GetSegmentPath(number), size, GetSegmentPath(new_number));
+  }
+
   Result<Index*> OpenIndex(bool is_new, uint64_t cache_bytes) override {
     RETURN_IF_ERROR(DeleteTree(directory_ / kReplacementIndexName));
     return OpenIndexDirectory(kIndexName, is_new, cache_bytes, index_);
@@ -209,8 +206,8 @@ class PosixVolume final : public Volume {
 
 Result<> PreparePosixVolume(const std::filesystem::path& directory) {
   RETURN_IF_ERROR(CreateDirectories(directory / kSegmentsName));
-  RETURN_IF_ERROR(MeasureSpace(directory));
-  return {};
+  // Earlier releases kept free space in this file.
+  return DeleteTree(directory / "reserve");
 }
 
 Result<std::unique_ptr<Volume>> MakePosixVolume(EventLoop& loop, std::filesystem::path directory) {

@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <shared_mutex>
 
 #include "base/key_order.h"
 #include "disk/file.h"
@@ -61,6 +62,11 @@ class ErrorListener final : public rocksdb::EventListener {
   Result<> GetResult() {
     const std::lock_guard lock(mutex_);
     return result_;
+  }
+
+  void ClearResult() {
+    const std::lock_guard lock(mutex_);
+    result_ = {};
   }
 
   std::atomic<bool> has_new_failure = false;
@@ -134,13 +140,9 @@ class RocksDbIndex final : public Index {
   Result<> Open(bool is_new, uint64_t cache_bytes) {
     RETURN_IF_ERROR(DeleteEmptyLogFiles(directory_));
     file_options_ = MakeOptions(cache_bytes);
-    rocksdb::Options options = file_options_;
-    options.bottommost_compression = rocksdb::kLZ4Compression;
-    options.create_if_missing = is_new;
-    options.listeners.push_back(listener_);
-    rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, directory_, &database)));
-    database_.reset(database);
+    Result<> result = OpenDatabase(is_new ? OpenMode::kCreate : OpenMode::kReadWrite);
+    if (!is_new && HasErrorCode(result, ENOSPC)) result = OpenDatabase(OpenMode::kReadOnly);
+    RETURN_IF_ERROR(result);
     uint64_t key_count = 0;
     database_->GetIntProperty(rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
     filter_.emplace([this](const auto& visit) { return VisitKeys(visit); }, key_count, cache_bytes / 2);
@@ -152,6 +154,7 @@ class RocksDbIndex final : public Index {
     thread_local std::string index_key;
     index_key.assign(1, table).append(key);
     std::string value;
+    const std::shared_lock lock(database_mutex_);
     const rocksdb::Status status = database_->Get(read_options_, index_key, &value);
     if (status.IsNotFound()) return std::nullopt;
     RETURN_IF_ERROR(ConvertStatus(status));
@@ -168,6 +171,7 @@ class RocksDbIndex final : public Index {
     options.total_order_seek = !options.prefix_same_as_start;
     options.fill_cache = mode != ScanMode::kUncached;
     options.max_skippable_internal_keys = mode == ScanMode::kBounded ? kMaxBoundedSkipCount : 0;
+    const std::shared_lock lock(database_mutex_);
     const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
     IndexPage page;
     size_t byte_count = 0;
@@ -184,6 +188,7 @@ class RocksDbIndex final : public Index {
   }
 
   Result<> Commit(std::span<const IndexChange> changes) override {
+    if (HasRunOutOfSpace()) RETURN_IF_ERROR(ReopenForWriting());
     RETURN_IF_ERROR(listener_->GetResult());
     const std::filesystem::path path = directory_ / kCommitFileName;
     // After a crash the name may still be a hard link to a live table file.
@@ -206,17 +211,23 @@ class RocksDbIndex final : public Index {
 
   bool IsBacklogged() override {
     std::string file_count;
-    return listener_->GetResult() && database_->GetProperty("rocksdb.num-files-at-level0", &file_count) &&
+    const std::shared_lock lock(database_mutex_);
+    return !is_read_only_ && listener_->GetResult() &&
+           database_->GetProperty("rocksdb.num-files-at-level0", &file_count) &&
            std::stoull(file_count) >= kBacklogFileCount;
   }
 
   uint64_t GetDiskBytes() override {
     uint64_t bytes = 0;
+    const std::shared_lock lock(database_mutex_);
     database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &bytes);
     return bytes;
   }
 
   Result<> CheckFiles() override {
+    const std::shared_lock lock(database_mutex_);
+    // RocksDB cannot pin its files then. ReopenForWriting finds any that is missing.
+    if (HasRunOutOfSpace()) return {};
     RETURN_IF_ERROR(listener_->GetResult());
     RETURN_IF_ERROR(ConvertStatus(database_->DisableFileDeletions()));
     Result<> result = CheckLiveFiles();
@@ -227,6 +238,39 @@ class RocksDbIndex final : public Index {
   bool TakeBackgroundFailure() override { return listener_->has_new_failure.exchange(false); }
 
  private:
+  enum class OpenMode : uint8_t { kCreate, kReadWrite, kReadOnly };
+
+  // Replaces the open database, if there is one. Only kReadOnly needs no free space.
+  Result<> OpenDatabase(OpenMode mode) {
+    rocksdb::Options options = file_options_;
+    options.bottommost_compression = rocksdb::kLZ4Compression;
+    options.create_if_missing = mode == OpenMode::kCreate;
+    options.listeners.push_back(listener_);
+    rocksdb::DB* opened = nullptr;
+    RETURN_IF_ERROR(ConvertStatus(mode == OpenMode::kReadOnly
+                                      ? rocksdb::DB::OpenForReadOnly(options, directory_, &opened)
+                                      : rocksdb::DB::Open(options, directory_, &opened)));
+    std::unique_ptr<rocksdb::DB> database(opened);
+    const std::lock_guard lock(database_mutex_);
+    database_.swap(database);
+    is_read_only_ = mode == OpenMode::kReadOnly;
+    return {};
+  }
+
+  bool HasRunOutOfSpace() const { return is_read_only_ || HasErrorCode(listener_->GetResult(), ENOSPC); }
+
+  // RocksDB refuses all writes after one has failed. A read-only instance serves the readers in between.
+  Result<> ReopenForWriting() {
+    if (!is_read_only_) {
+      // A compaction would delete files while the second instance opens them.
+      rocksdb::CancelAllBackgroundWork(database_.get(), /*wait=*/true);
+      RETURN_IF_ERROR(OpenDatabase(OpenMode::kReadOnly));
+    }
+    listener_->ClearResult();
+    RETURN_IF_ERROR(DeleteEmptyLogFiles(directory_));
+    return OpenDatabase(OpenMode::kReadWrite);
+  }
+
   // Whether all keys in [begin, end) start with the first kPrefixBytes of `begin`.
   static bool IsWithinOnePrefix(std::string_view begin, std::string_view end) {
     if (begin.size() < kPrefixBytes) return false;
@@ -237,6 +281,7 @@ class RocksDbIndex final : public Index {
     rocksdb::ReadOptions options;
     options.total_order_seek = true;
     options.fill_cache = false;
+    const std::shared_lock lock(database_mutex_);
     const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
     for (iterator->SeekToFirst(); iterator->Valid(); iterator->Next()) {
       if (!visit(iterator->key()[0], iterator->key().ToStringView().substr(1))) return false;
@@ -262,6 +307,9 @@ class RocksDbIndex final : public Index {
   rocksdb::Options file_options_;
   const rocksdb::ReadOptions read_options_;
   std::shared_ptr<ErrorListener> listener_ = std::make_shared<ErrorListener>();
+  // Guards the next two. Only Open and Commit replace them, so these read them without it.
+  std::shared_mutex database_mutex_;
+  bool is_read_only_ = false;
   std::unique_ptr<rocksdb::DB> database_;
   std::optional<KeyFilter> filter_;
 };

@@ -7,6 +7,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "heal/lost_key_repair.h"
+#include "heal/space_exchange.h"
 #include "protocol/scan_merge.h"
 #include "rpc/call.h"
 
@@ -129,6 +130,7 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
   Identity& identity = replica.identity;
   spdlog::info("rebuilding from both peers; this server does not vote until it has their registers");
   const std::optional<size_t> survivor_index = co_await WaitForSources(identity, monitor);
+  if (!identity.GetMetadata().generation) co_await WaitUntilDataFits(context);
   identity.ChooseGeneration();
   replica.lost_keys.Clear();  // The copy starts at the first key again.
   // In the new epoch the peers refuse old ballots, and drop no tombstone until this replica votes.

@@ -205,6 +205,8 @@ Task<> DigestExchange::ReportBatch(Sweep& sweep, std::vector<Key> keys) {
 Task<bool> DigestExchange::SendDigest(size_t peer_index, StateBatch& batch, std::vector<BatchItem>& targets,
                                       bool is_repair, Sweep* sweep) {
   Replica& replica = context_.replica;
+  // Each digest stores a log position.
+  if (replica.store.GetLogSpace() == LogSpace::kExhausted) co_return false;
   DigestRequest request{.is_repair = is_repair};
   request.items.reserve(targets.size());
   std::vector<BatchItem> reported;
@@ -280,6 +282,7 @@ Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& req
   Identity& identity = replica.identity;
   if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
   if (!identity.ObserveHeader(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
+  if (replica.store.GetLogSpace() == LogSpace::kExhausted) co_return tl::unexpected(Status::kNoSpace);
   if (request.is_repair) co_await context_.scheduler.SwitchPriority(TaskPriority::kRepair);
   if (!identity.IsVoterInSameEpoch(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
   identity.Save();

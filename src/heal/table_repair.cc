@@ -8,6 +8,7 @@
 #include "heal/table_cursor.h"
 #include "replica/audit_table.h"
 #include "replica/lost_keys.h"
+#include "replica/set_space.h"
 #include "replica/work_tables.h"
 
 namespace mendfs {
@@ -227,7 +228,9 @@ std::vector<std::string> ListUnconfirmedKeys(Table table, const Row& row) {
 
 }  // namespace
 
-SalvageHints MakeSalvageHints() { return {{std::string(kMetadataKey)}, ListUnconfirmedKeys}; }
+SalvageHints MakeSalvageHints() {
+  return {{std::string(kMetadataKey), std::string(kPeerSizesKey)}, ListUnconfirmedKeys};
+}
 
 Task<Result<>> RepairTables(Scheduler& scheduler, Store& store, size_t replica_index) {
   const std::optional<std::string> row = store.Get(Table::kMetadata, kLostRangesKey);

@@ -52,6 +52,20 @@ struct ReplicaCounters {
   LatencyHistogram accept_latency;
 };
 
+// All figures but the capacities exclude the reserve. See ComputeSetCapacity for those of a set.
+struct SpaceReport {
+  bool has_joined = false;       // False for a learner that has not begun its rebuild.
+  uint64_t data_bytes = 0;       // The blobs and the index.
+  uint64_t usable_bytes = 0;     // The most data that the disk can hold.
+  uint64_t available_bytes = 0;  // For new data on this disk.
+  uint64_t growth_bytes = 0;     // See StoreSpace::growth_bytes.
+  // The capacity and the available bytes as the smallest member limits them, also while that one is down.
+  uint64_t set_capacity_bytes = 0;
+  uint64_t set_available_bytes = 0;
+  // If not 0, the server refuses to join its set, because ServerStatus::capacity_bytes is below this.
+  uint64_t required_capacity_bytes = 0;
+};
+
 struct ServerStatus {
   ReplicaState state = ReplicaState::kDamaged;
   Membership membership;
@@ -69,6 +83,7 @@ struct ServerStatus {
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
   bool is_full = false;  // The free bytes are within the reserve.
+  SpaceReport space;
   uint64_t blob_count = 0;
   uint64_t blob_bytes = 0;
   uint64_t damaged_blob_count = 0;

@@ -8,6 +8,7 @@
 #include "register/blob_fetch.h"
 #include "register/proposer.h"
 #include "register/quorum.h"
+#include "register/space_refusal.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -35,6 +36,14 @@ void EraseOverwrittenBlobs(Value& value) {
   for (const Extent& extent : extents) referenced_ids.insert(extent.blob);
   for (const Page& page : inode->extent_map.pages) referenced_ids.insert(page.blob);
   std::erase_if(value.new_blobs, [&](const BlobId& id) { return !referenced_ids.contains(id); });
+}
+
+// The value may now be chosen with one copy of its blobs, so its author must not report success. It finds its
+// history discarded instead.
+void DiscardLastAuthor(Value& value) {
+  if (value.authors.empty()) return;
+  value.horizon = std::max(value.horizon, value.authors.back().clock);
+  value.authors.pop_back();
 }
 
 // A kernel may cache such an entry, and its leases then outlast a recall. See client/lease_export.
@@ -118,6 +127,7 @@ Task<Result<bool>> Round::RunAttempt() {
   const bool is_confirmed = !state_.ownership || IsRepair();
   if (is_confirmed) co_await AcquireKey();
   std::unique_ptr<Ownership> ownership = std::move(state_.ownership);
+  if (is_prepare_refused_) co_return MakeError(ENOSPC, "the logs of the replica set are full");
   if (!ownership) co_return false;
   if (attempt_ && IsEnabled(SafetyRule::kRetryChecksAuthors)) {
     // A version at or above the attempt is chosen now, so its authors decide the attempt for good.
@@ -133,6 +143,7 @@ Task<Result<bool>> Round::RunAttempt() {
     }
   }
   attempt_.reset();
+  attempt_base_.reset();
   co_return co_await ProposeChange(std::move(ownership), is_confirmed);
 }
 
@@ -201,15 +212,25 @@ Task<> Round::AcquireKey() {
            (yields_to_lock && call.CountStatus(Status::kPreempted) > 0);
   });
   if (call.CountStatus(Status::kPreempted) > 0) MarkContended();
-  if (!HasErrorCode(co_await AdoptBase(ballot, call.replies, IsRepair()), ENOENT)) co_return;
-  // The highest version is on one replica, which has lost its blobs. The other two still form a quorum.
-  CountBranch("unchosen value without blobs superseded");
-  needs_all_promises_ = true;
-  const ReadReply* const highest = FindBase(call.replies).reply;
-  for (std::optional<ReadReply>& reply : call.replies) {
+  is_prepare_refused_ = call.CountStatus(Status::kOk) < kQuorumSize && IsRefusalLasting(set_, call);
+  if (is_rewrite_refused_ && call.CountStatus(Status::kOk) == kReplicaCount &&
+      !FindBase(call.replies).is_chosen) {
+    CountBranch("unchosen value without space superseded");
+    co_await AdoptLowerBase(ballot, call.replies);
+  } else if (HasErrorCode(co_await AdoptBase(ballot, call.replies, IsRepair()), ENOENT)) {
+    CountBranch("unchosen value without blobs superseded");
+    needs_all_promises_ = true;
+    co_await AdoptLowerBase(ballot, call.replies);
+  }
+}
+
+// The highest version is on one replica, and the other two still form a quorum.
+Task<> Round::AdoptLowerBase(Ballot ballot, ReadReplies& promises) {
+  const ReadReply* const highest = FindBase(promises).reply;
+  for (std::optional<ReadReply>& reply : promises) {
     if (reply && &*reply == highest) reply.reset();
   }
-  std::ignore = co_await AdoptBase(ballot, call.replies, true);
+  std::ignore = co_await AdoptBase(ballot, promises, true);
 }
 
 Task<Result<>> Round::AdoptBase(Ballot ballot, const ReadReplies& promises, bool must_rewrite) {
@@ -217,6 +238,12 @@ Task<Result<>> Round::AdoptBase(Ballot ballot, const ReadReplies& promises, bool
   if (base.reply == nullptr) co_return {};
   auto ownership = std::make_unique<Ownership>(ballot, base.reply->record.version);
   CO_ASSIGN_OR_RETURN(ownership->value, DecodeReplyValue(key_, *base.reply, base.horizon));
+  if (attempt_base_ && attempt_->first == ownership->version) {
+    // No version above the base is chosen: the quorum would show it, and the attempt cannot be.
+    CountBranch("change without space reverted");
+    ownership->value = *attempt_base_;
+    ownership->value.new_blobs.clear();
+  }
   const bool must_revert = is_directory_removed_ && !ownership->value.IsTombstone();
   if (must_revert) RevertUnchosenChange(ownership->value);
   const bool must_supersede_attempt = attempt_ && attempt_->first > ownership->version;
@@ -236,6 +263,9 @@ Task<Result<>> Round::RewriteValue(std::unique_ptr<Ownership> ownership) {
   if (!ownership->value.new_blobs.empty()) {
     CountBranch("rewrite carries blobs");
     CO_ASSIGN_OR_RETURN(request.blobs, co_await FetchWholeBlobs(set_, key_, ownership->value.new_blobs));
+    // The loss of the one disk with the blobs would then be the second loss of the set.
+    request.may_omit_blobs = is_rewrite_refused_ && co_await IsThirdReplicaRebuilding(set_);
+    if (request.may_omit_blobs) DiscardLastAuthor(ownership->value);
   }
   ownership->version = ownership->GetNextVersion();
   request.record = {ownership->version, Encode(ownership->value)};
@@ -248,6 +278,9 @@ Task<Result<>> Round::RewriteValue(std::unique_ptr<Ownership> ownership) {
 Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_confirmed) {
   const Version version = ownership->GetNextVersion();
   const bool is_exportable = IsExportable(ownership->value);
+  // Elsewhere a refusal for lack of space leaves a quorum, and the copy would only cost time.
+  std::optional<Value> base;
+  if (FindFailingReplica(set_)) base = ownership->value;
   Proposal proposal(ownership->value, ownership->version, version,
                     {is_directory_removed_, refused_space_need_});
   auto submission = submissions_.begin();
@@ -263,6 +296,15 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
     if (is_confirmed) state_.ownership = std::move(ownership);
     co_return is_confirmed || std::ranges::all_of(submissions_, will_retry);
   }
+  if (LacksSpace(set_, proposal.space_need_) && co_await ConfirmLackOfSpace(set_, proposal.space_need_)) {
+    refused_space_need_ = proposal.space_need_;
+    co_return false;
+  }
+  if (refused_space_need_ == SpaceNeed::kNone) {
+    for (Submission& each : submissions_)
+      each.result = MakeError(ENOSPC, "the logs of the replica set are full");
+    co_return true;
+  }
   if (is_exportable) co_await RecallLeases();
   const OperationId author = proposer_.MakeOperationId();
   AddAuthor(ownership->value, author, cluster_.timing.history_lifetime);
@@ -273,7 +315,8 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
                                                    .frees_blobs = proposal.frees_blobs_,
                                                    .space_need = proposal.space_need_},
                                                   ownership->value);
-  if (result == AcceptResult::kUnknown) attempt_ = {version, author};
+  if (result >= AcceptResult::kUnknown) attempt_ = {version, author};
+  if (result == AcceptResult::kUnchosen) attempt_base_ = std::move(base);
   if (result != AcceptResult::kChosen) co_return false;
   ownership->version = version;
   state_.ownership = std::move(ownership);
@@ -292,9 +335,13 @@ Task<> Round::RecallLeases() {
 Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& value) {
   const bool is_small = std::ranges::all_of(
       request.blobs, [](const BlobBytes& blob) { return blob.GetSize() <= kMaxDeferredBlobBytes; });
-  const GatherPlan plan{.order = set_.OrderVoters(),
-                        .initial_count = is_small && request.predecessor ? kQuorumSize : kReplicaCount,
-                        .hedge_delay = cluster_.timing.vote_hedge_delay};
+  GatherPlan plan{.order = set_.OrderVoters(),
+                  .initial_count = is_small && request.predecessor ? kQuorumSize : kReplicaCount,
+                  .hedge_delay = cluster_.timing.vote_hedge_delay};
+  const bool is_rewrite = !request.predecessor;
+  // A failing replica leaves the outcome unknown, and then a refusal by another one cannot be reverted.
+  if (!is_rewrite && !request.blobs.empty() && FindFailingReplica(set_) == plan.order.back())
+    plan.initial_count = plan.total_count = kQuorumSize;
   if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
   MENDFS_CHECK(!request.predecessor || *request.predecessor < request.record.version);
   const SpaceNeed space_need = request.space_need;
@@ -315,10 +362,16 @@ Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& 
   const size_t full_count = call.CountStatus(Status::kNoSpace);
   if (preempted_count > 0) MarkContended();
   is_guard_closed_ = guard_count > 0;
-  if (full_count > 0 && preempted_count + guard_count + call.CountStatus(Status::kWrongEpoch) == 0)
-    refused_space_need_ = space_need;
-  const size_t refusal_count = preempted_count + guard_count + full_count;
-  co_return refusal_count == kReplicaCount ? AcceptResult::kRefused : AcceptResult::kUnknown;
+  if (full_count > 0 && preempted_count + guard_count + call.CountStatus(Status::kWrongEpoch) == 0) {
+    if (!is_rewrite) refused_space_need_ = space_need;
+    if (is_rewrite) is_rewrite_refused_ = needs_all_promises_ = true;
+  }
+  const size_t refusal_count = preempted_count + guard_count + full_count + call.CountStatus(Status::kUnsent);
+  if (refusal_count == kReplicaCount) co_return AcceptResult::kRefused;
+  const size_t absent_count = full_count + call.CountStatus(Status::kUnsent);
+  const bool is_unchosen = full_count > 0 && absent_count >= kQuorumSize;
+  co_return is_unchosen || !IsEnabled(SafetyRule::kRevertNeedsTwoRefusals) ? AcceptResult::kUnchosen
+                                                                           : AcceptResult::kUnknown;
 }
 
 }  // namespace mendfs

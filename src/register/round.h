@@ -63,7 +63,12 @@ class Round {
   Task<> AcquireKey();
 
  private:
-  enum class AcceptResult : uint8_t { kChosen, kRefused, kUnknown };
+  enum class AcceptResult : uint8_t {
+    kChosen,
+    kRefused,
+    kUnknown,
+    kUnchosen,  // One replica may have stored the value. For lack of space, no second one ever will.
+  };
 
   // Passes the lock to the next round, which queues again if it is no longer held.
   void RetainLock();
@@ -77,6 +82,8 @@ class Round {
   void UnlockKey();
   // Both fail with ENOENT if no replica has the blobs that a rewrite must carry.
   Task<Result<>> AdoptBase(Ballot ballot, const ReadReplies& promises, bool must_rewrite);
+  // Leaves out the promise with the highest version.
+  Task<> AdoptLowerBase(Ballot ballot, ReadReplies& promises);
   Task<Result<>> RewriteValue(std::unique_ptr<Ownership> ownership);
   // `is_confirmed`: a round trip that began after the submissions arrived has shown the owned value.
   Task<bool> ProposeChange(std::unique_ptr<Ownership> ownership, bool is_confirmed);
@@ -94,6 +101,10 @@ class Round {
   IntrusiveList<Submission> submissions_;
   // The accept whose outcome is unknown, and its author.
   std::optional<std::pair<Version, OperationId>> attempt_;
+  // The value that the attempt was derived from, if the attempt is known never to be chosen.
+  std::optional<Value> attempt_base_;
+  bool is_prepare_refused_ = false;  // For lack of space.
+  bool is_rewrite_refused_ = false;  // No two replicas have space for the blobs of the highest version.
   bool is_directory_removed_ = false;
   bool is_guard_closed_ = false;
   std::optional<SpaceNeed> refused_space_need_;

@@ -31,6 +31,8 @@ class Acceptor {
   bool ConflictsWithLeases(const AcceptRequest& request, const KeyState& state);
   // Returns kPending, and stores nothing, if the key's leases must be recalled first.
   Status TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases);
+  bool HasSpaceForBlobs(const AcceptRequest& request) const;
+  bool HasSpace(const AcceptRequest& request, const Value& value);
   Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);
 
   Replica& replica_;

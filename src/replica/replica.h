@@ -6,6 +6,7 @@
 #include "replica/identity.h"
 #include "replica/lost_keys.h"
 #include "replica/record_table.h"
+#include "replica/set_space.h"
 #include "storage/store.h"
 
 namespace mendfs {
@@ -17,6 +18,7 @@ struct Replica {
   Identity identity;
   RecordTable records{scheduler, store, identity, timing};
   LostKeys lost_keys{store};
+  SetSpace space{store};
   ReplicaCounters counters;
   // Until this time clients prefer the peers, because this replica is being repaired.
   TimePoint catch_up_expiry = TimePoint::min();

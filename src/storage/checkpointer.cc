@@ -13,6 +13,8 @@ constexpr Duration kBacklogPollInterval = 10ms;
 constexpr Duration kBackPressureDelay = 20ms;
 // The overlay limit divided by this is the payload that a work table may carry.
 constexpr uint64_t kCarryDivisor = 64;
+// A row takes more memory than space in the index. A wrong estimate costs only a failed attempt.
+constexpr uint64_t kMemoryBytesPerIndexByte = 4;
 
 }  // namespace
 
@@ -25,6 +27,8 @@ Task<> Checkpointer::Run() {
 
 bool Checkpointer::IsCheckpointDue() {
   const uint64_t memory_bytes = core_.state.GetMemoryBytes();
+  // The log holds the changes meanwhile.
+  if (!space_.HasFreeBlocks(memory_bytes / kMemoryBytesPerIndexByte)) return false;
   const uint64_t segment_count =
       (core_.log.GetCurrentSegment() - core_.checkpoint_segment) / kSegmentNumberStep;
   if (memory_bytes >= GetOverlayLimit() || segment_count >= kMaxReplaySegmentCount) return true;
@@ -49,7 +53,14 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
     co_await core_.scheduler.Sleep(kBacklogPollInterval);
   }
   auto commit = [&index, checkpoint = std::move(checkpoint)] { return checkpoint->Commit(index); };
-  CO_RETURN_IF_ERROR(co_await volume.RunJob(WorkQueue::kBackground, std::move(commit)));
+  Result<> result;
+  while (HasErrorCode(result = co_await volume.RunJob(WorkQueue::kBackground, commit), ENOSPC)) {
+    CountBranch("checkpoint waits for space");
+    do {
+      co_await core_.scheduler.Sleep(kPollInterval);
+    } while (!space_.HasFreeBlocks());
+  }
+  CO_RETURN_IF_ERROR(result);
   back_pressure.CancelAll();
   core_.log.SetWriteDelay({});
   core_.checkpoint_segment = cursor.segment;

@@ -71,7 +71,7 @@ std::vector<StoredBlob> TakeStep(std::vector<StoredBlob>& blobs) {
 
 }  // namespace
 
-Compactor::Compactor(StoreCore& core, const SpaceMonitor& space) : core_(core), space_(space) {
+Compactor::Compactor(StoreCore& core, SpaceMonitor& space) : core_(core), space_(space) {
   for (const auto& [number, usage] : core_.state.segments.GetSegments()) {
     if (!IsLogSegment(number)) cold_segment_.number = number;
   }
@@ -90,8 +90,19 @@ Task<> Compactor::Run() {
 
 Task<Result<bool>> Compactor::RunPass() {
   EndLogSegmentIfSparse();
-  const std::optional<SegmentNumber> victim = SelectVictim();
-  if (victim) CO_RETURN_IF_ERROR(co_await Evacuate(*victim));
+  std::optional<SegmentNumber> victim = SelectVictim();
+  if (victim && !space_.HasFreeBlocks(core_.state.segments.GetSegments().at(*victim).live_bytes))
+    victim.reset();
+  if (victim) {
+    const Result<> result = co_await Evacuate(*victim);
+    if (HasErrorCode(result, ENOSPC)) {
+      // The blobs that were not moved are still in place.
+      cold_file_.reset();
+      victim.reset();
+    } else {
+      CO_RETURN_IF_ERROR(result);
+    }
+  }
   CO_RETURN_IF_ERROR(co_await DeleteEmptySegments());
   co_return victim.has_value();
 }
@@ -124,7 +135,8 @@ std::optional<SegmentNumber> Compactor::SelectVictim() {
 void Compactor::EndLogSegmentIfSparse() {
   const auto& segments = core_.state.segments.GetSegments();
   const auto current = segments.find(core_.log.GetCurrentSegment());
-  if (current == segments.end()) return;
+  // Without free blocks, the rest of the segment is needed for the log.
+  if (current == segments.end() || !space_.HasFreeBlocks()) return;
   if (core_.damaged_segments.contains(current->first) ||
       (core_.IsIdle() && IsSparse(current->second, kIdleLivePercent))) {
     core_.log.EndSegment();
@@ -132,23 +144,19 @@ void Compactor::EndLogSegmentIfSparse() {
 }
 
 Task<Result<>> Compactor::DeleteEmptySegments() {
-  std::vector<SegmentNumber> numbers;
+  std::vector<SegmentExtent> extents;
   for (const auto& [number, usage] : core_.state.segments.GetSegments()) {
-    if (usage.live_bytes == 0 && !IsNeededForReplay(number)) numbers.push_back(number);
-    if (numbers.size() == kStepDeletionCount) break;
+    if (usage.live_bytes == 0 && !IsNeededForReplay(number)) extents.push_back({number, usage.size});
+    if (extents.size() == kStepDeletionCount) break;
   }
-  if (numbers.empty()) co_return {};
-  for (const SegmentNumber number : numbers) {
+  if (extents.empty()) co_return {};
+  for (const auto& [number, size] : extents) {
     CloseColdSegment(number);
     core_.Mutate({.type = RecordType::kDropSegment, .value = AsBytes(number)});
     core_.damaged_segments.erase(number);
   }
   co_await core_.log.WaitUntilDurable(core_.log.GetPosition());
-  for (const SegmentNumber number : numbers) {
-    CountBranch("store deletes a segment");
-    CO_RETURN_IF_ERROR(co_await core_.volume.RunJob(
-        WorkQueue::kBackground, [&volume = core_.volume, number] { return volume.DeleteSegment(number); }));
-  }
+  for (const auto& [number, size] : extents) CO_RETURN_IF_ERROR(co_await space_.ReleaseSegment(number, size));
   co_return {};
 }
 

@@ -16,7 +16,7 @@ namespace mendfs {
 // other blobs there are erased.
 class Compactor {
  public:
-  Compactor(StoreCore& core, const SpaceMonitor& space);
+  Compactor(StoreCore& core, SpaceMonitor& space);
 
   Task<> Run();
 
@@ -41,7 +41,7 @@ class Compactor {
   Waiter Pace(TimePoint step_start);
 
   StoreCore& core_;
-  const SpaceMonitor& space_;
+  SpaceMonitor& space_;
   SegmentExtent cold_segment_{.number = 1};
   std::shared_ptr<SegmentFile> cold_file_;  // Null unless cold_segment_ is open.
 };

@@ -90,6 +90,7 @@ class Index {
   // A page of large values may have fewer rows, unless `row_limit` is SIZE_MAX.
   virtual Result<IndexPage> Scan(char table, const KeyRange& range, size_t row_limit, ScanMode mode) = 0;
   // Atomic, and durable on return. REQUIRES: not empty, strictly ascending by table and key; one caller.
+  // After ENOSPC the index stays readable, with or without the changes, and the call may be repeated.
   virtual Result<> Commit(std::span<const IndexChange> changes) = 0;
   // Whether Commit should wait for the index's own compaction.
   virtual bool IsBacklogged() = 0;
@@ -139,6 +140,13 @@ class Volume {
                                      CacheMode mode) = 0;
   // Succeeds if the segment is missing. The deletion need not be durable.
   virtual Result<> DeleteSegment(SegmentNumber number) = 0;
+
+  // Allocates the first `size` bytes of the segment as far as the disk has space, and changes no content.
+  // Returns how many leading bytes are allocated, which is 0 for a segment that stays missing.
+  virtual Result<uint64_t> AllocateSegment(SegmentNumber number, uint64_t size, bool may_create) = 0;
+  // Durably turns the first `size` bytes of an unused segment into zeros, discards the others, and renames
+  // it, without returning its blocks to the file system. Fails with EEXIST if `new_number` exists.
+  virtual Result<> RecycleSegment(SegmentNumber number, uint64_t size, SegmentNumber new_number) = 0;
 
   // The index lives as long as the volume. `is_new` discards any existing index and creates an empty one.
   virtual Result<Index*> OpenIndex(bool is_new, uint64_t cache_bytes) = 0;

@@ -104,12 +104,19 @@ class LogReplayer {
     RETURN_IF_ERROR(store_.watermark.Reopen(volume_, store_.cursor.position - 1, !discarded_blocks_.empty()));
     RETURN_IF_ERROR(ZeroDiscardedBlocks());
     // An empty batch proves that the batch before it is not torn.
-    const Batch seal(store_.cursor);
+    Batch seal(store_.cursor);
+    ASSIGN_OR_RETURN(const bool needs_next_segment, NeedsNextSegment());
+    if (needs_next_segment) seal.EndSegment();
     AlignedBuffer buffer;
     ASSIGN_OR_RETURN(store_.current_file,
                      WriteDurably(store_.cursor, seal.Encode(store_.superblock.store_id, buffer)));
+    store_.state.segments.Extend(store_.cursor.segment,
+                                 store_.cursor.offset + seal.GetHeader().GetBatchSize());
     store_.cursor = store_.cursor.GetSuccessor(seal.GetHeader());
-    store_.state.segments.Extend(store_.cursor.segment, store_.cursor.offset);
+    if (needs_next_segment) {
+      ASSIGN_OR_RETURN(store_.current_file,
+                       volume_.OpenSegment(store_.cursor.segment, store_.superblock.segment_bytes));
+    }
     return {};
   }
 
@@ -123,6 +130,20 @@ class LogReplayer {
   SegmentReader& GetReader(SegmentNumber number) {
     if (!reader_ || reader_->GetNumber() != number) reader_.emplace(volume_, store_.superblock, number);
     return *reader_;
+  }
+
+  // On a disk without free blocks, a batch that did not fit in the allocation of its segment may have stopped
+  // the store. The next one would too. If it returns true, the next segment exists.
+  Result<bool> NeedsNextSegment() {
+    const uint64_t margin_bytes = GetSegmentMarginBytes(store_.superblock);
+    const SegmentNumber next_number = store_.cursor.segment + kSegmentNumberStep;
+    ASSIGN_OR_RETURN(const DiskSpace space, volume_.GetSpace());
+    if (space.free_bytes >= 2 * margin_bytes) return false;
+    ASSIGN_OR_RETURN(const uint64_t end, volume_.AllocateSegment(store_.cursor.segment, 0, false));
+    ASSIGN_OR_RETURN(const uint64_t next_end, volume_.AllocateSegment(next_number, 0, false));
+    if (end > store_.cursor.offset + margin_bytes || next_end <= margin_bytes) return false;
+    RETURN_IF_ERROR(volume_.OpenSegment(next_number, store_.superblock.segment_bytes));
+    return true;
   }
 
   // Applies all valid batches but the last. Returns whether a valid header follows the last.
@@ -274,7 +295,7 @@ class LogReplayer {
 Result<> ReconcileSegments(Volume& volume, const std::vector<SegmentNumber>& files, RecoveredStore& store) {
   const auto& segments = store.state.segments.GetSegments();
   for (const SegmentNumber number : files) {
-    const bool is_prepared = IsLogSegment(number) && number > store.cursor.segment;
+    const bool is_prepared = IsLogSegment(number) && number >= store.cursor.segment;
     if (!is_prepared && !segments.contains(number)) RETURN_IF_ERROR(volume.DeleteSegment(number));
   }
   for (const auto& [number, usage] : segments) {
@@ -296,6 +317,11 @@ Result<> ReplayLog(Volume& volume, const StoreOptions& options, const std::vecto
 }
 
 }  // namespace
+
+uint64_t GetSegmentMarginBytes(const Superblock& superblock) {
+  constexpr uint64_t kMaxMarginBytes = uint64_t{512} << 10U;
+  return std::clamp(RoundUpToBlock(superblock.segment_bytes / 16), 2 * kBlockBytes, kMaxMarginBytes);
+}
 
 Result<RecoveredStore> RecoverStore(Volume& volume, const StoreOptions& options, uint64_t new_store_id) {
   RecoveredStore store;

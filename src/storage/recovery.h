@@ -11,6 +11,9 @@
 
 namespace mendfs {
 
+// On a disk without free blocks, the log leaves a segment once this little of its allocation remains.
+uint64_t GetSegmentMarginBytes(const Superblock& superblock);
+
 struct RecoveredStore {
   Superblock superblock;
   Watermark watermark;

@@ -156,7 +156,7 @@ Task<Result<>> Scrubber::ReadIndex(bool is_paced) {
 }
 
 void Scrubber::SaveCursor(SegmentNumber cursor) {
-  if (cursor == core_.state.totals.scrub_cursor) return;
+  if (cursor == core_.state.totals.scrub_cursor || !space_.HasFreeBlocks()) return;
   core_.Mutate({.type = RecordType::kSetScrubCursor, .value = AsBytes(cursor)});
 }
 

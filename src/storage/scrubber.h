@@ -3,13 +3,14 @@
 
 #include <cstdint>
 
+#include "storage/space_monitor.h"
 #include "storage/store_core.h"
 
 namespace mendfs {
 
 class Scrubber {
  public:
-  explicit Scrubber(StoreCore& core) : core_(core) {}
+  Scrubber(StoreCore& core, const SpaceMonitor& space) : core_(core), space_(space) {}
 
   void Start();
   uint64_t GetScrubbedBytes() const { return scrubbed_bytes_; }
@@ -31,6 +32,7 @@ class Scrubber {
   Waiter Pace(uint64_t bytes);
 
   StoreCore& core_;
+  const SpaceMonitor& space_;
   uint64_t scrubbed_bytes_ = 0;
   TimePoint next_read_time_ = TimePoint::min();
   TaskScope tasks_;

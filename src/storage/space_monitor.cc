@@ -2,18 +2,26 @@
 
 #include <algorithm>
 
+#include "base/saturating.h"
+
 namespace mendfs {
 namespace {
 
 constexpr Duration kBusyInterval = 50ms;
 constexpr Duration kIdleInterval = 1s;
 constexpr uint64_t kReservedSegmentCount = 8;
-
-uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+// Up to this share of the capacity, what the store cannot use counts as overhead of the file system.
+constexpr uint64_t kMaxOverheadPercent = 10;
 
 }  // namespace
 
+Task<Result<>> SpaceMonitor::Start() {
+  CO_RETURN_IF_ERROR(co_await log_reserve_.Load());
+  co_return co_await Measure();
+}
+
 Task<Result<>> SpaceMonitor::Measure() {
+  const uint64_t log_reserve_bytes = log_reserve_.GetBytes();
   const uint64_t log_bytes = core_.log.GetWrittenBytes();
   const auto [space, index_bytes] =
       co_await core_.volume.RunJob(WorkQueue::kForeground, [&volume = core_.volume, &index = core_.index] {
@@ -22,13 +30,38 @@ Task<Result<>> SpaceMonitor::Measure() {
   CO_ASSIGN_OR_RETURN(space_, space);
   index_bytes_ = index_bytes;
   measured_log_bytes_ = log_bytes;
+  log_reserve_bytes_ = log_reserve_bytes;
+  measured_.NotifyAll();
   co_return {};
 }
 
 Task<> SpaceMonitor::Run() {
+  TaskScope tasks;
+  tasks.Spawn(KeepLogInAllocatedBlocks());
   do {
-    co_await core_.scheduler.Sleep(core_.IsIdle() ? kIdleInterval : kBusyInterval);
+    // The log has the first claim on the last free blocks. Otherwise the index and compaction need some.
+    const uint64_t kept_bytes = log_reserve_.GetLevel() == LogSpace::kAmple ? GetReserveBytes() / 2 : 0;
+    if (!core_.failure.Check(co_await log_reserve_.Refill(SubtractSaturating(space_.free_bytes, kept_bytes))))
+      break;
+    co_await core_.scheduler.Sleep(kBusyInterval);
+    if (core_.IsIdle())
+      co_await core_.log.WaitForSync(core_.scheduler.GetTime() + kIdleInterval - kBusyInterval);
   } while (core_.failure.Check(co_await Measure()));
+}
+
+Task<> SpaceMonitor::KeepLogInAllocatedBlocks() {
+  while (true) {
+    if (HasFreeBlocks()) {
+      co_await measured_.Wait();
+    } else {
+      log_reserve_.EndSegmentIfUsedUp();
+      co_await core_.log.WaitForSync(kNoDeadline);
+    }
+  }
+}
+
+bool SpaceMonitor::HasFreeBlocks(uint64_t byte_count) const {
+  return space_.free_bytes >= byte_count + 2 * GetSegmentMarginBytes(core_.superblock);
 }
 
 uint64_t SpaceMonitor::GetCapacityBytes() const {
@@ -36,10 +69,13 @@ uint64_t SpaceMonitor::GetCapacityBytes() const {
   return limit == 0 ? space_.total_bytes : std::min(limit, space_.total_bytes);
 }
 
+uint64_t SpaceMonitor::GetUsedBytes() const {
+  return core_.state.segments.GetTotalBytes() + core_.log.GetOpenBytes() + index_bytes_;
+}
+
 uint64_t SpaceMonitor::GetFreeBytes() const {
-  const uint64_t used_bytes = core_.state.segments.GetTotalBytes() + core_.log.GetOpenBytes() + index_bytes_;
   const uint64_t unmeasured_bytes = core_.log.GetAppendedBytes() - measured_log_bytes_;
-  return std::min(SubtractSaturating(GetCapacityBytes(), used_bytes),
+  return std::min(SubtractSaturating(GetCapacityBytes(), GetUsedBytes()),
                   SubtractSaturating(space_.free_bytes, unmeasured_bytes));
 }
 
@@ -59,6 +95,22 @@ SpaceLevel SpaceMonitor::GetLevel() const {
   const uint8_t percent = GetFreeReservePercent();
   if (percent == 100) return SpaceLevel::kAvailable;
   return percent >= 50 ? SpaceLevel::kFull : SpaceLevel::kExhausted;
+}
+
+StoreSpace SpaceMonitor::GetSpace() const {
+  const uint64_t capacity_bytes = GetCapacityBytes();
+  const uint64_t reserve_bytes = GetReserveBytes();
+  const uint64_t free_bytes = GetFreeBytes();
+  const uint64_t unused_bytes = SubtractSaturating(capacity_bytes, GetUsedBytes());
+  uint64_t overhead_bytes = unused_bytes - free_bytes;
+  if (overhead_bytes > log_reserve_bytes_ + capacity_bytes / 100 * kMaxOverheadPercent)
+    overhead_bytes = log_reserve_bytes_;
+  return {.capacity_bytes = capacity_bytes,
+          .reserve_bytes = reserve_bytes,
+          .data_bytes = core_.state.totals.blob_bytes + index_bytes_,
+          .usable_bytes = SubtractSaturating(capacity_bytes, reserve_bytes + overhead_bytes),
+          .available_bytes = SubtractSaturating(free_bytes, reserve_bytes),
+          .growth_bytes = SubtractSaturating(unused_bytes, reserve_bytes + overhead_bytes)};
 }
 
 }  // namespace mendfs

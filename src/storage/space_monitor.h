@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "storage/log_reserve.h"
 #include "storage/store_core.h"
 
 namespace mendfs {
@@ -11,8 +12,8 @@ class SpaceMonitor {
  public:
   explicit SpaceMonitor(StoreCore& core) : core_(core) {}
 
-  Task<Result<>> Measure();
-  // Measures periodically.
+  Task<Result<>> Start();
+  // Measures periodically, and maintains the reserve of the log.
   Task<> Run();
 
   uint64_t GetCapacityBytes() const;
@@ -20,14 +21,28 @@ class SpaceMonitor {
   uint64_t GetFreeBytes() const;
   uint8_t GetFreeReservePercent() const;
   SpaceLevel GetLevel() const;
+  StoreSpace GetSpace() const;
   // Whether garbage is worth reclaiming at a high cost.
   bool IsTight() const { return GetFreeBytes() < 2 * GetReserveBytes(); }
+  // Whether the file system, whatever the capacity option, can allocate `byte_count` bytes and a few more.
+  bool HasFreeBlocks(uint64_t byte_count = 0) const;
+  LogSpace GetLogSpace() const { return HasFreeBlocks() ? LogSpace::kAmple : log_reserve_.GetLevel(); }
+  // Returns the space of a dropped segment. Another program would take it from a file system that is full.
+  Task<Result<>> ReleaseSegment(SegmentNumber number, uint64_t size) {
+    return log_reserve_.ReleaseSegment(number, size, /*keeps_blocks=*/!HasFreeBlocks());
+  }
 
  private:
+  Task<Result<>> Measure();
+  Task<> KeepLogInAllocatedBlocks();
+  uint64_t GetUsedBytes() const;
   uint64_t GetReserveBytes() const;
 
   StoreCore& core_;
+  LogReserve log_reserve_{core_};
+  Signal measured_{core_.scheduler};
   DiskSpace space_;
+  uint64_t log_reserve_bytes_ = 0;  // When `space_` was measured.
   uint64_t index_bytes_ = 0;
   uint64_t measured_log_bytes_ = 0;  // The durable bytes that `space_` accounts for.
 };

@@ -29,7 +29,7 @@ class LogStore final : public Store {
         core_(scheduler, *volume_, options, std::move(callbacks), std::move(recovered)) {}
 
   Task<Result<>> Start() {
-    CO_RETURN_IF_ERROR(co_await space_.Measure());
+    CO_RETURN_IF_ERROR(co_await space_.Start());
     tasks_.Spawn(space_.Run());
     tasks_.Spawn(checkpointer_.Run());
     tasks_.Spawn(compactor_.Run());
@@ -163,6 +163,8 @@ class LogStore final : public Store {
 
   SpaceLevel GetSpaceLevel() const override { return space_.GetLevel(); }
   uint8_t GetFreeReservePercent() const override { return space_.GetFreeReservePercent(); }
+  LogSpace GetLogSpace() const override { return space_.GetLogSpace(); }
+  StoreSpace GetSpace() const override { return space_.GetSpace(); }
   StoreStatistics GetStatistics() const override {
     return {.capacity_bytes = space_.GetCapacityBytes(),
             .free_bytes = space_.GetFreeBytes(),
@@ -225,7 +227,7 @@ class LogStore final : public Store {
   SpaceMonitor space_{core_};
   Checkpointer checkpointer_{core_, space_};
   Compactor compactor_{core_, space_};
-  Scrubber scrubber_{core_};
+  Scrubber scrubber_{core_, space_};
   TaskScope tasks_;
 };
 

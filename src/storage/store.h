@@ -62,6 +62,24 @@ enum class SpaceLevel : uint8_t {
   kExhausted,  // Blob repair must wait too. Table rows and deletions still work.
 };
 
+// On a disk without free blocks, the log continues in space that the store allocated earlier.
+enum class LogSpace : uint8_t {
+  kAmple,
+  kScarce,     // Changes may be finished and blobs erased, which can return space. None may begin.
+  kCritical,   // Only values that some replica has accepted may still be decided.
+  kExhausted,  // The rest is for restarts. Whatever mutates repeatedly must wait.
+};
+
+struct StoreSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t reserve_bytes = 0;
+  uint64_t data_bytes = 0;       // The blobs and the index, without garbage.
+  uint64_t usable_bytes = 0;     // The most data that the store can hold beside its reserve.
+  uint64_t available_bytes = 0;  // The free bytes beyond the reserve.
+  // Like `available_bytes`, if large files outside the store went away. A store that was set aside is one.
+  uint64_t growth_bytes = 0;
+};
+
 struct StoreStatistics {
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
@@ -175,6 +193,8 @@ class Store {
   virtual SpaceLevel GetSpaceLevel() const = 0;
   // 100 at SpaceLevel::kAvailable, and below 50 at kExhausted.
   virtual uint8_t GetFreeReservePercent() const = 0;
+  virtual LogSpace GetLogSpace() const = 0;
+  virtual StoreSpace GetSpace() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
 };
 

@@ -1,11 +1,13 @@
 """The small size of each scenario in bench/scenarios, which asserts correctness only."""
 
 import os
+import shutil
 import sys
 
 import pytest
 
 from local_cluster import REPOSITORY, parse_report, run_command, wait_until
+from loop_disks import replace_disk, unmount_disks_at_exit
 
 SCENARIO_NAMES = ["large-file", "rename-race", "backlog", "half-healed", "server-fault", "disk-loss",
                   "corruption", "full-disk", "quorum-loss", "large-set", "steady-unlink"]
@@ -30,16 +32,22 @@ def test_files_with_one_copy_are_repaired_first(cluster):
         for index in range(20):
             (cluster.mounts[0] / f"new{index}").write_bytes(content)
     wait_until(lambda: cluster.get_heal_status()["servers"][2]["pending_files"] == 20, "the records")
-    with cluster.kill_temporarily(1):
-        cluster.control_server("wipe", 1)
 
     def has_stopped_copying():
         status = cluster.get_heal_status()["servers"][1]
         return 0 < status["pending_files"] < 1200 and status["bytes_per_second"] == 0
 
-    wait_until(has_stopped_copying, "a full disk on server 1")
-    cluster.control_server("kill", 0)
-    assert all((cluster.mounts[1] / f"new{index}").read_bytes() == content for index in range(20))
-    # The final fsck needs space for a complete repair.
-    cluster.set_store_option("capacity_bytes", 4096 * mebibyte)
-    cluster.control_server("kill", 1, 2)
+    with unmount_disks_at_exit(cluster):
+        cluster.set_store_option("capacity_bytes", 0)
+        filler = cluster.get_server_directory(1) / "filler"
+        with cluster.kill_temporarily(1):
+            # A disk of that size would be refused, so another program takes the rest of a larger one.
+            replace_disk(cluster, 1, 640)
+            free_bytes = shutil.disk_usage(filler.parent).free
+            run_command("fallocate", "--length", free_bytes - 160 * mebibyte, filler)
+        wait_until(has_stopped_copying, "a full disk on server 1")
+        cluster.control_server("kill", 0)
+        assert all((cluster.mounts[1] / f"new{index}").read_bytes() == content for index in range(20))
+        # The final fsck needs space for a complete repair.
+        filler.unlink()
+        cluster.control_server("kill", 2)

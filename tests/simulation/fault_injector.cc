@@ -30,6 +30,7 @@ FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
       trigger_(trigger),
       takeover_(takeover),
       sets_(scenario.cluster.set_count),
+      capacities_(cluster.servers.size(), scenario.cluster.disk.capacity_bytes),
       active_faults_(administrator.host) {}
 
 const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
@@ -44,6 +45,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"corrupt", &FaultInjector::CorruptDisk, false, DiskDamage::kLatent},
       {"failed sync", &FaultInjector::FailSync, false},
       {"full disk", &FaultInjector::FillDisk, false},
+      {"disk filled by another program", &FaultInjector::FillDiskByOtherProgram, false},
       {"kill a client", &FaultInjector::KillClient, true},
       {"freeze a client", &FaultInjector::FreezeClient, true},
       {"cut all power", &FaultInjector::CutAllPower, false},
@@ -86,6 +88,9 @@ Task<> FaultInjector::Run() {
   SimulatedHost& host = administrator_.host;
   const std::vector<uint32_t> weights = DrawFaultWeights();
   const Duration max_interval = scenario_.max_fault_interval;
+  TaskGroup unequal_disks(host);
+  if (scenario_.fault_level == FaultLevel::kUnrestricted && random_.DrawChance(0.15))
+    unequal_disks.Spawn(UseUnequalDisks());
   while (!workload_.IsFinished()) {
     co_await host.Sleep(random_.DrawDuration(max_interval / 20, max_interval));
     if (scenario_.fault_level == FaultLevel::kNone || AreUnknownOutcomesAtLimit()) continue;
@@ -100,6 +105,7 @@ Task<> FaultInjector::Run() {
                                      random_.DrawBelow(cluster_.servers.size())));
   }
   co_await active_faults_.WaitUntilBelow(1);
+  co_await unequal_disks.WaitForAll();
 }
 
 Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
@@ -273,18 +279,6 @@ Task<> FaultInjector::ZeroLastBatch(size_t server_index) {
 Task<> FaultInjector::FailSync(size_t server_index) {
   cluster_.servers[server_index].disk.FailNextSync();
   co_return;
-}
-
-Task<> FaultInjector::FillDisk(size_t server_index) {
-  const double probability = random_.DrawOneOf({0.0, 0.8});
-  for (SimulatedServer& server : cluster_.servers) {
-    if (&server != &cluster_.servers[server_index] && !random_.DrawChance(probability)) continue;
-    server.disk.SetCapacity(server.disk.GetUsedBytes() +
-                            random_.DrawBelow(9 * scenario_.cluster.store.segment_bytes));
-  }
-  co_await WaitForFaultDuration();
-  for (SimulatedServer& server : cluster_.servers)
-    server.disk.SetCapacity(scenario_.cluster.disk.capacity_bytes);
 }
 
 Task<> FaultInjector::KillClient(size_t) {

@@ -54,6 +54,7 @@ class FaultInjector {
   std::vector<uint32_t> DrawFaultWeights();
   bool AreUnknownOutcomesAtLimit() const;
   Task<> InjectFault(const FaultType& type, size_t server_index);
+  Task<> UseUnequalDisks();
   Waiter WaitForFaultDuration();
   std::vector<Link> BlockLinks(const std::vector<SimulatedHost*>& sources,
                                const std::vector<SimulatedHost*>& destinations, bool is_one_way);
@@ -80,6 +81,7 @@ class FaultInjector {
   Task<> ZeroLastBatch(size_t server_index);
   Task<> FailSync(size_t server_index);
   Task<> FillDisk(size_t server_index);
+  Task<> FillDiskByOtherProgram(size_t server_index);
   Task<> KillClient(size_t server_index);
   Task<> FreezeClient(size_t server_index);
   Task<> CutAllPower(size_t server_index);
@@ -109,6 +111,7 @@ class FaultInjector {
   Signal& trigger_;
   Signal& takeover_;
   std::vector<SetState> sets_;
+  std::vector<uint64_t> capacities_;  // By server, in bytes.
   bool has_damaged_disk_ = false;
   TaskGroup active_faults_;
 };

@@ -49,6 +49,7 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"RecallWaitsForKernel", kRecallWaitsForKernel},
     {"AcceptChecksValue", kAcceptChecksValue},
     {"LostKeysAreRestored", kLostKeysAreRestored},
+    {"RevertNeedsTwoRefusals", kRevertNeedsTwoRefusals},
 };
 
 const std::map<std::string, FaultLevel> kFaultLevelsByName = {{"none", FaultLevel::kNone},

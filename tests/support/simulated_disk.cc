@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/key_order.h"
+#include "base/saturating.h"
 #include "storage/damage.h"
 #include "storage/log_format.h"
 
@@ -74,6 +75,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
 
   Result<> Commit(std::span<const IndexChange> changes) override {
     RETURN_IF_ERROR(CheckFiles());
+    if (disk_.is_filled_by_other_program_) return MakeError(ENOSPC);
     std::string previous_key;
     for (const IndexChange& change : changes) {
       const std::string key = MakeKey(change.table, change.key);
@@ -134,7 +136,7 @@ class SimulatedDisk::SimulatedSegmentFile final : public SegmentFile {
     const uint64_t end = offset + bytes.size();
     const uint64_t old_size = segment.bytes.size();
     if (end > old_size) {
-      if (disk_.GetUsedBytes() + end - old_size > disk_.options_.capacity_bytes) return MakeError(ENOSPC);
+      if (end > std::max(old_size, segment.allocated_bytes) + disk_.GetFreeBytes()) return MakeError(ENOSPC);
       segment.bytes.resize(end);
       segment.size = std::max(segment.size, end);
     }
@@ -258,6 +260,23 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     return {};
   }
 
+  Result<uint64_t> AllocateSegment(SegmentNumber number, uint64_t size, bool may_create) override {
+    if (!may_create && !image_.segments.contains(number)) return 0;
+    const uint64_t free_bytes = disk_.GetFreeBytes() / kBlockBytes * kBlockBytes;
+    Segment& segment = image_.segments[number];
+    const uint64_t old_size = std::max(segment.allocated_bytes, segment.bytes.size());
+    segment.allocated_bytes = std::clamp(size, old_size, old_size + free_bytes);
+    if (size > 0) segment.size = std::max(segment.size, std::min(size, segment.allocated_bytes));
+    return segment.allocated_bytes;
+  }
+
+  Result<> RecycleSegment(SegmentNumber number, uint64_t size, SegmentNumber new_number) override {
+    if (image_.segments.contains(new_number)) return MakeError(EEXIST);
+    if (image_.segments.erase(number) == 0) return MakeError(ENOENT);
+    image_.segments[new_number] = {.size = size, .allocated_bytes = size};
+    return {};
+  }
+
   Result<Index*> OpenIndex(bool is_new, uint64_t) override {
     if (is_new) {
       image_.index.emplace();
@@ -282,8 +301,7 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
   Result<> ProbeDisk() override { return disk_.CheckRead(false); }
 
   Result<DiskSpace> GetSpace() override {
-    const uint64_t capacity = disk_.options_.capacity_bytes;
-    return DiskSpace{capacity, capacity - std::min(capacity, disk_.GetUsedBytes())};
+    return DiskSpace{disk_.options_.capacity_bytes, disk_.GetFreeBytes()};
   }
 
  private:
@@ -422,6 +440,10 @@ uint64_t SimulatedDisk::GetUsedBytes() const {
   uint64_t bytes = GetIndexBytes();
   for (const auto& [number, segment] : image_.segments) bytes += segment.bytes.size();
   return bytes;
+}
+
+uint64_t SimulatedDisk::GetFreeBytes() const {
+  return is_filled_by_other_program_ ? 0 : SubtractSaturating(options_.capacity_bytes, GetUsedBytes());
 }
 
 Task<Result<std::unique_ptr<Volume>>> SimulatedDisk::OpenVolume() {

@@ -34,7 +34,8 @@ class SimulatedDisk final : public Disk {
  public:
   struct Segment {
     uint64_t size = 0;
-    std::string bytes;  // What reads see. Zeros follow up to `size`.
+    uint64_t allocated_bytes = 0;  // Writes below this need no free space. It does not count as used.
+    std::string bytes;             // What reads see. Zeros follow up to `size`.
     // Sector offset -> durable content, for the sectors that were written since the last sync.
     std::map<uint64_t, std::string> unsynced_sectors;
     // The same for the sectors of a failed sync, which no later sync covers unless they are written again.
@@ -116,6 +117,8 @@ class SimulatedDisk final : public Disk {
   void FailNextSync() { fails_next_sync_ = true; }
   // Writes fail with ENOSPC beyond the capacity.
   void SetCapacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
+  // Another program holds every free block, and at once takes each one that is freed.
+  void SetFilledByOtherProgram(bool is_filled) { is_filled_by_other_program_ = is_filled; }
   void SetMaxLatency(Duration max_latency) { options_.max_latency = max_latency; }
   // Each job of the log takes this much longer.
   void SetSyncDelay(Duration delay) { sync_delay_ = delay; }
@@ -142,6 +145,7 @@ class SimulatedDisk final : public Disk {
   uint64_t GetIndexBytes() const {
     return image_.index ? image_.index->size() * options_.index_row_bytes : 0;
   }
+  uint64_t GetFreeBytes() const;
   FileIdentity DrawIdentity() { return {.inode_number = random_(), .birth_time_ns = 1}; }
   bool CorruptBatch(bool targets_blobs);
   bool CorruptIndexRows(size_t spared_count);
@@ -163,6 +167,7 @@ class SimulatedDisk final : public Disk {
   bool has_set_aside_volume_ = false;
   int read_error_code_ = EIO;
   size_t failing_read_count_ = 0;
+  bool is_filled_by_other_program_ = false;
   bool fails_next_sync_ = false;
 };
 

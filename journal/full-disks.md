@@ -1,0 +1,56 @@
+# Full disks
+
+## Problems
+
+1. With disks of 256, 768 and 768 MiB, the set kept accepting data after the first was full. With one of the others down, an append
+   was stored on one replica. No rewrite could carry its blob to the full one, so the append failed with EIO after 20 s, reads of
+   the file failed with EROFS after 31 s, and a rebuild waited for that key without end.
+2. A program that kept the disks at zero free bytes stopped all three stores: RocksDB could not write its manifest, and could not be opened again.
+3. A replacement disk that was too small joined, voted and never healed.
+4. `df` showed whichever two members answered first, counted the reserve as free, and left out a set without a quorum.
+
+The options below were compared by reasoning, unless they say that they were built.
+
+## Who bounds a set
+
+- *Each replica decides for itself* (as it was). The two larger members form a quorum, and the set silently keeps two copies.
+- *Only a member's size bounds the set, and the set masks a disk that another program has filled.* This was built first, because one log file
+  should not cost more than a dead server. But writes then keep flowing past the full member, so every crash of a second server leaves
+  values that the two survivors cannot decide safely (see below).
+- *Chosen: a running member without space stops new data, and a member that is down bounds the set by its size.* New files go to other sets, and
+  names still need only two replicas with space. Stopping the full server lets writes continue. Up to 10% of a disk that the store cannot use
+  counts against its size, which covers ext4's reserved blocks. The sizes are durable.
+
+A replica compares its own data with the peer's figure, so it reaches the limit at about the same write as the peer, between two polls too.
+Lowering the larger stores' own capacity looked simpler, but their reserves are larger, and their repairs would have stopped with space to spare.
+
+A replacement is checked against its capacity, not its free space, because a store that was set aside may still occupy the disk. A member
+that falls behind later keeps voting: its records still make a quorum, and without them the next reboot would stop the set.
+
+## A value on one replica
+
+- *Let rewrites use the whole reserve.* It only postpones the problem. They now use it down to 25%, as a first step.
+- *Revert it.* That is safe only if it can never be chosen. The writer knows this if one replica refused it and the third was never sent it,
+  so an accept with blobs no longer goes to a replica that is known to be failing until it is chosen. The revert takes a new ballot, because a
+  successor in the same ballot tells readers that its predecessor was chosen. With three promises, anyone can supersede the value.
+- *Choose it without its blobs on the full replica.* This is the only way left if the third replica may hold the value. The bytes may then
+  have one copy, so the rewrite removes the value's last author, and a writer that still waits gets EIO instead of success. The first version did
+  this whenever the third replica had failed for 2 s. One of about 12,000 simulator seeds then lost the one disk with the bytes, which is a single
+  disk loss, and the file was unreadable for good. It is now done only while the third replica is rebuilding, when that loss would be the second.
+
+One case therefore still waits: another program takes three quarters of a member's reserve before the writers hear of it, and a second member
+stops while their writes are undecided. Those files are unreadable until that member returns or is replaced, or the space does.
+
+## A disk without free blocks
+
+- *A ballast file* (as it was). The other program takes its blocks as soon as it is deleted.
+- *A pool of spare files for RocksDB.* A table file must have its exact size, so each checkpoint would lose the rest of its file.
+- *Chosen: the log allocates ahead, and the index waits.* Checkpoints and compaction pause, and the index opens read-only. A dead segment is
+  overwritten with zeros and renamed to a later number of the log, so deleting frames pays for the log of further deletions.
+
+Allocating 8 segments from the start would take 512 MiB for every empty test server, so the allocation grows with the store.
+Deleting files that are smaller than their own log records does use it up. The store then refuses changes in three steps, and keeps the last
+segment for restarts.
+
+The first version let recovery end a used-up segment, and then deleted the next one as a leftover, because it was not in the segment table yet.
+Nine of 6,000 simulator seeds found that.

@@ -1,0 +1,47 @@
+// Bounds a replica's data by the smallest member of its set. See journal/full-disks.md.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "cluster/cluster_map.h"
+#include "protocol/server_status.h"
+#include "storage/store.h"
+
+namespace mendfs {
+
+// Of a row of Table::kMetadata.
+inline constexpr std::string_view kPeerSizesKey = "peer sizes";
+
+class SetSpace {
+ public:
+  explicit SetSpace(Store& store);
+
+  // `status` is null if the peer did not answer.
+  void ObservePeer(size_t peer_index, const ServerStatus* status);
+
+  // Like Store::GetFreeReservePercent, but below 100 if any member has no space for more data.
+  uint8_t GetFreeReservePercent() const;
+  SpaceReport MakeReport() const;
+
+  // Set while this replica does not join the set, because its disk is smaller than this.
+  uint64_t required_capacity_bytes = 0;
+
+ private:
+  // Durable, so that a peer that is down still bounds the set after a restart. Zeros mean unknown.
+  struct PeerSize {
+    uint64_t capacity_bytes = 0;
+    uint64_t usable_bytes = 0;
+  };
+
+  uint64_t GetPeerAvailableBytes(uint64_t data_bytes) const;
+
+  Store& store_;
+  std::array<PeerSize, kReplicaCount> sizes_;
+  // The local data bytes at which each reachable peer will be full.
+  std::array<std::optional<uint64_t>, kReplicaCount> data_limits_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,164 @@
+"""Disks that are small, unequal, or filled by another program."""
+
+import errno
+import os
+import re
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from itertools import count
+
+import pytest
+
+from local_cluster import get_error_code, parse_report, run_mendfs, wait_until
+from loop_disks import MEBIBYTE, format_on_loop_disks, keep_disks_full, replace_disk, unmount_disks_at_exit
+
+CONTENT = os.urandom(MEBIBYTE)
+
+
+@pytest.fixture
+def start_on_disks(start_cluster):
+    """Returns a function that starts one set with two mounts on disks of the given sizes in MiB."""
+    with ExitStack() as stack:
+        def start(*mebibyte_counts):
+            cluster = start_cluster()
+            stack.enter_context(unmount_disks_at_exit(cluster))
+            format_on_loop_disks(cluster, mebibyte_counts)
+            return cluster
+
+        yield start
+
+
+def run_status(cluster, *options):
+    return run_mendfs("status", "--config", cluster.config, *options, check=False)
+
+
+def is_voting(cluster, server_index):
+    return parse_report(run_status(cluster, "--json"))["servers"][server_index]["state"] == "voting"
+
+
+def append_bytes(path, content):
+    with path.open("ab", buffering=0) as file:
+        file.write(content)
+
+
+def fill_volume(mount):
+    """Returns the paths of the files that were written before ENOSPC."""
+    paths = []
+    for index in count():
+        path = mount / f"frame{index}"
+        if error_code := get_error_code(lambda: path.write_bytes(CONTENT)):
+            assert error_code == errno.ENOSPC
+            path.unlink(missing_ok=True)
+            return paths
+        paths.append(path)
+
+
+def test_smallest_member_is_full_and_another_is_lost(start_on_disks):
+    cluster = start_on_disks(128, 384, 384)
+    writer, reader = cluster.mounts
+    (writer / "victim").write_bytes(b"old")
+    disk_bytes = shutil.disk_usage(cluster.get_server_directory(0)).total
+    wait_until(lambda: shutil.disk_usage(writer).total == disk_bytes, "the size of the smallest member")
+    free_bytes = shutil.disk_usage(writer).free
+    paths = fill_volume(writer)
+    assert 0.8 * free_bytes < len(paths) * MEBIBYTE < disk_bytes
+    assert shutil.disk_usage(writer).free < 2 * MEBIBYTE
+    cluster.wait_for_heal()
+    with cluster.kill_temporarily(0):
+        assert shutil.disk_usage(writer).total == disk_bytes
+    cluster.wait_for_heal()
+
+    cluster.control_server("kill", 1)
+    error_code = get_error_code(lambda: append_bytes(writer / "victim", b"new"))
+    assert (error_code, (reader / "victim").read_bytes()) in [(0, b"oldnew"), (errno.ENOSPC, b"old")]
+    replace_disk(cluster, 1, 128)
+    cluster.control_server("start", 1)
+    cluster.wait_for_heal()
+    for path in paths:
+        assert (reader / path.name).read_bytes() == CONTENT
+        path.unlink()
+
+
+def test_member_without_free_blocks_and_another_is_lost(start_on_disks):
+    cluster = start_on_disks(256, 256, 256)
+    writer, reader = cluster.mounts
+    names = [f"frame{index}" for index in range(40)]
+    for name in names:
+        (writer / name).write_bytes(b"old")
+    with keep_disks_full(cluster, [0]):
+        wait_until(lambda: shutil.disk_usage(writer).free == 0, "no free space")
+        assert get_error_code(lambda: append_bytes(writer / names[0], CONTENT)) == errno.ENOSPC
+        cluster.control_server("kill", 1)
+        for name in names:
+            assert (reader / name).read_bytes() == b"old"
+            assert get_error_code(lambda: append_bytes(writer / name, b"new")) == errno.ENOSPC
+        cluster.control_server("wipe", 1)
+        cluster.control_server("start", 1)
+        wait_until(lambda: is_voting(cluster, 1), "the end of the rebuild")
+        for name in names:
+            assert (reader / name).read_bytes() == b"old"
+            (writer / name).unlink()
+
+
+def test_another_program_keeps_all_disks_full(start_on_disks):
+    cluster = start_on_disks(512, 512, 512)
+    writer, reader = cluster.mounts
+    content = CONTENT[:300000]
+    names = [f"frame{index}" for index in range(800)]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda name: (writer / name).write_bytes(content), names))
+    with keep_disks_full(cluster, range(3)):
+        wait_until(lambda: shutil.disk_usage(writer).free == 0, "no free space")
+        assert get_error_code(lambda: (writer / "new").write_bytes(content)) == errno.ENOSPC
+        for name in names[:400]:
+            assert (reader / name).read_bytes() == content
+            (writer / name).unlink()
+        cluster.control_server("kill", 0, 1, 2)
+        cluster.control_server("start", 0, 1, 2)
+        wait_until(lambda: all(is_voting(cluster, index) for index in range(3)), "the restart")
+        for name in names[400:]:
+            assert (reader / name).read_bytes() == content
+            (writer / name).unlink()
+    wait_until(lambda: shutil.disk_usage(writer).free > 300 * MEBIBYTE, "the return of the space")
+    # More than one checkpoint, so that the index must accept writes again.
+    for name in names[:80]:
+        (writer / name).write_bytes(CONTENT)
+    assert not any("store has failed" in text for text in cluster.read_logs().values())
+
+
+def test_replacement_that_is_too_small_is_refused(start_on_disks):
+    cluster = start_on_disks(256, 256, 256)
+    for index in range(100):
+        (cluster.mounts[0] / f"frame{index}").write_bytes(CONTENT)
+    total_bytes = shutil.disk_usage(cluster.mounts[0]).total
+    cluster.control_server("kill", 1)
+    replace_disk(cluster, 1, 64)
+    cluster.control_server("start", 1)
+    wait_until(lambda: "too small" in run_status(cluster).stdout, "a report of the small disk")
+    sizes = re.search(r"disk has (\d+) bytes, .* needs (\d+) bytes", cluster.read_logs()["server-1.log"])
+    assert int(sizes[1]) < 64 * MEBIBYTE and int(sizes[2]) > 100 * MEBIBYTE
+    assert not is_voting(cluster, 1)
+    assert shutil.disk_usage(cluster.mounts[0]).total == total_bytes
+    cluster.control_server("kill", 1)
+    replace_disk(cluster, 1, 256)
+
+
+def test_statfs_never_omits_a_set(start_cluster):
+    cluster = start_cluster(2, 1)
+    total_bytes = shutil.disk_usage(cluster.mounts[0]).total
+    cluster.control_server("kill", 3)
+    assert shutil.disk_usage(cluster.mounts[0]).total == total_bytes
+    cluster.control_server("kill", 4, 5)
+    assert get_error_code(lambda: os.statvfs(cluster.mounts[0])) == errno.EIO
+
+
+def test_fallocate_beyond_the_free_space_changes_nothing(start_on_disks):
+    path = start_on_disks(128, 128, 128).mounts[0] / "frame"
+    path.write_bytes(CONTENT)
+    status = path.stat()
+    with path.open("r+b") as file:
+        assert get_error_code(lambda: os.posix_fallocate(file.fileno(), 0, 128 * MEBIBYTE)) == errno.ENOSPC
+        assert (path.stat().st_size, path.stat().st_ctime_ns) == (status.st_size, status.st_ctime_ns)
+        os.posix_fallocate(file.fileno(), 0, 32 * MEBIBYTE)
+    assert path.stat().st_size == 32 * MEBIBYTE

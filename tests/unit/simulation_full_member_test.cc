@@ -1,0 +1,294 @@
+// Sets in which one member is smaller than the others, or another program has filled disks.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <string>
+#include <vector>
+
+#include "admin/server_statuses.h"
+#include "base/task_group.h"
+#include "unit/simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20U;
+constexpr uint64_t kSegmentBytes = kMebibyte;
+constexpr uint64_t kReserveBytes = 8 * kSegmentBytes;
+constexpr uint64_t kSmallDiskBytes = 32 * kMebibyte;
+constexpr size_t kFrameBytes = 256U << 10U;
+// The writes of this many frames take three times the reserve.
+constexpr size_t kFileCount = 96;
+
+// The operations are not recorded, so each test removes all its names.
+class FullMemberTest : public testing::Test, public DirectedRun {
+ protected:
+  FullMemberTest() : DirectedRun({.store = {.segment_bytes = kSegmentBytes, .memory_bytes = kMebibyte}}) {}
+
+  static Location GetLocation(size_t index) { return {kRootId, fmt::format("frame{}", index)}; }
+  static std::string MakeContent(size_t index, size_t size = kFrameBytes) {
+    return std::string(size, static_cast<char>('a' + index % 26));
+  }
+
+  Task<Result<>> PublishFrame(size_t size = kFrameBytes) {
+    const size_t index = file_ids_.size();
+    const ContentSource read_content =
+        [content = Buffer::Copy(MakeContent(index, size))]() mutable -> Task<Result<Buffer>> {
+      co_return std::exchange(content, {});
+    };
+    CO_ASSIGN_OR_RETURN(const Attributes file, co_await PublishFile(session_, {}, GetLocation(index), 0644,
+                                                                    RenameMode::kReplace, read_content));
+    file_ids_.push_back(file.file_id);
+    co_return {};
+  }
+
+  Task<> PublishFrames(size_t count, size_t size = kFrameBytes) {
+    for (size_t index = 0; index < count; ++index) EXPECT_TRUE(co_await PublishFrame(size));
+    co_await Sleep(5s);
+  }
+
+  // Until ENOSPC, even after the garbage of the log has been reclaimed.
+  Task<> FillSet() {
+    for (size_t count = SIZE_MAX; std::exchange(count, file_ids_.size()) != file_ids_.size();) {
+      Result<> result;
+      while (result && file_ids_.size() < 10 * kFileCount) {
+        result = co_await PublishFrame();
+        co_await Sleep(20ms);
+      }
+      EXPECT_TRUE(HasErrorCode(result, ENOSPC));
+      co_await Sleep(10s);
+    }
+  }
+
+  // A new client has no cache. `suffix` follows the first content of each file.
+  Task<> ExpectFramesReadable(std::string suffix = {}) {
+    Session& session = cluster_.AddClient(fmt::format("reader{}", ++reader_count_)).GetSession();
+    for (size_t index = 0; index < file_ids_.size(); ++index) {
+      const Result<Buffer> bytes = co_await Read(session, file_ids_[index], 0, 4 * kFrameBytes);
+      EXPECT_TRUE(bytes) << index << ": " << FormatError(bytes.error());
+      if (!bytes) co_return;
+      EXPECT_TRUE(bytes->GetView() == MakeContent(index) + suffix) << index;
+    }
+  }
+
+  // Appends to every file at once, and returns the error codes.
+  Task<std::vector<int>> AppendToAllFrames(Session& session) {
+    std::vector<int> codes;
+    const auto append = [&](FileId file_id) -> Task<> {
+      const Result<uint64_t> result = co_await Write(session, {}, file_id, {}, Buffer::Copy(suffix_));
+      codes.push_back(result ? 0 : result.error().code);
+    };
+    TaskGroup writes(session.scheduler);
+    for (const FileId file_id : file_ids_) writes.Spawn(append(file_id));
+    co_await writes.WaitForAll();
+    co_return codes;
+  }
+
+  Task<> ExpectAppendsRefusedPromptly() {
+    const TimePoint start_time = client_.host.GetTime();
+    EXPECT_THAT(co_await AppendToAllFrames(session_), testing::Each(ENOSPC));
+    EXPECT_LT(client_.host.GetTime() - start_time, 200ms);
+  }
+
+  Task<> RemoveFrames(Duration pause = {}) {
+    for (; !file_ids_.empty(); file_ids_.pop_back()) {
+      const Result<> result = co_await Unlink(session_, {}, GetLocation(file_ids_.size() - 1));
+      EXPECT_TRUE(result) << file_ids_.size() << ": " << FormatError(result.error());
+      if (!result) co_return;
+      co_await Sleep(pause);
+    }
+  }
+
+  Task<ServerStatus> GetStatus(size_t server_index) {
+    co_return (co_await GetServerStatuses(session_))[server_index].status.value_or(ServerStatus{});
+  }
+
+  Task<Capacity> GetSize() { co_return (co_await GetCapacity(session_)).value_or(Capacity{}); }
+
+  void RestartServer(size_t server_index, bool wipes_disk = false) {
+    GetServer(server_index).Crash(CrashType::kPowerLoss);
+    if (wipes_disk) GetServer(server_index).disk.Wipe();
+    GetServer(server_index).Start();
+  }
+
+  // The client owns every key afterwards, so it sends its next accepts before any reply shows the full disk.
+  // The peers poll less often.
+  Task<> FillDiskUnnoticed(size_t server_index) {
+    for (const FileId file_id : file_ids_)
+      EXPECT_TRUE(co_await SetAttributes(session_, {}, file_id, {.mode = 0600}));
+    co_await Sleep(20ms);
+    GetServer(server_index).disk.SetFilledByOtherProgram(true);
+    co_await Sleep(100ms);
+  }
+
+  void SetAllDisksFilled(bool is_filled) {
+    for (SimulatedServer& server : cluster_.servers) server.disk.SetFilledByOtherProgram(is_filled);
+  }
+
+  Session& session_ = client_.GetSession();
+  const std::string suffix_ = std::string(kFrameBytes, '+');
+  std::vector<FileId> file_ids_;
+  size_t reader_count_ = 0;
+};
+
+TEST_F(FullMemberTest, SetAcceptsOnlyWhatItsSmallestMemberHolds) {
+  const auto scenario = [&]() -> Task<> {
+    GetServer(0).disk.SetCapacity(kSmallDiskBytes);
+    co_await Sleep(3s);
+    co_await FillSet();
+    EXPECT_GT(file_ids_.size() * kFrameBytes, (kSmallDiskBytes - kReserveBytes) * 9 / 10);
+    EXPECT_LT((co_await GetSize()).free_bytes, kFrameBytes);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Sleep(6s);
+    co_await ExpectAppendsRefusedPromptly();
+    co_await ExpectFramesReadable();
+    RestartServer(1, /*wipes_disk=*/true);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    co_await RemoveFrames();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(FullMemberTest, SmallestMemberBoundsTheSetWhileItIsDown) {
+  const auto scenario = [&]() -> Task<> {
+    GetServer(0).disk.SetCapacity(kSmallDiskBytes);
+    co_await Sleep(3s);
+    const Capacity capacity = co_await GetSize();
+    EXPECT_EQ(capacity.total_bytes, kSmallDiskBytes);
+    EXPECT_NEAR(capacity.free_bytes, kSmallDiskBytes - kReserveBytes, kMebibyte);
+    GetServer(0).Crash(CrashType::kProcess);
+    for (const size_t server_index : {1, 2}) RestartServer(server_index);
+    co_await Sleep(3s);
+    EXPECT_EQ((co_await GetSize()).total_bytes, capacity.total_bytes);
+    co_await FillSet();
+    GetServer(0).Start();
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    co_await RemoveFrames();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(FullMemberTest, WritesThatOneReplicaHasStoredAreReverted) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFrames(kFileCount);
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Sleep(3s);
+    const uint64_t accept_count = (co_await GetStatus(2)).counters.accept_count;
+    co_await FillDiskUnnoticed(0);
+    co_await ExpectAppendsRefusedPromptly();
+    EXPECT_GE((co_await GetStatus(2)).counters.accept_count - accept_count, 3 * kFileCount);
+    co_await ExpectFramesReadable();
+    GetServer(0).disk.SetFilledByOtherProgram(false);
+    GetServer(1).Start();
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    co_await ExpectFramesReadable();
+    co_await RemoveFrames();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(FullMemberTest, RebuildPassesValuesThatTheFullMemberCannotStore) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFrames(kFileCount);
+    co_await FillDiskUnnoticed(1);
+    EXPECT_THAT(co_await AppendToAllFrames(session_), testing::Each(0));
+    RestartServer(2, /*wipes_disk=*/true);
+    co_await Sleep(10s);
+    EXPECT_EQ((co_await GetStatus(2)).state, ReplicaState::kVoting);
+    co_await ExpectFramesReadable(suffix_);
+    GetServer(1).disk.SetFilledByOtherProgram(false);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    co_await RemoveFrames();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(FullMemberTest, MemberWithoutFreeBlocksStopsWritesOnlyWhileItRuns) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFrames(kFileCount);
+    GetServer(1).disk.SetFilledByOtherProgram(true);
+    co_await Sleep(3s);
+    co_await ExpectAppendsRefusedPromptly();
+    EXPECT_EQ((co_await GetSize()).free_bytes, 0);
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Sleep(3s);
+    EXPECT_THAT(co_await AppendToAllFrames(session_), testing::Each(0));
+    GetServer(1).Start();
+    co_await Sleep(5s);
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await ExpectFramesReadable(suffix_);
+    co_await ExpectAppendsRefusedPromptly();
+    co_await RemoveFrames();
+    GetServer(1).disk.SetFilledByOtherProgram(false);
+    GetServer(2).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(FullMemberTest, ReadsAndUnlinksContinueWithoutFreeBlocks) {
+  const auto scenario = [&]() -> Task<> {
+    // The unlinks need several times the log that the stores have allocated.
+    co_await PublishFrames(4 * kFileCount);
+    SetAllDisksFilled(true);
+    co_await Sleep(2s);
+    EXPECT_TRUE(HasErrorCode(co_await PublishFrame(), ENOSPC));
+    EXPECT_EQ((co_await GetSize()).free_bytes, 0);
+    for (size_t server_index = 0; server_index < kReplicaCount; ++server_index) RestartServer(server_index);
+    co_await Sleep(10min);
+    co_await ExpectFramesReadable();
+    co_await RemoveFrames(2s);
+    SetAllDisksFilled(false);
+    co_await Sleep(2s);
+    co_await PublishFrames(kFileCount);
+    co_await RemoveFrames();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(FullMemberTest, ReadsContinueAfterTheLogIsUsedUp) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFrames(8);
+    SetAllDisksFilled(true);
+    co_await Sleep(2s);
+    Result<Attributes> result;
+    for (uint32_t index = 0; result && index < 10000; ++index)
+      result = co_await SetAttributes(session_, {}, file_ids_[0], {.mode = 0600 + index % 2});
+    EXPECT_TRUE(HasErrorCode(result, ENOSPC));
+    EXPECT_TRUE(HasErrorCode(co_await Unlink(session_, {}, GetLocation(0)), ENOSPC));
+    co_await Sleep(1h);
+    co_await ExpectFramesReadable();
+    for (size_t server_index = 0; server_index < kReplicaCount; ++server_index) RestartServer(server_index);
+    co_await Sleep(10min);
+    co_await ExpectFramesReadable();
+    SetAllDisksFilled(false);
+    co_await Sleep(2s);
+    co_await RemoveFrames();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(FullMemberTest, ReplacementThatIsTooSmallDoesNotJoin) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFrames(kFileCount);
+    const Capacity capacity = co_await GetSize();
+    GetServer(1).Crash(CrashType::kProcess);
+    GetServer(1).disk.SetCapacity(kSmallDiskBytes / 2);
+    RestartServer(1, /*wipes_disk=*/true);
+    co_await Sleep(1min);
+    const ServerStatus status = co_await GetStatus(1);
+    EXPECT_NE(status.state, ReplicaState::kVoting);
+    EXPECT_GT(status.space.required_capacity_bytes, kFileCount * kFrameBytes);
+    EXPECT_EQ((co_await GetStatus(0)).membership.GetEpoch(), 0);
+    EXPECT_EQ((co_await GetSize()).total_bytes, capacity.total_bytes);
+    co_await PublishFrames(1);
+    co_await RemoveFrames();
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    co_await Sleep(3s);
+    EXPECT_EQ((co_await GetSize()).total_bytes, kSmallDiskBytes / 2);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+}  // namespace
+}  // namespace mendfs
