@@ -5,15 +5,16 @@
 **Options.** The configuration first had a `metrics_address` for each server. That needs 240 scrape targets, HTTP threads in
 each server and a lock or copy around its counters. The useful figures, such as what a dead server is owed and how much data
 has one copy, also need the statuses of a whole set. `mendfs monitor` polls the existing status request instead, and its HTTP
-threads serve only prepared strings. The setting was removed. The price is one more process, which has its own alert rule.
+thread serves only prepared strings. The setting was removed. The price is one more process, which has its own alert rule.
 
 **Latency.** A request costs two clock reads and one bit scan, into buckets that double. The quantiles are therefore only
 right within a factor of two, and they omit the time in the socket's queue.
 
-**When is a voting server behind?** The pending marks are never zero under load, so "backlog above zero" would always say
-degraded, and "all three vote" would say healthy during the hours in which a new disk copies data. `status` compares the
-backlog with three seconds of that server's writes. That is a heuristic, so `server check-stop` does not use it: it runs the
-heal barrier on the affected sets.
+**The HTTP library.** cpp-httplib 0.11.4 took 190 MiB for a request line of 64 MiB, and eight idle connections occupied all its threads.
+It has no setting for either. Boost.Beast has a header limit and timeouts, and serves all connections on one thread: the same line
+now ends with a reset and no measurable growth.
+
+[health-evidence.md](health-evidence.md) says when a server counts as healthy.
 
 **Bytes owed.** The servers' counters hold whole file sizes, which are upper bounds but stand still while one large file
 heals. The progress bar and the remaining time use the difference in stored bytes between a server and its fullest peer.

@@ -8,10 +8,15 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "mendfs monitor does not answer, so no other mendfs alert can fire"}
       - alert: MendfsSetUnavailable
-        expr: mendfs_set_voting_servers < 2
+        expr: mendfs_set_health == 2
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "set {{ $labels.set }} refuses reads and writes"}
+        annotations: {summary: "set {{ $labels.set }} refuses reads and writes, of all clients or of some"}
+      - alert: MendfsSetFull
+        expr: mendfs_set_health == 3
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "set {{ $labels.set }} is full, and refuses new data"}
       - alert: MendfsSingleCopy
         expr: mendfs_set_single_copy_bytes > 0 and on(instance, set) sum by(instance, set) (mendfs_server_behind + 1 - mendfs_server_voting) > 1
         for: 5m
@@ -22,13 +27,18 @@ groups:
         for: 15m  # Longer than a reboot.
         labels: {severity: warning}
         annotations: {summary: "server {{ $labels.server }} does not vote"}
+      - alert: MendfsClientsCannotReachServer
+        expr: mendfs_failing_clients > 0 and mendfs_server_voting == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} clients cannot reach server {{ $labels.server }}"}
       - alert: MendfsRepairStalled
         expr: mendfs_server_behind == 1 and increase(mendfs_healed_records_total[10m]) + increase(mendfs_healed_bytes_total[10m]) == 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "server {{ $labels.server }} has a backlog and repairs nothing"}
       - alert: MendfsDiskAlmostFull
-        expr: mendfs_free_bytes / mendfs_capacity_bytes < 0.1
+        expr: mendfs_available_bytes / mendfs_capacity_bytes < 0.1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "server {{ $labels.server }} has less than 10% of its disk free"}
@@ -36,6 +46,11 @@ groups:
         expr: increase(mendfs_damaged_blobs_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "the disk of server {{ $labels.server }} returned damaged data"}
+      - alert: MendfsLostRecords
+        expr: mendfs_lost_records > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "no peer has restored the records that server {{ $labels.server }} lost from its index"}
       - alert: MendfsSlowWrites
         expr: histogram_quantile(0.99, rate(mendfs_request_duration_seconds_bucket{request="write"}[5m])) > 0.2
         for: 5m

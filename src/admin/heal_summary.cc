@@ -4,16 +4,63 @@
 #include <array>
 #include <span>
 
+#include "base/task_group.h"
+#include "client/server_probe.h"
+
 namespace mendfs {
 namespace {
 
-// Peers confirm a change within a second, so more than the accepts of this long are a backlog of repairs.
-constexpr double kConfirmationSeconds = 3;
-// Replicas under load differ by the writes in flight and by garbage that awaits deletion.
-constexpr uint64_t kMaxInFlightBytes = uint64_t{1} << 30U;
+std::optional<Duration> ToDuration(std::optional<int64_t> nanoseconds) {
+  return nanoseconds ? std::optional(Duration(*nanoseconds)) : std::nullopt;
+}
+
+// Sets backlog_age and is_behind of a voting member. The size of a backlog cannot tell load from repair.
+void AssessBacklogAge(std::span<ServerBacklog> members, size_t replica_index, const Timing& timing) {
+  ServerBacklog& member = members[replica_index];
+  const ServerStatus& status = *member.status;
+  const Duration blob_age = ToDuration(status.missing_blob_age_nanoseconds).value_or(Duration::max());
+  const Duration uptime(status.uptime_nanoseconds);
+  Duration age = blob_age;
+  bool was_recently_behind = uptime <= timing.max_backlog_age;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    // A peer that does not vote compares nothing, so its marks only get older.
+    if (index == replica_index || !members[index].IsVoting()) continue;
+    const PeerBacklog& backlog = members[index].status->backlogs[replica_index];
+    age = std::max(age, ToDuration(backlog.age_nanoseconds).value_or(Duration::max()));
+    was_recently_behind |= backlog.was_recently_behind;
+  }
+  // The blobs of a record that has only just been repaired are as old as that record.
+  const bool lacks_old_blobs = was_recently_behind && blob_age > Duration::zero();
+  if (age != Duration::max() && !lacks_old_blobs) member.backlog_age = age;
+  member.is_behind = lacks_old_blobs || age > std::min(timing.max_backlog_age, uptime);
+}
+
+// A client reports to each member that it reaches, so the members' counts overlap.
+std::optional<ClientFailure> FindClientFailure(std::span<const ServerBacklog> members, size_t replica_index) {
+  std::optional<ClientFailure> largest;
+  for (const ServerBacklog& reporter : members) {
+    if (!reporter.status) continue;
+    std::optional<ClientFailure> sum;
+    for (const ClientFailure& failure : reporter.status->client_failures) {
+      if (failure.errors[replica_index].empty()) continue;
+      if (sum) {
+        sum->client_count += failure.client_count;
+      } else {
+        sum = failure;
+      }
+    }
+    if (sum && (!largest || sum->client_count > largest->client_count)) largest = std::move(sum);
+  }
+  return largest;
+}
+
+bool HasUsableStore(const ServerBacklog& server) {
+  return server.status && server.status->state != ReplicaState::kRebuilding &&
+         server.status->state != ReplicaState::kDamaged;
+}
 
 // Fills in the backlogs of one set's members.
-SetBacklog ComputeBacklogs(std::span<ServerBacklog> members) {
+SetBacklog ComputeBacklogs(std::span<ServerBacklog> members, const Timing& timing) {
   uint64_t stored_records = 0;
   uint64_t stored_bytes = 0;
   for (const ServerBacklog& peer : members) {
@@ -29,6 +76,10 @@ SetBacklog ComputeBacklogs(std::span<ServerBacklog> members) {
   std::array<uint64_t, kReplicaCount> unavailable_bytes{};
   for (size_t index = 0; index < kReplicaCount; ++index) {
     ServerBacklog& member = members[index];
+    member.is_backlog_known =
+        std::ranges::count_if(members, HasUsableStore) > (HasUsableStore(member) ? 1 : 0);
+    member.client_failure = FindClientFailure(members, index);
+    if (member.IsVoting()) AssessBacklogAge(members, index, timing);
     if (member.status) {
       member.file_count = member.status->audit_count;
       member.bytes += member.status->audit_bytes;
@@ -42,10 +93,14 @@ SetBacklog ComputeBacklogs(std::span<ServerBacklog> members) {
         std::min(member.bytes, stored_bytes - (member.status ? member.status->blob_bytes : 0));
     unavailable_bytes[index] = member.IsVoting() ? member.bytes : stored_bytes;
   }
-  // A byte has one copy only if two members lack it.
+  SetBacklog set{static_cast<size_t>(std::ranges::count_if(members, &ServerBacklog::IsVoting))};
+  // A byte has one copy only if two members lack it. Each acknowledged byte is on two members.
   std::ranges::sort(unavailable_bytes);
-  return {static_cast<size_t>(std::ranges::count_if(members, &ServerBacklog::IsVoting)),
-          unavailable_bytes[1]};
+  if (set.voting_count > 0) {
+    set.single_copy_bytes =
+        std::ranges::any_of(members, &ServerBacklog::NeedsRepair) ? unavailable_bytes[1] : 0;
+  }
+  return set;
 }
 
 // Each kind of work is extrapolated at its own rate, and the slowest one decides.
@@ -62,6 +117,33 @@ std::optional<double> EstimateRemainingSeconds(const ServerBacklog& before, cons
   extrapolate(after.estimated_bytes, after.rate.bytes_per_second);
   extrapolate(after.file_count, (static_cast<double>(before.file_count) - after.file_count) / seconds);
   return remaining_seconds;
+}
+
+Task<Result<HealSummary>> FetchStatuses(Session& session) {
+  const TimePoint time = session.scheduler.GetTime();
+  std::vector<ServerReport> reports = co_await GetServerStatuses(session);
+  if (std::ranges::none_of(reports, &Result<ServerStatus>::has_value, &ServerReport::status)) {
+    const auto refusal = std::ranges::find_if(reports, [](const ServerReport& report) {
+      return HasErrorCode(report.status, EACCES) || HasErrorCode(report.status, EPROTO);
+    });
+    if (refusal != reports.end()) co_return tl::unexpected(refusal->status.error());
+  }
+  co_return SummarizeReports(std::move(reports), time, session.cluster.timing);
+}
+
+// A lost probe can block its connection, so the probes come last.
+Task<Result<HealSummary>> AddProbeResults(Session& session, HealSummary summary) {
+  const auto probe_server = [&](size_t index) -> Task<> {
+    const Result<> result =
+        co_await ProbeServer(session.cluster.GetSet(index / kReplicaCount), index % kReplicaCount);
+    if (!result) summary.servers[index].probe_error = result.error();
+  };
+  TaskGroup probes(session.scheduler);
+  for (size_t index = 0; index < summary.servers.size(); ++index) {
+    if (summary.servers[index].IsVoting()) probes.Spawn(probe_server(index));
+  }
+  co_await probes.WaitForAll();
+  co_return summary;
 }
 
 }  // namespace
@@ -83,8 +165,40 @@ std::string_view ServerBacklog::GetStateName() const {
 }
 
 std::string ServerBacklog::DescribeState(size_t server_index) const {
-  return fmt::format("server {} is {}{}", server_index, GetStateName(),
-                     status ? "" : ": " + FormatError(status.error()));
+  std::string cause;
+  if (!status) {
+    cause = ": " + FormatError(status.error());
+  } else if (status->state == ReplicaState::kStalled) {
+    cause = ": its disk hangs, and completes no write";
+  } else if (status->space.required_capacity_bytes > 0) {
+    return fmt::format("server {} cannot join its set: its disk is too small, with {} of the needed {} bytes",
+                       server_index, status->capacity_bytes, status->space.required_capacity_bytes);
+  }
+  return fmt::format("server {} is {}{}", server_index, GetStateName(), cause);
+}
+
+std::string ServerBacklog::DescribeLostKeys(size_t server_index) const {
+  MENDFS_CHECK(status);
+  return fmt::format(
+      "server {} has lost {} records of its damaged index; start both of its peers, or see `mendfs server "
+      "recover-keys`",
+      server_index, status->lost_key_count);
+}
+
+std::string ServerBacklog::DescribeProbeError(size_t server_index) const {
+  MENDFS_CHECK(probe_error);
+  return fmt::format("this host cannot use server {}: {}", server_index, FormatError(*probe_error));
+}
+
+std::string ServerBacklog::DescribeClientFailure(size_t server_index) const {
+  MENDFS_CHECK(client_failure);
+  return fmt::format("{} cannot reach server {}: {}", DescribeClients(*client_failure), server_index,
+                     client_failure->errors[server_index % kReplicaCount]);
+}
+
+std::string DescribeClients(const ClientFailure& failure) {
+  return fmt::format("client {}{}", failure.client_name,
+                     failure.client_count > 1 ? fmt::format(" and {} more", failure.client_count - 1) : "");
 }
 
 std::string HealSummary::DescribeFirstProblem() const {
@@ -92,16 +206,21 @@ std::string HealSummary::DescribeFirstProblem() const {
   return server == servers.end() ? std::string() : server->DescribeState(server - servers.begin());
 }
 
-HealSummary SummarizeReports(std::vector<ServerReport> reports, TimePoint time) {
+HealSummary SummarizeReports(std::vector<ServerReport> reports, TimePoint time, const Timing& timing) {
   HealSummary summary{.time = time};
   for (ServerReport& report : reports) summary.servers.push_back({std::move(report)});
   for (size_t first = 0; first < summary.servers.size(); first += kReplicaCount) {
-    summary.sets.push_back(ComputeBacklogs(std::span(summary.servers).subspan(first, kReplicaCount)));
+    summary.sets.push_back(ComputeBacklogs(std::span(summary.servers).subspan(first, kReplicaCount), timing));
     summary.voting_count += summary.sets.back().voting_count;
-    summary.single_copy_bytes += summary.sets.back().single_copy_bytes;
+    const std::optional<uint64_t> set_bytes = summary.sets.back().single_copy_bytes;
+    summary.single_copy_bytes = summary.single_copy_bytes && set_bytes
+                                    ? std::optional(*summary.single_copy_bytes + *set_bytes)
+                                    : std::nullopt;
   }
   for (const ServerBacklog& server : summary.servers) {
     summary.pending_count += server.record_count + server.file_count;
+    if (server.NeedsRepair()) summary.repair_count += server.record_count + server.file_count;
+    summary.is_backlog_known &= server.is_backlog_known;
     summary.pending_bytes += server.bytes;
     summary.estimated_bytes += server.estimated_bytes;
   }
@@ -135,35 +254,25 @@ void ComputeRates(const HealSummary& earlier, HealSummary& later) {
     };
     server.rate = {compute_rate(&ReplicaCounters::learned_record_count),
                    compute_rate(&ReplicaCounters::healed_bytes)};
-    server.rate.remaining_seconds = EstimateRemainingSeconds(earlier.servers[index], server, seconds);
-    const auto is_behind = [&](const ServerBacklog& sample) {
-      return sample.estimated_bytes > kMaxInFlightBytes ||
-             sample.record_count + sample.file_count >
-                 kConfirmationSeconds * compute_rate(&ReplicaCounters::accept_count);
-    };
-    server.is_behind = is_behind(earlier.servers[index]) && is_behind(server);
+    if (server.NeedsRepair())
+      server.rate.remaining_seconds = EstimateRemainingSeconds(earlier.servers[index], server, seconds);
   }
 }
 
 Task<Result<HealSummary>> FetchHealSummary(Session& session) {
-  const TimePoint time = session.scheduler.GetTime();
-  std::vector<ServerReport> reports = co_await GetServerStatuses(session);
-  if (std::ranges::none_of(reports, &Result<ServerStatus>::has_value, &ServerReport::status)) {
-    const auto refusal = std::ranges::find_if(reports, [](const ServerReport& report) {
-      return HasErrorCode(report.status, EACCES) || HasErrorCode(report.status, EPROTO);
-    });
-    if (refusal != reports.end()) co_return tl::unexpected(refusal->status.error());
-  }
-  co_return SummarizeReports(std::move(reports), time);
+  CO_ASSIGN_OR_RETURN(HealSummary summary, co_await FetchStatuses(session));
+  co_return co_await AddProbeResults(session, std::move(summary));
 }
 
 Task<Result<HealSummary>> SampleHealSummary(Session& session, Duration interval) {
-  CO_ASSIGN_OR_RETURN(HealSummary earlier, co_await FetchHealSummary(session));
-  if (earlier.pending_count == 0) co_return earlier;
-  co_await session.scheduler.SleepUntil(earlier.time + interval);
-  CO_ASSIGN_OR_RETURN(HealSummary later, co_await FetchHealSummary(session));
-  ComputeRates(earlier, later);
-  co_return later;
+  CO_ASSIGN_OR_RETURN(HealSummary summary, co_await FetchStatuses(session));
+  if (summary.repair_count > 0) {
+    const HealSummary earlier = std::move(summary);
+    co_await session.scheduler.SleepUntil(earlier.time + interval);
+    CO_ASSIGN_OR_RETURN(summary, co_await FetchStatuses(session));
+    ComputeRates(earlier, summary);
+  }
+  co_return co_await AddProbeResults(session, std::move(summary));
 }
 
 }  // namespace mendfs

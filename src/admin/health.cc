@@ -2,74 +2,141 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <map>
 #include <span>
 
 namespace mendfs {
 namespace {
 
-constexpr uint64_t kMinFreePercent = 10;
+constexpr uint64_t kMinAvailablePercent = 10;
+
+std::string DescribeBacklog(const ServerBacklog& server, size_t server_index) {
+  const std::string age =
+      server.backlog_age ? fmt::format("; it last held everything {} s ago", *server.backlog_age / 1s) : "";
+  return fmt::format("server {} is catching up on {} records and {} files{}", server_index,
+                     server.record_count, server.file_count, age);
+}
 
 std::vector<std::string> FindServerProblems(const HealSummary& summary, size_t server_index) {
   const ServerBacklog& server = summary.servers[server_index];
   if (!server.IsVoting()) return {server.DescribeState(server_index)};
   std::vector<std::string> problems;
-  if (server.is_behind) {
-    problems.push_back(fmt::format("server {} is catching up on {} records and {} files", server_index,
-                                   server.record_count, server.file_count));
-  }
-  if (server.status->is_full) {
+  if (server.probe_error) problems.push_back(server.DescribeProbeError(server_index));
+  if (server.client_failure) problems.push_back(server.DescribeClientFailure(server_index));
+  if (server.is_behind) problems.push_back(DescribeBacklog(server, server_index));
+  const ServerStatus& status = *server.status;
+  if (status.lost_key_count > 0) problems.push_back(server.DescribeLostKeys(server_index));
+  if (status.is_full) {
     problems.push_back(fmt::format("the disk of server {} is full, so it refuses new data", server_index));
-  } else if (server.status->free_bytes < server.status->capacity_bytes / 100 * kMinFreePercent) {
+  } else if (status.space.available_bytes < status.capacity_bytes / 100 * kMinAvailablePercent) {
     problems.push_back(
-        fmt::format("server {} has less than {}% of its disk free", server_index, kMinFreePercent));
+        fmt::format("server {} has less than {}% of its disk free", server_index, kMinAvailablePercent));
   }
   for (const size_t index : GetPeerServerIndexes(server_index)) {
-    if (summary.servers[index].IsVoting() && !server.status->backlogs[index % kReplicaCount].is_reachable) {
+    if (summary.servers[index].IsVoting() && !status.backlogs[index % kReplicaCount].is_reachable) {
       problems.push_back(fmt::format("server {} cannot reach server {}", server_index, index));
     }
   }
   return problems;
 }
 
-// Returns 0 if no member reports a capacity.
-uint64_t FindMinimum(std::span<const ServerBacklog> members, uint64_t ServerStatus::* field) {
-  std::optional<uint64_t> minimum;
-  for (const ServerBacklog& member : members) {
-    if (member.status && member.status->capacity_bytes > 0)
-      minimum = std::min(minimum.value_or(UINT64_MAX), *member.status.*field);
+// Returns a report of clients that reach no quorum of the voting members, or null.
+const ClientFailure* FindClientsWithoutQuorum(std::span<const ServerBacklog> members) {
+  for (const ServerBacklog& reporter : members) {
+    if (!reporter.status) continue;
+    for (const ClientFailure& failure : reporter.status->client_failures) {
+      size_t usable_count = 0;
+      for (size_t index = 0; index < kReplicaCount; ++index)
+        usable_count += members[index].IsVoting() && failure.errors[index].empty() ? 1 : 0;
+      if (usable_count < kQuorumSize) return &failure;
+    }
   }
-  return minimum.value_or(0);
+  return nullptr;
+}
+
+// Returns why the set has no quorum, for all clients or for some, or nothing if it has one.
+std::optional<std::string> FindOutage(std::span<const ServerBacklog> members, size_t set_index) {
+  const size_t voting_count = std::ranges::count_if(members, &ServerBacklog::IsVoting);
+  if (voting_count < kQuorumSize) {
+    return fmt::format("set {} refuses reads and writes: {} of its {} servers vote", set_index, voting_count,
+                       kReplicaCount);
+  }
+  const auto is_usable = [](const ServerBacklog& member) { return member.IsVoting() && !member.probe_error; };
+  if (std::cmp_less(std::ranges::count_if(members, is_usable), kQuorumSize))
+    return fmt::format("set {} has no quorum for this host", set_index);
+  const auto holds_all_keys = [](const ServerBacklog& member) {
+    return member.IsVoting() && member.status->lost_key_count == 0;
+  };
+  if (std::cmp_less(std::ranges::count_if(members, holds_all_keys), kQuorumSize))
+    return fmt::format("set {} may have no quorum for some names and files", set_index);
+  if (const ClientFailure* failure = FindClientsWithoutQuorum(members))
+    return fmt::format("set {} has no quorum for {}", set_index, DescribeClients(*failure));
+  return std::nullopt;
+}
+
+struct SetAssessment {
+  Health health = Health::kHealthy;
+  std::optional<SetCapacity> capacity;
+  std::vector<std::string> problems;
+};
+
+SetAssessment AssessSet(const HealSummary& summary, size_t set_index) {
+  const size_t first_index = set_index * kReplicaCount;
+  const auto members = std::span(summary.servers).subspan(first_index, kReplicaCount);
+  std::array<std::optional<ServerStatus>, kReplicaCount> statuses;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (members[index].status) statuses[index] = *members[index].status;
+  }
+  SetAssessment set{.capacity = ComputeSetCapacity(statuses)};
+  if (std::optional<std::string> outage = FindOutage(members, set_index)) {
+    set.health = Health::kUnavailable;
+    set.problems.push_back(std::move(*outage));
+  } else if (set.capacity && set.capacity->free_bytes == 0) {
+    set.health = Health::kFull;
+    set.problems.push_back(fmt::format("set {} is full, and refuses new data", set_index));
+  }
+  for (size_t index = first_index; index < first_index + kReplicaCount; ++index) {
+    for (const std::string& problem : FindServerProblems(summary, index)) {
+      set.health = std::max(set.health, Health::kDegraded);
+      set.problems.push_back(
+          fmt::format("{} (set {}, {})", problem, set_index, summary.servers[index].address));
+    }
+  }
+  return set;
 }
 
 }  // namespace
 
 std::string_view GetHealthName(Health health) {
-  constexpr std::array kNames = {"healthy", "degraded", "unavailable"};
+  constexpr std::array kNames = {"healthy", "degraded", "full", "unavailable"};
   return kNames[static_cast<size_t>(health)];
 }
 
 Assessment AssessHealth(const HealSummary& summary) {
   Assessment assessment;
-  std::vector<std::string> server_problems;
+  std::multimap<Health, std::string, std::greater<>> problems;
   for (size_t set_index = 0; set_index < summary.sets.size(); ++set_index) {
-    const size_t first_index = set_index * kReplicaCount;
-    const size_t earlier_problem_count = server_problems.size();
-    for (size_t index = first_index; index < first_index + kReplicaCount; ++index) {
-      std::ranges::move(FindServerProblems(summary, index), std::back_inserter(server_problems));
+    SetAssessment set = AssessSet(summary, set_index);
+    assessment.health = std::max(assessment.health, set.health);
+    assessment.set_healths.push_back(set.health);
+    assessment.set_capacities.push_back(set.capacity);
+    if (assessment.capacity && set.capacity) {
+      assessment.capacity->total_bytes += set.capacity->total_bytes;
+      assessment.capacity->free_bytes += set.capacity->free_bytes;
+    } else {
+      assessment.capacity.reset();
     }
-    Health health = server_problems.size() > earlier_problem_count ? Health::kDegraded : Health::kHealthy;
-    if (const size_t voting_count = summary.sets[set_index].voting_count; voting_count < kQuorumSize) {
-      health = Health::kUnavailable;
-      assessment.problems.push_back(fmt::format("set {} refuses reads and writes: {} of its {} servers vote",
-                                                set_index, voting_count, kReplicaCount));
-    }
-    assessment.set_healths.push_back(health);
-    assessment.health = std::max(assessment.health, health);
-    const auto members = std::span(summary.servers).subspan(first_index, kReplicaCount);
-    assessment.capacity_bytes += FindMinimum(members, &ServerStatus::capacity_bytes);
-    assessment.free_bytes += FindMinimum(members, &ServerStatus::free_bytes);
+    for (std::string& problem : set.problems) problems.emplace(set.health, std::move(problem));
   }
-  std::ranges::move(server_problems, std::back_inserter(assessment.problems));
+  for (auto& [health, problem] : problems) assessment.problems.push_back(std::move(problem));
+  for (size_t index = 0; index < summary.servers.size(); ++index) {
+    const ServerBacklog& server = summary.servers[index];
+    if (!server.status || server.status->damaged_blob_count == 0) continue;
+    assessment.notes.push_back(
+        fmt::format("server {} has found {} damaged blobs on its disk since it started (set {}, {})", index,
+                    server.status->damaged_blob_count, index / kReplicaCount, server.address));
+  }
   return assessment;
 }
 

@@ -1,6 +1,7 @@
 #include "admin/server_statuses.h"
 
 #include "base/task_group.h"
+#include "client/server_probe.h"
 #include "rpc/call.h"
 #include "rpc/retry.h"
 
@@ -26,8 +27,7 @@ Task<> AskServer(Session& session, size_t server_index, ServerReport& report) {
     if (status->state == ReplicaState::kVoting) set.MergeMembership(status->membership);
     report.status = std::move(*status);
   } else {
-    const Error& error = channel.GetLastError();
-    report.status = tl::unexpected(error.code != 0 ? error : Error{ETIMEDOUT, "the server does not answer"});
+    report.status = tl::unexpected(GetUnreachableCause(channel));
   }
 }
 

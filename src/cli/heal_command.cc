@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "admin/health.h"
 #include "admin/wait_for_heal.h"
 #include "cli/command.h"
 #include "cli/command_client.h"
@@ -21,8 +22,12 @@ struct HealArguments {
 };
 
 std::string FormatTotals(const HealSummary& summary) {
-  return fmt::format("{} of {} servers vote; {} repairs pending (at most {})", summary.voting_count,
-                     summary.servers.size(), summary.pending_count, FormatBytes(summary.pending_bytes));
+  const std::string backlog =
+      summary.is_backlog_known
+          ? fmt::format("{} repairs pending and {} changes in flight (at most {})", summary.repair_count,
+                        summary.pending_count - summary.repair_count, FormatBytes(summary.pending_bytes))
+          : "the pending repairs are unknown";
+  return fmt::format("{} of {} servers vote; {}", summary.voting_count, summary.servers.size(), backlog);
 }
 
 // The records and bytes that each peer has marked for the server.
@@ -42,22 +47,26 @@ std::string FormatPeerBacklogs(const HealSummary& summary, size_t server_index) 
 
 void PrintStatusAsText(const HealSummary& summary) {
   constexpr std::string_view kRow = "{:>4} {:>6}  {:<11} {:>9} {:>9} {:>10} {:>10} {:>9} {:>10} {:>9}  {}\n";
-  fmt::print("{}; at most {} with one reachable copy\n", FormatTotals(summary),
-             FormatBytes(summary.single_copy_bytes));
-  if (!summary.IsHealthy()) fmt::print("{}\n", summary.DescribeFirstProblem());
+  fmt::print("{}; upper bound of the data with one reachable copy: {}\n", FormatTotals(summary),
+             FormatOptionalBytes(summary.single_copy_bytes));
+  if (const Assessment assessment = AssessHealth(summary); !assessment.problems.empty())
+    fmt::print("{}: {}\n", GetHealthName(assessment.health), EscapeName(assessment.problems.front()));
   fmt::print("\n");
   fmt::print(kRow, "SET", "SERVER", "STATE", "RECORDS", "FILES", "BYTES*", "ONE COPY*", "RECORDS/S",
              "BYTES/S", "REMAINING", "RECORDS (BYTES*) BY PEER");
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     const ServerBacklog& server = summary.servers[index];
     const HealRate& rate = server.rate;
-    fmt::print(
-        kRow, index / kReplicaCount, index, server.GetStateName(), server.record_count, server.file_count,
-        FormatBytes(server.bytes),
-        index % kReplicaCount == 0 ? FormatBytes(summary.sets[index / kReplicaCount].single_copy_bytes) : "",
-        std::lround(rate.records_per_second), FormatBytes(std::lround(rate.bytes_per_second)),
-        rate.remaining_seconds ? FormatSeconds(*rate.remaining_seconds) : "-",
-        FormatPeerBacklogs(summary, index));
+    fmt::print(kRow, index / kReplicaCount, index, server.GetStateName(),
+               server.is_backlog_known ? std::to_string(server.record_count) : "unknown",
+               server.status ? std::to_string(server.file_count) : "unknown",
+               server.is_backlog_known ? FormatBytes(server.bytes) : "unknown",
+               index % kReplicaCount == 0
+                   ? FormatOptionalBytes(summary.sets[index / kReplicaCount].single_copy_bytes)
+                   : "",
+               std::lround(rate.records_per_second), FormatBytes(std::lround(rate.bytes_per_second)),
+               rate.remaining_seconds ? FormatSeconds(*rate.remaining_seconds) : "-",
+               FormatPeerBacklogs(summary, index));
   }
   fmt::print(
       "\n* Upper bounds: a file counts in full, however little of it is missing. REMAINING is an "
@@ -93,7 +102,7 @@ Task<> ShowProgress(Session& session) {
         seconds = std::max(seconds, server.rate.remaining_seconds);
       const double remaining_fraction =
           std::max(summary->pending_count / peak_count, summary->estimated_bytes / peak_bytes);
-      line.Draw(summary->IsHealthy() ? 1 - remaining_fraction : 0,
+      line.Draw(summary->AreAllVoting() ? 1 - remaining_fraction : 0,
                 fmt::format("{}/{} vote, {} repairs, {}{}", summary->voting_count, summary->servers.size(),
                             summary->pending_count, FormatBytes(summary->estimated_bytes),
                             seconds ? ", about " + FormatSeconds(*seconds) : ""));
@@ -121,7 +130,7 @@ Result<> RunHealWait(const HealArguments& arguments) {
   if (!result) {
     ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
     return MakeError(ETIMEDOUT, "not healed after {} s: {}", *arguments.timeout_seconds,
-                     summary.IsHealthy() ? FormatTotals(summary) : summary.DescribeFirstProblem());
+                     summary.AreAllVoting() ? FormatTotals(summary) : summary.DescribeFirstProblem());
   }
   RETURN_IF_ERROR(*result);
   fmt::print("All {} servers vote and hold everything acknowledged before this command.\n",

@@ -197,7 +197,7 @@ Result<> LocalCluster::WaitForVoters(TimePoint deadline) const {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(GetConfigPath(directory_)));
   while (true) {
     ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
-    if (summary.IsHealthy()) return {};
+    if (summary.AreAllVoting()) return {};
     for (size_t index = 0; index < config_.servers.size(); ++index) {
       if (const ManagedProcess process = GetServerProcess(index); !process.FindProcessId()) {
         return MakeExitError(process);

@@ -3,9 +3,8 @@
 
 #include <set>
 
+#include "admin/check_stop.h"
 #include "admin/replace_server.h"
-#include "admin/wait_for_heal.h"
-#include "base/task_group.h"
 #include "cli/command_client.h"
 #include "cli/server_selection.h"
 #include "cli/server_subcommands.h"
@@ -48,52 +47,15 @@ Result<> ReplaceServer(const ReplaceArguments& arguments) {
   return {};
 }
 
-Task<Result<>> WaitForSet(ReplicaSet& set, size_t set_index, std::set<size_t>& unhealed_sets) {
-  unhealed_sets.insert(set_index);
-  CO_RETURN_IF_ERROR(co_await WaitForSetHeal(set));
-  unhealed_sets.erase(set_index);
-  co_return {};
-}
-
-Result<> CheckRemainingServers(CommandClient& client, const HealSummary& summary,
-                               const std::set<size_t>& server_indexes) {
-  for (const size_t index : server_indexes) {
-    RETURN_IF_ERROR(CheckServerIndex(client.config, index));
-    RETURN_IF_ERROR(CheckPeersVote(summary, index));
-    for (const size_t peer_index : GetPeerServerIndexes(index)) {
-      if (server_indexes.contains(peer_index)) {
-        return MakeError(EBUSY, "servers {} and {} are both in set {}", index, peer_index,
-                         index / kReplicaCount);
-      }
-      if (client.session.cluster.GetSet(index / kReplicaCount)
-              .GetChannel(peer_index % kReplicaCount)
-              .IsFull()) {
-        return MakeError(EBUSY, "set {} needs server {}, because the disk of server {} is full",
-                         index / kReplicaCount, index, peer_index);
-      }
-    }
-  }
-  return {};
-}
-
-// A backlog is never empty under load, so the heal barrier decides whether the peers hold everything.
-Result<> CheckStop(const CheckStopArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
-  ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
-  RETURN_IF_ERROR(CheckRemainingServers(*client, summary, arguments.server_indexes));
-  std::set<size_t> unhealed_sets;
-  TaskGroup barriers(client->loop);
-  for (const size_t index : arguments.server_indexes) {
-    const size_t set_index = index / kReplicaCount;
-    if (summary.servers[index].IsVoting())
-      barriers.Spawn(WaitForSet(client->session.cluster.GetSet(set_index), set_index, unhealed_sets));
-  }
-  const std::optional<Result<>> result = client->RunWithTimeout(barriers.Join(), arguments.timeout_seconds);
-  if (!result) {
-    return MakeError(EBUSY, "set {} is still being repaired after {} s; see `mendfs heal status`",
-                     fmt::join(unhealed_sets, ", "), arguments.timeout_seconds);
-  }
-  RETURN_IF_ERROR(*result);
+Result<> RunCheckStop(const CheckStopArguments& arguments) {
+  ASSIGN_OR_RETURN(const auto admin, CommandClient::Connect(arguments.config_path));
+  for (const size_t index : arguments.server_indexes) RETURN_IF_ERROR(CheckServerIndex(admin->config, index));
+  ASSIGN_OR_RETURN(NetworkOptions client_options, admin->config.MakeNetworkOptions(Role::kClient));
+  TcpNetwork client_network(admin->loop, std::move(client_options));
+  Session client_session(admin->loop, client_network, admin->config.cluster_map);
+  RETURN_IF_ERROR(
+      admin->loop.RunUntilComplete(CheckStop(admin->session, client_session, arguments.server_indexes,
+                                             std::chrono::seconds(arguments.timeout_seconds))));
   fmt::print("Safe to stop server {}.\n", fmt::join(arguments.server_indexes, ", "));
   return {};
 }
@@ -117,13 +79,15 @@ void AddMembershipSubcommands(CLI::App& server) {
   const auto arguments = std::make_shared<CheckStopArguments>();
   CLI::App& check = *server.add_subcommand("check-stop", "Say whether it is safe to stop servers now");
   check.footer(
-      "Exits with 0 if the other two servers of each set vote and hold everything acknowledged so far, and\n"
-      "otherwise with 1 and the reason. It reserves nothing: stop one machine at a time.");
+      "Exits with 0 if the other two servers of each set vote, are reached by the clients, and together "
+      "hold\n"
+      "everything acknowledged so far, and otherwise with 1 and the reason. It needs both keys. It reserves\n"
+      "nothing: stop one machine at a time.");
   AddConfigOption(check, arguments->config_path);
   check.add_option("--index", arguments->server_indexes, "The servers that would stop together")->required();
   check.add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for repairs in progress")
       ->capture_default_str();
-  SetAction(check, [arguments] { return CheckStop(*arguments); });
+  SetAction(check, [arguments] { return RunCheckStop(*arguments); });
 }
 
 }  // namespace mendfs

@@ -18,6 +18,10 @@ std::string FormatBytes(uint64_t byte_count) {
   return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits[unit_index]);
 }
 
+std::string FormatOptionalBytes(std::optional<uint64_t> byte_count) {
+  return byte_count ? FormatBytes(*byte_count) : "unknown";
+}
+
 std::string FormatSeconds(double seconds) {
   if (seconds < 120) return fmt::format("{:.0f} s", seconds);
   return seconds < 7200 ? fmt::format("{:.0f} min", seconds / 60) : fmt::format("{:.1f} h", seconds / 3600);

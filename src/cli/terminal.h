@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -11,6 +12,7 @@ namespace mendfs {
 
 // In decimal units, such as "1.5 GB".
 std::string FormatBytes(uint64_t byte_count);
+std::string FormatOptionalBytes(std::optional<uint64_t> byte_count);
 std::string FormatSeconds(double seconds);
 
 // Returns `name` itself if all of it is printable UTF-8, and otherwise a quoted string with escapes.

@@ -42,13 +42,9 @@ Report EstimateQuantileMilliseconds(const BucketCounts& counts, double quantile)
 void ChartHistory::AddPoint(WallTime time, const HealSummary& earlier, const HealSummary& later) {
   const BucketCounts reads = CountRequests(earlier, later, &ReplicaCounters::read_latency);
   const BucketCounts writes = CountRequests(earlier, later, &ReplicaCounters::accept_latency);
-  uint64_t lagging_count = 0;
-  for (const ServerBacklog& server : later.servers) {
-    if (!server.IsVoting() || server.is_behind) lagging_count += server.record_count + server.file_count;
-  }
   points_.push_back({{"time_ms", time / std::micro::den},
-                     {"pending_count", later.pending_count},
-                     {"lagging_count", lagging_count},
+                     {"pending_count", later.is_backlog_known ? Report(later.pending_count) : nullptr},
+                     {"lagging_count", later.is_backlog_known ? Report(later.repair_count) : nullptr},
                      {"read_p99_ms", EstimateQuantileMilliseconds(reads, 0.99)},
                      {"write_p50_ms", EstimateQuantileMilliseconds(writes, 0.5)},
                      {"write_p99_ms", EstimateQuantileMilliseconds(writes, 0.99)}});

@@ -17,6 +17,8 @@ Task<Result<>> RunMonitor(Session& session, const Config& config, MonitorOptions
   ChartHistory history;
   const auto publish = [&](const HealSummary& summary) {
     Report report = MakeStatusReport(config, summary);
+    report["time_ms"] = session.scheduler.GetWallTime() / std::micro::den;
+    report["poll_interval_seconds"] = options.poll_interval_seconds;
     report["history"] = history.GetPoints();
     server.SetDocument("/status.json", "application/json", SerializeReport(report));
     server.SetDocument("/metrics", "text/plain; version=0.0.4; charset=utf-8",

@@ -3,15 +3,20 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <array>
 #include <limits>
 #include <map>
 
 #include "admin/health.h"
+#include "monitor/reports.h"
 
 namespace mendfs {
 namespace {
 
 using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+// By Health.
+constexpr std::array kHealthValues = {0, 1, 3, 2};
 
 class MetricList {
  public:
@@ -62,9 +67,15 @@ void AddStatusMetrics(MetricList& metrics, const Labels& labels, const ServerSta
   metrics.Add("uptime_seconds", "Time since the server opened its store.", labels,
               status.uptime_nanoseconds / std::nano::den);
   metrics.Add("capacity_bytes", "Size of the server's disk.", labels, status.capacity_bytes);
-  metrics.Add("free_bytes", "Free space of the server's disk.", labels, status.free_bytes);
+  metrics.Add("free_bytes", "Free space of the server's disk, with its reserve.", labels, status.free_bytes);
+  metrics.Add("available_bytes", "Space for new data on the server's disk.", labels,
+              status.space.available_bytes);
   metrics.Add("data_bytes", "File data that the server stores.", labels, status.blob_bytes);
   metrics.Add("records", "Names, inodes and tombstones that the server stores.", labels, status.record_count);
+  metrics.Add("pending_files", "Files whose data the server has yet to copy or delete.", labels,
+              status.audit_count);
+  metrics.Add("lost_records", "Records that the server refuses after damage to its index.", labels,
+              status.lost_key_count);
   metrics.Add("unsettled_records", "Unfinished changes and unlinked files.", labels, status.unsettled_count);
   metrics.Add("healed_records_total", "Records copied from peers.", labels, counters.learned_record_count);
   metrics.Add("healed_bytes_total", "File data copied from peers.", labels, counters.healed_bytes);
@@ -83,27 +94,42 @@ std::string FormatMetrics(const Config& config, const HealSummary& summary) {
   const Assessment assessment = AssessHealth(summary);
   for (size_t index = 0; index < summary.sets.size(); ++index) {
     const Labels labels = {{"set", std::to_string(index)}};
-    metrics.Add("set_health", "0 healthy, 1 degraded, 2 unavailable.", labels, assessment.set_healths[index]);
+    metrics.Add("set_health", "0 healthy, 1 degraded, 2 unavailable, 3 full.", labels,
+                kHealthValues[static_cast<size_t>(assessment.set_healths[index])]);
     metrics.Add("set_voting_servers", "Members of the set that vote.", labels,
                 summary.sets[index].voting_count);
-    metrics.Add("set_single_copy_bytes", "Upper bound of the file data with one reachable copy.", labels,
-                summary.sets[index].single_copy_bytes);
+    if (const std::optional<uint64_t> bytes = summary.sets[index].single_copy_bytes) {
+      metrics.Add("set_single_copy_bytes", "Upper bound of the file data with one reachable copy.", labels,
+                  *bytes);
+    }
+    if (const std::optional<SetCapacity>& capacity = assessment.set_capacities[index]) {
+      metrics.Add("set_capacity_bytes", "Space for one copy of the set's data.", labels,
+                  capacity->total_bytes);
+      metrics.Add("set_free_bytes", "Space that writes can still use.", labels, capacity->free_bytes);
+    }
   }
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     const ServerBacklog& server = summary.servers[index];
     const Labels labels = {{"set", std::to_string(index / kReplicaCount)}, {"server", std::to_string(index)}};
     Labels description = labels;
     description.insert(description.end(), {{"address", server.address},
-                                           {"failure_domain", config.servers[index].failure_domain}});
+                                           {"failure_domain", FindFailureDomain(config, summary, index)}});
     metrics.Add("server_info", "The address and failure domain of the server.", description, 1);
     metrics.Add("server_up", "1 if the server answers.", labels, server.status.has_value());
     metrics.Add("server_voting", "1 if the server votes.", labels, server.IsVoting());
-    metrics.Add("server_behind", "1 if the backlog exceeds the changes in flight.", labels, server.is_behind);
-    metrics.Add("pending_records", "Records that the server is not known to hold.", labels,
-                server.record_count);
-    metrics.Add("pending_files", "Files whose data the server has yet to copy or delete.", labels,
-                server.file_count);
-    metrics.Add("pending_bytes", "Upper bound of the file data that the server lacks.", labels, server.bytes);
+    metrics.Add("server_behind", "1 if the server votes and is catching up.", labels, server.is_behind);
+    metrics.Add("failing_clients", "Clients that cannot reach the server.", labels,
+                server.CountFailingClients());
+    if (server.backlog_age) {
+      metrics.Add("backlog_age_seconds", "Time since the server was last known to hold everything.", labels,
+                  std::chrono::duration<double>(*server.backlog_age).count());
+    }
+    if (server.is_backlog_known) {
+      metrics.Add("pending_records", "Records that the server is not known to hold.", labels,
+                  server.record_count);
+      metrics.Add("pending_bytes", "Upper bound of the file data that the server lacks.", labels,
+                  server.bytes);
+    }
     if (server.status) AddStatusMetrics(metrics, labels, *server.status);
   }
   return std::move(metrics).Serialize();

@@ -11,6 +11,9 @@ namespace mendfs {
 
 using Report = nlohmann::ordered_json;
 
+// Empty if the server has moved since `config` was loaded.
+std::string FindFailureDomain(const Config& config, const HealSummary& summary, size_t server_index);
+
 Report MakeHealReport(const HealSummary& summary);
 // A superset of the heal report.
 Report MakeStatusReport(const Config& config, const HealSummary& summary);

@@ -17,13 +17,14 @@ inline constexpr bool kIsAnyOf = (std::is_same_v<RequestType, Types> || ...);
 template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
-              ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport>;
+              ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport,
+              SurveyClientsRequest>;
 
 // A digest chooses its own priority.
 template <typename RequestType>
 inline constexpr bool kMayWaitForBackground =
     kNeedsVotingReplica<RequestType> &&
-    !kIsAnyOf<RequestType, PingRequest, LockRequest, DigestRequest, ProbeRequest, SurveyClientsRequest>;
+    !kIsAnyOf<RequestType, PingRequest, LockRequest, DigestRequest, ProbeRequest>;
 
 // Nearly all Paxos rounds of a healer delete orphans.
 TaskPriority GetBackgroundPriority(const auto& request) {

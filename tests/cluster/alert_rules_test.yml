@@ -1,10 +1,18 @@
 # Input of `promtool test rules`. Set 0 has lost one server; set 1 has lost one, and a second one is stalled.
+# Set 2 is unavailable. Set 3 is full, with only its reserve left, and clients cannot reach one of its servers.
 rule_files: [../../packaging/alerts.yml]
 tests:
   - interval: 1m
     input_series:
-      - {series: 'mendfs_set_voting_servers{set="0"}', values: 2x20}
-      - {series: 'mendfs_set_voting_servers{set="2"}', values: 1x20}
+      - {series: 'mendfs_set_health{set="0"}', values: 1x20}
+      - {series: 'mendfs_set_health{set="2"}', values: 2x20}
+      - {series: 'mendfs_set_health{set="3"}', values: 3x20}
+      - {series: 'mendfs_failing_clients{set="0",server="0"}', values: 5x20}
+      - {series: 'mendfs_failing_clients{set="3",server="9"}', values: 5x20}
+      - {series: 'mendfs_server_voting{set="3",server="9"}', values: 1x20}
+      - {series: 'mendfs_capacity_bytes{set="3",server="9"}', values: 800x20}
+      - {series: 'mendfs_free_bytes{set="3",server="9"}', values: 536x20}
+      - {series: 'mendfs_available_bytes{set="3",server="9"}', values: 0x20}
       - {series: 'mendfs_set_single_copy_bytes{set="0"}', values: 4096x20}
       - {series: 'mendfs_set_single_copy_bytes{set="1"}', values: 4096x20}
       - {series: 'mendfs_server_voting{set="0",server="0"}', values: 0x20}
@@ -20,6 +28,9 @@ tests:
         eval_time: 18m
         exp_samples:
           - {labels: '{alertname="MendfsSetUnavailable",set="2"}', value: 1}
+          - {labels: '{alertname="MendfsSetFull",set="3"}', value: 1}
+          - {labels: '{alertname="MendfsDiskAlmostFull",set="3"}', value: 1}
+          - {labels: '{alertname="MendfsClientsCannotReachServer",set="3"}', value: 1}
           - {labels: '{alertname="MendfsSingleCopy",set="1"}', value: 1}
           - {labels: '{alertname="MendfsRepairStalled",set="1"}', value: 1}
           - {labels: '{alertname="MendfsServerNotVoting",set="0"}', value: 1}

@@ -1,9 +1,13 @@
 """The status page in headless Chromium, the metrics and the example alert rules."""
 
+import http.server
+import json
+import mimetypes
 import os
 import re
 import shutil
 import subprocess
+import threading
 import urllib.error
 from contextlib import contextmanager
 
@@ -60,6 +64,77 @@ def test_page_follows_the_cluster(start_cluster, work_directory):
             resources = browser.execute_script("return performance.getEntriesByType('resource')")
             assert all(resource["name"].startswith(url) for resource in resources)
         wait_until(browser.find_element("id", "connection-error").is_displayed, "a warning about old figures")
+        assert (browser.title, get_texts(browser, "#health")) == ("mendfs: unknown", ["unknown"])
+        assert re.search(r"are \d+ s old", get_texts(browser, "#connection-error")[0])
+        browser.set_window_size(500, 400)
+        browser.execute_script("scrollTo(0, 600)")
+        banner = browser.find_element("id", "connection-error")
+        assert banner.rect["y"] >= browser.execute_script("return scrollY") > 0
+
+
+@contextmanager
+def run_proxy(responses):
+    """Serves responses, which maps a path to a status and a body, and yields the URL."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            status, body = responses[self.path]
+            self.send_response(status)
+            self.send_header("Content-Type", mimetypes.guess_type(self.path)[0] or "text/html")
+            self.end_headers()
+            self.wfile.write(body.encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}/"
+        finally:
+            server.shutdown()
+
+
+def copy_monitor_responses(cluster, work_directory):
+    with run_monitor(cluster.config, work_directory / "monitor.log") as url:
+        paths = ["", "page.css", "page.js", "status.json"]
+        return {f"/{path}": (200, fetch_url(url + path)) for path in paths}
+
+
+def test_page_behind_a_proxy_that_answers_for_the_monitor(start_cluster, work_directory):
+    responses = copy_monitor_responses(start_cluster(1, 0), work_directory)
+    old_copy = responses["/status.json"]
+    with run_proxy(responses) as url, open_browser(url, work_directory / "profile") as browser:
+        for index, response in enumerate([(502, '{"error": "bad gateway"}'), (200, "{}"), old_copy]):
+            responses["/status.json"] = (200, json.dumps(json.loads(old_copy[1]) | {"time_ms": index}))
+            wait_until(lambda: get_texts(browser, "#health") == ["healthy"], "a healthy page")
+            responses["/status.json"] = response
+            wait_until(lambda: get_texts(browser, "#health") == ["unknown"], "an unknown health")
+
+
+def test_page_hides_no_problem_on_a_phone(start_cluster, work_directory):
+    def publish_report(**changes):
+        report.update(changes, time_ms=report["time_ms"] + 1)
+        responses["/status.json"] = (200, json.dumps(report))
+
+    cluster = start_cluster(4, 0)
+    with cluster.kill_temporarily(*range(3, 12)):
+        responses = copy_monitor_responses(cluster, work_directory)
+    report = json.loads(responses["/status.json"][1])
+    with run_proxy(responses) as url, open_browser("about:blank", work_directory / "profile") as browser:
+        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                                {"width": 375, "height": 667, "deviceScaleFactor": 1, "mobile": True})
+        browser.get(url)
+        wait_until(lambda: get_texts(browser, "#problem-section li") == report["problems"], "all problems")
+        assert get_texts(browser, "#problem-summary")[0].startswith("Problems: 12.")
+        assert get_texts(browser, "#capacity, #pending, #single-copy") == ["unknown"] * 3
+        assert browser.execute_script("return [...document.querySelectorAll('html, section, ul')]"
+                                      ".every((box) => box.scrollWidth <= Math.min(box.clientWidth, 375))")
+        browser.find_element("css selector", "#sets button:last-child").click()
+        publish_report(sets=report["sets"][:2], servers=report["servers"][:6], notes=["9 damaged blobs"])
+        wait_until(lambda: get_texts(browser, "#selection") == ["Set 1: unavailable"], "an existing set")
+        assert get_texts(browser, "#notes li") == ["9 damaged blobs"]
+        browser.find_element("css selector", "#sets button").click()
+        report["sets"][1]["health"] = "full"
+        publish_report(health="full")
+        wait_until(lambda: get_texts(browser, "#selection") == ["Set 1: full"], "the table follows a fault")
+        assert browser.get_log("browser") == []
 
 
 def test_grid_of_240_servers_fits_the_window(start_cluster, work_directory):

@@ -1,4 +1,5 @@
 // The backlog figures and the health verdict, from constructed server statuses.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "admin/health.h"
@@ -6,17 +7,22 @@
 namespace mendfs {
 namespace {
 
+using testing::StartsWith;
+
 constexpr uint64_t kGigabyte = 1'000'000'000;
 
 // One set whose members vote, reach each other and store 10 GB.
 std::vector<ServerReport> MakeReports(int64_t uptime_seconds, uint64_t accept_count = 0) {
   ServerStatus status{.state = ReplicaState::kVoting,
                       .uptime_nanoseconds = uptime_seconds * std::nano::den,
+                      .missing_blob_age_nanoseconds = 0,
                       .capacity_bytes = 100 * kGigabyte,
-                      .free_bytes = 50 * kGigabyte,
+                      .space = {.available_bytes = 50 * kGigabyte,
+                                .set_capacity_bytes = 100 * kGigabyte,
+                                .set_available_bytes = 50 * kGigabyte},
                       .blob_bytes = 10 * kGigabyte};
   status.counters.accept_count = accept_count;
-  status.backlogs.fill({.is_reachable = true});
+  status.backlogs.fill({.is_reachable = true, .age_nanoseconds = 0, .was_recently_behind = false});
   return std::vector<ServerReport>(kReplicaCount, {"address", status});
 }
 
@@ -26,12 +32,18 @@ HealSummary SummarizeSamples(std::vector<ServerReport> earlier, std::vector<Serv
   return summary;
 }
 
-TEST(HealthTest, ChangesInFlightAreHealthyAndALargerBacklogIsNot) {
-  for (const auto& [key_count, expected] : {std::pair(500, Health::kHealthy), {50'000, Health::kDegraded}}) {
-    auto earlier = MakeReports(1);
-    auto later = MakeReports(2, 1000);
-    earlier[0].status->backlogs[1].key_count = later[0].status->backlogs[1].key_count = key_count;
-    EXPECT_EQ(AssessHealth(SummarizeSamples(earlier, later)).health, expected);
+Health AssessBacklog(uint64_t key_count, std::optional<int64_t> age_nanoseconds) {
+  auto reports = MakeReports(100);
+  reports[0].status->backlogs[1].key_count = key_count;
+  reports[0].status->backlogs[1].age_nanoseconds = age_nanoseconds;
+  return AssessHealth(SummarizeReports(reports, {})).health;
+}
+
+TEST(HealthTest, TheAgeOfABacklogDecides) {
+  for (const uint64_t key_count : {1, 500, 50'000}) {
+    EXPECT_EQ(AssessBacklog(key_count, std::nano::den), Health::kHealthy);
+    EXPECT_EQ(AssessBacklog(key_count, 6 * std::nano::den), Health::kDegraded);
+    EXPECT_EQ(AssessBacklog(key_count, std::nullopt), Health::kDegraded);
   }
 }
 
@@ -40,6 +52,7 @@ TEST(HealthTest, OneLargeFileShowsProgressAndRemainingTime) {
   auto later = MakeReports(2, 1000);
   for (ServerStatus* status : {&*earlier[2].status, &*later[2].status}) {
     status->audit_count = 1;
+    status->missing_blob_age_nanoseconds.reset();
     status->audit_bytes = 10 * kGigabyte;
   }
   earlier[2].status->blob_bytes = 0;
@@ -63,12 +76,38 @@ TEST(HealthTest, ARestartBetweenSamplesGivesNoRate) {
 
 TEST(HealthTest, ReportsAFullDiskAndAnUnreachablePeer) {
   auto reports = MakeReports(1);
-  reports[0].status->free_bytes = kGigabyte;
+  reports[0].status->space.available_bytes = kGigabyte;
+  for (ServerReport& report : reports) report.status->space.set_available_bytes = kGigabyte;
   reports[1].status->backlogs[2].is_reachable = false;
   const Assessment assessment = AssessHealth(SummarizeReports(reports, {}));
-  EXPECT_EQ(assessment.problems, (std::vector<std::string>{"server 0 has less than 10% of its disk free",
-                                                           "server 1 cannot reach server 2"}));
-  EXPECT_EQ(assessment.free_bytes, kGigabyte);
+  EXPECT_EQ(assessment.problems,
+            (std::vector<std::string>{"server 0 has less than 10% of its disk free (set 0, address)",
+                                      "server 1 cannot reach server 2 (set 0, address)"}));
+  EXPECT_EQ(assessment.capacity.value().free_bytes, kGigabyte);
+}
+
+TEST(HealthTest, TheProblemsOfAnOutageComeFirst) {
+  auto reports = MakeReports(1);
+  std::ranges::copy(MakeReports(1), std::back_inserter(reports));
+  for (const size_t index : {0, 3, 4}) reports[index].status = MakeError(ECONNREFUSED);
+  EXPECT_THAT(AssessHealth(SummarizeReports(reports, {})).problems,
+              testing::ElementsAre(StartsWith("set 1 refuses"), StartsWith("server 3"),
+                                   StartsWith("server 4"), StartsWith("server 0")));
+}
+
+TEST(HealthTest, AServerWithLostKeysDoesNotCompleteAQuorum) {
+  auto reports = MakeReports(1);
+  reports[1].status->lost_key_count = 3;
+  EXPECT_EQ(AssessHealth(SummarizeReports(reports, {})).health, Health::kDegraded);
+  reports[2].status = MakeError(ECONNREFUSED);
+  EXPECT_EQ(AssessHealth(SummarizeReports(reports, {})).health, Health::kUnavailable);
+}
+
+TEST(HealthTest, DamagedBlobsAreANote) {
+  auto reports = MakeReports(1);
+  reports[1].status->damaged_blob_count = 9;
+  EXPECT_THAT(AssessHealth(SummarizeReports(reports, {})).notes,
+              testing::ElementsAre(StartsWith("server 1 has found 9 damaged blobs")));
 }
 
 TEST(LatencyHistogramTest, EachDurationIsBelowTheBoundOfItsBucket) {

@@ -1,9 +1,16 @@
 // Renders status.json. Every value enters the page as a text node or an attribute, never as markup.
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 5000;
-const PLOT = {left: 48, right: 552, top: 8, bottom: 148};
+// The monitor's data counts as outdated once it has not changed for two of its polls and this long.
+const POLL_DELAY_LIMIT_MS = 8000;
+const MAX_LISTED_PROBLEM_COUNT = 8;
+const PLOT = {left: 48, rightMargin: 8, top: 8, bottom: 148};
+const HEALTHS = ["unavailable", "full", "degraded", "healthy"];
 
 let report;
+let reportChangeTime;  // By the browser's clock, which may differ from the monitor's.
+let hasRequestFailed = false;
+let worstSetKey;
 let selectedSetIndex;
 
 const getElement = (id) => document.getElementById(id);
@@ -19,44 +26,74 @@ const createElement = (tag, attributes, ...children) => fillElement(document.cre
 const createShape = (tag, attributes, ...children) =>
   fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
+// An unchanged element is left alone, so that a text selection stays and a screen reader is silent.
+function setChildren(element, ...children) {
+  const update = fillElement(element.cloneNode(false), {}, children);
+  if (!update.isEqualNode(element)) element.replaceChildren(...update.childNodes);
+}
+
+const setText = (id, text) => setChildren(getElement(id), text);
+const setList = (id, texts) => setChildren(getElement(id), ...texts.map((text) => createElement("li", {}, text)));
+const formatIfKnown = (value, format) => (value ?? null) === null ? "unknown" : format(value);
+
 function formatBytes(byteCount) {
-  if (byteCount === undefined) return "–";
   const exponent = Math.floor(Math.log10(Math.max(byteCount, 1)) / 3);
   return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB", "PB", "EB"][exponent]}`;
 }
 
-function formatSeconds(seconds) {
-  if (seconds === null) return "–";
-  return seconds < 120 ? `${Math.ceil(seconds)} s` : `${Math.ceil(seconds / 60)} min`;
-}
-
+const formatSeconds = (seconds) => seconds < 120 ? `${Math.ceil(seconds)} s` : `${Math.ceil(seconds / 60)} min`;
 const getMembers = (setIndex) => report.servers.slice(3 * setIndex, 3 * setIndex + 3);
-const isCatchingUp = (server) => server.state === "voting" && server.is_behind;
 
-function createServerSymbol(server) {
-  const state = isCatchingUp(server) ? "behind" : server.state;
-  return createElement("i", {class: `server ${state}`, title: `server ${server.index}, ${server.address}: ${state}`});
+// Returns the class of the server's symbol and its text.
+function describeServer(server) {
+  if (server.state !== "voting") return [server.state, server.state];
+  if (server.failing_client_count > 0) return ["impaired", "voting, unreachable for clients"];
+  return server.is_behind ? ["behind", "voting, catching up"] : ["voting", "voting"];
 }
 
-// The buttons are kept across refreshes, so that the keyboard focus stays.
+const createServerSymbol = (server) => createElement("i", {class: `server ${describeServer(server)[0]}`});
+
+function listServerCells(server) {
+  const needsRepair = server.state !== "voting" || server.is_behind;
+  return [
+    String(server.index), describeServer(server)[1], server.address, server.failure_domain || "–",
+    formatIfKnown(server.data_bytes, formatBytes), formatIfKnown(server.available_bytes, formatBytes),
+    formatIfKnown(server.pending_records, (count) => formatNumber(needsRepair ? count + server.pending_files : 0)),
+    needsRepair && server.state !== "unreachable" ? `${formatBytes(server.bytes_per_second)}/s` : "–",
+    needsRepair ? formatIfKnown(server.remaining_seconds, formatSeconds) : "–",
+  ];
+}
+
+// The rows and cells are kept, so that one changing figure does not clear a selected address.
+function renderMembers(set) {
+  setText("selection", `Set ${set.index}: ${set.health}`);
+  const body = getElement("members");
+  const labels = [...document.querySelectorAll("th")].map((heading) => heading.textContent);
+  getMembers(set.index).forEach((server, rowIndex) => {
+    const row = body.rows[rowIndex] ?? body.appendChild(
+      createElement("tr", {}, ...labels.map((label) => createElement("td", {"data-label": label}))));
+    listServerCells(server).forEach((text, columnIndex) => setChildren(row.cells[columnIndex], text));
+  });
+}
+
+// The buttons are kept across refreshes, so that the keyboard focus stays. A new worst set ends a selection.
 function renderSets() {
+  const worstSet = report.sets.find((set) => set.health === report.health);
+  const key = `${worstSet.index} ${worstSet.health}`;
+  if (key !== worstSetKey && worstSet.health !== "healthy") selectedSetIndex = undefined;
+  worstSetKey = key;
+  const shownSet = report.sets[selectedSetIndex] ?? worstSet;
   const grid = getElement("sets");
-  const findSet = (health) => report.sets.find((set) => set.health === health)?.index;
-  const shownIndex = selectedSetIndex ?? findSet("unavailable") ?? findSet("degraded") ?? 0;
+  while (grid.children.length > report.sets.length) grid.lastChild.remove();
   for (const set of report.sets) {
     const button = grid.children[set.index] ?? grid.appendChild(createElement("button", {}));
-    fillElement(button, {class: set.health, "aria-pressed": set.index === shownIndex,
+    const title = getMembers(set.index).map((server) => `server ${server.index}, ${server.address}: ${describeServer(server)[1]}`);
+    fillElement(button, {class: set.health, "aria-pressed": set === shownSet, title: title.join("\n"),
                          "aria-label": `set ${set.index}: ${set.health}`}, []);
-    button.replaceChildren(createElement("span", {}, set.index), ...getMembers(set.index).map(createServerSymbol));
+    setChildren(button, createElement("span", {}, set.index), ...getMembers(set.index).map(createServerSymbol));
     button.onclick = () => { selectedSetIndex = set.index; renderSets(); };
   }
-  getElement("selection").textContent = `Set ${shownIndex}: ${report.sets[shownIndex].health}`;
-  getElement("members").replaceChildren(...getMembers(shownIndex).map((server) => createElement("tr", {}, ...[
-    server.index, isCatchingUp(server) ? "voting, catching up" : server.state, server.address,
-    server.failure_domain || "–", formatBytes(server.data_bytes), formatBytes(server.free_bytes),
-    formatNumber(server.pending_records + server.pending_files), `${formatBytes(server.bytes_per_second)}/s`,
-    formatSeconds(server.remaining_seconds),
-  ].map((text) => createElement("td", {}, text)))));
+  renderMembers(shownSet);
 }
 
 // Returns the smallest of 1, 2 and 4 times a power of ten that is at least `value`.
@@ -67,16 +104,18 @@ function roundUpAxisLimit(value) {
 
 function renderChart(id, fields, minimumLimit) {
   const points = report.history;
-  if (points.length < 2) return;
+  if (points.length < 2) return getElement(id).replaceChildren();
+  // Drawing in pixels keeps the labels readable on a narrow screen.
+  const right = getElement(id).clientWidth - PLOT.rightMargin;
   const [startTime, endTime] = [points[0].time_ms, points.at(-1).time_ms];
   const limit = roundUpAxisLimit(Math.max(minimumLimit, ...points.flatMap((point) => fields.map((field) => point[field]))));
-  const getX = (time) => PLOT.left + (PLOT.right - PLOT.left) * (time - startTime) / (endTime - startTime);
+  const getX = (time) => PLOT.left + (right - PLOT.left) * (time - startTime) / (endTime - startTime || 1);
   const getY = (value) => PLOT.bottom - (PLOT.bottom - PLOT.top) * value / limit;
   const axes = [[0, "start"], [0.5, "middle"], [1, "end"]].flatMap(([fraction, anchor]) => {
     const y = getY(fraction * limit);
     const time = startTime + fraction * (endTime - startTime);
     return [
-      createShape("line", {x1: PLOT.left, x2: PLOT.right, y1: y, y2: y}),
+      createShape("line", {x1: PLOT.left, x2: right, y1: y, y2: y}),
       createShape("text", {x: PLOT.left - 6, y: y + 4, "text-anchor": "end"}, formatNumber(fraction * limit)),
       createShape("text", {x: getX(time), y: PLOT.bottom + 17, "text-anchor": anchor}, new Date(time).toLocaleTimeString("en-GB")),
     ];
@@ -90,33 +129,70 @@ function renderChart(id, fields, minimumLimit) {
   getElement(id).replaceChildren(...axes, ...paths);
 }
 
+function renderProblems() {
+  const {problems, notes} = report;
+  const effect = {degraded: "Every set serves reads and writes.", full: "Writes fail.", unavailable: "Reads and writes fail."};
+  const failingCount = report.sets.filter((set) => set.health === report.health).length;
+  const scope = report.health === "degraded" ? "" : ` ${failingCount} of ${report.sets.length} sets are ${report.health}.`;
+  getElement("problem-section").hidden = problems.length === 0;
+  setText("problem-summary", problems.length ? `Problems: ${problems.length}. ${effect[report.health]}${scope}` : "");
+  setList("problems", problems.slice(0, MAX_LISTED_PROBLEM_COUNT));
+  getElement("more-problem-section").hidden = problems.length <= MAX_LISTED_PROBLEM_COUNT;
+  setText("more-problem-count", `${problems.length - MAX_LISTED_PROBLEM_COUNT} more`);
+  setList("more-problems", problems.slice(MAX_LISTED_PROBLEM_COUNT));
+  getElement("note-section").hidden = notes.length === 0;
+  setList("notes", notes);
+}
+
 function renderReport() {
-  document.title = `mendfs: ${report.health}`;
-  getElement("health").className = report.health;
-  const texts = {
-    "health": report.health,
-    "cluster": `cluster ${report.cluster_id}`,
-    "voting": `${report.voting_count} of ${report.servers.length}`,
-    "capacity": `${formatBytes(report.free_bytes)} of ${formatBytes(report.capacity_bytes)}`,
-    "pending": report.pending_count.toLocaleString("en"),
-    "single-copy": formatBytes(report.single_copy_bytes),
-  };
-  for (const [id, text] of Object.entries(texts)) getElement(id).textContent = text;
-  getElement("problem-section").hidden = report.problems.length === 0;
-  getElement("problems").replaceChildren(...report.problems.map((text) => createElement("li", {}, text)));
+  setText("cluster", `cluster ${report.cluster_id}`);
+  setText("voting", `${report.voting_count} of ${report.servers.length}`);
+  setText("capacity", formatIfKnown(report.capacity_bytes, (capacity) =>
+    `${formatBytes(report.free_bytes)} of ${formatBytes(capacity)} (${Math.floor(100 * report.free_bytes / Math.max(capacity, 1))}%)`));
+  setText("pending", formatIfKnown(report.repair_count, (count) => count.toLocaleString("en")));
+  setText("single-copy", formatIfKnown(report.single_copy_bytes, formatBytes));
+  renderProblems();
   renderSets();
   renderChart("backlog", ["lagging_count", "pending_count"], 10);
   renderChart("latency", ["write_p99_ms", "write_p50_ms", "read_p99_ms"], 1);
 }
 
-async function refreshReport() {
-  setTimeout(refreshReport, REFRESH_INTERVAL_MS);
-  const request = fetch("status.json", {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
-  const newReport = await request.then((response) => response.json()).catch(() => null);
-  getElement("connection-error").hidden = newReport !== null;
-  if (newReport === null) return;
-  report = newReport;
-  renderReport();
+// A proxy may keep answering with an error or with an old copy after the monitor has gone.
+function renderHealth() {
+  const ageMs = Date.now() - reportChangeTime;
+  const isOutdated = hasRequestFailed || ageMs > 2000 * report?.poll_interval_seconds + POLL_DELAY_LIMIT_MS;
+  if (!isOutdated && !report) return;
+  const health = isOutdated ? "unknown" : report.health;
+  document.title = `mendfs: ${health}`;
+  document.body.classList.toggle("outdated", isOutdated);
+  getElement("health").className = health;
+  setText("health", health);
+  getElement("connection-error").hidden = !isOutdated;
+  if (!isOutdated) return;
+  setText("connection-error", `The monitor sends no new data.${report ? ` The figures below are ${formatSeconds(ageMs / 1000)} old.` : ""}`);
 }
 
+async function fetchReport() {
+  const response = await fetch("status.json", {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+  const body = await response.json();
+  if (!response.ok || !HEALTHS.includes(body.health) || !Number.isFinite(body.time_ms) || !Array.isArray(body.sets)) {
+    throw new Error(`the response with status ${response.status} is not a report`);
+  }
+  return body;
+}
+
+async function refreshReport() {
+  const newReport = await fetchReport().catch(() => null);
+  setTimeout(refreshReport, REFRESH_INTERVAL_MS);
+  hasRequestFailed = newReport === null;
+  if (newReport && newReport.time_ms !== report?.time_ms) {
+    report = newReport;
+    reportChangeTime = Date.now();
+    renderReport();
+  }
+  renderHealth();
+}
+
+addEventListener("resize", () => report && renderReport());
+setInterval(renderHealth, 1000);
 refreshReport();
