@@ -124,12 +124,16 @@ Task<bool> AcceptRewrite(HealContext& context, const Key& key, const Record& rec
   co_return true;
 }
 
-// Without a record, the blobs of a file are garbage that no audit would find.
-Task<> EraseBlobsOfDeletedFile(Replica& replica, const Key& key) {
-  for (const KeyRange range{key, GetPrefixEnd(key)};;) {
+// An audit frees only the blobs up to the version of the record, and needs a record.
+Task<> EraseBlobsOfLaterVersions(Replica& replica, const Key& key) {
+  for (KeyRange range{key, GetPrefixEnd(key)};;) {
     const std::vector<std::string> blob_keys = co_await replica.store.ListBlobs(range, kMaxBatchCount);
-    if (blob_keys.empty() || replica.records.LoadState(key).version.HasRecord()) co_return;
-    for (const std::string& blob_key : blob_keys) replica.store.EraseBlob(blob_key);
+    if (blob_keys.empty()) co_return;
+    const Version version = replica.records.LoadState(key).version;
+    for (const std::string& blob_key : blob_keys) {
+      if (GetBlobId(blob_key).version > version) replica.store.EraseBlob(blob_key);
+    }
+    range.begin = GetSuccessorKey(blob_keys.back());
   }
 }
 
@@ -150,8 +154,8 @@ Task<> RestoreKey(HealContext& context, const LostKey& lost, std::vector<Key>& r
   } else {
     replica.identity.RaiseHorizon(base->horizon);
     replica.records.RaiseFloorToClock();
-    if (GetKind(key) == KeyKind::kInode) co_await EraseBlobsOfDeletedFile(replica, key);
   }
+  if (GetKind(key) == KeyKind::kInode) co_await EraseBlobsOfLaterVersions(replica, key);
   if (GetKind(key) == KeyKind::kGuard) replica.records.UpdateShard(key, {base->shard_time});
   const KeyState& state = replica.records.LoadState(key);
   if (GetKind(key) == KeyKind::kInode && state.version.HasRecord())

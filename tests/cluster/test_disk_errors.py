@@ -1,0 +1,116 @@
+"""Unreadable sectors in blobs, the log and the index are repaired, also beside a dead disk."""
+
+import errno
+import os
+
+import pytest
+
+from frames import find_damaged_frames, generate_content, publish_frame, publish_frames
+from local_cluster import MENDFS_BINARY, run_mendfs, wait_until
+
+MOCK_PREFIX = ["env", f"LD_PRELOAD={MENDFS_BINARY.with_name('libfailing_read.so')}"]
+
+
+def list_store_files(cluster, server_index, pattern):
+    return sorted(cluster.get_server_directory(server_index).glob(f"mendfs-store/{pattern}"))
+
+
+def start_with_damage(cluster, server_index, path, offset, error_code):
+    """Without error_code, the bytes at offset are wrong instead of unreadable."""
+    if error_code is None:
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), b"\xa5" * 16, offset)
+        cluster.control_server("start", server_index)
+        return
+    # The link keeps another file from getting the inode number.
+    link = cluster.directory / "unreadable"
+    link.hardlink_to(path)
+    cluster.control_server("start", server_index, command_prefix=[
+        *MOCK_PREFIX, f"UNREADABLE_FILE={link}", f"UNREADABLE_OFFSET={offset}", f"READ_ERROR_CODE={error_code}"])
+
+
+def read_server_log(cluster, server_index):
+    return cluster.read_logs()[f"server-{server_index}.log"]
+
+
+def check_frames_without_server(cluster, server_index, names):
+    cluster.wait_for_heal()
+    with cluster.kill_temporarily(server_index):
+        assert sorted(os.listdir(cluster.mounts[1])) == sorted(names)
+        assert find_damaged_frames(cluster.mounts[1], names) == []
+
+
+@pytest.mark.parametrize("pattern", ["index/*.sst", "segments/*.segment"])
+def test_server_with_an_unreadable_first_sector_heals(cluster, pattern):
+    names = publish_frames(cluster.mounts[0], "frame", 20)
+    cluster.control_server("kill", 2)
+    start_with_damage(cluster, 2, list_store_files(cluster, 2, pattern)[0], 8, errno.EIO)
+    check_frames_without_server(cluster, 0, names)
+    assert "a sector is unreadable" in read_server_log(cluster, 2) or pattern.startswith("segments")
+
+
+def test_scrub_repairs_a_blob_with_a_medium_error(cluster):
+    name = next(name for name in map(str, range(1000)) if len(generate_content(name)) > 1 << 20)
+    publish_frame(cluster.mounts[0], name)
+    cluster.wait_for_heal()
+    cluster.terminate_server(2)
+    segment = list_store_files(cluster, 2, "segments/*.segment")[0]
+    offset = segment.read_bytes().index(generate_content(name)[100_000:100_032])
+    start_with_damage(cluster, 2, segment, offset, errno.ENODATA)
+    wait_until(lambda: "is damaged, and will be copied" in read_server_log(cluster, 2), "the scrub's finding")
+    cluster.wait_for_heal()
+    assert "will be rebuilt" not in read_server_log(cluster, 2)
+
+
+@pytest.mark.parametrize("error_code", [None, errno.ENODATA])
+def test_damaged_index_block_beside_a_dead_disk(cluster, error_code):
+    cluster.set_store_option("memory_bytes", 8 << 20)
+    with cluster.kill_temporarily(0):
+        pass
+    names = publish_frames(cluster.mounts[0], "frame", 400)
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 2)
+    cluster.control_server("wipe", 2)
+
+    def find_record():
+        """Returns an index file and the offset of a frame's entry in it, apart from the file's first block."""
+        for path in list_store_files(cluster, 0, "index/*.sst"):
+            offset = path.read_bytes().find(b".exr", 20_000)
+            if offset >= 0:
+                return path, offset
+        return None
+
+    wait_until(find_record, "a checkpoint")
+    cluster.terminate_server(0)
+    start_with_damage(cluster, 0, *find_record(), error_code)
+    wait_until(lambda: "the index was rewritten" in read_server_log(cluster, 0), "the salvage")
+    wait_until(lambda: "voting in" in read_server_log(cluster, 0).rpartition("was rewritten")[2], "the vote")
+    wait_until(lambda: run_mendfs("ls", "--config", cluster.config, "/", check=False).returncode == 0, "a quorum")
+    cluster.control_server("start", 2)
+    check_frames_without_server(cluster, 1, names)
+    assert "will be rebuilt" not in read_server_log(cluster, 0)
+
+
+def test_disk_that_cannot_read_anything_loses_nothing(cluster):
+    names = publish_frames(cluster.mounts[0], "frame", 50)
+    trigger = cluster.directory / "fail-reads"
+    cluster.control_server("kill", 2)
+    cluster.control_server("start", 2, command_prefix=[
+        *MOCK_PREFIX, f"FAIL_READS_WHILE_EXISTS={trigger}", f"READ_ERROR_CODE={errno.EIO}"])
+    cluster.wait_for_heal()
+    trigger.touch()
+    assert find_damaged_frames(cluster.mounts[1], names) == []
+    wait_until(lambda: "the disk does not work" in read_server_log(cluster, 2), "the scrub's failure")
+    cluster.control_server("kill", 2)
+    cluster.control_server("start", 2)
+    cluster.wait_for_heal()
+    assert "damaged" not in read_server_log(cluster, 2)
+    assert "will be rebuilt" not in read_server_log(cluster, 2)
+
+
+def test_restarts_leave_no_log_files_in_the_index(start_cluster):
+    cluster = start_cluster(mount_count=0)
+    for _ in range(5):
+        with cluster.kill_temporarily(1):
+            pass
+    assert len(list_store_files(cluster, 1, "index/*.log")) <= 1
