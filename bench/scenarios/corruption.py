@@ -104,7 +104,7 @@ class Damage:
             for path in self.list_files("*.sst"):
                 invert_byte(path, path.stat().st_size // 4)
         self.wait_for_index()
-        self.expect_log_line("will be rebuilt", lambda: self.restart_server(invert_tables))
+        self.expect_log_line("the store is corrupt", lambda: self.restart_server(invert_tables))
 
     def delete_index_files(self) -> None:
         def delete_tables() -> None:

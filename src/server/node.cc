@@ -110,7 +110,7 @@ Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOpti
   for (int salvage_count = 0;;) {
     auto [error, is_store_failure] = co_await ServeStore(scheduler, network, disk, options, shutdown);
     if (error.code == EUCLEAN && salvage_count++ < kMaxSalvageCount) {
-      spdlog::error("the store is damaged: {}", FormatError(error));
+      spdlog::error("the store is corrupt: {}", FormatError(error));
       const Result<> salvaged = co_await SalvageStore(disk, options);
       if (salvaged) continue;
       if (salvaged.error().code != EUCLEAN)

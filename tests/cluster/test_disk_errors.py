@@ -46,7 +46,7 @@ def test_server_with_an_unreadable_first_sector_heals(cluster, pattern):
     cluster.control_server("kill", 2)
     start_with_damage(cluster, 2, list_store_files(cluster, 2, pattern)[0], 8, errno.EIO)
     check_frames_without_server(cluster, 0, names)
-    assert "a sector is unreadable" in read_server_log(cluster, 2) or pattern.startswith("segments")
+    assert "the store is corrupt" in read_server_log(cluster, 2)
 
 
 def test_scrub_repairs_a_blob_with_a_medium_error(cluster):
@@ -104,8 +104,8 @@ def test_disk_that_cannot_read_anything_loses_nothing(cluster):
     cluster.control_server("kill", 2)
     cluster.control_server("start", 2)
     cluster.wait_for_heal()
-    assert "damaged" not in read_server_log(cluster, 2)
-    assert "will be rebuilt" not in read_server_log(cluster, 2)
+    assert "is damaged" not in read_server_log(cluster, 2)
+    assert "is corrupt" not in read_server_log(cluster, 2)
 
 
 def test_restarts_leave_no_log_files_in_the_index(start_cluster):

@@ -11,6 +11,7 @@
 #include "disk/posix_disk.h"
 #include "runtime/event_loop.h"
 #include "storage_model.h"
+#include "storage_salvage_check.h"
 
 namespace mendfs {
 namespace {
@@ -62,6 +63,40 @@ class DiskPosixTest : public ::testing::Test {
       if (entry.path().filename().native().find(part) != std::string::npos) paths.push_back(entry.path());
     }
     return paths;
+  }
+
+  // Copies root/original to `directory`, and flips a bit of one of these index files. Returns its location.
+  std::string RestoreWithFlippedBit(Random& random, std::string_view part) const {
+    fs::remove_all(directory);
+    fs::copy(root / "original", directory, fs::copy_options::recursive);
+    const fs::path path = random.DrawElement(FindIndexFiles(part));
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const auto offset = static_cast<std::streamoff>(random.DrawBelow(fs::file_size(path)));
+    const int byte = file.seekg(offset).get();
+    file.seekp(offset).put(static_cast<char>(byte ^ (1 << random.DrawBelow(8)))).flush();
+    return fmt::format("{} at offset {}", path.native(), offset);
+  }
+
+  // Later index files overwrite and erase the records of earlier ones.
+  StoreModel CreateStoreWithOverwrites() const {
+    RealStore real(directory);
+    real.options.memory_bytes = 4U << 20U;
+    EXPECT_EQ(real.Reopen(), 0);
+    Random random(1);
+    StoreModel model;
+    RowMap& rows = model.tables[static_cast<size_t>(Table::kRecords)];
+    for (int step = 1; step <= 12'000; ++step) {
+      const std::string key = fmt::format("{:016x}", random.DrawBelow(5000) * 0x9e3779b97f4a7c15U);
+      const bool is_present = rows.contains(key);
+      if (is_present && step % 4 == 0) {
+        real.store->Erase(Table::kRecords, key);
+        rows.erase(key);
+      } else {
+        real.store->InsertOrReplace(Table::kRecords, key, rows[key] = MakeBytes(step, 100), is_present);
+      }
+      if (step % 500 == 0) real.Sync();
+    }
+    return model;
   }
 
   const fs::path root = fs::path(::testing::TempDir()) / fmt::format("mendfs-disk-test-{}", getpid());
@@ -219,13 +254,7 @@ TEST_F(DiskPosixTest, RotInIndexIsCorruptionOrHarmless) {
   Random random(1);
   int corrupt_count = 0;
   for (int round = 0; round < 100; ++round) {
-    fs::remove_all(directory);
-    fs::copy(root / "original", directory, fs::copy_options::recursive);
-    const fs::path path = random.DrawElement(FindIndexFiles(round % 2 == 0 ? ".sst" : "MANIFEST"));
-    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
-    const auto offset = static_cast<std::streamoff>(random.DrawBelow(fs::file_size(path)));
-    const int byte = file.seekg(offset).get();
-    file.seekp(offset).put(static_cast<char>(byte ^ (1 << random.DrawBelow(8)))).flush();
+    SCOPED_TRACE(RestoreWithFlippedBit(random, round % 2 == 0 ? ".sst" : "MANIFEST"));
     RealStore real(directory);
     real.options.adopts_copy = true;
     int code = real.Reopen();
@@ -235,10 +264,28 @@ TEST_F(DiskPosixTest, RotInIndexIsCorruptionOrHarmless) {
       if (real.failure) code = real.failure->code;
     }
     corrupt_count += code == EUCLEAN ? 1 : 0;
-    EXPECT_TRUE(code == EUCLEAN || (code == 0 && real.ReadContent() == model))
-        << path << offset << ' ' << code;
+    EXPECT_TRUE(code == EUCLEAN || (code == 0 && real.ReadContent() == model)) << code;
   }
   EXPECT_GT(corrupt_count, 0);
+}
+
+TEST_F(DiskPosixTest, SalvageNeverShowsAnOverwrittenRow) {
+  const StoreModel model = CreateStoreWithOverwrites();
+  fs::rename(directory, root / "original");
+  Random random(1);
+  int small_loss_count = 0;
+  for (int round = 0; round < 30; ++round) {
+    SCOPED_TRACE(RestoreWithFlippedBit(random, ".sst"));
+    RealStore real(directory);
+    real.options.adopts_copy = true;
+    const Result<uint64_t> lost_count = real.loop.RunUntilComplete(SalvageIndex(real.disk, real.options, {}));
+    if (HasErrorCode(lost_count, EUCLEAN)) continue;
+    ASSERT_EQ(real.Reopen(), 0);
+    ExpectOnlyReportedLoss(model, real.ReadContent(), lost_count.value());
+    // The block of a tiny file can span all keys.
+    small_loss_count += *lost_count > 0 && *lost_count < 500 ? 1 : 0;
+  }
+  EXPECT_GT(small_loss_count, 10);
 }
 
 }  // namespace

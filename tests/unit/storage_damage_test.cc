@@ -2,9 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/codec.h"
-#include "storage/index_salvage.h"
 #include "storage_fixture.h"
+#include "storage_salvage_check.h"
 
 namespace mendfs {
 namespace {
@@ -145,13 +144,6 @@ TEST(StorageScrubTest, IndexIsReadLongBeforeThePassOverTheSegmentsEnds) {
   EXPECT_LT(run.store->GetStatistics().scrubbed_bytes, 100 * 65536 / 2);
 }
 
-// Erases the rows that `actual` lacks from `expected`, if a lost range covers them. Returns their number.
-size_t EraseLostRows(std::map<std::string, std::string>& expected,
-                     const std::map<std::string, std::string>& actual, const KeyRange& range) {
-  return std::erase_if(
-      expected, [&](const auto& row) { return range.Contains(row.first) && !actual.contains(row.first); });
-}
-
 TEST(StorageSalvageTest, KeepsEveryRowOutsideTheReportedRanges) {
   const SalvageHints hints{.list_record_keys = [](Table, const Row& row) { return std::vector{row.key}; }};
   size_t salvage_count = 0;
@@ -167,19 +159,8 @@ TEST(StorageSalvageTest, KeepsEveryRowOutsideTheReportedRanges) {
     ++salvage_count;
     run.disk.CutPower();
     ASSERT_EQ(run.Reopen(), 0);
-    const std::optional<std::string> row = run.store->Get(Table::kMetadata, kLostRangesKey);
-    if (row) run.store->Erase(Table::kMetadata, kLostRangesKey);
     run.Sleep(30s);
-    const StoreModel content = run.ReadContent();
-    size_t erased_count = 0;
-    for (const auto& [table, range] :
-         row ? DecodeTrusted<std::vector<LostRange>>(*row) : std::vector<LostRange>()) {
-      erased_count += table == kBlobTable
-                          ? EraseLostRows(run.model.blobs, content.blobs, range)
-                          : EraseLostRows(run.model.tables[table], content.tables[table], range);
-    }
-    EXPECT_EQ(erased_count, lost_count.value());
-    EXPECT_TRUE(content == run.model);
+    ExpectOnlyReportedLoss(run.model, run.ReadContent(), lost_count.value());
     EXPECT_FALSE(run.failure);
   }
   EXPECT_GT(salvage_count, 100);
