@@ -6,7 +6,7 @@ import os
 import pytest
 
 from frames import find_damaged_frames, generate_content, publish_frame, publish_frames
-from local_cluster import MENDFS_BINARY, run_mendfs, wait_until
+from local_cluster import MENDFS_BINARY, get_error_code, run_mendfs, wait_until
 
 MOCK_PREFIX = ["env", f"LD_PRELOAD={MENDFS_BINARY.with_name('libfailing_read.so')}"]
 
@@ -26,7 +26,8 @@ def start_with_damage(cluster, server_index, path, offset, error_code):
     link = cluster.directory / "unreadable"
     link.hardlink_to(path)
     cluster.control_server("start", server_index, command_prefix=[
-        *MOCK_PREFIX, f"UNREADABLE_FILE={link}", f"UNREADABLE_OFFSET={offset}", f"READ_ERROR_CODE={error_code}"])
+        *MOCK_PREFIX, f"UNREADABLE_FILE={link}", f"UNREADABLE_OFFSET={offset}",
+        f"READ_ERROR_CODE={error_code}"])
 
 
 def read_server_log(cluster, server_index):
@@ -62,33 +63,62 @@ def test_scrub_repairs_a_blob_with_a_medium_error(cluster):
     assert "will be rebuilt" not in read_server_log(cluster, 2)
 
 
-@pytest.mark.parametrize("error_code", [None, errno.ENODATA])
-def test_damaged_index_block_beside_a_dead_disk(cluster, error_code):
+def start_with_frequent_checkpoints(start_cluster):
+    cluster = start_cluster()
     cluster.set_store_option("memory_bytes", 8 << 20)
     with cluster.kill_temporarily(0):
         pass
-    names = publish_frames(cluster.mounts[0], "frame", 400)
     cluster.wait_for_heal()
-    cluster.control_server("kill", 2)
-    cluster.control_server("wipe", 2)
+    return cluster
 
-    def find_record():
-        """Returns an index file and the offset of a frame's entry in it, apart from the file's first block."""
+
+def lose_disk_and_entries(cluster, error_code):
+    """Wipes server 2, and restarts server 0 with damage in an index block that holds entries of frames."""
+    def find_entry():
         for path in list_store_files(cluster, 0, "index/*.sst"):
-            offset = path.read_bytes().find(b".exr", 20_000)
-            if offset >= 0:
+            # The first block holds the replica's metadata.
+            if (offset := path.read_bytes().find(b".exr", 20_000)) >= 0:
                 return path, offset
         return None
 
-    wait_until(find_record, "a checkpoint")
+    cluster.control_server("kill", 2)
+    cluster.control_server("wipe", 2)
+    wait_until(find_entry, "a checkpoint")
     cluster.terminate_server(0)
-    start_with_damage(cluster, 0, *find_record(), error_code)
+    start_with_damage(cluster, 0, *find_entry(), error_code)
     wait_until(lambda: "the index was rewritten" in read_server_log(cluster, 0), "the salvage")
-    wait_until(lambda: "voting in" in read_server_log(cluster, 0).rpartition("was rewritten")[2], "the vote")
-    wait_until(lambda: run_mendfs("ls", "--config", cluster.config, "/", check=False).returncode == 0, "a quorum")
+
+
+@pytest.mark.parametrize("error_code", [None, errno.ENODATA])
+def test_damaged_index_block_beside_a_dead_disk(start_cluster, error_code):
+    cluster = start_with_frequent_checkpoints(start_cluster)
+    names = publish_frames(cluster.mounts[0], "frame", 400)
+    cluster.wait_for_heal()
+    lose_disk_and_entries(cluster, error_code)
+    wait_until(lambda: get_error_code(lambda: os.listdir(cluster.mounts[1])) == 0, "a complete listing")
+    assert sorted(os.listdir(cluster.mounts[1])) == sorted(names)
     cluster.control_server("start", 2)
     check_frames_without_server(cluster, 1, names)
     assert "will be rebuilt" not in read_server_log(cluster, 0)
+
+
+@pytest.mark.unrecoverable
+def test_operator_accepts_the_loss_of_keys_that_the_peer_missed(start_cluster):
+    cluster = start_with_frequent_checkpoints(start_cluster)
+    with cluster.kill_temporarily(1):
+        names = publish_frames(cluster.mounts[0], "frame", 400)
+        lose_disk_and_entries(cluster, None)
+    wait_until(lambda: "keys that are refused" in read_server_log(cluster, 0), "the vote")
+    cluster.terminate_server(0)
+    command = ["server", "recover-keys", "--config", cluster.config, "--index", 0,
+               "--directory", cluster.get_server_directory(0)]
+    report = run_mendfs(*command, check=False)
+    assert report.returncode != 0 and "nothing was changed" in report.stderr
+    assert run_mendfs(*command, "--accept-data-loss").stdout.startswith(report.stdout)
+    cluster.control_server("start", 0, 2)
+    cluster.wait_for_heal()
+    lost_names = set(names) - set(os.listdir(cluster.mounts[1]))
+    assert lost_names and all(name in report.stdout for name in lost_names)
 
 
 def test_disk_that_cannot_read_anything_loses_nothing(cluster):
