@@ -1,6 +1,7 @@
 #include "disk/posix_volume.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -44,6 +45,15 @@ Result<std::string> ReadFirstBlock(const File& file) {
   ASSIGN_OR_RETURN(const size_t size, file.Read(0, bytes));
   bytes.resize(size);
   return bytes;
+}
+
+Result<size_t> ReadBlockUncached(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY | O_DIRECT));
+  AlignedBuffer buffer;
+  const std::span<char> block = buffer.Allocate(kBlockBytes);
+  // One call, because a second one after a short read would be unaligned.
+  if (const ssize_t size = pread(file.GetDescriptor(), block.data(), block.size(), 0); size >= 0) return size;
+  return MakeFileError("read", path, errno);
 }
 
 Result<> WriteAndReadBlock(const std::filesystem::path& path) {
@@ -171,7 +181,10 @@ class PosixVolume final : public Volume {
   Result<> ProbeDisk() override {
     const std::lock_guard lock(probe_mutex_);
     Result<> result = WriteAndReadBlock(directory_ / "probe");
-    return HasErrorCode(result, ENOSPC) ? Result<>() : result;
+    for (const std::string_view name : {kSuperblockName, kWatermarkName}) {
+      if (HasErrorCode(result, ENOSPC) && ReadBlockUncached(directory_ / name)) return {};
+    }
+    return result;
   }
 
   Result<DiskSpace> GetSpace() override { return MeasureSpace(directory_); }

@@ -155,7 +155,7 @@ class Volume {
   // Closes both indexes, and atomically and durably makes the replacement the current one.
   virtual Result<> ReplaceIndex() = 0;
 
-  // Succeeds if the disk can write a new block and read it back, or is full.
+  // Succeeds if the disk can write a new block and read it back or, if it is full, read an old one.
   virtual Result<> ProbeDisk() = 0;
 
   virtual Result<DiskSpace> GetSpace() = 0;
