@@ -26,9 +26,10 @@ bool HasValidCommonFields(const auto& request) {
   if constexpr (requires { request.keys; }) is_valid &= AreValidKeys(request.keys);
   if constexpr (requires { request.begin; }) is_valid &= request.begin.size() <= kMaxScanBoundBytes;
   if constexpr (requires { request.membership; }) is_valid &= IsValidMembership(request.membership);
-  if constexpr (requires { request.header; })
+  if constexpr (requires { request.header; }) {
     is_valid &=
         request.header.state <= ReplicaState::kDamaged && IsValidMembership(request.header.membership);
+  }
   return is_valid;
 }
 

@@ -18,7 +18,10 @@ constexpr size_t kStepCount = 40;
 constexpr StoreOptions kOptions{
     .segment_bytes = 32U << 10U, .memory_bytes = 16U << 10U, .scrub_bytes_per_second = 4U << 20U};
 
-std::string MakeContent(size_t step) { return std::string(1 + (step * 977 % 5000), 'a' + (step % 26)); }
+std::string MakeContent(size_t step) {
+  std::string content(1 + (step * 977 % 5000), static_cast<char>('a' + (step % 26)));
+  return content;
+}
 
 Task<Result<std::unique_ptr<Store>>> OpenTestStore(Scheduler& scheduler, Disk& disk, StoreOptions options) {
   return OpenStore(scheduler, disk, options, {[](std::string_view) {}, [](const Error&) {}});
@@ -46,7 +49,7 @@ SimulatedDisk::Image CreateImage() {
 
 void CorruptBytes(FuzzedDataProvider& input, std::string& bytes) {
   if (bytes.empty()) return;
-  size_t offset = input.ConsumeIntegralInRange<size_t>(0, bytes.size() - 1);
+  auto offset = input.ConsumeIntegralInRange<size_t>(0, bytes.size() - 1);
   if (input.ConsumeBool())
     offset = std::min(bytes.size() - 1, offset - (offset % kBlockBytes) + (offset % 64));
   const size_t sector_offset = offset - (offset % kSectorBytes);
@@ -71,8 +74,10 @@ void CorruptBytes(FuzzedDataProvider& input, std::string& bytes) {
 
 void CorruptImage(FuzzedDataProvider& input, SimulatedDisk::Image& image) {
   const auto target = input.ConsumeIntegralInRange(0, 15);
-  if (target == 0) return CorruptBytes(input, image.superblock->bytes);
-  if (target == 1) return CorruptBytes(input, image.watermark);
+  if (target <= 1) {
+    CorruptBytes(input, target == 0 ? image.superblock->bytes : image.watermark);
+    return;
+  }
   if (image.segments.size() < 2) return;
   const auto pick_segment = [&] {
     return std::next(image.segments.begin(), input.ConsumeIntegral<uint8_t>() % image.segments.size());

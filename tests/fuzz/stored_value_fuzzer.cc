@@ -72,33 +72,33 @@ class FieldMutator {
   template <typename T>
   void CollectEdits(T& value) {
     if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) {
-      edits_.push_back([&] { value = static_cast<T>(DrawNumber(static_cast<uint64_t>(value))); });
+      edits_.emplace_back([&] { value = static_cast<T>(DrawNumber(static_cast<uint64_t>(value))); });
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [&](auto& field) { CollectEdits(field); });
     }
   }
 
   void CollectEdits(std::string& text) {
-    edits_.push_back([&] { text = PickElement(strings_); });
+    edits_.emplace_back([&] { text = PickElement(strings_); });
   }
 
   template <typename T>
   void CollectEdits(std::optional<T>& value) {
-    edits_.push_back([&] { value = value ? std::nullopt : std::optional(T{}); });
+    edits_.emplace_back([&] { value = value ? std::nullopt : std::optional(T{}); });
     if (value) CollectEdits(*value);
   }
 
   template <typename T>
   void CollectEdits(std::vector<T>& elements) {
-    edits_.push_back([&] { elements.push_back(elements.empty() ? T{} : elements.back()); });
-    edits_.push_back([&] { elements.resize(elements.size() / 2); });
+    edits_.emplace_back([&] { elements.push_back(elements.empty() ? T{} : elements.back()); });
+    edits_.emplace_back([&] { elements.resize(elements.size() / 2); });
     if (!elements.empty()) CollectEdits(elements.front());
     if (elements.size() > 1) CollectEdits(elements.back());
   }
 
   template <typename... Types>
   void CollectEdits(std::variant<Types...>& value) {
-    edits_.push_back([&] { value = PickElement(std::vector<std::variant<Types...>>{Types{}...}); });
+    edits_.emplace_back([&] { value = PickElement(std::vector<std::variant<Types...>>{Types{}...}); });
     std::visit([&](auto& alternative) { CollectEdits(alternative); }, value);
   }
 
@@ -175,9 +175,10 @@ Task<> StoreInvalidValue(Session& session, FuzzedDataProvider& input, const Tree
   for (int count = input.ConsumeIntegralInRange(1, 4); count > 0; --count) mutator.MutateField(value);
   AcceptRequest request{.key = key, .record = {version, Encode(value)}, .frees_blobs = (flags & 16U) != 0};
   if ((flags & 32U) != 0) request.predecessor = (*snapshot)->version;
-  for (const BlobId& id : value.new_blobs)
+  for (const BlobId& id : value.new_blobs) {
     request.blobs.push_back(
         BlobBytes::ComputeChecksums(MakeBlobKey(key, id), Buffer::Adopt(std::string(id.size % 4096, 'x'))));
+  }
   const size_t replica_count = (flags & 192U) == 192U ? 1 : kReplicaCount;
   const UncheckedAccepts unchecked;
   for (size_t index = 0; index < replica_count; ++index)

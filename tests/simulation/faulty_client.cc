@@ -17,9 +17,10 @@ Task<> SendInvalidValues(Session& session, Random& random, const History& histor
     const std::vector<InvalidRecord> records =
         MakeInvalidRecords(location.directory_id, location.name, latest.file_id);
     const auto& [violation, key, value] = random.DrawElement(records);
-    if (std::ranges::count(co_await SendAccept(session, key, Encode(value)), Status::kOk) > 0)
+    if (std::ranges::count(co_await SendAccept(session, key, Encode(value)), Status::kOk) > 0) {
       verdict =
           MakeError(EUCLEAN, "a server accepted an invalid value for {}: {}", FormatKey(key), violation);
+    }
   }
 }
 

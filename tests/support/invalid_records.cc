@@ -10,12 +10,14 @@ constexpr BlobId kBlob{{.sequence = 1}, 0, 55};
 
 std::vector<Page> MakePages(size_t count) {
   std::vector<Page> pages;
+  pages.reserve(count);
   for (uint64_t offset = 0; offset < count; ++offset) pages.push_back({offset, kBlob, 1});
   return pages;
 }
 
 std::vector<RangeLock> MakeLocks(size_t count) {
   std::vector<RangeLock> locks;
+  locks.reserve(count);
   for (uint64_t index = 0; index < count; ++index)
     locks.push_back({LockMode::kShared, {2 * index, (2 * index) + 1}});
   return locks;

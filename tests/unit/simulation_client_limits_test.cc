@@ -42,7 +42,7 @@ class SimulatedClientLimitsTest : public testing::Test, public DirectedRun {
     EXPECT_TRUE(co_await Unlink(session_, {}, {kRootId, "file"}));
   }
 
-  Task<bool> RaiseClock(Session& session, Clock clock) {
+  static Task<bool> RaiseClock(Session& session, Clock clock) {
     const ReadRequest request{.key = MakeInodeKey(MakeFileId(1, 1, 0)), .ballot = Ballot{.clock = clock}};
     co_return (co_await CallReplica(session.cluster.GetSet(0), 0, request)).has_value();
   }
