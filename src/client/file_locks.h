@@ -39,6 +39,8 @@ class FileLocks {
   // F_GETLK. The process id is 0 unless the holder is in this session.
   Task<Result<std::optional<LockConflict>>> FindConflict(LockCaller caller, FileLockRequest request);
 
+  // The locks that this session holds on the file, as far as it knows.
+  LockHolders ListOwnHolders(FileId file_id) const;
   // Covers the locks of the caller's owner and those taken through its description.
   LockFence MakeFence(const LockCaller& caller) const;
 

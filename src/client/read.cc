@@ -7,13 +7,14 @@
 
 namespace mendfs {
 
-Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uint32_t length,
-                          LockFence fence) {
+Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uint32_t length, LockFence fence,
+                          ContentVersion* read_version) {
   MENDFS_CHECK(length <= kMaxAtomicBytes);
   Buffer bytes;
   CO_RETURN_IF_ERROR(
       co_await ReadContent(session, file_id, fence, [&](const SnapshotPointer& snapshot) -> Task<Result<>> {
         const Inode& inode = *snapshot->value.FindInode();
+        if (read_version != nullptr) *read_version = GetContentVersion(inode);
         if (offset >= inode.size || length == 0) co_return {};
         const ByteRange range{offset, std::min(offset + length, inode.size)};
         CO_ASSIGN_OR_RETURN(bytes, co_await session.read_cache.Read(file_id, snapshot, range));

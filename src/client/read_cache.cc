@@ -37,7 +37,8 @@ Buffer JoinPieces(const std::vector<Piece>& pieces, ByteRange range) {
   });
 }
 
-// Only a hole reads as zeros. A missing blob is an error.
+}  // namespace
+
 Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot& snapshot, ByteRange range) {
   const Key key = MakeInodeKey(file_id);
   CO_ASSIGN_OR_RETURN(const Extents extents,
@@ -54,8 +55,6 @@ Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot
     pieces[index] = {extents[index].range.begin, blobs[index].GetBuffer()};
   co_return JoinPieces(pieces, range);
 }
-
-}  // namespace
 
 Task<Result<Buffer>> ReadCache::Read(FileId file_id, SnapshotPointer snapshot, ByteRange range) {
   const std::optional<uint64_t> stream_begin = FindStreamBegin(file_id, range.begin);

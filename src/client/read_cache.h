@@ -14,6 +14,9 @@ namespace mendfs {
 
 class Session;
 
+// Reads `range` of the file past the cache. Only a hole reads as zeros. A missing blob is an error.
+Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot& snapshot, ByteRange range);
+
 // The simulator scales these down to its small files. All sizes are powers of two.
 struct ReadCacheLimits {
   uint64_t block_bytes = 4096;  // Fetches are aligned to this size, which bounds the number of chunks.

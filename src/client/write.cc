@@ -6,7 +6,8 @@
 namespace mendfs {
 
 Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, FileId file_id,
-                             std::optional<uint64_t> offset, Buffer bytes, LockFence fence) {
+                             std::optional<uint64_t> offset, Buffer bytes, LockFence fence,
+                             std::optional<ContentVersion> required_version) {
   MENDFS_CHECK(bytes.GetSize() <= kMaxAtomicBytes);
   uint64_t written_offset = 0;
   const auto write = [&](Proposal& proposal, const Inode& current) -> Result<> {
@@ -14,6 +15,9 @@ Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, F
     written_offset = offset.value_or(current.size);
     if (bytes.GetSize() == 0) return {};
     if (written_offset > kMaxFileBytes - bytes.GetSize()) return MakeError(EFBIG);
+    if (required_version &&
+        !IsUnchangedSince(current, *required_version, {written_offset, written_offset + bytes.GetSize()}))
+      return MakeError(ECANCELED);
     RETURN_IF_ERROR(CheckExtentLimit(current));
     RETURN_IF_ERROR(proposal.RequireSpace());
     AddDataEdit(proposal, written_offset, bytes);

@@ -23,9 +23,10 @@ Duration GetTimerLag() {
 
 }  // namespace
 
-Adapter::Adapter(Scheduler& scheduler, Session& session)
+Adapter::Adapter(Scheduler& scheduler, Session& session, Notifier& notifier)
     : scheduler(scheduler),
       session(session),
+      notifier(notifier),
       leases(
           session,
           [this](FileId file_id) {

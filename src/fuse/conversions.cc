@@ -39,8 +39,10 @@ struct stat ConvertToStat(const Attributes& attributes) {
   return status;
 }
 
-fuse_entry_param ConvertToEntry(const Attributes& attributes) {
-  return {.ino = attributes.file_id, .attr = ConvertToStat(attributes)};
+fuse_entry_param ConvertToEntry(NodeId node_id, const Attributes& attributes) {
+  return {.ino = node_id,
+          .generation = GetGeneration(node_id, attributes.file_id),
+          .attr = ConvertToStat(attributes)};
 }
 
 AttributeChanges ConvertToChanges(const struct stat& status, unsigned field_mask) {

@@ -5,6 +5,7 @@
 
 #include "base/scheduler.h"
 #include "client/session.h"
+#include "fuse/node_table.h"
 #include "mendfs/types.h"
 
 namespace mendfs::fuse {
@@ -14,7 +15,7 @@ struct stat ConvertToStat(const Attributes& attributes);
 inline double ConvertToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 // The timeouts are zero, so the kernel caches neither the name nor the attributes.
-fuse_entry_param ConvertToEntry(const Attributes& attributes);
+fuse_entry_param ConvertToEntry(NodeId node_id, const Attributes& attributes);
 // `field_mask` combines the FUSE_SET_ATTR flags. Times saturate at the limits of WallTime.
 AttributeChanges ConvertToChanges(const struct stat& status, unsigned field_mask);
 

@@ -9,6 +9,12 @@ namespace mendfs::fuse {
 namespace {
 
 constexpr Duration kErrorLogInterval = 1s;
+// Far more than the time between two requests of one system call.
+constexpr Duration kThreadHistoryLifetime = 1min;
+
+std::string_view MakeThreadKey(const pid_t& thread_id) {
+  return {reinterpret_cast<const char*>(&thread_id), sizeof(thread_id)};
+}
 
 // Returns no groups if the caller is not visible in /proc, which can only deny access.
 std::vector<gid_t> ReadSupplementaryGroups(fuse_req_t handle) {
@@ -32,18 +38,31 @@ Request::Request(Adapter& adapter, fuse_req_t handle)
       credentials{.user_id = fuse_req_ctx(handle)->uid,
                   .group_id = fuse_req_ctx(handle)->gid,
                   .has_supplementary_group = [this](uint32_t id) { return HasSupplementaryGroup(id); }} {
-  if (auto created = adapter.created_files.extract(fuse_req_ctx(handle)->pid))
-    created_file = created.mapped();
+  if (ThreadHistory* history = adapter.threads.Find(MakeThreadKey(GetThreadId())))
+    created_file = std::exchange(history->created_file, std::nullopt);
 }
 
-void Request::ReplyError(const Error& error, RequestKind kind) const {
-  // The program sees only the errno, so the cause of a cluster failure goes to the log.
+ThreadHistory& Request::GetThreadHistory() const {
+  const TimePoint now = adapter.scheduler.GetTime();
+  adapter.threads.Evict(now, kThreadHistoryLifetime, SIZE_MAX, kEvictionsPerUse);
+  return adapter.threads.Touch(MakeThreadKey(GetThreadId()), now);
+}
+
+void Request::LogError(const Error& error) const {
   if ((error.code == EIO || error.code == EROFS) &&
       adapter.scheduler.GetTime() >= adapter.next_error_log_time) {
     adapter.next_error_log_time = adapter.scheduler.GetTime() + kErrorLogInterval;
     spdlog::warn("a request of process {} failed: {}", fuse_req_ctx(handle)->pid, FormatError(error));
   }
-  fuse_reply_err(handle, kind == RequestKind::kRead && error.code == EROFS ? EIO : error.code);
+}
+
+void Request::ReplyError(const Error& error, RequestKind kind, fuse_ino_t node_id) const {
+  LogError(error);
+  int code = error.code;
+  if (code == EROFS && kind == RequestKind::kRead) code = EIO;
+  // A path that starts in a removed directory cannot be resolved again.
+  if (code == ESTALE && GetNode(node_id).directory_attributes != nullptr) code = ENOENT;
+  fuse_reply_err(handle, code);
 }
 
 Result<> Request::ReplyEmpty(const Result<>& result) const {

@@ -37,7 +37,10 @@ std::optional<LockConflict> FindLockConflict(const LockHolders& holders, Operati
                                              const FileLockRequest& request) {
   std::optional<LockConflict> conflict;
   for (const LockHolder& holder : holders) {
-    if (holder.id == holder_id || holder.family != request.family) continue;
+    const bool has_mapping = holder.family == LockFamily::kMapping || request.family == LockFamily::kMapping;
+    const bool can_conflict = has_mapping ? holder.id.proposer != holder_id.proposer
+                                          : holder.id != holder_id && holder.family == request.family;
+    if (!can_conflict) continue;
     const auto lock = std::ranges::find_if(
         holder.locks, [&](const RangeLock& held) { return AreConflicting(held, request.lock); });
     if (lock == holder.locks.end() || (conflict && conflict->close_state <= holder.close_state)) continue;

@@ -29,8 +29,9 @@ Result<> CheckLockHolders(const LockHolders& holders) {
   RETURN_IF_ERROR(CheckLimit(holders.size(), kMaxLockHolderCount, "lock holders"));
   size_t range_count = 0;
   for (const LockHolder& holder : holders) {
-    RETURN_IF_ERROR(Require(holder.family <= LockFamily::kFlock && holder.close_state <= CloseState::kClosing,
-                            "a lock holder has an unknown family or close state"));
+    RETURN_IF_ERROR(
+        Require(holder.family <= LockFamily::kMapping && holder.close_state <= CloseState::kClosing,
+                "a lock holder has an unknown family or close state"));
     range_count += holder.locks.size();
     uint64_t previous_end = 0;
     for (const auto& [mode, range] : holder.locks) {

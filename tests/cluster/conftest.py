@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from kernel_support import mount_in_pid_namespaces
 from local_cluster import Cluster
 from routed_cluster import RoutedCluster
 
@@ -73,3 +74,13 @@ def directories(start_cluster):
     paths = [mount / "test" for mount in start_cluster(set_count=2).mounts]
     paths[0].mkdir()
     return paths
+
+
+@pytest.fixture(params=["same_pid_namespace", "other_pid_namespace"])
+def mounts(request, start_cluster):
+    """Two mounts of one cluster, which can or cannot identify the calling threads."""
+    if request.param == "same_pid_namespace":
+        yield start_cluster().mounts
+    else:
+        with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mount_points:
+            yield mount_points

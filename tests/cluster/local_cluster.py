@@ -76,10 +76,15 @@ def get_error_code(operation: Callable[[], object]) -> int:
     return 0
 
 
+def list_child_ids(process_id: int) -> list[int]:
+    return [int(word) for word in Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split()]
+
+
 def kill_processes(process_ids: list[int], kill_signal: signal.Signals = signal.SIGKILL) -> None:
-    """Sends kill_signal to all processes and then waits until each has exited."""
-    descriptors = [os.pidfd_open(process_id) for process_id in process_ids]
-    for descriptor in descriptors:
+    """Sends kill_signal to all processes and then waits until each has exited, and a mount's child too."""
+    child_ids = [child_id for process_id in process_ids for child_id in list_child_ids(process_id)]
+    descriptors = [os.pidfd_open(process_id) for process_id in process_ids + child_ids]
+    for descriptor in descriptors[:len(process_ids)]:
         signal.pidfd_send_signal(descriptor, kill_signal)
     for descriptor in descriptors:
         poller = select.poll()

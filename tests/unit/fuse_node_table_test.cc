@@ -11,21 +11,34 @@ using testing::ElementsAre;
 
 constexpr FileId kDirectoryId = FileId{1} << 40U;
 constexpr NodeId kOtherParentId = FileId{2} << 40U;
+constexpr FileId kFileId = FileId{3} << 40U;
+constexpr OperationId kLinkId{1, 1};
+
+FoundLink FindDirectory(NodeLocation location, NodeLink rename_source = {}) {
+  return {kDirectoryId, {}, /*is_directory=*/true, location, rename_source};
+}
+
+FoundLink FindFile(std::string_view name, std::optional<NodeLink> rename_source,
+                   OperationId link_id = kLinkId) {
+  return {kFileId, link_id, /*is_directory=*/false, {kRootNodeId, name}, rename_source};
+}
 
 TEST(NodeTable, KeepsTheNodeUnderOneParentAndAcrossALocalMove) {
   NodeTable nodes;
-  EXPECT_EQ(nodes.AddDirectoryReference({kRootNodeId, "a"}, kDirectoryId), kDirectoryId);
-  EXPECT_EQ(nodes.AddDirectoryReference({kRootNodeId, "b"}, kDirectoryId), kDirectoryId);
-  nodes.MoveNode({kRootNodeId, "b"}, {kOtherParentId, "c"});
-  EXPECT_EQ(nodes.AddDirectoryReference({kOtherParentId, "c"}, kDirectoryId), kDirectoryId);
+  EXPECT_EQ(nodes.AddReference(FindDirectory({kRootNodeId, "a"})), kDirectoryId);
+  EXPECT_EQ(nodes.AddReference(FindDirectory({kRootNodeId, "b"})), kDirectoryId);
+  nodes.MoveLink({kRootNodeId, "b"}, {kOtherParentId, "c"});
+  EXPECT_EQ(nodes.AddReference(FindDirectory({kOtherParentId, "c"})), kDirectoryId);
+  EXPECT_TRUE(nodes.HasDirectoryAt({kOtherParentId, "c"}));
+  EXPECT_FALSE(nodes.HasDirectoryAt({kRootNodeId, "b"}));
 }
 
-TEST(NodeTable, KeepsAFurtherNodeUntilItsLastReferenceIsDropped) {
+TEST(NodeTable, KeepsAnAliasUntilItsLastReferenceIsDropped) {
   NodeTable nodes;
-  nodes.AddDirectoryReference({kRootNodeId, "a"}, kDirectoryId);
-  const NodeId node_id = nodes.AddDirectoryReference({kOtherParentId, "a"}, kDirectoryId);
+  nodes.AddReference(FindDirectory({kRootNodeId, "a"}));
+  const NodeId node_id = nodes.AddReference(FindDirectory({kOtherParentId, "a"}));
   EXPECT_NE(node_id, kDirectoryId);
-  EXPECT_EQ(nodes.AddDirectoryReference({kOtherParentId, "a"}, kDirectoryId), node_id);
+  EXPECT_EQ(nodes.AddReference(FindDirectory({kOtherParentId, "a"})), node_id);
   EXPECT_THAT(nodes.GetNodeIds(kDirectoryId), ElementsAre(kDirectoryId, node_id));
 
   nodes.DropReferences(kDirectoryId, 1);
@@ -33,17 +46,40 @@ TEST(NodeTable, KeepsAFurtherNodeUntilItsLastReferenceIsDropped) {
   EXPECT_EQ(nodes.GetFileId(node_id), kDirectoryId);
   EXPECT_THAT(nodes.GetNodeIds(kDirectoryId), ElementsAre(node_id));
   nodes.DropReferences(node_id, 1);
-  EXPECT_EQ(nodes.AddDirectoryReference({kOtherParentId, "a"}, kDirectoryId), kDirectoryId);
+  EXPECT_EQ(nodes.AddReference(FindDirectory({kOtherParentId, "a"})), kDirectoryId);
 }
 
 TEST(NodeTable, ListsAFileUntilItsLastReferenceIsDropped) {
-  constexpr FileId kFileId = FileId{3} << 40U;
   NodeTable nodes;
-  for (int count = 0; count < 3; ++count) nodes.AddFileReference(kFileId);
+  for (int count = 0; count < 3; ++count) nodes.AddReference(kFileId);
   nodes.DropReferences(kFileId, 2);
   EXPECT_THAT(nodes.GetNodeIds(kFileId), ElementsAre(kFileId));
   nodes.DropReferences(kFileId, 1);
   EXPECT_THAT(nodes.GetNodeIds(kFileId), ElementsAre());
+}
+
+TEST(NodeTable, GivesAnAliasOnlyToTheTargetOfARenameWhoseSourceHasMoved) {
+  NodeTable nodes;
+  const NodeLink source{nodes.AddReference(FindFile("source", NodeLink())), kLinkId};
+  EXPECT_EQ(nodes.AddReference(FindFile("hard link", source, {2, 1})), kFileId);
+  EXPECT_NE(nodes.AddReference(FindFile("target", source)), kFileId);
+  EXPECT_EQ(nodes.AddReference(FindFile("target", NodeLink())), kFileId);
+}
+
+TEST(NodeTable, KeepsTheAliasOfADirectoryAtItsName) {
+  NodeTable nodes;
+  const NodeLink source{nodes.AddReference(FindDirectory({kRootNodeId, "source"}))};
+  const NodeId alias_id = nodes.AddReference(FindDirectory({kRootNodeId, "target"}, source));
+  EXPECT_NE(alias_id, kDirectoryId);
+  EXPECT_EQ(nodes.AddReference(FindDirectory({kRootNodeId, "target"})), alias_id);
+}
+
+TEST(NodeTable, GivesEachForeignMoveAnAliasIfTheSourceOfARenameIsUnknown) {
+  NodeTable nodes;
+  EXPECT_EQ(nodes.AddReference(FindFile("a", std::nullopt)), kFileId);
+  nodes.MoveLink({kRootNodeId, "a"}, {kRootNodeId, "b"});
+  EXPECT_EQ(nodes.AddReference(FindFile("b", std::nullopt)), kFileId);
+  EXPECT_NE(nodes.AddReference(FindFile("c", NodeLink())), kFileId);
 }
 
 }  // namespace

@@ -1,0 +1,97 @@
+#include "fuse/node_updates.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "client/inodes.h"
+#include "fuse/mapped_writes.h"
+
+namespace mendfs::fuse {
+namespace {
+
+bool HasPages(const NodeState& node) { return node.page_version || node.page_read_count > 0; }
+
+Task<Result<>> UpdatePages(Adapter& adapter, NodeId node_id, ContentVersion version) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  const bool is_current = node.page_version == version && !node.has_mixed_pages && node.page_read_count == 0;
+  if (is_current || !HasPages(node)) co_return {};
+  // A READ that ends during the invalidation sets these again.
+  node.page_version.reset();
+  node.has_mixed_pages = false;
+  co_return co_await adapter.notifier.Send({Notification::Kind::kInvalidatePages, node_id});
+}
+
+}  // namespace
+
+void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  if (S_ISREG(attributes.mode)) {
+    node.kernel_sizes.Include(attributes.size);
+    node.latest_size = attributes.size;
+  } else if (S_ISDIR(attributes.mode)) {
+    if (node.directory_attributes == nullptr) node.directory_attributes = std::make_unique<Attributes>();
+    *node.directory_attributes = attributes;
+  } else if (!S_ISLNK(attributes.mode) && node.keep_open == nullptr) {
+    node.keep_open = adapter.session.KeepOpen(attributes.file_id);
+  }
+}
+
+void RecordWrite(NodeState& node, uint64_t end_offset) {
+  node.kernel_sizes = {std::max(node.kernel_sizes.min, end_offset),
+                       std::max(node.kernel_sizes.max, end_offset)};
+}
+
+bool MayBeOutdated(const NodeState& node) {
+  return node.is_updating || HasPages(node) || node.kernel_sizes.min < node.latest_size;
+}
+
+Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  while (node.is_updating) co_await adapter.node_progress.Wait();
+  node.is_updating = true;
+  // The replies that are sent during the update widen the bounds from here.
+  SizeBounds sizes = std::exchange(node.kernel_sizes, {});
+  const absl::Cleanup finish_update = [&] {
+    node.kernel_sizes.Include(sizes.min);
+    node.kernel_sizes.Include(sizes.max);
+    node.is_updating = false;
+    adapter.node_progress.NotifyAll();
+  };
+  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(adapter.session, file_id));
+  const Attributes attributes = MakeAttributes(file_id, *inode);
+  // Dirty pages are written back first, while i_size still ends them where their reader saw the file end.
+  CO_RETURN_IF_ERROR(co_await UpdatePages(adapter, node_id, GetContentVersion(*inode)));
+  if (sizes.max > attributes.size) {
+    CO_RETURN_IF_ERROR(co_await adapter.notifier.Send({.kind = Notification::Kind::kReloadAttributes,
+                                                       .node_id = node_id,
+                                                       .generation = GetGeneration(node_id, file_id)}));
+  }
+  if (std::min(sizes.min, node.kernel_sizes.min) < attributes.size)
+    CO_RETURN_IF_ERROR(
+        co_await adapter.notifier.Send({Notification::Kind::kRaiseSize, node_id, attributes.size}));
+  sizes = {attributes.size, attributes.size};
+  node.latest_size = attributes.size;
+  co_return attributes;
+}
+
+Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, uint64_t offset, uint32_t length,
+                               LockFence fence) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  ContentVersion version;
+  ++node.page_read_count;
+  const Result<Buffer> bytes = co_await Read(adapter.session, adapter.nodes.GetFileId(node_id), offset,
+                                             length, std::move(fence), &version);
+  --node.page_read_count;
+  CO_RETURN_IF_ERROR(bytes);
+  node.has_mixed_pages |= node.page_version.value_or(version) != version;
+  node.page_version = version;
+  // The kernel ends the file at a short read.
+  if (bytes->GetSize() < length) node.kernel_sizes.Include(std::max(offset, version.size));
+  RecordPageBytes(node, offset, bytes->GetView());
+  co_return bytes;
+}
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,102 @@
+#include "fuse/notifier_process.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "base/result.h"
+#include "mendfs/types.h"
+
+namespace mendfs::fuse {
+namespace {
+
+// The kernel reads `payload_size` more bytes from address 0, which fails with EFAULT.
+template <typename Fields>
+void WriteNotification(int device, fuse_notify_code code, Fields fields, uint32_t payload_size) {
+  fuse_out_header header = {.len = static_cast<uint32_t>(sizeof(header) + sizeof(fields) + payload_size),
+                            .error = code};
+  const std::array<iovec, 3> parts = {
+      {{&header, sizeof(header)}, {&fields, sizeof(fields)}, {nullptr, payload_size}}};
+  // ENOENT means that the kernel has no copy of the node.
+  std::ignore = writev(device, parts.data(), parts.size());
+}
+
+void ReloadAttributes(const std::filesystem::path& mount_point, const Notification& notification) {
+  // The header of a file_handle, and the kernel's encoding of a FUSE node.
+  constexpr uint32_t kFuseHandleType = 0x81;
+  std::array<uint32_t, 5> handle = {
+      3 * sizeof(uint32_t), kFuseHandleType, static_cast<uint32_t>(notification.node_id >> 32U),
+      static_cast<uint32_t>(notification.node_id), static_cast<uint32_t>(notification.generation)};
+  const int root = open(mount_point.c_str(), O_RDONLY | O_DIRECTORY);
+  const int file = open_by_handle_at(root, reinterpret_cast<file_handle*>(handle.data()), O_PATH);
+  // The kernel discards the first reply if it applies an older one meanwhile. Whichever reply then overtakes
+  // the second was requested after that, and is current too.
+  struct statx status = {};
+  for (int count = 0; count < 2; ++count)
+    statx(file, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
+  close(file);
+  close(root);
+}
+
+void Perform(int device, const std::filesystem::path& mount_point, const Notification& notification) {
+  const uint64_t node_id = notification.node_id;
+  switch (notification.kind) {
+    case Notification::Kind::kInvalidatePages:
+      return WriteNotification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = node_id},
+                               0);
+    case Notification::Kind::kRaiseSize:
+      // A store of the last byte raises i_size before it copies the byte. The failed copy changes no page.
+      return WriteNotification(
+          device, FUSE_NOTIFY_STORE,
+          fuse_notify_store_out{.nodeid = node_id, .offset = notification.size - 1, .size = 1}, 1);
+    case Notification::Kind::kReloadAttributes:
+      return ReloadAttributes(mount_point, notification);
+  }
+}
+
+// Returns when the connection has ended.
+void FailRequests(int device) {
+  std::vector<fuse_in_header> request(2 * kMaxAtomicBytes / sizeof(fuse_in_header));
+  while (read(device, request.data(), request.size() * sizeof(fuse_in_header)) > 0 || errno == ENOENT) {
+    const fuse_out_header reply = {.len = sizeof(reply), .error = -ENOTCONN, .unique = request[0].unique};
+    std::ignore = write(device, &reply, sizeof(reply));
+  }
+}
+
+}  // namespace
+
+void RunNotifierProcess(int socket, int device, const std::filesystem::path& mount_point) {
+  prctl(PR_SET_NAME, "mendfs-notify");
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::ignore = std::signal(signal_number, SIG_IGN);
+  MENDFS_CHECK(chdir("/") == 0);
+  const auto [low, high] =
+      std::minmax<unsigned>({static_cast<unsigned>(socket), static_cast<unsigned>(device)});
+  if (low > 0) close_range(0, low - 1, 0);
+  close_range(low + 1, high - 1, 0);
+  close_range(high + 1, ~0U, 0);
+  // The process exits once the mount has closed the socket and every notification has returned.
+  std::shared_ptr<void> exit_guard(nullptr, [](void*) { _exit(0); });
+  for (Notification notification; recv(socket, &notification, sizeof(notification), 0) > 0;) {
+    // One file whose set is unreachable must not delay the notifications of the others.
+    std::thread([socket, device, &mount_point, notification, exit_guard] {
+      Perform(device, mount_point, notification);
+      send(socket, &notification.id, sizeof(notification.id), MSG_NOSIGNAL);
+    }).detach();
+  }
+  exit_guard.reset();
+  FailRequests(device);
+  _exit(0);
+}
+
+}  // namespace mendfs::fuse
