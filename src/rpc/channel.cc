@@ -1,5 +1,7 @@
 #include "rpc/channel.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "rpc/cluster_client.h"
@@ -153,6 +155,9 @@ void Channel::HandleClose(const Error& error) {
   const TimePoint now = scheduler_.GetTime();
   const Duration hedge_delay = set_.GetTiming().hedge_delay;
   failure_time_ = GetFailureTime().value_or(now);
+  // A system call on a mount can show only an errno.
+  if (error.code == kIdentityMismatchCode && error.message != last_error_.message)
+    spdlog::warn("{}: {}", address_, error.message);
   last_error_ = error;
   set_.GetCluster().corruptions.RecordClose(address_, error);
   next_connect_time_ = now + connect_backoff_ / 2 + scheduler_.DrawDuration(connect_backoff_ / 2);

@@ -1,11 +1,15 @@
 """A wrong configuration or directory gives an error that names the difference, and changes nothing."""
 
+import errno
+import os
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 
-from local_cluster import REPOSITORY, run_command, run_mendfs
+from local_cluster import REPOSITORY, get_error_code, run_command, run_mendfs, wait_until
+from operator_support import run_in_background
 
 
 def write_config(cluster, server_addresses):
@@ -55,6 +59,18 @@ def test_wrong_map_is_refused(start_cluster, work_directory, edit_addresses, exp
         assert "frame-" not in result.stdout
     assert run_mendfs("ls", "--config", cluster.config, "/").stdout.split() == names
     cluster.check_consistency()
+
+
+def test_mount_logs_a_mismatch_outside_the_set_of_the_root(start_cluster, work_directory):
+    cluster = start_cluster(set_count=3, mount_count=0)
+    addresses = list_addresses(cluster)
+    config = write_config(cluster, addresses[:3] + addresses[6:] + addresses[3:6])
+    root, log_path = work_directory / "mount", work_directory / "mount.log"
+    root.mkdir()
+    with run_in_background(log_path, "mount", "--foreground", "--config", config, root):
+        wait_until(lambda: str(root) in Path("/proc/self/mounts").read_text(), "the mount exists")
+        assert get_error_code(lambda: os.listdir(root)) in (errno.EIO, errno.EROFS)
+    assert "expected server 3, found server 6" in log_path.read_text()
 
 
 @pytest.mark.parametrize("wrong_server", ["same_set", "other_cluster"])

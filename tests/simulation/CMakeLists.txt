@@ -31,6 +31,13 @@ add_simulation_test(locks_regression --locks --seed 74010746)
 # Without any one safety rule, some seed must fail. The search stops at the first.
 file(STRINGS ${PROJECT_SOURCE_DIR}/src/base/test_hooks.h rules REGEX "^  k[A-Za-z]+,$")
 list(TRANSFORM rules REPLACE "^  k([A-Za-z]+),$" "\\1")
+# Arbitrary fields can also violate an invariant before a checker sees them. ctest fails a test that
+# ends with a signal, hence the shell.
+list(REMOVE_ITEM rules VerifyMessageChecksum)
+add_test(NAME simulation.detects_removal_of_VerifyMessageChecksum COMMAND sh -c "\"$@\" || true" sh $<TARGET_FILE:simulator>
+         --threads 1 --disable VerifyMessageChecksum --faults unrestricted --count 3000 --max-failures 1)
+set_tests_properties(simulation.detects_removal_of_VerifyMessageChecksum PROPERTIES
+                     PASS_REGULAR_EXPRESSION "seed [0-9]+ (failed|crashed)")
 foreach(rule ${rules})
   add_simulation_test(detects_removal_of_${rule} --disable ${rule} --faults unrestricted --count 30000
                       --max-failures 1)

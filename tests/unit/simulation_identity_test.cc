@@ -1,6 +1,7 @@
 // Wrong cluster maps, wrong addresses and keys of other sets, at production timing.
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "client/operations.h"
 #include "rpc/call.h"
 #include "simulation_fixture.h"
@@ -86,6 +87,30 @@ TEST_F(SimulatedIdentityTest, RefusesEveryRequestWithAKeyOfAnotherSet) {
     co_await ExpectWrongSet(RecallLeasesRequest{foreign_key_});
     co_await ExpectWrongSet(DigestRequest{.items = {{own_key_}, {foreign_key_}}});
     co_await ExpectWrongSet(FetchRequest{{own_key_, foreign_key_}});
+  };
+  ExpectCorrectRun(scenario());
+}
+
+// Wire version 3 accepted such keys from a client with a wrong map.
+TEST_F(SimulatedIdentityTest, HealsAStoreThatHoldsAKeyOfAnotherSet) {
+  const auto scenario = [&]() -> Task<> {
+    const mendfs::Record record{{.sequence = 1}, Encode(Value{Counter{1}})};
+    for (SimulatedServer* server : {&GetServer(0), &GetServer(1)}) {
+      server->Crash(CrashType::kProcess);
+      auto store = (co_await OpenStore(server->host, server->disk, MakeSimulatedStoreOptions(), {})).value();
+      store->Insert(Table::kRecords, MakeAllocatorKey(1), Encode(record));
+      store->Insert(Table::kPendingPrevious, MakeAllocatorKey(1), {});
+      co_await store->WaitUntilDurable(store->GetPosition());
+      store.reset();
+      server->Start();
+    }
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    for (size_t server_index = 0; server_index < 2; ++server_index) {
+      GetServer(server_index).Crash(CrashType::kProcess);
+      GetServer(server_index).disk.Wipe();
+      GetServer(server_index).Start();
+      EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    }
   };
   ExpectCorrectRun(scenario());
 }

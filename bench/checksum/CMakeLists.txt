@@ -1,0 +1,2 @@
+add_executable(checksum_benchmark main.cc)
+target_link_libraries(checksum_benchmark PRIVATE mendfs_allocator mendfs_rpc)
