@@ -6,6 +6,9 @@
 namespace mendfs {
 namespace {
 
+// A handshake that was corrupted in transit looks like a wrong key.
+constexpr int kMaxConsecutiveRejectionCount = 4;
+
 Task<Result<>> PassBarrier(ReplicaSet& set, size_t replica_index, HealStage stage) {
   const Outcome<EmptyReply> outcome = co_await CallReplica(set, replica_index, HealBarrierRequest{stage});
   if (outcome) co_return {};
@@ -44,9 +47,13 @@ Task<Result<>> PassBarriers(ReplicaSet& set) {
 }  // namespace
 
 Task<Result<>> WaitForSetHeal(ReplicaSet& set) {
+  int rejection_count = 0;
   while (true) {
     Result<> result = co_await PassBarriers(set);
-    if (!HasErrorCode(result, EAGAIN)) co_return result;
+    rejection_count = HasErrorCode(result, EACCES) ? rejection_count + 1 : 0;
+    const bool retries = HasErrorCode(result, EAGAIN) ||
+                         (rejection_count > 0 && rejection_count < kMaxConsecutiveRejectionCount);
+    if (!retries) co_return result;
     co_await set.GetCluster().scheduler.Sleep(set.GetTiming().digest_interval / 2);
   }
 }

@@ -87,6 +87,21 @@ def test_flipped_repair_is_not_stored(start_cluster, work_directory):
     check_every_copy(cluster, contents)
 
 
+@pytest.mark.parametrize("command", [["heal", "wait"], ["fsck"], ["ls", "/"]])
+def test_flipped_handshake_is_not_taken_for_a_wrong_key(start_cluster, command):
+    cluster = start_cluster(mount_count=0)
+    flips = iter(range(3))
+
+    def flip_key_proof(data, _is_request):
+        """The proof ends the first TLS record, which also has the key's identity."""
+        if b"mendfs/" not in data or next(flips, None) is None:
+            return data
+        return data[:-1] + bytes([data[-1] ^ 1])
+
+    with run_proxies(cluster, [0], flip_key_proof) as config:
+        run_mendfs(*command, "--config", config)
+
+
 @pytest.mark.parametrize("encryption", ["false", "true"])
 def test_random_mutations_change_no_result(start_cluster, work_directory, encryption):
     cluster = start_cluster(mount_count=0)
