@@ -68,9 +68,11 @@ class Proposal {
 
   std::vector<BlobBytes> TakeBlobs(const Key& key) {
     std::vector<BlobBytes> blobs;
-    for (size_t index = 0; index < blobs_.size(); ++index)
+    blobs.reserve(blobs_.size());
+    for (size_t index = 0; index < blobs_.size(); ++index) {
       blobs.push_back(BlobBytes::ComputeChecksums(MakeBlobKey(key, value_.new_blobs.at(index)),
                                                   std::move(blobs_[index])));
+    }
     return blobs;
   }
 

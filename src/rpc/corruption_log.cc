@@ -18,7 +18,8 @@ constexpr uint64_t kMaxFullyLoggedCount = 64;
 void CorruptionLog::RecordClose(std::string_view remote_address, const Error& error) {
   if (error.code != kCorruptionCode) return;
   CountBranch("corrupt message detected");
-  if (++count_ > kMaxFullyLoggedCount && !std::has_single_bit(count_)) return;
+  ++count_;
+  if (count_ > kMaxFullyLoggedCount && !std::has_single_bit(count_)) return;
   spdlog::warn("closed the connection with {}: {}; corrupt messages so far: {}", remote_address,
                error.message, count_);
 }

@@ -65,9 +65,10 @@ Fragments FinishMessage(Encoder& encoder) {
 Fragments EncodeRequest(RequestId id, const Request& request) { return EncodeMessage(id, request); }
 
 Result<RequestEnvelope> DecodeRequest(const Buffer& message) {
-  if (const uint32_t field_bytes = ReadHeader(message).field_bytes; field_bytes > kMaxRequestFieldBytes)
+  if (const uint32_t field_bytes = ReadHeader(message).field_bytes; field_bytes > kMaxRequestFieldBytes) {
     return MakeError(EBADMSG, "a request has {} bytes of fields; the limit is {}", field_bytes,
                      kMaxRequestFieldBytes);
+  }
   return OpenMessage(message).DecodeNext<RequestEnvelope>();
 }
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "mendfs/client.h"
+#include "mendfs/blocking_client.h"
 #include "thread_cluster.h"
 
 namespace mendfs {
