@@ -18,7 +18,8 @@ of that one replica. With two of them in a set, the caller gets its error after 
 old mismatch from failing a call after the address has been corrected.
 
 Servers also check each key. That is redundant while the map is fixed, so no seed can detect its removal, and it has a directed test instead.
-Version 3 servers may hold keys of other sets. A digest or a rebuild that included one would be refused for ever, so heal skips them.
+Version 3 servers may hold keys of other sets. A digest or a rebuild that included one would be refused for ever, so heal skips them. So does `fsck`,
+which otherwise reported them as missing on each rebuilt server: 11 problems after an upgrade from a store that da8983d had filled through a wrong map.
 
 ## Stores
 

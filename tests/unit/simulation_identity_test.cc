@@ -1,6 +1,7 @@
 // Wrong cluster maps, wrong addresses and keys of other sets, at production timing.
 #include <gmock/gmock.h>
 
+#include "admin/fsck.h"
 #include "base/codec.h"
 #include "client/operations.h"
 #include "rpc/call.h"
@@ -110,6 +111,7 @@ TEST_F(SimulatedIdentityTest, HealsAStoreThatHoldsAKeyOfAnotherSet) {
       GetServer(server_index).disk.Wipe();
       GetServer(server_index).Start();
       EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+      EXPECT_EQ((co_await CheckConsistency(client_.GetSession())).value().problem_count, 0);
     }
   };
   ExpectCorrectRun(scenario());
