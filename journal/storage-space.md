@@ -49,4 +49,4 @@ simulated reserve.
 The limits were not enough: a burst of unlinks then filled the disk with log garbage while the compactor slept for up to a second.
 When space is tight, each checkpoint now wakes it.
 
-Not bounded: a replica whose disk is smaller than its peers' learns every record that they accept.
+Unequal disks, and disks that another program fills, are in [full-disks.md](full-disks.md).
