@@ -27,7 +27,8 @@ class FullMemberTest : public testing::Test, public DirectedRun {
 
   static Location GetLocation(size_t index) { return {kRootId, fmt::format("frame{}", index)}; }
   static std::string MakeContent(size_t index, size_t size = kFrameBytes) {
-    return std::string(size, static_cast<char>('a' + index % 26));
+    std::string content(size, static_cast<char>('a' + index % 26));
+    return content;
   }
 
   Task<Result<>> PublishFrame(size_t size = kFrameBytes) {
