@@ -137,7 +137,8 @@ def test_background_mount_has_the_threads_of_a_foreground_mount(start_cluster, w
 
     def is_mount_process(process_directory):
         try:
-            return bytes(mount_point) in (process_directory / "cmdline").read_bytes().split(b"\0")
+            return (bytes(mount_point) in (process_directory / "cmdline").read_bytes().split(b"\0")
+                    and (process_directory / "comm").read_text() != "mendfs-notify\n")
         except OSError:
             return False
 
