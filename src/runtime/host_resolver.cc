@@ -39,7 +39,7 @@ int GetAddressList(const std::string& host, addrinfo** list) {
 Result<HostAddresses> LookUpHost(const std::string& host) {
   addrinfo* list = nullptr;
   if (const int status = GetAddressList(host, &list); status != 0)
-    return MakeError(EHOSTUNREACH, "DNS cannot resolve host {:?}: {}", host, gai_strerror(status));
+    return MakeError(EHOSTUNREACH, "DNS cannot resolve host {}: {}", host, gai_strerror(status));
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(list, freeaddrinfo);
   HostAddresses addresses;
   for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
@@ -77,7 +77,7 @@ Task<Result<HostAddresses>> HostResolver::Resolve(std::string host, Duration tim
   if (!state.addresses && state.is_lookup_running)
     co_await state.lookup_finished.Wait(loop_.GetTime() + timeout);
   if (HasErrorCode(state.addresses, EINPROGRESS))
-    co_return MakeError(EINPROGRESS, "DNS has not answered for host {:?}", host);
+    co_return MakeError(EINPROGRESS, "DNS has not answered for host {}", host);
   co_return state.addresses;
 }
 
@@ -96,7 +96,7 @@ void HostResolver::StartLookup(const std::string& name, Host& host) {
     std::thread(look_up).detach();
   } catch (const std::system_error& error) {
     FinishLookup(name,
-                 MakeError(error.code().value(), "cannot start a thread for the DNS lookup of {:?}", name));
+                 MakeError(error.code().value(), "cannot start a thread for the DNS lookup of {}", name));
   }
 }
 

@@ -40,17 +40,26 @@ def accept_connections(listener: socket.socket, server_address: tuple[str, int],
 
 
 @contextmanager
+def run_proxy(server_address: tuple[str, int], mutate: Mutator) -> Iterator[str]:
+    """Yields the proxy's HOST:PORT."""
+    with socket.create_server((server_address[0], 0)) as listener:
+        threading.Thread(target=accept_connections, args=(listener, server_address, mutate),
+                         daemon=True).start()
+        try:
+            yield "%s:%d" % listener.getsockname()
+        finally:
+            listener.shutdown(socket.SHUT_RDWR)
+
+
+@contextmanager
 def run_proxies(cluster: Cluster, server_indexes: Sequence[int], mutate: Mutator) -> Iterator[Path]:
     """Yields the path of a configuration that reaches those servers through proxies."""
     text = cluster.config.read_text()
     with ExitStack() as stack:
         for server_index in server_indexes:
             host, port = cluster.get_server_address(server_index)
-            listener = stack.enter_context(socket.create_server((host, 0)))
-            stack.callback(listener.shutdown, socket.SHUT_RDWR)
-            threading.Thread(target=accept_connections, args=(listener, (host, port), mutate),
-                             daemon=True).start()
-            text = text.replace(f'"{host}:{port}"', f'"{host}:{listener.getsockname()[1]}"')
+            proxy_address = stack.enter_context(run_proxy((host, port), mutate))
+            text = text.replace(f'"{host}:{port}"', f'"{proxy_address}"')
         config = cluster.config.with_name("proxy.toml")
         config.write_text(text)
         yield config

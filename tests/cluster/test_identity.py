@@ -4,10 +4,12 @@ import errno
 import os
 import re
 import shutil
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
+from corrupting_proxy import run_proxy
 from local_cluster import REPOSITORY, get_error_code, run_command, run_mendfs, wait_until
 from operator_support import run_in_background
 
@@ -25,9 +27,12 @@ def list_addresses(cluster):
     return ["%s:%d" % cluster.get_server_address(index) for index in range(cluster.server_count)]
 
 
-def make_alias(address):
-    """Returns another spelling of the address, since a configuration may not repeat one."""
-    return re.sub(r"(.*):", r"[::ffff:\1]:", address)
+@pytest.fixture
+def make_alias():
+    """Returns a function that gives a server a second address, since a configuration may not repeat one."""
+    with ExitStack() as stack:
+        yield lambda cluster, server_index: stack.enter_context(
+            run_proxy(cluster.get_server_address(server_index), lambda data, _is_request: data))
 
 
 def put_text(config, path, text, check=True):
@@ -38,7 +43,8 @@ def put_text(config, path, text, check=True):
 
 @pytest.mark.parametrize("edit_addresses, expected_pattern", [
     (lambda addresses: addresses[:3], "expected set count 1, found set count 2"),
-    (lambda addresses: addresses + list(map(make_alias, addresses[:3])),
+    (lambda addresses: addresses + [address.split(":")[0] + f":{21000 + index}"
+                                    for index, address in enumerate(addresses[:3])],
      "expected set count 3, found set count 2"),
     (lambda addresses: addresses[3:] + addresses[:3],
      r"expected server (0, found server 3|3, found server 0)"),
@@ -74,10 +80,10 @@ def test_mount_logs_a_mismatch_outside_the_set_of_the_root(start_cluster, work_d
 
 
 @pytest.mark.parametrize("wrong_server", ["same_set", "other_cluster"])
-def test_set_is_usable_with_one_wrong_address(start_cluster, wrong_server):
+def test_set_is_usable_with_one_wrong_address(start_cluster, make_alias, wrong_server):
     cluster = start_cluster(mount_count=0)
     addresses = list_addresses(cluster)
-    addresses[0] = (make_alias(addresses[1]) if wrong_server == "same_set"
+    addresses[0] = (make_alias(cluster, 1) if wrong_server == "same_set"
                     else list_addresses(start_cluster(1, 0, "other"))[0])
     config = write_config(cluster, addresses)
     put_text(config, "/frame", "content")
@@ -86,7 +92,7 @@ def test_set_is_usable_with_one_wrong_address(start_cluster, wrong_server):
     assert expected_text in run_mendfs("status", "--config", config, check=False).stdout
 
 
-def test_one_stale_server_is_no_quorum(start_cluster):
+def test_one_stale_server_is_no_quorum(start_cluster, make_alias):
     cluster = start_cluster(mount_count=0)
     put_text(cluster.config, "/frame", "old")
     cluster.wait_for_heal()
@@ -95,7 +101,7 @@ def test_one_stale_server_is_no_quorum(start_cluster):
     put_text(cluster.config, "/frame", "new")
     cluster.control_server("pause", 0, 1)
     cluster.control_server("resume", 2)
-    result = run_mendfs("get", "--config", write_config(cluster, [first, make_alias(third), third]),
+    result = run_mendfs("get", "--config", write_config(cluster, [first, make_alias(cluster, 2), third]),
                         "/frame", "-", check=False)
     assert (result.returncode, result.stdout) == (1, "")
     assert "expected server 1, found server 2" in result.stderr

@@ -59,7 +59,7 @@ def test_errors_name_dns(start_routed_cluster):
     with run_nameservers(cluster, [SILENT_SECONDS]) as make_command:
         for arguments in (["ls", "/"], ["status"]):
             result = run_command(*make_command(*arguments), check=False)
-            assert result.returncode != 0 and 'DNS has not answered for host "s0.test"' in (
+            assert result.returncode != 0 and "DNS has not answered for host s0.test" in (
                 result.stdout + result.stderr)
 
 
