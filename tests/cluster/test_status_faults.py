@@ -2,12 +2,18 @@
 
 import os
 import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 from local_cluster import parse_report, wait_until
 from operator_support import expect_failure, get_status, run_in_background, run_on_cluster, wait_for_states
 
 MEBIBYTE = 1 << 20
 LARGE_PACKETS = "meta length > 1500"
+# A record may be 5 s late, and its data 5 s more.
+MAX_UNREPORTED_SECONDS = 10
 
 
 def get_routed_status(cluster, host="admin"):
@@ -45,15 +51,26 @@ def test_large_packets_of_a_client_are_dropped(start_routed_cluster):
 
 
 def test_server_that_cannot_copy_a_small_backlog(start_routed_cluster):
-    """The administrator reaches the server, and no client remains to report it."""
+    """Small writes still reach the server, and outnumber its backlog."""
+    def write_small_file():
+        while not is_finished.wait(0.02):
+            os.truncate(cluster.mounts[0] / "small", 0)
+
     cluster = start_routed_cluster(mtu=9000)
     cluster.set_rules(f"ip saddr != {{admin}} ip daddr {{s2}} {LARGE_PACKETS} drop")
     (cluster.mounts[0] / "frame").write_bytes(os.urandom(4 * MEBIBYTE))
-    cluster.kill_process("c0")
-    wait_for_problem(cluster, "server 2 is catching up")
-    for _ in range(5):
-        status = get_routed_status(cluster)
-        assert status["health"] == "degraded" and status["servers"][2]["data_bytes"] < MEBIBYTE
+    (cluster.mounts[0] / "small").touch()
+    is_finished = threading.Event()
+    with ThreadPoolExecutor() as executor, ExitStack() as stack:
+        writer = executor.submit(write_small_file)
+        stack.callback(is_finished.set)
+        time.sleep(MAX_UNREPORTED_SECONDS)
+        for _ in range(20):
+            status = get_routed_status(cluster)
+            server = status["servers"][2]
+            assert (status["health"], server["is_behind"]) == ("degraded", True), server
+            assert server["data_bytes"] < MEBIBYTE
+    writer.result()
     cluster.set_rules()
     wait_until(lambda: get_routed_status(cluster)["health"] == "healthy", "the repair")
     assert get_routed_status(cluster)["servers"][2]["data_bytes"] >= 4 * MEBIBYTE

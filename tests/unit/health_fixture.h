@@ -35,9 +35,9 @@ class HealthRun : public DirectedRun {
   }
 
   // Returns the reason of a refusal, or an empty string.
-  Task<std::string> FindStopRefusal(size_t server_index, Duration repair_timeout = 10s) {
+  Task<std::string> FindStopRefusal(size_t server_index) {
     const Result<> result =
-        co_await CheckStop(client_.GetSession(), monitor_.GetSession(), {server_index}, repair_timeout);
+        co_await CheckStop(client_.GetSession(), monitor_.GetSession(), {server_index}, 10s);
     co_return result ? "" : FormatError(result.error());
   }
 

@@ -51,21 +51,23 @@ class StopScenarios : public HealthRun {
     co_await RemoveFiles();
   }
 
-  // Server 1 has missed the files, and server 2 has lost them.
+  // Both peers have the records. Server 1 had no space for the blobs, and server 2 has lost them.
   Task<> StopHolderOfTheOnlyCopy() {
     GetServer(1).Crash(CrashType::kProcess);
-    co_await WriteFiles(400);
-    for (const size_t index : {1, 2}) GetServer(index).disk.SetMaxLatency(200ms);
-    WipeServer(2);
+    co_await WriteFiles(3);
+    GetServer(1).disk.SetCapacity(GetServer(1).disk.GetUsedBytes() + 4 * kWriteBytes);
     GetServer(1).Start();
+    co_await Sleep(5s);
+    WipeServer(2);
     while (!(co_await FetchSummary()).AreAllVoting()) co_await Sleep(1ms);
-    EXPECT_THAT(co_await FindStopRefusal(0, 1s), HasSubstr("still being repaired after 1 s"));
-    while (!(co_await FindStopRefusal(0)).empty()) co_await Sleep(1s);
-    const HealSummary summary = co_await FetchSummary();
-    EXPECT_EQ(std::max(summary.servers[1].status->blob_bytes, summary.servers[2].status->blob_bytes),
-              file_ids_.size() * kWriteBytes);
     GetServer(0).Crash(CrashType::kProcess);
-    for (const size_t index : {1, 2}) GetServer(index).disk.SetMaxLatency(SimulatedDiskOptions().max_latency);
+    GetServer(1).disk.SetCapacity(SimulatedDiskOptions().capacity_bytes);
+    co_await Sleep(5s);
+    EXPECT_THAT(co_await FindStopRefusal(0), HasSubstr("still being repaired after 10 s"));
+    GetServer(0).Start();
+    co_await Sleep(2s);
+    EXPECT_EQ(co_await FindStopRefusal(0), "");
+    GetServer(0).Crash(CrashType::kProcess);
     co_await ExpectFilesReadable();
     GetServer(0).Start();
     co_await RemoveFiles();
