@@ -50,7 +50,7 @@ std::vector<std::pair<std::string_view, Inode>> MakeInvalidInodes() {
       {"locked ranges", {.mode = S_IFREG, .lock_holders = {{.locks = MakeLocks(kMaxLockedRangeCount + 1)}}}},
       {"unsorted", {.mode = S_IFREG, .lock_holders = {{.locks = {lock, lock}}}}},
       {"neither shared", {.mode = S_IFREG, .lock_holders = {{.locks = {{LockMode::kUnlocked}}}}}},
-      {"unknown family", {.mode = S_IFREG, .lock_holders = {{.family = LockFamily{2}, .locks = {lock}}}}}};
+      {"unknown family", {.mode = S_IFREG, .lock_holders = {{.family = LockFamily{9}, .locks = {lock}}}}}};
 }
 
 Key MoveToOtherSlot(Key key) {
