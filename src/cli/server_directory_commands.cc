@@ -124,6 +124,15 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
   return {};
 }
 
+CLI::App& AddRecoverOptions(CLI::App& command, const std::string& loss_description,
+                            Result<> (*recover)(const RecoverArguments&)) {
+  const auto arguments = std::make_shared<RecoverArguments>();
+  AddServerSelectionOptions(command, arguments->selection);
+  command.add_flag("--accept-data-loss", arguments->accepts_data_loss, loss_description);
+  SetAction(command, [arguments, recover] { return recover(*arguments); });
+  return command;
+}
+
 }  // namespace
 
 void AddDirectorySubcommands(CLI::App& server) {
@@ -136,27 +145,22 @@ void AddDirectorySubcommands(CLI::App& server) {
   AddServerSelectionOptions(adopt, *selection);
   SetAction(adopt, [selection] { return AdoptDirectory(*selection); });
 
-  const auto arguments = std::make_shared<RecoverArguments>();
-  CLI::App& recover =
-      *server.add_subcommand("recover", "Rebuild a set that has lost two disks from its one survivor");
-  recover.footer(
-      "Run it on the survivor's machine, with its server stopped, and only if both other disks are lost for\n"
-      "good. Without --accept-data-loss it describes what may be lost and changes nothing.");
-  AddServerSelectionOptions(recover, arguments->selection);
-  recover.add_flag("--accept-data-loss", arguments->accepts_data_loss,
-                   "Give up every change that the survivor lacks");
-  SetAction(recover, [arguments] { return RecoverSet(*arguments); });
-
-  CLI::App& recover_keys =
-      *server.add_subcommand("recover-keys", "Replace the lost records of a server with a peer's older ones");
-  recover_keys.footer(
-      "For keys whose latest record was only in a damaged index block and on a disk that is lost for good.\n"
-      "Run it on the machine with the damaged index, with its server stopped. Without --accept-data-loss it\n"
-      "lists the keys and changes nothing.");
-  AddServerSelectionOptions(recover_keys, arguments->selection);
-  recover_keys.add_flag("--accept-data-loss", arguments->accepts_data_loss,
-                        "Give up the changes of these keys that the peer lacks");
-  SetAction(recover_keys, [arguments] { return RecoverKeys(*arguments); });
+  AddRecoverOptions(
+      *server.add_subcommand("recover", "Rebuild a set that has lost two disks from its one survivor"),
+      "Give up every change that the survivor lacks", RecoverSet)
+      .footer(
+          "Run it on the survivor's machine, with its server stopped, and only if both other disks are lost "
+          "for\n"
+          "good. Without --accept-data-loss it describes what may be lost and changes nothing.");
+  AddRecoverOptions(
+      *server.add_subcommand("recover-keys", "Replace the lost records of a server with a peer's older ones"),
+      "Give up the changes of these keys that the peer lacks", RecoverKeys)
+      .footer(
+          "For keys whose latest record was only in a damaged index block and on a disk that is lost for "
+          "good.\n"
+          "Run it on the machine with the damaged index, with its server stopped. Without --accept-data-loss "
+          "it\n"
+          "lists the keys and changes nothing.");
 }
 
 }  // namespace mendfs
