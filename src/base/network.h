@@ -21,6 +21,15 @@ inline constexpr int kCorruptionCode = EBADMSG;
 // Which key the remote end proved. Servers and administrators hold the admin key; render nodes do not.
 enum class Role : uint8_t { kClient, kAdmin };
 
+// What the transport protocol knows about a connection, below the level of messages.
+struct ConnectionProgress {
+  uint64_t transferred_bytes = 0;  // Received, or sent and acknowledged. Includes the setup.
+  // A packet is in flight, also the one that opens the connection. A host acknowledges packets even if the
+  // receiving process is busy or frozen.
+  bool awaits_acknowledgment = false;
+  bool is_established = false;  // The setup is complete.
+};
+
 // Callbacks run on the scheduler's thread, never inside a call to Network or Connection. A callback may
 // destroy the Connection.
 class ConnectionHandler {
@@ -41,9 +50,13 @@ class Connection {
   // Messages queued during connection setup are sent after it. REQUIRES: at most kMaxMessageBytes.
   virtual void Send(std::span<const Buffer> fragments) = 0;
   virtual size_t GetQueuedBytes() const = 0;
+  // The bytes that have arrived of the next message.
+  virtual size_t GetIncompleteMessageBytes() const = 0;
+  // Costs a system call.
+  virtual ConnectionProgress GetProgress() const = 0;
   virtual Role GetRemoteRole() const = 0;
   virtual const std::string& GetRemoteAddress() const = 0;
-  // For an accepted connection. Must be called in the accept callback.
+  // Replaces the handler. An accepted connection must get one in the accept callback.
   virtual void SetHandler(ConnectionHandler& handler) = 0;
 };
 

@@ -52,6 +52,8 @@ class TestHooks {
 
   size_t max_scan_row_count = SIZE_MAX;
   size_t max_unsynced_bytes = SIZE_MAX;
+  size_t max_control_bytes = SIZE_MAX;
+  size_t max_window_bytes = SIZE_MAX;
 };
 
 inline thread_local TestHooks* test_hooks = nullptr;
@@ -66,6 +68,16 @@ inline size_t LimitScanRowCount(size_t row_count) {
 // Lets small runs reach a busy replica.
 inline size_t LimitUnsyncedBytes(size_t byte_count) {
   return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->max_unsynced_bytes);
+}
+
+// Lets small runs reach the bulk connection.
+inline size_t LimitControlBytes(size_t byte_count) {
+  return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->max_control_bytes);
+}
+
+// Lets small runs fill its window.
+inline size_t LimitWindowBytes(size_t byte_count) {
+  return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->max_window_bytes);
 }
 
 // Records that a rare branch was reached. `name` is a string literal.

@@ -71,7 +71,7 @@ Task<Result<>> ReadContent(Session& session, FileId file_id, const LockFence& fe
     // not count towards the timeout. The blob is lost only if a map that was read after its ENOENT needs it.
     const auto& [code, message] = result.error();
     const auto [previous, is_new] = previous_error_codes.try_emplace(message, code);
-    if (is_new) continue;
+    if (is_new && code != ETIMEDOUT) continue;
     if (std::exchange(previous->second, code) != EAGAIN || !co_await retry.BackOff())
       co_return MakeError(EIO, "cannot read file {}: {}", file_id, message);
   }

@@ -84,12 +84,14 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     attributes = MakeAttributes(request.file_id, ModifyInode(proposal));
     return {};
   };
-  const auto store_file = [&](FileId file_id) {
+  const auto store_file = [&](FileId file_id) -> Task<Result<>> {
+    UploadGate::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadGate());
+    co_await permit.Acquire(CountBytes(first_chunks));
     request.file_id = file_id;
     handle = session.KeepOpen(file_id);
     const Key inode_key = MakeInodeKey(file_id);
     session.proposer.AssumeOwnership(inode_key, session.proposer.MakeBallot(inode_key));
-    return session.proposer.Update(inode_key, create_inode);
+    co_return co_await session.proposer.Update(inode_key, create_inode);
   };
   CO_RETURN_IF_ERROR(
       MarkNotApplied(co_await session.file_ids.PlaceFile(GetSlot(request.entry_key), 1, store_file)));

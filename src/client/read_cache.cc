@@ -77,6 +77,7 @@ Task<Result<Buffer>> ReadCache::Read(FileId file_id, SnapshotPointer snapshot, B
   for (const ChunkPointer& chunk : chunks) {
     if (!chunk->bytes) co_await chunk->loaded.Wait();
     const Result<Buffer>& bytes = chunk->bytes.value();  // NOLINT(bugprone-unchecked-optional-access)
+    if (HasErrorCode(bytes, ETIMEDOUT)) co_return bytes;
     // The chunk may have failed outside of `range`, or before this call began.
     if (!bytes) co_return co_await FetchRange(session_, file_id, *snapshot, range);
     const uint64_t offset = std::max(range.begin, chunk->range.begin);

@@ -26,6 +26,8 @@ Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, F
     if (!IsRoot(credentials)) ClearPrivilegeBits(inode);
     return {};
   };
+  UploadGate::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadGate());
+  co_await permit.Acquire(bytes.GetSize());
   CO_RETURN_IF_ERROR(co_await EditFile(session, file_id, write, std::move(fence)));
   co_return written_offset;
 }

@@ -22,6 +22,18 @@ struct Timing {
   Duration disk_stall_timeout = 2s;
   // An idle server writes to its log at this interval.
   Duration disk_probe_interval = 1s;
+  // A server counts as failing once a reply has been due for this long, without any other one.
+  Duration failure_silence = 1s;
+  // Its connection is closed after this long.
+  Duration connection_timeout = 4s;
+  // While a connection gets no acknowledgments, a new one is tried at this interval.
+  Duration reconnect_interval = 250ms;
+  // The window of a bulk connection is what it delivers within this time.
+  Duration bulk_queue_delay = 500ms;
+  // A bulk connection is closed if it moves no bytes for this long, while the server answers other requests.
+  Duration bulk_stall_timeout = 1s;
+  // An unused bulk connection is closed after this long.
+  Duration bulk_idle_timeout = 30s;
   // Must be equal on all servers. A grant tells the client its duration.
   Duration lease_duration = 1s;
   // A FIFO lock passes to the next waiter if its holder has not renewed it for this long.

@@ -4,20 +4,39 @@
 
 #include "base/test_hooks.h"
 #include "rpc/call.h"
+#include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
 
 // Blob reads wait for a disk and move up to megabytes, so they hedge later than register reads.
 constexpr int kHedgeFactor = 5;
-// Each range may be a seek, and a request that outlasts the round timeout fails on every retry too.
+// Each range may be a seek, and only a complete reply shows that a disk makes progress.
 constexpr size_t kMaxRangeCount = 128;
 // Repair keeps a deep queue on purpose, and a hedged read would only lengthen it.
 constexpr int kRepairHedgeFactor = 100;
 
+// Prefers the replica with the shortest queue, so that a slow one gets fewer reads.
+ReplicaOrder OrderByLoad(ReplicaSet& set) {
+  Scheduler& scheduler = set.GetCluster().scheduler;
+  const TimePoint min_stall_time = scheduler.GetTime() - set.GetTiming().bulk_idle_timeout;
+  const ReplicaOrder drawn_order = set.OrderReplicas(scheduler.DrawRandom());
+  ReplicaOrder order = drawn_order;
+  std::ranges::sort(order, {}, [&](size_t index) {
+    const Channel& channel = set.GetChannel(index);
+    const BulkLane& lane = channel.GetBulkLane();
+    return std::tuple(!channel.IsResponsive(), lane.GetStallTime() > min_stall_time, channel.IsCatchingUp(),
+                      lane.GetPendingBytes(), std::ranges::find(drawn_order, index));
+  });
+  return order;
+}
+
 GatherPlan MakePlan(ReplicaSet& set, BlobFetchOptions options) {
-  GatherPlan plan{set.OrderReplicas(set.GetCluster().scheduler.DrawRandom()), 1, kReplicaCount,
-                  (options.is_repair ? kRepairHedgeFactor : kHedgeFactor) * set.GetTiming().hedge_delay};
+  GatherPlan plan{.order = OrderByLoad(set),
+                  .initial_count = 1,
+                  .hedge_delay = options.is_repair ? kRepairHedgeFactor * set.GetTiming().hedge_delay
+                                                   : kHedgeFactor * set.GetHedgeDelay(),
+                  .reads_blobs = true};
   if (options.excluded_replica) {
     plan.total_count =
         std::ranges::remove(plan.order, *options.excluded_replica).begin() - plan.order.begin();
@@ -45,6 +64,7 @@ Task<Result<>> FetchBatch(ReplicaSet& set, const Key& key, std::span<const BlobR
     return found_count == ranges.size();
   });
   if (is_complete) co_return {};
+  if (call.HasStalled()) co_return MakeError(ETIMEDOUT, "transfers of the blobs of {} stall", FormatKey(key));
   CountBranch("blob not found");
   const size_t reply_count = call.CountStatus(Status::kOk);
   const int code = reply_count == plan.total_count ? ENOENT : EAGAIN;
@@ -59,14 +79,18 @@ Task<Result<>> FetchBatch(ReplicaSet& set, const Key& key, std::span<const BlobR
 Task<Result<std::vector<BlobBytes>>> FetchBlobs(ReplicaSet& set, const Key& key,
                                                 std::span<const BlobRange> ranges, BlobFetchOptions options) {
   std::vector<BlobBytes> blobs;
+  Retry retry(set.GetCluster(), set.GetTiming().quorum_timeout);
   while (!ranges.empty()) {
     size_t count = 1;
     size_t byte_count = ranges[0].length;
     while (count < std::min(ranges.size(), kMaxRangeCount) &&
            (byte_count += ranges[count].length) <= kMaxBatchBytes)
       ++count;
-    CO_RETURN_IF_ERROR(co_await FetchBatch(set, key, ranges.first(count), options, blobs));
-    ranges = ranges.subspan(count);
+    const size_t previous_count = blobs.size();
+    const Result<> result = co_await FetchBatch(set, key, ranges.first(count), options, blobs);
+    if (!result && (result.error().code != ETIMEDOUT || !co_await retry.BackOff()))
+      co_return tl::unexpected(result.error());
+    ranges = ranges.subspan(blobs.size() - previous_count);
   }
   co_return blobs;
 }

@@ -17,7 +17,8 @@ struct BlobFetchOptions {
 };
 
 // Fails with ENOENT if every replica lacks some blob, and with EAGAIN if those that answered do. If a
-// quorum lacks the blob, the message identifies it.
+// quorum lacks the blob, the message identifies it. Fails with ETIMEDOUT if large transfers have stalled
+// for Timing::quorum_timeout.
 Task<Result<std::vector<BlobBytes>>> FetchBlobs(ReplicaSet& set, const Key& key,
                                                 std::span<const BlobRange> ranges,
                                                 BlobFetchOptions options = {});

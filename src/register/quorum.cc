@@ -8,16 +8,25 @@ namespace mendfs {
 namespace {
 
 constexpr int kFirstBusyDelayFactor = 4;  // Of the hedge delay.
+constexpr int kRenewalsPerPromiseLifetime = 4;
 
 // After a refusal, a new ballot is faster than a last replica that waits for a lease to expire.
-Task<bool> GatherVotes(Call<AcceptRequest>& call, GatherPlan plan, ClusterClient& cluster) {
+Task<bool> GatherVotes(Call<AcceptRequest>& call, GatherPlan plan, ClusterClient& cluster, const Key& key,
+                       Ballot ballot) {
   const TimePoint start_time = cluster.scheduler.GetTime();
+  const Duration renewal_interval = cluster.timing.promise_lifetime / kRenewalsPerPromiseLifetime;
+  TimePoint renewal_time = start_time + renewal_interval;
   TimePoint deadline = kNoDeadline;
   co_await call.Gather(plan, [&] {
     const size_t vote_count = call.CountStatus(Status::kOk);
     if (vote_count >= kQuorumSize) return true;
-    if (vote_count + call.CountStatus(Status::kPreempted) < kQuorumSize) return false;
     const TimePoint now = cluster.scheduler.GetTime();
+    // A replica would refuse every accept whose transfer outlasts its promise.
+    if (now >= renewal_time) {
+      renewal_time = now + renewal_interval;
+      call.SendBesideTransfers(ReadRequest{.key = key, .ballot = ballot});
+    }
+    if (vote_count + call.CountStatus(Status::kPreempted) < kQuorumSize) return false;
     deadline = std::min(deadline, now + 2 * (now - start_time) + cluster.timing.hedge_delay);
     return now >= deadline;
   });
@@ -46,9 +55,10 @@ BasePromise FindBase(const ReadReplies& replies) {
 
 // Sends the same accept again while a quorum fails only for busy replicas. A new round would add a rewrite of
 // the blobs to their load.
-Task<bool> GatherAcceptances(Call<AcceptRequest>& call, GatherPlan plan, ClusterClient& cluster) {
+Task<bool> GatherAcceptances(Call<AcceptRequest>& call, GatherPlan plan, ClusterClient& cluster,
+                             const Key& key, Ballot ballot) {
   for (Duration delay = kFirstBusyDelayFactor * cluster.timing.hedge_delay;
-       !co_await GatherVotes(call, plan, cluster); delay *= 2) {
+       !co_await GatherVotes(call, plan, cluster, key, ballot); delay *= 2) {
     if (call.CountStatus(Status::kOk) + call.CountStatus(Status::kBusy) < kQuorumSize ||
         delay > cluster.timing.round_timeout) {
       co_return false;

@@ -18,7 +18,8 @@ struct BasePromise {
 // Returns the highest version among the promises, if they form a quorum.
 BasePromise FindBase(const ReadReplies& replies);
 
-// Returns true if a quorum has accepted.
-Task<bool> GatherAcceptances(Call<AcceptRequest>& call, GatherPlan plan, ClusterClient& cluster);
+// Returns true if a quorum has accepted. `key` and `ballot` are those of the request.
+Task<bool> GatherAcceptances(Call<AcceptRequest>& call, GatherPlan plan, ClusterClient& cluster,
+                             const Key& key, Ballot ballot);
 
 }  // namespace mendfs

@@ -69,8 +69,14 @@ Task<> Round::Run() {
   lock_ = std::move(state_.retained_lock);
   is_lock_inherited_ = lock_ != nullptr;
   Retry retry(cluster_);
+  Retry stall_retry(cluster_, cluster_.timing.quorum_timeout);
   Result<bool> is_finished = co_await RunAttempt();
   while (is_finished && !*is_finished) {
+    if (std::exchange(has_stalled_, false) && !co_await stall_retry.BackOff()) {
+      is_finished =
+          MakeError(EROFS, "transfers of {} stall, although small requests are answered", FormatKey(key_));
+      break;
+    }
     if (!co_await retry.BackOff()) {
       is_finished = MakeError(EROFS, "no two replicas accepted {} within the timeout", FormatKey(key_));
       break;
@@ -346,8 +352,9 @@ Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& 
   MENDFS_CHECK(!request.predecessor || *request.predecessor < request.record.version);
   const SpaceNeed space_need = request.space_need;
   const bool is_change = request.predecessor.has_value();
+  const Ballot ballot = request.record.version.ballot;
   Call call(set_, std::move(request));
-  if (co_await GatherAcceptances(call, plan, cluster_)) {
+  if (co_await GatherAcceptances(call, plan, cluster_, key_, ballot)) {
     call.SendLaterToRemainingReplicas();
     has_lost_replica_ = call.CountStatus(Status::kPreempted) > 0;
     co_return AcceptResult::kChosen;
@@ -361,6 +368,7 @@ Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& 
   const size_t guard_count = call.CountStatus(Status::kGuardClosed);
   const size_t full_count = call.CountStatus(Status::kNoSpace);
   if (preempted_count > 0) MarkContended();
+  has_stalled_ = call.HasStalled() && preempted_count == 0;
   is_guard_closed_ = guard_count > 0;
   if (full_count > 0 && preempted_count + guard_count + call.CountStatus(Status::kWrongEpoch) == 0) {
     if (!is_rewrite) refused_space_need_ = space_need;

@@ -109,6 +109,7 @@ class Round {
   bool is_guard_closed_ = false;
   std::optional<SpaceNeed> refused_space_need_;
   Result<> value_check_;  // An error once the replicas have refused an invalid value, which no retry changes.
+  bool has_stalled_ = false;  // See CallBase::HasStalled.
   bool needs_all_promises_ = false;
   bool has_lost_replica_ = false;  // One has promised a higher ballot than the owned one.
   std::unique_ptr<FifoLock> lock_;

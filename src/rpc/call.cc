@@ -2,32 +2,56 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+
 namespace mendfs {
+namespace {
+
+// A hedge needs the request to have taken this many times the latency of the other replica.
+constexpr int kMinHedgeLatencyFactor = 3;
+
+}  // namespace
 
 CallBase::CallBase(ReplicaSet& set, const Request& request)
     : set_(set),
       scheduler_(set.GetCluster().scheduler),
-      id_(++set.last_request_id_),
       required_epoch_(set.GetEpoch()),
-      request_(EncodeRequest(id_, request)),
+      request_(++set.last_request_id_, request),
       replica_finished_(scheduler_) {
-  set_.calls_.emplace(id_, this);
+  set_.calls_.emplace(request_.id, this);
 }
 
-CallBase::~CallBase() { set_.calls_.erase(id_); }
+CallBase::~CallBase() {
+  set_.calls_.erase(request_.id);
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const std::optional<TransferNumber> transfer = deliveries_[index].transfer;
+    if (transfer) set_.GetChannel(index).GetBulkLane().Cancel(*transfer);
+  }
+}
 
 void CallBase::Send(size_t replica_index) {
-  statuses_[replica_index] =
-      set_.GetChannel(replica_index).Send(request_) ? Status::kPending : Status::kUnreachable;
+  const SendResult result = set_.GetChannel(replica_index).Send(request_);
+  statuses_[replica_index] = result.is_accepted ? Status::kPending : Status::kUnreachable;
+  deliveries_[replica_index] = {result.transfer};
 }
 
 void CallBase::SendLaterToRemainingReplicas() {
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    if (statuses_[index] == Status::kUnsent) set_.GetChannel(index).SendLater(request_);
+    Channel& channel = set_.GetChannel(index);
+    if (statuses_[index] == Status::kUnsent) channel.SendLater(request_);
+    if (const auto transfer = std::exchange(deliveries_[index].transfer, std::nullopt))
+      channel.GetBulkLane().Detach(*transfer);
+  }
+}
+
+void CallBase::SendBesideTransfers(const Request& request) {
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (deliveries_[index].transfer) set_.GetChannel(index).SendOneWay(request);
   }
 }
 
 void CallBase::HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder) {
+  deliveries_[replica_index].transfer.reset();
   if (statuses_[replica_index] != Status::kPending) return;
   Status status = header.status;
   if (status == Status::kOk && required_epoch_.value_or(header.epoch) != header.epoch)
@@ -42,43 +66,110 @@ void CallBase::Finish(size_t replica_index, Status status) {
   replica_finished_.NotifyAll();
 }
 
+void CallBase::HandleDisconnect(size_t replica_index, DisconnectType type) {
+  std::optional<TransferNumber>& transfer = deliveries_[replica_index].transfer;
+  if (transfer.has_value() == (type == DisconnectType::kControl)) return;
+  transfer.reset();
+  has_stalled_ |= type == DisconnectType::kStalledBulk;
+  Finish(replica_index, Status::kUnreachable);
+}
+
 bool CallBase::ProbePendingReplicas() {
+  const TimePoint min_progress_time = scheduler_.GetTime() - set_.GetUnresponsiveSilence();
   bool has_responsive_replica = false;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     if (statuses_[index] != Status::kPending) continue;
-    set_.GetChannel(index).Probe();
-    has_responsive_replica |= set_.GetChannel(index).IsResponsive();
+    Channel& channel = set_.GetChannel(index);
+    BulkLane& lane = channel.GetBulkLane();
+    Delivery& delivery = deliveries_[index];
+    channel.Probe();
+    if (!delivery.transfer) {
+      delivery.progress_time = channel.GetLongReplyProgressTime();
+    } else if (lane.IsInTransit(*delivery.transfer)) {
+      delivery.progress_time = lane.GetProgressTime();
+    }
+    has_responsive_replica |= channel.IsResponsive() || delivery.progress_time > min_progress_time;
   }
   return has_responsive_replica;
 }
 
-size_t CallBase::CountAnswers() const {
-  return std::ranges::count_if(statuses_, [](Status status) { return status <= Status::kNoSpace; });
+size_t CallBase::CountAvailableReplicas(bool counts_unsent) const {
+  size_t count = 0;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const Status status = statuses_[index];
+    const bool was_missed = status == Status::kUnreachable || (counts_unsent && status == Status::kUnsent);
+    if (status <= Status::kNoSpace || (was_missed && set_.GetChannel(index).IsResponsive())) ++count;
+  }
+  return count;
+}
+
+// On a congested link all replicas are slow or silent, and a hedge only adds to the load.
+bool CallBase::ChooseHedge(std::span<size_t> candidates, Duration elapsed, Duration hedge_delay) {
+  const TimePoint min_time = scheduler_.GetTime() - hedge_delay;
+  bool has_transfer = false;
+  bool is_active = false;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const Channel& channel = set_.GetChannel(index);
+    if (!deliveries_[index].transfer || channel.GetFailureTime()) continue;
+    has_transfer = true;
+    is_active |= channel.IsResponsive() || deliveries_[index].progress_time > min_time;
+  }
+  if (!has_transfer) return true;
+  const auto faster = std::ranges::find_if(candidates, [&](size_t index) {
+    Channel& channel = set_.GetChannel(index);
+    const Duration latency = channel.GetBulkLane().EstimateLatency(request_.traffic_class.cost_bytes);
+    if (is_active && elapsed < kMinHedgeLatencyFactor * latency) return false;
+    if (channel.GetLastReplyTime() > min_time) return channel.IsResponsive();
+    channel.Probe(/*pings_healthy_replica=*/true);
+    return false;
+  });
+  if (faster == candidates.end()) return false;
+  CountBranch("bulk read hedged");
+  std::swap(*faster, candidates.front());
+  return true;
+}
+
+bool CallBase::HasTimedOut(const GatherPlan& plan, TimePoint start_time) const {
+  const Timing& timing = set_.GetTiming();
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (statuses_[index] != Status::kPending) continue;
+    const bool waits_for_disk = plan.reads_blobs && !set_.GetChannel(index).GetFailureTime();
+    const Duration timeout = waits_for_disk ? timing.operation_timeout : timing.round_timeout;
+    if (scheduler_.GetTime() < std::max(start_time, deliveries_[index].progress_time) + timeout) return false;
+  }
+  return true;
 }
 
 Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_sufficient) {
-  const Timing& timing = set_.GetTiming();
-  TimePoint now = scheduler_.GetTime();
-  const TimePoint deadline = now + timing.round_timeout;
+  const TimePoint start_time = scheduler_.GetTime();
   const Duration hedge_delay = plan.hedge_delay.value_or(set_.GetHedgeDelay());
-  TimePoint hedge_time = now + hedge_delay;
+  TimePoint now = start_time;
+  TimePoint send_time = now;
   size_t sent_count = 0;
   while (!is_sufficient()) {
     const size_t pending_count = CountStatus(Status::kPending);
     const bool needs_replica =
         pending_count == 0 || pending_count + CountStatus(Status::kOk) < plan.initial_count;
-    if (sent_count < plan.total_count && (needs_replica || now >= hedge_time)) {
+    const auto unsent = std::span(plan.order).subspan(sent_count, plan.total_count - sent_count);
+    const bool is_hedge_due = now >= send_time + hedge_delay;
+    if (!unsent.empty() &&
+        (needs_replica ||
+         (is_hedge_due && (!plan.reads_blobs || ChooseHedge(unsent, now - send_time, hedge_delay))))) {
       const size_t replica_index = plan.order[sent_count++];
       if (statuses_[replica_index] == Status::kUnsent) Send(replica_index);
-      hedge_time = now + hedge_delay;
+      send_time = now;
       continue;
     }
-    if (pending_count == 0 || now >= deadline) co_return false;
-    // Two answers were not sufficient. A retry makes progress without the silent third replica.
-    if (CountAnswers() >= kQuorumSize && !ProbePendingReplicas()) co_return false;
-    const TimePoint wake_time =
-        std::min(now + set_.GetHedgeDelay(), sent_count < plan.total_count ? hedge_time : kNoDeadline);
-    if (!co_await replica_finished_.Wait(wake_time)) ProbePendingReplicas();
+    if (pending_count == 0) co_return false;
+    if (now >= start_time + set_.GetTiming().round_timeout && HasTimedOut(plan, start_time)) co_return false;
+    // A retry makes progress with the two other replicas, without the silent one.
+    const bool counts_unsent = unsent.empty() && !plan.reads_blobs;
+    if (CountAvailableReplicas(counts_unsent) >= kQuorumSize && !ProbePendingReplicas()) co_return false;
+    const TimePoint hedge_time = unsent.empty() || is_hedge_due ? kNoDeadline : send_time + hedge_delay;
+    if (!co_await replica_finished_.Wait(std::min(now + set_.GetHedgeDelay(), hedge_time))) {
+      ProbePendingReplicas();
+      set_.ProbeUnresponsiveReplicas();
+    }
     now = scheduler_.GetTime();
   }
   co_return true;
@@ -86,15 +177,16 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
 
 Task<Status> CallBase::AskReplica(size_t replica_index, TimePoint deadline, bool needs_responsive) {
   const Duration probe_interval =
-      needs_responsive ? set_.GetHedgeDelay() : set_.GetTiming().round_timeout / 8;
+      needs_responsive ? set_.GetHedgeDelay() : set_.GetTiming().reconnect_interval;
   required_epoch_.reset();
   Send(replica_index);
   while (statuses_[replica_index] == Status::kPending) {
     if (co_await replica_finished_.Wait(std::min(deadline, scheduler_.GetTime() + probe_interval))) continue;
     const bool is_responsive = ProbePendingReplicas();
-    if (scheduler_.GetTime() >= deadline || (needs_responsive && !is_responsive)) {
+    deadline =
+        std::max(deadline, deliveries_[replica_index].progress_time + set_.GetTiming().failure_silence);
+    if (scheduler_.GetTime() >= deadline || (needs_responsive && !is_responsive))
       Finish(replica_index, Status::kUnreachable);
-    }
   }
   co_return statuses_[replica_index];
 }

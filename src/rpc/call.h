@@ -1,10 +1,11 @@
-// One request to some or all replicas of a set. Destruction abandons the replies that are still due.
+// One request to some or all replicas of a set. Destruction cancels it where a reply is still due.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <array>
 #include <optional>
+#include <span>
 
 #include "base/scheduler.h"
 #include "base/task.h"
@@ -19,6 +20,9 @@ struct GatherPlan {
   size_t initial_count = kQuorumSize;   // The leading replicas of `order` that are asked at once.
   size_t total_count = kReplicaCount;   // The others up to this count follow a failure or the hedge delay.
   std::optional<Duration> hedge_delay;  // Overrides ReplicaSet::GetHedgeDelay.
+  // The request reads file bytes. A hedge must be likely to win, and a replica that votes may take up to
+  // Timing::operation_timeout, because a retry would only queue behind the same disk again.
+  bool reads_blobs = false;
 };
 
 class CallBase {
@@ -28,18 +32,24 @@ class CallBase {
   virtual ~CallBase();
 
   // Returns true as soon as `is_sufficient` holds, and false once no further reply is worth waiting for.
+  // The timeout restarts whenever the transfer of the request or of its reply makes progress.
   // Only replies from the epoch in which the call began count as kOk, so that they are comparable.
   Task<bool> Gather(GatherPlan plan, absl::FunctionRef<bool()> is_sufficient);
   // Waits for one replica, in any epoch, while it answers pings (promptly, with `needs_responsive`).
+  // A transfer that makes progress defers `deadline`.
   Task<Status> AskReplica(size_t replica_index, TimePoint deadline, bool needs_responsive);
 
   // Makes the next Gather ask the replicas again that answered kBusy.
   void ResetBusyReplicas() { std::ranges::replace(statuses_, Status::kBusy, Status::kUnsent); }
-  // Hands the request to the replicas that have not been asked, without waiting for them.
+  // Lets the request reach the replicas that have not answered, without waiting for them.
   void SendLaterToRemainingReplicas();
+  // Sends `request` over the control connection to each replica whose reply is due on its bulk connection.
+  void SendBesideTransfers(const Request& request);
 
   Status GetStatus(size_t replica_index) const { return statuses_[replica_index]; }
   size_t CountStatus(Status status) const { return std::ranges::count(statuses_, status); }
+  // A replica became kUnreachable because large transfers stall on the path to it.
+  bool HasStalled() const { return has_stalled_; }
 
  protected:
   CallBase(ReplicaSet& set, const Request& request);
@@ -47,22 +57,32 @@ class CallBase {
  private:
   friend class ReplicaSet;
 
+  struct Delivery {
+    std::optional<TransferNumber> transfer;  // Empty on the control connection.
+    TimePoint progress_time = TimePoint::min();
+  };
+
   // Returns false if the reply is malformed.
   virtual bool DecodeReply(size_t replica_index, Decoder& decoder) = 0;
 
   void Send(size_t replica_index);
   void HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
   void Finish(size_t replica_index, Status status);
+  void HandleDisconnect(size_t replica_index, DisconnectType type);
+  // Moves a replica to the front of `candidates` that is likely to answer before the pending ones, if any.
+  bool ChooseHedge(std::span<size_t> candidates, Duration elapsed, Duration hedge_delay);
+  bool HasTimedOut(const GatherPlan& plan, TimePoint start_time) const;
   // Probes the replicas whose replies are due. Returns true if one of them is responsive.
   bool ProbePendingReplicas();
-  // The replies that come from voting replicas, refusals included.
-  size_t CountAnswers() const;
+  // The voting replicas that have replied, also with a refusal, or that a retry would reach.
+  size_t CountAvailableReplicas(bool counts_unsent) const;
 
   ReplicaSet& set_;
   Scheduler& scheduler_;
-  RequestId id_;
   std::optional<Epoch> required_epoch_;
-  Fragments request_;
+  OutgoingRequest request_;
+  std::array<Delivery, kReplicaCount> deliveries_;
+  bool has_stalled_ = false;
   std::array<Status, kReplicaCount> statuses_{Status::kUnsent, Status::kUnsent, Status::kUnsent};
   Signal replica_finished_;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "rpc/cluster_client.h"
 #include "rpc/replica_set.h"
 
@@ -11,25 +12,36 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20U;
+// Bounds what a ping or a renewal can find ahead of it.
+constexpr size_t kControlWindowBytes = size_t{256} << 10U;
 constexpr int kAveragedReplyCount = 4;
-// Multiples of the hedge delay.
-constexpr int kUnresponsiveSilenceFactor = 3;
+// Of the hedge delay.
 constexpr int kMaxConnectBackoffFactor = 20;
 
 }  // namespace
+
+Result<ReplyHeader> DecodeReplyHeader(Decoder& decoder) {
+  Result<ReplyHeader> header = decoder.DecodeNext<ReplyHeader>();
+  if (!header || (header->status < Status::kUnsent && header->clock <= 2 * kMaxClock)) return header;
+  return MakeError(EBADMSG, "the server sent a malformed reply");
+}
 
 Channel::Channel(ReplicaSet& set, size_t replica_index, std::string address)
     : set_(set),
       scheduler_(set.GetCluster().scheduler),
       replica_index_(replica_index),
-      address_(std::move(address)) {}
+      address_(std::move(address)),
+      reconnector_(*this, scheduler_),
+      bulk_lane_(*this, scheduler_, set.GetTiming()) {}
 
-bool Channel::Send(const Fragments& request) {
+const Timing& Channel::GetTiming() const { return set_.GetTiming(); }
+
+SendResult Channel::Send(const OutgoingRequest& request) {
   SendDeferredRequests();
   return SendNow(request);
 }
 
-void Channel::SendLater(Fragments request) {
+void Channel::SendLater(OutgoingRequest request) {
   deferred_requests_.push_back(std::move(request));
   if (deferral_timer_.IsEmpty()) deferral_timer_.Spawn(SendDeferredRequestsAfterDelay());
 }
@@ -40,23 +52,53 @@ Task<> Channel::SendDeferredRequestsAfterDelay() {
 }
 
 void Channel::SendDeferredRequests() {
-  for (const Fragments& request : deferred_requests_) SendNow(request);
+  for (const OutgoingRequest& request : deferred_requests_) {
+    if (const std::optional<TransferNumber> transfer = SendNow(request).transfer)
+      bulk_lane_.Detach(*transfer);
+  }
   deferred_requests_.clear();
 }
 
-bool Channel::SendNow(const Fragments& request) {
+bool Channel::NeedsBulkLane(const TrafficClass& traffic_class) const {
+  if (traffic_class.order_key && bulk_lane_.HasRequestWithOrderKey(*traffic_class.order_key)) return true;
+  const size_t cost_bytes = traffic_class.cost_bytes;
+  if (cost_bytes > LimitControlBytes(kMaxControlCostBytes)) return true;
+  if (cost_bytes <= kMaxSinglePacketBytes) return false;
+  // A path that drops large packets must not block the control connection again.
+  const TimePoint stall_time = std::max(replacement_time_, bulk_lane_.GetStallTime());
+  return control_cost_bytes_ + cost_bytes > kControlWindowBytes ||
+         (stall_time != TimePoint::min() &&
+          scheduler_.GetTime() < stall_time + GetTiming().bulk_idle_timeout);
+}
+
+SendResult Channel::SendNow(const OutgoingRequest& request) {
   if (GetSilence() > set_.GetHedgeDelay()) Probe();
-  return GetSilence() < set_.GetTiming().round_timeout / 2 && HasQueueSpace() && Transmit(request);
+  if (GetSilence() >= GetTiming().failure_silence) return {};
+  if (NeedsBulkLane(request.traffic_class)) {
+    if (connection_ == nullptr) SendPing();
+    if (connection_ == nullptr) return {};
+    const std::optional<TransferNumber> transfer = bulk_lane_.Enqueue(request);
+    return {transfer.has_value(), transfer};
+  }
+  if (!HasQueueSpace() || !Transmit(request.message)) return {};
+  const size_t cost_bytes = request.traffic_class.cost_bytes;
+  if (cost_bytes > kMaxSinglePacketBytes && cost_bytes_by_id_.emplace(request.id, cost_bytes).second)
+    control_cost_bytes_ += cost_bytes;
+  return {.is_accepted = true};
 }
 
 void Channel::SendOneWay(const Request& request) {
   if (connection_ != nullptr && HasQueueSpace()) connection_->Send(EncodeRequest(kUnsolicitedId, request));
 }
 
+std::unique_ptr<Connection> Channel::OpenConnection(ConnectionHandler& handler) {
+  return set_.GetCluster().network.Connect(address_, set_.MakeIdentity(replica_index_), handler);
+}
+
 bool Channel::Transmit(const Fragments& request) {
   if (connection_ == nullptr) {
     if (scheduler_.GetTime() < next_connect_time_) return false;
-    connection_ = set_.GetCluster().network.Connect(address_, set_.MakeIdentity(replica_index_), *this);
+    connection_ = OpenConnection(*this);
   }
   if (outstanding_count_++ == 0) silence_start_ = scheduler_.GetTime();
   connection_->Send(request);
@@ -64,24 +106,63 @@ bool Channel::Transmit(const Fragments& request) {
 }
 
 void Channel::Probe(bool pings_healthy_replica) {
-  const Timing& timing = set_.GetTiming();
-  if (GetSilence() > 2 * timing.round_timeout) HandleClose({ETIMEDOUT, "the server does not answer"});
+  if (GetSilence() >= set_.GetHedgeDelay()) CheckSilentConnection();
   // A later growth of the hedge delay must not make callers return to the replica.
-  is_silent_ |= GetSilence() >= kUnresponsiveSilenceFactor * set_.GetHedgeDelay();
-  const bool is_suspect = failure_time_ || GetSilence() >= set_.GetHedgeDelay();
+  is_silent_ |= GetSilence() >= set_.GetUnresponsiveSilence();
+  // A ping on the control connection tells a server that does not answer from one that is busy.
+  const bool is_lane_silent = bulk_lane_.Poll();
+  const bool is_suspect = failure_time_ || is_lane_silent || GetSilence() >= set_.GetHedgeDelay() ||
+                          last_ping_duration_ >= set_.GetUnresponsiveSilence();
   if ((is_suspect || pings_healthy_replica) && scheduler_.GetTime() >= next_ping_time_) SendPing();
+}
+
+void Channel::CheckSilentConnection() {
+  const size_t byte_count = connection_->GetIncompleteMessageBytes();
+  if (std::exchange(incomplete_reply_bytes_, byte_count) < byte_count) {
+    long_reply_progress_time_ = silence_start_ = scheduler_.GetTime();
+    reconnector_.Reset();
+  } else if (GetSilence() > GetTiming().connection_timeout) {
+    HandleClose({ETIMEDOUT, "the server does not answer"});
+  } else {
+    reconnector_.Check(*connection_, GetSilence());
+  }
+}
+
+void Channel::VerifyConnections() {
+  if (connection_ == nullptr || outstanding_count_ > 0) return;
+  if (last_reply_time_ > scheduler_.GetTime() - GetTiming().reconnect_interval) return;
+  SendPing();
+  reconnector_.Check(*connection_, {});
 }
 
 void Channel::SendPing() {
   if (is_ping_outstanding_) return;
   is_ping_outstanding_ = Transmit(EncodeRequest(kPingId, PingRequest{}));
-  next_ping_time_ = scheduler_.GetTime() + set_.GetHedgeDelay();
+  ping_time_ = scheduler_.GetTime();
+  next_ping_time_ = ping_time_ + set_.GetHedgeDelay();
+}
+
+void Channel::FinishPing() {
+  if (!std::exchange(is_ping_outstanding_, false)) return;
+  const Duration duration = scheduler_.GetTime() - ping_time_;
+  ping_delay_ = std::min(std::exchange(last_ping_duration_, duration), duration);
+  if (ping_delay_ < set_.GetUnresponsiveSilence()) return;
+  // ReplicaSet::AreRepliesDelayed compares with the other replicas.
+  for (size_t offset = 1; offset < kReplicaCount; ++offset) {
+    Channel& other = set_.GetChannel((replica_index_ + offset) % kReplicaCount);
+    if (other.GetPingDelay() < set_.GetUnresponsiveSilence()) other.SendPing();
+  }
+}
+
+Duration Channel::GetPingDelay() const {
+  if (!is_ping_outstanding_ || last_ping_duration_ == ping_delay_) return ping_delay_;
+  return std::max(ping_delay_, std::min(last_ping_duration_, scheduler_.GetTime() - ping_time_));
 }
 
 void Channel::AdoptSilence(Duration silence) {
   SendPing();
   if (!is_ping_outstanding_) return;
-  const Duration limit = kUnresponsiveSilenceFactor * set_.GetHedgeDelay();
+  const Duration limit = set_.GetUnresponsiveSilence();
   silence_start_ =
       std::min(silence_start_, scheduler_.GetTime() - std::clamp(silence, Duration::zero(), limit));
 }
@@ -93,17 +174,24 @@ void Channel::SetAddress(const std::string& address) {
   connect_backoff_ = Duration::zero();
   failure_time_ = scheduler_.GetTime();
   HandleClose({ECONNRESET, "the server was replaced"});
+  bulk_lane_.Close();
 }
 
-bool Channel::IsResponsive() const { return IsAnswering() && !set_.IsDiskLagging(replica_index_); }
+bool Channel::IsResponsive() const {
+  return IsAnswering() && !set_.IsDiskLagging(replica_index_) && !set_.AreRepliesDelayed(replica_index_);
+}
 
 bool Channel::IsAnswering() const {
-  return !failure_time_ && !is_silent_ && GetSilence() < kUnresponsiveSilenceFactor * set_.GetHedgeDelay();
+  return !failure_time_ && !is_silent_ && GetSilence() < set_.GetUnresponsiveSilence();
 }
 
 std::optional<TimePoint> Channel::GetFailureTime() const {
-  if (!failure_time_ && GetSilence() >= set_.GetTiming().round_timeout / 2) return silence_start_;
+  if (!failure_time_ && GetSilence() >= GetTiming().failure_silence) return silence_start_;
   return failure_time_;
+}
+
+TimePoint Channel::GetLastActivityTime() const {
+  return std::max({last_reply_time_, long_reply_progress_time_, bulk_lane_.GetProgressTime()});
 }
 
 bool Channel::HasQueueSpace() const {
@@ -130,9 +218,9 @@ void Channel::RecordStatus(Status status) {
 
 void Channel::HandleMessage(Buffer message) {
   Decoder decoder = OpenMessage(message);
-  const Result<ReplyHeader> header = decoder.DecodeNext<ReplyHeader>();
-  if (!header || header->status >= Status::kUnsent || header->clock > 2 * kMaxClock) {
-    HandleClose(header ? Error{EBADMSG, "the server sent a malformed reply"} : header.error());
+  const Result<ReplyHeader> header = DecodeReplyHeader(decoder);
+  if (!header) {
+    HandleClose(header.error());
     return;
   }
   // The bound keeps one stall, such as a pause of this process, from dominating the average.
@@ -140,13 +228,16 @@ void Channel::HandleMessage(Buffer message) {
   average_silence_ += (silence - average_silence_) / kAveragedReplyCount;
   set_.UpdateHedgeDelay();
   if (GetFailureTime()) recovery_expiry_ = scheduler_.GetTime() + set_.GetTiming().round_timeout;
-  silence_start_ = scheduler_.GetTime();
+  last_reply_time_ = silence_start_ = scheduler_.GetTime();
   is_silent_ = false;
+  incomplete_reply_bytes_ = 0;
+  reconnector_.Reset();
   connect_backoff_ = Duration::zero();
   free_reserve_percent_ = header->free_reserve_percent;
   is_catching_up_ = header->is_catching_up;
   if (header->id != kUnsolicitedId && outstanding_count_ > 0) --outstanding_count_;
-  if (header->id == kPingId) is_ping_outstanding_ = false;
+  if (header->id == kPingId) FinishPing();
+  if (const auto cost = cost_bytes_by_id_.extract(header->id)) control_cost_bytes_ -= cost.mapped();
   RecordStatus(header->status);
   set_.HandleReply(replica_index_, *header, decoder);
 }
@@ -159,13 +250,53 @@ void Channel::HandleClose(const Error& error) {
   if (error.code == kIdentityMismatchCode && error.message != last_error_.message)
     spdlog::warn("{}: {}", address_, error.message);
   last_error_ = error;
-  set_.GetCluster().corruptions.RecordClose(address_, error);
+  RecordCloseCause(error);
   next_connect_time_ = now + connect_backoff_ / 2 + scheduler_.DrawDuration(connect_backoff_ / 2);
   connect_backoff_ = std::clamp(2 * connect_backoff_, hedge_delay, kMaxConnectBackoffFactor * hedge_delay);
+  DropConnection();
+  // A host that lost its power sends no reset.
+  bulk_lane_.CloseIfStalled();
+}
+
+void Channel::RecordCloseCause(const Error& error) {
+  set_.GetCluster().corruptions.RecordClose(address_, error);
+}
+
+void Channel::DropConnection() {
   outstanding_count_ = 0;
   is_ping_outstanding_ = false;
+  cost_bytes_by_id_.clear();
+  control_cost_bytes_ = 0;
+  incomplete_reply_bytes_ = 0;
   connection_.reset();
-  set_.HandleDisconnect(replica_index_);
+  reconnector_.Reset();
+  set_.HandleDisconnect(replica_index_, DisconnectType::kControl);
+}
+
+// The requests on the old connection fail. A replica would refuse an accept that arrived twice, and its
+// sender would take that for proof that it was not applied.
+void Channel::ReplaceConnection(std::unique_ptr<Connection> connection, Buffer reply) {
+  CountBranch("silent connection replaced");
+  failure_time_ = GetFailureTime();
+  replacement_time_ = scheduler_.GetTime();
+  DropConnection();
+  bulk_lane_.CloseIfStalled();
+  connection_ = std::move(connection);
+  connection_->SetHandler(*this);
+  HandleMessage(std::move(reply));
+  set_.GetCluster().VerifyConnections();
+}
+
+// The control connection alone decides whether the replica votes, because its replies are in order.
+void Channel::HandleBulkReply(const ReplyHeader& header, Decoder& decoder) {
+  free_reserve_percent_ = header.free_reserve_percent;
+  is_catching_up_ = header.is_catching_up;
+  if (header.status > Status::kBusy) SendPing();
+  set_.HandleReply(replica_index_, header, decoder);
+}
+
+void Channel::HandleBulkClose(bool has_stalled) {
+  set_.HandleDisconnect(replica_index_, has_stalled ? DisconnectType::kStalledBulk : DisconnectType::kBulk);
 }
 
 }  // namespace mendfs

@@ -1,4 +1,5 @@
-// A client's connection to one replica: it connects on demand and tracks whether the replica answers.
+// A client's connections to one replica. The channel owns the control connection, which it opens on demand,
+// and tracks whether the replica answers on it. Large requests go to its BulkLane.
 #pragma once
 
 #include <cstddef>
@@ -8,25 +9,39 @@
 
 #include "base/network.h"
 #include "base/scheduler.h"
+#include "rpc/bulk_lane.h"
 #include "rpc/envelope.h"
+#include "rpc/reconnector.h"
 
 namespace mendfs {
 
 class ReplicaSet;
 
+enum class DisconnectType : uint8_t { kControl, kBulk, kStalledBulk };
+
+struct SendResult {
+  bool is_accepted = false;
+  std::optional<TransferNumber> transfer;  // Set if the request went to the bulk lane.
+};
+
+// Fails with EBADMSG.
+Result<ReplyHeader> DecodeReplyHeader(Decoder& decoder);
+
 class Channel final : public ConnectionHandler {
  public:
   Channel(ReplicaSet& set, size_t replica_index, std::string address);
 
-  // Returns false if the replica cannot take a request now. Never blocks, and keeps the queue bounded.
-  bool Send(const Fragments& request);
+  // Refuses the request if the replica is known to be unreachable. Never blocks.
+  SendResult Send(const OutgoingRequest& request);
   // Sends the request within Timing::third_replica_delay, and before any later one. Its reply is ignored.
-  void SendLater(Fragments request);
+  void SendLater(OutgoingRequest request);
   // Best effort: sends only on an existing connection.
   void SendOneWay(const Request& request);
-  // Pings the replica if it is silent or failing, and replaces a connection that has been silent for long.
+  // Pings the replica if it is silent or failing, and replaces connections that make no progress.
   void Probe(bool pings_healthy_replica = false);
   void SendPing();
+  // Starts to find out whether the existing connections still work.
+  void VerifyConnections();
   // Pings the replica, and counts it as silent for `silence`, which another client has observed, until it
   // answers. That can make it unresponsive, but not failing.
   void AdoptSilence(Duration silence);
@@ -34,7 +49,7 @@ class Channel final : public ConnectionHandler {
 
   // The replica votes and has answered within about three hedge delays.
   bool IsAnswering() const;
-  // Callers should wait for the replica: it answers, and its disk does not lag.
+  // Callers should wait for the replica: it answers, and neither its disk nor its replies lag.
   bool IsResponsive() const;
   // Since when the replica has been unreachable or not voting, if it is.
   std::optional<TimePoint> GetFailureTime() const;
@@ -42,7 +57,16 @@ class Channel final : public ConnectionHandler {
   Duration GetSilence() const;
   // How long a due reply has recently taken, counted from the previous message.
   Duration GetAverageSilence() const { return average_silence_; }
-  bool HasQueueSpace() const;
+  // The shorter round trip of the last two pings, so that a single pause does not count.
+  Duration GetPingDelay() const;
+  Duration GetLastPingDuration() const { return last_ping_duration_; }
+  TimePoint GetLastReplyTime() const { return last_reply_time_; }
+  // When bytes of an incomplete reply last arrived on the otherwise silent control connection.
+  TimePoint GetLongReplyProgressTime() const { return long_reply_progress_time_; }
+  // When bytes last moved on either connection.
+  TimePoint GetLastActivityTime() const;
+  BulkLane& GetBulkLane() { return bulk_lane_; }
+  const BulkLane& GetBulkLane() const { return bulk_lane_; }
   bool HasSpace(SpaceNeed need) const { return IsSatisfied(need, free_reserve_percent_); }
   bool IsFull() const { return !HasSpace(SpaceNeed::kData); }
   bool HasReportedCatchingUp() const { return is_catching_up_; }
@@ -53,13 +77,29 @@ class Channel final : public ConnectionHandler {
   const Error& GetLastError() const { return last_error_; }
 
  private:
+  friend class BulkLane;
+  friend class Reconnector;
+
   void HandleMessage(Buffer message) override;
   void HandleClose(const Error& error) override;
 
-  bool SendNow(const Fragments& request);
+  const Timing& GetTiming() const;
+  std::unique_ptr<Connection> OpenConnection(ConnectionHandler& handler);
+  // `reply` answers a ping on `connection`.
+  void ReplaceConnection(std::unique_ptr<Connection> connection, Buffer reply);
+  void RecordCloseCause(const Error& error);
+  void DropConnection();
+  void HandleBulkReply(const ReplyHeader& header, Decoder& decoder);
+  void HandleBulkClose(bool has_stalled);
+
+  bool NeedsBulkLane(const TrafficClass& traffic_class) const;
+  bool HasQueueSpace() const;
+  void CheckSilentConnection();
+  SendResult SendNow(const OutgoingRequest& request);
   void SendDeferredRequests();
   Task<> SendDeferredRequestsAfterDelay();
   bool Transmit(const Fragments& request);
+  void FinishPing();
   void RecordStatus(Status status);
 
   ReplicaSet& set_;
@@ -74,13 +114,25 @@ class Channel final : public ConnectionHandler {
   TimePoint silence_start_;
   TimePoint recovery_expiry_ = TimePoint::min();
   Duration average_silence_{};
+  TimePoint ping_time_;
+  Duration last_ping_duration_{};
+  Duration ping_delay_{};
   TimePoint next_ping_time_ = TimePoint::min();
   TimePoint next_connect_time_ = TimePoint::min();
   Duration connect_backoff_{};
   std::optional<TimePoint> failure_time_;
   Error last_error_;
-  std::vector<Fragments> deferred_requests_;
+  TimePoint last_reply_time_ = TimePoint::min();
+  TimePoint long_reply_progress_time_ = TimePoint::min();
+  uint64_t incomplete_reply_bytes_ = 0;
+  TimePoint replacement_time_ = TimePoint::min();
+  // The unanswered requests on the control connection that exceed one packet.
+  absl::flat_hash_map<RequestId, size_t> cost_bytes_by_id_;
+  size_t control_cost_bytes_ = 0;
+  std::vector<OutgoingRequest> deferred_requests_;
   std::unique_ptr<Connection> connection_;
+  Reconnector reconnector_;
+  BulkLane bulk_lane_;
   TaskScope deferral_timer_;
 };
 

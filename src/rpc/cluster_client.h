@@ -38,6 +38,17 @@ class ClusterClient {
     return set_index < sets_.size() ? sets_[set_index].get() : nullptr;
   }
 
+  // What has silenced one connection, such as a firewall that lost its state, may have silenced all. A call
+  // that spans several sets then does not have to detect that on each in turn.
+  void VerifyConnections() {
+    if (scheduler.GetTime() < next_verification_time_) return;
+    next_verification_time_ = scheduler.GetTime() + timing.connection_timeout;
+    for (const std::unique_ptr<ReplicaSet>& set : sets_) {
+      for (size_t index = 0; set != nullptr && index < kReplicaCount; ++index)
+        set->GetChannel(index).VerifyConnections();
+    }
+  }
+
   ReplicaSet& GetSetOfSlot(Slot slot) { return GetSet(map.GetSetIndex(slot)); }
   ReplicaSet& GetSetOfKey(std::string_view key) { return GetSetOfSlot(GetSlot(key)); }
 
@@ -55,6 +66,7 @@ class ClusterClient {
 
  private:
   std::vector<std::unique_ptr<ReplicaSet>> sets_;
+  TimePoint next_verification_time_ = TimePoint::min();
 };
 
 }  // namespace mendfs

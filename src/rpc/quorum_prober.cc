@@ -31,10 +31,8 @@ Task<Result<>> QuorumProber::WaitForQuorum() {
     if (now >= idle_deadline_) series_start_ = now;
     idle_deadline_ = now + kIdleTimeoutFactor * timing.hedge_delay;
     if (probe_task_.IsEmpty()) probe_task_.Spawn(ProbeReplicas());
-    // These bound the wait for full send queues, and for servers that keep reporting that they are starting.
-    const Duration timeout =
-        set_.GetQuorumLossTime() == kNoDeadline ? timing.operation_timeout : timing.quorum_timeout;
-    if (IsOutageConfirmed() || probed_duration_ - initial_probed_duration >= timeout) {
+    // The second condition bounds the wait for servers that keep reporting that they are starting.
+    if (IsOutageConfirmed() || probed_duration_ - initial_probed_duration >= timing.quorum_timeout) {
       // A caller that retries at once must not keep the event loop from the replies to the probes.
       co_await scheduler_.Sleep(timing.hedge_delay / kRefusalDelayDivisor);
       if (!set_.HasQuorum()) co_return set_.MakeNoQuorumError();
@@ -50,9 +48,8 @@ Task<> QuorumProber::ProbeReplicas() {
   Duration elapsed{};
   do {
     // The remaining replica may know a new address of one of the others.
-    const bool pings_healthy_replica = set_.GetQuorumLossTime() != kNoDeadline;
     for (size_t index = 0; index < kReplicaCount; ++index)
-      set_.GetChannel(index).Probe(pings_healthy_replica);
+      set_.GetChannel(index).Probe(/*pings_healthy_replica=*/true);
     const Duration interval = std::clamp(elapsed / 4, max_interval / kMinIntervalDivisor, max_interval);
     co_await scheduler_.Sleep(interval);
     elapsed += interval;

@@ -15,7 +15,8 @@ ReplicaSet::ReplicaSet(ClusterClient& cluster, size_t set_index)
       channels_{Channel(*this, 0, cluster.map.set_addresses[set_index][0]),
                 Channel(*this, 1, cluster.map.set_addresses[set_index][1]),
                 Channel(*this, 2, cluster.map.set_addresses[set_index][2])},
-      prober_(*this, cluster.scheduler) {}
+      prober_(*this, cluster.scheduler),
+      upload_gate_(*this, cluster.scheduler) {}
 
 const Timing& ReplicaSet::GetTiming() const { return cluster_.timing; }
 
@@ -47,20 +48,31 @@ ReplicaOrder ReplicaSet::OrderReplicas(uint64_t hash) {
   return order;
 }
 
+void ReplicaSet::ProbeUnresponsiveReplicas() {
+  for (Channel& channel : channels_) {
+    if (!channel.IsResponsive()) channel.Probe();
+  }
+}
+
 bool ReplicaSet::IsDiskLagging(size_t replica_index) const {
   return sync_reports_.IsOutlier(replica_index, hedge_delay_, cluster_.scheduler, GetTiming()) &&
          std::ranges::all_of(channels_, &Channel::IsAnswering);
 }
 
-bool ReplicaSet::HasQuorum() const {
-  const auto is_usable = [](const Channel& channel) {
-    return !channel.GetFailureTime() && channel.HasQueueSpace();
-  };
-  return std::cmp_greater_equal(std::ranges::count_if(channels_, is_usable), kQuorumSize);
+bool ReplicaSet::AreRepliesDelayed(size_t replica_index) const {
+  constexpr int kMinOutlierFactor = 4;
+  const Duration delay = channels_[replica_index].GetPingDelay();
+  if (delay < GetUnresponsiveSilence()) return false;
+  return std::ranges::all_of(channels_, [&](const Channel& other) {
+    return &other == &channels_[replica_index] ||
+           (other.IsAnswering() && delay > kMinOutlierFactor * other.GetLastPingDuration());
+  });
 }
 
+bool ReplicaSet::HasQuorum() const { return GetQuorumLossTime() == kNoDeadline; }
+
 bool ReplicaSet::AcceptsNewFiles() const {
-  return GetQuorumLossTime() == kNoDeadline && std::ranges::none_of(channels_, &Channel::IsFull);
+  return HasQuorum() && std::ranges::none_of(channels_, &Channel::IsFull);
 }
 
 bool ReplicaSet::HasSpace(SpaceNeed need) const {
@@ -138,9 +150,9 @@ void ReplicaSet::UpdateHedgeDelay() {
   hedge_delay_ = std::max(GetTiming().hedge_delay, std::min(3 * silences[1], GetTiming().round_timeout / 16));
 }
 
-void ReplicaSet::HandleDisconnect(size_t replica_index) {
+void ReplicaSet::HandleDisconnect(size_t replica_index, DisconnectType type) {
   for (const auto& [id, call] : std::map(calls_.begin(), calls_.end()))
-    call->Finish(replica_index, Status::kUnreachable);
+    call->HandleDisconnect(replica_index, type);
 }
 
 }  // namespace mendfs

@@ -12,6 +12,7 @@
 #include "rpc/channel.h"
 #include "rpc/quorum_prober.h"
 #include "rpc/sync_reports.h"
+#include "rpc/upload_gate.h"
 
 namespace mendfs {
 
@@ -29,6 +30,9 @@ class ReplicaSet {
   // After this long, a silent replica is pinged and another one is asked. It grows with the latency of the
   // set, because hedges and pings feed congestion. See journal/scale.md.
   Duration GetHedgeDelay() const { return hedge_delay_; }
+  // After this long, callers avoid a silent replica.
+  Duration GetUnresponsiveSilence() const { return 3 * hedge_delay_; }
+  UploadGate& GetUploadGate() { return upload_gate_; }
   Channel& GetChannel(size_t replica_index) { return channels_[replica_index]; }
   ServerIdentity MakeIdentity(size_t replica_index) const;
   Epoch GetEpoch() const { return epoch_; }
@@ -40,9 +44,12 @@ class ReplicaSet {
   // The order in which all clients ask for votes. The first two replicas therefore agree, and the third one
   // can take its accepts in batches.
   ReplicaOrder OrderVoters() { return OrderReplicas(set_index_); }
+  void ProbeUnresponsiveReplicas();
   // The replica's syncs take much longer than those of both others, which answer.
   bool IsDiskLagging(size_t replica_index) const;
-  // Two replicas are not known to be failing and can take requests.
+  // The replica keeps answering, but much later than both others.
+  bool AreRepliesDelayed(size_t replica_index) const;
+  // Two replicas are not known to be failing.
   bool HasQuorum() const;
   // Fails with EROFS once two replicas have been failing for the quorum timeout.
   Task<Result<>> WaitForQuorum() { return prober_.WaitForQuorum(); }
@@ -67,7 +74,7 @@ class ReplicaSet {
   void HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
   Task<> ReleaseLease(size_t replica_index, Key key);
   void UpdateHedgeDelay();
-  void HandleDisconnect(size_t replica_index);
+  void HandleDisconnect(size_t replica_index, DisconnectType type);
 
   ClusterClient& cluster_;
   size_t set_index_;
@@ -80,6 +87,7 @@ class ReplicaSet {
   std::array<Channel, kReplicaCount> channels_;
   SyncReports sync_reports_;
   QuorumProber prober_;
+  UploadGate upload_gate_;
   TaskScope lease_releases_;
 };
 

@@ -1,6 +1,10 @@
 #include "rpc/rpc_server.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+
+#include "base/test_hooks.h"
 
 namespace mendfs {
 namespace {
@@ -15,7 +19,7 @@ size_t EstimateRequestBytes(const Request& request, size_t message_bytes) {
   if (std::holds_alternative<PingRequest>(request) || std::holds_alternative<UnlockRequest>(request) ||
       std::holds_alternative<RenewLockRequest>(request) ||
       std::holds_alternative<ReleaseLeasesRequest>(request) ||
-      std::holds_alternative<StatusRequest>(request)) {
+      std::holds_alternative<CancelRequest>(request) || std::holds_alternative<StatusRequest>(request)) {
     return 0;
   }
   size_t reply_bytes = 0;
@@ -39,12 +43,15 @@ class RpcServer::Endpoint final : public ConnectionHandler {
   void Send(const Fragments& message) { connection_->Send(message); }
 
   size_t reserved_bytes = 0;
+  absl::flat_hash_map<RequestId, bool> is_cancelled_by_id;  // The running reads of blobs.
 
  private:
   void HandleMessage(Buffer message) override {
     if (Result<RequestEnvelope> envelope = DecodeRequest(message)) {
       const Caller caller{id_, envelope->id, connection_->GetRemoteRole(),
-                          EstimateRequestBytes(envelope->request, message.GetSize())};
+                          EstimateRequestBytes(envelope->request, message.GetSize()),
+                          std::holds_alternative<ReadBlobsRequest>(envelope->request)};
+      if (caller.is_cancellable) is_cancelled_by_id.emplace(caller.request_id, false);
       reserved_bytes += caller.reserved_bytes;
       server_.reserved_bytes_ += caller.reserved_bytes;
       server_.handle_request_(caller, std::move(envelope->request));
@@ -88,8 +95,24 @@ bool RpcServer::HasCapacity(const Caller& caller) const {
 
 void RpcServer::FinishRequest(const Caller& caller) {
   reserved_bytes_ -= caller.reserved_bytes;
-  if (const auto endpoint = endpoints_.find(caller.connection_id); endpoint != endpoints_.end())
-    endpoint->second->reserved_bytes -= caller.reserved_bytes;
+  const auto endpoint = endpoints_.find(caller.connection_id);
+  if (endpoint == endpoints_.end()) return;
+  endpoint->second->reserved_bytes -= caller.reserved_bytes;
+  if (caller.is_cancellable) endpoint->second->is_cancelled_by_id.erase(caller.request_id);
+}
+
+void RpcServer::CancelRead(ConnectionId connection_id, RequestId request_id) {
+  const auto endpoint = endpoints_.find(connection_id);
+  if (endpoint == endpoints_.end() || !endpoint->second->is_cancelled_by_id.contains(request_id)) return;
+  CountBranch("running read cancelled");
+  endpoint->second->is_cancelled_by_id[request_id] = true;
+}
+
+bool RpcServer::IsAbandoned(const Caller& caller) const {
+  const auto endpoint = endpoints_.find(caller.connection_id);
+  if (endpoint == endpoints_.end()) return true;
+  const auto request = endpoint->second->is_cancelled_by_id.find(caller.request_id);
+  return request != endpoint->second->is_cancelled_by_id.end() && request->second;
 }
 
 void RpcServer::Send(ConnectionId connection_id, const Fragments& message) {

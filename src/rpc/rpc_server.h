@@ -21,6 +21,7 @@ struct Caller {
   RequestId request_id = 0;
   Role role = Role::kClient;
   size_t reserved_bytes = 0;  // Counted against the limits of RpcServer until the reply.
+  bool is_cancellable = false;
 };
 
 class RpcServer {
@@ -36,15 +37,23 @@ class RpcServer {
   bool HasCapacity(const Caller& caller) const;
   uint64_t GetCorruptMessageCount() const { return corruptions_.GetCount(); }
   bool IsConnected(const Caller& caller) const { return endpoints_.contains(caller.connection_id); }
+  // Affects only a read of blobs that is still running.
+  void CancelRead(ConnectionId connection_id, RequestId request_id);
+  // The caller has cancelled its read of blobs, or has disconnected.
+  bool IsAbandoned(const Caller& caller) const;
 
-  // Must be called once per request. Sends nothing if the caller expects no reply or has disconnected.
+  // Must be called once per request. Sends nothing if the caller expects no reply or has disconnected, and
+  // kBusy if it has cancelled the request.
   template <typename Reply>
   void SendReply(const Caller& caller, ReplyHeader header, const Outcome<Reply>& outcome) {
+    const bool is_abandoned = caller.is_cancellable && IsAbandoned(caller);
     FinishRequest(caller);
     if (caller.request_id == kUnsolicitedId) return;
     header.id = caller.request_id;
     header.status = outcome ? Status::kOk : outcome.error();
-    Send(caller.connection_id, outcome ? EncodeMessage(header, *outcome) : EncodeMessage(header));
+    if (is_abandoned) header.status = Status::kBusy;
+    Send(caller.connection_id,
+         header.status == Status::kOk ? EncodeMessage(header, *outcome) : EncodeMessage(header));
   }
 
   void Send(ConnectionId connection_id, const Fragments& message);

@@ -84,9 +84,10 @@ Result<Socket> OpenSocket(TransportContext& context, const Tcp::endpoint& endpoi
   return socket;
 }
 
-Task<Result<Tcp::socket>> ConnectSocket(TransportContext& context, Tcp::endpoint endpoint,
-                                        TimePoint deadline) {
+Task<Result<Tcp::socket>> ConnectSocket(TransportContext& context, Tcp::endpoint endpoint, TimePoint deadline,
+                                        int* descriptor) {
   CO_ASSIGN_OR_RETURN(Tcp::socket socket, OpenSocket<Tcp::socket>(context, endpoint));
+  if (descriptor != nullptr) *descriptor = socket.native_handle();
   CO_RETURN_IF_ERROR(co_await WaitForOperation(
       context, deadline, [&](auto handler) { socket.async_connect(endpoint, std::move(handler)); }));
   // If nothing listens on a local ephemeral port, the kernel can connect the socket to itself.
@@ -161,7 +162,7 @@ Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::s
 }  // namespace
 
 Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address,
-                                                         ServerIdentity expected) {
+                                                         ServerIdentity expected, int* descriptor) {
   const TimePoint deadline = context.loop.GetTime() + context.options.setup_timeout;
   CO_ASSIGN_OR_RETURN(const Address parsed_address, ParseAddress(address));
   CO_ASSIGN_OR_RETURN(
@@ -170,7 +171,7 @@ Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& conte
   Error last_error;
   for (const asio::ip::address& host_address : host_addresses) {
     Result<Tcp::socket> socket =
-        co_await ConnectSocket(context, {host_address, parsed_address.port}, deadline);
+        co_await ConnectSocket(context, {host_address, parsed_address.port}, deadline, descriptor);
     if (socket)
       co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, expected, deadline);
     last_error = std::move(socket.error());

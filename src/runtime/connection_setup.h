@@ -21,8 +21,9 @@ struct AuthenticatedSocket {
 };
 
 // Both fail with ETIMEDOUT after NetworkOptions::setup_timeout, and as CheckIdentity does.
+// `descriptor`, unless it is null, receives that of each socket as soon as it starts to connect.
 Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address,
-                                                         ServerIdentity expected);
+                                                         ServerIdentity expected, int* descriptor = nullptr);
 Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context, Tcp::socket socket,
                                                        ServerIdentity identity);
 

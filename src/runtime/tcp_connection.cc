@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/framing.h"
+#include "runtime/socket_progress.h"
 
 namespace mendfs {
 namespace {
@@ -44,8 +45,16 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
 
   void SetHandler(ConnectionHandler& handler) { handler_ = &handler; }
   size_t GetQueuedBytes() const { return send_queue_.GetSize() + flushed_queue_bytes_; }
+  size_t GetIncompleteMessageBytes() const { return incomplete_message_bytes_; }
   Role GetRole() const { return role_; }
   const std::string& GetPeerAddress() const { return peer_address_; }
+
+  ConnectionProgress GetProgress() {
+    ConnectionProgress progress =
+        ReadSocketProgress(socket_ ? socket_->socket.native_handle() : setup_socket_);
+    progress.is_established = socket_.has_value();
+    return progress;
+  }
 
   void Send(std::span<const Buffer> fragments) {
     if (is_closed_) return;
@@ -59,6 +68,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
     setup_scope_.CancelAll();
     send_queue_ = {};
     parser_ = {};
+    undelivered_input_ = {};
     if (is_flushing_) return;
     socket_.reset();
     flushed_queue_ = {};
@@ -103,7 +113,8 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
  private:
   Task<> RunSetup(ServerIdentity expected) {
     Result<AuthenticatedSocket> socket =
-        co_await ConnectAndAuthenticate(context_, peer_address_, std::move(expected));
+        co_await ConnectAndAuthenticate(context_, peer_address_, std::move(expected), &setup_socket_);
+    setup_socket_ = -1;
     if (socket) {
       StartTransfer(std::move(*socket));
     } else {
@@ -146,16 +157,31 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   }
 
   Result<ReadOutput> ReadAndDeliver() {
+    if (undelivered_input_.GetSize() > 0) {
+      const Buffer input = std::exchange(undelivered_input_, {});
+      RETURN_IF_ERROR(DeliverMessages(input.GetView()));
+      return ReadOutput{input.GetSize(), false};
+    }
     const bool is_direct = parser_.GetMissingBody().size() >= kMinDirectReadBytes;
     const std::span<char> target = is_direct ? parser_.GetMissingBody() : context_.receive_buffer;
     ASSIGN_OR_RETURN(const ReadOutput output, socket_->stream->Read(target));
     if (is_direct) parser_.CommitBody(output.byte_count);
-    std::string_view input(target.data(), is_direct ? 0 : output.byte_count);
+    incomplete_message_bytes_ += output.byte_count;
+    RETURN_IF_ERROR(DeliverMessages({target.data(), is_direct ? 0 : output.byte_count}));
+    return ReadOutput{output.byte_count, output.is_drained && undelivered_input_.GetSize() == 0};
+  }
+
+  // One read can hold a thousand requests, each with a large reply.
+  Result<> DeliverMessages(std::string_view input) {
     do {
       RETURN_IF_ERROR(parser_.Parse(input));
-      if (std::optional<Buffer> message = parser_.TakeMessage()) handler_->HandleMessage(std::move(*message));
-    } while (!input.empty() && !is_closed_);
-    return output;
+      if (std::optional<Buffer> message = parser_.TakeMessage()) {
+        incomplete_message_bytes_ = input.size();
+        handler_->HandleMessage(std::move(*message));
+      }
+    } while (!input.empty() && !is_closed_ && !HasBackPressure());
+    if (!input.empty() && !is_closed_) undelivered_input_ = Buffer::Copy(input);
+    return {};
   }
 
   void Fail(const Error& error) {
@@ -179,6 +205,9 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   size_t flushed_queue_bytes_ = 0;
   Result<bool> write_result_;
   FrameParser parser_;
+  size_t incomplete_message_bytes_ = 0;
+  Buffer undelivered_input_;  // Received before the back pressure began.
+  int setup_socket_ = -1;
   TaskScope setup_scope_;
 };
 
@@ -189,6 +218,8 @@ class TcpConnection final : public Connection {
 
   void Send(std::span<const Buffer> fragments) override { socket_->Send(fragments); }
   size_t GetQueuedBytes() const override { return socket_->GetQueuedBytes(); }
+  size_t GetIncompleteMessageBytes() const override { return socket_->GetIncompleteMessageBytes(); }
+  ConnectionProgress GetProgress() const override { return socket_->GetProgress(); }
   Role GetRemoteRole() const override { return socket_->GetRole(); }
   const std::string& GetRemoteAddress() const override { return socket_->GetPeerAddress(); }
   void SetHandler(ConnectionHandler& handler) override { socket_->SetHandler(handler); }

@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <fmt/ostream.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "base/task_group.h"
 #include "runtime/connection_setup.h"
 #include "runtime/tcp_connection.h"
 
@@ -17,6 +17,12 @@ namespace {
 
 // Further connections wait in the kernel's backlog.
 constexpr size_t kMaxUnauthenticatedCount = 4096;
+// Of the limit of open files.
+constexpr size_t kUnauthenticatedShareDivisor = 8;
+// Connections leave this many descriptors to the store, or half of a lower limit.
+constexpr size_t kReservedDescriptorCount = 8192;
+// While connections wait in the backlog, a handshake that has taken this long gives way to them.
+constexpr Duration kMinHandshakeTimeout = 1s;
 constexpr int kExpectedDescriptorCount = 16384;
 constexpr size_t kMaxAcceptsPerTurn = 16;
 constexpr Duration kAcceptRetryDelay = 100ms;
@@ -38,15 +44,27 @@ class TcpListener final : public Listener {
         acceptor_(std::move(acceptor)),
         identity_(std::move(identity)),
         callback_(std::move(callback)),
-        handshakes_(context.loop) {
+        handshake_ended_(context.loop) {
+    const auto open_file_limit = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
+    descriptor_limit_ = open_file_limit - std::min(kReservedDescriptorCount, open_file_limit / 2);
+    max_handshake_count_ =
+        std::clamp<size_t>(open_file_limit / kUnauthenticatedShareDivisor, 1, kMaxUnauthenticatedCount);
     scope_.Spawn(AcceptConnections());
   }
 
  private:
+  struct Handshake : AutoUnlinkHook {
+    int socket = -1;
+    TimePoint start_time;
+  };
+
   Task<> AcceptConnections() {
     while (true) {
-      co_await handshakes_.WaitUntilBelow(kMaxUnauthenticatedCount);
       Result<> status = co_await WaitForPendingConnection(context_, acceptor_);
+      if (handshake_count_ >= max_handshake_count_) {
+        co_await EvictOldestHandshake();
+        continue;
+      }
       if (status) status = AcceptPendingConnections();
       if (status) continue;
       LogWarning("cannot accept a connection", status.error());  // Usually the limit of open files.
@@ -54,21 +72,38 @@ class TcpListener final : public Listener {
     }
   }
 
+  // Returns once the handshake is due for eviction, or some handshake has ended.
+  Task<> EvictOldestHandshake() {
+    const Handshake& oldest = handshakes_.front();
+    const TimePoint deadline = oldest.start_time + kMinHandshakeTimeout;
+    const bool is_overdue = context_.loop.GetTime() >= deadline;
+    if (is_overdue) shutdown(oldest.socket, SHUT_RDWR);
+    co_await handshake_ended_.Wait(is_overdue ? kNoDeadline : deadline);
+  }
+
   Result<> AcceptPendingConnections() {
-    for (size_t index = 0; index < kMaxAcceptsPerTurn; ++index) {
+    for (size_t index = 0; index < kMaxAcceptsPerTurn && handshake_count_ < max_handshake_count_; ++index) {
       Tcp::endpoint peer;
       error_code error;
       Tcp::socket socket = acceptor_.accept(peer, error);
       if (error == asio::error::would_block || error == asio::error::connection_aborted) break;
       if (error) return MakeError(error.value());
-      handshakes_.Spawn(AuthenticatePeer(std::move(socket), fmt::to_string(fmt::streamed(peer))));
+      // The kernel assigns the lowest free descriptor, so all lower ones are in use.
+      if (std::cmp_greater_equal(socket.native_handle(), descriptor_limit_))
+        return MakeError(EMFILE, "the descriptors from {} are reserved for the store", descriptor_limit_);
+      scope_.Spawn(AuthenticatePeer(std::move(socket), fmt::to_string(fmt::streamed(peer))));
     }
     return {};
   }
 
   Task<> AuthenticatePeer(Tcp::socket socket, std::string peer_address) {
+    Handshake handshake{.socket = socket.native_handle(), .start_time = context_.loop.GetTime()};
+    handshakes_.push_back(handshake);
+    ++handshake_count_;
     Result<AuthenticatedSocket> result =
         co_await AuthenticateAccepted(context_, std::move(socket), identity_);
+    --handshake_count_;
+    handshake_ended_.NotifyAll();
     if (result) {
       callback_(MakeAcceptedConnection(context_, std::move(*result), std::move(peer_address)));
     } else if (result.error().code != ECONNRESET) {  // A port probe is not worth a warning.
@@ -89,7 +124,11 @@ class TcpListener final : public Listener {
   ServerIdentity identity_;
   Network::AcceptCallback callback_;
   TimePoint next_warning_time_;
-  TaskGroup handshakes_;
+  size_t descriptor_limit_ = 0;
+  size_t max_handshake_count_ = 0;
+  size_t handshake_count_ = 0;
+  IntrusiveList<Handshake> handshakes_;  // The oldest first.
+  Signal handshake_ended_;
   TaskScope scope_;
 };
 

@@ -17,8 +17,8 @@ inline constexpr bool kIsAnyOf = (std::is_same_v<RequestType, Types> || ...);
 template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
-              ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport,
-              SurveyClientsRequest>;
+              ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport, SurveyClientsRequest,
+              CancelRequest>;
 
 // A digest chooses its own priority.
 template <typename RequestType>

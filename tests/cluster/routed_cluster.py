@@ -90,9 +90,9 @@ class RoutedCluster(ExitStack):
         self.run_shell(namespace, f"tc qdisc add dev {device} root tbf rate {rate} {queue}")
 
     def count_bytes(self, host: str, direction: Direction) -> int:
-        """Returns the total of the host's interface. Requires that the host's process is running."""
-        fields = Path(f"/proc/{self.processes[host].pid}/net/dev").read_text().split("eth0:")[1].split()
-        return int(fields[8 if direction == "send" else 0])
+        """Returns the total of the host's link, as its port on the router counts it."""
+        table = Path(f"/proc/{self._router_shell.pid}/net/dev").read_text()
+        return int(table.split(f"{host}-port:")[1].split()[0 if direction == "send" else 8])
 
     def start_process(self, host: str) -> None:
         arguments = (["server", "--index", host[1:], "--directory"] if host in self.servers

@@ -93,6 +93,11 @@ class FaultInjector {
   Task<> SkewClock(size_t server_index);
   Task<> StallHosts(size_t server_index);
   Task<> FlapLinks(size_t server_index);
+  Task<> LimitBandwidth(size_t server_index);
+  Task<> DropLargeMessages(size_t server_index);
+  Task<> RepeatShortOutages(size_t server_index);
+  Task<> MoveDropBetweenServers(size_t server_index);
+  Task<> ForgetConnections(size_t server_index);
   Task<> SeparatePeers(size_t server_index);
   Task<> RollBackDisk(size_t server_index);
   Task<> PauseAllClients(size_t server_index);

@@ -31,6 +31,8 @@ class Run final : public TestHooks {
     if (options.is_tracing) simulation_.Trace("{}", FormatScenario(scenario_));
     max_scan_row_count = scenario_.max_scan_row_count;
     max_unsynced_bytes = scenario_.max_unsynced_bytes;
+    max_control_bytes = scenario_.max_control_bytes;
+    max_window_bytes = scenario_.max_window_bytes;
     test_hooks = this;
   }
 

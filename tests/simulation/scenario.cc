@@ -14,6 +14,11 @@ Timing DrawTiming(Random& random, FaultLevel fault_level) {
   timing.third_replica_delay = timing.vote_hedge_delay * (1 + timing.vote_hedge_delay.count() % 5);
   timing.lease_duration = random.DrawDuration(2ms, 40ms);
   timing.round_timeout = timing.lease_duration + (has_tight_timeouts ? random.DrawDuration(2ms, 20ms) : 40ms);
+  timing.failure_silence = timing.bulk_stall_timeout = timing.round_timeout / 2;
+  timing.connection_timeout = 2 * timing.round_timeout;
+  timing.reconnect_interval = timing.round_timeout / 8;
+  timing.bulk_queue_delay = timing.round_timeout / 4;
+  timing.bulk_idle_timeout = 3 * timing.round_timeout;
   timing.quorum_timeout = timing.round_timeout * 5 / 2;
   timing.operation_timeout = timing.round_timeout * (has_tight_timeouts ? 4 : 12);
   timing.history_lifetime = timing.operation_timeout * 3 / 2;
@@ -42,6 +47,7 @@ SimulatedClusterOptions DrawCluster(Random& random, FaultLevel fault_level) {
   cluster.network.slow_probability = random.DrawOneOf({0.0, 0.01, 0.1});
   cluster.network.max_delay = 2ms;
   cluster.network.keepalive_timeout = cluster.timing.quorum_timeout;
+  cluster.network.retransmit_timeout = random.DrawOneOf({Duration(), cluster.timing.round_timeout / 10});
   return cluster;
 }
 
@@ -108,6 +114,8 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
   scenario.max_scan_row_count = random.DrawOneOf<size_t>({2, 5, SIZE_MAX, SIZE_MAX, SIZE_MAX, SIZE_MAX});
   // In a sixth of the seeds, a replica is busy while it has any unsynced blob.
   if (scenario.max_scan_row_count == 5) scenario.max_unsynced_bytes = 0;
+  scenario.max_control_bytes = random.DrawOneOf<size_t>({50, 300, SIZE_MAX, SIZE_MAX});
+  scenario.max_window_bytes = random.DrawOneOf<size_t>({1, 2000, SIZE_MAX});
   if (random.DrawChance(0.02)) {
     FocusOnHotName(scenario);
   } else if (scenario.fault_level == FaultLevel::kUnrestricted && random.DrawChance(0.2)) {

@@ -51,6 +51,8 @@ struct Scenario {
   Duration max_fault_duration{};
   size_t max_scan_row_count = SIZE_MAX;
   size_t max_unsynced_bytes = SIZE_MAX;
+  size_t max_control_bytes = SIZE_MAX;
+  size_t max_window_bytes = SIZE_MAX;
 };
 
 Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level);

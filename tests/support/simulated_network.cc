@@ -4,12 +4,30 @@
 #include <deque>
 
 namespace mendfs {
+namespace {
+
+// What one connection has in the queue of a link at a time.
+constexpr size_t kSegmentBytes = size_t{16} << 10U;
+
+// Queues `byte_count` bytes at `time` on a link that is busy until `end_time`. Returns when they have passed.
+Duration PassLink(Duration time, size_t byte_count, uint64_t bytes_per_second, Duration& end_time) {
+  if (bytes_per_second == 0) return time;
+  end_time = std::max(end_time, time) + Duration(byte_count * std::nano::den / bytes_per_second);
+  return end_time;
+}
+
+}  // namespace
 
 // One end of a connection. It queues what is in flight towards its own host.
 class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
  public:
   Endpoint(NetworkFabric& fabric, SimulatedHost& host, SimulatedHost& remote_host, Role remote_role)
-      : remote_role(remote_role), fabric_(fabric), host_(host), remote_host_(remote_host) {}
+      : remote_role(remote_role),
+        fabric_(fabric),
+        host_(host),
+        remote_host_(remote_host),
+        state_(fabric.hosts_[&host]),
+        remote_state_(fabric.hosts_[&remote_host]) {}
 
   static std::shared_ptr<Endpoint> Connect(NetworkFabric& fabric, SimulatedHost& host, Role role,
                                            const std::string& address, const ServerIdentity& expected) {
@@ -24,6 +42,7 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     acceptor->expected_identity_ = expected;
     initiator->connection_number_ = acceptor->connection_number_ = ++fabric.connection_count_;
     acceptor->Enqueue({.type = PacketType::kOpen}, fabric.DrawDelay() + fabric.DrawDelay());
+    ++initiator->state_.traffic.opened_connection_count;
     std::erase_if(fabric.endpoints_, [](const auto& endpoint) { return endpoint.expired(); });
     fabric.endpoints_.push_back(initiator);
     return initiator;
@@ -47,6 +66,24 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     const std::shared_ptr<Endpoint> peer = peer_.lock();
     return peer == nullptr ? 0 : peer->queued_bytes_;
   }
+
+  size_t GetIncompleteMessageBytes() const { return packets_.empty() ? 0 : packets_.front().received_bytes; }
+
+  // A frozen host still acknowledges packets, until its receive buffer is full.
+  ConnectionProgress GetProgress() const {
+    const std::shared_ptr<Endpoint> peer = peer_.lock();
+    if (peer == nullptr) return {transferred_bytes_, true, is_established_};
+    const bool is_lost =
+        !peer->packets_.empty() && (peer->retransmit_count_ > 0 || peer->IsHeldBack(peer->packets_.front()));
+    return {transferred_bytes_, is_lost || fabric_.unpowered_hosts_.contains(&remote_host_), is_established_};
+  }
+
+  void Forget() {
+    is_forgotten_ = true;
+    if (const std::shared_ptr<Endpoint> peer = peer_.lock()) peer->is_forgotten_ = true;
+  }
+
+  bool IsOpenAt(const SimulatedHost& host) const { return &host == &host_ && !is_closed_; }
 
   // Ends the callbacks here, and tells the peer.
   void Close(int error_code) {
@@ -77,6 +114,8 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     Buffer message;
     int error_code = 0;
     Duration arrival_time{};
+    size_t queued_bytes = 0;  // Have entered the queues of the links.
+    size_t received_bytes = 0;
   };
 
   Random& GetRandom() { return fabric_.simulation_.GetRandom(); }
@@ -87,7 +126,7 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
 
   void Enqueue(Packet packet, Duration delay) {
     if (is_closed_ || is_input_ended_) return;
-    packet.arrival_time = fabric_.simulation_.GetTrueTime() + delay;
+    packet.arrival_time = fabric_.simulation_.GetTrueTime() + delay + remote_state_.link.send_delay;
     queued_bytes_ += packet.message.GetSize();
     packets_.push_back(std::move(packet));
     ScheduleDelivery(packets_.front().arrival_time);
@@ -108,7 +147,8 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
 
   bool IsHeldBack(const Packet& packet) const {
     if (packet.error_code == ETIMEDOUT) return false;
-    return fabric_.IsBlocked(remote_host_, host_) ||
+    const size_t max_bytes = std::min(state_.link.max_message_bytes, remote_state_.link.max_message_bytes);
+    return is_forgotten_ || packet.message.GetSize() > max_bytes || fabric_.IsBlocked(remote_host_, host_) ||
            (packet.type == PacketType::kOpen && fabric_.IsBlocked(host_, remote_host_));
   }
 
@@ -120,6 +160,8 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
         break;
       }
       held_back_since_ = Duration::max();
+      retransmit_count_ = 0;
+      if (!ReceiveSegment(packets_.front(), now)) break;
       const Packet packet = std::move(packets_.front());
       packets_.pop_front();
       queued_bytes_ -= packet.message.GetSize();
@@ -129,10 +171,40 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     if (!is_closed_ && !packets_.empty()) ScheduleDelivery(packets_.front().arrival_time);
   }
 
+  // Counts the segment that has arrived, and queues the next one. Returns true if the packet is complete.
+  bool ReceiveSegment(Packet& packet, Duration now) {
+    const uint64_t send_rate = remote_state_.link.send_bytes_per_second;
+    const uint64_t receive_rate = state_.link.receive_bytes_per_second;
+    if (send_rate == 0 && receive_rate == 0) packet.queued_bytes = packet.message.GetSize();
+    const size_t new_bytes = packet.queued_bytes - std::exchange(packet.received_bytes, packet.queued_bytes);
+    transferred_bytes_ += new_bytes;
+    state_.traffic.received_bytes += new_bytes;
+    remote_state_.traffic.sent_bytes += new_bytes;
+    if (const std::shared_ptr<Endpoint> peer = peer_.lock()) {
+      if (!fabric_.IsBlocked(host_, remote_host_)) peer->transferred_bytes_ += new_bytes;
+      peer->is_established_ = true;
+    }
+    if (packet.received_bytes == packet.message.GetSize()) return true;
+    // A segment also carries the messages that are waiting behind this one.
+    size_t byte_count = 0;
+    for (auto next = packets_.begin(); next != packets_.end() && byte_count < kSegmentBytes; ++next) {
+      const size_t added_bytes =
+          std::min(kSegmentBytes - byte_count, next->message.GetSize() - next->queued_bytes);
+      next->queued_bytes += added_bytes;
+      byte_count += added_bytes;
+    }
+    packet.arrival_time = PassLink(PassLink(now, byte_count, send_rate, remote_state_.send_end_time),
+                                   byte_count, receive_rate, state_.receive_end_time);
+    return false;
+  }
+
   void RetransmitOrTimeOut(Duration now) {
     const Duration timeout = fabric_.conditions.keepalive_timeout;
     held_back_since_ = std::min(held_back_since_, now);
-    packets_.front().arrival_time = now + GetRandom().DrawDuration(timeout / 100, timeout / 10);
+    const Duration backoff =
+        fabric_.conditions.retransmit_timeout * (1U << std::min(retransmit_count_++, 16U));
+    packets_.front().arrival_time =
+        now + (backoff > Duration::zero() ? backoff : GetRandom().DrawDuration(timeout / 100, timeout / 10));
     if (now - held_back_since_ < timeout) return;
     packets_.clear();
     is_input_ended_ = false;
@@ -144,6 +216,8 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
   NetworkFabric& fabric_;
   SimulatedHost& host_;
   SimulatedHost& remote_host_;
+  HostState& state_;
+  HostState& remote_state_;
   std::weak_ptr<Endpoint> peer_;
   const ListeningSocket* socket_ = nullptr;  // Null at the initiating end.
   ServerIdentity expected_identity_;
@@ -152,6 +226,10 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
   std::deque<Packet> packets_;
   size_t queued_bytes_ = 0;
   Duration held_back_since_ = Duration::max();
+  uint32_t retransmit_count_ = 0;
+  uint64_t transferred_bytes_ = 0;
+  bool is_established_ = false;
+  bool is_forgotten_ = false;
   bool is_delivery_scheduled_ = false;
   bool is_input_ended_ = false;
   bool is_closed_ = false;
@@ -164,6 +242,8 @@ class NetworkFabric::EndpointHandle final : public Connection {
 
   void Send(std::span<const Buffer> fragments) override { endpoint_->Send(fragments); }
   size_t GetQueuedBytes() const override { return endpoint_->GetSentBytesInFlight(); }
+  size_t GetIncompleteMessageBytes() const override { return endpoint_->GetIncompleteMessageBytes(); }
+  ConnectionProgress GetProgress() const override { return endpoint_->GetProgress(); }
   Role GetRemoteRole() const override { return endpoint_->remote_role; }
   const std::string& GetRemoteAddress() const override { return endpoint_->GetRemoteName(); }
   void SetHandler(ConnectionHandler& handler) override { endpoint_->handler = &handler; }
@@ -223,6 +303,20 @@ void NetworkFabric::ResetConnections(const SimulatedHost& host) {
     const std::shared_ptr<Endpoint> endpoint = weak_endpoint.lock();
     if (endpoint != nullptr && endpoint->Involves(host)) endpoint->Reset(ECONNRESET);
   }
+}
+
+void NetworkFabric::ForgetConnections(const SimulatedHost& host) {
+  for (const std::weak_ptr<Endpoint>& weak_endpoint : endpoints_) {
+    const std::shared_ptr<Endpoint> endpoint = weak_endpoint.lock();
+    if (endpoint != nullptr && endpoint->Involves(host)) endpoint->Forget();
+  }
+}
+
+size_t NetworkFabric::CountConnections(const SimulatedHost& host) const {
+  return std::ranges::count_if(endpoints_, [&](const std::weak_ptr<Endpoint>& weak_endpoint) {
+    const std::shared_ptr<Endpoint> endpoint = weak_endpoint.lock();
+    return endpoint != nullptr && endpoint->IsOpenAt(host);
+  });
 }
 
 void NetworkFabric::SetPowered(const SimulatedHost& host, bool is_powered) {

@@ -1,4 +1,4 @@
-// Ordered connections between simulated hosts, with delays, resets, refusals and partitions.
+// Ordered connections between simulated hosts, with delays, bandwidths, resets, refusals and partitions.
 #pragma once
 
 #include <functional>
@@ -25,6 +25,23 @@ struct NetworkConditions {
   double reset_probability = 0;
   // A connection whose peer has lost power or is partitioned away closes after up to this long.
   Duration keepalive_timeout = 1s;
+  // If not zero, a lost packet is sent again after this long, and then at doubling intervals, as in TCP.
+  Duration retransmit_timeout{};
+};
+
+// The link between one host and the network. Connections share each direction equally.
+struct HostLink {
+  uint64_t send_bytes_per_second = 0;  // Zero is unlimited.
+  uint64_t receive_bytes_per_second = 0;
+  // A larger message is lost, in either direction, and holds back the later ones of its connection.
+  size_t max_message_bytes = SIZE_MAX;
+  Duration send_delay{};
+};
+
+struct HostTraffic {
+  uint64_t sent_bytes = 0;  // Those that have reached their receiver.
+  uint64_t received_bytes = 0;
+  uint64_t opened_connection_count = 0;
 };
 
 // The probabilities that one bit is inverted.
@@ -53,6 +70,12 @@ class NetworkFabric {
   void RedirectAddress(const std::string& address, const std::string& target_address) {
     redirections_[address] = target_address;
   }
+  // Drops all further packets of the existing connections of `host`, like a firewall that lost its state.
+  void ForgetConnections(const SimulatedHost& host);
+  HostLink& GetLink(const SimulatedHost& host) { return hosts_[&host].link; }
+  const HostTraffic& GetTraffic(const SimulatedHost& host) { return hosts_[&host].traffic; }
+  // Those that `host` has opened and not closed.
+  size_t CountConnections(const SimulatedHost& host) const;
 
   NetworkConditions conditions;
   // Optional. Renders a message for the trace.
@@ -73,6 +96,14 @@ class NetworkFabric {
     Network::AcceptCallback callback;  // Empty while nothing listens.
   };
 
+  struct HostState {
+    HostLink link;
+    HostTraffic traffic;
+    // The true times at which the queues of the link run empty.
+    Duration send_end_time{};
+    Duration receive_end_time{};
+  };
+
   Duration DrawDelay();
   void CorruptMessage(const SimulatedHost& host, std::string& bytes, size_t payload_bytes);
   const std::string& ResolveAddress(const std::string& address) const;
@@ -84,6 +115,7 @@ class NetworkFabric {
   std::set<const SimulatedHost*> unpowered_hosts_;
   std::map<const SimulatedHost*, CorruptionRates> corruption_rates_;
   std::map<std::string, std::string> redirections_;
+  std::map<const SimulatedHost*, HostState> hosts_;
   std::vector<std::weak_ptr<Endpoint>> endpoints_;
   uint64_t connection_count_ = 0;
 };

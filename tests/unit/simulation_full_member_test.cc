@@ -23,7 +23,10 @@ constexpr size_t kFileCount = 96;
 // The operations are not recorded, so each test removes all its names.
 class FullMemberTest : public testing::Test, public DirectedRun {
  protected:
-  FullMemberTest() : DirectedRun({.store = {.segment_bytes = kSegmentBytes, .memory_bytes = kMebibyte}}) {}
+  // The windows never shrink, so the client can send the writes to all its files at once.
+  FullMemberTest()
+      : DirectedRun({.timing = {.bulk_queue_delay = 1000h},
+                     .store = {.segment_bytes = kSegmentBytes, .memory_bytes = kMebibyte}}) {}
 
   static Location GetLocation(size_t index) { return {kRootId, fmt::format("frame{}", index)}; }
   static std::string MakeContent(size_t index, size_t size = kFrameBytes) {

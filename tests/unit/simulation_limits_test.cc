@@ -107,6 +107,39 @@ TEST_F(SimulatedLimitsTest, ClientDoesNotAdoptAnUnknownEpochFromACreation) {
   ExpectCorrectRun(scenario());
 }
 
+// Sends without the window of a Channel.
+class UnlimitedSender final : public ConnectionHandler {
+ public:
+  UnlimitedSender(NetworkFabric& fabric, SimulatedHost& host, ReplicaSet& set)
+      : network_(fabric, host, Role::kClient),
+        reply_received_(host),
+        connection_(network_.Connect(set.GetChannel(0).GetAddress(), set.MakeIdentity(0), *this)) {}
+
+  Task<Status> Send(const Request& request) {
+    const RequestId id = ++last_id_;
+    connection_->Send(EncodeRequest(id, request));
+    while (!statuses_.contains(id)) co_await reply_received_.Wait();
+    co_return statuses_[id];
+  }
+
+  void CancelLastRequest() { connection_->Send(EncodeRequest(kUnsolicitedId, CancelRequest{last_id_})); }
+
+ private:
+  void HandleMessage(Buffer message) override {
+    const ReplyHeader header = OpenMessage(message).DecodeNext<ReplyHeader>().value();
+    statuses_[header.id] = header.status;
+    reply_received_.NotifyAll();
+  }
+
+  void HandleClose(const Error& error) override { ADD_FAILURE() << FormatError(error); }
+
+  SimulatedNetwork network_;
+  Signal reply_received_;
+  RequestId last_id_ = kPingId;
+  std::map<RequestId, Status> statuses_;
+  std::unique_ptr<Connection> connection_;
+};
+
 TEST_F(SimulatedLimitsTest, BoundsTheRepliesThatOneConnectionWaitsFor) {
   constexpr size_t kRequestCount = 200;
   const auto scenario = [&]() -> Task<> {
@@ -118,9 +151,10 @@ TEST_F(SimulatedLimitsTest, BoundsTheRepliesThatOneConnectionWaitsFor) {
     const ReadBlobsRequest request{key, {{blob, 0, kMaxBatchBytes}}};
 
     GetServer(0).disk.SetMaxLatency(500ms);
+    UnlimitedSender sender(cluster_.fabric, client_.host, client_.GetSession().cluster.GetSet(0));
     size_t refused_count = 0;
     const auto read = [&]() -> Task<> {
-      refused_count += co_await Send(client_, request) == Status::kBusy ? 1 : 0;
+      refused_count += co_await sender.Send(request) == Status::kBusy ? 1 : 0;
     };
     TaskGroup reads(client_.host);
     for (size_t index = 0; index < kRequestCount; ++index) reads.Spawn(read());
@@ -128,7 +162,13 @@ TEST_F(SimulatedLimitsTest, BoundsTheRepliesThatOneConnectionWaitsFor) {
     EXPECT_EQ(co_await Send(cluster_.AddClient("other"), request), Status::kOk);
     co_await reads.WaitForAll();
     EXPECT_GT(refused_count, kRequestCount * 3 / 4);
-    EXPECT_EQ(co_await Send(client_, request), Status::kOk);
+    EXPECT_EQ(co_await sender.Send(request), Status::kOk);
+
+    refused_count = 0;
+    reads.Spawn(read());
+    sender.CancelLastRequest();
+    co_await reads.WaitForAll();
+    EXPECT_EQ(refused_count, 1) << "a cancelled read must be answered without its bytes";
     GetServer(0).disk.SetMaxLatency(1ms);
   };
   ExpectCorrectRun(scenario());

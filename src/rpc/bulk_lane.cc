@@ -1,0 +1,214 @@
+#include "rpc/bulk_lane.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "rpc/channel.h"
+
+namespace mendfs {
+namespace {
+
+// A replica that lags by more than this, or than Timing::round_timeout, gets the rest from its peers.
+constexpr size_t kMaxDetachedBytes = size_t{32} << 20U;
+// Between two samples. A ping and its reply are smaller.
+constexpr uint64_t kMinProgressBytes = 512;
+constexpr int kChecksPerStallTimeout = 8;
+
+}  // namespace
+
+std::optional<TransferNumber> BulkLane::Enqueue(const OutgoingRequest& request) {
+  const TimePoint now = scheduler_.GetTime();
+  if (connection_ == nullptr) {
+    if (now < next_connect_time_) return std::nullopt;
+    connection_ = channel_.OpenConnection(*this);
+    progress_ = {};
+  }
+  const bool was_idle = sent_.empty();
+  if (was_idle) {
+    busy_time_ = now;
+    // The next sample must not take the bytes of earlier requests for progress.
+    if (progress_time_ < now - timing_.hedge_delay) progress_ = connection_->GetProgress();
+  }
+  TrafficClass& traffic_class = waiting_.emplace_back(++last_number_, request, now).request.traffic_class;
+  if (!traffic_class.holds_window) traffic_class.cost_bytes = 0;
+  waiting_bytes_ += traffic_class.cost_bytes;
+  if (const auto order_key = traffic_class.order_key) ++order_key_counts_[*order_key];
+  SendWaitingRequests();
+  if (was_idle) became_busy_.NotifyAll();
+  if (monitor_.IsEmpty()) monitor_.Spawn(MonitorConnection());
+  return last_number_;
+}
+
+BulkLane::TransferQueue::iterator BulkLane::FindTransfer(TransferQueue& queue, TransferNumber number) {
+  const auto transfer = std::ranges::lower_bound(queue, number, {}, &Transfer::number);
+  return transfer != queue.end() && transfer->number == number ? transfer : queue.end();
+}
+
+void BulkLane::Detach(TransferNumber number) {
+  const auto transfer = FindTransfer(waiting_, number);
+  if (transfer == waiting_.end()) return;
+  transfer->detach_time = scheduler_.GetTime();
+  detached_bytes_ += transfer->request.traffic_class.cost_bytes;
+  if (detached_bytes_ <= kMaxDetachedBytes) return;
+  CountBranch("request to a lagging replica dropped");
+  EraseWaitingRequest(transfer);
+}
+
+void BulkLane::Cancel(TransferNumber number) {
+  if (const auto waiting = FindTransfer(waiting_, number); waiting != waiting_.end()) {
+    CountBranch("waiting request withdrawn");
+    EraseWaitingRequest(waiting);
+    SendWaitingRequests();
+  } else if (const auto sent = FindTransfer(sent_, number);
+             sent != sent_.end() && sent->request.traffic_class.is_cancellable) {
+    // The request stays in the window until the server has answered, and so cannot pile up there.
+    connection_->Send(EncodeRequest(kUnsolicitedId, CancelRequest{sent->request.id}));
+  }
+}
+
+void BulkLane::SendWaitingRequests() {
+  const TimePoint now = scheduler_.GetTime();
+  const size_t window_bytes = LimitWindowBytes(GetWindowBytes());
+  while (!waiting_.empty()) {
+    Transfer& transfer = waiting_.front();
+    const size_t cost_bytes = transfer.request.traffic_class.cost_bytes;
+    if (transfer.detach_time && now - *transfer.detach_time > timing_.round_timeout) {
+      CountBranch("request to a lagging replica dropped");
+      EraseWaitingRequest(waiting_.begin());
+      continue;
+    }
+    if (sent_bytes_ > 0 && sent_bytes_ + cost_bytes > window_bytes) return;
+    connection_->Send(std::exchange(transfer.request.message, {}));
+    waiting_bytes_ -= cost_bytes;
+    if (transfer.detach_time) detached_bytes_ -= cost_bytes;
+    sent_bytes_ += cost_bytes;
+    sent_.push_back(std::move(transfer));
+    waiting_.pop_front();
+  }
+}
+
+void BulkLane::EraseWaitingRequest(const TransferQueue::iterator& transfer) {
+  const size_t cost_bytes = transfer->request.traffic_class.cost_bytes;
+  waiting_bytes_ -= cost_bytes;
+  if (transfer->detach_time) detached_bytes_ -= cost_bytes;
+  ForgetOrderKey(*transfer);
+  waiting_.erase(transfer);
+}
+
+void BulkLane::ForgetOrderKey(const Transfer& transfer) {
+  const std::optional<uint64_t> order_key = transfer.request.traffic_class.order_key;
+  if (order_key && --order_key_counts_[*order_key] == 0) order_key_counts_.erase(*order_key);
+}
+
+Duration BulkLane::EstimateLatency(size_t cost_bytes) const {
+  const Duration oldest_age = sent_.empty() ? Duration() : scheduler_.GetTime() - sent_.front().enqueue_time;
+  return std::max(estimator_.EstimateLatency(cost_bytes), oldest_age);
+}
+
+bool BulkLane::Poll() {
+  if (sent_.empty()) return false;
+  const TimePoint now = scheduler_.GetTime();
+  if (now < std::max(next_poll_time_, GetSilenceStart() + timing_.hedge_delay)) return false;
+  next_poll_time_ = now + timing_.hedge_delay;
+  const ConnectionProgress previous = std::exchange(progress_, connection_->GetProgress());
+  if (progress_.transferred_bytes >= previous.transferred_bytes + kMinProgressBytes) {
+    progress_time_ = now;
+    return false;
+  }
+  // The reply to a ping tells a slow disk from a stalled connection.
+  const Duration silence = now - std::max(GetSilenceStart(), ping_reply_time_);
+  if (silence >= timing_.bulk_stall_timeout / 4 && !std::exchange(is_ping_outstanding_, true))
+    connection_->Send(EncodeRequest(kPingId, PingRequest{}));
+  return true;
+}
+
+bool BulkLane::IsStalled() const {
+  const TimePoint now = scheduler_.GetTime();
+  const Duration timeout = timing_.bulk_stall_timeout;
+  // A server admits only a few handshakes at a time.
+  const bool waits_for_handshake = !progress_.is_established && !progress_.awaits_acknowledgment;
+  return is_ping_outstanding_ && !waits_for_handshake &&
+         now - std::max(GetSilenceStart(), ping_reply_time_) >= timeout &&
+         channel_.GetLastReplyTime() > now - timeout / 2;
+}
+
+Task<> BulkLane::MonitorConnection() {
+  bool was_stalled = false;
+  while (connection_ != nullptr) {
+    if (sent_.empty()) {
+      const bool is_notified = co_await became_busy_.Wait(scheduler_.GetTime() + timing_.bulk_idle_timeout);
+      if (!is_notified && sent_.empty()) Close();
+      continue;
+    }
+    co_await scheduler_.Sleep(timing_.bulk_stall_timeout / kChecksPerStallTimeout);
+    channel_.Probe();
+    // After a pause of either process, the control connection may merely have been served first.
+    const bool is_stalled = !sent_.empty() && IsStalled();
+    if (std::exchange(was_stalled, is_stalled) && is_stalled) {
+      CountBranch("stalled bulk connection closed");
+      stall_time_ = scheduler_.GetTime();
+      failure_time_ = failure_time_.value_or(GetSilenceStart());
+      Close(/*has_stalled=*/true);
+    }
+  }
+}
+
+void BulkLane::CloseIfStalled() {
+  if (connection_ == nullptr) return;
+  Poll();
+  if (progress_time_ <= scheduler_.GetTime() - timing_.reconnect_interval) Close();
+}
+
+void BulkLane::Close(bool has_stalled) {
+  connection_.reset();
+  is_ping_outstanding_ = false;
+  sent_.clear();
+  waiting_.clear();
+  order_key_counts_.clear();
+  waiting_bytes_ = detached_bytes_ = sent_bytes_ = 0;
+  channel_.HandleBulkClose(has_stalled);
+}
+
+void BulkLane::HandleClose(const Error& error) {
+  channel_.RecordCloseCause(error);
+  if (!sent_.empty()) {
+    next_connect_time_ = scheduler_.GetTime() + timing_.hedge_delay;
+    channel_.SendPing();  // The control connection decides whether the replica is failing.
+  }
+  Close();
+}
+
+void BulkLane::HandleMessage(Buffer message) {
+  Decoder decoder = OpenMessage(message);
+  const Result<ReplyHeader> header = DecodeReplyHeader(decoder);
+  if (!header) {
+    HandleClose(header.error());
+    return;
+  }
+  if (header->id == kPingId) {
+    is_ping_outstanding_ = false;
+    ping_reply_time_ = scheduler_.GetTime();
+    return;
+  }
+  FinishTransfer(header->id, header->status);
+  channel_.HandleBulkReply(*header, decoder);
+}
+
+void BulkLane::FinishTransfer(RequestId id, Status status) {
+  const auto transfer = std::ranges::find(sent_, id, [](const Transfer& each) { return each.request.id; });
+  if (transfer == sent_.end()) return;
+  const TimePoint now = scheduler_.GetTime();
+  const size_t cost_bytes = transfer->request.traffic_class.cost_bytes;
+  if (status == Status::kOk && cost_bytes > kMaxSinglePacketBytes) {
+    estimator_.RecordDelivery(cost_bytes, now - transfer->enqueue_time, now);
+    failure_time_.reset();
+  }
+  progress_time_ = now;
+  last_answered_number_ = std::max(last_answered_number_, transfer->number);
+  sent_bytes_ -= cost_bytes;
+  ForgetOrderKey(*transfer);
+  sent_.erase(transfer);
+  SendWaitingRequests();
+}
+
+}  // namespace mendfs

@@ -1,0 +1,48 @@
+#include "rpc/reconnector.h"
+
+#include "base/test_hooks.h"
+#include "rpc/channel.h"
+
+namespace mendfs {
+namespace {
+
+// In reconnect intervals. Lost replies leave nothing unacknowledged at this end, and only show as silence.
+constexpr int kMaxAcknowledgedSilence = 3;
+
+}  // namespace
+
+void Reconnector::Check(const Connection& connection, Duration silence) {
+  const TimePoint now = scheduler_.GetTime();
+  if (now < next_check_time_) return;
+  const Duration interval = channel_.GetTiming().reconnect_interval;
+  next_check_time_ = now + interval;
+  const ConnectionProgress progress = (attempt_ ? *attempt_ : connection).GetProgress();
+  if (std::exchange(transferred_bytes_, progress.transferred_bytes) != progress.transferred_bytes) return;
+  const bool may_have_lost_reply =
+      !attempt_ && progress.is_established && silence >= kMaxAcknowledgedSilence * interval;
+  if (progress.awaits_acknowledgment || may_have_lost_reply) StartAttempt();
+}
+
+void Reconnector::StartAttempt() {
+  CountBranch("new connection tried beside a silent one");
+  attempt_ = channel_.OpenConnection(*this);
+  attempt_->Send(EncodeRequest(kPingId, PingRequest{}));
+  transferred_bytes_ = 0;
+}
+
+void Reconnector::Reset() {
+  next_check_time_ = TimePoint::min();
+  transferred_bytes_.reset();
+  attempt_.reset();
+}
+
+void Reconnector::HandleMessage(Buffer message) {
+  channel_.ReplaceConnection(std::move(attempt_), std::move(message));
+}
+
+void Reconnector::HandleClose(const Error& /*error*/) {
+  attempt_.reset();
+  transferred_bytes_.reset();
+}
+
+}  // namespace mendfs

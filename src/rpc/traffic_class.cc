@@ -1,0 +1,59 @@
+#include "rpc/traffic_class.h"
+
+#include <algorithm>
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kTypicalRowBytes = 256;
+// Each range may be a seek, so the window must also bound the number of ranges.
+constexpr size_t kSeekCostBytes = size_t{32} << 10U;
+constexpr size_t kRecordBatchCostBytes = size_t{256} << 10U;
+
+// Leases belong to the control connection, and locks and pings must not wait for a window.
+TrafficClass Classify(const auto& /*request*/, size_t /*message_bytes*/) { return {}; }
+
+// A replica that gets the versions of a key out of order refuses the earlier one, and must copy its blobs.
+TrafficClass Classify(const AcceptRequest& request, size_t message_bytes) {
+  return {.cost_bytes = message_bytes, .order_key = HashBytes(request.key)};
+}
+
+TrafficClass Classify(const ReadBlobsRequest& request, size_t message_bytes) {
+  const size_t further_range_count = std::max<size_t>(request.ranges.size(), 1) - 1;
+  const size_t byte_count = std::max<size_t>(request.CountReplyBytes(), further_range_count * kSeekCostBytes);
+  return {.cost_bytes = message_bytes + byte_count, .is_cancellable = true};
+}
+
+// Most shards of a directory are far below the row limit, and one listing should open no bulk connection.
+TrafficClass Classify(const ScanRequest& request, size_t /*message_bytes*/) {
+  if (request.end.empty()) return {.cost_bytes = kRecordBatchCostBytes};
+  return {.cost_bytes = std::min(kTypicalRowBytes * request.row_limit, kMaxControlCostBytes)};
+}
+
+TrafficClass Classify(const ProbeRequest& /*request*/, size_t message_bytes) { return {2 * message_bytes}; }
+TrafficClass Classify(const DigestRequest& /*request*/, size_t message_bytes) {
+  return {.cost_bytes = message_bytes, .holds_window = false};
+}
+
+template <typename RequestType>
+  requires std::same_as<RequestType, FetchRequest> || std::same_as<RequestType, ListBlobsRequest> ||
+           std::same_as<RequestType, ListAuditsRequest>
+TrafficClass Classify(const RequestType& /*request*/, size_t /*message_bytes*/) {
+  return {.cost_bytes = kRecordBatchCostBytes};
+}
+
+}  // namespace
+
+size_t CountBytes(std::span<const Buffer> buffers) {
+  size_t byte_count = 0;
+  for (const Buffer& buffer : buffers) byte_count += buffer.GetSize();
+  return byte_count;
+}
+
+OutgoingRequest::OutgoingRequest(RequestId id, const Request& request)
+    : id(id), message(EncodeRequest(id, request)) {
+  const size_t message_bytes = CountBytes(message);
+  traffic_class = std::visit([&](const auto& each) { return Classify(each, message_bytes); }, request);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,145 @@
+// Links that lose packets for a while, or only some packets, or those of old connections.
+#include "client/reachability_reporter.h"
+#include "unit/simulation_link_fixture.h"
+
+namespace mendfs {
+namespace {
+
+class SimulatedFlakyLinkTest : public SimulatedLinkTest {};
+
+TEST_F(SimulatedFlakyLinkTest, ShortWorkingIntervalsKeepLocksAndOpenFiles) {
+  const auto scenario = [&]() -> Task<> {
+    std::vector<SimulatedClient*> clients;
+    for (int index = 0; index < 8; ++index) {
+      clients.push_back(&cluster_.AddClient(fmt::format("holder{}", index)));
+      co_await HoldFiles(*clients.back());
+      co_await Sleep(310ms);
+    }
+    const auto set_outage = [&](bool is_active) {
+      for (const SimulatedClient* client : clients) {
+        for (const SimulatedServer& server : cluster_.servers)
+          SetCutOff(client->host, server.host, is_active);
+      }
+    };
+    for (int count = 0; count < 8; ++count) {
+      set_outage(true);
+      co_await Sleep(2s);
+      set_outage(false);
+      co_await Sleep(500ms);
+    }
+    co_await Sleep(6s);
+    co_await ExpectFilesStillHeld();
+  };
+  RunScenario(scenario());
+}
+
+class SimulatedWriteSizeTest : public SimulatedLinkTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(SimulatedWriteSizeTest, DropThatMovesBetweenServersDelaysWritesBriefly) {
+  const auto scenario = [&]() -> Task<> {
+    GetLink(mount_.host).send_bytes_per_second = 1000 * kMegabitBytes;
+    TaskScope writes;
+    for (int index = 0; index < 2; ++index)
+      writes.Spawn(MeasureWrites(mount_, co_await CreateFile(mount_), GetParam()));
+    for (size_t step = 0; step < 4; ++step) {
+      const auto set_outage = [&](bool is_active) {
+        const SimulatedHost& host = GetServer(step % kReplicaCount).host;
+        SetCutOff(host, mount_.host, is_active);
+        for (size_t offset = 1; offset < kReplicaCount; ++offset)
+          SetCutOff(host, GetServer((step + offset) % kReplicaCount).host, is_active);
+      };
+      set_outage(true);
+      co_await Sleep(1900ms);
+      set_outage(false);
+    }
+    EXPECT_LT(GetLongestWrite(), 500ms);
+  };
+  RunScenario(scenario());
+}
+
+TEST_P(SimulatedWriteSizeTest, DroppedLargePacketsFailLargeCallsAndBlockNoSmallOne) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId readable_id = co_await CreateFile(client_, 1);
+    std::vector<FileId> file_ids(8);
+    for (FileId& file_id : file_ids) file_id = co_await CreateFile(mount_);
+    const FileId small_id = co_await CreateFile(mount_);
+    co_await HoldFiles(mount_);
+    GetLink(mount_.host).max_message_bytes = 1500;
+    const auto measure_small_calls = [&]() -> Task<> {
+      for (;; co_await mount_.host.Sleep(50ms)) {
+        const Duration start_time = GetTime();
+        EXPECT_TRUE(co_await mount_.GetSession().reader.Read(MakeInodeKey(small_id)));
+        EXPECT_LT(GetTime() - start_time, 1s);
+      }
+    };
+    TaskScope small_calls;
+    small_calls.Spawn(measure_small_calls());
+    small_calls.Spawn(ReportReachability(mount_.GetSession().cluster, "mount"));
+    const auto expect_failure = [&](Task<int> call) -> Task<> {
+      const Duration start_time = GetTime();
+      EXPECT_EQ(co_await call, EIO);
+      EXPECT_LT(GetTime() - start_time, 8s);
+    };
+    TaskGroup calls(mount_.host);
+    for (const FileId file_id : file_ids)
+      calls.Spawn(expect_failure(TryWrite(mount_, file_id, MakeContent(GetParam()))));
+    co_await calls.WaitForAll();
+    co_await expect_failure(TryRead(mount_, readable_id, 4096, GetParam() / 2));
+    co_await ExpectFilesStillHeld();
+    GetLink(mount_.host) = {};
+    EXPECT_EQ(co_await TryWrite(mount_, file_ids[0], MakeContent(GetParam())), 0);
+  };
+  RunScenario(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, SimulatedWriteSizeTest, testing::Values(16 << 10, 64 << 10, 1 << 20));
+
+TEST_F(SimulatedFlakyLinkTest, FrozenServerGetsFewNewConnections) {
+  const auto scenario = [&]() -> Task<> {
+    TaskScope writes;
+    writes.Spawn(MeasureWrites(mount_, co_await CreateFile(mount_), 100));
+    co_await Sleep(100ms);
+    GetServer(0).host.SetFrozen(true);
+    co_await Sleep(700ms);
+    EXPECT_EQ(GetTraffic(mount_.host).opened_connection_count, kReplicaCount);
+    co_await Sleep(3 * Timing().connection_timeout);
+    EXPECT_LE(GetTraffic(mount_.host).opened_connection_count, kReplicaCount + 4);
+    GetServer(0).host.SetFrozen(false);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(SimulatedFlakyLinkTest, ServerWithDelayedRepliesIsAskedLast) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await CreateFile(mount_);
+    TaskScope writes;
+    for (int index = 0; index < 4; ++index)
+      writes.Spawn(MeasureWrites(cluster_.AddClient(fmt::format("writer{}", index)), file_id, 100));
+    co_await Sleep(100ms);
+    GetLink(GetServer(0).host).send_delay = 500ms;
+    co_await Sleep(10s);
+    EXPECT_LT(GetLongestWrite(), 200ms);
+    GetLink(GetServer(0).host) = {};
+  };
+  RunScenario(scenario());
+}
+
+class SimulatedFirewallTest : public SimulatedLinkTest {
+ protected:
+  SimulatedFirewallTest() : SimulatedLinkTest(4) {}
+};
+
+TEST_F(SimulatedFirewallTest, ForgottenConnectionsAreReplacedTogether) {
+  const auto scenario = [&]() -> Task<> {
+    for (int index = 0; index < 20; ++index) co_await CreateFile(mount_, 1);
+    co_await Sleep(2s);
+    cluster_.fabric.ForgetConnections(mount_.host);
+    const Duration start_time = GetTime();
+    for (int index = 0; index < 20; ++index) co_await CreateFile(mount_, 1);
+    EXPECT_LT(GetTime() - start_time, 700ms);
+  };
+  RunScenario(scenario());
+}
+
+}  // namespace
+}  // namespace mendfs
