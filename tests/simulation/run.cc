@@ -107,6 +107,8 @@ class Run final : public TestHooks {
     }
     co_await injector.Run();
     is_workload_finished_ = true;
+    // The final check would audit the missing blobs of an accepted value until the time limit.
+    if (!validation_) co_return;
 
     simulation_.Trace("FINAL CHECK");
     verdict = workload.GetAvailability();
