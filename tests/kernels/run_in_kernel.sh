@@ -29,7 +29,7 @@ busybox mount -t proc proc /root/proc
 busybox mount -t sysfs sysfs /root/sys
 busybox mount -t devtmpfs devtmpfs /root/dev
 busybox mkdir /root/dev/shm
-busybox mount /root/dev/vda /root/tmp
+busybox mount -t ext4 /root/dev/vda /root/tmp
 busybox chmod 1777 /root/tmp
 busybox ip link set lo up
 busybox cp /command /root/tmp/command
