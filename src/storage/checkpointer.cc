@@ -9,8 +9,6 @@ namespace {
 constexpr uint64_t kMaxReplaySegmentCount = 8;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kBacklogPollInterval = 10ms;
-// The delay of each batch, per multiple of the overlay limit beyond the second.
-constexpr Duration kBackPressureDelay = 20ms;
 // The overlay limit divided by this is the payload that a work table may carry.
 constexpr uint64_t kCarryDivisor = 64;
 // A row takes more memory than space in the index. A wrong estimate costs only a failed attempt.
@@ -72,7 +70,8 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
 Task<> Checkpointer::ApplyBackPressure() {
   while (true) {
     const double excess = static_cast<double>(core_.state.GetMemoryBytes()) / GetOverlayLimit() - 2;
-    core_.log.SetWriteDelay(std::chrono::duration_cast<Duration>(std::max(excess, 0.0) * kBackPressureDelay));
+    core_.log.SetWriteDelay(
+        std::chrono::duration_cast<Duration>(std::max(excess, 0.0) * core_.options.back_pressure_delay));
     co_await core_.log.WaitForSync(kNoDeadline);
   }
 }

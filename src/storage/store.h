@@ -210,6 +210,9 @@ struct StoreOptions {
   uint64_t segment_bytes = uint64_t{64} << 20U;
   // Bounds the rows and the index cache that are held in memory.
   uint64_t memory_bytes = uint64_t{512} << 20U;
+  // While a checkpoint is late, each batch waits this long per multiple of the overlay limit beyond the
+  // second.
+  Duration back_pressure_delay = 20ms;
   // Limits the disk space of the store. 0 means the size of the underlying file system.
   uint64_t capacity_bytes = 0;
   uint64_t scrub_bytes_per_second = uint64_t{32} << 20U;

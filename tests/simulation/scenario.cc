@@ -42,6 +42,7 @@ SimulatedClusterOptions DrawCluster(Random& random, FaultLevel fault_level) {
   cluster.store.segment_bytes = random.DrawOneOf<uint64_t>({16, 64, 256}) << 10U;
   // With little memory, checkpoints move most rows into the index.
   cluster.store.memory_bytes = random.DrawOneOf<uint64_t>({32, 128}) << 10U;
+  cluster.store.back_pressure_delay = cluster.timing.disk_stall_timeout / 100;  // As in production.
   cluster.disk.max_latency = random.DrawDuration(20us, 1ms);
   cluster.network.delay = random.DrawDuration(20us, 300us);
   cluster.network.slow_probability = random.DrawOneOf({0.0, 0.01, 0.1});
