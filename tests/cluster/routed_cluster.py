@@ -45,7 +45,7 @@ class RoutedCluster(ExitStack):
         run_mendfs("format", "cluster", self.directory,
                    *(f"{self.addresses[server]}:{SERVER_PORT}" for server in self.servers))
         for host in self.servers + self.clients:
-            (self.directory / host).mkdir()
+            (self.directory / host).mkdir(exist_ok=True)
             if host in self.servers:
                 self.run_mendfs(host, "format", "server", "--index", host[1:], "--directory",
                                 self.directory / host)
@@ -94,10 +94,10 @@ class RoutedCluster(ExitStack):
         table = Path(f"/proc/{self._router_shell.pid}/net/dev").read_text()
         return int(table.split(f"{host}-port:")[1].split()[0 if direction == "send" else 8])
 
-    def start_process(self, host: str) -> None:
+    def start_process(self, host: str, command_prefix: Sequence[object] = ()) -> None:
         arguments = (["server", "--index", host[1:], "--directory"] if host in self.servers
                      else ["mount", "--foreground", "-o", self._mount_options])
-        command = self.make_command(host, MENDFS_BINARY, *arguments, self.directory / host,
+        command = self.make_command(host, *command_prefix, MENDFS_BINARY, *arguments, self.directory / host,
                                     "--config", self.config)
         with open(self.directory / f"{host}.log", "a") as log_file:
             self.processes[host] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=log_file)

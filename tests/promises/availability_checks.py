@@ -5,15 +5,23 @@ from bisect import bisect_left
 from collections import defaultdict
 
 from call_log import DISCONNECTION_ERRORS, UNAVAILABILITY_ERRORS, Call
-from fault_log import Fault
+from fault_log import Fault, was_silent
+from lock_checks import Hold
 from namespace_checks import MOVED_PATHS
 from tree_layout import TOGGLE_SUFFIX
 from verdict import Verdict, group_by
 
 CHANGE_OPERATIONS = {"create", "write_frame", "write_cells", "truncate", "append", "rename", "unlink",
                      "mkdir", "rmdir", "chmod"}
-OPEN_FILE_TIMEOUT_SECONDS = 7
+# All others must work on a full disk, and so must a rename over an existing name.
+ALLOCATING_OPERATIONS = CHANGE_OPERATIONS - {"unlink", "rmdir"} | {"open_shared", "lock"}
+ATOMIC_WRITE_BYTES = 1 << 20
+OPEN_FILE_TIMEOUT_SECONDS = 300
+# A mount reports an open file within a second, and as long again is left for the report to be stored.
+OPEN_FILE_REPORT_SECONDS = 2
+UNREPORTED_FILE_TIMEOUT_SECONDS = 9
 LEASE_SECONDS = 1
+PROGRESS_INTERVAL_SECONDS = 5
 LATENCY_LIMIT_SECONDS = 0.2
 # By kind, how long a fault must last to explain an unavailability error.
 MINIMUM_FAULT_SECONDS = {"quorum": 0, "outage": 0, "partition": 0, "client": 0, "freeze": 30}
@@ -36,7 +44,7 @@ def is_posix_outcome(call: Call) -> bool:
         return call.operation in ("rename", "unlink", "rmdir") and (is_contended or call.path in MOVED_PATHS)
     if call.error == "EEXIST":
         return call.operation == "mkdir" or call.operation == "create" and is_contended
-    return call.error == "EACCES" and call.operation == "search"
+    return (call.error, call.operation) in [("EACCES", "search"), ("EAGAIN", "lock")]
 
 
 def is_unavailability_excused(call: Call, faults: list[Fault]) -> bool:
@@ -45,11 +53,29 @@ def is_unavailability_excused(call: Call, faults: list[Fault]) -> bool:
                and fault.affects(call) and fault.overlaps(call.start, call.end) for fault in faults)
 
 
-def could_miss_renewals(call: Call, faults: list[Fault]) -> bool:
-    """Whether the mount was frozen, or cut off from a working quorum, for 7 s while the file was open."""
-    return any(fault.kind in ("partition", "freeze") and fault.affects(call)
-               and min(fault.end, call.end) - max(fault.start, call.arguments["opened"])
-               >= OPEN_FILE_TIMEOUT_SECONDS for fault in faults)
+def could_expire(call: Call, faults: list[Fault]) -> bool:
+    """Whether the mount was silent for long, or fell silent before it could report the open file."""
+    open_time = call.arguments["opened"]
+    early_faults = [fault for fault in faults if fault.start < open_time + OPEN_FILE_REPORT_SECONDS]
+    return (was_silent(call, open_time, call.end, OPEN_FILE_TIMEOUT_SECONDS, faults)
+            or was_silent(call, open_time, call.end, UNREPORTED_FILE_TIMEOUT_SECONDS, early_faults))
+
+
+def is_lack_of_space(call: Call, faults: list[Fault] | None) -> bool:
+    """A large write that runs out of space is short, which the record shows as EIO."""
+    is_short_write = call.error == "EIO" and call.arguments.get("byte_count", 0) >= ATOMIC_WRITE_BYTES
+    if not (call.error == "ENOSPC" or is_short_write) or call.operation not in ALLOCATING_OPERATIONS:
+        return False
+    return faults is None or any(fault.kind == "space" and fault.overlaps(call.start, call.end)
+                                 for fault in faults)
+
+
+def replaces_name(call: Call, removals: dict[str, list[Call]]) -> bool:
+    """Whether the call is a rename to a name that another rename has created, and that is never removed."""
+    destination = call.arguments.get("destination", "")
+    changes = removals.get(destination, [])
+    return (all(change.path != destination for change in changes)
+            and any(change.deadline < call.start for change in changes))
 
 
 def index_removals(calls: list[Call]) -> dict[str, list[Call]]:
@@ -73,14 +99,22 @@ def could_be_unlinked(call: Call, removals: dict[str, list[Call]]) -> bool:
                for removal in find_removals(call.path, call.arguments["opened"]))
 
 
-def check_errors(calls: list[Call], faults: list[Fault] | None, verdict: Verdict) -> None:
+def check_errors(calls: list[Call], faults: list[Fault] | None, holds: dict[Call, Hold],
+                 verdict: Verdict) -> None:
     """Without `faults`, any error that some fault could explain is accepted."""
     removals = index_removals(calls)
     for call in calls:
         if call.error == "ESTALE" and "opened" in call.arguments:
             verdict.require(could_be_unlinked(call, removals), "open_files", "a linked file was lost", call)
-            verdict.require(faults is None or could_miss_renewals(call, faults), "open_files",
+            verdict.require(faults is None or could_expire(call, faults), "open_files",
                             "an open file was lost although its mount could renew it", call)
+        elif call in holds and call.error in ("", "EIO"):
+            verdict.require(not call.error or faults is None or is_unavailability_excused(call, faults)
+                            or holds[call].could_be_evicted(call.end, faults), "held_locks",
+                            "no fault explains the error under a lock", holds[call].lock, call)
+        elif call.error == "ENOSPC" or is_lack_of_space(call, faults):
+            verdict.require(is_lack_of_space(call, faults) and not replaces_name(call, removals),
+                            "full_disks", "no disk was full, or the call must work on a full disk", call)
         elif call.error in UNAVAILABILITY_ERRORS:
             verdict.require(faults is None or is_unavailability_excused(call, faults), "availability",
                             "no fault explains the error", call)
@@ -88,6 +122,15 @@ def check_errors(calls: list[Call], faults: list[Fault] | None, verdict: Verdict
             verdict.require(is_posix_outcome(call), "error_codes", "the call cannot have this error", call)
         else:
             verdict.check_counts["availability"] += 1
+
+
+def check_progress(calls: list[Call], faults: list[Fault], verdict: Verdict) -> None:
+    """A fault that allows no error must not pass because every call waited for its end."""
+    renames = [call for call in calls if call.operation == "rename" and not call.error]
+    for fault in faults:
+        if fault.kind in ("impairment", "link") and fault.end - fault.start >= PROGRESS_INTERVAL_SECONDS:
+            verdict.require(any(fault.start < call.start and call.end < fault.end for call in renames),
+                            "progress", f"no frame was published during {fault}")
 
 
 def check_outages(calls: list[Call], faults: list[Fault], verdict: Verdict) -> None:

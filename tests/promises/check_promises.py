@@ -7,11 +7,13 @@ import sys
 import tempfile
 from pathlib import Path
 
-from call_log import load_calls
+from bulk_workload import run_bulk_clients
+from call_log import HOLDER_SUFFIX, load_calls
 from client_workload import read_back_tree, run_client
 from fault_log import load_faults
 from record_check import check_record, report_verdict
-from tree_layout import create_tree
+from status_checks import poll_status
+from tree_layout import TREE_NAME, create_tree
 
 
 def parse_recorder_id(text: str) -> str:
@@ -24,24 +26,39 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
 
-    run = commands.add_parser("run", help="record and check a local cluster under faults; needs root")
-    run.set_defaults(function=run_local_check)
-    run.add_argument("size", choices=["small", "full"], help="full is longer and also asserts latencies")
-    run.add_argument("--duration", type=float, help="seconds; every fault occurs at least once")
-    run.add_argument("--directory", type=Path, help="a new directory that keeps the records and the logs")
+    run = commands.add_parser("run", help="check a local cluster whose processes fail; needs root")
+    run.set_defaults(function=run_local_check, is_partial=False)
+    partial = commands.add_parser("run-partial", help="check one whose disks and links fail; needs root")
+    partial.set_defaults(function=run_local_check, is_partial=True)
+    partial.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="default: every fault")
+    for command in (run, partial):
+        command.add_argument("size", choices=["small", "full"], help="full is longer and asserts latencies")
+        command.add_argument("--duration", type=float, help="seconds; every fault occurs at least once")
+        command.add_argument("--directory", type=Path, help="a new directory for the records and the logs")
 
     record = commands.add_parser("record", help="run clients on one mount")
     record.set_defaults(function=record_clients)
+    bulk = commands.add_parser("record-bulk", help="saturate the link of a mount that has a recorder")
+    bulk.set_defaults(function=record_bulk_clients)
     read_back = commands.add_parser("read-back", help="read the whole tree, once, after all recorders")
     read_back.set_defaults(function=record_read_back)
-    for command in (record, read_back):
+    status = commands.add_parser("record-status", help="poll mendfs status, on one machine")
+    status.set_defaults(function=record_status_polls)
+    for command in (record, bulk, read_back):
         command.add_argument("mount_point", type=Path)
-        command.add_argument("--tree", default="promises", help="a directory name that no earlier run used")
+        command.add_argument("--tree", default=TREE_NAME, help="a directory name that no earlier run used")
+    for command in (record, bulk, read_back, status):
         command.add_argument("--records", type=Path, default=Path("."), help="the output directory")
-    record.add_argument("id", type=parse_recorder_id, help="unique among the recorders of a run")
-    record.add_argument("duration", type=float, help="seconds; a file RECORDS/stop ends it earlier")
-    record.add_argument("--clients", type=int, default=4, help="the number of processes")
-    for command in (run, record):
+    for command in (record, bulk):
+        command.add_argument("id", type=parse_recorder_id, help="unique among the mounts of a run")
+    for command in (record, status):
+        command.add_argument("duration", type=float, help="seconds; a file RECORDS/stop ends it earlier")
+    record.add_argument("--clients", type=int, default=4, help="the number of processes, besides one holder")
+    bulk.add_argument("duration", type=float, help="seconds")
+    bulk.add_argument("--threads", type=int, default=64)
+    status.add_argument("config", help="the cluster's configuration file")
+    status.add_argument("--mendfs", default="mendfs", help="the executable")
+    for command in (run, partial, record):
         command.add_argument("--seed", type=int, default=1)
 
     check = commands.add_parser("check", help="check the merged records")
@@ -56,15 +73,19 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_local_check(arguments: argparse.Namespace) -> int:
     sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
-    from local_run import RunSize, run_locally
+    from local_run import LocalRun, RunSize
 
-    if arguments.size == "full":
-        size = RunSize(3, 4, 5, duration_seconds=300, long_fault_seconds=13, asserts_latency=True)
-    else:
-        size = RunSize(2, 3, 3, duration_seconds=0, long_fault_seconds=2, asserts_latency=False)
+    size = {
+        (False, "small"): RunSize(2, 3, 3, duration_seconds=0, long_fault_seconds=2, asserts_latency=False),
+        (False, "full"): RunSize(3, 4, 5, duration_seconds=300, long_fault_seconds=13, asserts_latency=True),
+        (True, "small"): RunSize(2, 3, 2, duration_seconds=0, long_fault_seconds=6, asserts_latency=False),
+        (True, "full"): RunSize(2, 4, 4, duration_seconds=0, long_fault_seconds=20, asserts_latency=True),
+    }[arguments.is_partial, arguments.size]
     size.duration_seconds = arguments.duration or size.duration_seconds
     with tempfile.TemporaryDirectory(prefix="mendfs-promises-") as directory:
-        return report_verdict(run_locally(arguments.directory or Path(directory), size, arguments.seed))
+        run = LocalRun((arguments.directory or Path(directory)).resolve(), size, arguments.seed)
+        return report_verdict(run.run_partial_faults(arguments.only) if arguments.is_partial
+                              else run.run_process_faults())
 
 
 def record_clients(arguments: argparse.Namespace) -> int:
@@ -75,13 +96,26 @@ def record_clients(arguments: argparse.Namespace) -> int:
         create_tree(tree, arguments.id)
     arguments.records.mkdir(parents=True, exist_ok=True)
     processes = [multiprocessing.Process(target=run_client, args=(
-        tree, arguments.records, f"{arguments.id}-{index}", arguments.duration, arguments.seed))
-        for index in range(arguments.clients)]
+        tree, arguments.records, arguments.id + suffix, arguments.duration, arguments.seed))
+        for suffix in [*(f"-{index}" for index in range(arguments.clients)), HOLDER_SUFFIX]]
     for process in processes:
         process.start()
     for process in processes:
         process.join()
     return 1 if any(process.exitcode for process in processes) else 0
+
+
+def record_bulk_clients(arguments: argparse.Namespace) -> int:
+    run_bulk_clients(arguments.mount_point / arguments.tree, arguments.records, arguments.id,
+                     arguments.duration, arguments.threads)
+    return 0
+
+
+def record_status_polls(arguments: argparse.Namespace) -> int:
+    arguments.records.mkdir(parents=True, exist_ok=True)
+    poll_status(arguments.records, [arguments.mendfs, "status", "--json", "--config", arguments.config],
+                arguments.duration)
+    return 0
 
 
 def record_read_back(arguments: argparse.Namespace) -> int:

@@ -10,7 +10,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from call_log import DISCONNECTION_ERRORS, READ_BACK_CLIENT, CallLog, get_time
+from call_log import DISCONNECTION_ERRORS, HOLDER_SUFFIX, READ_BACK_CLIENT, CallLog, get_time
+from holder_workload import HolderWorkload
 from payload import INVALID_PREFIX
 from recorded_mount import CELL_COUNT, LOG_RECORD_SIZE, OpenFile, RecordedMount, open_tree
 from tree_layout import INDEXES, MODE_DIRECTORIES, MOVED_DIRECTORIES, SHARED_FRAME_SUFFIX, TOGGLE_SUFFIX
@@ -229,10 +230,11 @@ def run_client(tree: Path, record_directory: Path, client: str, duration_seconds
     log = CallLog(record_directory, client)
     generator = random.Random(f"{seed} {client}")
     tokens = (f"{client}.{number}" for number in itertools.count())
+    workload_class = HolderWorkload if client.endswith(HOLDER_SUFFIX) else Workload
     deadline = time.monotonic() + duration_seconds
     while time.monotonic() < deadline:
         root_descriptor = open_tree(tree, RECONNECTION_TIMEOUT_SECONDS)
-        workload = Workload(RecordedMount(log, root_descriptor), lambda: next(tokens), generator)
+        workload = workload_class(RecordedMount(log, root_descriptor), lambda: next(tokens), generator)
         while time.monotonic() < deadline and not (record_directory / "stop").exists():
             try:
                 workload.run_step()
@@ -265,7 +267,7 @@ def read_back_tree(tree: Path, record_directory: Path) -> None:
     """Records a read of everything. Run it once, after all clients and faults have ended."""
     root_descriptor = open_tree(tree, RECONNECTION_TIMEOUT_SECONDS)
     mount = RecordedMount(CallLog(record_directory, READ_BACK_CLIENT), root_descriptor)
-    for directory in ["idle", *(f"shots/{name}" for name in mount.list_directory("shots"))]:
+    for directory in ["idle", "holds", *(f"shots/{name}" for name in mount.list_directory("shots"))]:
         for name in mount.list_directory(directory):
             with suppress(OSError):
                 read_back_file(mount, f"{directory}/{name}")

@@ -1,17 +1,13 @@
-"""Injects faults into a local cluster, one after another, and logs their intervals."""
+"""Kills, freezes and wipes the processes of a local cluster, one fault after another."""
 
-import dataclasses
-import json
 import os
 import random
 import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
-from call_log import get_time
-from fault_log import Fault
+from fault_log import FaultLog
 from local_cluster import Cluster, kill_processes
 
 # Longer than the quorum timeout, so that calls are refused, and than the lifetime of an orphan.
@@ -23,9 +19,9 @@ def get_recorder_id(mount_index: int) -> str:
 
 
 class FaultDriver:
-    def __init__(self, cluster: Cluster, fault_path: Path, seed: int, long_fault_seconds: float) -> None:
+    def __init__(self, cluster: Cluster, fault_log: FaultLog, seed: int, long_fault_seconds: float) -> None:
         self._cluster = cluster
-        self._fault_path = fault_path
+        self._log_fault = fault_log.log_fault
         self._random = random.Random(seed)
         self._long_fault_seconds = long_fault_seconds
 
@@ -49,16 +45,6 @@ class FaultDriver:
             kill_processes(self._cluster.list_process_ids())
             self._cluster.start()
 
-    @contextmanager
-    def _log_fault(self, kind: str, description: str, mount_index: int | None = None) -> Iterator[None]:
-        start = get_time()
-        print(f"{start:.3f} {description} (load average {os.getloadavg()[0]:.0f})", flush=True)
-        yield
-        clients = [] if mount_index is None else [get_recorder_id(mount_index)]
-        with self._fault_path.open("a") as file:
-            print(json.dumps(dataclasses.asdict(Fault(kind, start, get_time(), clients, description))),
-                  file=file)
-
     def _wait_randomly(self) -> None:
         time.sleep(self._long_fault_seconds * self._random.choice([0.03, 0.1, 0.3, 1]))
 
@@ -70,7 +56,9 @@ class FaultDriver:
     def _stop_servers(self, servers: list[int], freezes: bool) -> Iterator[None]:
         """Returns once the servers vote again, which can be before they are repaired."""
         self._cluster.control_server("pause" if freezes else "kill", *servers)
-        yield
+        has_quorum = len({server // 3 for server in servers}) == len(servers)
+        with self._log_fault("degraded" if has_quorum else "unavailable", f"servers {servers} are stopped"):
+            yield
         if freezes:
             self._cluster.control_server("resume", *servers)
         self._cluster.start()
@@ -117,7 +105,7 @@ class FaultDriver:
 
     def _kill_mount(self) -> None:
         index = self._random.randrange(len(self._cluster.mounts))
-        with self._log_fault("client", f"kill mount {index}", index):
+        with self._log_fault("client", f"kill mount {index}", [get_recorder_id(index)]):
             kill_processes([self._cluster.get_process_id("mount", index)])
             self._wait_randomly()
             self._cluster.start()
@@ -125,7 +113,7 @@ class FaultDriver:
     def _freeze_mount(self) -> None:
         index = self._random.randrange(len(self._cluster.mounts))
         process_id = self._cluster.get_process_id("mount", index)
-        with self._log_fault("freeze", f"freeze mount {index}", index):
+        with self._log_fault("freeze", f"freeze mount {index}", [get_recorder_id(index)]):
             os.kill(process_id, signal.SIGSTOP)
             try:
                 self._wait_randomly()

@@ -1,12 +1,18 @@
 """The intervals of the injected faults: one JSON line for each."""
 
 import json
-from dataclasses import dataclass, field
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-from call_log import Call
+from call_log import Call, get_time
 
-FAULT_KINDS = ("server", "quorum", "outage", "partition", "client", "freeze")
+# These intervals only state what `mendfs status` must report at least. They are in order of severity.
+HEALTH_KINDS = ("degraded", "full", "unavailable")
+FAULT_KINDS = ("server", "impairment", "link", "space", "quorum", "outage", "partition", "client", "freeze",
+               *HEALTH_KINDS)
 # How long after a fault's end the clients may still be reconnecting.
 RECOVERY_SECONDS = 2
 
@@ -26,6 +32,30 @@ class Fault:
 
     def affects(self, call: Call) -> bool:
         return not self.clients or call.get_recorder_id() in self.clients
+
+
+def was_silent(call: Call, start: float, end: float, duration_seconds: float, faults: list[Fault]) -> bool:
+    """Whether the call's mount was frozen, or cut off from a working quorum, that long in the interval."""
+    return any(fault.kind in ("partition", "freeze") and fault.affects(call)
+               and min(fault.end, end) - max(fault.start, start) >= duration_seconds for fault in faults)
+
+
+class FaultLog:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        path.touch()
+
+    @contextmanager
+    def log_fault(self, kind: str, description: str, clients: Sequence[str] = ()) -> Iterator[None]:
+        start = get_time()
+        if kind not in HEALTH_KINDS:
+            print(f"{start:.3f} {description} (load average {os.getloadavg()[0]:.0f})", flush=True)
+        try:
+            yield
+        finally:
+            fault = Fault(kind, start, get_time(), list(clients), description)
+            with self._path.open("a") as file:
+                print(json.dumps(asdict(fault)), file=file)
 
 
 def load_faults(path: Path) -> list[Fault]:

@@ -2,22 +2,23 @@
 
 import os
 import subprocess
-import sys
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from call_log import load_calls
 from client_workload import read_back_tree
+from disk_cluster import DiskCluster
 from fault_driver import FaultDriver, get_recorder_id
-from fault_log import load_faults
-from local_cluster import Cluster, run_mendfs
+from fault_log import FaultLog, load_faults
+from local_cluster import MENDFS_BINARY, Cluster, run_mendfs
+from partial_fault_driver import FAULTS, PartialFaultDriver
 from record_check import check_record
-from tree_layout import create_tree
+from recorder_commands import make_recorder_command, run_recorders
+from tree_layout import TREE_NAME, create_tree
 from verdict import Verdict
 
-TREE_NAME = "promises"
-RECORDER_EXIT_TIMEOUT_SECONDS = 60
-LAST_FAULTS_TIMEOUT_SECONDS = 600
+LAST_FAULTS_TIMEOUT_SECONDS = 1800
 
 
 @dataclass
@@ -30,39 +31,70 @@ class RunSize:
     asserts_latency: bool
 
 
-def record_under_faults(cluster: Cluster, driver: FaultDriver, record_directory: Path, size: RunSize,
-                        seed: int) -> None:
-    create_tree(cluster.mounts[0] / TREE_NAME, "driver")
-    command = [sys.executable, str(Path(__file__).with_name("check_promises.py")), "record",
-               f"--tree={TREE_NAME}", f"--records={record_directory}", f"--clients={size.clients_per_mount}",
-               f"--seed={seed}"]
-    maximum_duration = str(size.duration_seconds + LAST_FAULTS_TIMEOUT_SECONDS)
-    recorders = [subprocess.Popen([*command, str(mount), get_recorder_id(index), maximum_duration])
-                 for index, mount in enumerate(cluster.mounts)]
-    try:
-        driver.run_faults(size.duration_seconds)
-    finally:
-        (record_directory / "stop").touch()
-    for recorder in recorders:
-        if recorder.wait(RECORDER_EXIT_TIMEOUT_SECONDS) != 0:
-            raise RuntimeError(f"{recorder.args!r} exited with {recorder.returncode}")
+class LocalRun:
+    """Leaves the records, the fault intervals and the cluster's logs in `directory`."""
 
+    def __init__(self, directory: Path, size: RunSize, seed: int) -> None:
+        self._cluster_directory = directory / "cluster"
+        self._record_directory = directory / "records"
+        self._fault_path = directory / "faults.jsonl"
+        self._size = size
+        self._seed = seed
+        self._maximum_duration_seconds = size.duration_seconds + LAST_FAULTS_TIMEOUT_SECONDS
+        self._verdict = Verdict()
+        self._record_directory.mkdir(parents=True)
 
-def run_locally(directory: Path, size: RunSize, seed: int) -> Verdict:
-    """Leaves the records, the fault intervals and the cluster's directory in `directory`."""
-    record_directory, fault_path = directory / "records", directory / "faults.jsonl"
-    record_directory.mkdir(parents=True)
-    with Cluster(directory / "cluster", size.set_count, size.mount_count) as cluster:
-        driver = FaultDriver(cluster, fault_path, seed, size.long_fault_seconds)
-        record_under_faults(cluster, driver, record_directory, size, seed)
-        load_average = os.getloadavg()[0]
-        driver.kill_everything()
-        read_back_tree(cluster.mounts[-1] / TREE_NAME, record_directory)
-        cluster.wait_for_heal()
-        fsck = run_mendfs("fsck", "--config", cluster.config, check=False, timeout_seconds=300)
-    calls = load_calls(record_directory.glob("*.calls"), clock_offset=0)
-    verdict = check_record(calls, load_faults(fault_path), size.asserts_latency)
-    verdict.require(fsck.returncode == 0, "fsck", fsck.stdout[-2000:] + fsck.stderr[-500:])
-    verdict.require(not cluster.find_crashes(), "no_crash", f"see the logs {cluster.find_crashes()}")
-    verdict.figures.update(seed=seed, load_average=round(load_average))
-    return verdict
+    def run_process_faults(self) -> Verdict:
+        size = self._size
+        with Cluster(self._cluster_directory, size.set_count, size.mount_count) as cluster:
+            driver = FaultDriver(cluster, FaultLog(self._fault_path), self._seed, size.long_fault_seconds)
+            create_tree(cluster.mounts[0] / TREE_NAME, "driver")
+            status_command = make_recorder_command(
+                "record-status", self._record_directory, self._maximum_duration_seconds, cluster.config,
+                f"--mendfs={MENDFS_BINARY}")
+            commands = [*self._make_commands(cluster.mounts), status_command]
+            with run_recorders(commands, self._record_directory):
+                driver.run_faults(size.duration_seconds)
+            self._verdict.figures["load_average"] = round(os.getloadavg()[0])
+            driver.kill_everything()
+            read_back_tree(cluster.mounts[-1] / TREE_NAME, self._record_directory)
+            cluster.wait_for_heal()
+            self._check_fsck(run_mendfs("fsck", "--config", cluster.config, check=False, timeout_seconds=300))
+        return self._check_record(cluster.find_crashes())
+
+    def run_partial_faults(self, names: Sequence[str]) -> Verdict:
+        """Without `names`, it runs every fault."""
+        size = self._size
+        if unknown_names := set(names) - set(FAULTS):
+            raise ValueError(f"the faults {sorted(unknown_names)} are not among {list(FAULTS)}")
+        with DiskCluster(self._cluster_directory, size.set_count, size.mount_count, mtu=9000) as cluster:
+            cluster.start()
+            driver = PartialFaultDriver(cluster, FaultLog(self._fault_path), self._record_directory,
+                                        self._seed, size.long_fault_seconds, self._verdict)
+            create_tree(cluster.mounts[0] / TREE_NAME, "driver")
+            try:
+                with run_recorders(self._make_commands(cluster.mounts), self._record_directory):
+                    driver.run_faults(names or list(FAULTS), size.duration_seconds)
+                self._verdict.figures["load_average"] = round(os.getloadavg()[0])
+                driver.kill_everything()
+                read_back_tree(cluster.mounts[-1] / TREE_NAME, self._record_directory)
+                cluster.wait_for_heal()
+                self._check_fsck(cluster.run_mendfs("admin", "fsck", check=False, timeout_seconds=300))
+            except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
+                self._verdict.require(False, "recovery", f"the run ended early: {error!r}")
+        return self._check_record(cluster.find_crashes())
+
+    def _make_commands(self, mounts: Sequence[Path]) -> list[list[str]]:
+        return [make_recorder_command(
+            "record", self._record_directory, f"--clients={self._size.clients_per_mount}",
+            f"--seed={self._seed}", mount, get_recorder_id(index), self._maximum_duration_seconds)
+            for index, mount in enumerate(mounts)]
+
+    def _check_fsck(self, fsck: subprocess.CompletedProcess[str]) -> None:
+        self._verdict.require(fsck.returncode == 0, "fsck", fsck.stdout[-2000:] + fsck.stderr[-500:])
+
+    def _check_record(self, crashes: list[str]) -> Verdict:
+        self._verdict.require(not crashes, "no_crash", f"see the logs {crashes}")
+        self._verdict.figures["seed"] = self._seed
+        calls = load_calls(self._record_directory.glob("*.calls"), clock_offset=0)
+        return check_record(calls, load_faults(self._fault_path), self._size.asserts_latency, self._verdict)

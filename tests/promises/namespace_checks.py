@@ -109,24 +109,11 @@ def get_toggle_step(call: Call) -> ToggleStep | None:
     return None
 
 
-def excuse_identical_renames(steps: list[ToggleStep]) -> None:
-    """Linux answers a rename itself, with success, if an identical one commits between its two lookups."""
-    renames = (step for step in steps if step.is_change and step.call.operation == "rename")
-    groups = group_by(renames, lambda step: (step.call.path, step.call.arguments["destination"]))
-    for group in groups.values():
-        longest_step = group[0]
-        for step in group[1:]:
-            if step.call.start <= longest_step.call.deadline:
-                step.deadline = longest_step.deadline = math.inf
-            longest_step = max(longest_step, step, key=lambda step: step.call.deadline)
-
-
 def check_toggles(calls: list[Call], verdict: Verdict) -> None:
     toggle_calls = (call for call in calls if call.path.endswith(TOGGLE_SUFFIX) or call.path in MOVED_PATHS)
     groups = group_by(toggle_calls, lambda call: MOVED_PATHS.get(call.path, [call.path])[0])
     for path, path_calls in groups.items():
         steps = [step for step in map(get_toggle_step, path_calls) if step]
-        excuse_identical_renames(steps)
         impossible_steps = set(find_impossible_steps(steps))
         for step in steps:
             verdict.require(step not in impossible_steps,

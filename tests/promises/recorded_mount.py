@@ -1,6 +1,7 @@
 """System calls on a mount, each logged with what the checker needs. Paths are relative to the test tree."""
 
 import errno
+import fcntl
 import os
 import stat
 import time
@@ -28,9 +29,9 @@ def write_fully(descriptor: int, data: bytes, offset: int | None = None) -> None
         raise OSError(errno.EIO, f"wrote {written_size} of {len(data)} bytes")
 
 
-def read_to_end(descriptor: int) -> bytes:
+def read_to_end(descriptor: int, first_read_size: int) -> bytes:
     data = b""
-    while chunk := os.pread(descriptor, max(8192, 8 * len(data)), len(data)):
+    while chunk := os.pread(descriptor, max(first_read_size, 8 * len(data)), len(data)):
         data += chunk
     return data
 
@@ -72,11 +73,17 @@ class RecordedMount:
             for index in range(part_count):
                 part = data[size * index // part_count:size * (index + 1) // part_count]
                 self._record("write_frame", path, lambda: write_fully(file.descriptor, part), token=token,
-                             is_last=index == part_count - 1, opened=file.open_time)
+                             is_last=index == part_count - 1, byte_count=len(part), opened=file.open_time)
 
-    def read_frame(self, file: OpenFile) -> str:
-        return self._record("read_frame", file.path, lambda: decode_payload(read_to_end(file.descriptor)),
+    def read_frame(self, file: OpenFile, first_read_size: int = 8192) -> str:
+        return self._record("read_frame", file.path,
+                            lambda: decode_payload(read_to_end(file.descriptor, first_read_size)),
                             opened=file.open_time)
+
+    def lock_file(self, file: OpenFile) -> None:
+        """Takes an exclusive lock without waiting. Closing the file releases it."""
+        self._record("lock", file.path, lambda: fcntl.flock(file.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB),
+                     opened=file.open_time)
 
     def write_cells(self, file: OpenFile, token: str, first_index: int, count: int) -> None:
         cell_size = get_cell_size(file.path)

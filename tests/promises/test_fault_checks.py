@@ -8,7 +8,7 @@ from fault_log import Fault
 from test_record_check import FIRST, HOT, LOG, SECOND, find_violations, make_call, publish_frame
 
 SERVER_FAULT = [Fault("server", 0, 30)]
-PARTITION = [Fault("partition", 5, 18)]
+PARTITION = [Fault("partition", 5, 306)]
 
 
 @pytest.mark.parametrize("promise, call_options, excusing_fault, other_fault", [
@@ -52,27 +52,28 @@ def test_read_without_a_quorum_succeeds_only_under_a_lease():
 
 
 def check_stale_read(faults, path=HOT, open_time=2, replace_time=3):
-    read = make_call(20, "read_frame", path, error="ESTALE", opened=open_time)
+    read = make_call(400, "read_frame", path, error="ESTALE", opened=open_time)
     return find_violations([*publish_frame(1, FIRST, 10), *publish_frame(replace_time, SECOND, 20), read],
                            faults)
 
 
 @pytest.mark.parametrize("fault, is_excused", [
-    (Fault("partition", 5, 13), True), (Fault("freeze", 5, 13), True), (Fault("partition", 5, 11), False),
-    (Fault("freeze", 5, 11), False), (Fault("partition", 5, 18, ["x"]), False),
-    (Fault("quorum", 5, 18), False), (Fault("client", 5, 18), False), (Fault("server", 5, 18), False)])
-def test_open_file_expires_only_if_its_mount_missed_renewals(fault, is_excused):
-    assert check_stale_read([fault]) == (set() if is_excused else {"open_files"})
+    (Fault("partition", 5, 306), True), (Fault("freeze", 5, 306), True), (Fault("partition", 5, 304), False),
+    (Fault("freeze", 5, 304), False), (Fault("partition", 5, 306, ["x"]), False),
+    (Fault("freeze", 3, 13), True), (Fault("freeze", 3, 11), False),
+    *((Fault(kind, 3, 306), False) for kind in ["quorum", "client", "server", "impairment", "link", "space"])])
+def test_open_file_expires_only_if_its_mount_was_silent(fault, is_excused):
+    assert ("open_files" not in check_stale_read([fault])) == is_excused
 
 
 def test_file_that_was_opened_late_in_a_partition_does_not_expire():
-    assert check_stale_read(PARTITION, open_time=12, replace_time=19) == {"open_files"}
+    assert check_stale_read(PARTITION, open_time=300, replace_time=307) == {"open_files"}
 
 
 @pytest.mark.parametrize("path, open_time", [(HOT, 2), (FIRST, 1)])
 def test_linked_file_never_expires(path, open_time):
     assert check_stale_read(PARTITION, path, open_time) == set()
-    assert check_stale_read(PARTITION, path, open_time, replace_time=21) == {"open_files"}
+    assert check_stale_read(PARTITION, path, open_time, replace_time=401) == {"open_files"}
 
 
 @pytest.mark.parametrize("call_options, violations", [

@@ -121,11 +121,15 @@ RECORD_CASES = {
                                "", "EROFS"),
     "two exclusive creates": ("exclusive_names", lambda error: [
         make_call(start, "create", TOGGLE, error=error * (start - 1)) for start in (1, 2)], "EEXIST", ""),
-    "two claims of one source": ("exclusive_names", lambda destination: [
+    "two claims of one source": ("exclusive_names", lambda error: [
         make_call(1, "create", TOGGLE), make_call(2, "rename", TOGGLE, destination="shots/0/a.shared"),
-        make_call(2, "rename", TOGGLE, destination=destination)], "shots/0/a.shared", "shots/0/b.shared"),
-    "repeated rename": ("exclusive_names", lambda start: [make_call(1, "create", TOGGLE)] + [
-        make_call(time, "rename", TOGGLE, destination="shots/0/a.shared") for time in (2, start)], 2, 3),
+        make_call(2, "rename", TOGGLE, error=error, destination="shots/0/b.shared")], "ENOENT", ""),
+    "identical renames": ("exclusive_names", lambda error: [make_call(1, "create", TOGGLE)] + [
+        make_call(2, "rename", TOGGLE, error=each, destination="shots/0/a.shared") for each in ("", error)],
+        "ENOENT", ""),
+    "repeated rename": ("exclusive_names", lambda error: [
+        make_call(1, "create", TOGGLE), make_call(2, "rename", TOGGLE, destination="shots/0/a.shared"),
+        make_call(3, "rename", TOGGLE, error=error, destination="shots/0/a.shared")], "ENOENT", ""),
     "old directory name": ("directory_moves", lambda path: [
         make_call(1, "rename", "moved/0.a", destination="moved/0.b"), make_call(2, "stat", path, 0)],
         "moved/0.b/anchor", "moved/0.a/anchor"),
