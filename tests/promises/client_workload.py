@@ -230,7 +230,8 @@ def run_client(tree: Path, record_directory: Path, client: str, duration_seconds
     log = CallLog(record_directory, client)
     generator = random.Random(f"{seed} {client}")
     tokens = (f"{client}.{number}" for number in itertools.count())
-    workload_class = HolderWorkload if client.endswith(HOLDER_SUFFIX) else Workload
+    workload_class: type[Workload | HolderWorkload] = (
+        HolderWorkload if client.endswith(HOLDER_SUFFIX) else Workload)
     deadline = time.monotonic() + duration_seconds
     while time.monotonic() < deadline:
         root_descriptor = open_tree(tree, RECONNECTION_TIMEOUT_SECONDS)

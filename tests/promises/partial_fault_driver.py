@@ -131,7 +131,7 @@ class PartialFaultDriver:
             yield
 
     def fill_disks(self) -> None:
-        servers = sum(self._choose_members()[:self._random.choice([1, 3])], [])
+        servers = self._random.choice([self._choose_members()[0], self._cluster.servers])
         with self._inject("space", f"fill the disks of {servers}"), self._fill_disks(servers):
             self._expect_health("full", FULL_DISK_DETECTION_SECONDS)
 
@@ -299,7 +299,7 @@ class PartialFaultDriver:
         with self._inject("impairment", "run commands whose configuration has other sets"):
             for wrong_sets in [sets[:-1], sets[::-1]]:
                 config.write_text("[[sets]]".join([header, *wrong_sets]))
-                for arguments in [["ls", "/"], ["ls", f"/{TREE_NAME}/idle"], ["put", config, "/wrong"]]:
+                for arguments in [["ls", "/"], ["ls", f"/{TREE_NAME}/idle"], ["put", str(config), "/wrong"]]:
                     result = run_command(*self._cluster.make_command(
                         "admin", MENDFS_BINARY, *arguments, "--config", config), check=False)
                     is_refused = result.returncode and not result.stdout and "expected" in result.stderr

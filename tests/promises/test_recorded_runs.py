@@ -9,12 +9,23 @@ import pytest
 from local_cluster import Cluster, parse_report, run_command
 
 COMMAND = [sys.executable, Path(__file__).with_name("check_promises.py")]
+PARTIAL_FAULT_GROUPS = {
+    "full_disks": ["fill_disks", "fill_disks_and_kill_peers"],
+    "damaged_bytes": ["damage_blob", "damage_index", "flip_bits"],
+    "wrong_peers": ["redirect_address", "use_wrong_configuration", "send_malformed_bytes"],
+}
 
 
 @pytest.mark.timeout(600)
 def test_promises_hold_under_every_fault():
     report = parse_report(run_command(*COMMAND, "run", "small", timeout_seconds=590))
-    assert report["passed"] and report["checks"]["quorum"] > 0
+    assert report["passed"] and report["checks"]["quorum"] > 0 and report["checks"]["status"] > 0
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("fault_names", PARTIAL_FAULT_GROUPS.values(), ids=PARTIAL_FAULT_GROUPS)
+def test_promises_hold_under_partial_faults(fault_names):
+    run_command(*COMMAND, "run-partial", "small", "--only", *fault_names, timeout_seconds=590)
 
 
 def test_separate_recorders_are_merged_and_a_lost_frame_is_found(tmp_path):
