@@ -56,7 +56,6 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--clients", type=int, default=4, help="the number of processes, besides one holder")
     bulk.add_argument("duration", type=float, help="seconds")
     bulk.add_argument("--threads", type=int, default=64)
-    bulk.add_argument("--write", action="store_true", help="write frames instead of reading them")
     status.add_argument("config", help="the cluster's configuration file")
     status.add_argument("--mendfs", default="mendfs", help="the executable")
     for command in (run, partial, record):
@@ -108,7 +107,7 @@ def record_clients(arguments: argparse.Namespace) -> int:
 
 def record_bulk_clients(arguments: argparse.Namespace) -> int:
     run_bulk_clients(arguments.mount_point / arguments.tree, arguments.records, arguments.id,
-                     arguments.duration, arguments.threads, arguments.write)
+                     arguments.duration, arguments.threads)
     return 0
 
 

@@ -209,7 +209,7 @@ class PartialFaultDriver:
                                       lambda: None)
 
     def _saturate_links(self, hosts: Sequence[str], direction: Direction, rate: str,
-                        mount_indexes: Sequence[int], *options: str) -> None:
+                        mount_indexes: Sequence[int], thread_count: int) -> None:
         with self._inject("link", f"saturate what {hosts} {direction}, at {rate}"), ExitStack() as stack:
             for host in hosts:
                 self._cluster.limit_rate(host, direction, rate)
@@ -217,22 +217,22 @@ class PartialFaultDriver:
                 stack.callback(self._cluster.run_shell, namespace, f"tc qdisc delete dev {device} root")
             recorders = [subprocess.Popen(make_recorder_command(
                 "record-bulk", self._record_directory, self._cluster.mounts[index], get_recorder_id(index),
-                max(self._fault_seconds, OUTAGE_SECONDS), *options))
+                max(self._fault_seconds, OUTAGE_SECONDS), f"--threads={thread_count}"))
                 for index in mount_indexes]
             if any([recorder.wait(300) for recorder in recorders]):
                 raise RuntimeError("a recorder of bulk transfers failed")
 
     def saturate_client_downlink(self) -> None:
         index = self._random.randrange(len(self._cluster.clients))
-        self._saturate_links([self._cluster.clients[index]], "receive", "100mbit", [index], "--threads=128")
+        self._saturate_links([self._cluster.clients[index]], "receive", "100mbit", [index], thread_count=128)
 
     def saturate_client_uplink(self) -> None:
         index = self._random.randrange(len(self._cluster.clients))
-        self._saturate_links([self._cluster.clients[index]], "send", "100mbit", [index], "--threads=64", "--write")
+        self._saturate_links([self._cluster.clients[index]], "send", "100mbit", [index], thread_count=64)
 
     def saturate_server_links(self) -> None:
         self._saturate_links(self._cluster.servers, "send", "20mbit", range(len(self._cluster.clients)),
-                             "--threads=32")
+                             thread_count=32)
 
     def _cycle_drops(self, steps: Sequence[tuple[Sequence[str], float]]) -> None:
         """Each step is the hosts whose packets are dropped, and for how many seconds."""

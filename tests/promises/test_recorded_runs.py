@@ -12,6 +12,9 @@ COMMAND = [sys.executable, Path(__file__).with_name("check_promises.py")]
 PARTIAL_FAULT_GROUPS = {
     "full_disks": ["fill_disks", "fill_disks_and_kill_peers"],
     "damaged_bytes": ["damage_blob", "damage_index", "flip_bits"],
+    "busy_client_link": ["saturate_client_downlink", "saturate_client_uplink"],
+    "busy_server_links": ["saturate_server_links", "drop_large_server_packets"],
+    "flapping_links": ["flap_client_link", "move_drop_between_servers"],
     "wrong_peers": ["redirect_address", "use_wrong_configuration", "send_malformed_bytes"],
 }
 
