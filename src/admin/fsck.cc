@@ -42,6 +42,8 @@ class Pass {
   Task<Result<>> ScanSet(size_t set_index) {
     ReplicaSet& set = session_.cluster.GetSet(set_index);
     std::array cursors = {ReplicaCursor(set, 0), ReplicaCursor(set, 1), ReplicaCursor(set, 2)};
+    for (ReplicaCursor& cursor : cursors)
+      CO_RETURN_IF_ERROR(co_await cursor.CollectOpenFiles(open_file_ids_));
     while (true) {
       std::optional<Key> lowest_key;
       for (ReplicaCursor& cursor : cursors) {
@@ -71,7 +73,8 @@ class Pass {
     if (!value) co_return;
     namespace_.AddRecord(key, newest.version, *value);
     CountValue(newest.version, *value);
-    if (const char* leftover = FindLeftover(*value)) report(fmt::format("{} was never cleaned up", leftover));
+    if (const char* leftover = FindLeftover(key, *value))
+      report(fmt::format("{} was never cleaned up", leftover));
     const Result<std::set<BlobId>> referenced_ids = co_await ListReferencedBlobs(key, *value);
     if (!referenced_ids) report("a page of the extent map is unreadable");
     if (referenced_ids) findings_.report.blob_count += referenced_ids->size();
@@ -93,11 +96,11 @@ class Pass {
     }
   }
 
-  const char* FindLeftover(const Value& value) {
+  const char* FindLeftover(const Key& key, const Value& value) {
     if (value.intent) return "an intent";
     if (value.GetEntry().creation) return "an unfinished creation";
     if (!value.GetEntry().receipts.empty()) return "a receipt";
-    if (!value.IsOrphan()) return nullptr;
+    if (!value.IsOrphan() || open_file_ids_.contains(GetFileId(key))) return nullptr;
     const Clock change_clock = value.authors.empty() ? 0 : value.authors.back().clock;
     const bool is_overdue =
         session_.cluster.clock.GetAge(change_clock) > 2 * session_.cluster.timing.orphan_lifetime;
@@ -126,6 +129,7 @@ class Pass {
 
   Session& session_;
   FsckFindings& findings_;
+  std::set<FileId> open_file_ids_;
   NamespaceChecker namespace_;
 };
 

@@ -21,6 +21,22 @@ Task<Result<typename RequestType::Reply>> ReplicaCursor::AskReplica(RequestType 
                       FormatError(channel.GetLastError()));
 }
 
+Task<Result<>> ReplicaCursor::CollectOpenFiles(std::set<FileId>& file_ids) {
+  CO_ASSIGN_OR_RETURN(const auto summaries, co_await AskReplica(ListClientsRequest{}));
+  for (const ClientSummary& summary : summaries) {
+    FetchOpenFilesRequest request{summary.client_id};
+    for (bool has_more = summary.checksum != 0; has_more;) {
+      CO_ASSIGN_OR_RETURN(const auto buckets, co_await AskReplica(request));
+      has_more = !buckets.empty();
+      for (const OpenFileBucket& bucket : buckets) {
+        request.versions[bucket.index] = UINT64_MAX;
+        file_ids.insert(bucket.file_ids.begin(), bucket.file_ids.end());
+      }
+    }
+  }
+  co_return {};
+}
+
 Task<Result<>> ReplicaCursor::Refill() {
   if (rows_.empty() && next_row_key_) {
     CO_ASSIGN_OR_RETURN(ScanReply reply, co_await AskReplica(ScanRequest{.begin = *next_row_key_}));

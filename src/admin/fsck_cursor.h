@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,8 @@ class ReplicaCursor {
   Task<Result<std::optional<Key>>> PeekKey();
   // REQUIRES: `key` is at or below the result of PeekKey.
   Task<Result<ReplicaContent>> TakeContent(const Key& key);
+  // Adds the files that clients have reported as open.
+  Task<Result<>> CollectOpenFiles(std::set<FileId>& file_ids);
 
  private:
   template <typename RequestType>

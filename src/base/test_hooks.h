@@ -36,6 +36,7 @@ enum class SafetyRule : uint8_t {
   kCacheChecksVersion,
   kLearnerCopiesBothPeers,
   kRecallWaitsForKernel,
+  kTimersStopWithoutQuorum,
   kAcceptChecksValue,
   kLostKeysAreRestored,
   kRevertNeedsTwoRefusals,

@@ -73,6 +73,9 @@ class FileLocks {
 
   // Repeats `attempt` while it reports a conflict with a holder that may be closing, for a bounded time.
   Task<Attempt> WaitForClosingHolders(absl::FunctionRef<Task<Attempt>()> attempt);
+  // See EvictSilentHolders.
+  Task<bool> EvictConflictingHolders(LockCaller caller, FileLockRequest request,
+                                     absl::FunctionRef<bool()> is_interrupted);
   Task<Attempt> TrySetLock(LockCaller caller, FileLockRequest request);
   // REQUIRES: the holder is not updating.
   Task<Attempt> UpdateHolder(FileId file_id, HolderPointer holder, FileLockRequest request);

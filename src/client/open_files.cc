@@ -1,54 +1,81 @@
 #include "client/open_files.h"
 
-#include <vector>
-
 #include "base/task_group.h"
-#include "base/test_hooks.h"
 #include "client/session.h"
 
 namespace mendfs {
 namespace {
 
-constexpr int kRenewalsPerLifetime = 4;
-constexpr size_t kMaxConcurrentRenewals = 1024;
+constexpr int kReportsPerOrphanLifetime = 20;
 
 }  // namespace
 
-std::shared_ptr<void> OpenFiles::Add(FileId file_id) {
-  OpenFile& file = (*files_)[file_id];
-  ++file.handle_count;
-  return {&file, [files = files_, file_id](OpenFile* closed) {
-            if (--closed->handle_count == 0) files->erase(file_id);
+OpenFiles::OpenFiles(Session& session)
+    : session_(session), state_(std::make_shared<State>(session.scheduler)) {}
+
+void OpenFiles::State::MarkChanged(FileId file_id) {
+  changed_file_ids.push_back(file_id);
+  changed.NotifyAll();
+}
+
+Result<> OpenFiles::CheckLimit() const {
+  if (state_->handle_counts.size() < kMaxOpenFileCount) return {};
+  return MakeError(ENFILE, "this client has {} files open, which is its limit", kMaxOpenFileCount);
+}
+
+std::shared_ptr<void> OpenFiles::Add(FileId file_id, ReportMode mode) {
+  const bool is_first = state_->handle_counts[file_id]++ == 0;
+  if (mode == ReportMode::kImmediate && !session_.local_creations.contains(file_id)) {
+    ReportIfOpen(file_id);
+  } else if (is_first) {
+    state_->MarkChanged(file_id);
+  }
+  return {state_.get(), [state = state_, file_id](State*) {
+            const auto file = state->handle_counts.find(file_id);
+            if (file == state->handle_counts.end() || --file->second > 0) return;
+            state->handle_counts.erase(file);
+            state->MarkChanged(file_id);
           }};
 }
 
-Task<> OpenFiles::RenewOrphans() {
-  TaskGroup renewals(session_.scheduler);
+size_t OpenFiles::GetSetIndex(FileId file_id) const {
+  return session_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(file_id)));
+}
+
+void OpenFiles::ReportIfOpen(FileId file_id) {
+  if (!state_->handle_counts.contains(file_id)) return;
+  const size_t set_index = GetSetIndex(file_id);
+  reporters_.try_emplace(set_index, session_.cluster.GetSet(set_index), session_.proposer.GetId())
+      .first->second.Insert(file_id);
+}
+
+bool OpenFiles::IsReported(FileId file_id) const {
+  const auto reporter = reporters_.find(GetSetIndex(file_id));
+  return reporter != reporters_.end() && reporter->second.IsReported(file_id);
+}
+
+Task<> OpenFiles::ReportDeferredChanges() {
+  std::vector<FileId> file_ids;
   while (true) {
-    co_await session_.scheduler.Sleep(session_.cluster.timing.orphan_lifetime / kRenewalsPerLifetime);
-    std::vector<FileId> file_ids;
-    for (auto& [file_id, file] : *files_) {
-      if (!std::exchange(file.is_renewing, true)) file_ids.push_back(file_id);
-    }
+    while (state_->changed_file_ids.empty()) co_await state_->changed.Wait();
+    file_ids.clear();
+    file_ids.swap(state_->changed_file_ids);
+    co_await session_.scheduler.Sleep(session_.cluster.timing.orphan_lifetime / kReportsPerOrphanLifetime);
     for (const FileId file_id : file_ids) {
-      co_await renewals.WaitUntilBelow(kMaxConcurrentRenewals);
-      renewals.Spawn(RenewOrphan(file_id));
+      if (state_->handle_counts.contains(file_id)) {
+        ReportIfOpen(file_id);
+      } else if (const auto reporter = reporters_.find(GetSetIndex(file_id)); reporter != reporters_.end()) {
+        reporter->second.Erase(file_id);
+      }
     }
   }
 }
 
-Task<> OpenFiles::RenewOrphan(FileId file_id) {
-  const Key key = MakeInodeKey(file_id);
-  const Result<SnapshotPointer> snapshot = co_await session_.reader.Read(key);
-  if (snapshot && (*snapshot)->value.IsOrphan()) {
-    CountBranch("open orphan renewed");
-    // A failure is retried at the next interval.
-    std::ignore = co_await session_.proposer.Update(key, [](Proposal& proposal) -> Result<> {
-      if (proposal.GetValue().IsOrphan()) proposal.Modify();
-      return {};
-    });
-  }
-  if (const auto file = files_->find(file_id); file != files_->end()) file->second.is_renewing = false;
+Task<> OpenFiles::ReleaseAll() {
+  state_->handle_counts.clear();
+  TaskGroup releases(session_.scheduler);
+  for (auto& [set_index, reporter] : reporters_) releases.Spawn(reporter.Clear());
+  co_await releases.WaitForAll();
 }
 
 }  // namespace mendfs

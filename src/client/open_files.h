@@ -1,35 +1,60 @@
-// Keeps open files alive after their last link is removed. Servers delete an orphan that stops changing.
+// The files that a session has open. Servers do not delete an orphan that a client has reported as open.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <cstddef>
 #include <map>
 #include <memory>
+#include <vector>
 
+#include "base/result.h"
 #include "base/task.h"
+#include "client/open_file_reporter.h"
 #include "mendfs/types.h"
 
 namespace mendfs {
 
 class Session;
 
+enum class ReportMode : uint8_t {
+  kImmediate,
+  // After a twentieth to a tenth of Timing::orphan_lifetime, so that a short use costs no message.
+  kDeferred,
+};
+
 class OpenFiles {
  public:
-  explicit OpenFiles(Session& session) : session_(session) {}
+  explicit OpenFiles(Session& session);
 
-  // The handle may outlive the session.
-  std::shared_ptr<void> Add(FileId file_id);
-  Task<> RenewOrphans();
+  // Fails with ENFILE if the session has kMaxOpenFileCount files open. Must precede an Add for a user.
+  Result<> CheckLimit() const;
+  // The handle may outlive the session. The report of a file that the session has just created is deferred.
+  std::shared_ptr<void> Add(FileId file_id, ReportMode mode);
+  // Reports the file now if it is open and its report has been deferred.
+  void ReportIfOpen(FileId file_id);
+  // The file is known to survive a silence of this client.
+  bool IsReported(FileId file_id) const;
+  // Never returns.
+  Task<> ReportDeferredChanges();
+  // The existing handles keep nothing open afterwards.
+  Task<> ReleaseAll();
 
  private:
-  struct OpenFile {
-    size_t handle_count = 0;
-    bool is_renewing = false;
+  struct State {
+    explicit State(Scheduler& scheduler) : changed(scheduler) {}
+    void MarkChanged(FileId file_id);
+
+    absl::flat_hash_map<FileId, size_t> handle_counts;
+    std::vector<FileId> changed_file_ids;  // First opened or last closed.
+    Signal changed;
   };
 
-  Task<> RenewOrphan(FileId file_id);
+  size_t GetSetIndex(FileId file_id) const;
 
   Session& session_;
-  std::shared_ptr<std::map<FileId, OpenFile>> files_ = std::make_shared<std::map<FileId, OpenFile>>();
+  std::shared_ptr<State> state_;
+  std::map<size_t, OpenFileReporter> reporters_;  // By set index.
 };
 
 }  // namespace mendfs

@@ -88,7 +88,7 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     UploadGate::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadGate());
     co_await permit.Acquire(CountBytes(first_chunks));
     request.file_id = file_id;
-    handle = session.KeepOpen(file_id);
+    handle = session.KeepOpen(file_id, ReportMode::kDeferred);
     const Key inode_key = MakeInodeKey(file_id);
     session.proposer.AssumeOwnership(inode_key, session.proposer.MakeBallot(inode_key));
     co_return co_await session.proposer.Update(inode_key, create_inode);

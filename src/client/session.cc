@@ -15,7 +15,7 @@ Session::Session(Scheduler& scheduler, Network& network, ClusterMap cluster_map,
       file_locks(*this),
       settle_queue(*this) {
   proposer.resolve_guard = [this](Key guard_key) { return ResolveGuard(*this, std::move(guard_key)); };
-  background_tasks.Spawn(open_files.RenewOrphans());
+  background_tasks.Spawn(open_files.ReportDeferredChanges());
   background_tasks.Spawn(file_locks.RenewPeriodically());
   background_tasks.Spawn(settle_queue.Run());
 }
@@ -25,6 +25,7 @@ Session::~Session() = default;
 Task<> Session::Drain() {
   co_await file_locks.ReleaseAll();
   co_await settle_queue.Drain();
+  co_await open_files.ReleaseAll();
   co_await reader.ReleaseLeases();
 }
 

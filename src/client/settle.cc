@@ -28,6 +28,7 @@ Task<Result<>> DeleteGuard(Session& session, Key key) {
 }
 
 Task<Result<>> RemoveLink(Session& session, Link link, WallTime time) {
+  session.open_files.ReportIfOpen(link.file_id);
   co_return co_await session.proposer.Update(MakeInodeKey(link.file_id), [&](Proposal& proposal) -> Result<> {
     const auto is_removed = [&](OperationId link_id) { return link.IsDirectory() || link_id == link.id; };
     const Inode* current = proposal.GetValue().FindInode();

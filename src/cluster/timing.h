@@ -50,16 +50,24 @@ struct Timing {
   Duration digest_interval = 200ms;
   // Background work yields to requests after this long. See journal/heal-pacing.md.
   Duration repair_step = 400us;
-  // A file without links stays readable for this long after its last change or renewal.
+  // The next three are measured on a QuorumClock.
+  // A file without links that no client has reported as open stays for this long after its last change.
   Duration orphan_lifetime = 10s;
-  // Servers evict the holder of a flock or fcntl lock that has not been renewed for this long.
+  // A client may evict the holder of a conflicting file lock that has not been renewed for this long.
   Duration file_lock_timeout = 10s;
+  // A silent client keeps its open files, and the locks that nobody asks for, for this long.
+  Duration silent_client_lifetime = 5min;
   // A server is reported as behind once it is not known to hold what its set stored this long ago.
   Duration max_backlog_age = 5s;
   // A client probes the servers of each set at this interval, or less often in a large cluster.
   Duration reachability_interval = 5s;
   // Tombstones, and the authors of a value, are kept for this long. Must exceed operation_timeout.
   Duration history_lifetime = 30s;
+
+  // A client with open files tells their set that it is alive at this interval.
+  Duration GetHeartbeatInterval() const { return silent_client_lifetime / 10; }
+  // Counted from the last heartbeat, which may precede the silence by an interval.
+  Duration GetSilenceLimit() const { return silent_client_lifetime + GetHeartbeatInterval(); }
 };
 
 }  // namespace mendfs

@@ -7,6 +7,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "heal/lost_key_repair.h"
+#include "heal/open_file_exchange.h"
 #include "heal/space_exchange.h"
 #include "protocol/scan_merge.h"
 #include "rpc/call.h"
@@ -142,6 +143,10 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
            identity.GetMetadata().generation;
   });
   identity.RaiseHorizon(horizon);
+  for (const size_t peer_index : identity.GetPeerIndexes()) {
+    while (survivor_index.value_or(peer_index) == peer_index && !co_await CopyOpenFiles(context, peer_index))
+      co_await context.scheduler.Sleep(replica.timing.digest_interval);
+  }
   co_await CopyPages(context, survivor_index);
   replica.records.RaiseFloorToClock();
 }

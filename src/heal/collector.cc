@@ -13,53 +13,23 @@ namespace {
 constexpr size_t kBatchSize = 256;
 constexpr int kSweepsPerDelay = 4;
 
-// No client can renew an orphan while the set has no quorum, so the lifetime restarts after an outage. The
-// monitor runs apart from the sweep, which may be suspended anywhere during an outage or a freeze.
-class OutageMonitor {
- public:
-  explicit OutageMonitor(HealContext& context) : context_(context) { poller_.Spawn(PollPeriodically()); }
-
-  TimePoint GetBootTime() const { return boot_time_; }
-  bool MustKeepOrphans() {
-    Poll();
-    return poll_time_ - outage_time_ < context_.replica.timing.orphan_lifetime;
-  }
-
- private:
-  void Poll() {
-    const TimePoint now = context_.scheduler.GetTime();
-    const bool was_frozen = now - poll_time_ > context_.replica.timing.server_settle_delay;
-    if (was_frozen || !context_.GetPeers().HasQuorum()) outage_time_ = now;
-    poll_time_ = now;
-  }
-
-  Task<> PollPeriodically() {
-    while (true) {
-      co_await context_.scheduler.Sleep(context_.replica.timing.server_settle_delay / kSweepsPerDelay);
-      Poll();
-    }
-  }
-
-  HealContext& context_;
-  const TimePoint boot_time_ = context_.scheduler.GetTime();
-  TimePoint poll_time_ = boot_time_;
-  TimePoint outage_time_ = boot_time_;
-  TaskScope poller_;
-};
-
-bool IsDue(HealContext& context, const Key& key, const UnsettledRow& row, OutageMonitor& monitor) {
-  Replica& replica = context.replica;
-  if (!row.is_orphan || monitor.MustKeepOrphans()) return false;
-  const TimePoint start_time = row.GetStartTime(replica.identity.GetBootId(), monitor.GetBootTime());
-  return replica.scheduler.GetTime() - start_time >=
-         replica.timing.orphan_lifetime + GetTurnDelay(replica, key);
+// A client has that long to report a file that it has open.
+bool IsDue(const HealContext& context, const Key& key, const UnsettledRow& row) {
+  const Replica& replica = context.replica;
+  const TimePoint start_time = row.GetStartTime(replica.identity.GetBootId(), TimePoint::min());
+  return row.is_orphan && context.quorum_clock.GetElapsedSince(start_time) >=
+                              replica.timing.orphan_lifetime + GetTurnDelay(replica, key);
 }
 
-Task<Result<>> DeleteIfDue(HealContext& context, Key key, OutageMonitor& monitor) {
+Task<Result<>> DeleteOrPark(HealContext& context, Key key, ParkedOrphans& parked_orphans) {
   Replica& replica = context.replica;
   // The scanned row may be outdated, and an orphan that has changed since must not be deleted.
   const std::optional<std::string> row = replica.store.Get(Table::kUnsettled, key);
-  if (!row || !IsDue(context, key, DecodeTrusted<UnsettledRow>(*row), monitor)) co_return {};
+  if (!row || !IsDue(context, key, DecodeTrusted<UnsettledRow>(*row))) co_return {};
+  if (context.open_files.IsOpen(GetFileId(key))) {
+    parked_orphans.Park(key);
+    co_return {};
+  }
   CO_ASSIGN_OR_RETURN(const Value value, Decode<Value>(replica.records.LoadRecord(key).value));
   co_return co_await DeleteOrphan(context.GetSession(), key, value.GetLastAuthor());
 }
@@ -80,19 +50,20 @@ Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
 
 }  // namespace
 
-Task<> DeleteUnusedOrphans(HealContext& context) {
+Task<> DeleteUnusedOrphans(HealContext& context, ParkedOrphans& parked_orphans) {
   Replica& replica = context.replica;
-  OutageMonitor monitor(context);
+  co_await parked_orphans.Load();
   SettlePool pool(context);
   while (true) {
     co_await pool.WaitForNextSweep();
+    co_await parked_orphans.RestoreClosed();
     for (TableCursor cursor(replica.store, Table::kUnsettled, kBatchSize); !cursor.IsAtEnd();) {
       co_await context.scheduler.YieldIfStepOver();
       const std::vector<Row> rows = co_await cursor.ReadBatch();
       if (IsBehindPeer(context)) break;
       for (const Row& row : rows) {
-        if (!IsDue(context, row.key, DecodeTrusted<UnsettledRow>(row.value), monitor)) continue;
-        co_await pool.StartTask(row.key, DeleteIfDue(context, row.key, monitor));
+        if (!IsDue(context, row.key, DecodeTrusted<UnsettledRow>(row.value))) continue;
+        co_await pool.StartTask(row.key, DeleteOrPark(context, row.key, parked_orphans));
       }
     }
   }

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "client/session.h"
+#include "cluster/quorum_clock.h"
+#include "replica/open_file_table.h"
 #include "replica/replica.h"
 #include "replica/state_batch.h"
 #include "rpc/cluster_client.h"
@@ -74,6 +76,8 @@ class HealContext {
 
   Replica& replica;
   Scheduler& scheduler;
+  QuorumClock quorum_clock{replica.timing, scheduler.GetTime()};
+  OpenFileTable open_files{replica, quorum_clock};
 
  private:
   ClusterClient peer_connections_;

@@ -95,6 +95,7 @@ Task<Result<FileHandle>> OpenExisting(ClientSession& client, const DirectoryEntr
 
 Task<Result<FileHandle>> OpenOnce(ClientSession& client, const std::string& path, int flags,
                                   uint32_t permissions) {
+  CO_RETURN_IF_ERROR(client.GetSession().open_files.CheckLimit());
   const bool may_create = (flags & O_CREAT) != 0;
   const bool must_create = may_create && (flags & O_EXCL) != 0;
   CO_ASSIGN_OR_RETURN(Location location,

@@ -38,6 +38,19 @@ inline constexpr size_t kMaxFifoLockCount = 262144;
 inline constexpr size_t kMaxLockWaiterCount = 16384;
 inline constexpr size_t kMaxLeasedKeyCount = 262144;
 
+// ---- The open files that a client reports ----
+
+inline constexpr size_t kOpenFileBucketCount = 64;
+// Of one client. The limit of a bucket leaves a margin for the hash, and for files that have just been
+// closed.
+inline constexpr size_t kMaxOpenFileCount = 1'000'000;
+inline constexpr size_t kMaxBucketFileCount = 20'000;
+// A message takes no further bucket once it has this many files.
+inline constexpr size_t kOpenFileBatchCount = size_t{1} << 15U;
+// Of all clients together, on one server.
+inline constexpr size_t kMaxReportingClientCount = 32'768;
+inline constexpr size_t kMaxReportedFileCount = 8 * kMaxOpenFileCount;
+
 // ---- Any value ----
 
 inline constexpr size_t kMaxAuthorCount = 128;

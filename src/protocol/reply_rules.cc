@@ -54,4 +54,14 @@ bool IsWellFormedReply(std::type_identity<ListAuditsRequest> /*type*/,
   return IsSortedBatch(reply, std::identity()) && std::ranges::all_of(reply, IsValidKey);
 }
 
+bool IsWellFormedReply(std::type_identity<ListClientsRequest> /*type*/,
+                       const ListClientsRequest::Reply& reply) {
+  return std::ranges::all_of(reply, IsValidDuration, &ClientSummary::silence_nanoseconds);
+}
+
+bool IsWellFormedReply(std::type_identity<FetchOpenFilesRequest> /*type*/,
+                       const FetchOpenFilesRequest::Reply& reply) {
+  return AreValidBuckets(reply);
+}
+
 }  // namespace mendfs

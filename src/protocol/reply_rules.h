@@ -14,6 +14,9 @@ bool IsWellFormedReply(std::type_identity<SummaryRequest> type, const SummaryReq
 bool IsWellFormedReply(std::type_identity<FetchRequest> type, const FetchRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<ListBlobsRequest> type, const ListBlobsRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<ListAuditsRequest> type, const ListAuditsRequest::Reply& reply);
+bool IsWellFormedReply(std::type_identity<ListClientsRequest> type, const ListClientsRequest::Reply& reply);
+bool IsWellFormedReply(std::type_identity<FetchOpenFilesRequest> type,
+                       const FetchOpenFilesRequest::Reply& reply);
 bool IsWellFormedReply(const auto& /*request_type*/, const auto& /*reply*/) { return true; }
 
 }  // namespace mendfs

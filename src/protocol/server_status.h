@@ -79,6 +79,7 @@ struct ServerStatus {
   // How long ago the replica last held every blob of its records. Empty if that is unknown.
   std::optional<int64_t> missing_blob_age_nanoseconds;
   uint64_t unsettled_count = 0;
+  uint64_t open_orphan_count = 0;  // Not in unsettled_count.
   uint64_t tombstone_count = 0;
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;

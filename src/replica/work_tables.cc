@@ -60,7 +60,7 @@ void WorkTables::TryDefer(const Key& key, KeyState& state, bool will_be_unsettle
   if (state.is_deferred || state.pending_peers.any() || (state.traits.is_unsettled && will_be_unsettled))
     return;
   state.is_deferred = deferred_keys_.Add(key);
-  if (state.is_deferred && state.traits.is_unsettled) EraseUnsettledRow(key);
+  if (state.is_deferred && HasUnsettledRow(key, state.traits)) EraseUnsettledRow(key);
   CountIfDeferred(state, 1);
 }
 
@@ -78,7 +78,7 @@ ValueTraits WorkTables::ApplyChange(const Key& key, KeyState& state, const Value
   const ReplicaMask previous_peers = std::exchange(state.pending_peers, pending_peers);
   CountIfDeferred(state, 1);
   UpdatePendingRows(key, state, previous_peers, previous.file_bytes);
-  UpdateUnsettledRow(key, previous.is_unsettled, state);
+  UpdateUnsettledRow(key, !state.is_deferred && HasUnsettledRow(key, previous), state);
   if (traits.has_locks && !previous.has_locks) store_.Insert(Table::kLockedFiles, key, {});
   if (previous.has_locks && !traits.has_locks) store_.Erase(Table::kLockedFiles, key);
   return previous;
@@ -116,20 +116,28 @@ void WorkTables::UpdatePendingRows(const Key& key, const KeyState& state, Replic
   if (state.traits.is_tombstone && is_held_by_all) tombstones_.Add(key, state.version);
 }
 
-void WorkTables::UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state) {
+bool WorkTables::HasUnsettledRow(const Key& key, const ValueTraits& traits) {
+  return traits.is_unsettled && (!traits.is_orphan || store_.Get(Table::kUnsettled, key).has_value());
+}
+
+void WorkTables::RestoreUnsettledRow(const Key& key, const KeyState& state) {
+  if (state.traits.is_orphan && !HasUnsettledRow(key, state.traits)) UpdateUnsettledRow(key, false, state);
+}
+
+void WorkTables::UpdateUnsettledRow(const Key& key, bool has_row, const KeyState& state) {
   if (state.is_deferred) return;
   if (!state.traits.is_unsettled) {
-    if (was_unsettled) EraseUnsettledRow(key);
+    if (has_row) EraseUnsettledRow(key);
     return;
   }
-  // Only an inode's time restarts with each change, which is how an open orphan stays alive.
-  if (was_unsettled && GetKind(key) != KeyKind::kInode) return;
+  // Only an inode's time restarts with each change.
+  if (has_row && GetKind(key) != KeyKind::kInode) return;
   const std::string row = Encode(UnsettledRow{
       identity_.GetBootId(), scheduler_.GetTime().time_since_epoch().count(), state.traits.is_orphan});
-  store_.InsertOrReplace(Table::kUnsettled, key, row, was_unsettled);
+  store_.InsertOrReplace(Table::kUnsettled, key, row, has_row);
   if (!state.traits.is_orphan) {
     unfinished_changes_.Add(key, scheduler_.GetTime());
-  } else if (was_unsettled) {
+  } else if (has_row) {
     unfinished_changes_.Remove(key);
   }
 }

@@ -55,6 +55,8 @@ class WorkTables {
   void SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers);
   // Writes the rows that a deferred key still needs.
   void EndDeferral(const Key& key, KeyState& state);
+  // Gives a parked orphan its row again. See ParkedOrphans.
+  void RestoreUnsettledRow(const Key& key, const KeyState& state);
 
  private:
   // What the deferred keys would add to the tables.
@@ -64,10 +66,12 @@ class WorkTables {
     uint64_t tombstone_count = 0;
   };
 
+  // For a key that is not deferred.
+  bool HasUnsettledRow(const Key& key, const ValueTraits& traits);
   // Both do nothing for a deferred key.
   void UpdatePendingRows(const Key& key, const KeyState& state, ReplicaMask previous_peers,
                          uint64_t previous_file_bytes);
-  void UpdateUnsettledRow(const Key& key, bool was_unsettled, const KeyState& state);
+  void UpdateUnsettledRow(const Key& key, bool has_row, const KeyState& state);
   void EraseUnsettledRow(const Key& key);
   // Adds a deferred state to deferred_totals_ (sign 1) or subtracts it (sign -1).
   void CountIfDeferred(const KeyState& state, int sign);

@@ -51,6 +51,8 @@ bool HasValidFields(const UnlockRequest& request) {
          (!request.transfer || request.transfer->record.value.size() <= kMaxTransferBytes);
 }
 
+bool HasValidFields(const KeepOpenRequest& request) { return AreValidBuckets(request.buckets); }
+
 bool HasValidFields(const ScanRequest& request) {
   return request.end.size() <= kMaxScanBoundBytes && (!request.guard_key || IsValidKey(*request.guard_key));
 }
@@ -77,8 +79,9 @@ bool IsWellFormed(const Request& request) {
 }
 
 bool NeedsAdminKey(const Request& request) {
-  return IsAnyOf<HelloRequest, DigestRequest, FetchRequest, ListAuditsRequest, HealBarrierRequest,
-                 MergeMembershipRequest, ListBlobsRequest, SurveyClientsRequest>(request);
+  return IsAnyOf<HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest, FetchRequest,
+                 ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest,
+                 SurveyClientsRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

@@ -24,7 +24,8 @@ inline constexpr bool kNeedsVotingReplica =
 template <typename RequestType>
 inline constexpr bool kMayWaitForBackground =
     kNeedsVotingReplica<RequestType> &&
-    !kIsAnyOf<RequestType, PingRequest, LockRequest, DigestRequest, ProbeRequest>;
+    !kIsAnyOf<RequestType, PingRequest, LockRequest, KeepOpenRequest, ListClientsRequest,
+              FetchOpenFilesRequest, DigestRequest, ProbeRequest>;
 
 // Nearly all Paxos rounds of a healer delete orphans.
 TaskPriority GetBackgroundPriority(const auto& request) {

@@ -270,12 +270,13 @@ def test_a_lock_outlasts_a_long_outage(cluster, paths, server_indexes, fault, re
         assert os.pwrite(descriptor, b"still held", 0) == 10
 
 
-def test_a_killed_mount_loses_its_locks_without_a_waiter(cluster, paths):
+def test_a_killed_mount_loses_its_locks_to_the_first_request_after_the_timeout(cluster, paths):
     with start_lock_process(paths[0]) as process:
         process.stdout.readline()
         kill_processes([cluster.get_process_id("mount", 0)])
         assert is_locked(paths[1])
-        wait_until(lambda: "expired lock holders" in "".join(cluster.read_logs().values()), "eviction")
+        time.sleep(LOCK_TIMEOUT_SECONDS + 5)
+        assert "expired lock holders" not in "".join(cluster.read_logs().values())
         assert not is_locked(paths[1])
 
 

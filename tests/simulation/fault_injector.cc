@@ -1,6 +1,7 @@
 #include "simulation/fault_injector.h"
 
 #include <algorithm>
+#include <array>
 
 #include "admin/wait_for_heal.h"
 #include "base/test_hooks.h"
@@ -40,6 +41,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"isolate", &FaultInjector::IsolateServer, true},
       {"reset connections", &FaultInjector::ResetServerConnections, true},
       {"slow disk", &FaultInjector::SlowDownDisk, true},
+      {"hang a disk", &FaultInjector::HangDisk, true},
       {"wipe", &FaultInjector::WipeDisk, true, DiskDamage::kEndsWithRebuild},
       {"restore", &FaultInjector::RestoreDisk, true, DiskDamage::kEndsWithRebuild},
       {"corrupt", &FaultInjector::CorruptDisk, false, DiskDamage::kLatent},
@@ -67,6 +69,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"pause all clients", &FaultInjector::PauseAllClients, false},
       {"limit accepts to one replica", &FaultInjector::LimitAcceptsToOneReplica, false},
       {"stop beyond the history lifetime", &FaultInjector::StopBeyondHistoryLifetime, true},
+      {"isolate all servers beyond all timers", &FaultInjector::IsolateServersBeyondAllTimers, false},
       {"replace a machine", &FaultInjector::ReplaceMachine, true, DiskDamage::kEndsWithRebuild},
       {"zero the last batch", &FaultInjector::ZeroLastBatch, false, DiskDamage::kLatent},
       {"damage the index", &FaultInjector::DamageIndex, false, DiskDamage::kLatent},
@@ -113,6 +116,22 @@ Task<> FaultInjector::Run() {
   co_await unequal_disks.WaitForAll();
 }
 
+std::optional<Duration> FaultInjector::GetSilenceAfter(Fault fault) const {
+  constexpr std::array kServerFaults{
+      &FaultInjector::CrashServer,   &FaultInjector::FreezeServer, &FaultInjector::ResetServerConnections,
+      &FaultInjector::SlowDownDisk,  &FaultInjector::HangDisk,     &FaultInjector::WipeDisk,
+      &FaultInjector::RestoreDisk,   &FaultInjector::CorruptDisk,  &FaultInjector::FailSync,
+      &FaultInjector::FillDisk,      &FaultInjector::KillClient,   &FaultInjector::CutAllPower,
+      &FaultInjector::RollBackDisk,  &FaultInjector::SkewClock,    &FaultInjector::StopBeyondHistoryLifetime,
+      &FaultInjector::ZeroLastBatch, &FaultInjector::DamageIndex,  &FaultInjector::FailReads};
+  // The latter records its own period.
+  if (std::ranges::count(kServerFaults, fault) > 0 || fault == &FaultInjector::IsolateServersBeyondAllTimers)
+    return std::nullopt;
+  const Timing& timing = scenario_.cluster.timing;
+  const bool leaves_delays = fault == &FaultInjector::DegradeNetwork || fault == &FaultInjector::StallHosts;
+  return leaves_delays ? 2 * timing.history_lifetime : timing.round_timeout;
+}
+
 Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
   SetState& set = sets_[server_index / kReplicaCount];
   const bool is_masked = scenario_.fault_level == FaultLevel::kMasked;
@@ -127,7 +146,10 @@ Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
   simulation_.Trace("FAULT {} (s{})", type.name, server_index);
   CountBranch(fmt::format("fault: {}", type.name));
   const uint64_t damage_count = set.damage_count;
+  const std::optional<Duration> silence = GetSilenceAfter(type.inject);
+  const size_t period_index = silence ? workload_.GetSilences().BeginPeriod() : 0;
   co_await (this->*type.inject)(server_index);
+  if (silence) workload_.GetSilences().EndPeriod(period_index, *silence);
   if (type.damage != DiskDamage::kNone) set.is_being_damaged = false;
   simulation_.Trace("FAULT ends: {} (s{})", type.name, server_index);
   if (!is_masked && (type.damage != DiskDamage::kEndsWithRebuild || random_.DrawChance(0.5))) co_return;
@@ -227,6 +249,20 @@ Task<> FaultInjector::SlowDownDisk(size_t server_index) {
   disk.SetMaxLatency(random_.DrawDuration(2ms, scenario_.cluster.timing.round_timeout));
   co_await WaitForFaultDuration();
   disk.SetMaxLatency(scenario_.cluster.disk.max_latency);
+}
+
+Task<> FaultInjector::HangDisk(size_t server_index) {
+  using enum SimulatedDisk::HangMode;
+  SimulatedDisk& disk = cluster_.servers[server_index].disk;
+  TaskGroup reboot(administrator_.host);
+  // The set then has no quorum, although two of its servers answer.
+  if (scenario_.fault_level == FaultLevel::kUnrestricted && random_.DrawChance(0.3))
+    reboot.Spawn(
+        CrashServer(server_index - server_index % kReplicaCount + (server_index + 1) % kReplicaCount));
+  disk.SetHangMode(random_.DrawOneOf({kWrites, kWrites, kReadsAndWrites}));
+  co_await WaitForFaultDuration();
+  disk.SetHangMode(kNone);
+  co_await reboot.WaitForAll();
 }
 
 Task<> FaultInjector::WipeDisk(size_t server_index) {

@@ -53,6 +53,8 @@ class FaultInjector {
   static const std::vector<FaultType>& GetFaultTypes();
   std::vector<uint32_t> DrawFaultWeights();
   bool AreUnknownOutcomesAtLimit() const;
+  // Empty if clients keep reaching the servers that are up. Otherwise how long its delays outlast the fault.
+  std::optional<Duration> GetSilenceAfter(Fault fault) const;
   Task<> InjectFault(const FaultType& type, size_t server_index);
   Task<> UseUnequalDisks();
   Waiter WaitForFaultDuration();
@@ -73,6 +75,7 @@ class FaultInjector {
   Task<> IsolateServer(size_t server_index);
   Task<> ResetServerConnections(size_t server_index);
   Task<> SlowDownDisk(size_t server_index);
+  Task<> HangDisk(size_t server_index);
   Task<> WipeDisk(size_t server_index);
   Task<> RestoreDisk(size_t server_index);
   Task<> CorruptDisk(size_t server_index);
@@ -103,6 +106,7 @@ class FaultInjector {
   Task<> PauseAllClients(size_t server_index);
   Task<> LimitAcceptsToOneReplica(size_t server_index);
   Task<> StopBeyondHistoryLifetime(size_t server_index);
+  Task<> IsolateServersBeyondAllTimers(size_t server_index);
   Task<> ReplaceMachine(size_t server_index);
   Task<Result<>> AnnounceNewAddress(size_t server_index, const std::string& address);
 
@@ -118,6 +122,7 @@ class FaultInjector {
   std::vector<SetState> sets_;
   std::vector<uint64_t> capacities_;  // By server, in bytes.
   bool has_damaged_disk_ = false;
+  bool has_isolated_all_servers_ = false;
   TaskGroup active_faults_;
 };
 

@@ -65,6 +65,21 @@ Task<> FaultInjector::StopBeyondHistoryLifetime(size_t server_index) {
   server.Start();
 }
 
+// The clients return after the servers, so a timer that has run during the outage expires before a renewal.
+Task<> FaultInjector::IsolateServersBeyondAllTimers(size_t /*server_index*/) {
+  if (std::exchange(has_isolated_all_servers_, true)) co_return;
+  const Timing& timing = scenario_.cluster.timing;
+  const std::vector<Link> client_links = BlockLinks(GetClientHosts(), GetServerHosts(), true);
+  const std::vector<Link> server_links = BlockLinks(GetServerHosts(), GetServerHosts(), true);
+  co_await administrator_.host.Sleep(timing.GetSilenceLimit() + 2 * timing.orphan_lifetime);
+  UnblockLinks(server_links);
+  const size_t period_index = workload_.GetSilences().BeginPeriod();
+  co_await administrator_.host.Sleep(
+      random_.DrawDuration(timing.orphan_lifetime / 8, timing.silent_client_lifetime / 2));
+  UnblockLinks(client_links);
+  workload_.GetSilences().EndPeriod(period_index);
+}
+
 // The operator takes the old machine for dead.
 Task<Result<>> FaultInjector::AnnounceNewAddress(size_t server_index, const std::string& address) {
   Session& session = administrator_.GetSession();

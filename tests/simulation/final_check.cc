@@ -100,6 +100,8 @@ Task<Result<>> CheckWorkTablesAreEmpty(Session& session) {
       byte_count += backlog.file_bytes;
     }
     if (status->state != ReplicaState::kVoting) co_return MakeError(EAGAIN, "{} does not vote", address);
+    if (status->open_orphan_count > 0)
+      co_return MakeError(EUCLEAN, "{} keeps {} open orphans", address, status->open_orphan_count);
     if (pending_count + byte_count + status->audit_count + status->unsettled_count + status->tombstone_count >
         0) {
       co_return MakeError(
@@ -115,7 +117,9 @@ Task<Result<>> WaitUntilIdle(Session& session) {
   const Timing& timing = session.cluster.timing;
   const Duration cleanup_duration =
       kReplicaCount * timing.server_settle_delay + timing.orphan_lifetime + timing.history_lifetime;
-  const TimePoint deadline = session.scheduler.GetTime() + kMaxCleanupCount * cleanup_duration;
+  // A killed client keeps its open files.
+  const TimePoint deadline =
+      session.scheduler.GetTime() + kMaxCleanupCount * cleanup_duration + 2 * timing.GetSilenceLimit();
   while (true) {
     Result<> result = co_await CheckWorkTablesAreEmpty(session);
     if (result || session.scheduler.GetTime() >= deadline) co_return result;

@@ -18,11 +18,18 @@ constexpr uint64_t kOwnersPerClient = 2;
 // Each append is one byte: the number of its critical section.
 constexpr size_t kSectionCount = 40;
 constexpr size_t kStepsPerSection = 3;
+// As in production. A shorter timeout may end before a client has replaced a dead connection.
+constexpr int kMinRoundsPerTimeout = 5;
 
 Scenario DrawLockScenario(Random& random, std::optional<FaultLevel> fault_level) {
   Scenario scenario = DrawScenario(random, fault_level);
   const Duration min_timeout = scenario.fault_level == FaultLevel::kNone ? 1s : 30ms;
-  scenario.cluster.timing.file_lock_timeout = random.DrawDuration(min_timeout, 10 * min_timeout);
+  Timing& timing = scenario.cluster.timing;
+  timing.file_lock_timeout = random.DrawDuration(min_timeout, 10 * min_timeout);
+  if (random.DrawChance(0.3))
+    timing.file_lock_timeout =
+        std::max(timing.file_lock_timeout, kMinRoundsPerTimeout * timing.round_timeout);
+  timing.silent_client_lifetime = 8 * timing.file_lock_timeout;
   return scenario;
 }
 
@@ -73,11 +80,12 @@ class LockRun final : public TestHooks {
                         co_await Create(session, {}, {kRootId, "locked"}, {.mode = S_IFREG}));
     file_id_ = file.file_id;
     CO_RETURN_IF_ERROR(co_await ReadInode(session, file_id_));
-    for (SimulatedClient* client : clients_) StartClient(*client);
     // The fault injector follows the general workload, whose history this run does not check.
     Signal trigger(administrator_.host);
     Recorder recorder(simulation_);
     Workload workload(simulation_, cluster_, scenario_, recorder, trigger);
+    silences_ = &workload.GetSilences();
+    for (SimulatedClient* client : clients_) StartClient(*client);
     FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder.GetHistory(),
                            trigger, /*takeover=*/trigger);
     TaskGroup faults(administrator_.host);
@@ -85,7 +93,8 @@ class LockRun final : public TestHooks {
     co_await InjectClientFaults();
     co_await faults.WaitUntilBelow(1);
     CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
-    co_await administrator_.host.Sleep(4 * timeout_ + scenario_.cluster.timing.operation_timeout * 4);
+    co_await administrator_.host.Sleep(2 * scenario_.cluster.timing.GetSilenceLimit() +
+                                       scenario_.cluster.timing.operation_timeout * 4);
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id_));
     if (!inode->lock_holders.empty()) co_return MakeError(EUCLEAN, "a lock holder remains");
     CO_ASSIGN_OR_RETURN(const Buffer content, co_await Read(session, file_id_, 0, kMaxAtomicBytes));
@@ -101,9 +110,11 @@ class LockRun final : public TestHooks {
         client.Restart(random_.DrawOneOf({CrashType::kProcess, CrashType::kPowerLoss}));
         StartClient(client);
       } else {
+        const size_t period_index = silences_->BeginPeriod();
         client.host.SetFrozen(true);
         co_await administrator_.host.Sleep(random_.DrawDuration(timeout_ / 2, 3 * timeout_));
         client.host.SetFrozen(false);
+        silences_->EndPeriod(period_index);
       }
     }
   }
@@ -124,8 +135,12 @@ class LockRun final : public TestHooks {
       // The ranges differ, and all include offset 10.
       const RangeLock lock{random_.DrawChance(0.3) ? LockMode::kShared : LockMode::kExclusive,
                            {random_.DrawBelow(10), 11 + random_.DrawBelow(10)}};
+      const Duration start_time = silences_->GetTime();
       Result<> result = co_await locks.SetLock(caller, {.lock = lock}, allow_wait);
-      if (result) result = co_await RunSection(session, caller, lock.mode);
+      if (result) {
+        result = co_await RunSection(session, caller, lock.mode);
+        Report(CheckHolderWasNotEvicted(session, caller, start_time));
+      }
       simulation_.Trace("section {} ends: {}", section, result ? "ok" : FormatError(result.error()));
       ++event_counts_[result ? "lock section completed" : "lock section failed"];
       if (HasErrorCode(result, EILSEQ) || scenario_.fault_level == FaultLevel::kNone) Report(result);
@@ -135,6 +150,16 @@ class LockRun final : public TestHooks {
         co_await locks.CloseDescriptor({file_id_, section, random_.DrawChance(0.5) ? owner_id : 0});
       co_await locks.CloseDescription(file_id_, section);
     }
+  }
+
+  // Only a silent client may lose a lock, whatever happens to the servers.
+  Result<> CheckHolderWasNotEvicted(Session& session, const LockCaller& caller, Duration start_time) const {
+    if (session.file_locks.MakeFence(caller).CheckKnownState() ||
+        timeout_ < kMinRoundsPerTimeout * scenario_.cluster.timing.round_timeout ||
+        silences_->SumSince(start_time) >= timeout_ / 4)
+      return {};
+    return MakeError(EAGAIN, "section {} lost its lock although its client was not silent",
+                     caller.description_id);
   }
 
   // Under the lock, the file grows only by the section's own appends.
@@ -190,6 +215,7 @@ class LockRun final : public TestHooks {
   SimulatedCluster cluster_;
   SimulatedClient& administrator_;
   std::vector<SimulatedClient*> clients_;
+  SilenceLog* silences_ = nullptr;  // During RunPhases.
   FileId file_id_ = 0;
   std::vector<size_t> acknowledged_counts_;  // By section.
   EventCounts event_counts_;

@@ -31,6 +31,7 @@ Timing DrawTiming(Random& random, FaultLevel fault_level) {
   timing.server_settle_delay = random.DrawDuration(has_tight_timeouts ? 2ms : 40ms, 150ms);
   timing.digest_interval = random.DrawDuration(timing.history_lifetime / 100, timing.history_lifetime / 20);
   timing.orphan_lifetime = random.DrawDuration(has_tight_timeouts ? 10ms : 200ms, 400ms);
+  timing.silent_client_lifetime = 2s;
   // Simulated time stands still within a step, so only a step of zero ends in the middle of a batch.
   if (timing.digest_interval.count() % 2 == 0) timing.repair_step = {};
   return timing;

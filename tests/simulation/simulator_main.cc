@@ -47,6 +47,7 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"CacheChecksVersion", kCacheChecksVersion},
     {"LearnerCopiesBothPeers", kLearnerCopiesBothPeers},
     {"RecallWaitsForKernel", kRecallWaitsForKernel},
+    {"TimersStopWithoutQuorum", kTimersStopWithoutQuorum},
     {"AcceptChecksValue", kAcceptChecksValue},
     {"LostKeysAreRestored", kLostKeysAreRestored},
     {"RevertNeedsTwoRefusals", kRevertNeedsTwoRefusals},

@@ -34,6 +34,8 @@ Workload::Workload(Simulation& simulation, SimulatedCluster& cluster, const Scen
     : random_(simulation.GetRandom()),
       options_(scenario.workload),
       fault_level_(scenario.fault_level),
+      timing_(scenario.cluster.timing),
+      silences_(simulation),
       recorder_(recorder),
       mutation_started_(mutation_started),
       operation_limit_(options_.operation_count),
@@ -290,20 +292,6 @@ Task<> Workload::RunDirectoryMove(Client& client) {
   co_await Execute(client, MakeRename(moved.location, destination));
   if (random_.DrawChance(0.3))
     co_await Execute(client, {.type = kLookUpEntry, .location = {moved.file_id, ".."}});
-}
-
-Task<> Workload::RunOpenHandle(Client& client) {
-  const RecordedOperation* lookup = co_await Execute(client, DrawOperation(kLookUp));
-  if (!lookup->attributes || !S_ISREG(lookup->attributes->mode)) co_return;
-  const FileId file_id = lookup->attributes->file_id;
-  const bool had_link = lookup->attributes->link_count > 0;
-  const std::shared_ptr<void> handle = client.process.GetSession().KeepOpen(file_id);
-  co_await client.process.host.Sleep(random_.DrawDuration(10us, options_.max_pause));
-  const RecordedOperation* read =
-      co_await Execute(client, {.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes});
-  if (read->error_code == ESTALE && had_link && fault_level_ == FaultLevel::kNone && availability_) {
-    availability_ = MakeViolation(EAGAIN, "an open file was deleted", *read);
-  }
 }
 
 // The lookups follow the order of the listing, which starts the prefetch of the later names.

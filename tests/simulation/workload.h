@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "simulation/recorder.h"
 #include "simulation/scenario.h"
+#include "simulation/silence_log.h"
 #include "support/simulated_cluster.h"
 
 namespace mendfs {
@@ -31,6 +32,7 @@ class Workload {
   // Starts the client's tasks, initially and after each restart of its process.
   void StartClient(Client& client);
   std::deque<Client>& GetClients() { return clients_; }
+  SilenceLog& GetSilences() { return silences_; }
   bool IsFinished() const;
   // The first error that the scenario's fault level does not excuse.
   const Result<>& GetAvailability() const { return availability_; }
@@ -84,6 +86,8 @@ class Workload {
   Random& random_;
   const WorkloadOptions options_;
   const FaultLevel fault_level_;
+  const Timing timing_;
+  SilenceLog silences_;
   Recorder& recorder_;
   Signal& mutation_started_;
   std::deque<Client> clients_;
@@ -92,6 +96,7 @@ class Workload {
   size_t operation_limit_;
   bool allows_scattered_writes_;
   size_t remaining_busy_path_count_ = 2;
+  size_t remaining_long_handle_count_ = 2;
   size_t source_name_count_ = 0;
   size_t unread_change_count_ = 0;
   uint8_t last_fill_byte_ = 0;

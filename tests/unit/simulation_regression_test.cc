@@ -426,7 +426,7 @@ TEST_F(SimulatedRegressionTest, PublishFailsWithErofsIfItsUnnamedFileExpires) {
     const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
       if (++chunk_count == 7) {
         other_.host.SetFrozen(true);
-        co_await Sleep(3 * kTiming.orphan_lifetime);
+        co_await Sleep(kTiming.GetSilenceLimit() + 3 * kTiming.orphan_lifetime);
         other_.host.SetFrozen(false);
       }
       co_return Buffer::Copy(chunk_count < 8 ? "chunk" : "");

@@ -1,0 +1,48 @@
+// Keeps the three replicas of one set informed of the files that this client has open there.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <array>
+
+#include "base/task.h"
+#include "protocol/open_file_messages.h"
+#include "rpc/replica_set.h"
+
+namespace mendfs {
+
+class OpenFileReporter {
+ public:
+  OpenFileReporter(ReplicaSet& set, ClientId client_id);
+
+  // Both do nothing if the file is already in that state.
+  void Insert(FileId file_id);
+  void Erase(FileId file_id);
+  // Two replicas have stored the latest version of a bucket that has the file.
+  bool IsReported(FileId file_id) const;
+  // Erases all files, and waits until two replicas know, but for at most Timing::round_timeout.
+  Task<> Clear();
+
+ private:
+  struct Bucket {
+    uint64_t version = 0;
+    absl::btree_set<FileId> file_ids;
+  };
+
+  void MarkChanged(Bucket& bucket);
+  bool HasFiles() const;
+  bool IsStoredByQuorum() const;
+  Task<> ReportToReplica(size_t replica_index);
+
+  ReplicaSet& set_;
+  Scheduler& scheduler_;
+  ClientId client_id_;
+  uint64_t sequence_ = 0;
+  std::array<Bucket, kOpenFileBucketCount> buckets_;
+  std::array<BucketVersions, kReplicaCount> stored_versions_{};
+  Signal changed_{scheduler_};
+  Signal stored_{scheduler_};
+  TaskScope tasks_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,58 @@
+#include "heal/parked_orphans.h"
+
+#include "base/test_hooks.h"
+#include "heal/table_cursor.h"
+
+namespace mendfs {
+namespace {
+
+// In Table::kMetadata. The file id follows.
+constexpr std::string_view kRowPrefix = "parked/";
+constexpr size_t kBatchSize = 256;
+
+std::string MakeRowKey(FileId file_id) { return std::string(kRowPrefix) + EncodeBigEndian(file_id); }
+
+}  // namespace
+
+ParkedOrphans::ParkedOrphans(HealContext& context) : context_(context) {
+  context_.open_files.handle_last_close = [this](FileId file_id) {
+    if (parked_file_ids_.contains(file_id)) closed_file_ids_.insert(file_id);
+  };
+}
+
+Task<> ParkedOrphans::Load() {
+  TableCursor cursor(context_.replica.store, Table::kMetadata, kBatchSize,
+                     {std::string(kRowPrefix), GetPrefixEnd(kRowPrefix)});
+  while (!cursor.IsAtEnd()) {
+    co_await context_.scheduler.YieldIfStepOver();
+    for (const Row& row : co_await cursor.ReadBatch()) {
+      const FileId file_id = DecodeBigEndian(row.key.substr(kRowPrefix.size()));
+      parked_file_ids_.insert(file_id);
+      if (!context_.open_files.IsOpen(file_id)) closed_file_ids_.insert(file_id);
+    }
+  }
+}
+
+void ParkedOrphans::Park(const Key& inode_key) {
+  CountBranch("open orphan parked");
+  Store& store = context_.replica.store;
+  const FileId file_id = GetFileId(inode_key);
+  store.Erase(Table::kUnsettled, inode_key);
+  if (parked_file_ids_.insert(file_id).second) store.Insert(Table::kMetadata, MakeRowKey(file_id), {});
+}
+
+Task<> ParkedOrphans::RestoreClosed() {
+  RecordTable& records = context_.replica.records;
+  while (!closed_file_ids_.empty()) {
+    const FileId file_id = closed_file_ids_.extract(closed_file_ids_.begin()).value();
+    CountBranch("parked orphan closed");
+    parked_file_ids_.erase(file_id);
+    context_.replica.store.Erase(Table::kMetadata, MakeRowKey(file_id));
+    const Key key = MakeInodeKey(file_id);
+    records.EvictStates(kEvictionsPerUse);
+    records.GetWorkTables().RestoreUnsettledRow(key, records.LoadState(key));
+    co_await context_.scheduler.YieldIfStepOver();
+  }
+}
+
+}  // namespace mendfs

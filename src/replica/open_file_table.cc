@@ -1,0 +1,162 @@
+#include "replica/open_file_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/codec.h"
+#include "base/key_order.h"
+#include "base/test_hooks.h"
+
+namespace mendfs {
+namespace {
+
+// In Table::kMetadata. The client id and the index of the bucket follow.
+constexpr std::string_view kRowPrefix = "open/";
+constexpr size_t kRowsPerScan = 16;
+constexpr int kMarginIntervalCount = 4;
+
+std::string MakeRowKey(ClientId client_id, uint8_t bucket_index) {
+  return std::string(kRowPrefix) + EncodeBigEndian(client_id) + static_cast<char>(bucket_index);
+}
+
+uint64_t HashBucket(uint8_t index, uint64_t version, const std::vector<FileId>& file_ids) {
+  return file_ids.empty() ? 0 : HashBytes(EncodeBigEndian(version * kOpenFileBucketCount + index));
+}
+
+std::vector<FileId> SubtractFileIds(const std::vector<FileId>& left, const std::vector<FileId>& right) {
+  std::vector<FileId> difference;
+  std::ranges::set_difference(left, right, std::back_inserter(difference));
+  return difference;
+}
+
+}  // namespace
+
+Task<> OpenFileTable::Load() {
+  KeyRange range{std::string(kRowPrefix), GetPrefixEnd(kRowPrefix)};
+  while (true) {
+    const std::vector<Row> rows = co_await replica_.store.Scan(Table::kMetadata, range, kRowsPerScan);
+    for (const Row& row : rows) {
+      const ClientId client_id = DecodeBigEndian(row.key.substr(kRowPrefix.size(), sizeof(ClientId)));
+      ReplaceBucket(AddClient(client_id, {}), DecodeTrusted<OpenFileBucket>(row.value));
+    }
+    if (rows.size() < kRowsPerScan) co_return;
+    range.begin = GetSuccessorKey(rows.back().key);
+  }
+}
+
+OpenFileTable::Client& OpenFileTable::AddClient(ClientId client_id, Duration silence) {
+  const auto [position, is_new] = clients_.try_emplace(client_id);
+  if (is_new) position->second = {.sequence_time = replica_.scheduler.GetTime(), .earlier_silence = silence};
+  return position->second;
+}
+
+void OpenFileTable::ObserveSequence(Client& client, uint64_t sequence, Duration silence) const {
+  if (sequence <= client.sequence) return;
+  client.sequence = sequence;
+  client.sequence_time = replica_.scheduler.GetTime();
+  client.earlier_silence = silence;
+}
+
+Duration OpenFileTable::GetSilence(const Client& client) const {
+  return client.earlier_silence + clock_.GetElapsedSince(client.sequence_time);
+}
+
+Outcome<BucketVersions> OpenFileTable::Merge(ClientId client_id, uint64_t sequence, Duration silence,
+                                             const std::vector<OpenFileBucket>& buckets) {
+  if (clients_.size() >= kMaxReportingClientCount && !clients_.contains(client_id))
+    return tl::unexpected(Status::kBusy);
+  Client& client = AddClient(client_id, silence);
+  ObserveSequence(client, sequence, silence);
+  bool is_refused = false;
+  for (const OpenFileBucket& bucket : buckets) {
+    const Bucket& current = client.buckets[bucket.index];
+    if (bucket.version <= current.version) continue;
+    if (file_count_ - current.file_ids.size() + bucket.file_ids.size() > kMaxReportedFileCount) {
+      is_refused = true;
+    } else {
+      StoreBucket(client_id, client, bucket);
+    }
+  }
+  if (is_refused) return tl::unexpected(Status::kBusy);
+  return GetVersions(client_id);
+}
+
+bool OpenFileTable::MergeSummary(const ClientSummary& summary) {
+  const Duration silence(summary.silence_nanoseconds);
+  const auto client = clients_.find(summary.client_id);
+  if (client == clients_.end()) return summary.checksum != 0 && silence < replica_.timing.GetSilenceLimit();
+  ObserveSequence(client->second, summary.sequence, silence);
+  return summary.checksum != client->second.checksum;
+}
+
+void OpenFileTable::EraseSilentClients() {
+  // A reported silence lags. Without a margin, the replicas would keep copying the client from each other.
+  const Duration max_silence =
+      replica_.timing.GetSilenceLimit() + kMarginIntervalCount * clock_.GetEvidenceInterval();
+  for (auto position = clients_.begin(); position != clients_.end();) {
+    auto& [client_id, client] = *position;
+    // The versions of empty buckets stay until the peers have had the time to fetch them.
+    const bool has_files = client.checksum != 0;
+    if (GetSilence(client) < (has_files ? max_silence : replica_.timing.orphan_lifetime)) {
+      ++position;
+      continue;
+    }
+    if (has_files) {
+      CountBranch("silent client loses its open files");
+      spdlog::info("client {:016x} has been silent for {} s, and loses its open files", client_id,
+                   GetSilence(client) / 1s);
+    }
+    for (uint8_t index = 0; index < kOpenFileBucketCount; ++index) StoreBucket(client_id, client, {index});
+    position = clients_.erase(position);
+  }
+}
+
+void OpenFileTable::StoreBucket(ClientId client_id, Client& client, const OpenFileBucket& bucket) {
+  const std::string key = MakeRowKey(client_id, bucket.index);
+  const bool is_present = !client.buckets[bucket.index].file_ids.empty();
+  if (!bucket.file_ids.empty()) {
+    replica_.store.InsertOrReplace(Table::kMetadata, key, Encode(bucket), is_present);
+  } else if (is_present) {
+    replica_.store.Erase(Table::kMetadata, key);
+  }
+  ReplaceBucket(client, bucket);
+}
+
+void OpenFileTable::ReplaceBucket(Client& client, const OpenFileBucket& bucket) {
+  Bucket& current = client.buckets[bucket.index];
+  for (const FileId file_id : SubtractFileIds(bucket.file_ids, current.file_ids)) ++client_counts_[file_id];
+  for (const FileId file_id : SubtractFileIds(current.file_ids, bucket.file_ids)) {
+    if (--client_counts_[file_id] > 0) continue;
+    client_counts_.erase(file_id);
+    if (handle_last_close) handle_last_close(file_id);
+  }
+  file_count_ += bucket.file_ids.size() - current.file_ids.size();
+  client.checksum += HashBucket(bucket.index, bucket.version, bucket.file_ids) -
+                     HashBucket(bucket.index, current.version, current.file_ids);
+  current = {bucket.version, bucket.file_ids};
+}
+
+std::vector<ClientSummary> OpenFileTable::ListClients() const {
+  std::vector<ClientSummary> summaries;
+  summaries.reserve(clients_.size());
+  for (const auto& [client_id, client] : clients_)
+    summaries.push_back({client_id, client.sequence, GetSilence(client).count(), client.checksum});
+  return summaries;
+}
+
+BucketVersions OpenFileTable::GetVersions(ClientId client_id) const {
+  BucketVersions versions{};
+  if (const auto client = clients_.find(client_id); client != clients_.end())
+    std::ranges::transform(client->second.buckets, versions.begin(), &Bucket::version);
+  return versions;
+}
+
+std::vector<OpenFileBucket> OpenFileTable::ListBuckets(const FetchOpenFilesRequest& request) const {
+  const auto client = clients_.find(request.client_id);
+  if (client == clients_.end()) return {};
+  return ListNewerBuckets(client->second.buckets, request.versions);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,66 @@
+// The files of this replica's set that each client has open. The files are durable; the liveness is not.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "cluster/quorum_clock.h"
+#include "protocol/open_file_messages.h"
+#include "replica/replica.h"
+
+namespace mendfs {
+
+class OpenFileTable {
+ public:
+  OpenFileTable(Replica& replica, const QuorumClock& clock) : replica_(replica), clock_(clock) {}
+
+  // Must precede all other calls.
+  Task<> Load();
+
+  bool IsOpen(FileId file_id) const { return client_counts_.contains(file_id); }
+  // Takes the newer of `buckets`, and the newer sequence with its `silence`. Fails with kBusy at the limits.
+  Outcome<BucketVersions> Merge(ClientId client_id, uint64_t sequence, Duration silence,
+                                const std::vector<OpenFileBucket>& buckets);
+  // Takes a peer's newer sequence. Returns true if the peer may also have newer buckets.
+  bool MergeSummary(const ClientSummary& summary);
+  void EraseSilentClients();
+
+  std::vector<ClientSummary> ListClients() const;
+  BucketVersions GetVersions(ClientId client_id) const;
+  std::vector<OpenFileBucket> ListBuckets(const FetchOpenFilesRequest& request) const;
+
+  // Optional. Is called when no client has the file open any more.
+  std::function<void(FileId)> handle_last_close;
+
+ private:
+  struct Bucket {
+    uint64_t version = 0;
+    std::vector<FileId> file_ids;
+  };
+
+  struct Client {
+    uint64_t sequence = 0;
+    TimePoint sequence_time;
+    Duration earlier_silence{};  // That a peer had counted at sequence_time.
+    uint64_t checksum = 0;
+    std::array<Bucket, kOpenFileBucketCount> buckets;
+  };
+
+  Client& AddClient(ClientId client_id, Duration silence);
+  void ObserveSequence(Client& client, uint64_t sequence, Duration silence) const;
+  Duration GetSilence(const Client& client) const;
+  void StoreBucket(ClientId client_id, Client& client, const OpenFileBucket& bucket);
+  void ReplaceBucket(Client& client, const OpenFileBucket& bucket);
+
+  Replica& replica_;
+  const QuorumClock& clock_;
+  std::map<ClientId, Client> clients_;
+  absl::btree_map<FileId, uint32_t> client_counts_;
+  size_t file_count_ = 0;  // The sum of client_counts_.
+};
+
+}  // namespace mendfs

@@ -1,0 +1,348 @@
+// What a silent client keeps, and that no timer takes anything while the set could not store a renewal.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "admin/server_statuses.h"
+#include "base/task_group.h"
+#include "client/inodes.h"
+#include "client/operations.h"
+#include "rpc/call.h"
+#include "unit/simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+const Timing kTiming;
+// The lifetime, the turn of the last replica, and the intervals of reports, evidence and sweeps.
+constexpr Duration kMaxDeletionDelay = 20s;
+
+class SilentClientRun : public DirectedRun {
+ protected:
+  void RunWhenIdle(Task<> scenario) {
+    const auto run = [&]() -> Task<> {
+      EXPECT_TRUE(co_await WaitForHeal(session_));
+      file_id_ = co_await MakeFile(location_, "frame");
+      co_await Sleep(5s);
+      co_await scenario;
+    };
+    ASSERT_TRUE(simulation_.Run(run(), 2h));
+  }
+
+  Task<> OpenFile() {
+    handle_ = holder_.GetSession().KeepOpen(file_id_);
+    co_await Sleep(1ms);
+  }
+  Task<> UnlinkFile() { EXPECT_TRUE(co_await Unlink(session_, {}, location_)); }
+  Task<bool> DoesFileExist() { co_return (co_await ReadInode(session_, file_id_)).has_value(); }
+
+  Task<Result<>> TryLock(Session& session, LockMode mode = LockMode::kExclusive) {
+    const auto refuse_wait = [] { return Result<>(MakeError(EAGAIN)); };
+    co_return co_await session.file_locks.SetLock(GetCaller(), {.lock = {mode}}, refuse_wait);
+  }
+  Task<size_t> CountLockHolders() {
+    co_return (co_await ReadInode(session_, file_id_)).value()->lock_holders.size();
+  }
+  Task<Result<uint64_t>> WriteUnderLock() {
+    Session& session = holder_.GetSession();
+    return Write(session, {}, file_id_, 0, Buffer::Copy("x"), session.file_locks.MakeFence(GetCaller()));
+  }
+  LockCaller GetCaller() const { return {file_id_, 1, 1}; }
+
+  void SeparateServers() {
+    for (SimulatedServer& source : cluster_.servers) {
+      for (SimulatedServer& destination : cluster_.servers)
+        cluster_.fabric.Block(source.host, destination.host);
+    }
+  }
+
+  Task<> ReplaceDisk(size_t server_index) {
+    GetServer(server_index).Crash(CrashType::kPowerLoss);
+    GetServer(server_index).disk.Wipe();
+    GetServer(server_index).Start();
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+  }
+
+  Session& session_ = client_.GetSession();
+  SimulatedClient& holder_ = cluster_.AddClient("holder");
+  const Location location_{kRootId, "file"};
+  FileId file_id_ = 0;
+  std::shared_ptr<void> handle_;
+};
+
+class SilentClientTest : public testing::Test, public SilentClientRun {};
+
+TEST_F(SilentClientTest, FrozenClientKeepsAnOpenFileForItsLifetimeOnly) {
+  const auto scenario = [&]() -> Task<> {
+    co_await OpenFile();
+    co_await Sleep(kTiming.GetHeartbeatInterval() - 1s);
+    holder_.host.SetFrozen(true);
+    co_await UnlinkFile();
+    co_await Sleep(kTiming.silent_client_lifetime);
+    EXPECT_TRUE(co_await DoesFileExist());
+    co_await Sleep(kTiming.GetHeartbeatInterval() + kMaxDeletionDelay);
+    EXPECT_FALSE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, FileThatNobodyHoldsIsDeletedPromptlyBesideAFrozenClient) {
+  const auto scenario = [&]() -> Task<> {
+    const std::shared_ptr<void> other_handle =
+        holder_.GetSession().KeepOpen(co_await MakeFile({kRootId, "b"}, ""));
+    co_await Sleep(1ms);
+    holder_.host.SetFrozen(true);
+    co_await UnlinkFile();
+    co_await Sleep(kTiming.orphan_lifetime + 2s);
+    EXPECT_FALSE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, LiveClientKeepsAFileUntilItsCloseAcrossRestarts) {
+  const auto scenario = [&]() -> Task<> {
+    co_await OpenFile();
+    co_await UnlinkFile();
+    co_await Sleep(3 * kTiming.silent_client_lifetime);
+    EXPECT_TRUE(co_await WriteUnderLock());
+    co_await Sleep(kMaxDeletionDelay);
+    EXPECT_TRUE(co_await CheckConsistency(session_));
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    co_await Sleep(2 * kMaxDeletionDelay);
+    EXPECT_TRUE(co_await DoesFileExist());
+    handle_.reset();
+    co_await Sleep(kMaxDeletionDelay);
+    EXPECT_FALSE(co_await DoesFileExist());
+    EXPECT_TRUE(co_await RunFinalCheck(session_, recorder_));
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, OpenFileOfAFrozenClientSurvivesAPowerCutAndThreeRebuilds) {
+  const auto scenario = [&]() -> Task<> {
+    co_await OpenFile();
+    holder_.host.SetFrozen(true);
+    co_await Sleep(10ms);
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      EXPECT_TRUE(co_await WaitForHeal(session_));
+      co_await ReplaceDisk(index);
+    }
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    co_await UnlinkFile();
+    co_await Sleep(3min);
+    EXPECT_TRUE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, ReplicaThatMissedTheReportLearnsItFromEitherPeer) {
+  const auto scenario = [&]() -> Task<> {
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await OpenFile();
+    holder_.host.SetFrozen(true);
+    co_await Sleep(10ms);
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    GetServer(2).Start();
+    co_await UnlinkFile();
+    co_await Sleep(3min);
+    EXPECT_TRUE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, ShortPublishSendsNoReportButItsCreatorsUnlinkDoes) {
+  size_t report_count = 0;
+  cluster_.fabric.observe_request = [&](const Buffer& message) {
+    report_count += std::holds_alternative<KeepOpenRequest>(DecodeRequest(message).value().request) ? 1 : 0;
+  };
+  const auto scenario = [&]() -> Task<> {
+    co_await Sleep(5s);
+    Session& session = holder_.GetSession();
+    const Location temporary{kRootId, "file.tmp"};
+    for (int count = 0; count < 20; ++count) {
+      file_id_ = (co_await Create(session, {}, temporary, {.mode = S_IFREG})).value().file_id;
+      handle_ = session.KeepOpen(file_id_);
+      EXPECT_TRUE(co_await WriteUnderLock());
+      co_await Sleep(400ms);
+      handle_.reset();
+      EXPECT_TRUE(co_await Rename(session, {}, temporary, location_, RenameMode::kReplace));
+    }
+    co_await Sleep(1min);
+    EXPECT_EQ(report_count, 0);
+    file_id_ = (co_await Create(session, {}, temporary, {.mode = S_IFREG})).value().file_id;
+    handle_ = session.KeepOpen(file_id_);
+    EXPECT_TRUE(co_await Unlink(session, {}, temporary));
+    co_await Sleep(50ms);
+    holder_.host.SetFrozen(true);
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, IdleOpenFilesCostNoRequestPerFile) {
+  constexpr uint64_t kFileCount = 200'000;
+  size_t byte_count = 0;
+  const auto scenario = [&]() -> Task<> {
+    std::vector<std::shared_ptr<void>> handles;
+    for (uint64_t serial_number = 1; serial_number < kFileCount; ++serial_number)
+      handles.push_back(
+          holder_.GetSession().KeepOpen(MakeFileId(serial_number << 20U, 1, serial_number % kSlotCount)));
+    co_await OpenFile();
+    co_await UnlinkFile();
+    co_await Sleep(kMaxDeletionDelay);
+    cluster_.fabric.observe_request = [&](const Buffer& message) { byte_count += message.GetSize(); };
+    co_await Sleep(1min);
+    EXPECT_LT(byte_count, kFileCount);
+    for (const ServerReport& report : co_await GetServerStatuses(session_)) {
+      EXPECT_EQ(report.status.value().unsettled_count, 0);
+      EXPECT_EQ(report.status.value().open_orphan_count, 1);
+    }
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, ClientAndServerEnforceTheirLimits) {
+  const auto scenario = [&]() -> Task<> {
+    Session& session = holder_.GetSession();
+    std::vector<std::shared_ptr<void>> handles;
+    while (session.open_files.CheckLimit())
+      handles.push_back(session.KeepOpen(MakeFileId(handles.size() + 1, 1, 0), ReportMode::kDeferred));
+    EXPECT_EQ(handles.size(), kMaxOpenFileCount);
+    handles.clear();
+    OpenFileBucket bucket{.version = 1, .file_ids = std::vector<FileId>(kMaxBucketFileCount + 1)};
+    std::iota(bucket.file_ids.begin(), bucket.file_ids.end(), 1);
+    ReplicaSet& set = session_.cluster.GetSet(0);
+    EXPECT_EQ((co_await CallReplica(set, 0, KeepOpenRequest{1, 1, {bucket}})).error(), Status::kMalformed);
+    bucket.file_ids.pop_back();
+    EXPECT_TRUE(co_await CallReplica(set, 0, KeepOpenRequest{1, 1, {bucket}}));
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, FrozenClientKeepsALockThatNobodyAsksFor) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await TryLock(holder_.GetSession(), LockMode::kShared));
+    holder_.host.SetFrozen(true);
+    co_await Sleep(kTiming.silent_client_lifetime - 1s);
+    EXPECT_TRUE(co_await TryLock(session_, LockMode::kShared));
+    holder_.host.SetFrozen(false);
+    EXPECT_TRUE(co_await WriteUnderLock());
+    co_await Sleep(kTiming.file_lock_timeout);
+    holder_.host.SetFrozen(true);
+    co_await Sleep(kTiming.GetSilenceLimit());
+    EXPECT_EQ(co_await CountLockHolders(), 1);
+    holder_.host.SetFrozen(false);
+    EXPECT_TRUE(HasErrorCode(co_await WriteUnderLock(), EIO));
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, ConflictingRequestEvictsAndFencesASilentHolder) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await TryLock(holder_.GetSession()));
+    holder_.host.SetFrozen(true);
+    co_await Sleep(kTiming.file_lock_timeout - 1s);
+    EXPECT_TRUE(HasErrorCode(co_await TryLock(session_), EAGAIN));
+    co_await Sleep(3s);
+    const Duration start_time = simulation_.GetTrueTime();
+    EXPECT_TRUE(co_await TryLock(session_));
+    EXPECT_LT(simulation_.GetTrueTime() - start_time, 20ms);
+    holder_.host.SetFrozen(false);
+    EXPECT_TRUE(HasErrorCode(co_await WriteUnderLock(), EIO));
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, SeparatedServersLetOnlyADeadHolderBeEvicted) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await TryLock(holder_.GetSession()));
+    SeparateServers();
+    co_await Sleep(40s);
+    EXPECT_TRUE(HasErrorCode(co_await TryLock(session_), EAGAIN));
+    holder_.Restart(CrashType::kPowerLoss);
+    co_await Sleep(40s);
+    EXPECT_TRUE(co_await TryLock(session_));
+  };
+  RunWhenIdle(scenario());
+}
+
+enum class Outage : uint8_t { kHungDiskAndReboot, kLearnerAndReboot, kIsolatedServers, kShortQuorums };
+
+// The holder is slow to return, so that any timer that ran during the outage wins the race.
+class SilentClientOutageTest : public testing::TestWithParam<Outage>, public SilentClientRun {
+ protected:
+  Task<> RunOutage(Duration duration) {
+    SimulatedServer& server = GetServer(0);
+    if (GetParam() == Outage::kIsolatedServers) {
+      SetServersIsolated(true);
+      co_await Sleep(duration);
+      co_return SetServersIsolated(false);
+    }
+    GetServer(1).Crash(CrashType::kPowerLoss);
+    if (GetParam() == Outage::kLearnerAndReboot) {
+      server.Crash(CrashType::kProcess);
+      server.disk.Wipe();
+      server.Start();
+    }
+    const Duration end_time = simulation_.GetTrueTime() + duration;
+    while (simulation_.GetTrueTime() < end_time) {
+      if (GetParam() != Outage::kLearnerAndReboot) server.disk.SetHangMode(SimulatedDisk::HangMode::kWrites);
+      co_await Sleep(5s);
+      if (GetParam() == Outage::kShortQuorums) server.disk.SetHangMode(SimulatedDisk::HangMode::kNone);
+      co_await Sleep(100ms);
+    }
+    server.disk.SetHangMode(SimulatedDisk::HangMode::kNone);
+    GetServer(1).Start();
+  }
+
+ private:
+  void SetServersIsolated(bool is_isolated) {
+    for (const SimulatedHost* source :
+         {&client_.host, &holder_.host, &GetServer(0).host, &GetServer(1).host}) {
+      for (SimulatedServer& server : cluster_.servers) {
+        is_isolated ? cluster_.fabric.Block(*source, server.host)
+                    : cluster_.fabric.Unblock(*source, server.host);
+      }
+    }
+  }
+};
+
+TEST_P(SilentClientOutageTest, LosesNoOpenFileAndNoLock) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await TryLock(holder_.GetSession()));
+    co_await OpenFile();
+    co_await UnlinkFile();
+    // This one is not reported before the outage.
+    const FileId new_file_id = co_await MakeFile({kRootId, "new"}, "");
+    EXPECT_TRUE(co_await Unlink(session_, {}, {kRootId, "new"}));
+    co_await Sleep(1s);
+    holder_.host.SetFrozen(true);
+    const std::shared_ptr<void> new_handle =
+        holder_.GetSession().KeepOpen(new_file_id, ReportMode::kDeferred);
+    co_await RunOutage(2 * kTiming.silent_client_lifetime);
+    const auto resume_holder = [&]() -> Task<> {
+      co_await Sleep(6s);
+      holder_.host.SetFrozen(false);
+    };
+    TaskScope resumption;
+    resumption.Spawn(resume_holder());
+    for (int count = 0; count < 100; ++count) {
+      EXPECT_FALSE(co_await TryLock(session_));
+      co_await Sleep(500ms);
+    }
+    EXPECT_TRUE(co_await WriteUnderLock());
+    EXPECT_TRUE(co_await ReadInode(session_, new_file_id));
+  };
+  RunWhenIdle(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, SilentClientOutageTest,
+                         testing::Values(Outage::kHungDiskAndReboot, Outage::kLearnerAndReboot,
+                                         Outage::kIsolatedServers, Outage::kShortQuorums));
+
+}  // namespace
+}  // namespace mendfs
