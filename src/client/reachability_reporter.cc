@@ -18,7 +18,9 @@ constexpr int kStartDivisor = 50;
 class SetReporter {
  public:
   SetReporter(ClusterClient& cluster, size_t set_index, std::string client_name)
-      : cluster_(cluster), set_index_(set_index), report_{.client_name = std::move(client_name)} {}
+      : cluster_(cluster),
+        set_index_(set_index),
+        report_{.client_id = cluster.scheduler.DrawRandom(), .client_name = std::move(client_name)} {}
 
   Task<> Run() {
     const Duration interval = cluster_.timing.reachability_interval;
@@ -59,8 +61,10 @@ class SetReporter {
       if (probes_all || is_new_failure || !report_.errors[index].empty()) probes.Spawn(Probe(set, index));
     }
     co_await probes.WaitForAll();
-    const bool needs_renewal = !std::ranges::all_of(report_.errors, &std::string::empty) &&
-                               scheduler_.GetTime() >= report_time_ + interval;
+    const size_t reached_count = std::ranges::count_if(report_.errors, &std::string::empty);
+    // With a fault on every path, all connections may have been replaced, and the servers' reports with them.
+    const bool needs_renewal = reached_count == 0 || (reached_count < kReplicaCount &&
+                                                      scheduler_.GetTime() >= report_time_ + interval);
     if (probes_all || has_new_failure || needs_renewal || report_.errors != previous_errors) SendReport(set);
   }
 

@@ -12,6 +12,9 @@ constexpr uint32_t kMaxClientCount = 32'768;
 // Relative to Timing::reachability_interval, at which a client renews a failure.
 constexpr int kFailureLifetimeFactor = 3;
 constexpr int kEvictionDivisor = 5;
+// A client with a fault on every path, as with large messages, keeps replacing all its connections. No server
+// would have its report meanwhile, so that outlives its connection.
+constexpr size_t kAllReplicasMask = (size_t{1} << kReplicaCount) - 1;
 
 // The text reaches the administrator's terminal.
 void SanitizeText(std::string& text) {
@@ -29,21 +32,23 @@ void ReachabilityTable::AddReport(const Caller& caller, ReachabilityReport repor
     SanitizeText(report.errors[index]);
     if (!report.errors[index].empty()) mask |= size_t{1} << index;
   }
-  for (Group& group : groups_) group.erase(caller.connection_id);
+  const uint64_t client_id = report.client_id;
+  for (Group& group : groups_) group.erase(client_id);
   if (CountClients() >= kMaxClientCount && !groups_[mask].empty()) return;
   const TimePoint now = scheduler_.GetTime();
   const auto probe_age = std::clamp<Duration>(Duration(report.probe_age_nanoseconds), 0s, 24h);
-  groups_[mask].emplace(caller.connection_id, Entry{caller, std::move(report), now - probe_age, now});
+  groups_[mask].emplace(client_id, Entry{caller, std::move(report), now - probe_age, now});
 }
 
 Task<> ReachabilityTable::EvictPeriodically() {
   while (true) {
     co_await scheduler_.Sleep(timing_.reachability_interval / kEvictionDivisor);
-    const TimePoint expiry = scheduler_.GetTime() - kFailureLifetimeFactor * timing_.reachability_interval;
     for (size_t mask = 0; mask < groups_.size(); ++mask) {
       absl::erase_if(groups_[mask], [&](const auto& item) {
-        return !rpc_server_.IsConnected(item.second.caller) ||
-               (mask != 0 && item.second.report_time < expiry);
+        const Duration age = scheduler_.GetTime() - item.second.report_time;
+        if (!rpc_server_.IsConnected(item.second.caller))
+          return mask != kAllReplicasMask || age > timing_.reachability_interval;
+        return mask != 0 && age > kFailureLifetimeFactor * timing_.reachability_interval;
       });
     }
   }
@@ -52,7 +57,7 @@ Task<> ReachabilityTable::EvictPeriodically() {
 Task<> ReachabilityTable::SurveyClients(Fragments message) {
   const TimePoint start_time = scheduler_.GetTime();
   for (const Group& group : groups_) {
-    for (const auto& [connection_id, entry] : group) rpc_server_.Send(connection_id, message);
+    for (const auto& [client_id, entry] : group) rpc_server_.Send(entry.caller.connection_id, message);
   }
   const auto has_outdated_report = [&](const Group& group) {
     return std::ranges::any_of(group, [&](const auto& item) { return item.second.probe_time < start_time; });

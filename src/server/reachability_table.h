@@ -33,7 +33,7 @@ class ReachabilityTable {
     TimePoint probe_time;
     TimePoint report_time;
   };
-  using Group = absl::btree_map<ConnectionId, Entry>;
+  using Group = absl::btree_map<uint64_t, Entry>;  // By client id.
 
   Scheduler& scheduler_;
   const Timing& timing_;

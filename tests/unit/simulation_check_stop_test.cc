@@ -21,6 +21,12 @@ class StopScenarios : public HealthRun {
     EXPECT_EQ(co_await FindStopRefusal(1), "");
   }
 
+  Task<> DropLargeMessagesOfIdleClient() {
+    co_await Sleep(1s);
+    cluster_.fabric.GetLink(mount_.host).max_message_bytes = 1500;
+    EXPECT_THAT(co_await FindStopRefusal(1), HasSubstr("small messages get a reply"));
+  }
+
   Task<> HangIdleDisk() {
     co_await Sleep(3s);
     GetServer(2).disk.SetHangMode(SimulatedDisk::HangMode::kWrites);
@@ -145,6 +151,10 @@ class StopScenarios : public HealthRun {
 class SimulatedCheckStopTest : public testing::Test, public StopScenarios {};
 
 TEST_F(SimulatedCheckStopTest, RefusesIfAnIdleClientNeedsTheServer) { ExpectCorrectRun(CutOffIdleClient()); }
+
+TEST_F(SimulatedCheckStopTest, RefusesIfLargeMessagesHaveJustBeenDropped) {
+  ExpectCorrectRun(DropLargeMessagesOfIdleClient());
+}
 
 TEST_F(SimulatedCheckStopTest, RefusesIfTheDiskOfAnIdlePeerHasJustDied) { ExpectCorrectRun(HangIdleDisk()); }
 

@@ -1,6 +1,7 @@
 // With each fault the verdict of `mendfs status` is no better than the truth, and without one it is healthy.
 #include <deque>
 
+#include "base/task_group.h"
 #include "unit/health_fixture.h"
 
 namespace mendfs {
@@ -97,6 +98,37 @@ class HealthScenarios : public HealthRun {
     cluster_.fabric.Unblock(mount_.host, GetServer(2).host);
     co_await Sleep(5s);
     co_await ExpectHealth(Health::kHealthy);
+  }
+
+  Task<> DropLargeMessagesOfIdleClient() {
+    co_await Sleep(1s);
+    cluster_.fabric.GetLink(mount_.host).max_message_bytes = 1500;
+    co_await Sleep(10s);
+    for (int sample_index = 0; sample_index < 60; ++sample_index) {
+      co_await ExpectHealth(Health::kUnavailable, "small messages get a reply");
+      EXPECT_EQ((co_await FetchSummary()).servers[0].CountFailingClients(), 1);
+      co_await Sleep(1s);
+    }
+    cluster_.fabric.GetLink(mount_.host).max_message_bytes = SIZE_MAX;
+    co_await Sleep(10s);
+    co_await ExpectHealth(Health::kHealthy);
+  }
+
+  // The reads need 24 s of the client's link.
+  Task<> SaturateLinkOfClient() {
+    co_await WriteFiles(500);
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    mount_.Restart(CrashType::kProcess);
+    mount_.tasks.Spawn(ReportReachability(mount_.GetSession().cluster, "node7"));
+    cluster_.fabric.GetLink(mount_.host).receive_bytes_per_second = 1'000'000;
+    TaskGroup reads(mount_.host);
+    for (const FileId file_id : file_ids_) reads.Spawn(Read(mount_.GetSession(), file_id, 0, kWriteBytes));
+    for (int sample_index = 0; sample_index < 100; ++sample_index) {
+      co_await Sleep(200ms);
+      co_await ExpectHealth(Health::kHealthy);
+    }
+    EXPECT_TRUE(co_await reads.Join());
+    co_await RemoveFiles();
   }
 
   Task<> ExpireClientFailures() {
@@ -212,6 +244,12 @@ TEST_F(SimulatedHealthTest, AFileIsRepairedWhileItIsBusy) {
 TEST_F(SimulatedHealthTest, AServerThatAnIdleClientCannotReachIsNotHealthy) {
   ExpectCorrectRun(CutOffIdleClient());
 }
+
+TEST_F(SimulatedHealthTest, APathThatDropsLargeMessagesIsNamed) {
+  ExpectCorrectRun(DropLargeMessagesOfIdleClient());
+}
+
+TEST_F(SimulatedHealthTest, ABusyLinkIsHealthy) { ExpectCorrectRun(SaturateLinkOfClient()); }
 
 TEST_F(SimulatedHealthTest, TheFailureOfAFrozenOrEndedClientExpires) {
   ExpectCorrectRun(ExpireClientFailures());
