@@ -1,4 +1,6 @@
 // Lists a directory shard by shard, from two replicas each. A listing is complete or an error, never short.
+#include "client/read_directory.h"
+
 #include <algorithm>
 
 #include "base/key_order.h"
@@ -66,8 +68,10 @@ Task<Result<>> ResolveCandidate(Session& session, const Key& key, SnapshotPointe
   co_return {};
 }
 
-Task<Result<std::vector<DirectoryEntry>>> ReadPage(Session& session, FileId directory_id,
-                                                   DirectoryCursor& cursor) {
+}  // namespace
+
+Task<Result<std::vector<DirectoryEntry>>> ReadDirectoryPage(Session& session, FileId directory_id,
+                                                            DirectoryCursor& cursor) {
   std::vector<ShardPage> pages(cursor.is_large ? 1 : GetShardCount(directory_id) - cursor.shard_index);
   TaskGroup steps(session.scheduler);
   for (uint32_t index = 0; index < pages.size(); ++index) {
@@ -98,14 +102,12 @@ Task<Result<std::vector<DirectoryEntry>>> ReadPage(Session& session, FileId dire
   co_return entries;
 }
 
-}  // namespace
-
 Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(Session& session, FileId directory_id,
                                                         DirectoryCursor& cursor) {
   const bool is_first_page = cursor.shard_index == 0 && cursor.next_name.empty();
   std::vector<DirectoryEntry> entries;
   while (entries.empty() && cursor.shard_index < GetShardCount(directory_id)) {
-    CO_ASSIGN_OR_RETURN(entries, co_await ReadPage(session, directory_id, cursor));
+    CO_ASSIGN_OR_RETURN(entries, co_await ReadDirectoryPage(session, directory_id, cursor));
   }
   session.listing_prefetcher.RecordListing(directory_id, entries, is_first_page);
   co_return entries;

@@ -33,6 +33,9 @@ struct stat ConvertToStat(const Attributes& attributes) {
   // Programs size their buffers by it, and each write is one round to disk.
   status.st_blksize = kMaxAtomicBytes;
   status.st_blocks = static_cast<blkcnt_t>((attributes.allocated_bytes + S_BLKSIZE - 1) / S_BLKSIZE);
+  // tar takes a file without blocks for one hole, although a mapping may have unsaved data in it.
+  if (S_ISREG(attributes.mode) && attributes.size > 0)
+    status.st_blocks = std::max<blkcnt_t>(status.st_blocks, 1);
   status.st_atim = ConvertToTimespec(attributes.access_time);
   status.st_mtim = ConvertToTimespec(attributes.modification_time);
   status.st_ctim = ConvertToTimespec(attributes.change_time);

@@ -1,10 +1,8 @@
 // Requests that list a directory.
 #include <unistd.h>
 
-#include <algorithm>
-#include <iterator>
+#include <memory>
 #include <string>
-#include <utility>
 
 #include "client/operations.h"
 #include "fuse/handlers.h"
@@ -13,55 +11,28 @@
 namespace mendfs::fuse {
 namespace {
 
-// A seek within this many entries is exact. One further back lists again from the start and counts entries.
-constexpr size_t kMaxWindowEntries = 16384;
-constexpr uint64_t kDotEntryCount = 2;
-
-Task<Result<>> RestartListing(Session& session, FileId directory_id, OpenDirectory& directory) {
-  const Location location{directory_id, ".."};
-  CO_ASSIGN_OR_RETURN(DirectoryEntry parent, co_await LookUpEntry(session, {}, location));
-  directory = {.keep_open = std::move(directory.keep_open),
-               .window = {{".", directory_id, S_IFDIR}, {"..", parent.file_id, S_IFDIR}}};
-  co_return {};
-}
-
-// Moves the window until it holds the entry at `offset`, or the listing ends.
-Task<Result<>> SeekListing(Session& session, FileId directory_id, OpenDirectory& directory, uint64_t offset) {
-  if (offset == 0 || offset < directory.window_offset || directory.window.empty()) {
-    CO_RETURN_IF_ERROR(co_await RestartListing(session, directory_id, directory));
-  }
-  // "." and ".." alone do not end the loop, which saves a request for each small directory.
-  while (!directory.is_complete &&
-         std::max(offset, kDotEntryCount) >= directory.window_offset + directory.window.size()) {
-    for (; directory.window.size() > kMaxWindowEntries; ++directory.window_offset)
-      directory.window.pop_front();
-    DirectoryCursor cursor = directory.cursor;
-    CO_ASSIGN_OR_RETURN(auto entries, co_await ReadDirectory(session, directory_id, cursor));
-    directory.cursor = std::move(cursor);
-    directory.is_complete = entries.empty();
-    std::ranges::move(entries, std::back_inserter(directory.window));
-  }
-  co_return {};
-}
-
 // The kernel sends one request at a time for each open directory.
 Task<Result<>> HandleReaddir(Request& request, fuse_ino_t node_id, size_t capacity, off_t offset,
                              FileInfo info) {
-  OpenDirectory& directory = request.adapter.open_directories.Get(info->fh);
-  CO_RETURN_IF_ERROR(co_await SeekListing(request.session, request.GetFileId(node_id), directory, offset));
+  std::unique_ptr<DirectoryListing>& listing = request.adapter.open_directories.Get(info->fh).listing;
+  if (listing == nullptr) {
+    listing = std::make_unique<DirectoryListing>(request.session, request.adapter.listing_budget,
+                                                 request.GetFileId(node_id));
+  }
   std::string reply(capacity, '\0');
   size_t size = 0;
-  for (uint64_t index = offset - directory.window_offset; index < directory.window.size(); ++index) {
-    const DirectoryEntry& entry = directory.window[index];
+  const auto add_entry = [&](const DirectoryEntry& entry, uint64_t next_offset) {
     struct stat status = {};
     status.st_ino = entry.file_id;
     status.st_mode = entry.type;
     // Returns the entry's size even if it does not fit, and then writes nothing.
     const size_t entry_size = fuse_add_direntry(request.handle, &reply[size], capacity - size,
-                                                entry.name.c_str(), &status, ++offset);
-    if (entry_size > capacity - size) break;
+                                                entry.name.c_str(), &status, static_cast<off_t>(next_offset));
+    if (entry_size > capacity - size) return false;
     size += entry_size;
-  }
+    return true;
+  };
+  CO_RETURN_IF_ERROR(co_await listing->Read(offset, add_entry));
   fuse_reply_buf(request.handle, reply.data(), size);
   co_return {};
 }

@@ -19,6 +19,7 @@ class DirectoryStream:
     def __init__(self, path):
         self.libc = ctypes.CDLL(None)
         self.libc.opendir.restype = self.libc.readdir.restype = ctypes.c_void_p
+        self.libc.telldir.restype = ctypes.c_long
         self.handle = ctypes.c_void_p(self.libc.opendir(bytes(path)))
 
     def read_name(self):
@@ -46,7 +47,7 @@ def test_listing_survives_seek_rewind_and_removal(directories):
     assert sorted(head + tail) == [".", "..", *names]
 
     (first / head[-1]).unlink()
-    stream.libc.seekdir(stream.handle, offset)
+    stream.libc.seekdir(stream.handle, ctypes.c_long(offset))
     assert stream.read_remaining_names() == tail
 
     (first / "new").touch()

@@ -174,27 +174,27 @@ def test_seek_finds_holes_and_data(directories):
         os.pwrite(writer, b"b" * 100, 5100)
         os.pwrite(writer, b"c" * 100, 1 << 40)
         assert os.lseek(reader, 0, os.SEEK_HOLE) == 0
-        assert os.lseek(reader, 0, os.SEEK_DATA) == 5000
+        assert os.lseek(reader, 0, os.SEEK_DATA) == 4096
         assert os.lseek(reader, 5050, os.SEEK_DATA) == 5050
-        assert os.lseek(reader, 5050, os.SEEK_HOLE) == 5200
-        assert os.lseek(reader, 5200, os.SEEK_DATA) == 1 << 40
+        assert os.lseek(reader, 5050, os.SEEK_HOLE) == 8192
+        assert os.lseek(reader, 8192, os.SEEK_DATA) == 1 << 40
         assert os.lseek(reader, 1 << 40, os.SEEK_HOLE) == (1 << 40) + 100
         with expect_errno(errno.ENXIO):
             os.lseek(reader, (1 << 40) + 100, os.SEEK_HOLE)
         os.ftruncate(writer, 1 << 30)
         with expect_errno(errno.ENXIO):
-            os.lseek(reader, 5200, os.SEEK_DATA)
+            os.lseek(reader, 8192, os.SEEK_DATA)
 
 
 def test_seek_walks_every_page_of_a_fragmented_file(directories):
     first, second = directories
-    offsets = range(100, 130_000, 100)
+    offsets = range(8192, 1300 * 8192, 8192)
     with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
         for offset in offsets:
             os.pwrite(writer, b"x" * 10, offset)
         for offset in offsets:
-            assert os.lseek(reader, offset - 90, os.SEEK_DATA) == offset
-            assert os.lseek(reader, offset, os.SEEK_HOLE) == offset + 10
+            assert os.lseek(reader, offset - 4096, os.SEEK_DATA) == offset
+            assert os.lseek(reader, offset, os.SEEK_HOLE) == min(offset + 4096, offsets[-1] + 10)
         call_fallocate(writer, PUNCH_HOLE | KEEP_SIZE, 0, offsets[-1])
         assert os.lseek(reader, 0, os.SEEK_DATA) == offsets[-1]
         assert os.fstat(reader).st_blocks == 1
@@ -207,7 +207,7 @@ def test_punched_hole_reads_as_zeros_and_frees_blocks(directories):
     with open_descriptor(first / "file") as descriptor:
         call_fallocate(descriptor, PUNCH_HOLE | KEEP_SIZE, 100, 2 * MIB)
         call_fallocate(descriptor, PUNCH_HOLE | KEEP_SIZE, 3 * MIB - 1, MIB)
-        assert os.lseek(descriptor, 0, os.SEEK_HOLE) == 100
+        assert os.lseek(descriptor, 0, os.SEEK_HOLE) == 4096
     expected_content = content[:100] + bytes(2 * MIB) + content[2 * MIB + 100:-1] + b"\0"
     assert (second / "file").read_bytes() == expected_content
     assert (second / "file").stat().st_blocks * 512 <= MIB

@@ -1,0 +1,190 @@
+#include "client/directory_listing.h"
+
+#include <algorithm>
+#include <bit>
+#include <tuple>
+#include <utility>
+
+#include "client/read_directory.h"
+
+namespace mendfs {
+namespace {
+
+// The offset of a name is kFirstOffset plus 62 bits: its shard, the high bits of its hash, and its index
+// among the names that agree in both. "." has the offset 0, and ".." has 1.
+constexpr unsigned kOffsetBitCount = 62;
+constexpr uint64_t kMaxCollisionCount = 256;
+constexpr uint64_t kFirstOffset = kMaxCollisionCount;
+constexpr uint64_t kEndOffset = kFirstOffset + (uint64_t{1} << kOffsetBitCount);
+
+// A load is large if it takes more than this fraction of the budget.
+constexpr size_t kSmallLoadsPerBudget = 256;
+constexpr size_t kMaxLargeLoadCount = 2;
+// The prefetcher learns of this many entries beyond those that were read.
+constexpr size_t kPrefetchLeadCount = 1024;
+
+uint64_t ClearCollisionIndex(uint64_t offset) { return offset & ~(kMaxCollisionCount - 1); }
+
+uint64_t GetOffsetsPerShard(FileId directory_id) {
+  return (kEndOffset - kFirstOffset) / GetShardCount(directory_id);
+}
+
+uint64_t ComputeOffset(FileId directory_id, std::string_view name) {
+  const uint64_t hash = HashBytes(name);
+  // The low bits of the hash are the shard's index.
+  const uint64_t rotated_hash = std::rotr(hash, std::countr_zero(GetShardCount(directory_id)));
+  return kFirstOffset + ClearCollisionIndex(rotated_hash >> (64 - kOffsetBitCount));
+}
+
+size_t CountBytes(const auto& item) { return sizeof(item) + item.entry.name.capacity(); }
+
+size_t CountTotalBytes(const auto& items) {
+  size_t byte_count = 0;
+  for (const auto& item : items) byte_count += CountBytes(item);
+  return byte_count;
+}
+
+}  // namespace
+
+void ListingBudget::ShrinkCaches() {
+  if (cached_bytes_ <= max_bytes_) return;
+  // The margin spreads the cost of these passes over many loads.
+  for (size_t share_bytes = max_bytes_ / 2; cached_bytes_ > max_bytes_ / 4 * 3; share_bytes /= 2) {
+    for (DirectoryListing& listing : listings_) listing.ShrinkBatch(share_bytes);
+  }
+}
+
+void DirectoryListing::Batch::Truncate(size_t max_bytes) {
+  while (byte_count > max_bytes) {
+    const auto pivot = items.begin() + static_cast<ptrdiff_t>(items.size() * 3 / 4);
+    std::ranges::nth_element(items, pivot, {}, &Item::offset);
+    if (pivot->offset == std::ranges::min_element(items, {}, &Item::offset)->offset) return;
+    end = pivot->offset;
+    std::erase_if(items, [this](const Item& item) { return item.offset >= end; });
+    byte_count = CountTotalBytes(items);
+  }
+}
+
+Result<> DirectoryListing::Batch::Finish() {
+  items.shrink_to_fit();
+  std::ranges::sort(items, {}, [](const Item& item) { return std::tie(item.offset, item.entry.name); });
+  for (size_t index = 1; index < items.size(); ++index) {
+    if (ClearCollisionIndex(items[index - 1].offset) != items[index].offset) continue;
+    items[index].offset = items[index - 1].offset + 1;
+    if (items[index].offset % kMaxCollisionCount == 0)
+      return MakeError(EOVERFLOW, "more than {} names have the same hash", kMaxCollisionCount);
+  }
+  return {};
+}
+
+DirectoryListing::DirectoryListing(Session& session, ListingBudget& budget, FileId directory_id)
+    : session_(session), budget_(budget), directory_id_(directory_id) {
+  budget.listings_.push_back(*this);
+}
+
+void DirectoryListing::ReplaceBatch(Batch batch) {
+  budget_.cached_bytes_ = budget_.cached_bytes_ - batch_.byte_count + batch.byte_count;
+  batch_ = std::move(batch);
+}
+
+// Keeps the entries that a sequential reader needs next.
+void DirectoryListing::ShrinkBatch(size_t max_bytes) {
+  if (batch_.byte_count <= max_bytes) return;
+  Batch kept{.begin = std::clamp(read_offset_, batch_.begin, batch_.end), .end = batch_.end};
+  auto item = std::ranges::lower_bound(batch_.items, kept.begin, {}, &Item::offset);
+  for (; item != batch_.items.end() && kept.byte_count + CountBytes(*item) <= max_bytes; ++item) {
+    kept.byte_count += CountBytes(*item);
+    kept.items.push_back(std::move(*item));
+  }
+  if (item != batch_.items.end()) kept.end = item->offset;
+  kept.items.shrink_to_fit();
+  ReplaceBatch(std::move(kept));
+}
+
+// A shard is stored in the order of its names, so any range of its offsets needs a scan of all of it.
+Task<Result<bool>> DirectoryListing::ScanShards(Batch& batch, size_t max_bytes, bool may_truncate) {
+  const uint64_t offsets_per_shard = GetOffsetsPerShard(directory_id_);
+  DirectoryCursor cursor{
+      .shard_index = static_cast<uint32_t>((batch.begin - kFirstOffset) / offsets_per_shard),
+      .is_large = has_large_shards_};
+  const auto get_scanned_end = [&] { return kFirstOffset + (cursor.shard_index * offsets_per_shard); };
+  while (get_scanned_end() < batch.end && (batch.items.empty() || !cursor.next_name.empty())) {
+    CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
+                        co_await ReadDirectoryPage(session_, directory_id_, cursor));
+    for (DirectoryEntry& entry : entries) {
+      const uint64_t offset = ComputeOffset(directory_id_, entry.name);
+      if (offset < batch.begin || offset >= batch.end) continue;
+      batch.byte_count += CountBytes(batch.items.emplace_back(offset, std::move(entry)));
+    }
+    if (batch.byte_count > max_bytes && !may_truncate) co_return false;
+    batch.Truncate(max_bytes);
+  }
+  has_large_shards_ = cursor.is_large;
+  batch.end = std::min(batch.end, get_scanned_end());
+  co_return true;
+}
+
+Task<Result<>> DirectoryListing::LoadBatch(uint64_t offset) {
+  ReplaceBatch({});
+  const Batch empty_batch{.begin = ClearCollisionIndex(offset), .end = kEndOffset};
+  Batch batch = empty_batch;
+  if (!has_large_batches_) {
+    CO_ASSIGN_OR_RETURN(const bool is_complete,
+                        co_await ScanShards(batch, budget_.max_bytes_ / kSmallLoadsPerBudget, false));
+    has_large_batches_ = !is_complete;
+  }
+  if (has_large_batches_) {
+    batch = Batch(empty_batch);  // Frees the items before the wait.
+    const uint64_t load_index = budget_.queued_load_count_++;
+    while (load_index >= budget_.finished_load_count_ + kMaxLargeLoadCount)
+      co_await budget_.load_finished_.Wait();
+    const Result<bool> result = co_await ScanShards(batch, budget_.max_bytes_ / kMaxLargeLoadCount, true);
+    ++budget_.finished_load_count_;
+    budget_.load_finished_.NotifyAll();
+    CO_RETURN_IF_ERROR(result);
+  }
+  CO_RETURN_IF_ERROR(batch.Finish());
+  ReplaceBatch(std::move(batch));
+  co_return {};
+}
+
+void DirectoryListing::RecordForPrefetch(size_t begin_index, size_t end_index) {
+  std::vector<DirectoryEntry> entries;
+  const bool is_first_page = prefetch_offset_ == 0;
+  end_index = std::min(end_index + kPrefetchLeadCount, batch_.items.size());
+  for (const Item& item : std::span(batch_.items).subspan(begin_index, end_index - begin_index)) {
+    if (item.offset < prefetch_offset_) continue;
+    entries.push_back(item.entry);
+    prefetch_offset_ = item.offset + 1;
+  }
+  if (!entries.empty()) session_.listing_prefetcher.RecordListing(directory_id_, entries, is_first_page);
+}
+
+Task<Result<>> DirectoryListing::Read(uint64_t offset, EntryVisitor visit) {
+  if (offset == 0) {
+    ReplaceBatch({});
+    prefetch_offset_ = 0;
+    if (!visit({".", directory_id_, S_IFDIR}, 1)) co_return {};
+  }
+  if (offset <= 1) {
+    const Location location{directory_id_, ".."};
+    CO_ASSIGN_OR_RETURN(const DirectoryEntry parent, co_await LookUpEntry(session_, {}, location));
+    if (!visit(parent, kFirstOffset)) co_return {};
+  }
+  for (read_offset_ = std::max(offset, kFirstOffset); read_offset_ < kEndOffset; read_offset_ = batch_.end) {
+    if (read_offset_ < batch_.begin || read_offset_ >= batch_.end)
+      CO_RETURN_IF_ERROR(co_await LoadBatch(read_offset_));
+    const std::vector<Item>& items = batch_.items;
+    const size_t begin_index =
+        std::ranges::lower_bound(items, read_offset_, {}, &Item::offset) - items.begin();
+    if (begin_index == items.size()) continue;
+    size_t index = begin_index;
+    while (index < items.size() && visit(items[index].entry, items[index].offset + 1)) ++index;
+    RecordForPrefetch(begin_index, index);
+    break;
+  }
+  budget_.ShrinkCaches();
+  co_return {};
+}
+
+}  // namespace mendfs
