@@ -95,6 +95,11 @@ class PartialFaultDriver:
                 time.sleep(0.5)
                 self._get_health()
 
+    def _expect_refused_stop(self, server: str) -> None:
+        result = self._cluster.run_mendfs("admin", "server", "check-stop", "--index", server[1:],
+                                          "--timeout", 1, check=False)
+        self._verdict.require(result.returncode == 1, "check_stop", f"the set needs {server}: {result}")
+
     def _choose_members(self) -> list[list[str]]:
         """Returns three lists that each hold one server of every set."""
         return [self._cluster.servers[member::3] for member in self._random.sample(range(3), 3)]
@@ -113,8 +118,9 @@ class PartialFaultDriver:
                 self._cluster.start_process(host)
 
     def hang_disks(self) -> None:
-        servers = self._choose_members()[0]
+        servers, peers, _ = self._choose_members()
         with self._inject("impairment", f"hang the disks of {servers}"), self._cluster.hang_disks(servers):
+            self._expect_refused_stop(peers[0])
             self._expect_health("degraded", HUNG_DISK_DETECTION_SECONDS)
 
     def hang_disks_and_reboot_peers(self) -> None:
@@ -252,9 +258,10 @@ class PartialFaultDriver:
             self._cycle_drops([(servers, 1.9) for servers in self._choose_members()])
 
     def drop_large_server_packets(self) -> None:
-        servers = self._choose_members()[0]
+        servers, peers, _ = self._choose_members()
         with self._inject("impairment", f"drop the large packets of {servers}"):
             self._cluster.drop_packets(servers, LARGE_PACKETS)
+            self._expect_refused_stop(peers[0])
             self._expect_health("degraded")
 
     def drop_large_client_packets(self) -> None:
