@@ -21,6 +21,8 @@ changes nothing, which forces a confirming round.
 
 ## Servers evict, not waiters
 
+[silent-clients.md](silent-clients.md) has since moved the eviction to the contender. Servers still measure the silence.
+
 The first plan had a waiter evict a holder whose counter it had watched for 10 s. It was dropped before it was built,
 for two reasons. A single `flock -n` long after a client's death would fail, having watched nothing. And a file that
 nobody locks again would keep its dead holders for ever. Comparing a renewal's logical clock needs no watching, but that

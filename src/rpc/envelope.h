@@ -38,7 +38,7 @@ struct ReplyHeader {
   Epoch epoch = 0;
   uint8_t free_reserve_percent = 100;
   bool is_catching_up = false;     // The replica is learning records that it missed.
-  uint32_t sync_microseconds = 0;  // See SyncLatency::GetEstimate.
+  uint32_t sync_microseconds = 0;  // SyncLatency::GetEstimate, or a longer ReadProgress::GetStall.
 };
 
 Fragments FinishMessage(Encoder& encoder);

@@ -30,6 +30,8 @@ TrafficClass Classify(const ScanRequest& request, size_t /*message_bytes*/) {
   return {.cost_bytes = std::min(kTypicalRowBytes * request.row_limit, kMaxControlCostBytes)};
 }
 
+// A heartbeat and the report of a few files stay on the control connection.
+TrafficClass Classify(const KeepOpenRequest& /*request*/, size_t message_bytes) { return {message_bytes}; }
 TrafficClass Classify(const ProbeRequest& /*request*/, size_t message_bytes) { return {2 * message_bytes}; }
 TrafficClass Classify(const DigestRequest& /*request*/, size_t message_bytes) {
   return {.cost_bytes = message_bytes, .holds_window = false};

@@ -84,6 +84,8 @@ std::vector<Request> MakeValidRequests() {
       ReadBlobsRequest{inode_key, {{blob, 0, 8}}},
       ScanRequest{inode_key, entry_key, 1, GetGuardKey(entry_key)},
       LockRequest{inode_key},
+      KeepOpenRequest{1, 1, {{0, 1, {link.file_id}}}},
+      FindSilentHoldersRequest{inode_key},
       DigestRequest{{.server_index = 2, .state = ReplicaState::kVoting}, {{inode_key, blob.version, true}}},
       FetchRequest{{inode_key, entry_key}}};
 }

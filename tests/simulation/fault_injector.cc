@@ -259,7 +259,7 @@ Task<> FaultInjector::HangDisk(size_t server_index) {
   if (scenario_.fault_level == FaultLevel::kUnrestricted && random_.DrawChance(0.3))
     reboot.Spawn(
         CrashServer(server_index - server_index % kReplicaCount + (server_index + 1) % kReplicaCount));
-  disk.SetHangMode(random_.DrawOneOf({kWrites, kWrites, kReadsAndWrites}));
+  disk.SetHangMode(random_.DrawOneOf({kWrites, kWrites, kReads, kReadsAndWrites}));
   co_await WaitForFaultDuration();
   disk.SetHangMode(kNone);
   co_await reboot.WaitForAll();

@@ -325,7 +325,8 @@ void SimulatedDisk::SetHangMode(HangMode mode) {
 
 bool SimulatedDisk::IsHanging(WorkQueue queue) const {
   const bool is_write = queue == WorkQueue::kLog || queue == WorkQueue::kBackground;
-  return hang_mode_ == HangMode::kReadsAndWrites || (hang_mode_ == HangMode::kWrites && is_write);
+  return hang_mode_ == HangMode::kReadsAndWrites ||
+         hang_mode_ == (is_write ? HangMode::kWrites : HangMode::kReads);
 }
 
 void SimulatedDisk::CrashProcess() const { MENDFS_CHECK(!is_open_); }

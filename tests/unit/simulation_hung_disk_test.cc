@@ -47,11 +47,13 @@ class HungDiskRun : public DirectedRun {
     const Duration start_time = simulation_.GetTrueTime();
     Result<T> result = co_await call;
     max_latency_ = std::max(max_latency_, simulation_.GetTrueTime() - start_time);
+    slow_call_count_ += simulation_.GetTrueTime() - start_time >= 40ms ? 1 : 0;
     if (!result) ADD_FAILURE() << FormatError(result.error());
     co_return result;
   }
 
   Duration max_latency_{};
+  size_t slow_call_count_ = 0;
   size_t publish_count_ = 0;
 
  private:
@@ -77,7 +79,7 @@ class HungDiskRun : public DirectedRun {
   Duration end_time_{};
 };
 
-enum class Fault : uint8_t { kFrozenServer, kHungWrites, kHungReadsAndWrites, kRepeatedStalls };
+enum class Fault : uint8_t { kFrozenServer, kHungWrites, kHungReads, kHungReadsAndWrites, kRepeatedStalls };
 
 class HungDiskLatencyTest : public testing::TestWithParam<std::tuple<Fault, size_t>>, public HungDiskRun {
  protected:
@@ -87,6 +89,7 @@ class HungDiskLatencyTest : public testing::TestWithParam<std::tuple<Fault, size
     co_await Sleep(500ms);
     if (fault == Fault::kFrozenServer) server.host.SetFrozen(true);
     if (fault == Fault::kHungWrites) server.disk.SetHangMode(HangMode::kWrites);
+    if (fault == Fault::kHungReads) server.disk.SetHangMode(HangMode::kReads);
     if (fault == Fault::kHungReadsAndWrites) server.disk.SetHangMode(HangMode::kReadsAndWrites);
     while (fault == Fault::kRepeatedStalls) {
       server.disk.SetHangMode(HangMode::kWrites);
@@ -110,9 +113,30 @@ TEST_P(HungDiskLatencyTest, NoCallWaitsForTheServer) {
   EXPECT_GT(publish_count_, 4000);
 }
 
+TEST_P(HungDiskLatencyTest, ReadsOfColdFilesDoNotWaitForTheServer) {
+  const auto scenario = [&]() -> Task<> {
+    std::vector<FileId> file_ids(500);
+    for (size_t index = 0; index < file_ids.size(); ++index)
+      file_ids[index] = co_await MakeFile({kRootId, std::to_string(index)}, "frame");
+    TaskScope fault;
+    fault.Spawn(InjectFault());
+    Session& session = cluster_.AddClient("reader").GetSession();
+    for (const FileId file_id : file_ids) {
+      std::ignore = co_await MeasureCall(Read(session, file_id, 0, 5));
+      co_await Sleep(10ms);
+    }
+  };
+  RunWhenIdle(scenario());
+  RecordProperty("max_latency_ms", static_cast<int>(max_latency_ / 1ms));
+  // A read of file bytes asks another replica after 50 ms.
+  EXPECT_LT(max_latency_ / 1ms, 80);
+  EXPECT_LE(slow_call_count_, 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, HungDiskLatencyTest,
                          testing::Combine(testing::Values(Fault::kFrozenServer, Fault::kHungWrites,
-                                                          Fault::kHungReadsAndWrites, Fault::kRepeatedStalls),
+                                                          Fault::kHungReads, Fault::kHungReadsAndWrites,
+                                                          Fault::kRepeatedStalls),
                                           testing::Values(0, 1, 2)));
 
 class HungDiskTest : public testing::Test, public HungDiskRun {

@@ -257,6 +257,20 @@ TEST_F(SilentClientTest, ConflictingRequestEvictsAndFencesASilentHolder) {
   RunWhenIdle(scenario());
 }
 
+TEST_F(SilentClientTest, SilentHoldersDoNotFillTheLockTable) {
+  const auto scenario = [&]() -> Task<> {
+    for (uint64_t owner_id = 1; owner_id <= kMaxLockHolderCount; ++owner_id) {
+      EXPECT_TRUE(co_await holder_.GetSession().file_locks.SetLock(
+          {file_id_, owner_id, owner_id}, {.lock = {LockMode::kShared}}, [] { return Result<>(); }));
+    }
+    holder_.host.SetFrozen(true);
+    EXPECT_TRUE(HasErrorCode(co_await TryLock(session_, LockMode::kShared), ENOLCK));
+    co_await Sleep(kTiming.file_lock_timeout + 2s);
+    EXPECT_TRUE(co_await TryLock(session_, LockMode::kShared));
+  };
+  RunWhenIdle(scenario());
+}
+
 TEST_F(SilentClientTest, SeparatedServersLetOnlyADeadHolderBeEvicted) {
   const auto scenario = [&]() -> Task<> {
     EXPECT_TRUE(co_await TryLock(holder_.GetSession()));
