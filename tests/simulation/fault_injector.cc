@@ -256,9 +256,10 @@ Task<> FaultInjector::HangDisk(size_t server_index) {
   SimulatedDisk& disk = cluster_.servers[server_index].disk;
   TaskGroup reboot(administrator_.host);
   // The set then has no quorum, although two of its servers answer.
-  if (scenario_.fault_level == FaultLevel::kUnrestricted && random_.DrawChance(0.3))
+  if (scenario_.fault_level == FaultLevel::kUnrestricted && random_.DrawChance(0.3)) {
     reboot.Spawn(
         CrashServer(server_index - server_index % kReplicaCount + (server_index + 1) % kReplicaCount));
+  }
   disk.SetHangMode(random_.DrawOneOf({kWrites, kWrites, kReads, kReadsAndWrites}));
   co_await WaitForFaultDuration();
   disk.SetHangMode(kNone);

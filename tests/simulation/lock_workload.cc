@@ -26,9 +26,10 @@ Scenario DrawLockScenario(Random& random, std::optional<FaultLevel> fault_level)
   const Duration min_timeout = scenario.fault_level == FaultLevel::kNone ? 1s : 30ms;
   Timing& timing = scenario.cluster.timing;
   timing.file_lock_timeout = random.DrawDuration(min_timeout, 10 * min_timeout);
-  if (random.DrawChance(0.3))
+  if (random.DrawChance(0.3)) {
     timing.file_lock_timeout =
         std::max(timing.file_lock_timeout, kMinRoundsPerTimeout * timing.round_timeout);
+  }
   timing.silent_client_lifetime = 8 * timing.file_lock_timeout;
   return scenario;
 }

@@ -40,8 +40,9 @@ Task<> Workload::RunOpenHandle(Client& client) {
     const bool is_early = silences_.GetTime() - start_time < timing_.orphan_lifetime / 2;
     is_reported |= (is_early || is_safe_unreported()) && session.open_files.IsReported(file_id);
   }
-  // The read would not see a loss at the end of an outage.
-  while (HasErrorCode(co_await ReadInode(session, file_id), EROFS))
+  // The read would not see a loss at the end of an outage. Some outages last as long as the workload.
+  const Duration deadline = silences_.GetTime() + 2 * timing_.GetSilenceLimit();
+  while (silences_.GetTime() < deadline && HasErrorCode(co_await ReadInode(session, file_id), EROFS))
     co_await client.process.host.Sleep(timing_.round_timeout);
   const RecordedOperation* read =
       co_await Execute(client, {.type = kRead, .file_id = file_id, .length = kMaxAtomicBytes});

@@ -188,9 +188,10 @@ TEST_F(SilentClientTest, IdleOpenFilesCostNoRequestPerFile) {
   size_t byte_count = 0;
   const auto scenario = [&]() -> Task<> {
     std::vector<std::shared_ptr<void>> handles;
-    for (uint64_t serial_number = 1; serial_number < kFileCount; ++serial_number)
+    for (uint64_t serial_number = 1; serial_number < kFileCount; ++serial_number) {
       handles.push_back(
           holder_.GetSession().KeepOpen(MakeFileId(serial_number << 20U, 1, serial_number % kSlotCount)));
+    }
     co_await OpenFile();
     co_await UnlinkFile();
     co_await Sleep(kMaxDeletionDelay);
