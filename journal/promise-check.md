@@ -358,3 +358,41 @@ exactly one name. The SIGTERM test now waits for the exit instead of a log line,
 7 core-minutes without a call over 150 ms. A mount that dumped its recent calls after any request of over 250 ms then ran the check's workload through
 195 wipes of three servers, half on tmpfs and half on the disk, and dumped nothing. Those wipes did not follow a 13 s freeze, as that of run 9 did by 4 s.
 A second reading of the rename, the rounds, the FIFO locks, the leases and the directory summaries found no wait that the creation's timer would end.
+
+## Partial failures
+
+Kills, freezes and wipes of `da8983d` had given no wrong answer, while half-failed disks, links and configurations gave many. The check
+therefore got a second driver, holders of locks and unlinked files, and a record of `status`. It no longer excuses identical renames.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where do the new faults go? | Into `run`, as `server` faults; or into a run of their own | Their own, with their own kinds. `latency` keeps its limit, calls and faults, so its results still compare. The holders and the `status` poll do run beside it now. |
+| How are bits flipped? | A proxy for each address; or nftables on the router | nftables. A veth verifies no TCP checksum, and the rule also reaches open connections and the links between servers. |
+| How does one address reach the wrong server? | An edited configuration; or DNAT on the client | DNAT, which needs no remount. Cutting that server off from all other hosts makes it stale, which turns a double vote into wrong answers. |
+| When is a lock known to be lost? | Ask the mount; or infer it | Inferred: another holder got it before the close, or a call under it gave EIO outside any outage. A holder keeps a failing descriptor for 60 s, so that the loss shows after the fault. |
+
+The load that saturates a link took four attempts, judged by whether `da8983d` failed.
+
+| Bulk threads | Result |
+|---|---|
+| 64 write, read and unlink frames in one directory | It passed. The kernel's directory lock let few of them transfer at once. |
+| 128 read one frame each, again and again | It failed, but most reads came from the mount's cache: 1,706 MiB in 20 s over 100 Mbit/s. |
+| 128 with a directory each, and a new frame for each read | It passed. The `mkdir` calls staggered the threads. |
+| The same, but all write at once and then all read at once | Chosen. 489 violations of `held_locks`, 187 of `open_files` and 163 of `availability`. |
+
+`da8983d` fails `exclusive_names` in every run, through identical renames. Beyond that, it failed these checks:
+
+| faults of the run | failed checks |
+|---|---|
+| hung disks, also with a reboot; a redirected address; a wrong configuration; a long freeze | `names`, `files`, `durability`, `no_unwritten_zeros`, `appends`, `listings`, `directory_moves`, `error_codes`, `availability`, `held_locks`, `open_files`, `status`, `wrong_configuration`, `fsck` |
+| a flapping client link; a client's large packets | `availability`, `held_locks`, `open_files`, `status` |
+| hung disks; a server's large packets; a moving drop | `stalls` (159 calls, up to 20 s), `availability` |
+| flipped bits; an unreadable index sector, from which it never recovered | `whole_frames`, `error_codes`, `damage_repair`, `recovery` |
+| full disks, also with a peer down; random bytes | `availability`, `held_locks`, `status` |
+
+It never failed `check_stop`, probably because under load it refuses any stop within a second. With the hang of the disk disabled, the current
+build fails `check_stop` and `status`, so neither passes by default. `damage_blob` was not run on it.
+
+The mixed workload found what single-purpose tests of the new transport had missed. With a client's large packets dropped, every call of that mount
+waited until the fault ended, and its locks and open files were lost: large replies, and small messages that share a packet, travel on the control
+connection too. And a read of 8 KB in several extents counted as a bulk transfer, so it waited 13 s behind others, or failed.

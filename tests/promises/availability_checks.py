@@ -15,6 +15,8 @@ CHANGE_OPERATIONS = {"create", "write_frame", "write_cells", "truncate", "append
                      "mkdir", "rmdir", "chmod"}
 # All others must work on a full disk, and so must a rename over an existing name.
 ALLOCATING_OPERATIONS = CHANGE_OPERATIONS - {"unlink", "rmdir"} | {"open_shared", "lock"}
+# Well below the documented "about 48 KiB" that pass a path that drops large packets.
+SMALL_TRANSFER_BYTES = 32 << 10
 ATOMIC_WRITE_BYTES = 1 << 20
 OPEN_FILE_TIMEOUT_SECONDS = 300
 # A mount reports an open file within a second, and as long again is left for the report to be stored.
@@ -47,8 +49,17 @@ def is_posix_outcome(call: Call) -> bool:
     return (call.error, call.operation) in [("EACCES", "search"), ("EAGAIN", "lock")]
 
 
+def may_be_large_transfer(call: Call) -> bool:
+    """The size of a frame or of a listing is unknown if the call fails."""
+    return (call.operation in ("read_frame", "list")
+            or call.arguments.get("byte_count", 0) > SMALL_TRANSFER_BYTES
+            or call.operation in ("read_cells", "write_cells") and call.path.endswith(".large.cells"))
+
+
 def is_unavailability_excused(call: Call, faults: list[Fault]) -> bool:
     minimum_durations = {"client": 0} if call.error in DISCONNECTION_ERRORS else MINIMUM_FAULT_SECONDS
+    if call.error == "EIO" and may_be_large_transfer(call):
+        minimum_durations = minimum_durations | {"mtu": 0}
     return any(fault.end - fault.start >= minimum_durations.get(fault.kind, math.inf)
                and fault.affects(call) and fault.overlaps(call.start, call.end) for fault in faults)
 
@@ -161,7 +172,7 @@ def check_refusal_times(calls: list[Call], faults: list[Fault], asserts_latency:
     """Judges every call that overlaps an interval in which its mount may lack a quorum."""
     client_faults = [fault for fault in faults if fault.kind in ("client", "freeze")]
     longest_wait = 0.0
-    for fault in (fault for fault in faults if fault.kind in ("quorum", "partition", "outage")):
+    for fault in (fault for fault in faults if fault.kind in ("quorum", "partition", "outage", "mtu")):
         for call in calls:
             if not (call.start < fault.end and fault.start < call.end and fault.affects(call)):
                 continue

@@ -266,7 +266,7 @@ class PartialFaultDriver:
 
     def drop_large_client_packets(self) -> None:
         client = self._random.choice(self._cluster.clients)
-        with self._inject("quorum", f"drop the large packets of {client}", [client]):
+        with self._inject("mtu", f"drop the large packets of {client}", [client]):
             self._cluster.drop_packets([client], LARGE_PACKETS)
             self._expect_health("degraded", CLIENT_PATH_DETECTION_SECONDS)
 

@@ -94,3 +94,11 @@ def test_impaired_server_or_link_causes_no_error(kind, call_options, violations)
 def test_frames_are_published_during_a_fault():
     assert find_violations(publish_frame(1, FIRST, 10), [Fault("link", 0, 10)]) == set()
     assert find_violations(publish_frame(1, FIRST, 10, duration=10), [Fault("link", 0, 10)]) == {"progress"}
+
+
+@pytest.mark.parametrize("byte_count, duration, violations", [
+    (200_000, 7.9, set()), (200_000, 8.1, {"refusal_time"}), (6000, 1, {"availability"})])
+def test_dropped_large_packets_fail_only_large_transfers(byte_count, duration, violations):
+    call = make_call(3, "write_frame", FIRST, error="EIO", duration=duration, token=FIRST, is_last=True,
+                     byte_count=byte_count)
+    assert find_violations([call], [Fault("mtu", 0, 20)]) == violations
