@@ -7,11 +7,34 @@
 namespace mendfs {
 namespace {
 
-// The carried overlay entries follow, as records.
+constexpr TableId kHeaderTableCount = 11;
+constexpr uint8_t kHeaderCounterCount = 8;
+
+// Its layout never changes. Records follow: the other totals that are not 0, and the carried overlay entries.
 struct CheckpointHeader {
   LogCursor cursor;
-  StoreTotals totals;
+  std::array<uint64_t, kHeaderTableCount> row_counts{};
+  std::array<int64_t, kHeaderCounterCount> counters{};
+  uint64_t blob_bytes = 0;
+  SegmentNumber scrub_cursor = 0;
 };
+
+std::string EncodeTotals(const LogCursor& cursor, const StoreTotals& totals) {
+  CheckpointHeader header{
+      .cursor = cursor, .blob_bytes = totals.blob_bytes, .scrub_cursor = totals.scrub_cursor};
+  std::copy_n(totals.row_counts.begin(), kHeaderTableCount, header.row_counts.begin());
+  std::copy_n(totals.counters.begin(), kHeaderCounterCount, header.counters.begin());
+  std::string row(AsBytes(header));
+  for (TableId table = kHeaderTableCount; table < kTableIdLimit; ++table) {
+    if (const uint64_t count = totals.row_counts[table]; count != 0)
+      AppendRecord({RecordType::kSetRowCount, table, {}, AsBytes(count)}, row);
+  }
+  for (uint8_t index = kHeaderCounterCount; index < kCounterIdLimit; ++index) {
+    if (const int64_t sum = totals.counters[index]; sum != 0)
+      AppendRecord({RecordType::kAddToCounter, index, {}, AsBytes(sum)}, row);
+  }
+  return row;
+}
 
 void AppendSortedChanges(TableId table, const Overlay& overlay, std::vector<IndexChange>& changes) {
   // Three words reach into the names, so that the sort seldom loads an entry.
@@ -28,8 +51,9 @@ void AppendSortedChanges(TableId table, const Overlay& overlay, std::vector<Inde
 }  // namespace
 
 Checkpoint::Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_bytes)
-    : checkpoint_row_(AsBytes(CheckpointHeader{cursor, state.totals})) {
-  for (TableId table = 0; table < static_cast<TableId>(kRowTableCount); ++table) {
+    : checkpoint_row_(EncodeTotals(cursor, state.totals)) {
+  for (TableId table = 0; table < kTableIdLimit; ++table) {
+    if (!IsRowTable(table)) continue;
     TableLayers& layers = state.tables[table];
     std::shared_ptr<Overlay> overlay = std::exchange(layers.active, std::make_shared<Overlay>());
     if (IsWorkTable(table) && overlay->GetPayloadBytes() <= carry_bytes) {
@@ -50,14 +74,18 @@ Checkpoint::Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_
 
 Result<> Checkpoint::Commit(Index& index) const {
   std::vector<IndexChange> changes;
-  for (TableId table = 0; table < static_cast<TableId>(kRowTableCount); ++table) {
-    if (overlays_[table]) AppendSortedChanges(table, *overlays_[table], changes);
+  for (TableId table = 0; table < kTableIdLimit; ++table) {
+    if (table == kSegmentTable) {
+      for (const auto& [key, usage] : segment_rows_) {
+        changes.push_back({kSegmentTable, key});
+        if (usage) changes.back().value = AsBytes(*usage);
+      }
+    } else if (table == kCheckpointTable) {
+      changes.push_back({kCheckpointTable, {}, checkpoint_row_});
+    } else if (overlays_[table]) {
+      AppendSortedChanges(table, *overlays_[table], changes);
+    }
   }
-  for (const auto& [key, usage] : segment_rows_) {
-    changes.push_back({kSegmentTable, key});
-    if (usage) changes.back().value = AsBytes(*usage);
-  }
-  changes.push_back({kCheckpointTable, {}, checkpoint_row_});
   return index.Commit(changes);
 }
 
@@ -66,13 +94,19 @@ Result<LogCursor> LoadCheckpoint(Index& index, StoreState& state) {
   if (!row || row->size() < sizeof(CheckpointHeader))
     return MakeError(EUCLEAN, "the index has no checkpoint");
   const auto header = FromBytes<CheckpointHeader>(*row);
-  state.totals = header.totals;
+  state.totals = {.blob_bytes = header.blob_bytes, .scrub_cursor = header.scrub_cursor};
+  std::ranges::copy(header.row_counts, state.totals.row_counts.begin());
+  std::ranges::copy(header.counters, state.totals.counters.begin());
   ASSIGN_OR_RETURN(std::vector<LogRecord> carried,
                    ParseRecords(std::string_view(*row).substr(sizeof(header))));
   // The entries were written in the order of a hash table, on which nothing may depend.
   std::ranges::sort(carried, {}, &LogRecord::key);
   for (const LogRecord& record : carried) {
-    state.tables[record.table].active->Apply(record.type, record.key, record.value);
+    if (record.type == RecordType::kSetRowCount || record.type == RecordType::kAddToCounter) {
+      state.Apply(record);
+    } else {
+      state.tables[record.table].active->Apply(record.type, record.key, record.value);
+    }
   }
   return header.cursor;
 }

@@ -14,7 +14,8 @@ namespace mendfs {
 
 // Whether the rows of `table` are usually erased soon after their insertion.
 constexpr bool IsWorkTable(TableId table) {
-  return table >= static_cast<TableId>(Table::kPendingNext) && table < kTableCount;
+  return table >= static_cast<TableId>(Table::kPendingNext) &&
+         table <= static_cast<TableId>(Table::kDeferredKeys);
 }
 
 class Checkpoint {
@@ -28,7 +29,7 @@ class Checkpoint {
   Result<> Commit(Index& index) const;
 
  private:
-  std::array<std::shared_ptr<const Overlay>, kRowTableCount> overlays_;
+  std::array<std::shared_ptr<const Overlay>, kTableIdLimit> overlays_;
   std::vector<std::pair<std::string, std::optional<SegmentUsage>>> segment_rows_;
   std::string checkpoint_row_;
 };

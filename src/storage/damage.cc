@@ -40,7 +40,7 @@ class DamageDetectingIndex final : public Index {
 
  private:
   Result<> ReadAllRows() {
-    for (TableId table = 0; table <= kCheckpointTable; ++table) {
+    for (TableId table = 0; table < kTableIdLimit; ++table) {
       for (KeyRange range;;) {
         ASSIGN_OR_RETURN(const IndexPage page,
                          Scan(static_cast<char>(table), range, kScanRowCount, ScanMode::kUncached));

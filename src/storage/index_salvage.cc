@@ -24,6 +24,11 @@ constexpr uint64_t kMaxLostRecordCount = 65536;
 constexpr auto kMetadataTable = static_cast<TableId>(Table::kMetadata);
 constexpr auto kRecordTable = static_cast<TableId>(Table::kRecords);
 
+// Whether the server can restore lost rows of `table`.
+constexpr bool IsRepairable(TableId table) {
+  return (table >= kRecordTable && table <= static_cast<TableId>(Table::kLockedFiles)) || table == kBlobTable;
+}
+
 // Returns a key above `begin` from which a scan succeeds, or an empty one. Bisects one byte after another.
 Result<std::string> FindEndOfDamage(Index& index, TableId table, const std::string& begin) {
   std::string end;
@@ -56,7 +61,8 @@ class IndexCopier {
       : store_(store), target_(target), hints_(hints) {}
 
   Result<uint64_t> Copy() {
-    for (TableId table = 0; table < static_cast<TableId>(kRowTableCount); ++table) {
+    for (TableId table = 0; table < kTableIdLimit; ++table) {
+      if (!IsRowTable(table)) continue;
       GetOverlay(table).VisitEntries([&](const Overlay::Entry& entry) {
         if (!entry.is_erased) CountRow(table, {std::string(entry.GetKey()), std::string(entry.GetValue())});
       });
@@ -157,12 +163,11 @@ class IndexCopier {
   // A damaged block may have held only obsolete rows of a table, or none.
   Result<uint64_t> CountLostRows() {
     uint64_t total_count = 0;
-    for (TableId table = 0; table < static_cast<TableId>(kRowTableCount); ++table) {
+    for (TableId table = 0; table < kTableIdLimit; ++table) {
       const uint64_t lost_count = store_.state.totals.row_counts[table] - row_counts_[table];
       if (lost_count == 0) {
         std::erase_if(lost_ranges_, [table](const LostRange& lost) { return lost.table == table; });
-      } else if (std::ranges::count(lost_ranges_, table, &LostRange::table) == 0 || table == kMetadataTable ||
-                 table == static_cast<TableId>(Table::kDeferredKeys) ||
+      } else if (std::ranges::count(lost_ranges_, table, &LostRange::table) == 0 || !IsRepairable(table) ||
                  (table == kRecordTable && lost_count > kMaxLostRecordCount)) {
         return MakeError(EUCLEAN, "only {} of the {} rows of index table {} are readable", row_counts_[table],
                          store_.state.totals.row_counts[table], table);
@@ -204,7 +209,7 @@ class IndexCopier {
   std::vector<std::string> named_record_keys_;  // Those in the lost ranges.
   std::vector<Row> uncommitted_rows_;
   size_t uncommitted_bytes_ = 0;
-  std::array<uint64_t, kRowTableCount> row_counts_{};
+  std::array<uint64_t, kTableIdLimit> row_counts_{};
   uint64_t blob_bytes_ = 0;
   std::map<SegmentNumber, SegmentUsage> blob_usage_;  // The size is the end of the last live blob.
 };

@@ -24,9 +24,11 @@ bool IsWellFormed(const LogRecord& record) {
     case RecordType::kReplace:
     case RecordType::kErase:
     case RecordType::kAppend:
-      return record.table < kTableCount;
+      return IsPublicTable(record.table);
+    case RecordType::kSetRowCount:
+      return IsPublicTable(record.table) && record.value.size() == sizeof(uint64_t);
     case RecordType::kAddToCounter:
-      return record.table < kCounterCount && record.value.size() == sizeof(int64_t);
+      return record.table < kCounterIdLimit && record.value.size() == sizeof(int64_t);
     case RecordType::kChangeBlob:
       return record.value.size() == sizeof(BlobChange) && IsValidChange(FromBytes<BlobChange>(record.value));
     case RecordType::kExtendSegment:

@@ -13,12 +13,17 @@
 
 namespace mendfs {
 
-// The public tables come first.
+// A Table, or one of the store's own tables.
 using TableId = uint8_t;
-inline constexpr TableId kBlobTable = kTableCount;  // Blob key -> BlobLocation.
-inline constexpr size_t kRowTableCount = kBlobTable + 1;
-inline constexpr TableId kSegmentTable = kBlobTable + 1;     // Segment number -> SegmentUsage.
-inline constexpr TableId kCheckpointTable = kBlobTable + 2;  // One row, with an empty key.
+inline constexpr TableId kBlobTable = 10;        // Blob key -> BlobLocation.
+inline constexpr TableId kSegmentTable = 11;     // Segment number -> SegmentUsage.
+inline constexpr TableId kCheckpointTable = 12;  // One row, with an empty key.
+
+constexpr bool IsPublicTable(TableId table) {
+  return table < kBlobTable || (table > kCheckpointTable && table < kTableIdLimit);
+}
+// Whether the rows of `table` pass through the overlays, and are counted.
+constexpr bool IsRowTable(TableId table) { return table == kBlobTable || IsPublicTable(table); }
 
 inline constexpr size_t kMaxBlobBytes = size_t{1} << 20U;
 inline constexpr size_t kStoredChunkBytes = sizeof(uint64_t) + kBlobChunkBytes;
@@ -46,15 +51,16 @@ struct SegmentExtent {
 };
 
 enum class RecordType : uint8_t {
-  kInsert,
-  kReplace,
-  kErase,
-  kAddToCounter,    // `table` is the counter's index, and `value` an int64_t.
-  kChangeBlob,      // `value` is a BlobChange.
-  kExtendSegment,   // `value` is a SegmentExtent.
-  kDropSegment,     // `value` is a SegmentNumber.
-  kSetScrubCursor,  // `value` is a SegmentNumber.
-  kAppend,          // Extends a row that has changed since the latest checkpoint, or that it carried.
+  kInsert = 0,
+  kReplace = 1,
+  kErase = 2,
+  kAddToCounter = 3,    // `table` is the counter's index, and `value` an int64_t.
+  kChangeBlob = 4,      // `value` is a BlobChange.
+  kExtendSegment = 5,   // `value` is a SegmentExtent.
+  kDropSegment = 6,     // `value` is a SegmentNumber.
+  kSetScrubCursor = 7,  // `value` is a SegmentNumber.
+  kAppend = 8,          // Extends a row that has changed since the latest checkpoint, or that it carried.
+  kSetRowCount = 9,     // Only in a checkpoint. `value` is a uint64_t.
 };
 
 struct LogRecord {

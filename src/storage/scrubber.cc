@@ -138,7 +138,8 @@ Task<Result<>> Scrubber::ScrubMetadata() {
 }
 
 Task<Result<>> Scrubber::ReadIndex(bool is_paced) {
-  for (TableId table = 0; table <= kCheckpointTable; ++table) {
+  for (TableId table = 0; table < kTableIdLimit; ++table) {
+    if (table > kCheckpointTable && core_.state.totals.row_counts[table] == 0) continue;
     for (KeyRange range;;) {
       auto scan = [&index = core_.index, table, range] {
         return index.Scan(static_cast<char>(table), range, kStepRowCount, ScanMode::kUncached);

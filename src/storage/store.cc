@@ -88,7 +88,7 @@ class LogStore final : public Store {
   }
 
   void AddToCounter(size_t index, int64_t delta) override {
-    MENDFS_CHECK(index < kCounterCount);
+    MENDFS_CHECK(index < kCounterIdLimit);
     if (delta == 0) return;
     Mutate(
         {.type = RecordType::kAddToCounter, .table = static_cast<TableId>(index), .value = AsBytes(delta)});

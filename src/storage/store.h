@@ -24,21 +24,23 @@ namespace mendfs {
 
 class Disk;
 
-// The numeric values are part of the disk format.
+// The ids are part of the disk format. The store keeps a table under any id below kTableIdLimit but 10 to 12,
+// which are its own, whether or not this release names it. A new table takes the next id from 13.
 enum class Table : uint8_t {
-  kMetadata,         // A few rows that describe the replica.
-  kRecords,          // Register key -> version and value.
-  kShards,           // Guard key -> summary of the directory shard.
-  kPendingNext,      // Register keys that replica (index + 1) % 3 is not known to hold.
-  kPendingPrevious,  // Register keys that replica (index + 2) % 3 is not known to hold.
-  kAudits,           // Inode keys whose local blobs may be incomplete or garbage.
-  kUnsettled,        // Register keys with an intent, a receipt or an unlinked inode.
-  kTombstones,       // Queue of tombstones that all replicas hold.
-  kLockedFiles,      // Inode keys with flock or fcntl locks.
-  kDeferredKeys,     // Batches of register keys whose rows in the pending and unsettled tables are deferred.
+  kMetadata = 0,         // A few rows that describe the replica.
+  kRecords = 1,          // Register key -> version and value.
+  kShards = 2,           // Guard key -> summary of the directory shard.
+  kPendingNext = 3,      // Register keys that replica (index + 1) % 3 is not known to hold.
+  kPendingPrevious = 4,  // Register keys that replica (index + 2) % 3 is not known to hold.
+  kAudits = 5,           // Inode keys whose local blobs may be incomplete or garbage.
+  kUnsettled = 6,        // Register keys with an intent, a receipt or an unlinked inode.
+  kTombstones = 7,       // Queue of tombstones that all replicas hold.
+  kLockedFiles = 8,      // Inode keys with flock or fcntl locks.
+  kDeferredKeys = 9,     // Batches of register keys whose pending and unsettled rows are deferred.
 };
-inline constexpr size_t kTableCount = 10;
-inline constexpr size_t kCounterCount = 8;
+// These can rise without a change of the stored bytes.
+inline constexpr uint8_t kTableIdLimit = 24;
+inline constexpr uint8_t kCounterIdLimit = 32;
 
 // Numbers the batches of the log from 1, across restarts.
 using LogPosition = uint64_t;
@@ -149,7 +151,7 @@ class Store {
   // Overlaps the processor's cache misses of later calls for these keys.
   virtual void WarmRows(std::span<const Table> tables, std::span<const HashedKey> keys) const = 0;
 
-  // Durable sums with the atomicity of rows. REQUIRES: index < kCounterCount.
+  // Durable sums with the atomicity of rows. REQUIRES: index < kCounterIdLimit.
   virtual void AddToCounter(size_t index, int64_t delta) = 0;
   virtual int64_t GetCounter(size_t index) const = 0;
 

@@ -55,6 +55,9 @@ bool StoreState::Apply(const LogRecord& record) {
       // Unsigned addition wraps around.
       totals.counters[record.table] += FromBytes<uint64_t>(record.value);
       break;
+    case RecordType::kSetRowCount:
+      totals.row_counts[record.table] = FromBytes<uint64_t>(record.value);
+      break;
     case RecordType::kExtendSegment: {
       const auto extent = FromBytes<SegmentExtent>(record.value);
       segments.Extend(extent.number, extent.size);

@@ -50,8 +50,8 @@ struct TableLayers {
 };
 
 struct StoreTotals {
-  std::array<uint64_t, kRowTableCount> row_counts{};
-  std::array<int64_t, kCounterCount> counters{};
+  std::array<uint64_t, kTableIdLimit> row_counts{};
+  std::array<int64_t, kCounterIdLimit> counters{};
   uint64_t blob_bytes = 0;
   SegmentNumber scrub_cursor = 0;  // The running scrub pass still has to read the segments below this one.
 };
@@ -62,7 +62,7 @@ struct StoreState {
   // Of the active overlays.
   uint64_t GetMemoryBytes() const;
 
-  std::array<TableLayers, kRowTableCount> tables;
+  std::array<TableLayers, kTableIdLimit> tables;
   StoreTotals totals;
   SegmentTable segments;
 };

@@ -81,8 +81,8 @@ Task<PrefetchHandle> TableReader::Prefetch(std::vector<TableId> tables, std::vec
 }
 
 Task<std::optional<IndexGeneration>> TableReader::RunRepairJob(std::function<void(IndexReader)> job) {
-  std::bitset<kTableCount> has_rows;
-  for (TableId table = 0; table < kTableCount; ++table) has_rows[table] = HasRowsBelowActive(table);
+  std::bitset<kTableIdLimit> has_rows;
+  for (TableId table = 0; table < kTableIdLimit; ++table) has_rows[table] = HasRowsBelowActive(table);
   auto run = [&index = index_, has_rows, generation = index_generation_, job = std::move(job)] {
     std::optional<IndexGeneration> output = generation;
     job([&](Table table, std::string_view key) -> std::optional<std::string> {
@@ -158,7 +158,7 @@ Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers,
 void TableReader::DropFrozenOverlays() {
   ++index_generation_;
   prefetched_.clear();
-  for (size_t table = 0; table < kRowTableCount; ++table) {
+  for (size_t table = 0; table < kTableIdLimit; ++table) {
     const std::shared_ptr<Overlay> overlay = std::exchange(state_.tables[table].frozen, nullptr);
     if (overlay && overlay->GetRowCount() > 0) index_floors_[table].clear();
   }

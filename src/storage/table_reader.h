@@ -43,7 +43,7 @@ class TableReader {
   PrefetchedRows::List prefetched_;  // Of the current generation, the most recently used first.
   // The overlays hide every row of the index before this key. Scans start here, so that a table that is
   // erased in key order does not make each of them skip all the erased rows again.
-  std::array<std::string, kRowTableCount> index_floors_;
+  std::array<std::string, kTableIdLimit> index_floors_;
 };
 
 }  // namespace mendfs

@@ -258,7 +258,8 @@ TEST_F(DiskPosixTest, RotInIndexIsCorruptionOrHarmless) {
     RealStore real(directory);
     real.options.adopts_copy = true;
     int code = real.Reopen();
-    for (size_t table = 0; code == 0 && table < kTableCount; ++table) {
+    for (TableId table = 0; code == 0 && table < kTableIdLimit; ++table) {
+      if (!IsPublicTable(table)) continue;
       real.loop.RunUntilComplete(real.store->Scan(static_cast<Table>(table), {}, SIZE_MAX));
       real.loop.RunUntilComplete(real.store->ListBlobs({}, SIZE_MAX));
       if (real.failure) code = real.failure->code;

@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 
+#include "storage/log_format.h"
 #include "storage/store.h"
 #include "support/random.h"
 
@@ -48,7 +49,7 @@ struct StoreModel {
         ChangeRow(random, erases, store);
       }
     }
-    AddToCounter(random.DrawBetween(1, kCounterCount - 1), static_cast<int64_t>(random.DrawBelow(99)) - 50,
+    AddToCounter(random.DrawBetween(1, kCounterIdLimit - 1), static_cast<int64_t>(random.DrawBelow(99)) - 50,
                  store);
     AddToCounter(0, 1, store);
   }
@@ -90,22 +91,23 @@ struct StoreModel {
     if (store != nullptr) store->AddToCounter(index, delta);
   }
 
-  std::array<RowMap, kTableCount> tables;
-  std::array<int64_t, kCounterCount> counters{};
+  std::array<RowMap, kTableIdLimit> tables;
+  std::array<int64_t, kCounterIdLimit> counters{};
   RowMap blobs;
 };
 
 // Reads everything but the damaged blobs, and checks that the store's counts and lookups agree with it.
 inline Task<StoreModel> ReadStoreContent(Store& store) {
   StoreModel content;
-  for (size_t index = 0; index < kTableCount; ++index) {
+  for (size_t index = 0; index < kTableIdLimit; ++index) {
+    if (!IsPublicTable(static_cast<TableId>(index))) continue;
     const auto table = static_cast<Table>(index);
     for (const Row& row : co_await store.Scan(table, {}, SIZE_MAX))
       content.tables[index][row.key] = row.value;
     EXPECT_EQ(store.GetRowCount(table), content.tables[index].size());
     for (const auto& [key, value] : content.tables[index]) EXPECT_EQ(store.Get(table, key), value);
   }
-  for (size_t index = 0; index < kCounterCount; ++index) content.counters[index] = store.GetCounter(index);
+  for (size_t index = 0; index < kCounterIdLimit; ++index) content.counters[index] = store.GetCounter(index);
   uint64_t blob_bytes = 0;
   for (const std::string& key : co_await store.ListBlobs({}, SIZE_MAX)) {
     const Result<BlobBytes> bytes = co_await store.ReadBlob(key, 0, UINT32_MAX);
