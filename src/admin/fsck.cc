@@ -112,7 +112,8 @@ class Pass {
     // Replicas drop a tombstone independently.
     if (replica.record.version.HasRecord() || !value.IsTombstone()) {
       if (replica.record.version != newest.version) return "lacks the newest version";
-      if (replica.record.value != newest.value) return "has another value under the same version";
+      if (!AreEqualValues(replica.record.value, newest.value))
+        return "has another value under the same version";
     }
     if (!referenced_ids) return nullptr;
     if (!std::ranges::includes(replica.blob_ids, *referenced_ids)) return "lacks a blob";

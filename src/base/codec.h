@@ -1,5 +1,6 @@
-// The binary encoding of messages and stored values: a cereal archive over memory that bounds every length.
+// The positional encoding of messages and fixed rows: a cereal archive over memory that bounds every length.
 // An aggregate is encoded as its fields in declaration order, so changing a field changes a format version.
+// tagged_codec.h is for stored structures that can gain fields.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -162,7 +162,9 @@ void AddHoleEdit(Proposal& proposal, ByteRange range) {
   if (range.begin >= std::min(range.end, inode.size)) return;
   proposal.MarkFreesBlobs();
   if (range.begin == 0 && range.end >= inode.size) {
-    inode.extent_map = {.generation = inode.extent_map.generation + 1};
+    inode.extent_map.pages.clear();
+    inode.extent_map.edits.clear();
+    ++inode.extent_map.generation;
   } else {
     inode.extent_map.edits.push_back({range});
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/unknown_fields.h"
 #include "protocol/limits.h"
 #include "protocol/version.h"
 
@@ -43,6 +44,7 @@ struct ExtentMap {
   std::vector<Page> pages;
   std::vector<Extent> edits;  // Applied on top of the pages, in order.
   uint64_t generation = 0;    // Rises whenever edits are removed.
+  UnknownFields unknown_fields;
 
   // A map without pages counts as one empty page.
   size_t GetPageCount() const { return pages.empty() ? 1 : pages.size(); }

@@ -17,9 +17,9 @@ inline constexpr size_t kMaxBatchCount = 1024;
 inline constexpr size_t kMaxScanBytes = kMaxBatchBytes / 2;
 inline constexpr size_t kMaxRenewalCount = 32;
 inline constexpr size_t kMaxSilentServerCount = 64;
-// Of an encoded Value. The limits below keep one under 2 MiB. A disk may hold one of 4 MiB from an earlier
-// release, whose removal adds authors.
-inline constexpr size_t kMaxValueBytes = (size_t{4} << 20U) + (size_t{64} << 10U);
+// Of an encoded Value. The limits below keep one under 3 MiB. A disk may hold one of 4 MiB from an earlier
+// release, which grows by up to 27% when it is written with tags, and whose removal adds authors.
+inline constexpr size_t kMaxValueBytes = (size_t{5} << 20U) + (size_t{256} << 10U);
 // Of the value in a BallotTransfer.
 inline constexpr size_t kMaxTransferBytes = size_t{64} << 10U;
 // Of the encoded fields of a request, without its blobs. Decoding takes a multiple of it in memory.
@@ -54,6 +54,10 @@ inline constexpr size_t kMaxReportedFileCount = 8 * kMaxOpenFileCount;
 // ---- Any value ----
 
 inline constexpr size_t kMaxAuthorCount = 128;
+// Of the unknown fields of one structure, and of one that can be in a list: a link, a receipt or a lock
+// holder. A limit on their sum would refuse a valid change that moves a link.
+inline constexpr size_t kMaxUnknownFieldBytes = size_t{64} << 10U;
+inline constexpr size_t kMaxUnknownElementFieldBytes = 256;
 // The blobs of one accept. A proposer adds one more change while they total under kMaxBatchBytes / 2, and the
 // largest change is a merge: kMaxMergedPageBytes, and a page of one extent for each replaced page.
 inline constexpr size_t kMaxNewBlobCount = 32768;

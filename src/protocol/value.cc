@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
-
 namespace mendfs {
 namespace {
 
@@ -84,12 +82,7 @@ Clock Value::GetMaxClock() const {
 }
 
 Result<Value> DecodeValue(std::string_view key, std::string_view bytes) {
-  Decoder decoder(bytes);
-  return DecodeValue(key, decoder);
-}
-
-Result<Value> DecodeValue(std::string_view key, Decoder& decoder) {
-  Result<Value> value = decoder.DecodeNext<Value>();
+  Result<Value> value = Decode<Value>(bytes);
   if (value &&
       ((value->HasContent() && !HasContentOfKind(*value, GetKind(key))) || !HasValidReferences(*value))) {
     return MakeError(EBADMSG, "the value is not valid for {}", FormatKey(key));

@@ -1,4 +1,6 @@
-// The values of registers. Their encoding is part of the disk and wire formats.
+// The values of registers. A structure with `unknown_fields` can gain a member, which needs its number in
+// value_encoding.cc. The other structures never change. Modify a stored structure instead of building a new
+// one from its members, which would erase the fields of a later release.
 #pragma once
 
 #include <sys/stat.h>
@@ -11,6 +13,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/unknown_fields.h"
 #include "mendfs/types.h"
 #include "protocol/extent_map.h"
 #include "protocol/keys.h"
@@ -18,8 +21,6 @@
 #include "protocol/version.h"
 
 namespace mendfs {
-
-class Decoder;
 
 struct ExtendedAttribute {
   std::string name;
@@ -47,6 +48,8 @@ struct Inode {
   uint64_t move_sequence = 0;          // Of the move that set parent_id. A lower one never overwrites it.
   WallTime overridden_shard_time = 0;  // Entry changes up to this time predate an explicit modification_time.
 
+  UnknownFields unknown_fields;
+
   uint64_t GetAllocatedBytes() const { return std::min(size, extent_map.CountDataBytes()); }
 };
 
@@ -55,6 +58,7 @@ struct Link {
   // Stays with a file's link through renames. A directory's link gets a new id at each rename.
   OperationId id;
   uint32_t type = 0;  // The S_IFMT bits of the mode.
+  UnknownFields unknown_fields;
 
   bool IsDirectory() const { return S_ISDIR(type); }
 };
@@ -64,6 +68,7 @@ struct Creation {
   Inode inode;
   // The creator writes the new registers without a prepare, at this clock. All other ballots are above it.
   Ballot ballot;
+  UnknownFields unknown_fields;
 };
 
 // Announces a change that takes effect when, and only if, `commit_key` gets a receipt with this id.
@@ -74,6 +79,7 @@ struct Intent {
   Key commit_key;
   // On a guard: the change can commit only while `commit_key` holds this link.
   std::optional<OperationId> required_link_id;
+  UnknownFields unknown_fields;
 };
 
 // Proves that a change committed, and lists what remains to do. It is dropped when all of that is done.
@@ -84,6 +90,7 @@ struct Receipt {
   std::optional<Link> displaced_link;
   FileId renamed_file_id = 0;  // If not 0, its change time follows, and its parent if move_sequence is not 0.
   uint64_t move_sequence = 0;
+  UnknownFields unknown_fields;
 };
 
 struct Entry {
@@ -91,14 +98,18 @@ struct Entry {
   std::optional<Creation> creation;
   std::vector<Receipt> receipts;
   WallTime change_time = 0;
+  UnknownFields unknown_fields;
 
   const Receipt* FindReceipt(OperationId operation_id) const;
 };
 
-struct Guard {};
+struct Guard {
+  UnknownFields unknown_fields;
+};
 
 struct Counter {
   uint64_t count = 0;
+  UnknownFields unknown_fields;
 };
 
 struct Value {
@@ -112,6 +123,7 @@ struct Value {
   Clock horizon = 0;
   // The blobs that this value adds to its chosen predecessor. Every accept of the value carries them.
   std::vector<BlobId> new_blobs;
+  UnknownFields unknown_fields;
 
   const Inode* FindInode() const { return std::get_if<Inode>(&content); }
   bool HasContent() const { return content.index() != 0; }
@@ -141,8 +153,22 @@ struct Record {
   std::string value;  // Encoded. Empty if there is no record.
 };
 
+// The functions of base/codec.h write a value with tags, and also read those of replica formats 1 and 2.
+template <typename T>
+std::string Encode(const T& value);  // NOLINT(readability-redundant-declaration)
+template <>
+std::string Encode(const Value& value);
+template <typename T>
+Result<T> Decode(std::string_view bytes);  // NOLINT(readability-redundant-declaration)
+template <>
+Result<Value> Decode(std::string_view bytes);
+
+// Compares encoded values. One value has several encodings, also under one version.
+bool AreEqualValues(std::string_view first, std::string_view second);
+// Whether unused bytes follow the encoding, which replica formats 1 and 2 allowed.
+bool HasTrailingBytes(std::string_view bytes);
+
 // Checks the structure that the stored values of every release have. Fails with EBADMSG. See value_rules.h.
 Result<Value> DecodeValue(std::string_view key, std::string_view bytes);
-Result<Value> DecodeValue(std::string_view key, Decoder& decoder);
 
 }  // namespace mendfs

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/codec.h"
 #include "protocol/limits.h"
 
 namespace mendfs {
@@ -18,7 +17,13 @@ Result<> CheckLimit(uint64_t amount, uint64_t limit, std::string_view unit) {
   return MakeError(EBADMSG, "it has {} {}, and the limit is {}", amount, unit, limit);
 }
 
+template <typename T>
+Result<> CheckUnknownFields(const T& structure, size_t limit = kMaxUnknownFieldBytes) {
+  return CheckLimit(structure.unknown_fields.GetBytes().size(), limit, "bytes of unknown fields");
+}
+
 Result<> CheckExtentMap(const ExtentMap& map) {
+  RETURN_IF_ERROR(CheckUnknownFields(map));
   RETURN_IF_ERROR(CheckLimit(map.edits.size(), kMaxEditCount, "unmerged edits"));
   RETURN_IF_ERROR(CheckLimit(map.pages.size(), kMaxPageCount, "pages"));
   for (size_t index = 0; index < map.pages.size(); ++index) RETURN_IF_ERROR(map.CheckPage(index));
@@ -32,6 +37,7 @@ Result<> CheckLockHolders(const LockHolders& holders) {
     RETURN_IF_ERROR(
         Require(holder.family <= LockFamily::kMapping && holder.close_state <= CloseState::kClosing,
                 "a lock holder has an unknown family or close state"));
+    RETURN_IF_ERROR(CheckUnknownFields(holder, kMaxUnknownElementFieldBytes));
     range_count += holder.locks.size();
     uint64_t previous_end = 0;
     for (const auto& [mode, range] : holder.locks) {
@@ -49,6 +55,7 @@ bool HasBlobs(const ExtentMap& map) { return !map.pages.empty() || !map.edits.em
 
 Result<> CheckInode(const Inode& inode) {
   RETURN_IF_ERROR(CheckFileMode(inode.mode));
+  RETURN_IF_ERROR(CheckUnknownFields(inode));
   const uint64_t max_size = S_ISREG(inode.mode) ? kMaxFileBytes : inode.symlink_target.size();
   RETURN_IF_ERROR(CheckLimit(inode.size, max_size, "bytes as its size"));
   RETURN_IF_ERROR(CheckLimit(inode.link_ids.size(), kMaxLinkCount, "links"));
@@ -66,13 +73,16 @@ Result<> CheckInode(const Inode& inode) {
 
 Result<> CheckLink(const std::optional<Link>& link) {
   if (!link) return {};
+  RETURN_IF_ERROR(CheckUnknownFields(*link, kMaxUnknownElementFieldBytes));
   RETURN_IF_ERROR(Require((link->type & ALLPERMS) == 0, "the type of a link has permission bits"));
   return CheckFileMode(link->type);
 }
 
 Result<> CheckEntry(const Entry& entry) {
+  RETURN_IF_ERROR(CheckUnknownFields(entry));
   RETURN_IF_ERROR(CheckLink(entry.link));
   if (entry.creation && entry.link) {
+    RETURN_IF_ERROR(CheckUnknownFields(*entry.creation));
     RETURN_IF_ERROR(CheckInitialInode(entry.creation->inode));
     RETURN_IF_ERROR(Require((entry.creation->inode.mode & S_IFMT) == entry.link->type,
                             "its link and its initial inode differ in type"));
@@ -83,6 +93,7 @@ Result<> CheckEntry(const Entry& entry) {
     RETURN_IF_ERROR(Require(std::ranges::all_of(receipt.intent_keys, IsCanonicalKey),
                             "a receipt has an invalid intent key"));
     RETURN_IF_ERROR(CheckLink(receipt.displaced_link));
+    RETURN_IF_ERROR(CheckUnknownFields(receipt, kMaxUnknownElementFieldBytes));
   }
   return {};
 }
@@ -100,10 +111,15 @@ Result<> CheckValue(std::string_view key, const Value& value) {
   RETURN_IF_ERROR(Require(!value.intent || IsValidIntent(key, *value.intent), "its intent cannot commit"));
   RETURN_IF_ERROR(CheckLimit(value.authors.size(), kMaxAuthorCount, "authors"));
   RETURN_IF_ERROR(CheckNewBlobs(value.new_blobs));
+  RETURN_IF_ERROR(CheckUnknownFields(value));
+  if (value.intent) RETURN_IF_ERROR(CheckUnknownFields(*value.intent));
   if (const Inode* inode = value.FindInode()) return CheckInode(*inode);
-  if (const auto* counter = std::get_if<Counter>(&value.content);
-      counter != nullptr && GetKind(key) == KeyKind::kAllocator)
-    return CheckLimit(counter->count, kMaxIdBlockCount, "blocks of file ids");
+  if (const auto* guard = std::get_if<Guard>(&value.content)) return CheckUnknownFields(*guard);
+  if (const auto* counter = std::get_if<Counter>(&value.content)) {
+    if (GetKind(key) == KeyKind::kAllocator)
+      RETURN_IF_ERROR(CheckLimit(counter->count, kMaxIdBlockCount, "blocks of file ids"));
+    return CheckUnknownFields(*counter);
+  }
   return CheckEntry(value.GetEntry());
 }
 
@@ -158,11 +174,10 @@ Result<> CheckInitialInode(const Inode& inode) {
 }
 
 Result<Value> DecodeValidValue(std::string_view key, std::string_view bytes) {
-  Decoder decoder(bytes);
-  Result<Value> value = DecodeValue(key, decoder);
+  Result<Value> value = DecodeValue(key, bytes);
   if (!value) return value;
   const Result<> result =
-      decoder.IsAtEnd() ? CheckValue(key, *value) : MakeError(EBADMSG, "bytes follow its encoding");
+      HasTrailingBytes(bytes) ? MakeError(EBADMSG, "bytes follow its encoding") : CheckValue(key, *value);
   if (!result) value = MakeError(EBADMSG, "the value is invalid: {}", result.error().message);
   return value;
 }

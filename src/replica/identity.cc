@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/test_hooks.h"
+#include "replica/metadata_encoding.h"
 
 namespace mendfs {
 namespace {
@@ -18,17 +19,16 @@ Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t
   ReplicaMetadata expected{.cluster_id = map.cluster_id,
                            .set_count = static_cast<uint32_t>(map.set_addresses.size()),
                            .server_index = static_cast<uint32_t>(server_index)};
-  std::optional<std::string> row = store.Get(Table::kMetadata, kMetadataKey);
+  const std::optional<std::string> row = store.Get(Table::kMetadata, kMetadataKey);
   if (!row) return expected;
   ASSIGN_OR_RETURN(const auto format_version, Decode<uint32_t>(*row));
-  if (format_version == 1) {
-    // Format 1 lacks announced_position, and may have announced any batch before the one of this recovery.
-    *row += Encode(store.GetDurablePosition() - 1);
-  } else if (format_version != kReplicaFormatVersion) {
+  if (format_version == 0 || format_version > kReplicaFormatVersion) {
     return MakeError(EPROTO, "the directory has replica format {}, and this release reads formats 1 to {}",
                      format_version, kReplicaFormatVersion);
   }
-  ASSIGN_OR_RETURN(ReplicaMetadata metadata, Decode<ReplicaMetadata>(*row));
+  ASSIGN_OR_RETURN(ReplicaMetadata metadata, DecodeMetadata(*row));
+  // Format 1 may have announced any batch before the one of this recovery.
+  if (format_version == 1) metadata.announced_position = store.GetDurablePosition() - 1;
   metadata.format_version = kReplicaFormatVersion;
   if (metadata.cluster_id != expected.cluster_id || metadata.set_count != expected.set_count ||
       metadata.server_index != expected.server_index) {
@@ -43,7 +43,12 @@ Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t
 
 void SaveMetadata(Store& store, const ReplicaMetadata& metadata) {
   const bool is_present = store.Get(Table::kMetadata, kMetadataKey).has_value();
-  store.InsertOrReplace(Table::kMetadata, kMetadataKey, Encode(metadata), is_present);
+  store.InsertOrReplace(Table::kMetadata, kMetadataKey, EncodeMetadata(metadata), is_present);
+}
+
+void UpgradeFormat(Store& store, const ReplicaMetadata& metadata) {
+  const std::optional<std::string> row = store.Get(Table::kMetadata, kMetadataKey);
+  if (row && DecodeTrusted<uint32_t>(*row) != kReplicaFormatVersion) SaveMetadata(store, metadata);
 }
 
 Identity::Identity(Scheduler& scheduler, Store& store, const Timing& timing, ReplicaMetadata metadata,

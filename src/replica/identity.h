@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/unknown_fields.h"
 #include "cluster/logical_clock.h"
 #include "cluster/timing.h"
 #include "protocol/messages.h"
@@ -15,8 +16,8 @@
 
 namespace mendfs {
 
-// Changes whenever the encoding of a key, a value or a row changes.
-inline constexpr uint32_t kReplicaFormatVersion = 2;
+// Rises whenever earlier releases must refuse a key, a value or a row. A new tagged field may not need that.
+inline constexpr uint32_t kReplicaFormatVersion = 3;
 
 // How far a peer's log is known to have been synced.
 struct PeerPosition {
@@ -28,6 +29,7 @@ struct PeerPosition {
 // The row of ReplicaMetadata in Table::kMetadata.
 inline constexpr std::string_view kMetadataKey = "replica";
 
+// A new member needs its number in metadata_encoding.cc.
 struct ReplicaMetadata {
   uint32_t format_version = kReplicaFormatVersion;
   std::string cluster_id;
@@ -44,11 +46,14 @@ struct ReplicaMetadata {
   // The log position that headers report. It advances only while the replica votes, so the batches that
   // restarts append cannot hide the loss of a batch.
   LogPosition announced_position = 0;
+  UnknownFields unknown_fields;
 };
 
 // Returns the metadata of a new learner if the store is empty. Fails if it belongs to another server.
 Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t server_index);
 void SaveMetadata(Store& store, const ReplicaMetadata& metadata);
+// Saves `metadata` if the store has an earlier format, so that earlier releases refuse the store from now on.
+void UpgradeFormat(Store& store, const ReplicaMetadata& metadata);
 
 class Identity {
  public:

@@ -51,6 +51,7 @@ Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk
   open_store = store->get();
   Result<ReplicaMetadata> metadata = LoadMetadata(**store, options.cluster_map, options.server_index);
   if (!metadata) co_return Interruption{metadata.error()};
+  UpgradeFormat(**store, *metadata);
   co_await SaveOwnerLabel(disk, options);
   if (const Result<> repaired =
           co_await RepairTables(scheduler, **store, options.server_index % kReplicaCount);

@@ -5,20 +5,11 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "base/codec.h"
-#include "replica/identity.h"
+#include "replica/metadata_encoding.h"
 #include "storage/offline_read.h"
 
 namespace mendfs {
 namespace {
-
-// The leading fields of ReplicaMetadata in every format.
-struct MetadataPrefix {
-  uint32_t format_version = 0;
-  std::string cluster_id;
-  uint32_t set_count = 0;
-  uint32_t server_index = 0;
-};
 
 std::string FormatOwner(std::string_view cluster_id, size_t server_index) {
   return fmt::format("server {} of cluster {}", server_index, cluster_id);
@@ -55,7 +46,7 @@ Task<Result<>> CheckOwnerOfUnusableStore(Disk& disk, const NodeOptions& options)
   const std::optional<std::string> row = co_await (*volume)->RunJob(WorkQueue::kLog, [&volume = **volume] {
     return FindRowInClosedStore(volume, Table::kMetadata, kMetadataKey);
   });
-  const Result<MetadataPrefix> metadata = Decode<MetadataPrefix>(row.value_or(""));
+  const Result<ReplicaMetadata> metadata = DecodeMetadata(row.value_or(""));
   if (!metadata) co_return {};
   co_return CheckOwner(FormatOwner(metadata->cluster_id, metadata->server_index), options);
 }

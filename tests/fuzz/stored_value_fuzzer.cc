@@ -78,6 +78,9 @@ class FieldMutator {
     }
   }
 
+  // They are opaque to every reader, and an edit would give the stored inputs another meaning.
+  static void CollectEdits(UnknownFields& /*fields*/) {}
+
   void CollectEdits(std::string& text) {
     edits_.emplace_back([&] { text = PickElement(strings_); });
   }

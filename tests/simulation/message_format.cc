@@ -44,6 +44,8 @@ std::string FormatField(const std::string& key) {
   return GetKind(key) == KeyKind::kInode ? fmt::format("inode:{:x}", GetFileId(key)) : FormatKey(key);
 }
 
+std::string FormatField(const UnknownFields& fields) { return fields.GetBytes().empty() ? "" : "+unknown"; }
+
 std::string FormatField(const Link& link) {
   return fmt::format("{:x}@{}", link.file_id, FormatField(link.id));
 }

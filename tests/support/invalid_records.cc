@@ -23,6 +23,13 @@ std::vector<RangeLock> MakeLocks(size_t count) {
   return locks;
 }
 
+// Repeats field 127.
+UnknownFields MakeUnknownFields(size_t exceeded_size) {
+  std::string bytes;
+  while (bytes.size() <= exceeded_size) bytes += "\xf8\x07\x01";
+  return UnknownFields(bytes);
+}
+
 std::vector<std::pair<std::string_view, Inode>> MakeInvalidInodes() {
   const Extent hole{{0, 1}};
   const RangeLock lock{LockMode::kShared};
@@ -50,6 +57,9 @@ std::vector<std::pair<std::string_view, Inode>> MakeInvalidInodes() {
       {"locked ranges", {.mode = S_IFREG, .lock_holders = {{.locks = MakeLocks(kMaxLockedRangeCount + 1)}}}},
       {"unsorted", {.mode = S_IFREG, .lock_holders = {{.locks = {lock, lock}}}}},
       {"neither shared", {.mode = S_IFREG, .lock_holders = {{.locks = {{LockMode::kUnlocked}}}}}},
+      {"unknown fields", {.mode = S_IFREG, .unknown_fields = MakeUnknownFields(kMaxUnknownFieldBytes)}},
+      {"unknown fields",
+       {.mode = S_IFREG, .extent_map = {.unknown_fields = MakeUnknownFields(kMaxUnknownFieldBytes)}}},
       {"unknown family", {.mode = S_IFREG, .lock_holders = {{.family = LockFamily{9}, .locks = {lock}}}}}};
 }
 
@@ -86,6 +96,12 @@ std::vector<InvalidRecord> MakeInvalidRecords(FileId directory_id, std::string_v
       {"receipts", entry_key, {Entry{.link = link, .receipts = {kMaxReceiptCount + 1, {kId}}}}},
       {"intent keys", entry_key, {Entry{.link = link, .receipts = {{kId, 0, {3, inode_key}}}}}},
       {"intent key", entry_key, {Entry{.link = link, .receipts = {{kId, 0, {MoveToOtherSlot(inode_key)}}}}}},
+      {"unknown fields",
+       entry_key,
+       {Entry{Link{.file_id = file_id,
+                   .id = kId,
+                   .type = S_IFREG,
+                   .unknown_fields = MakeUnknownFields(kMaxUnknownElementFieldBytes)}}}},
       {"blocks of file ids", MakeAllocatorKey(0), {Counter{UINT64_MAX}}},
       {"its slot", MoveToOtherSlot(entry_key), {Entry{link}}},
       {"its slot", MoveToOtherSlot(guard_key), {Guard{}}},

@@ -1,0 +1,139 @@
+// The field numbers of values, which are part of the disk and wire formats. See base/tagged_codec.h.
+#include "base/tagged_codec.h"
+#include "protocol/positional_value.h"
+#include "protocol/value.h"
+
+namespace mendfs {
+
+template <>
+inline constexpr auto kFields<ExtentMap> = std::tuple{
+    Field{1, &ExtentMap::pages},
+    Field{2, &ExtentMap::edits},
+    Field{3, &ExtentMap::generation},
+};
+
+template <>
+inline constexpr auto kFields<LockHolder> = std::tuple{
+    Field{1, &LockHolder::id},          Field{2, &LockHolder::family},
+    Field{3, &LockHolder::process_id},  Field{4, &LockHolder::renewal_count},
+    Field{5, &LockHolder::close_state}, Field{6, &LockHolder::locks},
+};
+
+template <>
+inline constexpr auto kFields<Inode> = std::tuple{
+    Field{1, &Inode::mode},
+    Field{2, &Inode::user_id},
+    Field{3, &Inode::group_id},
+    Field{4, &Inode::size},
+    Field{5, &Inode::device},
+    Field{6, &Inode::access_time},
+    Field{7, &Inode::modification_time},
+    Field{8, &Inode::change_time},
+    Field{9, &Inode::link_ids},
+    Field{10, &Inode::extent_map},
+    Field{11, &Inode::symlink_target},
+    Field{12, &Inode::extended_attributes},
+    Field{13, &Inode::lock_holders},
+    Field{14, &Inode::parent_id},
+    Field{15, &Inode::move_sequence},
+    Field{16, &Inode::overridden_shard_time},
+};
+
+template <>
+inline constexpr auto kFields<Link> = std::tuple{
+    Field{1, &Link::file_id},
+    Field{2, &Link::id},
+    Field{3, &Link::type},
+};
+
+template <>
+inline constexpr auto kFields<Creation> = std::tuple{
+    Field{1, &Creation::inode},
+    Field{2, &Creation::ballot},
+};
+
+template <>
+inline constexpr auto kFields<Intent> = std::tuple{
+    Field{1, &Intent::id},
+    Field{2, &Intent::commit_key},
+    Field{3, &Intent::required_link_id},
+};
+
+template <>
+inline constexpr auto kFields<Receipt> = std::tuple{
+    Field{1, &Receipt::id},
+    Field{2, &Receipt::time},
+    Field{3, &Receipt::intent_keys},
+    Field{4, &Receipt::displaced_link},
+    Field{5, &Receipt::renamed_file_id},
+    Field{6, &Receipt::move_sequence},
+};
+
+template <>
+inline constexpr auto kFields<Entry> = std::tuple{
+    Field{1, &Entry::link},
+    Field{2, &Entry::creation},
+    Field{3, &Entry::receipts},
+    Field{4, &Entry::change_time},
+};
+
+template <>
+inline constexpr auto kFields<Guard> = std::tuple{};
+
+template <>
+inline constexpr auto kFields<Counter> = std::tuple{
+    Field{1, &Counter::count},
+};
+
+template <>
+inline constexpr auto kFields<Value> = std::tuple{
+    MakeVariantField<Inode>(1, &Value::content),
+    MakeVariantField<Guard>(2, &Value::content),
+    MakeVariantField<Entry>(3, &Value::content),
+    MakeVariantField<Counter>(4, &Value::content),
+    Field{5, &Value::intent},
+    Field{6, &Value::fence},
+    Field{7, &Value::authors},
+    Field{8, &Value::horizon},
+    Field{9, &Value::new_blobs},
+};
+
+namespace {
+
+// Precedes the fields. A positional value starts with a byte of at most 4, and no record is the empty string.
+constexpr char kTaggedValueMarker = 5;
+// Holds every value of a publish.
+constexpr size_t kReservedBytes = 320;
+
+}  // namespace
+
+template <>
+std::string Encode(const Value& value) {
+  std::string bytes;
+  bytes.reserve(kReservedBytes);
+  bytes += kTaggedValueMarker;
+  AppendTagged(value, bytes);
+  return bytes;
+}
+
+template <>
+Result<Value> Decode(std::string_view bytes) {
+  if (bytes.starts_with(kTaggedValueMarker)) return DecodeTagged<Value>(bytes.substr(1));
+  Decoder decoder(bytes);
+  return DecodePositionalValue(decoder);
+}
+
+bool HasTrailingBytes(std::string_view bytes) {
+  if (bytes.starts_with(kTaggedValueMarker)) return false;
+  Decoder decoder(bytes);
+  return DecodePositionalValue(decoder) && !decoder.IsAtEnd();
+}
+
+bool AreEqualValues(std::string_view first, std::string_view second) {
+  if (first == second) return true;
+  const Result<Value> first_value = Decode<Value>(first);
+  const Result<Value> second_value = Decode<Value>(second);
+  return first_value && second_value && Encode(*first_value) == Encode(*second_value);
+}
+
+}  // namespace mendfs
