@@ -1,6 +1,7 @@
 #include "heal/peer_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/test_hooks.h"
 #include "rpc/call.h"
@@ -17,7 +18,14 @@ Task<> PeerMonitor::Run(size_t peer_index) {
   Replica& replica = context_.replica;
   Identity& identity = replica.identity;
   while (true) {
-    const HelloRequest request{identity.MakeHeader()};
+    // Otherwise only digests announce a position, and an idle replica could be rolled back to an earlier boot
+    // unnoticed. Both peers check this boot first, because the new position could hide a lost batch from
+    // them.
+    const bool is_checked = identity.IsVoting() &&
+                            std::ranges::all_of(identity.GetPeerIndexes(),
+                                                [&](size_t index) { return GetHeader(index).has_value(); });
+    const bool announces = is_checked && !std::exchange(has_announced_, true);
+    const HelloRequest request{announces ? identity.AnnouncePosition() : identity.MakeHeader()};
     co_await replica.WaitUntilDurable();
     const Outcome<HelloReply> reply =
         co_await CallReplica(context_.GetPeers(), peer_index, request,

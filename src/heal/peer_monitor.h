@@ -28,6 +28,7 @@ class PeerMonitor {
  private:
   HealContext& context_;
   std::array<std::optional<PeerHeader>, kReplicaCount> headers_;
+  bool has_announced_ = false;
   Signal header_received_;
   Signal wake_;
 };
