@@ -29,17 +29,13 @@ def submit_aio(descriptor: int, is_write: bool, address: int, length: int, offse
     return int(struct.unpack("QQqq", event.raw)[2])
 
 
-def limit_capacity(cluster: Cluster) -> None:
-    cluster.stop()
-    cluster.set_store_option("capacity_bytes", 600 << 20)
-    cluster.start()
-
-
-def write_until_full(path: Path) -> None:
-    with open(path, "ab", buffering=0) as file:
-        while not (code := get_error_code(lambda: file.write(b"x" * (1 << 20)))):
-            pass
-    assert code == errno.ENOSPC
+def make_servers_full(cluster: Cluster) -> None:
+    """Restarts the servers with a capacity below their reserve. The mounts keep running."""
+    cluster.set_store_option("capacity_bytes", 480 << 20)
+    cluster.control_server("kill", 0, 1, 2)
+    cluster.control_server("start", 0, 1, 2)
+    path = cluster.mounts[0] / "probe"
+    wait_until(lambda: get_error_code(lambda: path.write_bytes(b"x")) == errno.ENOSPC, "the set is full")
 
 
 @contextmanager

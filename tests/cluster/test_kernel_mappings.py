@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from kernel_support import LIBC, limit_capacity, write_until_full
+from kernel_support import LIBC, make_servers_full
 from local_cluster import get_error_code, kill_processes, list_child_ids, wait_until
 from posix_support import MIB, expect_errno, open_descriptor, requires_shared_mappings
 
@@ -111,9 +111,8 @@ def test_unmapping_keeps_a_time_that_was_set(cluster):
 
 @requires_shared_mappings
 def test_mapped_frame_on_a_full_volume_fails_at_close(cluster):
-    limit_capacity(cluster)
     descriptor = os.open(cluster.mounts[0] / "frame", os.O_CREAT | os.O_RDWR)
-    write_until_full(cluster.mounts[0] / "filler")
+    make_servers_full(cluster)
     os.ftruncate(descriptor, 4 * MIB)
     # Closes a duplicate of the descriptor, and ignores the error.
     with mmap.mmap(descriptor, 4 * MIB) as mapping:

@@ -8,7 +8,7 @@ import os
 
 import pytest
 
-from kernel_support import UNMAPPED_ADDRESS, limit_capacity, poll_attributes, submit_aio, write_until_full
+from kernel_support import UNMAPPED_ADDRESS, make_servers_full, poll_attributes, submit_aio
 from posix_support import MIB, open_descriptor
 
 RECORD_BYTES = 16
@@ -42,14 +42,12 @@ def test_aio_write_from_a_bad_address_truncates_nothing(mounts, flags, prepare):
 
 
 def test_aio_write_on_a_full_volume_truncates_nothing(cluster, buffer_address):
-    limit_capacity(cluster)
-    mounts = cluster.mounts
-    with open_descriptor(mounts[1] / "filler", os.O_DIRECT) as descriptor:
-        write_until_full(mounts[0] / "filler")
-        size = (mounts[0] / "filler").stat().st_size
-        assert size > MIB
-        assert submit_aio(descriptor, True, buffer_address, 4096, size) == -errno.ENOSPC
-        assert (mounts[0] / "filler").stat().st_size == size
+    path = cluster.mounts[0] / "file"
+    with open_descriptor(cluster.mounts[1] / "file", os.O_DIRECT) as descriptor:
+        path.write_bytes(b"x" * MIB)
+        make_servers_full(cluster)
+        assert submit_aio(descriptor, True, buffer_address, 4096, MIB) == -errno.ENOSPC
+        assert path.read_bytes() == b"x" * MIB
 
 
 @pytest.mark.parametrize("flags", [0, os.O_DIRECT])

@@ -33,7 +33,7 @@ busybox mount -t ext4 /root/dev/vda /root/tmp
 busybox chmod 1777 /root/tmp
 busybox ip link set lo up
 busybox cp /command /root/tmp/command
-exec busybox switch_root /root /bin/bash -c 'bash /tmp/command; echo "exit status \$?"; echo o >/proc/sysrq-trigger; sleep 9'
+exec busybox switch_root /root /bin/bash -c 'bash /tmp/command; echo "exit status \$?"; exec /bin/busybox poweroff -f'
 END
 chmod +x "$initramfs/init"
 printf 'export PATH=/usr/sbin:/usr/bin PYTHONDONTWRITEBYTECODE=1; cd %q && %s\n' "$PWD" "$(printf '%q ' "${@:2}")" \
