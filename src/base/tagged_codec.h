@@ -16,7 +16,9 @@
 
 #include <protozero/pbf_reader.hpp>
 #include <protozero/pbf_writer.hpp>
+#include <span>
 #include <tuple>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/unknown_fields.h"
@@ -185,9 +187,12 @@ class Reader {
     if constexpr (Number<T>) member = T{};
   }
 
+  [[noreturn, gnu::noinline]] void ThrowViolation(std::string_view violation) const {
+    throw cereal::Exception(fmt::format("field {} {}", number_, violation));
+  }
+
   void Require(bool condition, std::string_view violation) const {
-    if (!condition) [[unlikely]]
-      throw cereal::Exception(fmt::format("field {} {}", number_, violation));
+    if (!condition) ThrowViolation(violation);
   }
 
   std::string_view ReadBytes() {
