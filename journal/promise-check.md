@@ -388,11 +388,12 @@ The load that saturates a link took four attempts, judged by whether `da8983d` f
 | a flapping client link; a client's large packets | `availability`, `held_locks`, `open_files`, `status` |
 | hung disks; a server's large packets; a moving drop | `stalls` (159 calls, up to 20 s), `availability` |
 | flipped bits; an unreadable index sector, from which it never recovered | `whole_frames`, `error_codes`, `damage_repair`, `recovery` |
+| an unreadable sector in a blob | `damage_repair`, `recovery` |
 | full disks, also with a peer down; random bytes | `availability`, `held_locks`, `status` |
 
 It never failed `check_stop`, probably because under load it refuses any stop within a second. With the hang of the disk disabled, the current
-build fails `check_stop` and `status`, so neither passes by default. `damage_blob` was not run on it.
+build fails `check_stop` and `status`, so neither passes by default.
 
 The mixed workload found what single-purpose tests of the new transport had missed. With a client's large packets dropped, every call of that mount
-waited until the fault ended, and its locks and open files were lost: large replies, and small messages that share a packet, travel on the control
+waited until the fault ended, and its locks and open files were lost, probably because large replies, and small messages that share a packet, travel on the control
 connection too. And a read of 8 KB in several extents counted as a bulk transfer, so it waited 13 s behind others, or failed.
