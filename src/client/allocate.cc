@@ -46,7 +46,7 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
     inode.change_time = session.scheduler.GetWallTime();
     if (options.makes_hole || size != inode.size) inode.modification_time = inode.change_time;
     inode.size = size;
-    if (!IsRoot(credentials)) ClearPrivilegeBits(inode);
+    ClearPrivilegeBits(credentials, inode);
     return {};
   };
   co_return co_await EditFile(session, file_id, allocate, std::move(fence));

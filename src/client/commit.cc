@@ -147,7 +147,10 @@ Task<Result<>> CheckStickyBit(Session& session, const Credentials& credentials, 
   if (!IsRemovalRestricted(credentials, directory)) co_return {};
   const Result<InodePointer> file = co_await ReadInode(session, file_id);
   if (!file) co_return file.error().code == ESTALE ? MakeError(ECANCELED) : tl::unexpected(file.error());
-  co_return MakeResult(IsOwnerOrRoot(credentials, **file) ? 0 : EPERM);
+  const bool is_allowed = credentials.user_id == (*file)->user_id ||
+                          HasCapability(credentials, Capability::kFowner, GetPermissions(**file)) ||
+                          (credentials.caller != nullptr && credentials.caller->ReliesOnEntryCheck(file_id));
+  co_return MakeResult(is_allowed ? 0 : EPERM);
 }
 
 }  // namespace mendfs

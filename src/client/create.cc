@@ -87,7 +87,8 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
       [&](Proposal& proposal, const Entry& /*entry*/) -> Result<> {
         if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
         RETURN_IF_ERROR(CheckPermission(credentials, directory, W_OK));
-        if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsRoot(credentials)) return MakeError(EPERM);
+        if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsPrivilegedCall(credentials))
+          return MakeError(EPERM);
         RETURN_IF_ERROR(proposal.RequireSpace(space_need));
         Entry& created = ModifyEntry(session, proposal);
         created.link = link;

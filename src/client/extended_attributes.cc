@@ -10,10 +10,12 @@ namespace mendfs {
 namespace {
 
 Result<> CheckChangePermission(const Credentials& credentials, const Inode& inode, std::string_view name) {
-  if (IsTrustedAttributeName(name)) return MakeResult(IsRoot(credentials) ? 0 : EPERM);
+  if (IsTrustedAttributeName(name)) return MakeResult(IsPrivilegedCall(credentials) ? 0 : EPERM);
   // The mode of other file types does not govern their storage, and anyone may write a sticky directory.
   const bool is_governed_by_mode =
-      S_ISREG(inode.mode) || (S_ISDIR(inode.mode) && !IsRemovalRestricted(credentials, inode));
+      S_ISREG(inode.mode) ||
+      (S_ISDIR(inode.mode) && ((inode.mode & S_ISVTX) == 0 || WasCheckedByKernel(credentials, inode) ||
+                               IsOwnerOrCapable(credentials, inode)));
   return is_governed_by_mode ? CheckPermission(credentials, inode, W_OK) : MakeError(EPERM);
 }
 
@@ -23,9 +25,9 @@ Task<Result<std::string>> GetExtendedAttribute(Session& session, const Credentia
                                                FileId file_id, std::string name) {
   // Needs no round, which matters because the kernel and `ls` ask for security labels and ACLs all the time.
   CO_RETURN_IF_ERROR(CheckAttributeName(name));
-  if (IsTrustedAttributeName(name) && !IsRoot(credentials)) co_return MakeError(ENODATA);
+  if (IsTrustedAttributeName(name) && !IsPrivilegedCall(credentials)) co_return MakeError(ENODATA);
   CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id));
-  CO_RETURN_IF_ERROR(CheckPermission(credentials, *inode, R_OK));
+  if (!IsTrustedAttributeName(name)) CO_RETURN_IF_ERROR(CheckPermission(credentials, *inode, R_OK));
   const auto attribute = std::ranges::find(inode->extended_attributes, name, &ExtendedAttribute::name);
   if (attribute == inode->extended_attributes.end()) co_return MakeError(ENODATA);
   co_return attribute->value;
@@ -37,7 +39,8 @@ Task<Result<std::vector<std::string>>> ListExtendedAttributes(Session& session,
   CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id));
   std::vector<std::string> names;
   for (const auto& [name, value] : inode->extended_attributes) {
-    if (IsRoot(credentials) || !IsTrustedAttributeName(name)) names.push_back(name);
+    if (!IsTrustedAttributeName(name) || HasCapability(credentials, Capability::kSysAdmin))
+      names.push_back(name);
   }
   co_return names;
 }

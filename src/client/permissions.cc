@@ -8,58 +8,98 @@ constexpr unsigned kOwnerShift = 6;
 constexpr unsigned kGroupShift = 3;
 constexpr unsigned kOtherShift = 0;
 
+std::optional<bool> FindMembership(const Credentials& credentials, uint32_t group_id) {
+  if (credentials.group_id == group_id) return true;
+  if (credentials.caller != nullptr) return credentials.caller->HasSupplementaryGroup(group_id);
+  return credentials.has_supplementary_group && credentials.has_supplementary_group(group_id);
+}
+
+bool IsGrantedByMode(const Credentials& credentials, const Inode& inode, uint32_t mask) {
+  const auto is_granted = [&](unsigned shift) { return (inode.mode >> shift & mask) == mask; };
+  if (credentials.user_id == inode.user_id) return is_granted(kOwnerShift);
+  if (is_granted(kGroupShift) == is_granted(kOtherShift)) return is_granted(kOtherShift);
+  const std::optional<bool> is_member = FindMembership(credentials, inode.group_id);
+  return is_member.has_value() && is_granted(*is_member ? kGroupShift : kOtherShift);
+}
+
+bool IsGrantedByCapability(const Credentials& credentials, const Inode& inode, uint32_t mask) {
+  const bool is_directory = S_ISDIR(inode.mode);
+  if (!is_directory && (mask & X_OK) != 0 && (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) return false;
+  const bool only_reads = is_directory ? (mask & W_OK) == 0 : mask == R_OK;
+  return HasCapability(credentials, Capability::kDacOverride, GetPermissions(inode)) ||
+         (only_reads && HasCapability(credentials, Capability::kDacReadSearch, GetPermissions(inode)));
+}
+
 }  // namespace
 
 bool IsGroupMember(const Credentials& credentials, uint32_t group_id) {
-  return credentials.group_id == group_id ||
-         (credentials.has_supplementary_group && credentials.has_supplementary_group(group_id));
+  return FindMembership(credentials, group_id).value_or(false);
+}
+
+bool HasCapability(const Credentials& credentials, Capability capability, std::optional<Permissions> file) {
+  const bool is_root = credentials.user_id == 0;
+  if (credentials.caller == nullptr) return is_root;
+  return credentials.caller->HasCapability(capability, file).value_or(is_root);
+}
+
+bool WasCheckedByKernel(const Credentials& credentials, const Inode& inode) {
+  return credentials.caller != nullptr && credentials.accepts_kernel_check &&
+         credentials.caller->WasCheckedAgainst(GetPermissions(inode));
+}
+
+bool IsOwnerOrCapable(const Credentials& credentials, const Inode& inode) {
+  return credentials.user_id == inode.user_id ||
+         HasCapability(credentials, Capability::kFowner, Permissions{inode.mode, inode.user_id, kAnyGroupId});
 }
 
 Result<> CheckPermission(const Credentials& credentials, const Inode& inode, int access_mask) {
   const auto mask = static_cast<uint32_t>(access_mask);
-  const auto is_granted = [&](unsigned shift) { return (inode.mode >> shift & mask) == mask; };
-  bool is_allowed = false;
-  if (IsRoot(credentials)) {
-    is_allowed =
-        (mask & X_OK) == 0 || S_ISDIR(inode.mode) || (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-  } else if (credentials.user_id == inode.user_id) {
-    is_allowed = is_granted(kOwnerShift);
-  } else if (is_granted(kGroupShift) == is_granted(kOtherShift)) {
-    is_allowed = is_granted(kOtherShift);  // Avoids the lookup of supplementary groups.
-  } else {
-    is_allowed = is_granted(IsGroupMember(credentials, inode.group_id) ? kGroupShift : kOtherShift);
-  }
+  const bool is_allowed = WasCheckedByKernel(credentials, inode) ||
+                          IsGrantedByMode(credentials, inode, mask) ||
+                          IsGrantedByCapability(credentials, inode, mask) ||
+                          (credentials.caller != nullptr && credentials.accepts_kernel_check &&
+                           credentials.caller->ReliesOnKernelCheck());
   return MakeResult(is_allowed ? 0 : EACCES);
 }
 
 bool IsRemovalRestricted(const Credentials& credentials, const Inode& directory) {
-  return (directory.mode & S_ISVTX) != 0 && !IsOwnerOrRoot(credentials, directory);
+  // Other users rarely have the capability, so theirs is looked up only once the file's owner is known.
+  return (directory.mode & S_ISVTX) != 0 && credentials.user_id != directory.user_id &&
+         (credentials.user_id != 0 || !HasCapability(credentials, Capability::kFowner));
 }
 
-void ClearPrivilegeBits(Inode& inode) {
-  inode.mode &= ~static_cast<uint32_t>((inode.mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID);
+std::optional<bool> MayKeepSetgid(const Credentials& credentials, const Permissions& file) {
+  const std::optional<bool> is_member = FindMembership(credentials, file.group_id);
+  return is_member == true || HasCapability(credentials, Capability::kFsetid, file) ? true : is_member;
 }
 
-void ClearSetgidUnlessMember(const Credentials& credentials, Inode& inode) {
-  if ((inode.mode & S_ISGID) != 0 && !IsRoot(credentials) && !IsGroupMember(credentials, inode.group_id)) {
-    inode.mode &= ~static_cast<uint32_t>(S_ISGID);
-  }
+uint32_t GetPrivilegeBits(const Credentials& credentials, const Inode& inode) {
+  const bool clears_setgid =
+      (inode.mode & S_ISGID) != 0 &&
+      ((inode.mode & S_IXGRP) != 0 || MayKeepSetgid(credentials, GetPermissions(inode)) != true);
+  return (inode.mode & S_ISUID) | (clears_setgid ? S_ISGID : 0U);
+}
+
+void ClearPrivilegeBits(const Credentials& credentials, Inode& inode) {
+  const uint32_t bits = GetPrivilegeBits(credentials, inode);
+  if (bits != 0 && !HasCapability(credentials, Capability::kFsetid)) inode.mode &= ~bits;
 }
 
 Inode MakeInode(const Credentials& credentials, const Inode& directory, uint32_t mode, WallTime time) {
   const bool inherits_group = (directory.mode & S_ISGID) != 0;
-  Inode inode{.mode = mode,
-              .user_id = credentials.user_id,
-              .group_id = inherits_group ? directory.group_id : credentials.group_id,
-              .access_time = time,
-              .modification_time = time,
-              .change_time = time};
-  if (!S_ISDIR(mode)) {
-    ClearSetgidUnlessMember(credentials, inode);
-  } else if (inherits_group) {
-    inode.mode |= S_ISGID;
+  if (inherits_group && S_ISDIR(mode)) {
+    mode |= S_ISGID;
+  } else if (inherits_group && (mode & S_ISGID) != 0 && (mode & S_IXGRP) != 0 &&
+             !MayKeepSetgid(credentials, GetPermissions(directory))
+                  .value_or(WasCheckedByKernel(credentials, directory))) {
+    mode &= ~static_cast<uint32_t>(S_ISGID);
   }
-  return inode;
+  return {.mode = mode,
+          .user_id = credentials.user_id,
+          .group_id = inherits_group ? directory.group_id : credentials.group_id,
+          .access_time = time,
+          .modification_time = time,
+          .change_time = time};
 }
 
 }  // namespace mendfs

@@ -1,4 +1,4 @@
-// The POSIX permission rules.
+// The permission rules of Linux.
 #pragma once
 
 #include <unistd.h>
@@ -8,23 +8,34 @@
 
 namespace mendfs {
 
-inline bool IsRoot(const Credentials& credentials) { return credentials.user_id == 0; }
-inline bool IsOwnerOrRoot(const Credentials& credentials, const Inode& inode) {
-  return IsRoot(credentials) || credentials.user_id == inode.user_id;
-}
+// `file` is an Inode or Attributes.
+Permissions GetPermissions(const auto& file) { return {file.mode, file.user_id, file.group_id}; }
+
+// Both take an unknown caller to have no supplementary group, and capabilities only with user id 0.
 bool IsGroupMember(const Credentials& credentials, uint32_t group_id);
+bool HasCapability(const Credentials& credentials, Capability capability,
+                   std::optional<Permissions> file = {});
+
+// True if the kernel has admitted the call for a file with the owner, group and mode of `inode`.
+bool WasCheckedByKernel(const Credentials& credentials, const Inode& inode);
+// For devices and trusted attributes. The kernel's check of those depends on no file, so it always stands.
+inline bool IsPrivilegedCall(const Credentials& credentials) {
+  return credentials.user_id == 0 || credentials.caller != nullptr;
+}
+bool IsOwnerOrCapable(const Credentials& credentials, const Inode& inode);
 
 // `access_mask` combines R_OK, W_OK and X_OK. Fails with EACCES.
 Result<> CheckPermission(const Credentials& credentials, const Inode& inode, int access_mask);
 
-// True if only the owner of a file may remove its name from `directory`.
+// True if the removal of a name from `directory` depends on the owner of its file.
 bool IsRemovalRestricted(const Credentials& credentials, const Inode& directory);
 
-// Clears the setuid bit, and the setgid bit of a group-executable file.
-void ClearPrivilegeBits(Inode& inode);
-
-// Only root and the members of the file's group may set its setgid bit.
-void ClearSetgidUnlessMember(const Credentials& credentials, Inode& inode);
+// Returns the set-id bits of `inode` that a change of its owner or group clears.
+uint32_t GetPrivilegeBits(const Credentials& credentials, const Inode& inode);
+// Follows a change of the content.
+void ClearPrivilegeBits(const Credentials& credentials, Inode& inode);
+// Empty if that depends on the groups or capabilities of an unknown caller.
+std::optional<bool> MayKeepSetgid(const Credentials& credentials, const Permissions& file);
 
 // Returns the inode of a new file in `directory`, with its owner, mode and times set.
 Inode MakeInode(const Credentials& credentials, const Inode& directory, uint32_t mode, WallTime time);

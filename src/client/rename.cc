@@ -1,5 +1,6 @@
 // Rename, within and across sets: an intent on the source, and then the commit on the destination.
 #include "base/test_hooks.h"
+#include "client/ancestors.h"
 #include "client/commit.h"
 #include "client/entry_update.h"
 #include "client/materialize.h"
@@ -11,8 +12,6 @@
 namespace mendfs {
 namespace {
 
-// The walk to the root can only cycle after the move lock was lost, and then the commit is fenced.
-constexpr int kMaxDirectoryDepth = 65536;
 // An internal result of the source's mutator.
 constexpr int kNeedsQueueLock = EINPROGRESS;
 
@@ -25,20 +24,6 @@ Task<Result<uint64_t>> TakeMoveLock(Session& session, const Intent& intent) {
         return {};
       }));
   co_return sequence;
-}
-
-// Returns the errno that the move must fail with, or 0. REQUIRES: the caller holds the move lock.
-Task<Result<int>> CheckAncestors(Session& session, FileId moved_id, FileId new_parent_id) {
-  FileId ancestor_id = new_parent_id;
-  for (int depth = 0; ancestor_id != kRootId && IsEnabled(SafetyRule::kMoveChecksAncestors); ++depth) {
-    if (ancestor_id == moved_id) co_return EINVAL;
-    if (depth == kMaxDirectoryDepth) co_return ELOOP;
-    const Result<InodePointer> ancestor = co_await ReadInode(session, ancestor_id);
-    if (HasErrorCode(ancestor, ESTALE) || (ancestor && (*ancestor)->link_ids.empty())) co_return ENOENT;
-    CO_RETURN_IF_ERROR(ancestor);
-    ancestor_id = (*ancestor)->parent_id;
-  }
-  co_return 0;
 }
 
 // A directory keeps its link and parent until its removal is settled, so only its guard shows that it exists.
@@ -59,6 +44,7 @@ struct RenameRequest {
   Key destination_key;
   InodePointer destination_directory;
   RenameMode mode;
+  AncestorCheck ancestors;
   bool is_retry = false;
   std::unique_ptr<FifoLock> queue_lock;
 
@@ -67,21 +53,27 @@ struct RenameRequest {
   }
 };
 
+// A move changes the directory's "..".
+Task<Result<>> CheckMovedDirectory(Session& session, const Credentials& credentials, FileId moved_id) {
+  if (credentials.user_id == 0 && HasCapability(credentials, Capability::kDacOverride)) co_return {};
+  if (credentials.caller != nullptr && credentials.caller->ReliesOnEntryCheck(moved_id)) co_return {};
+  const Result<Attributes> moved =
+      co_await CheckAccess(session, credentials.IgnoreKernelCheck(), moved_id, W_OK);
+  if (HasErrorCode(moved, ESTALE)) co_return MakeError(ECANCELED);
+  co_return moved.map([](const Attributes&) {});
+}
+
 // The checks and the lock that depend on the renamed file, which the intent now holds in place.
-Task<Result<>> PrepareCommit(const RenameRequest& request, const Intent& intent, const Link& link,
+Task<Result<>> PrepareCommit(RenameRequest& request, const Intent& intent, const Link& link,
                              EntryChange& change) {
   Session& session = request.session;
   CO_RETURN_IF_ERROR(
       co_await CheckStickyBit(session, request.credentials, *request.source_directory, link.file_id));
-  const FileId new_parent_id = GetFileId(request.destination_key);
   if (!request.IsMove(link)) co_return {};
-  if (!IsRoot(request.credentials)) {
-    const Result<Attributes> moved = co_await CheckAccess(session, request.credentials, link.file_id, W_OK);
-    if (!moved) co_return moved.error().code == ESTALE ? MakeError(ECANCELED) : tl::unexpected(moved.error());
-  }
+  CO_RETURN_IF_ERROR(co_await CheckMovedDirectory(session, request.credentials, link.file_id));
   CO_ASSIGN_OR_RETURN(change.receipt.move_sequence, co_await TakeMoveLock(session, intent));
   change.receipt.intent_keys.push_back(MakeMoveLockKey());
-  CO_ASSIGN_OR_RETURN(change.error_code, co_await CheckAncestors(session, link.file_id, new_parent_id));
+  CO_ASSIGN_OR_RETURN(change.error_code, co_await request.ancestors.CheckMove(link.file_id));
   if (change.error_code != EINVAL) co_return {};
   CO_ASSIGN_OR_RETURN(change.error_code, co_await ConfirmCycle(session, request.destination_key, intent.id));
   co_return {};
@@ -131,6 +123,10 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
 
 Task<Result<>> AttemptRename(RenameRequest& request) {
   Session& session = request.session;
+  if (request.ancestors.NeedsSearch()) {
+    request.queue_lock.reset();
+    CO_RETURN_IF_ERROR(co_await request.ancestors.SearchAncestors());
+  }
   if (request.queue_lock && !request.queue_lock->IsHeld()) co_await request.queue_lock->Acquire();
   // An intent whose commit key is unreachable would make the source unreadable too.
   CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(request.destination_key).WaitForQuorum());
@@ -162,8 +158,11 @@ Task<Result<>> AttemptRename(RenameRequest& request) {
 }  // namespace
 
 Task<Result<>> Rename(Session& session, const Credentials& credentials, const Location& source,
-                      const Location& destination, RenameMode mode) {
-  RenameRequest request{.session = session, .credentials = credentials, .mode = mode};
+                      const Location& destination, RenameMode mode, AncestorHints get_hints) {
+  RenameRequest request{.session = session,
+                        .credentials = credentials,
+                        .mode = mode,
+                        .ancestors = {session, destination.directory_id, std::move(get_hints)}};
   CO_ASSIGN_OR_RETURN(request.source_directory, co_await OpenParent(session, credentials, source));
   CO_ASSIGN_OR_RETURN(request.destination_directory, co_await OpenParent(session, credentials, destination));
   if (IsDotName(source.name) || IsDotName(destination.name))

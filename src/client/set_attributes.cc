@@ -10,16 +10,40 @@ namespace {
 // An internal result of the mutator: the file is a directory, whose shard summary must be loaded first.
 constexpr int kNeedsSummary = EINPROGRESS;
 
+// chown(-1, -1) changes nothing but the set-id bits and the change time.
+bool IsChown(const AttributeChanges& changes) {
+  return changes.user_id || changes.group_id ||
+         !(changes.mode || changes.size || changes.access_time || changes.modification_time);
+}
+
+uint32_t GetBitsClearedByChown(const Credentials& credentials, const Inode& inode,
+                               const AttributeChanges& changes) {
+  return IsChown(changes) && !S_ISDIR(inode.mode) ? GetPrivilegeBits(credentials, inode) : 0;
+}
+
+// The kernel leaves this check to the mount: clearing a bit is a change of the mode.
+bool MayClearBits(const Credentials& credentials, const Inode& inode, const AttributeChanges& changes) {
+  if (GetBitsClearedByChown(credentials, inode, changes) == 0 || IsOwnerOrCapable(credentials, inode))
+    return true;
+  // An unknown caller that the kernel allows to change the ids has CAP_CHOWN, and most likely CAP_FOWNER too.
+  return (changes.user_id || changes.group_id) && WasCheckedByKernel(credentials, inode) &&
+         credentials.caller->ReliesOnKernelCheck();
+}
+
 Result<> CheckOwnership(const Credentials& credentials, const Inode& inode, const AttributeChanges& changes) {
-  if (IsRoot(credentials)) return {};
+  if (!MayClearBits(credentials, inode, changes)) return MakeError(EPERM);
+  if (WasCheckedByKernel(credentials, inode)) return {};
   const auto is_explicit = [](std::optional<WallTime> time) { return time && *time != kCurrentTime; };
-  const bool needs_owner = changes.mode || changes.user_id || changes.group_id ||
-                           is_explicit(changes.access_time) || is_explicit(changes.modification_time);
-  const bool changes_user = changes.user_id && *changes.user_id != inode.user_id;
-  const bool joins_other_group = changes.group_id && *changes.group_id != inode.group_id &&
-                                 !IsGroupMember(credentials, *changes.group_id);
+  if ((changes.mode || is_explicit(changes.access_time) || is_explicit(changes.modification_time)) &&
+      !IsOwnerOrCapable(credentials, inode))
+    return MakeError(EPERM);
+  const uint32_t group_id = changes.group_id.value_or(inode.group_id);
+  const bool needs_capability =
+      (changes.user_id || changes.group_id) &&
+      (credentials.user_id != inode.user_id || changes.user_id.value_or(inode.user_id) != inode.user_id ||
+       (group_id != inode.group_id && !IsGroupMember(credentials, group_id)));
   return MakeResult(
-      (needs_owner && credentials.user_id != inode.user_id) || changes_user || joins_other_group ? EPERM : 0);
+      needs_capability && !HasCapability(credentials, Capability::kChown, GetPermissions(inode)) ? EPERM : 0);
 }
 
 Result<> CheckChanges(const Credentials& credentials, const Inode& inode, const AttributeChanges& changes,
@@ -29,10 +53,27 @@ Result<> CheckChanges(const Credentials& credentials, const Inode& inode, const 
     RETURN_IF_ERROR(CheckRegularFile(inode));
     if (*changes.size > kMaxFileBytes) return MakeError(EFBIG);
   }
+  // The kernel does not refresh the owner for its check, so that stands only if nothing has changed.
+  if (WasCheckedByKernel(credentials, inode)) return {};
+  if (changes.size) return is_open_for_writing ? Result<>() : CheckPermission(credentials, inode, W_OK);
   const bool sets_times = changes.access_time || changes.modification_time;
-  const bool needs_write_permission =
-      changes.size ? !is_open_for_writing : sets_times && !IsOwnerOrRoot(credentials, inode);
-  return needs_write_permission ? CheckPermission(credentials, inode, W_OK) : Result<>();
+  if (!sets_times || IsOwnerOrCapable(credentials, inode)) return {};
+  return CheckPermission(credentials.IgnoreKernelCheck(), inode, W_OK);
+}
+
+void ApplyPermissions(const Credentials& credentials, Inode& inode, const AttributeChanges& changes) {
+  const uint32_t cleared_bits = GetBitsClearedByChown(credentials, inode, changes);
+  uint32_t mode =
+      changes.mode ? (inode.mode & S_IFMT) | (*changes.mode & ALLPERMS) : inode.mode & ~cleared_bits;
+  const uint32_t group_id = changes.group_id.value_or(inode.group_id);
+  // The kernel has already removed the bit from the mode of a chmod that may not set it.
+  if ((mode & S_ISGID) != 0 && (changes.mode || cleared_bits != 0) &&
+      !(changes.mode && WasCheckedByKernel(credentials, inode)) &&
+      MayKeepSetgid(credentials, {mode, inode.user_id, group_id}) != true)
+    mode &= ~static_cast<uint32_t>(S_ISGID);
+  inode.mode = mode;
+  inode.user_id = changes.user_id.value_or(inode.user_id);
+  inode.group_id = group_id;
 }
 
 void ApplyChanges(const Credentials& credentials, Proposal& proposal, const AttributeChanges& changes,
@@ -43,15 +84,9 @@ void ApplyChanges(const Credentials& credentials, Proposal& proposal, const Attr
     AddHoleEdit(proposal, {.begin = *changes.size});
     inode.size = *changes.size;
     inode.modification_time = now;
-    if (!IsRoot(credentials)) ClearPrivilegeBits(inode);
+    ClearPrivilegeBits(credentials, inode);
   }
-  if ((changes.user_id || changes.group_id) && !S_ISDIR(inode.mode)) ClearPrivilegeBits(inode);
-  inode.user_id = changes.user_id.value_or(inode.user_id);
-  inode.group_id = changes.group_id.value_or(inode.group_id);
-  if (changes.mode) {
-    inode.mode = (inode.mode & S_IFMT) | (*changes.mode & ALLPERMS);
-    ClearSetgidUnlessMember(credentials, inode);
-  }
+  ApplyPermissions(credentials, inode, changes);
   if (changes.access_time) inode.access_time = resolve_time(*changes.access_time);
   if (changes.modification_time) inode.modification_time = resolve_time(*changes.modification_time);
   inode.change_time = now;

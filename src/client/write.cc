@@ -23,7 +23,7 @@ Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, F
     AddDataEdit(proposal, written_offset, bytes);
     Inode& inode = ModifyInode(proposal);
     inode.modification_time = inode.change_time = session.scheduler.GetWallTime();
-    if (!IsRoot(credentials)) ClearPrivilegeBits(inode);
+    ClearPrivilegeBits(credentials, inode);
     return {};
   };
   UploadGate::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadGate());

@@ -61,6 +61,10 @@ struct Timing {
   Duration max_backlog_age = 5s;
   // A client probes the servers of each set at this interval, or less often in a large cluster.
   Duration reachability_interval = 5s;
+  // A mount's kernel uses changed permissions this long after it was first sent them, at the latest.
+  Duration permission_check_delay = 250ms;
+  // A caller that only the kernel can check waits this long for permissions to stop changing.
+  Duration permission_check_timeout = 2s;
   // Tombstones, and the authors of a value, are kept for this long. Must exceed operation_timeout.
   Duration history_lifetime = 30s;
 

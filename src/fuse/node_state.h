@@ -11,7 +11,9 @@
 #include <optional>
 
 #include "base/result.h"
+#include "base/scheduler.h"
 #include "client/content_version.h"
+#include "client/credentials.h"
 #include "mendfs/types.h"
 
 namespace mendfs::fuse {
@@ -45,6 +47,14 @@ struct NodeState {
   bool has_mixed_pages = false;                // Some page is not of `page_version`.
   size_t page_read_count = 0;                  // The READ requests for pages that await their reply.
   bool is_updating = false;
+
+  std::optional<Permissions> permissions;  // Of the latest reply.
+  // Until then the kernel may check callers against earlier permissions, because it can discard a reply.
+  TimePoint permissions_current_time = TimePoint::min();
+  // Of a directory: the same for the files that its names stand for. The flag is a change that has no time
+  // yet.
+  TimePoint entries_current_time = TimePoint::min();
+  bool has_replaced_entry = false;
 
   std::weak_ptr<WriterState> writers;
   // Of a directory, which a process can still use as its working directory after the servers have deleted it.

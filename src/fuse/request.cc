@@ -3,7 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
+#include <utility>
 
 namespace mendfs::fuse {
 namespace {
@@ -16,28 +16,15 @@ std::string_view MakeThreadKey(const pid_t& thread_id) {
   return {reinterpret_cast<const char*>(&thread_id), sizeof(thread_id)};
 }
 
-// Returns no groups if the caller is not visible in /proc, which can only deny access.
-std::vector<gid_t> ReadSupplementaryGroups(fuse_req_t handle) {
-  constexpr int kUsualGroupCount = 64;
-  std::vector<gid_t> groups(kUsualGroupCount);
-  int group_count = fuse_req_getgroups(handle, kUsualGroupCount, groups.data());
-  if (group_count > kUsualGroupCount) {
-    groups.resize(group_count);
-    group_count = std::min(group_count, fuse_req_getgroups(handle, group_count, groups.data()));
-  }
-  groups.resize(std::max(group_count, 0));
-  return groups;
-}
-
 }  // namespace
 
-Request::Request(Adapter& adapter, fuse_req_t handle)
+Request::Request(Adapter& adapter, fuse_req_t handle, NodeId node_id)
     : adapter(adapter),
       session(adapter.session),
       handle(handle),
-      credentials{.user_id = fuse_req_ctx(handle)->uid,
-                  .group_id = fuse_req_ctx(handle)->gid,
-                  .has_supplementary_group = [this](uint32_t id) { return HasSupplementaryGroup(id); }} {
+      caller(adapter, handle, node_id),
+      credentials{
+          .user_id = fuse_req_ctx(handle)->uid, .group_id = fuse_req_ctx(handle)->gid, .caller = &caller} {
   if (ThreadHistory* history = adapter.threads.Find(MakeThreadKey(GetThreadId())))
     created_file = std::exchange(history->created_file, std::nullopt);
 }
@@ -68,11 +55,6 @@ void Request::ReplyError(const Error& error, RequestKind kind, fuse_ino_t node_i
 Result<> Request::ReplyEmpty(const Result<>& result) const {
   if (result) fuse_reply_err(handle, 0);
   return result;
-}
-
-bool Request::HasSupplementaryGroup(uint32_t group_id) {
-  if (!supplementary_groups_) supplementary_groups_ = ReadSupplementaryGroups(handle);
-  return std::ranges::find(*supplementary_groups_, group_id) != supplementary_groups_->end();
 }
 
 }  // namespace mendfs::fuse

@@ -1,0 +1,80 @@
+#include "fuse/thread_credentials.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+#include <string>
+
+namespace mendfs::fuse {
+namespace {
+
+// The kernel's PROC_USER_INIT_INO.
+constexpr ino_t kInitialUserNamespaceId = 0xEFFFFFFD;
+
+// In the /proc of another PID namespace, a request's thread id names some other thread.
+bool IsProcOfOwnNamespace() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+}
+
+// Returns 0 if the mount may not inspect the thread.
+ino_t GetUserNamespaceId(pid_t thread_id) {
+  struct stat status = {};
+  return stat(fmt::format("/proc/{}/ns/user", thread_id).c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+// `map_name` is "uid_map" or "gid_map". For a reader in another namespace, their second column has its ids.
+bool IsIdMapped(pid_t thread_id, std::string_view map_name, uint32_t id) {
+  std::ifstream map(fmt::format("/proc/{}/{}", thread_id, map_name));
+  for (uint64_t inner_id = 0, first_id = 0, id_count = 0; map >> inner_id >> first_id >> id_count;) {
+    if (first_id <= id && id < first_id + id_count) return true;
+  }
+  return false;
+}
+
+std::vector<uint32_t> ParseIds(std::istream& fields) { return {std::istream_iterator<uint32_t>(fields), {}}; }
+
+}  // namespace
+
+std::optional<ThreadCredentials> ThreadCredentials::Read(pid_t thread_id, uint32_t user_id,
+                                                         uint32_t group_id) {
+  if (thread_id == 0 || !IsProcOfOwnNamespace()) return std::nullopt;
+  ThreadCredentials credentials;
+  credentials.thread_id_ = thread_id;
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  for (std::string name, line; status >> name && std::getline(status, line);) {
+    if (name == "Uid:" || name == "Gid:") {
+      // The last id is the one for file systems.
+      std::istringstream fields(line);
+      const std::vector<uint32_t> ids = ParseIds(fields);
+      if (ids.empty() || ids.back() != (name == "Uid:" ? user_id : group_id)) break;
+    } else if (name == "Groups:") {
+      std::istringstream fields(line);
+      credentials.group_ids_ = ParseIds(fields);
+    } else if (name == "CapEff:" && std::istringstream(line) >> std::hex >> credentials.capability_mask_) {
+      return credentials;
+    }
+  }
+  return std::nullopt;
+}
+
+bool ThreadCredentials::HasSupplementaryGroup(uint32_t group_id) const {
+  return std::ranges::find(group_ids_, group_id) != group_ids_.end();
+}
+
+bool ThreadCredentials::HasCapability(Capability capability, std::optional<Permissions> file) const {
+  if ((capability_mask_ >> static_cast<unsigned>(capability) & 1U) == 0) return false;
+  const ino_t namespace_id = GetUserNamespaceId(thread_id_);
+  if (!file || namespace_id == kInitialUserNamespaceId) return namespace_id == kInitialUserNamespaceId;
+  return namespace_id == GetUserNamespaceId(getpid()) ||
+         (IsIdMapped(thread_id_, "uid_map", file->user_id) &&
+          (file->group_id == kAnyGroupId || IsIdMapped(thread_id_, "gid_map", file->group_id)));
+}
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,30 @@
+// The groups and capabilities of a thread, from /proc.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "client/credentials.h"
+
+namespace mendfs::fuse {
+
+class ThreadCredentials {
+ public:
+  // Empty if /proc does not show the thread, or shows other ids than `user_id` and `group_id`: the thread
+  // then acts with borrowed credentials, as under overlayfs.
+  static std::optional<ThreadCredentials> Read(pid_t thread_id, uint32_t user_id, uint32_t group_id);
+
+  bool HasSupplementaryGroup(uint32_t group_id) const;
+  // Over `file`, or without one in the initial user namespace.
+  bool HasCapability(Capability capability, std::optional<Permissions> file) const;
+
+ private:
+  pid_t thread_id_ = 0;
+  std::vector<uint32_t> group_ids_;
+  uint64_t capability_mask_ = 0;
+};
+
+}  // namespace mendfs::fuse
