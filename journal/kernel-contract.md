@@ -71,14 +71,28 @@ id, so exported file handles need no table.
 
 I first forgot that a thread's own rename also looks like this, and its mappings diverged. RENAME now clears the thread's history.
 
-Up to Linux 6.12, `fuse_dentry_revalidate` takes every error but EINTR and ENOMEM for a removed name, and detaches the mounts below it. Answering from
-the last known node, and failing the next GETATTR, would keep EROFS, but `mkdir` would report a stale EEXIST. EINTR is never a wrong answer.
+Up to Linux 6.12, `fuse_dentry_revalidate` takes every error but ENOMEM, and in 6.1 and 6.12 EINTR, for a removed name, and detaches the mounts below it. Answering from
+the last known node, and failing the next GETATTR, would keep EROFS, but `mkdir` would report a stale EEXIST. An error is never a wrong answer. I chose EINTR
+first; 5.14 does not spare it, and Python would repeat an `open` for the whole outage.
 
 ## A killed mount
 
 A notification waits uninterruptibly for a locked page, and holds the device open, so the kernel never aborts the connection. A watchdog that aborts it
 needs root or a mounted `fusectl`, and dies with the mount if both are killed. A child with a cloned device needs neither: the mount's death
 ends the requests that it had read, and the child fails the others. If both are killed, callers hang only if the awaited request was still unread.
+
+## Linux 5.14
+
+Read in upstream 5.14-rc5, not run; Red Hat's backports were not read.
+
+| rule | in 5.14 |
+|---|---|
+| raising `i_size` | `fuse_notify_store` also raises it before the copy, and bumps `attr_version`. |
+| lowering it | The handle has the same encoding, and `AT_STATX_FORCE_SYNC` sends GETATTR. |
+| truncation | `do_truncate` announces itself, `SB_NOSEC` needs `FUSE_HANDLE_KILLPRIV_V2`, and `O_TRUNC` is stripped unless it is atomic. |
+| pages | Shared mappings fail with ENODEV, so there is no writeback. Only direct reads carry a lock owner. `sendfile` reads directly. |
+| identity | A rename's target is not revalidated by force, but only leased names are cached. Only ENOMEM keeps a name. |
+| a killed mount | `FUSE_DEV_IOC_CLONE` exists. |
 
 ## What the kernel makes impossible
 

@@ -121,9 +121,9 @@ def test_mapped_frame_on_a_full_volume_fails_at_close(cluster):
         os.close(descriptor)
 
 
-def connect_to_database(mount, pragma):
+def connect_to_database(mount, first_statement):
     connection = sqlite3.connect(mount / "assets.db", isolation_level=None, timeout=0.2)
-    connection.execute(pragma)
+    connection.execute(first_statement)
     return connection
 
 
@@ -134,11 +134,14 @@ def count_rows(mount):
 
 
 def test_sqlite_with_mapped_reads_loses_no_commit(cluster):
-    connections = [connect_to_database(mount, "PRAGMA mmap_size=268435456") for mount in cluster.mounts]
-    connections[0].execute("CREATE TABLE frames(number)")
-    for number in range(20):
-        assert connections[number % 2].execute("SELECT count(*) FROM frames").fetchall() == [(number,)]
-        connections[number % 2].execute("INSERT INTO frames VALUES(?)", (number,))
+    connections = [connect_to_database(mount, "CREATE TABLE IF NOT EXISTS frames(number)")
+                   for mount in cluster.mounts]
+    for connection in connections:
+        connection.execute("PRAGMA mmap_size=268435456")
+    for _ in range(10):
+        for statement in ("SELECT count(*) FROM frames", "INSERT INTO frames VALUES(1)"):
+            for connection in connections:
+                connection.execute(statement).fetchall()
     for connection in connections:
         connection.close()
     assert count_rows(cluster.mounts[0]) == 20

@@ -114,7 +114,7 @@ def test_outage_keeps_submounts_and_working_directories(start_cluster, monkeypat
         context.chdir(working_directory)
         with cluster.kill_temporarily(3, 4):
             for path in (submount, working_directory):
-                wait_until(lambda: get_error_code(path.stat) in (errno.EROFS, errno.EINTR), "stat fails")
+                wait_until(lambda: get_error_code(path.stat) in (errno.EROFS, errno.ENOMEM), "stat fails")
         assert os.getcwd() == str(working_directory)
     wait_until(submount.exists, "the set has a quorum")
     run_command("umount", submount)
