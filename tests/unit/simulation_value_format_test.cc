@@ -219,10 +219,11 @@ TEST_F(SimulatedValueFormatTest, RewriteOfAPositionalValueDoesNotWaitForItsLease
     EXPECT_THAT(co_await SendAccept(later_, key, MakePositionalCounter()), Each(Status::kOk));
     co_await Sleep(5s);
     const ReadRequest request{.key = key, .lease_condition = LeaseCondition::kIfStable};
-    for (size_t index = 0; index < kReplicaCount; ++index)
+    for (size_t index = 0; index < kReplicaCount; ++index) {
       EXPECT_GT(
           (co_await CallReplica(later_.cluster.GetSetOfKey(key), index, request)).value().lease_nanoseconds,
           0);
+    }
     BranchCounter rewrites("leased value rewritten");
     EXPECT_THAT(co_await SendAccept(later_, key, Encode(Value{Counter{}})), Each(Status::kOk));
     EXPECT_EQ(rewrites.count, kReplicaCount);
