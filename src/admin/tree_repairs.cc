@@ -50,7 +50,7 @@ Task<Result<>> TreeRepairs::RemoveName(const ListedFile& file) {
   co_return co_await UpdateEntry(session_, file.entry_key, {},
                                  [&](Proposal& proposal, const Entry& entry) -> Result<> {
                                    if (IsSameLink(entry.link, file.link))
-                                     ModifyEntry(session_, proposal).link.reset();
+                                     ChangeName(session_, proposal).link.reset();
                                    return {};
                                  });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/saturating.h"
+#include "client/change_times.h"
 #include "client/extent_edits.h"
 #include "client/get_capacity.h"
 #include "client/operations.h"
@@ -43,7 +44,7 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
       AddHoleEdit(proposal, range);
     }
     Inode& inode = ModifyInode(proposal);
-    inode.change_time = session.scheduler.GetWallTime();
+    AdvanceChangeTime(session, inode);
     if (options.makes_hole || size != inode.size) inode.modification_time = inode.change_time;
     inode.size = size;
     ClearPrivilegeBits(credentials, inode);

@@ -1,6 +1,7 @@
 #include "client/commit.h"
 
 #include "base/test_hooks.h"
+#include "client/change_times.h"
 #include "client/close_directory.h"
 #include "client/directory_summary.h"
 #include "client/entry_update.h"
@@ -31,6 +32,10 @@ class Commit {
                                 receipt.intent_keys.end());
       co_await WithdrawIntents(session_, closed_guard_keys_, receipt.id);
       co_return result.error().code == kIsSameFile ? Result<>() : result;
+    }
+    for (const Key& key : receipt.intent_keys) {
+      if (GetKind(key) == KeyKind::kEntry && StampsSource(key, change_.key, change_.is_directory))
+        RecordOutgoingRename(session_, key, receipt);
     }
     if (change_.is_directory) {
       // Parent ids and link counts of directories follow before the call returns. Servers cover a failure.
@@ -119,7 +124,7 @@ class Commit {
       RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
       RETURN_IF_ERROR(proposal.RequireSpace(change_.space_need));
     }
-    Entry& changed = ModifyEntry(session_, proposal);
+    Entry& changed = ChangeName(session_, proposal);
     receipt.time = changed.change_time;
     changed.link = change_.link;
     changed.receipts.push_back(receipt);

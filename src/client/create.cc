@@ -90,7 +90,7 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
         if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsPrivilegedCall(credentials))
           return MakeError(EPERM);
         RETURN_IF_ERROR(proposal.RequireSpace(space_need));
-        Entry& created = ModifyEntry(session, proposal);
+        Entry& created = ChangeName(session, proposal);
         created.link = link;
         created.creation = creation;
         // Another client may rename a contended name first, and would have to fence the prediction.

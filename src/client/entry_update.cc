@@ -16,18 +16,26 @@ constexpr size_t kInitialReceiptLimit = 64;
 // An internal result of the mutator. Unlike EAGAIN, it never rests on an outdated value.
 constexpr int kIsBlocked = EDEADLK;
 
+void StampEntry(Session& session, Entry& entry) {
+  entry.change_clock = std::max(entry.change_clock + 1, session.cluster.clock.Tick());
+  entry.change_time = session.scheduler.GetWallTime();
+}
+
 class EntryUpdate {
  public:
   EntryUpdate(Session& session, const Key& key, EntryUpdateOptions options, EntryMutator mutator)
       : session_(session), key_(key), options_(options), mutator_(mutator) {}
 
   Task<Result<>> Attempt() {
+    // A delay of this update would raise it.
+    const Duration late_change_age = GetLateChangeAge();
     const Result<> result = co_await session_.proposer.Update(
         key_, [this](Proposal& proposal) { return Mutate(proposal); },
         std::exchange(options_.mode, UpdateMode::kCombined));
     if (result) {
       session_.local_creations.erase(created_file_id_);
-      RecordEntryChange(session_, GetFileId(key_), change_time_);
+      if (change_ && session_.cluster.clock.GetAge(change_->clock) > late_change_age) co_await RestampEntry();
+      if (change_) RecordNameChange(session_, GetFileId(key_), *change_);
     }
     if (!HasErrorCode(result, kIsBlocked)) co_return result;
     CO_RETURN_IF_ERROR(
@@ -36,6 +44,30 @@ class EntryUpdate {
   }
 
  private:
+  // Above this age, later changes may have filled the shard's summary. An overload or a slow disk, on which
+  // an accept waits for up to two syncs, must not add writes.
+  Duration GetLateChangeAge() const {
+    const Timing& timing = session_.cluster.timing;
+    const ReplicaSet& set = session_.cluster.GetSetOfKey(key_);
+    return timing.late_change_age / timing.hedge_delay * set.GetHedgeDelay() + 2 * set.GetMaxSyncLatency();
+  }
+
+  // The change has committed, so a failure does not concern the caller.
+  Task<> RestampEntry() {
+    CountBranch("late change restamped");
+    std::optional<NameChange> restamped;
+    const Result<> result = co_await session_.proposer.Update(key_, [&](Proposal& proposal) -> Result<> {
+      restamped.reset();
+      const Value& value = proposal.GetValue();
+      if (proposal.IsDirectoryRemoved() || value.GetEntry().change_clock != change_->clock) return {};
+      auto& entry = proposal.Modify().GetOrCreate<Entry>();
+      StampEntry(session_, entry);
+      restamped = MakeNameChange(key_, entry.change_clock, entry.change_time);
+      return {};
+    });
+    if (result && restamped) change_ = restamped;
+  }
+
   bool NeedsMaterialization(const Entry& entry) const {
     return entry.creation && entry.link && entry.link->file_id != materialized_file_id_ &&
            !IsKnownMaterialized(session_, entry.link->file_id);
@@ -44,7 +76,8 @@ class EntryUpdate {
   Result<> Mutate(Proposal& proposal) {
     const Value& value = proposal.GetValue();
     // Sharing the accept leaves no gap in which another client could take the name.
-    if (value.intent && value.intent->id == decided_id_) EraseIntent(proposal.Modify(), is_committed_);
+    if (value.intent && value.intent->id == decided_id_)
+      EraseIntent(key_, proposal.Modify(), receipt_ ? &*receipt_ : nullptr);
     const Entry& entry = value.GetEntry();
     created_file_id_ = entry.creation && entry.link ? entry.link->file_id : 0;
     const bool is_blocked =
@@ -55,8 +88,11 @@ class EntryUpdate {
       blocking_snapshot_ = std::make_shared<Snapshot>(proposal.GetBaseVersion(), value);
       return MakeError(kIsBlocked);
     }
+    const Clock previous_clock = entry.change_clock;
     RETURN_IF_ERROR(mutator_(proposal, entry));
-    change_time_ = value.GetEntry().change_time;
+    change_.reset();
+    if (const Entry& changed = value.GetEntry(); changed.change_clock != previous_clock)
+      change_ = MakeNameChange(key_, changed.change_clock, changed.change_time);
     return {};
   }
 
@@ -92,7 +128,7 @@ class EntryUpdate {
         co_return MakeError(ENOENT);
       }
       decided_id_ = value.intent->id;
-      is_committed_ = receipt.has_value();
+      receipt_ = receipt;
     }
     if (entry.receipts.size() < receipt_limit_) co_return {};
     receipt_limit_ = kMaxReceiptCount;
@@ -107,9 +143,9 @@ class EntryUpdate {
   FileId created_file_id_ = 0;
   FileId materialized_file_id_ = 0;
   std::optional<OperationId> decided_id_;
-  bool is_committed_ = false;
+  std::optional<Receipt> receipt_;  // Of decided_id_, if that has committed.
   size_t receipt_limit_ = options_.uses_max_receipt_limit ? kMaxReceiptCount : kInitialReceiptLimit;
-  WallTime change_time_ = 0;
+  std::optional<NameChange> change_;
 };
 
 }  // namespace
@@ -120,11 +156,16 @@ Task<Result<>> UpdateEntry(Session& session, const Key& key, EntryUpdateOptions 
   co_return co_await RetryWhile(session.cluster, kIsBlocked, [&] { return update.Attempt(); });
 }
 
-Entry& ModifyEntry(Session& session, Proposal& proposal) {
+Entry& ModifyEntry(Proposal& proposal) {
   auto& entry = proposal.Modify().GetOrCreate<Entry>();
   entry.creation.reset();
   proposal.Modify().intent.reset();
-  entry.change_time = session.scheduler.GetWallTime();
+  return entry;
+}
+
+Entry& ChangeName(Session& session, Proposal& proposal) {
+  Entry& entry = ModifyEntry(proposal);
+  StampEntry(session, entry);
   return entry;
 }
 

@@ -29,6 +29,8 @@ using EntryMutator = absl::FunctionRef<Result<>(Proposal&, const Entry&)>;
 Task<Result<>> UpdateEntry(Session& session, const Key& key, EntryUpdateOptions options,
                            EntryMutator mutator);
 
-Entry& ModifyEntry(Session& session, Proposal& proposal);
+Entry& ModifyEntry(Proposal& proposal);
+// Calls ModifyEntry, and changes the times of the directory.
+Entry& ChangeName(Session& session, Proposal& proposal);
 
 }  // namespace mendfs

@@ -1,6 +1,7 @@
 // Extended attributes, which are stored in the inode.
 #include <algorithm>
 
+#include "client/change_times.h"
 #include "client/inodes.h"
 #include "client/operations.h"
 #include "client/permissions.h"
@@ -62,7 +63,7 @@ Task<Result<>> SetExtendedAttribute(Session& session, const Credentials& credent
     }
     Inode& inode = ModifyInode(proposal);
     inode.extended_attributes = std::move(attributes);
-    inode.change_time = session.scheduler.GetWallTime();
+    AdvanceChangeTime(session, inode);
     return {};
   });
 }

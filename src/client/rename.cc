@@ -107,7 +107,7 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
     held.link = *entry.link;
     held.is_new_file = entry.creation && session.local_creations.contains(held.link.file_id);
     held.intent.id = session.proposer.MakeOperationId();
-    ModifyEntry(session, proposal);
+    ModifyEntry(proposal);
     proposal.Modify().intent = held.intent;
     return {};
   };

@@ -1,4 +1,5 @@
 // chmod, chown, truncate and utimens.
+#include "client/change_times.h"
 #include "client/directory_summary.h"
 #include "client/extent_edits.h"
 #include "client/operations.h"
@@ -89,7 +90,6 @@ void ApplyChanges(const Credentials& credentials, Proposal& proposal, const Attr
   ApplyPermissions(credentials, inode, changes);
   if (changes.access_time) inode.access_time = resolve_time(*changes.access_time);
   if (changes.modification_time) inode.modification_time = resolve_time(*changes.modification_time);
-  inode.change_time = now;
 }
 
 }  // namespace
@@ -101,10 +101,9 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
     if (S_ISDIR(inode.mode) && !summary) return MakeError(kNeedsSummary);
-    ApplyChanges(credentials, proposal, changes, session.scheduler.GetWallTime());
+    ApplyChanges(credentials, proposal, changes, AdvanceChangeTime(session, ModifyInode(proposal)));
     attributes = MakeAttributes(file_id, inode);
-    if (summary && changes.modification_time)
-      ModifyInode(proposal).overridden_shard_time = summary->change_time;
+    if (summary && changes.modification_time) OverrideModificationTime(*summary, ModifyInode(proposal));
     if (summary) ApplyDirectorySummary(*summary, inode, attributes);
     return {};
   };

@@ -6,16 +6,17 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "client/change_times.h"
 #include "client/materialize.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
 
-Task<Result<>> ClearIntent(Session& session, Key key, OperationId id, bool is_committed) {
+Task<Result<>> ClearIntent(Session& session, Key key, OperationId id, const Receipt* receipt) {
   co_return co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
     const std::optional<Intent>& intent = proposal.GetValue().intent;
-    if (intent && intent->id == id) EraseIntent(proposal.Modify(), is_committed);
+    if (intent && intent->id == id) EraseIntent(key, proposal.Modify(), receipt);
     return {};
   });
 }
@@ -27,7 +28,7 @@ Task<Result<>> DeleteGuard(Session& session, Key key) {
   });
 }
 
-Task<Result<>> RemoveLink(Session& session, Link link, WallTime time) {
+Task<Result<>> RemoveLink(Session& session, Link link, const Receipt& receipt) {
   session.open_files.ReportIfOpen(link.file_id);
   co_return co_await session.proposer.Update(MakeInodeKey(link.file_id), [&](Proposal& proposal) -> Result<> {
     const auto is_removed = [&](OperationId link_id) { return link.IsDirectory() || link_id == link.id; };
@@ -35,7 +36,7 @@ Task<Result<>> RemoveLink(Session& session, Link link, WallTime time) {
     if (current == nullptr || std::ranges::none_of(current->link_ids, is_removed)) return {};
     auto& inode = proposal.Modify().GetOrCreate<Inode>();
     std::erase_if(inode.link_ids, is_removed);
-    inode.change_time = std::max(inode.change_time, time);
+    AdvanceChangeTime(session, inode, receipt);
     return {};
   });
 }
@@ -45,8 +46,8 @@ Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileI
       MakeInodeKey(receipt.renamed_file_id), [&](Proposal& proposal) -> Result<> {
         const Inode* inode = proposal.GetValue().FindInode();
         if (inode == nullptr) return {};
-        if (receipt.time > inode->change_time)
-          proposal.Modify().GetOrCreate<Inode>().change_time = receipt.time;
+        if (receipt.id.clock > inode->change_clock || receipt.time > inode->change_time)
+          AdvanceChangeTime(session, proposal.Modify().GetOrCreate<Inode>(), receipt);
         if (receipt.move_sequence > inode->move_sequence) {
           auto& moved = proposal.Modify().GetOrCreate<Inode>();
           moved.move_sequence = receipt.move_sequence;
@@ -61,9 +62,9 @@ Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Recei
   if (receipt.renamed_file_id != 0)
     CO_RETURN_IF_ERROR(co_await UpdateRenamedFile(session, receipt, GetFileId(commit_key)));
   TaskGroup steps(session.scheduler);
-  for (const Key& key : receipt.intent_keys) steps.Spawn(ClearIntent(session, key, receipt.id, true));
+  for (const Key& key : receipt.intent_keys) steps.Spawn(ClearIntent(session, key, receipt.id, &receipt));
   if (const std::optional<Link>& link = receipt.displaced_link) {
-    steps.Spawn(RemoveLink(session, *link, receipt.time));
+    steps.Spawn(RemoveLink(session, *link, receipt));
     if (link->IsDirectory()) {
       for (const Key& key : MakeGuardKeys(link->file_id)) steps.Spawn(DeleteGuard(session, key));
     }
@@ -98,8 +99,14 @@ Task<Result<>> ResolveGuardIntent(Session& session, const Key& guard_key, const 
 
 }  // namespace
 
-void EraseIntent(Value& value, bool is_committed) {
+void EraseIntent(const Key& key, Value& value, const Receipt* receipt) {
+  const bool is_committed = receipt != nullptr;
   if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed) {
+    if (value.intent && entry->link &&
+        StampsSource(key, value.intent->commit_key, entry->link->IsDirectory())) {
+      entry->change_clock = receipt->id.clock;
+      entry->change_time = receipt->time;
+    }
     entry->link.reset();
     entry->creation.reset();
   }
@@ -111,7 +118,7 @@ void EraseIntent(Value& value, bool is_committed) {
 Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent, FencePolicy policy) {
   CO_ASSIGN_OR_RETURN(const std::optional<Receipt> receipt,
                       co_await DecideIntent(session, key, intent, policy));
-  if (!receipt) co_return MarkNotApplied(co_await ClearIntent(session, key, intent.id, false));
+  if (!receipt) co_return MarkNotApplied(co_await ClearIntent(session, key, intent.id, nullptr));
   co_return MarkNotApplied(co_await ApplyReceipt(session, intent.commit_key, *receipt));
 }
 
@@ -134,7 +141,7 @@ Task<Result<>> PlaceIntent(Session& session, const Key& key, const Intent& inten
 
 Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId id) {
   TaskGroup steps(session.scheduler);
-  for (const Key& key : keys) steps.Spawn(ClearIntent(session, key, id, false));
+  for (const Key& key : keys) steps.Spawn(ClearIntent(session, key, id, nullptr));
   co_await steps.WaitForAll();
 }
 

@@ -10,8 +10,9 @@
 
 namespace mendfs {
 
-// Removes the intent of `value`. REQUIRES: DecideIntent has returned, with a receipt if `is_committed`.
-void EraseIntent(Value& value, bool is_committed);
+// Removes the intent of the key's value. REQUIRES: DecideIntent has returned `receipt`, or none if it is
+// null.
+void EraseIntent(const Key& key, Value& value, const Receipt* receipt);
 
 // Decides the intent found on `key` and removes it.
 Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent, FencePolicy policy);

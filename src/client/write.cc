@@ -1,4 +1,5 @@
 // Writes and appends: one accept that carries the inode and one blob.
+#include "client/change_times.h"
 #include "client/extent_edits.h"
 #include "client/operations.h"
 #include "client/permissions.h"
@@ -22,7 +23,7 @@ Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, F
     RETURN_IF_ERROR(proposal.RequireSpace());
     AddDataEdit(proposal, written_offset, bytes);
     Inode& inode = ModifyInode(proposal);
-    inode.modification_time = inode.change_time = session.scheduler.GetWallTime();
+    inode.modification_time = AdvanceChangeTime(session, inode);
     ClearPrivilegeBits(credentials, inode);
     return {};
   };

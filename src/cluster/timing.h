@@ -36,6 +36,10 @@ struct Timing {
   Duration bulk_idle_timeout = 30s;
   // Must be equal on all servers. A grant tells the client its duration.
   Duration lease_duration = 1s;
+  // A file's times never decrease between clients whose wall clocks differ by at most this.
+  Duration max_clock_skew = 10s;
+  // A change of a name that took longer to commit gets new times. Grows with the set's hedge delay.
+  Duration late_change_age = 100ms;
   // A FIFO lock passes to the next waiter if its holder has not renewed it for this long.
   Duration lock_duration = 50ms;
   // An unused promise stays in server memory for this long.

@@ -36,6 +36,8 @@ Task<> CopyDisputedKey(HealContext& context, Key key) {
     if (const Result<SnapshotPointer> snapshot = co_await context.GetSession().reader.Read(key)) {
       const Value& value = (*snapshot)->value;
       context.replica.records.StoreLearned(key, {(*snapshot)->version, Encode(value)}, value, {});
+      if (GetKind(key) == KeyKind::kGuard)
+        context.replica.records.MergeShardChanges(key, (*snapshot)->shard.recent);
       co_return;
     }
     co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
@@ -85,8 +87,10 @@ Task<> InstallPage(HealContext& context, const MergedScan& merged, TaskGroup& re
       reads.Spawn(CopyDisputedKey(context, pair.GetKey()));
     } else {
       replica.records.StoreLearned(first->key, first->record, *value, ReplicaMask().set());
-      if (GetKind(first->key) == KeyKind::kGuard)
-        replica.records.UpdateShard(first->key, {std::max(first->shard_time, second->shard_time)});
+      if (GetKind(first->key) == KeyKind::kGuard) {
+        for (const ScanRow* row : {first, second})
+          replica.records.MergeShardChanges(row->key, row->shard_changes);
+      }
     }
     ++replica.counters.learned_record_count;
   }

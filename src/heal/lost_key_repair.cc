@@ -72,7 +72,7 @@ struct PeerRecord {
   bool is_chosen = false;
   ReplicaMask holders;
   Clock horizon = 0;
-  WallTime shard_time = 0;
+  RecentChanges shard_changes;
 };
 
 Task<std::optional<PeerRecord>> PreparePeers(HealContext& context, const LostKey& lost, Ballot ballot) {
@@ -91,7 +91,7 @@ Task<std::optional<PeerRecord>> PreparePeers(HealContext& context, const LostKey
     const std::optional<ReadReply>& reply = call.replies[index];
     if (!reply) continue;
     base.horizon = std::max(base.horizon, reply->horizon);
-    base.shard_time = std::max(base.shard_time, reply->shard.change_time);
+    base.shard_changes.Merge(reply->shard.recent);
     if (reply->record.version < base.record.version) continue;
     if (reply->record.version > base.record.version) base.holders.reset();
     base.record = reply->record;
@@ -156,7 +156,7 @@ Task<> RestoreKey(HealContext& context, const LostKey& lost, std::vector<Key>& r
     replica.records.RaiseFloorToClock();
   }
   if (GetKind(key) == KeyKind::kInode) co_await EraseBlobsOfLaterVersions(replica, key);
-  if (GetKind(key) == KeyKind::kGuard) replica.records.UpdateShard(key, {base->shard_time});
+  if (GetKind(key) == KeyKind::kGuard) replica.records.MergeShardChanges(key, base->shard_changes);
   const KeyState& state = replica.records.LoadState(key);
   if (GetKind(key) == KeyKind::kInode && state.version.HasRecord())
     replica.records.GetAudits().Mark(key, state.traits.file_bytes, /*may_have_garbage=*/true);

@@ -162,20 +162,20 @@ class TableRepair {
   // Counts only the remaining entries, because the repair of a lost one counts it again.
   Task<> RecountShards(KeyRange range) {
     std::map<Key, ShardSummary> shards;
-    co_await VisitRows(Table::kShards, range, [&](const Row& row) {
-      shards[row.key].change_time = DecodeTrusted<ShardSummary>(row.value).change_time;
-    });
+    co_await VisitRows(Table::kShards, range,
+                       [&](const Row& row) { shards[row.key].recent = DecodeShardRow(row.value).recent; });
     co_await VisitRows(Table::kRecords, range, [&](const Row& row) {
       if (GetKind(row.key) != KeyKind::kEntry) return;
       const ValueTraits traits = DecodeState(row.value).traits;
       ShardSummary& shard = shards[GetGuardKey(row.key)];
-      shard.change_time = std::max(shard.change_time, traits.entry_time);
+      shard.recent.Add(traits.GetNameChange(row.key));
+      shard.outgoing_count += traits.IsOutgoing(row.key) ? 1 : 0;
       shard.subdirectory_count += traits.is_directory ? 1 : 0;
     });
     for (const auto& [guard_key, shard] : shards) {
       const bool is_present = store_.Get(Table::kShards, guard_key).has_value();
       if (is_present || shard.subdirectory_count > 0 || !ReadState(guard_key).traits.is_tombstone)
-        store_.InsertOrReplace(Table::kShards, guard_key, Encode(shard), is_present);
+        store_.InsertOrReplace(Table::kShards, guard_key, EncodeShardRow(shard), is_present);
     }
   }
 

@@ -25,12 +25,13 @@ bool IsWellFormedReply(std::type_identity<ReadRequest> /*type*/, const ReadReply
   return HasValidClock(reply.record) && reply.horizon <= kMaxClock &&
          IsValidDuration(reply.lease_nanoseconds) &&
          std::ranges::all_of(reply.renewal_nanoseconds, IsValidDuration) &&
-         IsValidCount(reply.shard.subdirectory_count);
+         IsValidCount(reply.shard.subdirectory_count) && reply.shard.recent.IsValid();
 }
 
 bool IsWellFormedReply(std::type_identity<ScanRequest> /*type*/, const ScanReply& reply) {
   const auto is_valid = [](const ScanRow& row) {
-    return IsValidKey(row.key) && row.record.version.HasRecord() && HasValidClock(row.record);
+    return IsValidKey(row.key) && row.record.version.HasRecord() && HasValidClock(row.record) &&
+           row.shard_changes.IsValid();
   };
   return IsSortedBatch(reply.rows, &ScanRow::key) && std::ranges::all_of(reply.rows, is_valid) &&
          (!reply.next_key ||
@@ -38,7 +39,7 @@ bool IsWellFormedReply(std::type_identity<ScanRequest> /*type*/, const ScanReply
 }
 
 bool IsWellFormedReply(std::type_identity<SummaryRequest> /*type*/, const SummaryRequest::Reply& reply) {
-  return !reply || IsValidDuration(reply->age_nanoseconds);
+  return !reply || (IsValidDuration(reply->age_nanoseconds) && reply->summary.recent.IsValid());
 }
 
 bool IsWellFormedReply(std::type_identity<FetchRequest> /*type*/, const FetchRequest::Reply& reply) {

@@ -68,6 +68,7 @@ Clock Value::GetMaxClock() const {
   if (intent)
     clock = std::max({clock, intent->id.clock, intent->required_link_id.value_or(OperationId()).clock});
   const Entry& entry = GetEntry();
+  clock = std::max(clock, entry.change_clock);
   if (entry.link) include(entry.link->id);
   if (entry.creation) clock = std::max(clock, entry.creation->ballot.clock);
   for (const Receipt& receipt : entry.receipts) {
@@ -75,6 +76,7 @@ Clock Value::GetMaxClock() const {
     if (receipt.displaced_link) include(receipt.displaced_link->id);
   }
   if (const Inode* inode = entry.creation ? &entry.creation->inode : FindInode()) {
+    clock = std::max({clock, inode->change_clock, inode->overridden_change_clock});
     std::ranges::for_each(inode->link_ids, include);
     std::ranges::for_each(inode->lock_holders, include, &LockHolder::id);
   }

@@ -45,8 +45,12 @@ struct Inode {
 
   // Directories only.
   FileId parent_id = 0;
-  uint64_t move_sequence = 0;          // Of the move that set parent_id. A lower one never overwrites it.
-  WallTime overridden_shard_time = 0;  // Entry changes up to this time predate an explicit modification_time.
+  uint64_t move_sequence = 0;  // Of the move that set parent_id. A lower one never overwrites it.
+  // An explicit modification_time holds while RecentChanges::ComputeTime of the shards returns this time.
+  WallTime overridden_shard_time = 0;
+  Clock overridden_change_clock = 0;  // Of the latest change of a name before that explicit time.
+
+  Clock change_clock = 0;  // Of the change that set change_time. 0 for the creation.
 
   UnknownFields unknown_fields;
 
@@ -98,6 +102,7 @@ struct Entry {
   std::optional<Creation> creation;
   std::vector<Receipt> receipts;
   WallTime change_time = 0;
+  Clock change_clock = 0;  // Of the change that set change_time. 0 in replica formats 1 and 2.
   UnknownFields unknown_fields;
 
   const Receipt* FindReceipt(OperationId operation_id) const;

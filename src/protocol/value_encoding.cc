@@ -37,6 +37,8 @@ inline constexpr auto kFields<Inode> = std::tuple{
     Field{14, &Inode::parent_id},
     Field{15, &Inode::move_sequence},
     Field{16, &Inode::overridden_shard_time},
+    Field{17, &Inode::overridden_change_clock},
+    Field{18, &Inode::change_clock},
 };
 
 template <>
@@ -71,10 +73,8 @@ inline constexpr auto kFields<Receipt> = std::tuple{
 
 template <>
 inline constexpr auto kFields<Entry> = std::tuple{
-    Field{1, &Entry::link},
-    Field{2, &Entry::creation},
-    Field{3, &Entry::receipts},
-    Field{4, &Entry::change_time},
+    Field{1, &Entry::link},        Field{2, &Entry::creation},     Field{3, &Entry::receipts},
+    Field{4, &Entry::change_time}, Field{5, &Entry::change_clock},
 };
 
 template <>

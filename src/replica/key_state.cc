@@ -9,6 +9,7 @@ namespace mendfs {
 ValueTraits GetTraits(const Value& value) {
   const Inode* inode = value.FindInode();
   const std::optional<Link>& link = value.GetEntry().link;
+  const bool has_commit_key = value.intent && IsValidKey(value.intent->commit_key);
   return {.is_tombstone = value.IsTombstone(),
           .has_content = value.HasContent(),
           .has_blobs = HasBlobs(value),
@@ -19,6 +20,8 @@ ValueTraits GetTraits(const Value& value) {
           .is_directory = inode != nullptr ? S_ISDIR(inode->mode) : link && link->IsDirectory(),
           .file_bytes = inode != nullptr ? inode->GetAllocatedBytes() : 0,
           .map_generation = inode != nullptr ? inode->extent_map.generation : 0,
+          .intent_directory_id = has_commit_key ? GetFileId(value.intent->commit_key) : 0,
+          .entry_clock = value.GetEntry().change_clock,
           .entry_time = value.GetEntry().change_time};
 }
 

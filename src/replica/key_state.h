@@ -24,7 +24,13 @@ struct ValueTraits {
   bool is_directory = false;  // The inode of a directory, or an entry that links to one.
   uint64_t file_bytes = 0;
   uint64_t map_generation = 0;
+  FileId intent_directory_id = 0;  // Of the intent's commit key.
+  Clock entry_clock = 0;
   WallTime entry_time = 0;
+
+  // For the traits of an entry: what it contributes to the summary of its shard.
+  NameChange GetNameChange(const Key& key) const { return MakeNameChange(key, entry_clock, entry_time); }
+  bool IsOutgoing(const Key& key) const { return has_intent && intent_directory_id != GetFileId(key); }
 
   // For the traits of a guard.
   bool RefusesEntry(const Value& entry) const { return has_intent || (is_tombstone && !entry.IsTombstone()); }

@@ -30,6 +30,7 @@ class ReplicaSet {
   // After this long, a silent replica is pinged and another one is asked. It grows with the latency of the
   // set, because hedges and pings feed congestion. See journal/scale.md.
   Duration GetHedgeDelay() const { return hedge_delay_; }
+  Duration GetMaxSyncLatency() const { return sync_reports_.GetMaxLatency(); }
   // After this long, callers avoid a silent replica.
   Duration GetUnresponsiveSilence() const { return 3 * hedge_delay_; }
   UploadGate& GetUploadGate() { return upload_gate_; }

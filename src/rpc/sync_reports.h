@@ -17,6 +17,8 @@ class SyncReports {
     if (latency >= kMinRecordedLatency) reports_[replica_index].time = scheduler.GetTime();
   }
 
+  Duration GetMaxLatency() const { return std::ranges::max(reports_, {}, &Report::latency).latency; }
+
   // The comparison is relative, so no replica is an outlier in a set whose disks are all slow.
   bool IsOutlier(size_t replica_index, Duration hedge_delay, const Scheduler& scheduler,
                  const Timing& timing) const {

@@ -3,6 +3,7 @@
 import os
 import secrets
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,11 @@ SET_COUNTS = {"format-1": 1, "format-2": 1, "format-2-interrupted": 3}
 
 
 def change_stored_files(root):
+    stored_time = (root / "shot").stat().st_mtime_ns
+    assert stored_time >= (root / "shot" / "1.exr").stat().st_mtime_ns
+    (root / "shot" / "new").touch()
+    assert (root / "shot").stat().st_mtime_ns != stored_time
+    assert (root / "shot").stat().st_mtime == pytest.approx(time.time(), abs=30)
     for index in range(3, FRAME_COUNT, 10):
         with open(root / "shot" / f"{index}.exr", "ab") as file:
             file.write(b"appended")

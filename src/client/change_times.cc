@@ -1,0 +1,34 @@
+#include "client/change_times.h"
+
+#include <algorithm>
+
+namespace mendfs {
+namespace {
+
+// Programs that hold a time in a double cannot tell smaller differences.
+constexpr WallTime kMinTimeStep = 1000;
+
+WallTime ChooseChangeTime(const Session& session, WallTime previous_time, WallTime time) {
+  const bool is_previous_wrong =
+      previous_time > AddTimeOffset(time, session.cluster.timing.max_clock_skew.count());
+  return is_previous_wrong ? time : std::max(time, AddTimeOffset(previous_time, kMinTimeStep));
+}
+
+}  // namespace
+
+WallTime AdvanceChangeTime(Session& session, Inode& inode) {
+  inode.change_clock = std::max(inode.change_clock, session.cluster.clock.Tick());
+  inode.change_time = ChooseChangeTime(session, inode.change_time, session.scheduler.GetWallTime());
+  return inode.change_time;
+}
+
+void AdvanceChangeTime(const Session& session, Inode& inode, const Receipt& receipt) {
+  inode.change_time = ChooseChangeTime(session, inode.change_time, receipt.time);
+  inode.change_clock = std::max(inode.change_clock, receipt.id.clock);
+}
+
+bool StampsSource(const Key& source_key, const Key& commit_key, bool is_directory) {
+  return is_directory || GetFileId(source_key) != GetFileId(commit_key);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,19 @@
+// The times that a change gives to an inode or an entry.
+#pragma once
+
+#include "client/session.h"
+
+namespace mendfs {
+
+// Sets the inode's change time to the session's wall time, and returns it. It differs from the previous one,
+// and is later unless that one was more than Timing::max_clock_skew ahead.
+WallTime AdvanceChangeTime(Session& session, Inode& inode);
+// The same with the time of a committed change.
+void AdvanceChangeTime(const Session& session, Inode& inode, const Receipt& receipt);
+
+// Whether the removal of a rename's source counts as a change of its own. Within one directory the commit
+// covers it, and settling it later must not change the times again. A subdirectory's rename is settled before
+// it returns, and its source must outrank a replica that still counts it.
+bool StampsSource(const Key& source_key, const Key& commit_key, bool is_directory);
+
+}  // namespace mendfs
