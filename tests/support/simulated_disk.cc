@@ -410,7 +410,12 @@ bool SimulatedDisk::MakeSectorUnreadable() {
 
 bool SimulatedDisk::CorruptIndex() { return CorruptIndexRows(/*spared_count=*/0); }
 
-bool SimulatedDisk::CorruptInnerIndexRows() { return CorruptIndexRows(/*spared_count=*/1); }
+bool SimulatedDisk::CorruptInnerIndexRows() {
+  if (!image_.index) return false;
+  // The metadata table, whose id is 0, comes first.
+  const auto metadata_end = image_.index->lower_bound("\1");
+  return CorruptIndexRows(std::max<size_t>(std::distance(image_.index->begin(), metadata_end), 1));
+}
 
 bool SimulatedDisk::CorruptIndexRows(size_t spared_count) {
   constexpr size_t kMaxRowCount = 8;
