@@ -19,3 +19,5 @@ and reads what is missing one by one. After 64 such reads it gives the lock up, 
 
 A mount's search still holds the kernel's mutex, so it ends with ELOOP after 2,048 reads. That needs another mount to have moved the destination below a chain which this one has never
 looked up, and which is longer than any path. A lookup of the chain lifts the limit.
+
+At depth 10,000, other users' slowest rename now takes 0.1 s.

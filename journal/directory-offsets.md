@@ -27,3 +27,5 @@ shard for each `getdents`. The budget shortens the largest caches instead. Two l
 
 The first entry needs a scan of its whole shard, and a shard above 64 MiB needs several. A gateway that opens the directory for each
 request, as nfsd does, gets right answers but scans a shard each time; it should keep its `DirectoryListing`.
+
+On 20,000 names, `ls -f` took 0.08 to 0.13 s (before: 0.07 to 0.11), and `ls -l` 1.5 to 1.7 s (1.7 to 2.0), three runs each on a busy machine. The 200 descriptors now take 137 MiB.

@@ -36,9 +36,10 @@ TimePoint RequestCaller::GetEntriesCurrentTime() {
   TimePoint time = GetNodesCurrentTime();
   for (const NodeLocation& location : locations_) {
     NodeState& parent = adapter_.nodes.GetState(location.parent_id);
-    if (std::exchange(parent.has_replaced_entry, false))
+    if (std::exchange(parent.has_replaced_entry, false)) {
       parent.entries_current_time =
           adapter_.scheduler.GetTime() + adapter_.session.cluster.timing.permission_check_delay;
+    }
     time = std::max(time, parent.entries_current_time);
     if (const std::optional<NodeId> node_id = adapter_.nodes.FindNode(location))
       time = std::max(time, adapter_.nodes.GetState(*node_id).permissions_current_time);

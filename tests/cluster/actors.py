@@ -37,7 +37,8 @@ def serve_calls(actor: Actor, connection: Connection) -> None:
     os.setresuid(*[actor.user_id] * 3)
     if actor.capability_mask is not None:
         header = ctypes.create_string_buffer(struct.pack("Ii", CAPABILITY_VERSION, 0))
-        assert LIBC.capset(header, struct.pack("6I", actor.capability_mask, actor.capability_mask, 0, 0, 0, 0)) == 0
+        masks = struct.pack("6I", actor.capability_mask, actor.capability_mask, 0, 0, 0, 0)
+        assert LIBC.capset(header, masks) == 0
     if actor.mapped_id_count:
         assert LIBC.unshare(CLONE_NEWUSER) == 0
     connection.send(0)
@@ -60,8 +61,9 @@ def start_actor(actor: Actor) -> Iterator[Callable[..., int]]:
 
     try:
         connection.recv()
+        id_map = f"{actor.user_id} {actor.user_id} {actor.mapped_id_count}"
         for name in ("uid_map", "gid_map") if actor.mapped_id_count else ():
-            Path(f"/proc/{process.pid}/{name}").write_text(f"{actor.user_id} {actor.user_id} {actor.mapped_id_count}")
+            Path(f"/proc/{process.pid}/{name}").write_text(id_map)
         yield call_function
     finally:
         process.kill()

@@ -160,3 +160,22 @@ def test_name_and_symlink_length_limits(directories):
         (first / ("n" * 256)).touch()
     with expect_errno(errno.ENAMETOOLONG):
         (first / ("n" * 256)).stat()
+
+
+def test_move_below_a_deep_directory_uses_the_kernels_ancestors(cluster, monkeypatch):
+    """A mount reads at most 2,048 ancestors one after another."""
+    first, second = cluster.mounts
+    (first / "moved").mkdir()
+    (first / "other").mkdir()
+    monkeypatch.chdir(first)
+    for _ in range(2200):
+        os.mkdir("deep")
+        os.chdir("deep")
+    os.rename(first / "moved", "moved")
+    assert os.stat("moved/..").st_ino == os.stat(".").st_ino
+
+    # Only the servers know that the working directory is now below "other".
+    os.rename(second / "deep", second / "other" / "deep")
+    with expect_errno(errno.EINVAL):
+        os.rename(first / "other", "other")
+    os.chdir("/")
