@@ -90,8 +90,11 @@ def compare_random_calls(local_root, mounts, actors, uses_setid_bits, call_count
                                            for value in arguments]) for root in (local_root, mount)]
             description = f"call {index} by {actor}: {function.__name__}{arguments} on {attributes}"
             assert code == expected_code, description
+            previous_times = times
             attributes, times = read_tree(mount)
             assert attributes == read_tree(local_root)[0], description
+            # Another mount's times may lag.
+            assert code == 0 or len(mounts) > 1 or times == previous_times, description
 
 
 @pytest.mark.parametrize(("mount_count", "mount_options"), [(1, "rw"), (2, "buffered_writes")])
