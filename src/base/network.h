@@ -74,6 +74,12 @@ class Network {
   // `address` is HOST:PORT. Returns at once; a failure arrives through HandleClose.
   virtual std::unique_ptr<Connection> Connect(const std::string& address, const ServerIdentity& expected,
                                               ConnectionHandler& handler) = 0;
+  // Like Connect, but both ends send packets that fit the smallest usual MTU, where the network has one.
+  virtual std::unique_ptr<Connection> ConnectWithSmallPackets(const std::string& address,
+                                                              const ServerIdentity& expected,
+                                                              ConnectionHandler& handler) {
+    return Connect(address, expected, handler);
+  }
   // `callback` receives only authenticated connections whose other end expects `identity`.
   virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address, const ServerIdentity& identity,
                                                    AcceptCallback callback) = 0;

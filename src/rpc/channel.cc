@@ -64,11 +64,8 @@ bool Channel::NeedsBulkLane(const TrafficClass& traffic_class) const {
   const size_t cost_bytes = traffic_class.cost_bytes;
   if (cost_bytes > LimitControlBytes(kMaxControlCostBytes)) return true;
   if (cost_bytes <= kMaxSinglePacketBytes) return false;
-  // A path that drops large packets must not block the control connection again.
-  const TimePoint stall_time = std::max(replacement_time_, bulk_lane_.GetStallTime());
-  return control_cost_bytes_ + cost_bytes > kControlWindowBytes ||
-         (stall_time != TimePoint::min() &&
-          scheduler_.GetTime() < stall_time + GetTiming().bulk_idle_timeout);
+  if (traffic_class.needs_large_packets && uses_small_packets_) return true;
+  return control_cost_bytes_ + cost_bytes > kControlWindowBytes;
 }
 
 SendResult Channel::SendNow(const OutgoingRequest& request) {
@@ -93,6 +90,12 @@ void Channel::SendOneWay(const Request& request) {
 
 std::unique_ptr<Connection> Channel::OpenConnection(ConnectionHandler& handler) {
   return set_.GetCluster().network.Connect(address_, set_.MakeIdentity(replica_index_), handler);
+}
+
+// The path may have dropped a large packet, which several small messages also add up to.
+std::unique_ptr<Connection> Channel::OpenReplacement(ConnectionHandler& handler) {
+  return set_.GetCluster().network.ConnectWithSmallPackets(address_, set_.MakeIdentity(replica_index_),
+                                                           handler);
 }
 
 bool Channel::Transmit(const Fragments& request) {
@@ -269,6 +272,7 @@ void Channel::DropConnection() {
   control_cost_bytes_ = 0;
   incomplete_reply_bytes_ = 0;
   connection_.reset();
+  uses_small_packets_ = false;
   reconnector_.Reset();
   set_.HandleDisconnect(replica_index_, DisconnectType::kControl);
 }
@@ -278,11 +282,11 @@ void Channel::DropConnection() {
 void Channel::ReplaceConnection(std::unique_ptr<Connection> connection, Buffer reply) {
   CountBranch("silent connection replaced");
   failure_time_ = GetFailureTime();
-  replacement_time_ = scheduler_.GetTime();
   DropConnection();
   bulk_lane_.CloseIfStalled();
   connection_ = std::move(connection);
   connection_->SetHandler(*this);
+  uses_small_packets_ = true;
   HandleMessage(std::move(reply));
   set_.GetCluster().VerifyConnections();
 }

@@ -85,6 +85,7 @@ class Channel final : public ConnectionHandler {
 
   const Timing& GetTiming() const;
   std::unique_ptr<Connection> OpenConnection(ConnectionHandler& handler);
+  std::unique_ptr<Connection> OpenReplacement(ConnectionHandler& handler);
   // `reply` answers a ping on `connection`.
   void ReplaceConnection(std::unique_ptr<Connection> connection, Buffer reply);
   void RecordCloseCause(const Error& error);
@@ -125,7 +126,7 @@ class Channel final : public ConnectionHandler {
   TimePoint last_reply_time_ = TimePoint::min();
   TimePoint long_reply_progress_time_ = TimePoint::min();
   uint64_t incomplete_reply_bytes_ = 0;
-  TimePoint replacement_time_ = TimePoint::min();
+  bool uses_small_packets_ = false;
   // The unanswered requests on the control connection that exceed one packet.
   absl::flat_hash_map<RequestId, size_t> cost_bytes_by_id_;
   size_t control_cost_bytes_ = 0;

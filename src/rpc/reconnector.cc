@@ -7,7 +7,7 @@ namespace mendfs {
 namespace {
 
 // In reconnect intervals. Lost replies leave nothing unacknowledged at this end, and only show as silence.
-constexpr int kMaxAcknowledgedSilence = 3;
+constexpr int kMaxAcknowledgedSilence = 2;
 
 }  // namespace
 
@@ -25,7 +25,7 @@ void Reconnector::Check(const Connection& connection, Duration silence) {
 
 void Reconnector::StartAttempt() {
   CountBranch("new connection tried beside a silent one");
-  attempt_ = channel_.OpenConnection(*this);
+  attempt_ = channel_.OpenReplacement(*this);
   attempt_->Send(EncodeRequest(kPingId, PingRequest{}));
   transferred_bytes_ = 0;
 }

@@ -6,6 +6,7 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kTypicalRowBytes = 256;
+constexpr size_t kTypicalShardBytes = size_t{4} << 10U;
 // Each range may be a seek, so the window must also bound the number of ranges.
 constexpr size_t kSeekCostBytes = size_t{32} << 10U;
 constexpr size_t kRecordBatchCostBytes = size_t{256} << 10U;
@@ -27,12 +28,14 @@ TrafficClass Classify(const ReadBlobsRequest& request, size_t message_bytes) {
 // Most shards of a directory are far below the row limit, and one listing should open no bulk connection.
 TrafficClass Classify(const ScanRequest& request, size_t /*message_bytes*/) {
   if (request.end.empty()) return {.cost_bytes = kRecordBatchCostBytes};
-  return {.cost_bytes = std::min(kTypicalRowBytes * request.row_limit, kMaxControlCostBytes)};
+  return {.cost_bytes = std::min(kTypicalRowBytes * request.row_limit, kTypicalShardBytes)};
 }
 
 // A heartbeat and the report of a few files stay on the control connection.
 TrafficClass Classify(const KeepOpenRequest& /*request*/, size_t message_bytes) { return {message_bytes}; }
-TrafficClass Classify(const ProbeRequest& /*request*/, size_t message_bytes) { return {2 * message_bytes}; }
+TrafficClass Classify(const ProbeRequest& /*request*/, size_t message_bytes) {
+  return {.cost_bytes = 2 * message_bytes, .needs_large_packets = true};
+}
 TrafficClass Classify(const DigestRequest& /*request*/, size_t message_bytes) {
   return {.cost_bytes = message_bytes, .holds_window = false};
 }

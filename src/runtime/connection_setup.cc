@@ -17,6 +17,8 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 15;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kUserTimeoutMilliseconds = 30'000;
+// With its headers, a segment fits the minimum MTU of IPv6.
+constexpr int kSmallSegmentBytes = 1200;
 
 // Debian's /etc/hosts maps the machine's own name to this loopback address. Other machines resolve that name
 // to an address that is unknown here, so a listener with such a name binds all addresses.
@@ -85,9 +87,13 @@ Result<Socket> OpenSocket(TransportContext& context, const Tcp::endpoint& endpoi
 }
 
 Task<Result<Tcp::socket>> ConnectSocket(TransportContext& context, Tcp::endpoint endpoint, TimePoint deadline,
-                                        int* descriptor) {
+                                        ConnectOptions options) {
   CO_ASSIGN_OR_RETURN(Tcp::socket socket, OpenSocket<Tcp::socket>(context, endpoint));
-  if (descriptor != nullptr) *descriptor = socket.native_handle();
+  if (options.descriptor != nullptr) *options.descriptor = socket.native_handle();
+  if (options.uses_small_packets && setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_MAXSEG,
+                                               &kSmallSegmentBytes, sizeof(kSmallSegmentBytes)) != 0) {
+    co_return MakeError(errno, "cannot limit the segment size to {} bytes", kSmallSegmentBytes);
+  }
   CO_RETURN_IF_ERROR(co_await WaitForOperation(
       context, deadline, [&](auto handler) { socket.async_connect(endpoint, std::move(handler)); }));
   // If nothing listens on a local ephemeral port, the kernel can connect the socket to itself.
@@ -162,7 +168,7 @@ Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::s
 }  // namespace
 
 Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address,
-                                                         ServerIdentity expected, int* descriptor) {
+                                                         ServerIdentity expected, ConnectOptions options) {
   const TimePoint deadline = context.loop.GetTime() + context.options.setup_timeout;
   CO_ASSIGN_OR_RETURN(const Address parsed_address, ParseAddress(address));
   CO_ASSIGN_OR_RETURN(
@@ -171,7 +177,7 @@ Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& conte
   Error last_error;
   for (const asio::ip::address& host_address : host_addresses) {
     Result<Tcp::socket> socket =
-        co_await ConnectSocket(context, {host_address, parsed_address.port}, deadline, descriptor);
+        co_await ConnectSocket(context, {host_address, parsed_address.port}, deadline, options);
     if (socket)
       co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, expected, deadline);
     last_error = std::move(socket.error());

@@ -20,10 +20,15 @@ struct AuthenticatedSocket {
   Role role = Role::kClient;
 };
 
+struct ConnectOptions {
+  bool uses_small_packets = false;
+  int* descriptor = nullptr;  // If set, receives that of each socket as soon as it starts to connect.
+};
+
 // Both fail with ETIMEDOUT after NetworkOptions::setup_timeout, and as CheckIdentity does.
-// `descriptor`, unless it is null, receives that of each socket as soon as it starts to connect.
 Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address,
-                                                         ServerIdentity expected, int* descriptor = nullptr);
+                                                         ServerIdentity expected,
+                                                         ConnectOptions options = {});
 Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context, Tcp::socket socket,
                                                        ServerIdentity identity);
 

@@ -34,7 +34,9 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
         is_accepted_(is_accepted),
         role_(context.options.admin_key ? Role::kAdmin : Role::kClient) {}
 
-  void StartSetup(const ServerIdentity& expected) { setup_scope_.Spawn(RunSetup(expected)); }
+  void StartSetup(const ServerIdentity& expected, bool uses_small_packets) {
+    setup_scope_.Spawn(RunSetup(expected, {uses_small_packets, &setup_socket_}));
+  }
 
   void StartTransfer(AuthenticatedSocket socket) {
     role_ = socket.role;
@@ -111,9 +113,9 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   }
 
  private:
-  Task<> RunSetup(ServerIdentity expected) {
+  Task<> RunSetup(ServerIdentity expected, ConnectOptions options) {
     Result<AuthenticatedSocket> socket =
-        co_await ConnectAndAuthenticate(context_, peer_address_, std::move(expected), &setup_socket_);
+        co_await ConnectAndAuthenticate(context_, peer_address_, std::move(expected), options);
     setup_socket_ = -1;
     if (socket) {
       StartTransfer(std::move(*socket));
@@ -231,11 +233,11 @@ class TcpConnection final : public Connection {
 }  // namespace
 
 std::unique_ptr<Connection> MakeOutgoingConnection(TransportContext& context, const std::string& address,
-                                                   const ServerIdentity& expected,
-                                                   ConnectionHandler& handler) {
+                                                   const ServerIdentity& expected, ConnectionHandler& handler,
+                                                   bool uses_small_packets) {
   auto socket = std::make_shared<MessageSocket>(context, address, /*is_accepted=*/false);
   socket->SetHandler(handler);
-  socket->StartSetup(expected);
+  socket->StartSetup(expected, uses_small_packets);
   return std::make_unique<TcpConnection>(std::move(socket));
 }
 

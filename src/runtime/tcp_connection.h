@@ -10,8 +10,8 @@
 namespace mendfs {
 
 std::unique_ptr<Connection> MakeOutgoingConnection(TransportContext& context, const std::string& address,
-                                                   const ServerIdentity& expected,
-                                                   ConnectionHandler& handler);
+                                                   const ServerIdentity& expected, ConnectionHandler& handler,
+                                                   bool uses_small_packets);
 
 // The connection stops reading while its peer leaves replies unread. Outgoing connections always read, so
 // two ends never wait for each other.

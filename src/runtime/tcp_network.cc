@@ -143,7 +143,13 @@ TcpNetwork::~TcpNetwork() = default;
 
 std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address, const ServerIdentity& expected,
                                                 ConnectionHandler& handler) {
-  return MakeOutgoingConnection(*context_, address, expected, handler);
+  return MakeOutgoingConnection(*context_, address, expected, handler, /*uses_small_packets=*/false);
+}
+
+std::unique_ptr<Connection> TcpNetwork::ConnectWithSmallPackets(const std::string& address,
+                                                                const ServerIdentity& expected,
+                                                                ConnectionHandler& handler) {
+  return MakeOutgoingConnection(*context_, address, expected, handler, /*uses_small_packets=*/true);
 }
 
 Result<std::unique_ptr<Listener>> TcpNetwork::Listen(const std::string& address,

@@ -21,6 +21,9 @@ class TcpNetwork final : public Network {
 
   std::unique_ptr<Connection> Connect(const std::string& address, const ServerIdentity& expected,
                                       ConnectionHandler& handler) override;
+  std::unique_ptr<Connection> ConnectWithSmallPackets(const std::string& address,
+                                                      const ServerIdentity& expected,
+                                                      ConnectionHandler& handler) override;
   // Resolves a host name synchronously. `callback` must not destroy the listener.
   Result<std::unique_ptr<Listener>> Listen(const std::string& address, const ServerIdentity& identity,
                                            AcceptCallback callback) override;

@@ -128,9 +128,11 @@ class RoutedCluster(ExitStack):
         self._router_shell = self.enter_context(subprocess.Popen(
             self.make_command("router", "sh"), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         self.run_shell("router", "echo 1 > /proc/sys/net/ipv4/ip_forward")
+        # A rule on the packet length would otherwise see several segments as one packet.
+        offload = "gso_max_segs 1" if self._mtu > 1500 else ""
         for host, address in self.addresses.items():
             gateway = address[:-1] + "1"
-            peer = f"name eth0 mtu {self._mtu} netns {self._namespace_prefix}{host}"
+            peer = f"name eth0 mtu {self._mtu} {offload} netns {self._namespace_prefix}{host}"
             self.run_shell("router", f"""ip link add {host}-port mtu {self._mtu} type veth peer {peer}
                 ip address add {gateway}/24 dev {host}-port
                 ip link set {host}-port up""")

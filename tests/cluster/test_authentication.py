@@ -1,9 +1,11 @@
 """A server refuses wrong keys and malformed bytes, and keeps serving."""
 
+import os
 import random
 import shutil
 import socket
-from contextlib import suppress
+import time
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -64,3 +66,18 @@ def test_malformed_bytes_close_the_connection(cluster):
                     connection.shutdown(socket.SHUT_WR)
                 assert len(connection.makefile("rb").read()) < 100  # At most a TLS alert, then EOF.
     check_all_servers_serve(cluster)
+
+
+def test_unauthenticated_connections_leave_descriptors_to_the_store(cluster):
+    descriptor_limit = 400
+    cluster.control_server("kill", 0, 1, 2)
+    cluster.control_server("start", 0, 1, 2, command_prefix=["prlimit", f"--nofile={descriptor_limit}"])
+    cluster.wait_for_heal()
+    with ExitStack() as connections:
+        for server_index in range(2):
+            for _ in range(descriptor_limit):
+                connections.enter_context(socket.create_connection(cluster.get_server_address(server_index)))
+        time.sleep(0.5)
+        descriptors = os.listdir(f"/proc/{cluster.get_process_id('server', 0)}/fd")
+        assert len(descriptors) <= descriptor_limit / 2
+        check_all_servers_serve(cluster)

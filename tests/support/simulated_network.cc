@@ -8,6 +8,7 @@ namespace {
 
 // What one connection has in the queue of a link at a time.
 constexpr size_t kSegmentBytes = size_t{16} << 10U;
+constexpr size_t kSmallPacketBytes = 1280;
 
 // Queues `byte_count` bytes at `time` on a link that is busy until `end_time`. Returns when they have passed.
 Duration PassLink(Duration time, size_t byte_count, uint64_t bytes_per_second, Duration& end_time) {
@@ -83,6 +84,11 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     if (const std::shared_ptr<Endpoint> peer = peer_.lock()) peer->is_forgotten_ = true;
   }
 
+  void UseSmallPackets() {
+    max_packet_bytes_ = kSmallPacketBytes;
+    if (const std::shared_ptr<Endpoint> peer = peer_.lock()) peer->max_packet_bytes_ = kSmallPacketBytes;
+  }
+
   bool IsOpenAt(const SimulatedHost& host) const { return &host == &host_ && !is_closed_; }
 
   // Ends the callbacks here, and tells the peer.
@@ -148,7 +154,8 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
   bool IsHeldBack(const Packet& packet) const {
     if (packet.error_code == ETIMEDOUT) return false;
     const size_t max_bytes = std::min(state_.link.max_message_bytes, remote_state_.link.max_message_bytes);
-    return is_forgotten_ || packet.message.GetSize() > max_bytes || fabric_.IsBlocked(remote_host_, host_) ||
+    return is_forgotten_ || std::min(packet.message.GetSize(), max_packet_bytes_) > max_bytes ||
+           fabric_.IsBlocked(remote_host_, host_) ||
            (packet.type == PacketType::kOpen && fabric_.IsBlocked(host_, remote_host_));
   }
 
@@ -226,6 +233,7 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
   std::deque<Packet> packets_;
   size_t queued_bytes_ = 0;
   Duration held_back_since_ = Duration::max();
+  size_t max_packet_bytes_ = SIZE_MAX;
   uint32_t retransmit_count_ = 0;
   uint64_t transferred_bytes_ = 0;
   bool is_established_ = false;
@@ -244,6 +252,7 @@ class NetworkFabric::EndpointHandle final : public Connection {
   size_t GetQueuedBytes() const override { return endpoint_->GetSentBytesInFlight(); }
   size_t GetIncompleteMessageBytes() const override { return endpoint_->GetIncompleteMessageBytes(); }
   ConnectionProgress GetProgress() const override { return endpoint_->GetProgress(); }
+  void UseSmallPackets() { endpoint_->UseSmallPackets(); }
   Role GetRemoteRole() const override { return endpoint_->remote_role; }
   const std::string& GetRemoteAddress() const override { return endpoint_->GetRemoteName(); }
   void SetHandler(ConnectionHandler& handler) override { endpoint_->handler = &handler; }
@@ -356,6 +365,14 @@ std::unique_ptr<Connection> SimulatedNetwork::Connect(const std::string& address
   auto connection = std::make_unique<NetworkFabric::EndpointHandle>(
       NetworkFabric::Endpoint::Connect(fabric_, host_, role_, fabric_.ResolveAddress(address), expected));
   connection->SetHandler(handler);
+  return connection;
+}
+
+std::unique_ptr<Connection> SimulatedNetwork::ConnectWithSmallPackets(const std::string& address,
+                                                                      const ServerIdentity& expected,
+                                                                      ConnectionHandler& handler) {
+  std::unique_ptr<Connection> connection = Connect(address, expected, handler);
+  dynamic_cast<NetworkFabric::EndpointHandle&>(*connection).UseSmallPackets();
   return connection;
 }
 

@@ -33,7 +33,8 @@ struct NetworkConditions {
 struct HostLink {
   uint64_t send_bytes_per_second = 0;  // Zero is unlimited.
   uint64_t receive_bytes_per_second = 0;
-  // A larger message is lost, in either direction, and holds back the later ones of its connection.
+  // A larger packet is lost, in either direction, and holds back the later ones of its connection. A message
+  // is one packet, except after Network::ConnectWithSmallPackets.
   size_t max_message_bytes = SIZE_MAX;
   Duration send_delay{};
 };
@@ -128,6 +129,9 @@ class SimulatedNetwork final : public Network {
 
   std::unique_ptr<Connection> Connect(const std::string& address, const ServerIdentity& expected,
                                       ConnectionHandler& handler) override;
+  std::unique_ptr<Connection> ConnectWithSmallPackets(const std::string& address,
+                                                      const ServerIdentity& expected,
+                                                      ConnectionHandler& handler) override;
   Result<std::unique_ptr<Listener>> Listen(const std::string& address, const ServerIdentity& identity,
                                            AcceptCallback callback) override;
 

@@ -243,6 +243,27 @@ TEST_P(TcpNetworkTest, StopsReadingFromAPeerThatDoesNotRead) {
   }));
 }
 
+TEST_P(TcpNetworkTest, AppliesBackPressureBetweenTheMessagesOfOneRead) {
+  constexpr size_t kRequestCount = 500;
+  const Buffer reply = MakeRandomBytes(700'000);
+  server_callback = [&](Peer& peer) { peer.Send(reply); };
+  StartServer();
+  auto socket = loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address, expected_identity));
+  ByteStream& stream = *socket.value().stream;
+  SendQueue queue;
+  for (size_t index = 0; index < kRequestCount; ++index) queue.AppendMessage(std::array{MakeRandomBytes(40)});
+  ASSERT_TRUE(stream.Write(queue).value());
+  ASSERT_TRUE(WaitUntil([&] { return !accepted.empty() && !accepted.front().messages.empty(); }));
+  const Peer& server = accepted.front();
+  EXPECT_LT(server.connection->GetQueuedBytes(), 5U << 20U);
+
+  std::vector<char> input(1U << 20U);
+  EXPECT_TRUE(WaitUntil([&] {
+    while (stream.Read(input).value().byte_count > 0) continue;
+    return server.messages.size() == kRequestCount;
+  }));
+}
+
 Task<> RunInBackgroundForever(Scheduler& scheduler) {
   while (true) co_await scheduler.SwitchPriority(TaskPriority::kCleanup);
 }

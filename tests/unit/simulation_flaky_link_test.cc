@@ -69,22 +69,24 @@ TEST_P(SimulatedWriteSizeTest, DroppedLargePacketsFailLargeCallsAndBlockNoSmallO
       for (;; co_await mount_.host.Sleep(50ms)) {
         const Duration start_time = GetTime();
         EXPECT_TRUE(co_await mount_.GetSession().reader.Read(MakeInodeKey(small_id)));
+        DirectoryCursor cursor;
+        EXPECT_TRUE(co_await ReadDirectory(mount_.GetSession(), kRootId, cursor));
         EXPECT_LT(GetTime() - start_time, 1s);
       }
     };
     TaskScope small_calls;
     small_calls.Spawn(measure_small_calls());
     small_calls.Spawn(ReportReachability(mount_.GetSession().cluster, "mount"));
-    const auto expect_failure = [&](Task<int> call) -> Task<> {
+    const auto expect_result = [&](Task<int> call) -> Task<> {
       const Duration start_time = GetTime();
-      EXPECT_EQ(co_await call, EIO);
+      EXPECT_EQ(co_await call, GetParam() < kMaxControlCostBytes ? 0 : EIO);
       EXPECT_LT(GetTime() - start_time, 8s);
     };
     TaskGroup calls(mount_.host);
     for (const FileId file_id : file_ids)
-      calls.Spawn(expect_failure(TryWrite(mount_, file_id, MakeContent(GetParam()))));
+      calls.Spawn(expect_result(TryWrite(mount_, file_id, MakeContent(GetParam()))));
     co_await calls.WaitForAll();
-    co_await expect_failure(TryRead(mount_, readable_id, 4096, GetParam() / 2));
+    co_await expect_result(TryRead(mount_, readable_id, 4096, std::min(GetParam(), kMebibyte / 2)));
     co_await ExpectFilesStillHeld();
     GetLink(mount_.host) = {};
     EXPECT_EQ(co_await TryWrite(mount_, file_ids[0], MakeContent(GetParam())), 0);
@@ -100,7 +102,7 @@ TEST_F(SimulatedFlakyLinkTest, FrozenServerGetsFewNewConnections) {
     writes.Spawn(MeasureWrites(mount_, co_await CreateFile(mount_), 100));
     co_await Sleep(100ms);
     GetServer(0).host.SetFrozen(true);
-    co_await Sleep(700ms);
+    co_await Sleep(450ms);
     EXPECT_EQ(GetTraffic(mount_.host).opened_connection_count, kReplicaCount);
     co_await Sleep(3 * Timing().connection_timeout);
     EXPECT_LE(GetTraffic(mount_.host).opened_connection_count, kReplicaCount + 4);
