@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "rpc/channel.h"
+#include "rpc/replica_set.h"
 
 namespace mendfs {
 namespace {
@@ -17,10 +18,15 @@ void Reconnector::Check(const Connection& connection, Duration silence) {
   const Duration interval = channel_.GetTiming().reconnect_interval;
   next_check_time_ = now + interval;
   const ConnectionProgress progress = (attempt_ ? *attempt_ : connection).GetProgress();
-  if (std::exchange(transferred_bytes_, progress.transferred_bytes) != progress.transferred_bytes) return;
-  const bool may_have_lost_reply =
-      !attempt_ && progress.is_established && silence >= kMaxAcknowledgedSilence * interval;
-  if (progress.awaits_acknowledgment || may_have_lost_reply) StartAttempt();
+  const bool has_progress =
+      std::exchange(transferred_bytes_, progress.transferred_bytes) != progress.transferred_bytes;
+  // The path to another replica has already dropped packets, and a call must not wait for each in turn.
+  bool is_path_suspect = false;
+  for (size_t index = 0; index < kReplicaCount; ++index)
+    is_path_suspect |= channel_.set_.GetChannel(index).uses_small_packets_ && !channel_.uses_small_packets_;
+  const Duration max_silence = is_path_suspect ? interval : kMaxAcknowledgedSilence * interval;
+  const bool may_have_lost_reply = !attempt_ && progress.is_established && silence >= max_silence;
+  if ((progress.awaits_acknowledgment && !has_progress) || may_have_lost_reply) StartAttempt();
 }
 
 void Reconnector::StartAttempt() {

@@ -20,9 +20,11 @@ TrafficClass Classify(const AcceptRequest& request, size_t message_bytes) {
 }
 
 TrafficClass Classify(const ReadBlobsRequest& request, size_t message_bytes) {
-  const size_t further_range_count = std::max<size_t>(request.ranges.size(), 1) - 1;
-  const size_t byte_count = std::max<size_t>(request.CountReplyBytes(), further_range_count * kSeekCostBytes);
-  return {.cost_bytes = message_bytes + byte_count, .is_cancellable = true};
+  const size_t byte_count = message_bytes + request.CountReplyBytes();
+  // A client's small read of a fragmented file must not wait behind large ones.
+  const bool counts_seeks = request.is_repair || byte_count > kMaxControlCostBytes;
+  const size_t seek_bytes = counts_seeks ? request.ranges.size() * kSeekCostBytes : 0;
+  return {.cost_bytes = std::max(byte_count, seek_bytes), .is_cancellable = true};
 }
 
 // Most shards of a directory are far below the row limit, and one listing should open no bulk connection.

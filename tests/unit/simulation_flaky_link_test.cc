@@ -63,12 +63,15 @@ TEST_P(SimulatedWriteSizeTest, DroppedLargePacketsFailLargeCallsAndBlockNoSmallO
     std::vector<FileId> file_ids(8);
     for (FileId& file_id : file_ids) file_id = co_await CreateFile(mount_);
     const FileId small_id = co_await CreateFile(mount_);
+    constexpr size_t kExtentCount = 12;
+    for (size_t index = 0; index < kExtentCount; ++index)
+      EXPECT_TRUE(co_await Write(mount_.GetSession(), {}, small_id, index * 700, MakeContent(700)));
     co_await HoldFiles(mount_);
     GetLink(mount_.host).max_message_bytes = 1500;
     const auto measure_small_calls = [&]() -> Task<> {
       for (;; co_await mount_.host.Sleep(50ms)) {
         const Duration start_time = GetTime();
-        EXPECT_TRUE(co_await mount_.GetSession().reader.Read(MakeInodeKey(small_id)));
+        EXPECT_EQ(co_await TryRead(mount_, small_id, 0, kExtentCount * 700), 0);
         DirectoryCursor cursor;
         EXPECT_TRUE(co_await ReadDirectory(mount_.GetSession(), kRootId, cursor));
         EXPECT_LT(GetTime() - start_time, 1s);
