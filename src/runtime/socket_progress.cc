@@ -6,13 +6,26 @@
 #include <sys/socket.h>
 
 namespace mendfs {
+namespace {
 
-ConnectionProgress ReadSocketProgress(int socket) {
+tcp_info ReadTcpInfo(int socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
-  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info : tcp_info{};
+}
+
+}  // namespace
+
+ConnectionProgress ReadSocketProgress(int socket) {
+  const tcp_info info = ReadTcpInfo(socket);
   return {.transferred_bytes = info.tcpi_bytes_acked + info.tcpi_bytes_received,
           .awaits_acknowledgment = info.tcpi_unacked > 0};
+}
+
+void DiscardOnCloseIfStalled(int socket) {
+  if (ReadTcpInfo(socket).tcpi_retransmits == 0) return;
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
 }
 
 }  // namespace mendfs

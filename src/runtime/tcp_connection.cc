@@ -72,6 +72,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
     parser_ = {};
     undelivered_input_ = {};
     if (is_flushing_) return;
+    if (socket_) DiscardOnCloseIfStalled(socket_->socket.native_handle());
     socket_.reset();
     flushed_queue_ = {};
     flushed_queue_bytes_ = 0;

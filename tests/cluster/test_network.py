@@ -164,6 +164,8 @@ def test_dropped_large_packets_block_no_small_call(start_routed_cluster, open_fi
     cluster = start_routed_cluster(mtu=9000)
     held_descriptors = hold_files(open_file, cluster.mounts[0])
     frame = open_file(cluster.mounts[0] / "frame")
+    directory = cluster.mounts[0] / "directory"
+    (directory / "entry").mkdir(parents=True)
     cluster.drop_packets(["c0"], "meta length > 1500")
 
     small_calls = []
@@ -171,7 +173,7 @@ def test_dropped_large_packets_block_no_small_call(start_routed_cluster, open_fi
         write = executor.submit(measure_call, lambda: os.write(frame, bytes(write_bytes)))
         while not write.done():
             small_calls.append(measure_call(lambda: os.stat(cluster.mounts[0] / "locked-c0")))
-            small_calls.append(measure_call(lambda: os.listdir(cluster.mounts[0])))
+            small_calls.append(measure_call(lambda: os.listdir(directory)))
             time.sleep(0.1)
     error_code, write_seconds = write.result()
     assert error_code == expected_error_code and write_seconds < 8
