@@ -117,8 +117,11 @@ bool CallBase::ChooseHedge(std::span<size_t> candidates, Duration elapsed, Durat
   if (!has_transfer) return true;
   const auto faster = std::ranges::find_if(candidates, [&](size_t index) {
     Channel& channel = set_.GetChannel(index);
-    const Duration latency = channel.GetBulkLane().EstimateLatency(request_.traffic_class.cost_bytes);
-    if (is_active && elapsed < kMinHedgeLatencyFactor * latency) return false;
+    const BulkLane& lane = channel.GetBulkLane();
+    const Duration latency = lane.EstimateLatency(request_.traffic_class.cost_bytes);
+    // The latency does not yet show the hedges that other calls have just sent.
+    const bool is_lane_full = lane.GetPendingBytes() >= lane.GetWindowBytes() / 2;
+    if (is_active && (is_lane_full || elapsed < kMinHedgeLatencyFactor * latency)) return false;
     if (channel.GetLastReplyTime() > min_time) return channel.IsResponsive();
     channel.Probe(/*pings_healthy_replica=*/true);
     return false;

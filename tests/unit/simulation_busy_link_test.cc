@@ -48,6 +48,24 @@ TEST_F(SimulatedBusyLinkTest, OwnReadsDelayNoSmallCall) {
   RunScenario(scenario());
 }
 
+TEST_F(SimulatedBusyLinkTest, QueuedReadsDoNotAllHedgeToAReplicaThatReturns) {
+  constexpr size_t kReaderCount = 64;
+  const auto scenario = [&]() -> Task<> {
+    const std::vector<FileId> file_ids = co_await CreateFiles(kReaderCount, 1);
+    GetServer(2).host.SetFrozen(true);
+    mount_.GetSession().cluster.GetSet(0).GetChannel(2).SendPing();
+    co_await Sleep(100ms);
+    GetLink(mount_.host).receive_bytes_per_second = 50 * kMegabitBytes;
+    TaskGroup reads(mount_.host);
+    for (const FileId file_id : file_ids) reads.Spawn(ReadFile(mount_, file_id, 1));
+    co_await Sleep(300ms);
+    GetServer(2).host.SetFrozen(false);
+    co_await reads.WaitForAll();
+    EXPECT_LT(GetTraffic(mount_.host).received_bytes, 1.15 * kReaderCount * kMebibyte);
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(SimulatedBusyLinkTest, OwnWritesDelayNoSmallCall) {
   constexpr size_t kWriterCount = 64;
   const auto scenario = [&]() -> Task<> {
