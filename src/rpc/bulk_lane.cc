@@ -203,7 +203,7 @@ void BulkLane::FinishTransfer(RequestId id, Status status) {
     estimator_.RecordDelivery(cost_bytes, now - transfer->enqueue_time, now);
     failure_time_.reset();
   }
-  progress_time_ = now;
+  reply_time_ = progress_time_ = now;
   last_answered_number_ = std::max(last_answered_number_, transfer->number);
   sent_bytes_ -= cost_bytes;
   ForgetOrderKey(*transfer);

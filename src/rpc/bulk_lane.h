@@ -44,6 +44,8 @@ class BulkLane final : public ConnectionHandler {
   bool IsInTransit(TransferNumber number) const { return number > last_answered_number_; }
   // When bytes other than those of a ping last moved.
   TimePoint GetProgressTime() const { return progress_time_; }
+  // For how long no request has been answered. REQUIRES: one is pending.
+  Duration GetReplyGap() const { return scheduler_.GetTime() - std::max(reply_time_, busy_time_); }
   size_t GetPendingBytes() const { return waiting_bytes_ + sent_bytes_; }
   size_t GetWindowBytes() const { return estimator_.GetWindowBytes(scheduler_.GetTime()); }
   // How long a new request would probably take.
@@ -88,6 +90,7 @@ class BulkLane final : public ConnectionHandler {
   TransferNumber last_answered_number_ = 0;
   ConnectionProgress progress_;
   TimePoint progress_time_ = TimePoint::min();
+  TimePoint reply_time_ = TimePoint::min();
   TimePoint busy_time_;  // When the lane last ceased to be idle.
   TimePoint next_poll_time_ = TimePoint::min();
   TimePoint ping_reply_time_ = TimePoint::min();

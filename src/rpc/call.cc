@@ -112,6 +112,8 @@ bool CallBase::ChooseHedge(std::span<size_t> candidates, Duration elapsed, Durat
     const Channel& channel = set_.GetChannel(index);
     if (!deliveries_[index].transfer || channel.GetFailureTime()) continue;
     has_transfer = true;
+    // A long queue that advances is no evidence that another replica is faster.
+    elapsed = std::min(elapsed, channel.GetBulkLane().GetReplyGap());
     is_active |= channel.IsResponsive() || deliveries_[index].progress_time > min_time;
   }
   if (!has_transfer) return true;
