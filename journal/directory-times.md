@@ -47,6 +47,10 @@ at best. Only in those two cases can a change keep the time: once in 65,536, or 
 
 An accept that was never chosen leaves its stamp on one replica until repair replaces the record, and the time can alternate meanwhile.
 
+A shard's row grew from 16 to at most 204 bytes. In nine alternating pairs of 5 s (32 library clients, 4 KiB, two sets), the publish rate was 0.82 to 1.12
+of the previous one, with a median of 0.96, and the servers' CPU time for a publish had a median of 1.02. Other load on the machine moved the rate itself
+between 1,800 and 9,400 a second, so the cost is not resolved.
+
 ## Pushing the summary to the inode
 
 `RecentChanges::Merge` is commutative, associative and idempotent, for shards as for whole directories, and no replica adds anything of its own.
