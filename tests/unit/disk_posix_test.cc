@@ -122,9 +122,11 @@ TEST(DiskPosixWriter, DISABLED_WritesUntilKilled) {
   }
 }
 
-// Kills a writer after `delay`. Returns the last step that it acknowledged.
+// Kills a writer after `delay`. Returns the last step that it acknowledged. A writer that inherited this
+// process's shard would skip its only test.
 int64_t RunAndKillWriter(const fs::path& directory, Duration delay) {
   const std::string command = fmt::format(
+      "unset GTEST_TOTAL_SHARDS GTEST_SHARD_INDEX; "
       "{}='{}' exec timeout --foreground --signal=KILL {:.3f} /proc/{}/exe --gtest_also_run_disabled_tests "
       "--gtest_filter='DiskPosixWriter.*'",
       kDirectoryVariable, directory.native(), std::chrono::duration<double>(delay).count(), getpid());
