@@ -13,8 +13,6 @@ namespace {
 constexpr ptrdiff_t kMaxUnknownOutcomeCount = 12;
 constexpr size_t kMaxActiveFaultCount = 4;
 constexpr int kFlapCount = 5;
-// Progress is promised only once the faults stop, so they must stop well before the time limit of a run.
-constexpr Duration kMaxInjectionTime = 50s;
 
 }  // namespace
 

@@ -12,7 +12,8 @@ Task<> FaultInjector::UseUnequalDisks() {
       capacities_[index] = random_.DrawBetween(9, 24) * scenario_.cluster.store.segment_bytes;
     cluster_.servers[index].disk.SetCapacity(capacities_[index]);
   }
-  while (!workload_.IsFinished()) co_await administrator_.host.Sleep(scenario_.max_fault_interval);
+  while (!workload_.IsFinished() && simulation_.GetTrueTime() <= kMaxInjectionTime)
+    co_await administrator_.host.Sleep(scenario_.max_fault_interval);
   for (size_t index = 0; index < capacities_.size(); ++index) {
     capacities_[index] = scenario_.cluster.disk.capacity_bytes;
     cluster_.servers[index].disk.SetCapacity(capacities_[index]);

@@ -12,6 +12,10 @@
 
 namespace mendfs {
 
+// Progress is promised only once the faults stop, so they must stop well before the time limit of a run. So
+// do the long pauses of the workload, whose sum could otherwise exceed that limit.
+constexpr Duration kMaxInjectionTime = 50s;
+
 enum class FaultLevel : uint8_t {
   kNone,
   // At most one server of each set is impaired at a time, so no operation may fail for lack of a quorum.

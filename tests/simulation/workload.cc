@@ -119,10 +119,14 @@ bool Workload::IsFinished() const {
   return std::ranges::all_of(clients_, [](const Client& client) { return client.process.tasks.IsEmpty(); });
 }
 
+Duration Workload::DrawPause() {
+  return random_.DrawDuration(10us, silences_.GetTime() > kMaxInjectionTime ? 1ms : options_.max_pause);
+}
+
 Task<> Workload::RunTask(Client& client, std::shared_ptr<KernelCache> /*kernel*/) {
   while (HasOperationsLeft()) {
     const bool pauses = random_.DrawChance(options_.pause_probability);
-    co_await client.process.host.Sleep(pauses ? random_.DrawDuration(10us, options_.max_pause) : 0us);
+    co_await client.process.host.Sleep(pauses ? DrawPause() : 0us);
     co_await (this->*actions_[random_.DrawWeightedIndex(action_weights_)])(client);
     if (unread_change_count_ * clients_.size() * options_.tasks_per_client < kMaxUnreadChangeCost) continue;
     unread_change_count_ = 0;

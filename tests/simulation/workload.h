@@ -78,6 +78,7 @@ class Workload {
 
   RecordedOperation DrawOperation(OperationType type);
   void DrawFileArguments(RecordedOperation& operation);
+  Duration DrawPause();
   FileId DrawDirectoryId();
   Location DrawLocation();
   Location DrawOccupiedLocation();

@@ -21,7 +21,7 @@ Task<> Workload::RunOpenHandle(Client& client) {
   const FileId file_id = lookup->attributes->file_id;
   Session& session = client.process.GetSession();
   const std::shared_ptr<void> handle = session.KeepOpen(file_id);
-  Duration duration = random_.DrawDuration(10us, options_.max_pause);
+  Duration duration = DrawPause();
   if (remaining_long_handle_count_ > 0 && random_.DrawChance(0.5)) {
     --remaining_long_handle_count_;
     co_await Execute(client, {.type = kUnlink, .location = lookup->location});
