@@ -54,3 +54,22 @@ segment for restarts.
 
 The first version let recovery end a used-up segment, and then deleted the next one as a leftover, because it was not in the segment table yet.
 Nine of 6,000 simulator seeds found that.
+
+## A disk that the log has filled
+
+Nine of the ten seeds that did not end in one simulator run had a small disk whose server reopened its store without end. Most of that disk was log that only a
+checkpoint could release. A checkpoint needs free blocks, and recovery needs one for its empty batch. `storage_reclaim_test.cc` has the three causes; each ended with ENOSPC from `OpenStore`.
+
+| cause | change |
+|---|---|
+| The log went on while a checkpoint waited for the index. Changes of rows need no share of the reserve. | With fewer than 4 segments free, the checkpoint does not wait, and the log pauses during its commit, an evacuation or a deletion. |
+| Free space was measured every 50 ms, in which a fast log writes more than its allocation. | It is also measured after a quarter of the allocation's target, or of the free bytes. |
+| A log that was short of space allocated all blocks that another program returned. | It leaves those of one checkpoint. |
+
+Considered and not built:
+
+- *Pause the log for the whole wait for the index.* The index may lack the space for its own compaction, and the server would then stay stalled.
+- *Refuse changes instead of pausing.* An unlink would get ENOSPC during every checkpoint on a full disk.
+- *Recover without a write.* The store would open, but could neither write a checkpoint nor vote.
+
+If another program holds every free block and the last allocated segment is used up, the server still retries until a block is free.

@@ -11,8 +11,6 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kBacklogPollInterval = 10ms;
 // The overlay limit divided by this is the payload that a work table may carry.
 constexpr uint64_t kCarryDivisor = 64;
-// A row takes more memory than space in the index. A wrong estimate costs only a failed attempt.
-constexpr uint64_t kMemoryBytesPerIndexByte = 4;
 
 }  // namespace
 
@@ -26,7 +24,7 @@ Task<> Checkpointer::Run() {
 bool Checkpointer::IsCheckpointDue() {
   const uint64_t memory_bytes = core_.state.GetMemoryBytes();
   // The log holds the changes meanwhile.
-  if (!space_.HasFreeBlocks(memory_bytes / kMemoryBytesPerIndexByte)) return false;
+  if (!space_.HasBlocksForCheckpoint()) return false;
   const uint64_t segment_count =
       (core_.log.GetCurrentSegment() - core_.checkpoint_segment) / kSegmentNumberStep;
   if (memory_bytes >= GetOverlayLimit() || segment_count >= kMaxReplaySegmentCount) return true;
@@ -45,14 +43,9 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
   co_await core_.log.WaitUntilDurable(cursor.position - 1);
   TaskScope back_pressure;
   back_pressure.Spawn(ApplyBackPressure());
-  Volume& volume = core_.volume;
-  Index& index = core_.index;
-  while (co_await volume.RunJob(WorkQueue::kBackground, [&index] { return index.IsBacklogged(); })) {
-    co_await core_.scheduler.Sleep(kBacklogPollInterval);
-  }
-  auto commit = [&index, checkpoint = std::move(checkpoint)] { return checkpoint->Commit(index); };
+  co_await WaitForIndexCompaction();
   Result<> result;
-  while (HasErrorCode(result = co_await volume.RunJob(WorkQueue::kBackground, commit), ENOSPC)) {
+  while (HasErrorCode(result = co_await Commit(checkpoint), ENOSPC)) {
     CountBranch("checkpoint waits for space");
     do {
       co_await core_.scheduler.Sleep(kPollInterval);
@@ -65,6 +58,25 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
   if (space_.IsTight()) core_.segments_released.NotifyAll();
   core_.tables.DropFrozenOverlays();
   co_return {};
+}
+
+// One more file in the index costs less than a disk that the log has filled.
+Task<> Checkpointer::WaitForIndexCompaction() {
+  const auto is_backlogged = [&index = core_.index] { return index.IsBacklogged(); };
+  while (!space_.IsRunningOut() && co_await core_.volume.RunJob(WorkQueue::kBackground, is_backlogged)) {
+    const TimePoint deadline = core_.scheduler.GetTime() + kBacklogPollInterval;
+    while (!space_.IsRunningOut() && core_.scheduler.GetTime() < deadline)
+      co_await core_.log.WaitForSync(deadline);
+  }
+}
+
+Task<Result<>> Checkpointer::Commit(std::shared_ptr<Checkpoint> checkpoint) {
+  TaskScope pause;
+  pause.Spawn(space_.PauseLogWhenRunningOut());
+  auto commit = [&index = core_.index, checkpoint = std::move(checkpoint)] {
+    return checkpoint->Commit(index);
+  };
+  co_return co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(commit));
 }
 
 Task<> Checkpointer::ApplyBackPressure() {

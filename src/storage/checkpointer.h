@@ -1,6 +1,9 @@
 // Decides when to write a checkpoint, and writes it in the background.
 #pragma once
 
+#include <memory>
+
+#include "storage/checkpoint.h"
 #include "storage/space_monitor.h"
 #include "storage/store_core.h"
 
@@ -9,7 +12,7 @@ namespace mendfs {
 // Checkpoints bound the memory of the overlays and the length of replay, and release log segments.
 class Checkpointer {
  public:
-  Checkpointer(StoreCore& core, const SpaceMonitor& space) : core_(core), space_(space) {}
+  Checkpointer(StoreCore& core, SpaceMonitor& space) : core_(core), space_(space) {}
 
   Task<> Run();
 
@@ -17,10 +20,12 @@ class Checkpointer {
   uint64_t GetOverlayLimit() const { return std::max<uint64_t>(core_.options.memory_bytes / 8, 1); }
   bool IsCheckpointDue();
   Task<Result<>> WriteCheckpoint();
+  Task<> WaitForIndexCompaction();
+  Task<Result<>> Commit(std::shared_ptr<Checkpoint> checkpoint);
   Task<> ApplyBackPressure();
 
   StoreCore& core_;
-  const SpaceMonitor& space_;
+  SpaceMonitor& space_;
 };
 
 }  // namespace mendfs

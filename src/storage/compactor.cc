@@ -156,6 +156,8 @@ Task<Result<>> Compactor::DeleteEmptySegments() {
     core_.damaged_segments.erase(number);
   }
   co_await core_.log.WaitUntilDurable(core_.log.GetPosition());
+  TaskScope pause;
+  pause.Spawn(space_.PauseLogWhenRunningOut());
   for (const auto& [number, size] : extents) CO_RETURN_IF_ERROR(co_await space_.ReleaseSegment(number, size));
   co_return {};
 }
@@ -172,6 +174,8 @@ Task<Result<>> Compactor::Evacuate(SegmentNumber number) {
 }
 
 Task<Result<>> Compactor::EvacuateByRecords(std::shared_ptr<SegmentReader> reader) {
+  TaskScope pause;
+  pause.Spawn(space_.PauseLogWhenRunningOut());
   const auto& segments = core_.state.segments.GetSegments();
   const uint64_t end = segments.at(reader->GetNumber()).size;
   for (uint64_t offset = 0; offset < end && segments.at(reader->GetNumber()).live_bytes != 0;) {

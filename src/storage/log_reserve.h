@@ -23,6 +23,7 @@ class LogReserve {
   // Deletes a dropped segment of `size` bytes, or with `keeps_blocks` adds it to a reserve that has room.
   Task<Result<>> ReleaseSegment(SegmentNumber number, uint64_t size, bool keeps_blocks);
   uint64_t GetBytes() const;
+  uint64_t GetTargetBytes() const;
 
   // These two are for a disk without free blocks, where the log cannot pass the end of an allocation.
   void EndSegmentIfUsedUp();
@@ -30,7 +31,6 @@ class LogReserve {
 
  private:
   uint64_t GetMarginBytes() const { return GetSegmentMarginBytes(core_.superblock); }
-  uint64_t GetTargetBytes() const;
   uint64_t GetAllocatedBytes(SegmentNumber number) const;
   uint64_t GetWrittenBytes(SegmentNumber number) const;
   uint64_t GetUnwrittenBytes(SegmentNumber number) const;

@@ -1,5 +1,7 @@
 #include "storage/log_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/task_group.h"
@@ -94,6 +96,20 @@ Task<> LogWriter::WaitUntilDurable(LogPosition position) {
   while (durable_position_ < position || failure_.HasFailed()) co_await position_synced_[position % 2].Wait();
 }
 
+Waiter LogWriter::WaitForWrittenBytes(uint64_t byte_count, TimePoint deadline) {
+  awaited_bytes_ = byte_count;
+  return awaited_bytes_written_.Wait(deadline);
+}
+
+Task<> LogWriter::PauseWrites() {
+  ++pause_count_;
+  const absl::Cleanup resume_writes = [this] {
+    --pause_count_;
+    write_possible_.NotifyOne();
+  };
+  co_await scheduler_.SleepUntil(kNoDeadline);
+}
+
 std::string_view LogWriter::SealedBatch::Encode(uint64_t store_id) {
   if (bytes.empty()) bytes = batch.Encode(store_id, *buffer);
   return bytes;
@@ -137,7 +153,8 @@ Task<> LogWriter::WriteBatches() {
   TaskGroup encoding(scheduler_);
   while (true) {
     // A batch that ends its segment promises that the next segment exists.
-    while (sealed_.empty() || (sealed_.front()->batch.GetHeader().ends_segment != 0 && !next_file_)) {
+    while (sealed_.empty() || pause_count_ > 0 ||
+           (sealed_.front()->batch.GetHeader().ends_segment != 0 && !next_file_)) {
       co_await write_possible_.Wait();
     }
     if (write_delay_ > Duration::zero()) co_await scheduler_.Sleep(write_delay_);
@@ -152,6 +169,7 @@ Task<> LogWriter::WriteBatches() {
     watermark_.Advance(++durable_position_);
     ++sync_count_;
     written_bytes_ += sealed->bytes.size();
+    if (written_bytes_ >= awaited_bytes_) awaited_bytes_written_.NotifyOne();
     position_synced_[durable_position_ % 2].NotifyAll();
     batch_synced_.NotifyAll();
     seal_needed_.NotifyOne();

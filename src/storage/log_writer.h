@@ -37,6 +37,8 @@ class LogWriter {
 
   // Back-pressure: waits this long before each write.
   void SetWriteDelay(Duration delay) { write_delay_ = delay; }
+  // Starts no write until the task is cancelled.
+  Task<> PauseWrites();
 
   SegmentNumber GetCurrentSegment() const { return open_.GetCursor().segment; }
   LogPosition GetPosition() const { return open_.GetCursor().position - (open_.IsEmpty() ? 1 : 0); }
@@ -50,6 +52,8 @@ class LogWriter {
 
   Task<> WaitUntilDurable(LogPosition position);
   Waiter WaitForSync(TimePoint deadline) { return batch_synced_.Wait(deadline); }
+  // Resumes once GetWrittenBytes reaches `byte_count`, or at `deadline`. Only one task may wait.
+  Waiter WaitForWrittenBytes(uint64_t byte_count, TimePoint deadline);
 
  private:
   struct SealedBatch {
@@ -85,6 +89,8 @@ class LogWriter {
   uint64_t sync_count_ = 0;
   uint64_t sealed_bytes_ = 0;
   uint64_t written_bytes_ = 0;
+  uint64_t awaited_bytes_ = 0;
+  size_t pause_count_ = 0;
   Duration write_delay_{};
   TimePoint write_start_;  // When the first sealed batch became the first.
   Duration peak_latency_{};
@@ -93,6 +99,7 @@ class LogWriter {
   Signal seal_needed_;
   Signal write_possible_;
   Signal batch_synced_;
+  Signal awaited_bytes_written_{scheduler_};
   // By the parity of the position, so that a sync does not wake those who wait for the next batch.
   std::array<Signal, 2> position_synced_;
   TaskScope tasks_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/saturating.h"
+#include "base/test_hooks.h"
 
 namespace mendfs {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kIdleInterval = 1s;
 constexpr uint64_t kReservedSegmentCount = 8;
 // Up to this share of the capacity, what the store cannot use counts as overhead of the file system.
 constexpr uint64_t kMaxOverheadPercent = 10;
+// A row takes more memory than space in the index. A wrong estimate costs only a failed attempt.
+constexpr uint64_t kMemoryBytesPerIndexByte = 4;
 
 }  // namespace
 
@@ -39,11 +42,12 @@ Task<> SpaceMonitor::Run() {
   TaskScope tasks;
   tasks.Spawn(KeepLogInAllocatedBlocks());
   do {
-    // The log has the first claim on the last free blocks. Otherwise the index and compaction need some.
-    const uint64_t kept_bytes = log_reserve_.GetLevel() == LogSpace::kAmple ? GetReserveBytes() / 2 : 0;
-    if (!core_.failure.Check(co_await log_reserve_.Refill(SubtractSaturating(space_.free_bytes, kept_bytes))))
-      break;
-    co_await core_.scheduler.Sleep(kBusyInterval);
+    if (!core_.failure.Check(co_await log_reserve_.Refill(GetSpareBytes()))) break;
+    // A fast log could otherwise use up its reserve, or the free blocks, between two measurements.
+    const uint64_t interval_bytes = std::max(std::min(log_reserve_.GetTargetBytes(), space_.free_bytes) / 4,
+                                             GetSegmentMarginBytes(core_.superblock));
+    co_await core_.log.WaitForWrittenBytes(measured_log_bytes_ + interval_bytes,
+                                           core_.scheduler.GetTime() + kBusyInterval);
     if (core_.IsIdle())
       co_await core_.log.WaitForSync(core_.scheduler.GetTime() + kIdleInterval - kBusyInterval);
   } while (core_.failure.Check(co_await Measure()));
@@ -64,6 +68,29 @@ bool SpaceMonitor::HasFreeBlocks(uint64_t byte_count) const {
   return space_.free_bytes >= byte_count + 2 * GetSegmentMarginBytes(core_.superblock);
 }
 
+uint64_t SpaceMonitor::GetCheckpointBytes() const {
+  return core_.state.GetMemoryBytes() / kMemoryBytesPerIndexByte;
+}
+
+uint64_t SpaceMonitor::GetSpareBytes() const {
+  // A log that is short of space leaves only the blocks of a checkpoint, which releases its segments.
+  uint64_t kept_bytes = GetReserveBytes() / 2;
+  if (log_reserve_.GetLevel() != LogSpace::kAmple)
+    kept_bytes =
+        HasBlocksForCheckpoint() ? GetCheckpointBytes() + 4 * GetSegmentMarginBytes(core_.superblock) : 0;
+  return SubtractSaturating(space_.free_bytes, kept_bytes);
+}
+
+bool SpaceMonitor::IsRunningOut() const {
+  return HasFreeBlocks() && EstimateFreeBytes() < kReservedSegmentCount / 2 * core_.superblock.segment_bytes;
+}
+
+Task<> SpaceMonitor::PauseLogWhenRunningOut() {
+  while (!IsRunningOut()) co_await core_.log.WaitForSync(kNoDeadline);
+  CountBranch("log pauses while space is released");
+  co_await core_.log.PauseWrites();
+}
+
 uint64_t SpaceMonitor::GetCapacityBytes() const {
   const uint64_t limit = core_.options.capacity_bytes;
   return limit == 0 ? space_.total_bytes : std::min(limit, space_.total_bytes);
@@ -73,10 +100,12 @@ uint64_t SpaceMonitor::GetUsedBytes() const {
   return core_.state.segments.GetTotalBytes() + core_.log.GetOpenBytes() + index_bytes_;
 }
 
+uint64_t SpaceMonitor::EstimateFreeBytes() const {
+  return SubtractSaturating(space_.free_bytes, core_.log.GetAppendedBytes() - measured_log_bytes_);
+}
+
 uint64_t SpaceMonitor::GetFreeBytes() const {
-  const uint64_t unmeasured_bytes = core_.log.GetAppendedBytes() - measured_log_bytes_;
-  return std::min(SubtractSaturating(GetCapacityBytes(), GetUsedBytes()),
-                  SubtractSaturating(space_.free_bytes, unmeasured_bytes));
+  return std::min(SubtractSaturating(GetCapacityBytes(), GetUsedBytes()), EstimateFreeBytes());
 }
 
 uint64_t SpaceMonitor::GetReserveBytes() const {

@@ -26,6 +26,12 @@ class SpaceMonitor {
   bool IsTight() const { return GetFreeBytes() < 2 * GetReserveBytes(); }
   // Whether the file system, whatever the capacity option, can allocate `byte_count` bytes and a few more.
   bool HasFreeBlocks(uint64_t byte_count = 0) const;
+  bool HasBlocksForCheckpoint() const { return HasFreeBlocks(GetCheckpointBytes()); }
+  // Whether the log is about to take the last free blocks. Without them, nothing could release its segments.
+  bool IsRunningOut() const;
+  // Runs beside work that releases space, and pauses the log from IsRunningOut until it is cancelled.
+  // REQUIRES: that work waits only for the disk.
+  Task<> PauseLogWhenRunningOut();
   LogSpace GetLogSpace() const { return HasFreeBlocks() ? LogSpace::kAmple : log_reserve_.GetLevel(); }
   // Returns the space of a dropped segment. Another program would take it from a file system that is full.
   Task<Result<>> ReleaseSegment(SegmentNumber number, uint64_t size) {
@@ -35,6 +41,11 @@ class SpaceMonitor {
  private:
   Task<Result<>> Measure();
   Task<> KeepLogInAllocatedBlocks();
+  uint64_t GetCheckpointBytes() const;
+  // The free bytes that the reserve of the log may allocate.
+  uint64_t GetSpareBytes() const;
+  // Of the file system, whatever the capacity option.
+  uint64_t EstimateFreeBytes() const;
   uint64_t GetUsedBytes() const;
   uint64_t GetReserveBytes() const;
 

@@ -89,7 +89,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
     return {};
   }
 
-  bool IsBacklogged() override { return disk_.random_() % 8 == 0; }
+  bool IsBacklogged() override { return disk_.random_() % 8 == 0 || disk_.is_index_backlogged_; }
   uint64_t GetDiskBytes() override { return disk_.GetIndexBytes(); }
   Result<> CheckFiles() override {
     return image_.index ? Result<>() : MakeError(EUCLEAN, "the index is missing");
@@ -444,7 +444,9 @@ bool SimulatedDisk::DeleteFile() {
 
 uint64_t SimulatedDisk::GetUsedBytes() const {
   uint64_t bytes = GetIndexBytes();
-  for (const auto& [number, segment] : image_.segments) bytes += segment.bytes.size();
+  for (const auto& [number, segment] : image_.segments)
+    bytes +=
+        std::max<uint64_t>(segment.bytes.size(), options_.counts_allocations ? segment.allocated_bytes : 0);
   return bytes;
 }
 

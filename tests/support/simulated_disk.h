@@ -22,6 +22,8 @@ struct SimulatedDiskOptions {
   Duration max_latency = 400us;
   // The disk space that each row of the index takes.
   uint64_t index_row_bytes = 0;
+  // Whether allocated bytes take free space before they are written, as on a real file system.
+  bool counts_allocations = false;
 };
 
 // Store options that make segment rotation, checkpoints and compaction frequent and cheap.
@@ -34,7 +36,7 @@ class SimulatedDisk final : public Disk {
  public:
   struct Segment {
     uint64_t size = 0;
-    uint64_t allocated_bytes = 0;  // Writes below this need no free space. It does not count as used.
+    uint64_t allocated_bytes = 0;  // Writes below this need no free space.
     std::string bytes;             // What reads see. Zeros follow up to `size`.
     // Sector offset -> durable content, for the sectors that were written since the last sync.
     std::map<uint64_t, std::string> unsynced_sectors;
@@ -119,6 +121,8 @@ class SimulatedDisk final : public Disk {
   void SetCapacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
   // Another program holds every free block, and at once takes each one that is freed.
   void SetFilledByOtherProgram(bool is_filled) { is_filled_by_other_program_ = is_filled; }
+  // The index takes no checkpoint meanwhile, as while it compacts its own files.
+  void SetIndexBacklogged(bool is_backlogged) { is_index_backlogged_ = is_backlogged; }
   void SetMaxLatency(Duration max_latency) { options_.max_latency = max_latency; }
   // Each job of the log takes this much longer.
   void SetSyncDelay(Duration delay) { sync_delay_ = delay; }
@@ -168,6 +172,7 @@ class SimulatedDisk final : public Disk {
   int read_error_code_ = EIO;
   size_t failing_read_count_ = 0;
   bool is_filled_by_other_program_ = false;
+  bool is_index_backlogged_ = false;
   bool fails_next_sync_ = false;
 };
 

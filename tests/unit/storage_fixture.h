@@ -15,7 +15,10 @@
 namespace mendfs {
 
 struct SimulatedStore {
-  explicit SimulatedStore(uint64_t seed = 1) : seed(seed), simulation(seed), disk(seed) { disk.Attach(host); }
+  explicit SimulatedStore(uint64_t seed = 1, const SimulatedDiskOptions& disk_options = {})
+      : seed(seed), simulation(seed), disk(seed, disk_options) {
+    disk.Attach(host);
+  }
 
   template <typename T>
   T Run(Task<T> task) {

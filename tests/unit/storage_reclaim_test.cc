@@ -1,0 +1,81 @@
+// A store on a small disk must not fill it with a log that only a checkpoint can release.
+#include <gtest/gtest.h>
+
+#include "storage_fixture.h"
+
+namespace mendfs {
+namespace {
+
+constexpr uint64_t kSegmentBytes = uint64_t{256} << 10U;
+// The batches of this many overwrites take 16 MiB.
+constexpr int kOverwriteCount = 4096;
+
+class StorageReclaimTest : public testing::TestWithParam<uint64_t>, public SimulatedStore {
+ protected:
+  StorageReclaimTest() : SimulatedStore(GetParam(), {.max_latency = 100us, .counts_allocations = true}) {
+    options.segment_bytes = kSegmentBytes;
+    EXPECT_EQ(Reopen(), 0);
+    store->Insert(Table::kRecords, "key", "0");
+    Sync();
+  }
+
+  // Like a replica, which changes rows at any level of free space while the log has space.
+  Task<> OverwriteRow() {
+    while (overwrite_count_ < kOverwriteCount && store->GetLogSpace() < LogSpace::kCritical) {
+      store->Replace(Table::kRecords, "key", std::to_string(overwrite_count_ + 1));
+      co_await store->WaitUntilDurable(store->GetPosition());
+      ++overwrite_count_;
+    }
+  }
+
+  void ExpectAllOverwritesStored() {
+    EXPECT_FALSE(failure) << FormatError(*failure);
+    EXPECT_EQ(overwrite_count_, kOverwriteCount);
+    writer_.CancelAll();
+    ASSERT_EQ(Reopen(), 0);
+    EXPECT_EQ(store->Get(Table::kRecords, "key"), std::to_string(kOverwriteCount));
+  }
+
+  int overwrite_count_ = 0;
+  TaskScope writer_;
+};
+
+TEST_P(StorageReclaimTest, LogDoesNotOutrunDelayedCheckpoint) {
+  disk.SetCapacity(32 * kSegmentBytes);
+  Sleep(2s);
+  disk.SetIndexBacklogged(true);
+  writer_.Spawn(OverwriteRow());
+  Sleep(10s);
+  disk.SetIndexBacklogged(false);
+  Sleep(10s);
+  ExpectAllOverwritesStored();
+}
+
+TEST_P(StorageReclaimTest, LogDoesNotOutrunMeasurementOfFreeSpace) {
+  disk.SetMaxLatency(10us);
+  Sleep(100ms);
+  disk.SetCapacity(disk.GetUsedBytes() + 3 * kSegmentBytes);
+  writer_.Spawn(OverwriteRow());
+  Sleep(10s);
+  ExpectAllOverwritesStored();
+}
+
+TEST_P(StorageReclaimTest, LogLeavesReturnedBlocksToCheckpoint) {
+  Sleep(2s);
+  disk.SetFilledByOtherProgram(true);
+  Sleep(2s);
+  writer_.Spawn(OverwriteRow());
+  Sleep(10s);
+  ASSERT_EQ(store->GetLogSpace(), LogSpace::kCritical);
+  disk.SetCapacity(disk.GetUsedBytes() + 2 * kSegmentBytes);
+  disk.SetFilledByOtherProgram(false);
+  Sleep(10s);
+  writer_.Spawn(OverwriteRow());
+  Sleep(10s);
+  ExpectAllOverwritesStored();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StorageReclaimTest, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace mendfs
