@@ -143,6 +143,8 @@ TEST_F(FullMemberTest, SetAcceptsOnlyWhatItsSmallestMemberHolds) {
     EXPECT_GT(file_ids_.size() * kFrameBytes, (kSmallDiskBytes - kReserveBytes) * 9 / 10);
     EXPECT_LT((co_await GetSize()).free_bytes, kFrameBytes);
     EXPECT_TRUE(co_await WaitForHeal(session_));
+    // Compaction may yet free less than a frame, and any free byte admits one more write.
+    GetServer(0).disk.SetCapacity(kSmallDiskBytes - kFrameBytes);
     GetServer(1).Crash(CrashType::kProcess);
     co_await Sleep(6s);
     co_await ExpectAppendsRefusedPromptly();
