@@ -14,7 +14,7 @@ from released_format import (FRAME_COUNT, PIECE_STRIDE, check_tree, make_content
                              write_tree)
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-SET_COUNTS = {"format-1": 1, "format-2": 1, "format-2-interrupted": 3}
+SET_COUNTS = {"format-1": 1, "format-2": 1, "format-2-interrupted": 3, "format-3-interrupted": 3}
 
 
 def change_stored_files(root):

@@ -114,6 +114,14 @@ TEST(ValueEncodingTest, WritesAndReadsTheGoldenBytes) {
   }
 }
 
+TEST(ValueEncodingTest, WritesTheGoldenBytesOfChangeClocks) {
+  Inode inode;
+  inode.overridden_change_clock = 1;
+  inode.change_clock = 2;
+  EXPECT_EQ(BytesToHexString(Encode(Value{inode})), "050a085200880101900102");
+  EXPECT_EQ(BytesToHexString(Encode(Value{Entry{.change_clock = 3}})), "051a022803");
+}
+
 TEST(ValueEncodingTest, ComparesValuesAcrossEncodings) {
   const std::vector<GoldenValue> values = MakeGoldenValues();
   for (const GoldenValue& first : values) {
