@@ -47,7 +47,11 @@ class Commit {
                             settled.error().message);
       }
     } else {
+      const FileId displaced_id = receipt.displaced_link ? receipt.displaced_link->file_id : 0;
+      session_.file_locks.RecordRemovedLink(receipt);
       session_.settle_queue.AddReceipt(change_.key, std::move(receipt));
+      // The next holder of another client's lock may check the link count.
+      if (session_.file_locks.WasSeenLocked(displaced_id)) co_await session_.settle_queue.Flush(displaced_id);
     }
     co_return {};
   }

@@ -8,12 +8,15 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <variant>
 #include <vector>
 
+#include "base/expiring_map.h"
 #include "base/scheduler.h"
 #include "base/task.h"
 #include "client/lock_fence.h"
 #include "protocol/lock_holders.h"
+#include "register/proposal.h"
 
 namespace mendfs {
 
@@ -50,6 +53,13 @@ class FileLocks {
   Task<> CloseDescription(FileId file_id, uint64_t description_id);
   Task<> ReleaseAll();
 
+  // An inode loses a link only after the unlink has returned. If this session locks the file, the next change
+  // of its locks includes that removal, so that a release cannot overtake it.
+  void RecordRemovedLink(const Receipt& receipt);
+  // A lookup has recently found locks on the file.
+  void MarkSeenLocked(FileId file_id);
+  bool WasSeenLocked(FileId file_id);
+
   // Never returns.
   Task<> RenewPeriodically();
 
@@ -76,6 +86,10 @@ class FileLocks {
   // See EvictSilentHolders.
   Task<bool> EvictConflictingHolders(LockCaller caller, FileLockRequest request,
                                      absl::FunctionRef<bool()> is_interrupted);
+  // UpdateInode, which also applies the file's removed links.
+  Task<Result<>> UpdateLockedInode(FileId file_id,
+                                   absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator,
+                                   LockFence fence = {});
   Task<Attempt> TrySetLock(LockCaller caller, FileLockRequest request);
   // REQUIRES: the holder is not updating.
   Task<Attempt> UpdateHolder(FileId file_id, HolderPointer holder, FileLockRequest request);
@@ -86,6 +100,9 @@ class FileLocks {
 
   Session& session_;
   std::map<FileId, std::vector<HolderPointer>> holders_by_file_;
+  // Of the files in holders_by_file_, by receipt id.
+  std::map<FileId, std::map<OperationId, Receipt>> removed_links_;
+  ExpiringMap<std::monostate> seen_locked_files_;  // By inode key.
   Signal update_finished_;
 };
 

@@ -31,12 +31,7 @@ Task<Result<>> DeleteGuard(Session& session, Key key) {
 Task<Result<>> RemoveLink(Session& session, Link link, const Receipt& receipt) {
   session.open_files.ReportIfOpen(link.file_id);
   co_return co_await session.proposer.Update(MakeInodeKey(link.file_id), [&](Proposal& proposal) -> Result<> {
-    const auto is_removed = [&](OperationId link_id) { return link.IsDirectory() || link_id == link.id; };
-    const Inode* current = proposal.GetValue().FindInode();
-    if (current == nullptr || std::ranges::none_of(current->link_ids, is_removed)) return {};
-    auto& inode = proposal.Modify().GetOrCreate<Inode>();
-    std::erase_if(inode.link_ids, is_removed);
-    AdvanceChangeTime(session, inode, receipt);
+    EraseLink(session, proposal, link, receipt);
     return {};
   });
 }
@@ -98,6 +93,15 @@ Task<Result<>> ResolveGuardIntent(Session& session, const Key& guard_key, const 
 }
 
 }  // namespace
+
+void EraseLink(Session& session, Proposal& proposal, const Link& link, const Receipt& receipt) {
+  const auto is_removed = [&](OperationId link_id) { return link.IsDirectory() || link_id == link.id; };
+  const Inode* current = proposal.GetValue().FindInode();
+  if (current == nullptr || std::ranges::none_of(current->link_ids, is_removed)) return;
+  auto& inode = proposal.Modify().GetOrCreate<Inode>();
+  std::erase_if(inode.link_ids, is_removed);
+  AdvanceChangeTime(session, inode, receipt);
+}
 
 void EraseIntent(const Key& key, Value& value, const Receipt* receipt) {
   const bool is_committed = receipt != nullptr;

@@ -6,7 +6,6 @@ import multiprocessing
 import os
 import signal
 import sqlite3
-import struct
 import subprocess
 import sys
 import threading
@@ -17,39 +16,12 @@ from contextlib import ExitStack, closing, contextmanager
 import pytest
 
 from local_cluster import kill_processes, wait_until
+from lock_support import EXCLUSIVE, LOCK_APIS, SHARED, UNLOCKED, call_fcntl, is_locked, set_lock
 from posix_support import expect_errno, open_descriptor
 
-FLOCK_FORMAT = "hhqqi4x"
 LOCK_TIMEOUT_SECONDS = 10
 MAX_HOLDER_COUNT = 256
 MAX_RANGE_COUNT = 1024
-LOCK_APIS = ["flock", "posix", "ofd"]
-SHARED, EXCLUSIVE, UNLOCKED = fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_UNLCK
-
-
-def call_fcntl(descriptor, command, lock_type, start, length):
-    request = struct.pack(FLOCK_FORMAT, lock_type, os.SEEK_SET, start, length, 0)
-    return struct.unpack(FLOCK_FORMAT, fcntl.fcntl(descriptor, command, request))
-
-
-def set_lock(descriptor, lock_type, api="posix", start=0, length=0, is_blocking=False):
-    if api == "flock":
-        operation = {SHARED: fcntl.LOCK_SH, EXCLUSIVE: fcntl.LOCK_EX, UNLOCKED: fcntl.LOCK_UN}[lock_type]
-        fcntl.flock(descriptor, operation | (0 if is_blocking else fcntl.LOCK_NB))
-    else:
-        commands = {"posix": (fcntl.F_SETLK, fcntl.F_SETLKW), "ofd": (fcntl.F_OFD_SETLK, fcntl.F_OFD_SETLKW)}
-        call_fcntl(descriptor, commands[api][is_blocking], lock_type, start, length)
-
-
-def is_locked(path, api="posix"):
-    """Probes with a new description. On the holder's mount, closing it releases the holder's POSIX locks."""
-    with open_descriptor(path) as descriptor:
-        try:
-            set_lock(descriptor, EXCLUSIVE, api)
-        except BlockingIOError:
-            return True
-        set_lock(descriptor, UNLOCKED, api)
-        return False
 
 
 def list_foreign_locks(descriptor):
