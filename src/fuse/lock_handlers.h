@@ -13,8 +13,4 @@ void AddLockHandlers(fuse_lowlevel_ops& operations);
 // For I/O through the descriptor `info`. Without one, the fence admits everything.
 LockFence MakeLockFence(const Request& request, fuse_ino_t node_id, const FileInfo& info);
 
-// Whether the kernel must report each close of a descriptor, which releases POSIX locks. `create_flags` are
-// those of a CREATE request. See journal/file-locks.md.
-bool NeedsFlush(int create_flags);
-
 }  // namespace mendfs::fuse
