@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -15,19 +16,13 @@
 #include "base/scheduler.h"
 #include "base/task.h"
 #include "client/lock_fence.h"
+#include "client/lock_waiters.h"
 #include "protocol/lock_holders.h"
 #include "register/proposal.h"
 
 namespace mendfs {
 
 class Session;
-
-// Who acts on a file. The ids are the caller's own, and unique within the session.
-struct LockCaller {
-  FileId file_id = 0;
-  uint64_t description_id = 0;  // The open file description.
-  uint64_t owner_id = 0;        // A process for a POSIX lock, otherwise an open file description.
-};
 
 // Nothing here costs a round for a file on which the session holds no lock, except taking or testing one.
 class FileLocks {
@@ -36,9 +31,11 @@ class FileLocks {
 
   // Locks or unlocks a range. After each conflict, waits if `check_may_wait` succeeds, and otherwise returns
   // its error. Fails with ENOLCK past the limits, and with EIO if the caller has lost a lock.
-  // Unlocking the whole range always succeeds.
+  // Unlocking the whole range always succeeds. Fails with EDEADLK if the wait would close a cycle in this
+  // session; see LockWaiter for `is_owned_by_process`.
   Task<Result<>> SetLock(LockCaller caller, FileLockRequest request,
-                         absl::FunctionRef<Result<>()> check_may_wait);
+                         absl::FunctionRef<Result<>()> check_may_wait,
+                         std::function<bool()> is_owned_by_process = nullptr);
   // F_GETLK. The process id is 0 unless the holder is in this session.
   Task<Result<std::optional<LockConflict>>> FindConflict(LockCaller caller, FileLockRequest request);
 
@@ -49,7 +46,7 @@ class FileLocks {
 
   // Releases the owner's fcntl locks. The description may stay open through other descriptors.
   Task<> CloseDescriptor(LockCaller caller);
-  // Releases every owner that has locked through the description.
+  // Releases every owner that has locked through the description, and through no other that is open.
   Task<> CloseDescription(FileId file_id, uint64_t description_id);
   Task<> ReleaseAll();
 
@@ -79,6 +76,7 @@ class FileLocks {
   const std::vector<HolderPointer>& GetHolders(FileId file_id) const;
   HolderPointer FindHolder(const LockCaller& caller, LockFamily family) const;
   OperationId GetHolderId(const LockCaller& caller, LockFamily family) const;
+  std::vector<BlockingOwner> ListBlockingOwners(const LockWaiter& waiter) const;
   void DropUnusedHolders(FileId file_id);
 
   // Repeats `attempt` while it reports a conflict with a holder that may be closing, for a bounded time.
@@ -103,6 +101,7 @@ class FileLocks {
   // Of the files in holders_by_file_, by receipt id.
   std::map<FileId, std::map<OperationId, Receipt>> removed_links_;
   ExpiringMap<std::monostate> seen_locked_files_;  // By inode key.
+  LockWaiters waiters_;
   Signal update_finished_;
 };
 

@@ -1,13 +1,19 @@
 """Lock scenarios with one test body for a local directory and for mounts."""
 
+import errno
+import multiprocessing
 import os
 import subprocess
 import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from lock_support import EXCLUSIVE, LOCK_APIS, UNLOCKED, set_lock
+from lock_support import EXCLUSIVE, LOCK_APIS, SHARED, UNLOCKED, set_lock
 from posix_support import open_descriptor
 
 EXCLUSIVE_CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
@@ -80,3 +86,70 @@ def test_each_close_of_an_exclusively_created_file_releases_posix_locks(views):
         set_lock(descriptor, EXCLUSIVE)
         os.close(created)
         assert not is_locked_for_other_process(views[1] / "file")
+
+
+def hold_and_wait(held, awaited, barrier):
+    """Each lock is (path, type, offset). Exits with the errno of the wait, or 0."""
+    descriptors = {path: os.open(path, os.O_RDWR | os.O_CREAT) for path in {held[0], awaited[0]}}
+    set_lock(descriptors[held[0]], held[1], start=held[2], length=1)
+    barrier.wait()
+    try:
+        set_lock(descriptors[awaited[0]], awaited[1], start=awaited[2], length=1, is_blocking=True)
+    except OSError as error:
+        sys.exit(error.errno)
+
+
+def run_waiting_processes(lock_pairs):
+    context = multiprocessing.get_context("fork")
+    barrier = context.Barrier(len(lock_pairs))
+    processes = [context.Process(target=hold_and_wait, args=(*pair, barrier)) for pair in lock_pairs]
+    with ExitStack() as stack:
+        for process in processes:
+            process.start()
+            stack.callback(process.kill)
+        for process in processes:
+            process.join(timeout=15)
+        return [process.exitcode for process in processes]
+
+
+def test_exactly_one_process_of_a_cycle_gets_edeadlk(views):
+    ranges = [(views[0] / "file", EXCLUSIVE, offset) for offset in range(3)]
+    files = [(views[0] / f"file{index}", EXCLUSIVE, 0) for index in range(3)]
+    cycles = [list(zip(locks, locks[1:] + locks[:1], strict=True))
+              for locks in (ranges[:2], ranges, files[:2], files)]
+    upgrades = [((views[0] / "file", SHARED, 0), ranges[0])] * 2
+    for lock_pairs in *cycles, upgrades:
+        exit_codes = run_waiting_processes(lock_pairs)
+        assert exit_codes.count(errno.EDEADLK) == 1 and exit_codes.count(0) == len(lock_pairs) - 1, lock_pairs
+
+
+def test_a_chain_of_waiting_processes_is_no_deadlock(views):
+    locks = [(views[0] / "file", EXCLUSIVE, offset) for offset in range(5)]
+    assert run_waiting_processes(list(zip(locks, locks[1:]))) == [0] * 4
+
+
+@pytest.mark.parametrize("apis", [("ofd", "ofd"), ("posix", "ofd"), ("ofd", "posix")], ids="_".join)
+def test_a_cycle_with_an_ofd_lock_is_no_deadlock(views, apis):
+    """Two threads wait for each other's locks, and a third one unlocks."""
+    with (open_descriptor(views[0] / "file") as first, open_descriptor(views[0] / "file") as second,
+          ThreadPoolExecutor() as pool):
+        descriptors, futures = [first, second], []
+        for index in 0, 1:
+            set_lock(descriptors[index], EXCLUSIVE, apis[index], start=index, length=1)
+        for index in 0, 1:
+            futures.append(
+                pool.submit(set_lock, descriptors[index], EXCLUSIVE, apis[index], 1 - index, 1, True))
+            time.sleep(0.5)
+        for index in 0, 1:
+            set_lock(descriptors[index], UNLOCKED, apis[index], start=index, length=1)
+        assert [future.result() for future in futures] == [None, None]
+
+
+def test_threads_that_wait_for_one_holder_are_no_deadlock(views):
+    with (open_descriptor(views[0] / "file") as holder, open_descriptor(views[0] / "file") as waiter,
+          ThreadPoolExecutor(4) as pool):
+        set_lock(holder, EXCLUSIVE, "ofd", start=0, length=1)
+        set_lock(waiter, EXCLUSIVE, start=1, length=1)
+        futures = [pool.submit(set_lock, waiter, EXCLUSIVE, is_blocking=True) for _ in range(4)]
+        threading.Timer(0.5, set_lock, [holder, UNLOCKED, "ofd"]).start()
+        assert [future.result() for future in futures] == [None] * 4
