@@ -53,11 +53,20 @@ under 2% of a 4 KiB publish under this load, and less than the spread between ru
 
 | option | verdict |
 |---|---|
-| FLUSH for every description | exact, but one more request per frame |
+| **FLUSH for every description** | exact, but one more request per frame, which involves no server |
 | no FLUSH for any created, write-only description | `fopen(path, "w")` with `lockf` is a common lock file, and a child's lock would outlive the child |
-| **no FLUSH for a description created with `O_WRONLY` and `O_EXCL`** | the frame path is unchanged: LOOKUP, CREATE, WRITE, RELEASE, LOOKUP, LOOKUP, RENAME |
+| no FLUSH for a description created with `O_WRONLY` and `O_EXCL` | The first choice, up to da8983d. A parent that closed such a descriptor and locked again lost that lock when its child exited. |
 
-A program that creates frames without `O_EXCL`, and every reader, pays the FLUSH. It involves no server.
+No request can turn FLUSH on after the open, so the exception could not be made right, and it was removed. Its price, from one thread that
+published 4 KiB frames with and without FLUSH in turn (three runs of 1,000 each, load average about 85):
+
+| median, µs | without | with |
+|---|---|---|
+| `close` | 14, 17, 21 | 69, 66, 63 |
+| publish | 3,710, 4,195, 6,207 | 3,756, 4,273, 6,059 |
+| CPU time of the mount | 1,385, 1,173, 1,127 | 1,427, 1,225, 1,175 |
+
+That is at most 2% of the latency, and 3 to 4% of the mount's CPU time.
 
 ## RELEASE comes after close returns
 
@@ -66,7 +75,7 @@ request on another mount right after `close` was refused in 128 of 300 tries (me
 
 FLUSH is synchronous but does not say whether the close is the last. So it marks the description's holders as closing
 in the inode, a contender that meets the mark waits for up to 1 s, and the holder clears the mark after 100 ms if no
-RELEASE has come. A holder without FLUSH carries a permanent mark. Both kinds: 0 of 300 refused.
+RELEASE has come. A holder without FLUSH carried a permanent mark. Both kinds: 0 of 300 refused.
 
 The permanent mark was first worth only 100 ms, and the contender polled with prepares, which can preempt the release
 that it waits for. The test failed under AddressSanitizer at a load average of 100. The contender now polls by reading,
@@ -78,6 +87,28 @@ A waiter reads the inode at random intervals of up to a quarter of the time that
 in the inode would be fair, but would cost each waiter a round to disk and renewals of its own; it was not built.
 Three mounts in a tight lock, read, write, unlock loop, while each server was killed in turn, completed 565 / 546 / 494
 cycles (flock), 396 / 544 / 643 (POSIX) and 463 / 579 / 545 (OFD), so none starved.
+
+## A release and an earlier unlink
+
+Python's filelock unlinks, unlocks, and has the next holder check `st_nlink`. The inode lost its link 20 ms after the unlink, so there were two holders.
+
+| option | verdict |
+|---|---|
+| every unlink and rename waits for the link count | one more round to disk for each frame that replaces another |
+| the release first flushes the settle queue | a round more, and the queue gives up after a failure or when it is full |
+| **the release's own accept removes the link** | atomic, and no further round |
+
+A third client cannot use that accept. Its unlink waits for the settling if its lookup saw a lock on the file, which costs other files nothing.
+Left: a third client's unlink that began before the lock was taken.
+
+## Deadlocks
+
+A mount knows its own holders and waiters, so each waiter searches for a cycle at each poll, and only the cycle's latest waiter fails. Cycles across mounts
+would need the waiters in the inodes, and a search over several registers; that was not built.
+
+An OFD lock must never get EDEADLK, and `fuse_lk_fill` sends the same fields for both kinds. An owner that uses two descriptions is a process. Otherwise
+the mount reads the blocked thread's `/proc/PID/syscall`, but only once it has found a cycle. I expected Linux to ignore each cycle with an OFD waiter. It
+reports one if a POSIX request closes it; the mount does not.
 
 ## Simulation
 

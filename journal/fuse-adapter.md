@@ -12,7 +12,7 @@ node table and FORGET needs no handler.
 
 One frame (create, write, fsync, close, rename, two directories deep) takes 13 requests, counted with
 `-o debug`: 9 LOOKUP, CREATE, WRITE, RELEASE, RENAME. FSYNC is sent once for each mount. With `O_WRONLY | O_EXCL`, FLUSH and
-GETXATTR are not sent.
+GETXATTR were not sent; [FLUSH now is](file-locks.md#flush).
 
 ## Features that libfuse 3.14 cannot request
 

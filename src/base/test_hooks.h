@@ -55,6 +55,7 @@ class TestHooks {
   size_t max_unsynced_bytes = SIZE_MAX;
   size_t max_control_bytes = SIZE_MAX;
   size_t max_window_bytes = SIZE_MAX;
+  size_t max_separate_holder_count = SIZE_MAX;
 };
 
 inline thread_local TestHooks* test_hooks = nullptr;
@@ -79,6 +80,11 @@ inline size_t LimitControlBytes(size_t byte_count) {
 // Lets small runs fill its window.
 inline size_t LimitWindowBytes(size_t byte_count) {
   return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->max_window_bytes);
+}
+
+// Lets small runs join a lock holder.
+inline size_t LimitSeparateHolderCount(size_t holder_count) {
+  return test_hooks == nullptr ? holder_count : std::min(holder_count, test_hooks->max_separate_holder_count);
 }
 
 // Records that a rare branch was reached. `name` is a string literal.

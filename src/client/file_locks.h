@@ -68,6 +68,8 @@ class FileLocks {
     std::set<uint64_t> description_ids;
     LockHolders own_entry;  // A copy of its ranges in the inode. Empty unless it has some.
     bool is_updating = false;
+    // Set if it has joined a holder: the latest renewal count of that holder that it has seen.
+    std::optional<uint32_t> seen_renewal_count;
     TimePoint closing_expiry = TimePoint::min();
   };
   using HolderPointer = std::shared_ptr<Holder>;
@@ -75,8 +77,10 @@ class FileLocks {
 
   const std::vector<HolderPointer>& GetHolders(FileId file_id) const;
   HolderPointer FindHolder(const LockCaller& caller, LockFamily family) const;
-  OperationId GetHolderId(const LockCaller& caller, LockFamily family) const;
+  LockRequester MakeRequester(const LockCaller& caller, LockFamily family) const;
   std::vector<BlockingOwner> ListBlockingOwners(const LockWaiter& waiter) const;
+  // Returns 0 unless another owner of this session has the lock.
+  uint32_t FindProcessId(const LockCaller& caller, const LockConflict& conflict) const;
   void DropUnusedHolders(FileId file_id);
 
   // Repeats `attempt` while it reports a conflict with a holder that may be closing, for a bounded time.
@@ -94,6 +98,8 @@ class FileLocks {
   Task<> ReleaseOwner(LockCaller caller, LockFamily family);
   Task<> ReleaseHolder(FileId file_id, HolderPointer holder);
   Task<> RenewAfter(FileId file_id, Duration delay);
+  // True if all of the session's locks on the file have joined holders that others have just renewed.
+  Task<bool> AreRenewedByOthers(FileId file_id);
   Task<> Renew(FileId file_id);
 
   Session& session_;

@@ -7,7 +7,9 @@ namespace mendfs {
 LockFence LockFence::FindEvictedGrants(const Inode& inode) const {
   LockFence evicted;
   for (const std::shared_ptr<LockGrant>& grant : grants) {
-    if (grant->state == LockGrant::State::kHeld && !HasLockHolder(inode.lock_holders, grant->holder_id))
+    if (grant->state != LockGrant::State::kHeld || HasLockHolder(inode.lock_holders, grant->holder_id))
+      continue;
+    if (!grant->next_holder_id || !HasLockHolder(inode.lock_holders, *grant->next_holder_id))
       evicted.grants.push_back(grant);
   }
   return evicted;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -21,6 +22,8 @@ struct LockGrant {
 
   OperationId holder_id;
   State state = State::kRequested;
+  // Set during a change, which moves the locks to this id if the holder has been joined.
+  std::optional<OperationId> next_holder_id;
 };
 
 // The default fence has no grants and admits everything. UpdateInode and ReadContent check it.

@@ -43,7 +43,7 @@ class LockWaiters {
   WaiterId Add(LockWaiter waiter);
   void Remove(WaiterId waiter_id) { waiters_.erase(waiter_id); }
 
-  // Whether the waiter is the latest of a cycle of processes that wait for each other. As on Linux, an open
+  // Whether the waiter is the latest of a cycle of processes that wait for each other. An open
   // file description is never part of one, because any thread or process that shares it can unlock it.
   bool ClosesCycle(WaiterId waiter_id, ListBlockingOwners list_blocking_owners) const;
 

@@ -63,7 +63,11 @@ Task<Result<>> ReadContent(Session& session, FileId file_id, const LockFence& fe
     CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadInodeSnapshot(session, file_id));
     const Inode* inode = snapshot->value.FindInode();
     CO_RETURN_IF_ERROR(CheckRegularFile(*inode));
-    fence.FindEvictedGrants(*inode).MarkGrantsLost();
+    // A grant may have moved to another holder since the read, so only an update can prove its eviction.
+    if (!fence.FindEvictedGrants(*inode).grants.empty()) {
+      const auto change_nothing = [](Proposal&, const Inode&) { return Result<>(); };
+      CO_RETURN_IF_ERROR(co_await UpdateInode(session, file_id, change_nothing, fence));
+    }
     CO_RETURN_IF_ERROR(fence.CheckKnownState());
     const Result<> result = co_await load_blobs(snapshot);
     if (result) co_return result;

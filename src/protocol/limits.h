@@ -69,6 +69,9 @@ inline constexpr uint64_t kMaxFileBytes = INT64_MAX;
 inline constexpr size_t kMaxLinkCount = 8192;
 inline constexpr size_t kMaxExtendedAttributeBytes = 4096;  // Names included.
 inline constexpr size_t kMaxLockHolderCount = 256;
+// Of the holders that have the same single shared lock. Further owners join the last of them, up to 2^32, and
+// count towards neither of the neighbouring limits.
+inline constexpr size_t kMaxSeparateHolderCount = 8;
 inline constexpr size_t kMaxLockedRangeCount = 1024;
 // Unmerged edits. A writer waits for a merge.
 inline constexpr size_t kMaxEditCount = 1024;

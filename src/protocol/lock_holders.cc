@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+
 namespace mendfs {
 namespace {
 
@@ -33,13 +35,15 @@ bool HasLockHolder(const LockHolders& holders, OperationId holder_id) {
   return std::ranges::find(holders, holder_id, &LockHolder::id) != holders.end();
 }
 
-std::optional<LockConflict> FindLockConflict(const LockHolders& holders, OperationId holder_id,
+std::optional<LockConflict> FindLockConflict(const LockHolders& holders, const LockRequester& requester,
                                              const FileLockRequest& request) {
   std::optional<LockConflict> conflict;
   for (const LockHolder& holder : holders) {
     const bool has_mapping = holder.family == LockFamily::kMapping || request.family == LockFamily::kMapping;
-    const bool can_conflict = has_mapping ? holder.id.proposer != holder_id.proposer
-                                          : holder.id != holder_id && holder.family == request.family;
+    const bool has_other_client = holder.id.proposer != requester.client_id || holder.foreign_count > 0;
+    const bool has_other_owner = holder.id != requester.holder_id || holder.joined_count > 0;
+    const bool can_conflict =
+        has_mapping ? has_other_client : has_other_owner && holder.family == request.family;
     if (!can_conflict) continue;
     const auto lock = std::ranges::find_if(
         holder.locks, [&](const RangeLock& held) { return AreConflicting(held, request.lock); });
@@ -53,10 +57,8 @@ Result<LockHolders> ApplyLockRequest(LockHolders holders, OperationId holder_id,
                                      const FileLockRequest& request) {
   auto holder = std::ranges::find(holders, holder_id, &LockHolder::id);
   if (holder == holders.end()) {
-    holder = holders.insert(holder, {.id = holder_id,
-                                     .family = request.family,
-                                     .process_id = request.process_id,
-                                     .close_state = request.close_state});
+    holder =
+        holders.insert(holder, {.id = holder_id, .family = request.family, .process_id = request.process_id});
   }
   holder->locks = ReplaceRange(holder->locks, request.lock);
   if (holder->locks.empty()) holders.erase(holder);
@@ -66,6 +68,44 @@ Result<LockHolders> ApplyLockRequest(LockHolders holders, OperationId holder_id,
   return MakeError(ENOLCK,
                    "the file would have {} lock holders and {} locked ranges; the limits are {} and {}",
                    holders.size(), range_count, kMaxLockHolderCount, kMaxLockedRangeCount);
+}
+
+const LockHolder* JoinHolder(LockHolders& holders, ProposerId client_id, const FileLockRequest& request) {
+  if (request.lock.mode != LockMode::kShared) return nullptr;
+  const ByteRange range = request.lock.range;
+  LockHolder* latest = nullptr;
+  size_t equal_count = 0;
+  for (LockHolder& holder : holders) {
+    if (holder.family != request.family || holder.locks.size() != 1) continue;
+    const RangeLock& lock = holder.locks.front();
+    if (lock.mode != LockMode::kShared || lock.range.begin != range.begin || lock.range.end != range.end)
+      continue;
+    latest = &holder;
+    ++equal_count;
+  }
+  if (equal_count < LimitSeparateHolderCount(kMaxSeparateHolderCount)) return nullptr;
+  CountBranch("lock holder joined");
+  ++latest->joined_count;
+  if (latest->id.proposer != client_id) ++latest->foreign_count;
+  ++latest->renewal_count;
+  latest->close_state = CloseState::kUnknown;
+  return latest;
+}
+
+bool LeaveHolder(LockHolders& holders, const LockRequester& requester, OperationId new_id,
+                 uint32_t process_id) {
+  const auto holder = std::ranges::find(holders, requester.holder_id, &LockHolder::id);
+  if (holder == holders.end() || !holder->HasBeenJoined()) return false;
+  LockHolder separate{
+      .id = new_id, .family = holder->family, .process_id = process_id, .locks = holder->locks};
+  if (holder->joined_count == 0) {
+    holders.erase(holder);
+  } else {
+    --holder->joined_count;
+    if (holder->id.proposer != requester.client_id) --holder->foreign_count;
+  }
+  holders.push_back(std::move(separate));
+  return true;
 }
 
 }  // namespace mendfs

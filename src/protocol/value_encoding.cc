@@ -14,9 +14,10 @@ inline constexpr auto kFields<ExtentMap> = std::tuple{
 
 template <>
 inline constexpr auto kFields<LockHolder> = std::tuple{
-    Field{1, &LockHolder::id},          Field{2, &LockHolder::family},
-    Field{3, &LockHolder::process_id},  Field{4, &LockHolder::renewal_count},
-    Field{5, &LockHolder::close_state}, Field{6, &LockHolder::locks},
+    Field{1, &LockHolder::id},           Field{2, &LockHolder::family},
+    Field{3, &LockHolder::process_id},   Field{4, &LockHolder::renewal_count},
+    Field{5, &LockHolder::close_state},  Field{6, &LockHolder::locks},
+    Field{7, &LockHolder::joined_count}, Field{8, &LockHolder::foreign_count},
 };
 
 template <>

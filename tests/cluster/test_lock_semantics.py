@@ -3,6 +3,7 @@
 import errno
 import multiprocessing
 import os
+import resource
 import subprocess
 import sys
 import threading
@@ -13,8 +14,8 @@ from pathlib import Path
 
 import pytest
 
-from lock_support import EXCLUSIVE, LOCK_APIS, SHARED, UNLOCKED, set_lock
-from posix_support import open_descriptor
+from lock_support import EXCLUSIVE, LOCK_APIS, SHARED, UNLOCKED, is_locked, set_lock
+from posix_support import expect_errno, open_descriptor
 
 EXCLUSIVE_CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
@@ -131,6 +132,8 @@ def test_a_chain_of_waiting_processes_is_no_deadlock(views):
 @pytest.mark.parametrize("apis", [("ofd", "ofd"), ("posix", "ofd"), ("ofd", "posix")], ids="_".join)
 def test_a_cycle_with_an_ofd_lock_is_no_deadlock(views, apis):
     """Two threads wait for each other's locks, and a third one unlocks."""
+    if apis == ("ofd", "posix") and views[0] == views[1]:
+        pytest.skip("Linux reports a false EDEADLK if a POSIX request closes the cycle")
     with (open_descriptor(views[0] / "file") as first, open_descriptor(views[0] / "file") as second,
           ThreadPoolExecutor() as pool):
         descriptors, futures = [first, second], []
@@ -153,3 +156,22 @@ def test_threads_that_wait_for_one_holder_are_no_deadlock(views):
         futures = [pool.submit(set_lock, waiter, EXCLUSIVE, is_blocking=True) for _ in range(4)]
         threading.Timer(0.5, set_lock, [holder, UNLOCKED, "ofd"]).start()
         assert [future.result() for future in futures] == [None] * 4
+
+
+@pytest.mark.parametrize("api", ["flock", "ofd"])
+def test_thousands_of_descriptors_share_a_lock(views, api):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with open_descriptor(views[2] / "file") as writer, open_descriptor(views[0] / "file") as last_reader:
+        with ExitStack() as stack, ThreadPoolExecutor(8) as pool:
+            readers = [stack.enter_context(open_descriptor(views[index // 2000] / "file"))
+                       for index in range(2100)]
+            list(pool.map(lambda reader: set_lock(reader, SHARED, api), readers))
+            set_lock(last_reader, SHARED, api)
+            with expect_errno(errno.EAGAIN):
+                set_lock(writer, EXCLUSIVE, api)
+        assert is_locked(views[2] / "file", api)
+        set_lock(last_reader, EXCLUSIVE, api, is_blocking=True)
+        assert is_locked(views[2] / "file", api)
+        set_lock(last_reader, UNLOCKED, api)
+        set_lock(writer, EXCLUSIVE, api)

@@ -186,10 +186,10 @@ def test_a_signal_interrupts_a_wait(paths, api):
 def test_limits(paths):
     with ExitStack() as stack:
         descriptors = [stack.enter_context(open_descriptor(paths[0])) for _ in range(MAX_HOLDER_COUNT + 1)]
-        for descriptor in descriptors[:-1]:
-            set_lock(descriptor, SHARED, "flock")
+        for index, descriptor in enumerate(descriptors[:-1]):
+            set_lock(descriptor, SHARED, "ofd", length=1 + index)
         with expect_errno(errno.ENOLCK):
-            set_lock(descriptors[-1], SHARED, "flock")
+            set_lock(descriptors[-1], SHARED, "ofd")
     with open_descriptor(paths[0]) as descriptor:
         for index in range(MAX_RANGE_COUNT):
             set_lock(descriptor, EXCLUSIVE, start=4 * index, length=3)

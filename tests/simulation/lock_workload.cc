@@ -48,6 +48,7 @@ class LockRun final : public TestHooks {
     for (size_t index = 0; index < kClientCount; ++index) {
       clients_.push_back(&cluster_.AddClient(fmt::format("l{}", index)));
     }
+    max_separate_holder_count = 1 + random_.DrawBelow(3);
     test_hooks = this;
   }
 
@@ -126,6 +127,13 @@ class LockRun final : public TestHooks {
     }
   }
 
+  // All ranges include offset 10. Equal shared locks join one holder.
+  RangeLock DrawLock() {
+    if (random_.DrawChance(equal_lock_probability_)) return {LockMode::kShared, {0, 20}};
+    return {random_.DrawChance(0.3) ? LockMode::kShared : LockMode::kExclusive,
+            {random_.DrawBelow(10), 11 + random_.DrawBelow(10)}};
+  }
+
   Task<> RunOwner(Session& session, uint64_t owner_id) {
     FileLocks& locks = session.file_locks;
     const auto allow_wait = [] { return Result<>(); };
@@ -133,9 +141,7 @@ class LockRun final : public TestHooks {
       const size_t section = acknowledged_counts_.size();
       acknowledged_counts_.push_back(0);
       const LockCaller caller{file_id_, section, owner_id};
-      // The ranges differ, and all include offset 10.
-      const RangeLock lock{random_.DrawChance(0.3) ? LockMode::kShared : LockMode::kExclusive,
-                           {random_.DrawBelow(10), 11 + random_.DrawBelow(10)}};
+      const RangeLock lock = DrawLock();
       const Duration start_time = silences_->GetTime();
       Result<> result = co_await locks.SetLock(caller, {.lock = lock}, allow_wait);
       if (result) {
@@ -173,6 +179,13 @@ class LockRun final : public TestHooks {
     for (size_t step = 0; step < kStepsPerSection; ++step) {
       co_await session.scheduler.Sleep(
           random_.DrawDuration(10us, random_.DrawChance(0.03) ? 2 * timeout_ : 5ms));
+      if (mode == LockMode::kShared && random_.DrawChance(0.1)) {
+        // A member leaves its holder for an upgrade, also if that is refused.
+        const Result<> upgraded = co_await session.file_locks.SetLock(
+            caller, {.lock = {LockMode::kExclusive, {10, 11}}}, [] { return Result<>(MakeError(EAGAIN)); });
+        if (!HasErrorCode(upgraded, EAGAIN)) CO_RETURN_IF_ERROR(upgraded);
+        if (upgraded) mode = LockMode::kExclusive;
+      }
       const bool appends = mode == LockMode::kExclusive && random_.DrawChance(0.7);
       uint64_t size = 0;
       if (appends) {
@@ -190,7 +203,20 @@ class LockRun final : public TestHooks {
       }
       expected_size = size + (appends ? 1 : 0);
     }
-    co_return {};
+    co_return co_await CheckAndChangeLinks(session, section, mode);
+  }
+
+  // An exclusive section ends with an unlink. After an eviction that may still be unsettled, so faults skip
+  // this.
+  Task<Result<>> CheckAndChangeLinks(Session& session, size_t section, LockMode mode) {
+    if (scenario_.fault_level != FaultLevel::kNone) co_return {};
+    CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id_));
+    if (inode->link_ids.size() != 1)
+      co_return MakeError(EILSEQ, "section {} saw {} links instead of 1", section, inode->link_ids.size());
+    if (mode != LockMode::kExclusive) co_return {};
+    const Location location{kRootId, fmt::format("link{}", section)};
+    CO_RETURN_IF_ERROR(co_await CreateHardLink(session, {}, file_id_, location));
+    co_return co_await Unlink(session, {}, location);
   }
 
   // Also covers the appends that failed or whose client was killed.
@@ -213,6 +239,7 @@ class LockRun final : public TestHooks {
   Random& random_;
   Scenario scenario_;
   Duration timeout_;
+  double equal_lock_probability_ = random_.DrawOneOf({0.0, 0.3, 0.7});
   SimulatedCluster cluster_;
   SimulatedClient& administrator_;
   std::vector<SimulatedClient*> clients_;

@@ -27,6 +27,7 @@ TEST_F(LockSimulationTest, CriticalSectionsNeverInterleave) {
   }
   EXPECT_GT(counts["lock section completed"], 10 * kSeedCount);
   EXPECT_GT(counts["lock holder evicted"], 0);
+  EXPECT_GT(counts["lock holder joined"], kSeedCount);
   EXPECT_GT(counts["evicted lock holder fenced"], 0);
 }
 

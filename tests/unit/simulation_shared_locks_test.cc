@@ -1,0 +1,151 @@
+// Many clients that hold the same shared lock, as the readers of an HDF5 file do.
+#include <gtest/gtest.h>
+
+#include <span>
+
+#include "base/task_group.h"
+#include "client/inodes.h"
+#include "client/operations.h"
+#include "unit/simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+Result<> RefuseWait() { return MakeError(EAGAIN); }
+Result<> AllowWait() { return {}; }
+
+class SharedLockTest : public testing::Test, public DirectedRun {
+ protected:
+  Task<> StartReaders(size_t reader_count, LockFamily family) {
+    family_ = family;
+    caller_.file_id = co_await MakeFile({kRootId, "file"}, "content");
+    for (size_t index = 0; index < reader_count; ++index)
+      readers_.push_back(&cluster_.AddClient(fmt::format("reader{}", index)));
+  }
+
+  Task<Result<>> SetLock(SimulatedClient& client, LockMode mode, Result<> (*check_may_wait)() = RefuseWait) {
+    co_return co_await client.GetSession().file_locks.SetLock(caller_, {family_, {mode}}, check_may_wait);
+  }
+
+  Task<> LockAndRead(SimulatedClient& client) {
+    const Result<> result = co_await SetLock(client, LockMode::kShared);
+    EXPECT_TRUE(result) << FormatError(result.error());
+    co_await ExpectReadable(client);
+  }
+
+  Task<> ExpectReadable(SimulatedClient& client) {
+    Session& session = client.GetSession();
+    EXPECT_TRUE(co_await Read(session, caller_.file_id, 0, 7, session.file_locks.MakeFence(caller_)));
+  }
+
+  Task<> Close(SimulatedClient& client) {
+    co_await client.GetSession().file_locks.CloseDescriptor({caller_.file_id, caller_.description_id});
+    co_await client.GetSession().file_locks.CloseDescription(caller_.file_id, caller_.description_id);
+  }
+
+  // Runs `step` on all readers at once, and returns the time that they took.
+  Task<Duration> RunOnReaders(Task<> (SharedLockTest::*step)(SimulatedClient&)) {
+    const TimePoint start_time = client_.host.GetTime();
+    TaskGroup steps(client_.host);
+    for (SimulatedClient* reader : readers_) steps.Spawn((this->*step)(*reader));
+    co_await steps.WaitForAll();
+    co_return client_.host.GetTime() - start_time;
+  }
+
+  Task<LockHolders> ReadHolders() {
+    co_return (co_await ReadInode(client_.GetSession(), caller_.file_id)).value()->lock_holders;
+  }
+
+  // The number of times that the holders are renewed within `duration`.
+  Task<uint32_t> CountRenewals(Duration duration) {
+    uint32_t renewal_count = 0;
+    for (const LockHolder& holder : co_await ReadHolders()) renewal_count -= holder.renewal_count;
+    co_await Sleep(duration);
+    for (const LockHolder& holder : co_await ReadHolders()) renewal_count += holder.renewal_count;
+    co_return renewal_count;
+  }
+
+  Task<> RunFarm(size_t reader_count) {
+    co_await StartReaders(reader_count, LockFamily::kFlock);
+    const Duration lock_time = co_await RunOnReaders(&SharedLockTest::LockAndRead);
+    EXPECT_EQ((co_await ReadHolders()).size(), kMaxSeparateHolderCount);
+    const uint32_t renewal_count = co_await CountRenewals(20s);
+    EXPECT_TRUE(HasErrorCode(co_await SetLock(client_, LockMode::kExclusive), EAGAIN));
+    co_await RunOnReaders(&SharedLockTest::ExpectReadable);
+    const Duration close_time = co_await RunOnReaders(&SharedLockTest::Close);
+    EXPECT_TRUE((co_await ReadHolders()).empty());
+    RecordProperty("lock_ms", static_cast<int>(lock_time / 1ms));
+    RecordProperty("close_ms", static_cast<int>(close_time / 1ms));
+    RecordProperty("renewals_in_20_s", static_cast<int>(renewal_count));
+    EXPECT_LT(lock_time, 1s + 1ms * static_cast<int>(reader_count));
+    EXPECT_LT(close_time, 1s + 1ms * static_cast<int>(reader_count));
+    EXPECT_LT(renewal_count, 100 + reader_count / 10);
+  }
+
+  // Kills the last of 12 readers, and closes all but the one before it.
+  Task<> LeaveOneLiveMember() {
+    co_await StartReaders(12, LockFamily::kFcntl);
+    for (SimulatedClient* reader : readers_) co_await LockAndRead(*reader);
+    readers_[11]->Restart(CrashType::kProcess);
+    for (SimulatedClient* reader : std::span(readers_).first(10)) co_await Close(*reader);
+    co_await Sleep(3 * Timing().file_lock_timeout);
+    EXPECT_TRUE(HasErrorCode(co_await SetLock(client_, LockMode::kExclusive), EAGAIN));
+    co_await ExpectReadable(*readers_[10]);
+  }
+
+  Task<> ExpectGrantAfterTimeout(SimulatedClient& client) {
+    const TimePoint start_time = client_.host.GetTime();
+    EXPECT_TRUE(co_await SetLock(client, LockMode::kExclusive, AllowWait));
+    EXPECT_LT(client_.host.GetTime() - start_time, Timing().file_lock_timeout + 3s);
+    co_await Close(client);
+  }
+
+  LockFamily family_ = LockFamily::kFlock;
+  LockCaller caller_{.description_id = 1, .owner_id = 1};
+  std::vector<SimulatedClient*> readers_;
+};
+
+TEST_F(SharedLockTest, HundredsOfClientsShareALock) { ExpectCorrectRun(RunFarm(400)); }
+
+// Takes minutes. Run it with --gtest_also_run_disabled_tests.
+TEST_F(SharedLockTest, DISABLED_FourThousandClientsShareALock) { ExpectCorrectRun(RunFarm(4000)); }
+
+TEST_F(SharedLockTest, ADeadMemberExpiresAfterTheLastLiveOne) {
+  const auto scenario = [&]() -> Task<> {
+    co_await LeaveOneLiveMember();
+    co_await Close(*readers_[10]);
+    co_await ExpectGrantAfterTimeout(client_);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SharedLockTest, AMemberUpgradesPastADeadMember) {
+  const auto scenario = [&]() -> Task<> {
+    co_await LeaveOneLiveMember();
+    co_await ExpectGrantAfterTimeout(*readers_[10]);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SharedLockTest, OnlyMembersOfOtherClientsExcludeAMappingLock) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartReaders(1, LockFamily::kFcntl);
+    FileLocks& locks = client_.GetSession().file_locks;
+    const auto lock_mapping = [&]() -> Task<Result<>> {
+      co_return co_await locks.SetLock({caller_.file_id, 99, 99},
+                                       {LockFamily::kMapping, {LockMode::kExclusive}}, RefuseWait);
+    };
+    for (uint64_t id = 1; id <= 2 * kMaxSeparateHolderCount; ++id)
+      EXPECT_TRUE(
+          co_await locks.SetLock({caller_.file_id, id, id}, {.lock = {LockMode::kShared}}, RefuseWait));
+    co_await LockAndRead(*readers_[0]);
+    EXPECT_TRUE(HasErrorCode(co_await lock_mapping(), EAGAIN));
+    co_await Close(*readers_[0]);
+    EXPECT_TRUE(co_await lock_mapping());
+    co_await locks.ReleaseAll();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+}  // namespace
+}  // namespace mendfs
