@@ -75,6 +75,21 @@ Up to Linux 6.12, `fuse_dentry_revalidate` takes every error but ENOMEM, and in 
 the last known node, and failing the next GETATTR, would keep EROFS, but `mkdir` would report a stale EEXIST. An error is never a wrong answer. I chose EINTR
 first; 5.14 does not spare it, and Python would repeat an `open` for the whole outage.
 
+## Running executables
+
+The kernel denies writes to a running binary only on its own mount. From another mount, `cp` over it killed the process with SIGBUS.
+
+| option | verdict |
+|---|---|
+| a lock in the inode for each `execve` | two accepts on one key for each run on 4,000 nodes, and each recalls the leases of the binary |
+| a new table in the servers' memory | needs its own heartbeats, expiry and recovery after a restart |
+| **a marker among the client's open files** | Chosen. It travels in the report that the `open` sends anyway, and the servers need one new query. |
+
+Each side reports its marker to a quorum and then asks a quorum for the other's, so one of two racers sees the other. A marker stays for 0.5 to 1 s after the
+close, so a binary that runs repeatedly causes no further report; the price is that a refusal must outwait that delay. A first `execve` waits for the
+report's disk write, and each one costs a round in memory. Files without an execute bit pay nothing. A created file reports its marker late, like its open,
+so that frames of mode 0755 cost no message either. The kernel also opens scripts for `execve`; they get no marker, or one that a farm runs often could never be edited.
+
 ## A killed mount
 
 A notification waits uninterruptibly for a locked page, and holds the device open, so the kernel never aborts the connection. A watchdog that aborts it

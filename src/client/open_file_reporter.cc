@@ -38,6 +38,17 @@ bool OpenFileReporter::IsReported(FileId file_id) const {
          std::cmp_greater_equal(std::ranges::count_if(stored_versions_, is_current), kQuorumSize);
 }
 
+Task<> OpenFileReporter::WaitUntilReported(FileId file_id) {
+  const uint8_t index = GetBucketIndex(file_id);
+  const auto is_stored = [index, version = buckets_[index].version](const BucketVersions& versions) {
+    return versions[index] >= version;
+  };
+  const TimePoint deadline = scheduler_.GetTime() + set_.GetTiming().round_timeout;
+  while (std::cmp_less(std::ranges::count_if(stored_versions_, is_stored), kQuorumSize) &&
+         scheduler_.GetTime() < deadline)
+    co_await stored_.Wait(deadline);
+}
+
 void OpenFileReporter::MarkChanged(Bucket& bucket) {
   ++bucket.version;
   changed_.NotifyAll();

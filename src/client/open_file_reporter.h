@@ -20,6 +20,8 @@ class OpenFileReporter {
   void Erase(FileId file_id);
   // Two replicas have stored the latest version of a bucket that has the file.
   bool IsReported(FileId file_id) const;
+  // Waits until two replicas have the file's bucket as it is now, but for at most Timing::round_timeout.
+  Task<> WaitUntilReported(FileId file_id);
   // Erases all files, and waits until two replicas know, but for at most Timing::round_timeout.
   Task<> Clear();
 

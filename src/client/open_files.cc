@@ -54,13 +54,22 @@ bool OpenFiles::IsReported(FileId file_id) const {
   return reporter != reporters_.end() && reporter->second.IsReported(file_id);
 }
 
+Task<> OpenFiles::WaitUntilReported(FileId file_id) {
+  if (const auto reporter = reporters_.find(GetSetIndex(file_id)); reporter != reporters_.end())
+    co_await reporter->second.WaitUntilReported(file_id);
+}
+
+Duration OpenFiles::GetMaxReportDelay() const {
+  return 2 * session_.cluster.timing.orphan_lifetime / kReportsPerOrphanLifetime;
+}
+
 Task<> OpenFiles::ReportDeferredChanges() {
   std::vector<FileId> file_ids;
   while (true) {
     while (state_->changed_file_ids.empty()) co_await state_->changed.Wait();
     file_ids.clear();
     file_ids.swap(state_->changed_file_ids);
-    co_await session_.scheduler.Sleep(session_.cluster.timing.orphan_lifetime / kReportsPerOrphanLifetime);
+    co_await session_.scheduler.Sleep(GetMaxReportDelay() / 2);
     for (const FileId file_id : file_ids) {
       if (state_->handle_counts.contains(file_id)) {
         ReportIfOpen(file_id);

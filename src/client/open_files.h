@@ -35,6 +35,10 @@ class OpenFiles {
   void ReportIfOpen(FileId file_id);
   // The file is known to survive a silence of this client.
   bool IsReported(FileId file_id) const;
+  // See OpenFileReporter.
+  Task<> WaitUntilReported(FileId file_id);
+  // Of a deferred report, which includes that of every close.
+  Duration GetMaxReportDelay() const;
   // Never returns.
   Task<> ReportDeferredChanges();
   // The existing handles keep nothing open afterwards.

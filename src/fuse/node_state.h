@@ -42,6 +42,7 @@ struct NodeState {
   // the last update.
   SizeBounds kernel_sizes;
   uint64_t latest_size = 0;
+  bool is_executable = false;  // In the latest attributes.
 
   std::optional<ContentVersion> page_version;  // Of the cached pages. Empty if there are none.
   bool has_mixed_pages = false;                // Some page is not of `page_version`.

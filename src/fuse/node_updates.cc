@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/executables.h"
 #include "client/inodes.h"
 #include "client/permissions.h"
 #include "fuse/mapped_writes.h"
@@ -35,6 +36,7 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
   if (S_ISREG(attributes.mode)) {
     node.kernel_sizes.Include(attributes.size);
     node.latest_size = attributes.size;
+    node.is_executable = IsExecutable(attributes.mode);
   } else if (S_ISDIR(attributes.mode)) {
     if (node.directory_attributes == nullptr) node.directory_attributes = std::make_unique<Attributes>();
     *node.directory_attributes = attributes;

@@ -30,6 +30,13 @@ struct KeepOpenRequest {
   std::vector<OpenFileBucket> buckets;
 };
 
+// Returns the number of clients, apart from `client_id`, that have reported the file.
+struct CountOtherUsersRequest {
+  using Reply = uint32_t;
+  ClientId client_id = 0;
+  FileId file_id = 0;
+};
+
 struct ClientSummary {
   ClientId client_id = 0;
   uint64_t sequence = 0;            // Zero if the replica has restarted since.

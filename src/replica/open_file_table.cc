@@ -63,6 +63,16 @@ Duration OpenFileTable::GetSilence(const Client& client) const {
   return client.earlier_silence + clock_.GetElapsedSince(client.sequence_time);
 }
 
+uint32_t OpenFileTable::CountOtherUsers(ClientId client_id, FileId file_id) const {
+  const auto count = client_counts_.find(file_id);
+  if (count == client_counts_.end()) return 0;
+  const auto client = clients_.find(client_id);
+  const bool is_user =
+      client != clients_.end() &&
+      std::ranges::binary_search(client->second.buckets[GetBucketIndex(file_id)].file_ids, file_id);
+  return count->second - (is_user ? 1 : 0);
+}
+
 Outcome<BucketVersions> OpenFileTable::Merge(ClientId client_id, uint64_t sequence, Duration silence,
                                              const std::vector<OpenFileBucket>& buckets) {
   if (clients_.size() >= kMaxReportingClientCount && !clients_.contains(client_id))

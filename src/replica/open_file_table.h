@@ -22,6 +22,7 @@ class OpenFileTable {
   Task<> Load();
 
   bool IsOpen(FileId file_id) const { return client_counts_.contains(file_id); }
+  uint32_t CountOtherUsers(ClientId client_id, FileId file_id) const;
   // Takes the newer of `buckets`, and the newer sequence with its `silence`. Fails with kBusy at the limits.
   Outcome<BucketVersions> Merge(ClientId client_id, uint64_t sequence, Duration silence,
                                 const std::vector<OpenFileBucket>& buckets);

@@ -84,3 +84,11 @@ def mounts(request, start_cluster):
     else:
         with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mount_points:
             yield mount_points
+
+
+@pytest.fixture(params=["local", "mendfs"])
+def views(request, work_directory):
+    """Three paths of one directory. On mendfs each is on another mount."""
+    if request.param == "local":
+        return [work_directory] * 3
+    return request.getfixturevalue("start_cluster")(mount_count=3).mounts

@@ -20,14 +20,6 @@ from posix_support import expect_errno, open_descriptor
 EXCLUSIVE_CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
 
-@pytest.fixture(params=["local", "mendfs"])
-def views(request, work_directory):
-    """Three paths of one directory. On mendfs each is on another mount."""
-    if request.param == "local":
-        return [work_directory] * 3
-    return request.getfixturevalue("start_cluster")(mount_count=3).mounts
-
-
 def replace_file(path):
     path.with_name("replacement").touch()
     path.with_name("replacement").rename(path)

@@ -1,0 +1,31 @@
+// ETXTBSY across clients: a file is either executed or open for writing. A client announces its use by
+// reporting a marker among its open files, and then asks whether another client has reported the opposite
+// marker.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <memory>
+
+#include "client/session.h"
+
+namespace mendfs {
+
+// The use lasts until the last copy is destroyed.
+using ExecutableUse = std::shared_ptr<void>;
+
+// Only such files need the calls below.
+inline bool IsExecutable(uint32_t mode) {
+  return S_ISREG(mode) && (mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+}
+
+// Each fails with ETXTBSY, after waiting for as long as the report of a close can take.
+Task<Result<ExecutableUse>> StartExecuting(Session& session, FileId file_id);
+Task<Result<ExecutableUse>> StartWriting(Session& session, FileId file_id);
+Task<Result<>> CheckNotExecuted(Session& session, FileId file_id);
+
+// Costs no message unless the use outlasts ReportMode::kDeferred.
+ExecutableUse StartWritingNewFile(Session& session, FileId file_id);
+
+}  // namespace mendfs
