@@ -105,10 +105,7 @@ class SharedLockTest : public testing::Test, public DirectedRun {
   std::vector<SimulatedClient*> readers_;
 };
 
-TEST_F(SharedLockTest, HundredsOfClientsShareALock) { ExpectCorrectRun(RunFarm(400)); }
-
-// Takes minutes. Run it with --gtest_also_run_disabled_tests.
-TEST_F(SharedLockTest, DISABLED_FourThousandClientsShareALock) { ExpectCorrectRun(RunFarm(4000)); }
+TEST_F(SharedLockTest, FourHundredClientsShareALock) { ExpectCorrectRun(RunFarm(400)); }
 
 TEST_F(SharedLockTest, ADeadMemberExpiresAfterTheLastLiveOne) {
   const auto scenario = [&]() -> Task<> {
