@@ -21,9 +21,10 @@ Task<Result<>> CompareAndWrite(Session& session, FileId file_id, uint64_t offset
           CO_ASSIGN_OR_RETURN(stored_bytes, co_await FetchRange(session, file_id, *snapshot, range));
           co_return {};
         }));
-    if (version.size < range.end)
+    if (version.size < range.end) {
       co_return MakeError(EIO, "file {} has been truncated to {} bytes, below {}", file_id, version.size,
                           range.end);
+    }
     CO_RETURN_IF_ERROR(check_bytes(stored_bytes.GetView()));
     const Result<uint64_t> result = co_await Write(session, {}, file_id, offset, bytes, fence, version);
     if (!HasErrorCode(result, ECANCELED)) co_return result.map([](uint64_t) {});
