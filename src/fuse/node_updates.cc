@@ -30,9 +30,10 @@ Task<Result<>> UpdatePages(Adapter& adapter, NodeId node_id, ContentVersion vers
 void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes) {
   NodeState& node = adapter.nodes.GetState(node_id);
   const Permissions permissions = GetPermissions(attributes);
-  if (std::exchange(node.permissions, permissions).value_or(permissions) != permissions)
+  if (std::exchange(node.permissions, permissions).value_or(permissions) != permissions) {
     node.permissions_current_time =
         adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+  }
   if (S_ISREG(attributes.mode)) {
     node.kernel_sizes.Include(attributes.size);
     node.latest_size = attributes.size;
