@@ -8,7 +8,7 @@ that size. A server has tens of millions of records, so an upgrade cannot rewrit
 
 ## Encodings tried
 
-`build/value_codec_benchmark` encodes and decodes the five values of a publish, from and to the plain structs. The load average was about 60 on 32 vCPUs, and
+`bench/value_codec`, added in ab0c443 and removed so that a build needs no protobuf compiler, encodes and decodes the five values of a publish, from and to the plain structs. The load average was about 60 on 32 vCPUs, and
 the speed of a core varied by a factor of 1.8. Each cell has the best of 25 repetitions in each of four runs, and then the worst repetition of all.
 
 | encoding | bytes | encode, ns | decode, ns |
