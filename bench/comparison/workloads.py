@@ -74,6 +74,8 @@ class PublishDuringFailure(Publish):
                     raise WorkloadError(f"failed to {action} server 0: {error}") from error
             report = load.result().parse_report()
         system.refresh_process_ids()
+        if report["unstarted_frames"] > 0:
+            raise WorkloadError(f"{report['unstarted_frames']} scheduled frames never started")
         return Sample(report["p99_ms"], details=report | {"healthy_p99_ms": healthy["p99_ms"]})
 
 

@@ -33,8 +33,8 @@ struct FileOptions {
 using Operation = std::string (*)(const FileOptions& options, const std::string& path, size_t file_index);
 
 std::string CreateFile(const FileOptions& options, const std::string& path, size_t file_index) {
-  Frame frame(options.file_size / sizeof(uint64_t));
-  if (!frame.empty()) FillFrame(frame, file_index, 0);
+  Frame frame(options.file_size, '\0');
+  FillFrame(frame, file_index, 0);
   const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0644);
   if (descriptor < 0) return FormatErrno("open");
   const std::string error = WriteFrame(descriptor, frame) ? "" : FormatErrno("write");

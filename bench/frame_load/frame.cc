@@ -7,11 +7,10 @@
 #include <cerrno>
 #include <cstring>
 
+#include "bench/workload/frame_content.h"
+
 namespace frame_load {
 namespace {
-
-constexpr uint64_t kFrameMagic = 0x31454d415246524e;
-constexpr size_t kHeaderWordCount = 4;  // Magic, frame id, writer index, size in bytes.
 
 // The SplitMix64 output function.
 uint64_t ComputeHash(uint64_t value) {
@@ -21,35 +20,30 @@ uint64_t ComputeHash(uint64_t value) {
   return value ^ (value >> 31U);
 }
 
-uint64_t ComputePayloadSeed(const Frame& frame) { return ComputeHash(ComputeHash(frame[1]) + frame[2]); }
-
-std::string FindContentError(const Frame& frame, size_t frame_size, const FrameIdentity& expected) {
-  if (frame[0] != kFrameMagic || frame[3] != frame_size) return "header_mismatch";
-  if (frame[1] != expected.frame_id || frame[2] - expected.first_writer >= expected.writer_count) {
-    return "identity_mismatch";
-  }
-  const uint64_t seed = ComputePayloadSeed(frame);
-  for (size_t index = kHeaderWordCount; index < frame_size / sizeof(uint64_t); ++index) {
-    if (frame[index] == ComputeHash(seed + index)) continue;
-    return frame[index] == 0 ? "zero_payload" : "payload_mismatch";
-  }
-  return {};
+std::string FindContentError(std::string_view content, const FrameIdentity& expected) {
+  const uint64_t writer_index = mendfs::bench::GetStoredFrameId(content);
+  if (writer_index - expected.first_writer >= expected.writer_count) return "identity_mismatch";
+  const std::optional<size_t> offset =
+      mendfs::bench::FindFrameMismatch(content, writer_index, std::to_string(expected.frame_id));
+  if (!offset) return {};
+  const bool is_zero = content.substr(*offset, sizeof(uint64_t)).find_first_not_of('\0') == std::string::npos;
+  return is_zero ? "zero_payload" : "payload_mismatch";
 }
 
 std::string FindReadError(int descriptor, size_t frame_size, const FrameIdentity& expected,
                           size_t call_bytes) {
   Frame& buffer = PrepareReadBuffer(frame_size);
-  const size_t capacity = buffer.size() * sizeof(uint64_t);
+  const size_t capacity = buffer.size();
   size_t byte_count = 0;
   while (byte_count < capacity) {
-    const ssize_t result = read(descriptor, reinterpret_cast<char*>(buffer.data()) + byte_count,
-                                std::min(call_bytes, capacity - byte_count));
+    const ssize_t result =
+        read(descriptor, buffer.data() + byte_count, std::min(call_bytes, capacity - byte_count));
     if (result < 0) return FormatErrno("read");
     if (result == 0) break;
     byte_count += result;
   }
   if (byte_count != frame_size) return byte_count == 0 ? "empty_file" : "size_mismatch";
-  return FindContentError(buffer, frame_size, expected);
+  return FindContentError({buffer.data(), frame_size}, expected);
 }
 
 }  // namespace
@@ -57,18 +51,13 @@ std::string FindReadError(int descriptor, size_t frame_size, const FrameIdentity
 double HashToUnitInterval(uint64_t key) { return static_cast<double>(ComputeHash(key) >> 11U) * 0x1p-53; }
 
 void FillFrame(Frame& frame, uint64_t frame_id, uint64_t writer_index) {
-  frame[0] = kFrameMagic;
-  frame[1] = frame_id;
-  frame[2] = writer_index;
-  frame[3] = frame.size() * sizeof(uint64_t);
-  const uint64_t seed = ComputePayloadSeed(frame);
-  for (size_t index = kHeaderWordCount; index < frame.size(); ++index)
-    frame[index] = ComputeHash(seed + index);
+  const size_t size = frame.size();
+  frame = mendfs::bench::MakeFrameContent(writer_index, std::to_string(frame_id), size, std::move(frame));
 }
 
 bool WriteFrame(int descriptor, const Frame& frame, size_t call_bytes) {
-  const char* data = reinterpret_cast<const char*>(frame.data());
-  for (size_t remaining = frame.size() * sizeof(uint64_t); remaining > 0;) {
+  const char* data = frame.data();
+  for (size_t remaining = frame.size(); remaining > 0;) {
     const ssize_t written = write(descriptor, data, std::min(remaining, call_bytes));
     if (written < 0) return false;
     data += written;
@@ -79,7 +68,7 @@ bool WriteFrame(int descriptor, const Frame& frame, size_t call_bytes) {
 
 Frame& PrepareReadBuffer(size_t frame_size) {
   thread_local Frame buffer;
-  buffer.resize(frame_size / sizeof(uint64_t) + 1);  // The extra word detects an oversized file.
+  buffer.resize(frame_size + 1);  // The extra byte detects an oversized file.
   return buffer;
 }
 

@@ -1,14 +1,13 @@
-// Self-describing frame content: the header determines every payload word, so a reader needs no state.
+// Writes and verifies frames through POSIX calls.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <string>
-#include <vector>
 
 namespace frame_load {
 
-using Frame = std::vector<uint64_t>;
+using Frame = std::string;
 
 inline constexpr size_t kDefaultCallBytes = size_t{1} << 20U;
 
@@ -22,6 +21,7 @@ struct FrameIdentity {
 // Maps `key` to a deterministic value in [0, 1).
 double HashToUnitInterval(uint64_t key);
 
+// Keeps the size of `frame`. The content names its writer, so a reader needs no state.
 void FillFrame(Frame& frame, uint64_t frame_id, uint64_t writer_index);
 
 // Returns false and sets errno on failure.

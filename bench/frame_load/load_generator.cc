@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cmath>
 #include <condition_variable>
 #include <random>
 #include <system_error>
@@ -14,6 +13,9 @@
 
 namespace frame_load {
 namespace {
+
+using mendfs::bench::Schedule;
+using mendfs::bench::Seconds;
 
 double GetElapsedMs(Clock::time_point start_time) {
   return std::chrono::duration<double, std::milli>(Clock::now() - start_time).count();
@@ -53,12 +55,8 @@ bool CanStat(const std::string& path) {
 LoadGenerator::LoadGenerator(Options options)
     : options_(std::move(options)),
       statistics_(options_.thread_count + options_.reader_count),
-      published_frames_(options_.thread_count) {
-  double total_weight = 0;
-  for (size_t rank = 1; rank <= options_.directory_count; ++rank) {
-    total_weight += std::pow(rank, -options_.zipf_exponent);
-    cumulative_weights_.push_back(total_weight);
-  }
+      published_frames_(options_.thread_count),
+      directory_distribution_(options_.directory_count, options_.zipf_exponent) {
   if (options_.race_fraction <= 0) return;
   for (size_t index = 0; index < options_.thread_count; index += options_.race_thread_count) {
     race_barriers_.emplace_back(options_.race_thread_count);
@@ -71,11 +69,11 @@ void LoadGenerator::CreateNamespace() const {
     CreateDirectory(fmt::format("{}/d{}", GetRootPath(0), index));
   }
   // Hot names exist before the timed phase, so any later ENOENT is a file system error.
-  Frame frame(options_.frame_size / sizeof(uint64_t));
+  Frame frame(options_.frame_size, '\0');
   for (uint64_t frame_id = 0; frame_id < options_.hot_name_count; ++frame_id) {
     Statistics statistics;
     FillFrame(frame, frame_id, 0);
-    if (!PublishFrame(frame, 0, 0, nullptr, statistics)) {
+    if (!PublishFrame({frame, frame_id}, statistics)) {
       throw std::runtime_error("cannot create a hot name: " + statistics.error_counts.begin()->first);
     }
   }
@@ -86,9 +84,12 @@ void LoadGenerator::RunTimedPhase() {
   std::condition_variable thread_finished;
   size_t running_count = statistics_.size();
   // Not timed: a virtual machine may take seconds to fault in a gigabyte. See journal/large-frames.md.
-  std::vector<Frame> frames(options_.thread_count, Frame(options_.frame_size / sizeof(uint64_t)));
+  std::vector<Frame> frames(options_.thread_count, Frame(options_.frame_size, '\0'));
   std::vector<std::jthread> threads(statistics_.size());
   phase_.start_time = Clock::now();
+  schedule_ = std::make_unique<Schedule>(
+      Schedule::Options{options_.rate_per_second, options_.duration_seconds, options_.max_frame_count},
+      phase_.start_time);
   for (size_t index = 0; index < threads.size(); ++index) {
     threads[index] = std::jthread([&, index] {
       index < options_.thread_count ? RunWriter(index, frames[index]) : RunReader(index);
@@ -98,8 +99,10 @@ void LoadGenerator::RunTimedPhase() {
     });
   }
   std::unique_lock lock(mutex);
-  const std::chrono::duration<double> timeout(options_.duration_seconds + options_.grace_seconds);
-  if (!thread_finished.wait_for(lock, timeout, [&] { return running_count == 0; })) {
+  const Seconds timeout = schedule_->GetStartLimit() + Seconds(options_.grace_seconds);
+  const bool has_finished = thread_finished.wait_for(lock, timeout, [&] { return running_count == 0; });
+  phase_.unstarted_count = schedule_->CountUnstarted();
+  if (!has_finished) {
     phase_.elapsed_seconds = options_.duration_seconds;
     phase_.blocked_thread_count = running_count;
     PrintReport();
@@ -128,23 +131,16 @@ std::string LoadGenerator::GetRootPath(size_t thread_index) const {
 }
 
 std::string LoadGenerator::GetDirectoryPath(size_t thread_index, uint64_t frame_id) const {
-  const double weight = HashToUnitInterval(frame_id) * cumulative_weights_.back();
   return fmt::format("{}/d{}", GetRootPath(thread_index),
-                     std::ranges::lower_bound(cumulative_weights_, weight) - cumulative_weights_.begin());
+                     directory_distribution_.GetIndex(HashToUnitInterval(frame_id)));
 }
 
 std::string LoadGenerator::GetFinalPath(size_t thread_index, uint64_t frame_id) const {
   return fmt::format("{}/frame{}.exr", GetDirectoryPath(thread_index, frame_id), frame_id);
 }
 
-bool LoadGenerator::IsRunning() const {
-  return GetElapsedMs(phase_.start_time) < options_.duration_seconds * 1000 &&
-         attempt_count_ < options_.max_frame_count;
-}
-
-bool LoadGenerator::PublishFrame(const Frame& frame, size_t thread_index, uint64_t sequence,
-                                 std::barrier<>* race_barrier, Statistics& statistics) const {
-  const uint64_t frame_id = frame[1];
+bool LoadGenerator::PublishFrame(const Publish& publish, Statistics& statistics) const {
+  const auto& [frame, frame_id, thread_index, sequence, race_barrier, queue_time] = publish;
   const std::string directory = GetDirectoryPath(thread_index, frame_id);
   const std::string final_path = GetFinalPath(thread_index, frame_id);
   const std::string temporary_path =
@@ -175,7 +171,7 @@ bool LoadGenerator::PublishFrame(const Frame& frame, size_t thread_index, uint64
     return false;
   }
   if (race_barrier && CanStat(temporary_path)) statistics.RecordVerificationFailure("source_exists");
-  statistics.RecordPublish(durations);
+  statistics.RecordPublish(queue_time, durations);
   return true;
 }
 
@@ -193,12 +189,7 @@ void LoadGenerator::RunWriter(size_t thread_index, Frame& frame) {
   const size_t group_size = race_barriers_.empty() ? 1 : options_.race_thread_count;
   const size_t group_index = thread_index / group_size;
   std::barrier<>* group_barrier = race_barriers_.empty() ? nullptr : &race_barriers_[group_index];
-  for (uint64_t sequence = 1; IsRunning(); ++sequence) {
-    const uint64_t attempt_index = attempt_count_++;
-    if (options_.rate_per_second > 0) {
-      std::this_thread::sleep_until(phase_.start_time +
-                                    std::chrono::duration<double>(attempt_index / options_.rate_per_second));
-    }
+  for (uint64_t sequence = 1; const auto start_time = schedule_->TakeNextStart(); ++sequence) {
     // Every member of a race group derives the same decision from (group_index, sequence).
     const bool is_raced = HashToUnitInterval(~((group_index << 40U) | sequence)) < options_.race_fraction;
     const size_t first_writer = is_raced ? group_index * group_size : thread_index;
@@ -207,8 +198,12 @@ void LoadGenerator::RunWriter(size_t thread_index, Frame& frame) {
     if (options_.hot_name_count > 0)
       identity = {sequence % options_.hot_name_count, 0, options_.thread_count};
     FillFrame(frame, identity.frame_id, thread_index);
-    if (!PublishFrame(frame, thread_index, sequence, is_raced ? group_barrier : nullptr, statistics))
-      continue;
+    Publish publish{frame, identity.frame_id, thread_index, sequence, is_raced ? group_barrier : nullptr};
+    if (schedule_->IsOpenLoop()) {
+      std::this_thread::sleep_until(*start_time);
+      publish.queue_time = Clock::now() - *start_time;
+    }
+    if (!PublishFrame(publish, statistics)) continue;
     if (is_raced) ++statistics.raced_count;
     if (options_.verify_after_count > 0) published_frames_[thread_index].push_back(identity);
     if (HashToUnitInterval(random()) < options_.verify_fraction) {
@@ -220,7 +215,7 @@ void LoadGenerator::RunWriter(size_t thread_index, Frame& frame) {
 
 void LoadGenerator::RunReader(size_t thread_index) {
   Statistics& statistics = statistics_[thread_index];
-  for (uint64_t sequence = 0; IsRunning(); ++sequence) {
+  for (uint64_t sequence = 0; schedule_->IsWithinDuration(); ++sequence) {
     const FrameIdentity identity{sequence % options_.hot_name_count, 0, options_.thread_count};
     ++statistics.stat_count;
     if (!CanStat(GetFinalPath(thread_index, identity.frame_id))) {

@@ -1,12 +1,14 @@
 // The writer and reader threads.
 #pragma once
 
-#include <atomic>
 #include <barrier>
 #include <deque>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "bench/workload/schedule.h"
+#include "bench/workload/zipf_distribution.h"
 #include "frame.h"
 #include "options.h"
 #include "statistics.h"
@@ -25,14 +27,20 @@ class LoadGenerator {
   bool PrintReport() const { return PrintStatistics(options_, phase_, statistics_); }
 
  private:
+  struct Publish {
+    const Frame& frame;
+    uint64_t frame_id = 0;
+    size_t thread_index = 0;
+    uint64_t sequence = 0;
+    std::barrier<>* race_barrier = nullptr;  // Awaited between close and rename. The latency excludes that.
+    Clock::duration queue_time{};
+  };
+
   std::string GetRootPath(size_t thread_index) const;
   std::string GetDirectoryPath(size_t thread_index, uint64_t frame_id) const;
   std::string GetFinalPath(size_t thread_index, uint64_t frame_id) const;
-  bool IsRunning() const;
 
-  // Waits on `race_barrier`, if any, between close and rename. The latency excludes that wait.
-  bool PublishFrame(const Frame& frame, size_t thread_index, uint64_t sequence, std::barrier<>* race_barrier,
-                    Statistics& statistics) const;
+  bool PublishFrame(const Publish& publish, Statistics& statistics) const;
   // Reads through the mount point of `thread_index`. Failure keys start with `key_prefix`.
   void VerifyFrame(const FrameIdentity& expected, size_t thread_index, const std::string& key_prefix,
                    Statistics& statistics) const;
@@ -42,9 +50,9 @@ class LoadGenerator {
   const Options options_;
   std::vector<Statistics> statistics_;                        // By thread: writers, then readers.
   std::vector<std::vector<FrameIdentity>> published_frames_;  // By writer.
-  std::vector<double> cumulative_weights_;
+  mendfs::bench::ZipfDistribution directory_distribution_;
   std::deque<std::barrier<>> race_barriers_;
-  std::atomic<uint64_t> attempt_count_ = 0;
+  std::unique_ptr<mendfs::bench::Schedule> schedule_;
   TimedPhase phase_;
 };
 

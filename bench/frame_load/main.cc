@@ -1,4 +1,4 @@
-// Closed-loop load generator that publishes frames on the mount points of any POSIX file system.
+// Load generator that publishes frames on the mount points of any POSIX file system.
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -22,11 +22,14 @@ void AddOptions(CLI::App& app, Options& options) {
   app.add_option("--write-size", options.write_size, "Bytes of each write call")
       ->transform(CLI::AsSizeValue(false))
       ->check(CLI::PositiveNumber);
-  app.add_option("--rate", options.rate_per_second, "Frames started per second by all writers; 0: no limit");
+  app.add_option("--rate", options.rate_per_second,
+                 "Frames scheduled per second; latency counts from the scheduled start. 0: closed loop");
   app.add_option("--threads", options.thread_count, "Writers, assigned round-robin to the mount points")
       ->check(positive);
-  app.add_option("--duration", options.duration_seconds, "No frame starts after this many seconds");
-  app.add_option("--grace", options.grace_seconds, "Report threads still blocked this long after --duration");
+  app.add_option("--duration", options.duration_seconds,
+                 "Seconds. With --rate, the backlog may take as long again");
+  app.add_option("--grace", options.grace_seconds,
+                 "Report threads still blocked this long after the last start");
   app.add_option("--directories", options.directory_count, "Directory count")->check(positive);
   app.add_option("--zipf", options.zipf_exponent, "Exponent of the directory skew; 0 is uniform");
   app.add_option("--race-fraction", options.race_fraction, "Fraction of frames that a race group publishes");

@@ -11,19 +11,13 @@ namespace {
 
 double RoundToThousandths(double value) { return std::round(value * 1000) / 1000; }
 
-// Nearest rank. REQUIRES: 0 < fraction <= 1.
-double GetPercentile(const std::vector<double>& sorted_values, double fraction) {
-  if (sorted_values.empty()) return 0;
-  return RoundToThousandths(
-      sorted_values[static_cast<size_t>(std::ceil(fraction * sorted_values.size())) - 1]);
-}
-
 }  // namespace
 
-void Statistics::RecordPublish(const StepDurations& durations) {
+void Statistics::RecordPublish(Clock::duration queue_time, const StepDurations& durations) {
   const std::scoped_lock lock(mutex);
   std::ranges::transform(step_totals, durations, step_totals.begin(), std::plus());
-  latencies_ms.push_back(std::accumulate(durations.begin(), durations.end(), 0.0));
+  const std::chrono::duration<double, std::milli> step_time(std::reduce(durations.begin(), durations.end()));
+  latencies.Record(queue_time + std::chrono::duration_cast<Clock::duration>(step_time));
   last_publish_time = Clock::now();
 }
 
@@ -40,7 +34,7 @@ void Statistics::RecordVerificationFailure(const std::string& key) {
 void Statistics::Merge(const Statistics& other) {
   const std::scoped_lock lock(other.mutex);
   last_publish_time = std::max(last_publish_time, other.last_publish_time);
-  latencies_ms.insert(latencies_ms.end(), other.latencies_ms.begin(), other.latencies_ms.end());
+  latencies.Merge(other.latencies);
   std::ranges::transform(step_totals, other.step_totals, step_totals.begin(), std::plus());
   for (const auto& [key, count] : other.error_counts) error_counts[key] += count;
   for (const auto& [key, count] : other.verification_failure_counts)
@@ -53,8 +47,7 @@ void Statistics::Merge(const Statistics& other) {
 bool PrintStatistics(const Options& options, const TimedPhase& phase, std::span<const Statistics> threads) {
   Statistics total{.last_publish_time = phase.start_time};
   for (const Statistics& statistics : threads) total.Merge(statistics);
-  std::ranges::sort(total.latencies_ms);
-  const size_t frame_count = total.latencies_ms.size();
+  const size_t frame_count = total.latencies.total_count;
   const double frames_per_second = frame_count / phase.elapsed_seconds;
   const std::chrono::duration<double> last_publish = total.last_publish_time - phase.start_time;
   nlohmann::ordered_json step_means;
@@ -68,13 +61,14 @@ bool PrintStatistics(const Options& options, const TimedPhase& phase, std::span<
       {"mounts", options.mount_points.size()},
       {"seconds", RoundToThousandths(phase.elapsed_seconds)},
       {"frames", frame_count},
+      {"unstarted_frames", phase.unstarted_count},
       {"raced_frames", total.raced_count.load()},
       {"frames_per_s", RoundToThousandths(frames_per_second)},
       {"mb_per_s", RoundToThousandths(frames_per_second * options.frame_size / 1e6)},
-      {"p50_ms", GetPercentile(total.latencies_ms, 0.5)},
-      {"p99_ms", GetPercentile(total.latencies_ms, 0.99)},
-      {"p999_ms", GetPercentile(total.latencies_ms, 0.999)},
-      {"max_ms", GetPercentile(total.latencies_ms, 1)},
+      {"p50_ms", RoundToThousandths(total.latencies.GetQuantileMilliseconds(0.5))},
+      {"p99_ms", RoundToThousandths(total.latencies.GetQuantileMilliseconds(0.99))},
+      {"p999_ms", RoundToThousandths(total.latencies.GetQuantileMilliseconds(0.999))},
+      {"max_ms", RoundToThousandths(total.latencies.GetQuantileMilliseconds(1))},
       {"last_publish_s", RoundToThousandths(last_publish.count())},
       {"blocked_threads", phase.blocked_thread_count},
       {"mean_step_ms", step_means},

@@ -8,13 +8,14 @@
 #include <mutex>
 #include <span>
 #include <string>
-#include <vector>
 
+#include "bench/workload/latency_histogram.h"
+#include "bench/workload/schedule.h"
 #include "options.h"
 
 namespace frame_load {
 
-using Clock = std::chrono::steady_clock;
+using mendfs::bench::Clock;
 
 enum Step { kOpen, kWrite, kFsync, kClose, kRename, kFsyncDirectory, kStepCount };
 inline constexpr std::array<const char*, kStepCount> kStepNames = {"open",  "write",  "fsync",
@@ -23,13 +24,14 @@ using StepDurations = std::array<double, kStepCount>;  // In milliseconds.
 
 // Written by one thread. The mutex lets the report read it while that thread is blocked in a system call.
 struct Statistics {
-  void RecordPublish(const StepDurations& durations);
+  // `queue_time` passed between the scheduled start and the first step.
+  void RecordPublish(Clock::duration queue_time, const StepDurations& durations);
   void RecordError(const std::string& key);
   void RecordVerificationFailure(const std::string& key);
   void Merge(const Statistics& other);
 
   mutable std::mutex mutex;
-  std::vector<double> latencies_ms;
+  mendfs::bench::LatencyHistogram latencies;
   StepDurations step_totals{};
   std::map<std::string, uint64_t> error_counts;                 // By "operation:ERRNO".
   std::map<std::string, uint64_t> verification_failure_counts;  // By reason.
@@ -43,6 +45,7 @@ struct TimedPhase {
   Clock::time_point start_time;
   double elapsed_seconds = 0;
   size_t blocked_thread_count = 0;
+  uint64_t unstarted_count = 0;
 };
 
 // Prints one JSON line. Returns true if no verification failed.

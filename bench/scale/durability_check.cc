@@ -11,7 +11,7 @@
 #include <random>
 #include <thread>
 
-#include "bench/frame_content.h"
+#include "bench/workload/frame_content.h"
 #include "mendfs/blocking_client.h"
 
 namespace mendfs {

@@ -1,2 +1,3 @@
 find_package(nlohmann_json REQUIRED)
-add_module(bench mendfs_config mendfs_library mendfs_protocol nlohmann_json::nlohmann_json)
+add_subdirectory(workload)
+add_module(bench mendfs_config mendfs_library mendfs_protocol mendfs_workload nlohmann_json::nlohmann_json)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 #include <deque>
+#include <limits>
 #include <thread>
 
 #include "bench/client_tasks.h"
@@ -12,6 +13,7 @@ namespace mendfs {
 namespace {
 
 using bench::ClientTask;
+using bench::Seconds;
 using bench::Worker;
 
 constexpr double kMaxBytesInFlight = 32.0 * (1U << 30U);
@@ -56,6 +58,11 @@ PublishBenchmarkOptions DeriveDefaults(PublishBenchmarkOptions options) {
   return options;
 }
 
+bench::Schedule::Options MakeScheduleOptions(const PublishBenchmarkOptions& options) {
+  if (options.frame_count == 0) return {options.rate_per_second, options.duration_seconds};
+  return {options.rate_per_second, std::numeric_limits<double>::infinity(), options.frame_count};
+}
+
 // Session i and worker i run on thread i % thread_count.
 Result<std::deque<Client>> ConnectSessions(const PublishBenchmarkOptions& options) {
   std::deque<Client> sessions;
@@ -97,13 +104,12 @@ Result<PublishBenchmarkResult> RunPublishBenchmark(const PublishBenchmarkOptions
   }
   RunWorkers(workers, sessions, sessions.size(), &Worker::WarmUp);
 
-  using Seconds = std::chrono::duration<double>;
-  std::this_thread::sleep_for(Seconds(options.start_unix_seconds) -
-                              std::chrono::system_clock::now().time_since_epoch());
+  std::this_thread::sleep_until(bench::ConvertUnixSeconds(options.start_unix_seconds));
   if (options.handle_start) options.handle_start();
   result.directory = names.GetRootPath();
   result.start_unix_seconds = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
   workload.start_time = bench::Clock::now();
+  workload.schedule = std::make_unique<bench::Schedule>(MakeScheduleOptions(options), workload.start_time);
   const std::clock_t start_cpu_time = std::clock();
   RunWorkers(workers, sessions, options.client_count, &Worker::RunPublisher);
   const double cpu_microseconds = 1e6 * (std::clock() - start_cpu_time) / CLOCKS_PER_SEC;

@@ -1,13 +1,9 @@
 #include "bench/statistics.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace mendfs::bench {
 namespace {
-
-constexpr double kBucketsPerOctave = 70;  // 2^(1/70) < 1.01
-constexpr double kNanosecondsPerMillisecond = 1e6;
 
 PublishInterval SummarizeInterval(const IntervalStatistics& interval, double start_seconds) {
   return {.start_seconds = start_seconds,
@@ -19,37 +15,6 @@ PublishInterval SummarizeInterval(const IntervalStatistics& interval, double sta
 }
 
 }  // namespace
-
-void LatencyHistogram::Record(Duration latency) {
-  ++count_by_bucket_[std::ceil(std::log2(std::max(latency, 1ns).count()) * kBucketsPerOctave)];
-  ++total_count_;
-  maximum_ = std::max(maximum_, latency);
-}
-
-void LatencyHistogram::Merge(const LatencyHistogram& other) {
-  for (const auto& [bucket, count] : other.count_by_bucket_) count_by_bucket_[bucket] += count;
-  total_count_ += other.total_count_;
-  maximum_ = std::max(maximum_, other.maximum_);
-}
-
-double LatencyHistogram::GetQuantileMilliseconds(double quantile) const {
-  uint64_t cumulative_count = 0;
-  for (const auto& [bucket, count] : count_by_bucket_) {
-    cumulative_count += count;
-    if (cumulative_count < quantile * total_count_) continue;
-    return std::min<double>(std::exp2(bucket / kBucketsPerOctave), maximum_.count()) /
-           kNanosecondsPerMillisecond;
-  }
-  return 0;
-}
-
-std::map<uint64_t, uint64_t> LatencyHistogram::GetCountByMicroseconds() const {
-  std::map<uint64_t, uint64_t> counts;
-  for (const auto& [bucket, count] : count_by_bucket_) {
-    counts[std::ceil(std::exp2(bucket / kBucketsPerOctave) / 1e3)] += count;
-  }
-  return counts;
-}
 
 void IntervalStatistics::Merge(const IntervalStatistics& other) {
   latencies.Merge(other.latencies);
@@ -88,7 +53,7 @@ void SummarizeStatistics(const Statistics& statistics, PublishBenchmarkResult& r
   result.p50_ms = summary.p50_ms;
   result.p99_ms = summary.p99_ms;
   result.max_ms = summary.max_ms;
-  result.max_call_ms = statistics.max_call_latency.count() / kNanosecondsPerMillisecond;
+  result.max_call_ms = std::chrono::duration<double, std::milli>(statistics.max_call_latency).count();
   result.error_count = summary.error_count;
   result.error_counts_by_name = statistics.error_counts_by_name;
   result.first_error = statistics.first_error;

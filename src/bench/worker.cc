@@ -4,12 +4,10 @@
 #include <deque>
 
 #include "bench/client_tasks.h"
-#include "bench/frame_content.h"
+#include "bench/workload/frame_content.h"
 
 namespace mendfs::bench {
 namespace {
-
-using Seconds = std::chrono::duration<double>;
 
 constexpr uint64_t kRacedNamesPerDirectory = 4;
 // With --unlink, each publisher keeps this many of its latest frames.
@@ -21,17 +19,13 @@ constexpr Duration kDelayAfterError = 10ms;
 // Random lookups then reach 98% of the servers.
 constexpr size_t kWarmUpLookupsPerSet = 6;
 
-std::discrete_distribution<size_t> MakeZipfDistribution(size_t count) {
-  return {count, 0.5, count + 0.5, [](double rank) { return 1 / rank; }};
-}
-
 }  // namespace
 
 Worker::Worker(Workload& workload, const Client& verifier)
     : workload_(workload),
       options_(workload.options),
       verifier_(verifier),
-      directory_distribution_(MakeZipfDistribution(options_.directory_count)) {
+      directory_distribution_(options_.directory_count) {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
   random_generator_.seed(seed);
@@ -87,21 +81,13 @@ Task<> Worker::RunPublisher(const Client& client) {
 }
 
 std::optional<Clock::time_point> Worker::ScheduleNextPublish() {
-  const uint64_t sequence_number = workload_.next_sequence_number.fetch_add(1, std::memory_order_relaxed);
-  const Seconds elapsed = Clock::now() - workload_.start_time;
-  const Seconds offset =
-      options_.rate_per_second > 0 ? Seconds(sequence_number / options_.rate_per_second) : elapsed;
-  const Seconds duration(options_.duration_seconds);
-  // An open loop works off its backlog, so that a stall near the end is measured, but for a bounded time.
-  const bool has_ended = options_.frame_count > 0 ? sequence_number >= options_.frame_count
-                                                  : offset >= duration || elapsed >= 2 * duration;
-  if (has_ended || (options_.should_stop && options_.should_stop())) return std::nullopt;
-  return workload_.start_time + std::chrono::duration_cast<Duration>(offset);
+  if (options_.should_stop && options_.should_stop()) return std::nullopt;
+  return workload_.schedule->TakeNextStart();
 }
 
 Worker::Frame Worker::ChooseFrame() {
   Frame frame{.id = random_generator_(),
-              .directory_index = directory_distribution_(random_generator_),
+              .directory_index = directory_distribution_.DrawIndex(random_generator_),
               .is_raced = std::bernoulli_distribution(options_.raced_share)(random_generator_)};
   const std::string stem = frame.is_raced ? fmt::format("raced.{}.exr", frame.id % kRacedNamesPerDirectory)
                                           : fmt::format("frame.{:016x}.exr", frame.id);

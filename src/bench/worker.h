@@ -1,8 +1,7 @@
 // The publishers and the verification that run on one client thread.
 #pragma once
 
-#include <atomic>
-#include <chrono>
+#include <memory>
 #include <optional>
 #include <random>
 #include <string>
@@ -11,18 +10,18 @@
 #include "base/task.h"
 #include "bench/frame_namespace.h"
 #include "bench/statistics.h"
+#include "bench/workload/schedule.h"
+#include "bench/workload/zipf_distribution.h"
 #include "mendfs/client.h"
 
 namespace mendfs::bench {
-
-using Clock = std::chrono::steady_clock;
 
 // What all workers share.
 struct Workload {
   const PublishBenchmarkOptions& options;
   const FrameNamespace& names;
   Clock::time_point start_time;
-  std::atomic<uint64_t> next_sequence_number = 0;
+  std::unique_ptr<Schedule> schedule;
 };
 
 // Its tasks, and the clients that they are given, must all use one thread.
@@ -65,7 +64,7 @@ class Worker {
   const PublishBenchmarkOptions& options_;
   const Client& verifier_;
   std::mt19937_64 random_generator_;
-  std::discrete_distribution<size_t> directory_distribution_;
+  ZipfDistribution directory_distribution_;
   Statistics statistics_;
   std::vector<Frame> sample_;
   uint64_t offered_count_ = 0;

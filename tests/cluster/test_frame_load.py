@@ -5,6 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from local_cluster import wait_until
+
 WORKLOADS = {
     "skewed_races": "--threads 32 --frame-size 16K --zipf 1.1 --race-fraction 0.2 --race-threads 4 "
                     "--verify-fraction 0.5 --verify-after 2000",
@@ -26,6 +28,21 @@ def test_healthy_cluster(start_cluster, workload):
     check_report(cluster.run_frame_load(5, "--run-name", "run", *WORKLOADS[workload].split()))
     assert list((cluster.mounts[0] / "run").glob("*/*.tmp*")) == []
     cluster.wait_for_heal()
+
+
+def test_open_loop_latency_includes_the_queueing_during_a_stall(cluster):
+    """A stall of 1.5 s delays a quarter of the frames, although only 4 of them are in progress."""
+    with ThreadPoolExecutor(1) as executor:
+        load = executor.submit(cluster.run_frame_load, 6, "--rate", 200, "--threads", 4, "--directories", 1,
+                               "--frame-size", "4K", "--run-name", "run", "--verify-after", 100)
+        wait_until(lambda: any(cluster.mounts[1].glob("run/d0/*.exr")), "the first frame")
+        cluster.control_server("pause", 0, 1)
+        time.sleep(1.5)
+        cluster.control_server("resume", 0, 1)
+        report = load.result()
+    check_report(report)
+    assert report["p99_ms"] > 1000
+    assert report["frames"] + report["unstarted_frames"] == 1200
 
 
 @pytest.mark.quick

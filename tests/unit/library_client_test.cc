@@ -6,8 +6,8 @@
 #include <future>
 #include <thread>
 
-#include "bench/frame_content.h"
 #include "bench/publish_benchmark.h"
+#include "bench/workload/frame_content.h"
 #include "config/config.h"
 #include "mendfs/blocking_client.h"
 #include "unit/thread_cluster.h"
