@@ -25,6 +25,9 @@ constexpr double kPauseIntervalsPerPage = 0.1;
 // A file that is unchanged for this many digest intervals waits only for a multiple of its audit's duration.
 constexpr int kQuietIntervalCount = 5;
 constexpr int kQuietPauseFactor = 2;
+// The pause after an audit that found a blob lost doubles from one digest interval up to this many.
+constexpr int kMaxBackoffIntervalCount = 256;
+constexpr size_t kMaxBackoffCount = 262144;
 
 }  // namespace
 
@@ -60,7 +63,7 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, SweepMo
     const auto audit_row = DecodeTrusted<AuditRow>(row.value);
     const bool is_small = !audit_row.may_have_garbage && audit_row.file_bytes <= kMaxSmallFileBytes;
     if (has_space && is_small && replica.records.GetAudits().Find(row.key) &&
-        locked_small_files_.insert(row.key).second)
+        !IsBackingOff(row.key, batch.GetState(index).version) && locked_small_files_.insert(row.key).second)
       small_files.push_back({index, batch.GetState(index).version});
   }
   ReplicaOrder order = context_.GetPeers().OrderReplicas(context_.scheduler.DrawRandom());
@@ -245,6 +248,10 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
   const TimePoint start_time = context_.scheduler.GetTime();
   const Record record = context_.replica.records.LoadRecord(key);
   Audit audit{std::move(key), record.version};
+  if (IsBackingOff(audit.key, audit.version)) {
+    audit.has_all_pages = audit.has_all_blobs = false;
+    co_return audit;
+  }
   Value value = record.version.HasRecord() ? DecodeTrusted<Value>(record.value) : Value{};
   auto* inode = std::get_if<Inode>(&value.content);
   if (inode == nullptr) co_return audit;
@@ -253,7 +260,7 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
   audit.page_count = map.pages.size();
   // Pages come first: a writer soon replaces them, and the peers then free them.
   for (const Page& page : map.pages) audit.referenced_ids.push_back(page.blob);
-  co_await copier_.CopyMissingBlobs(audit.key, audit.version, audit.referenced_ids);
+  co_await CopyBlobs(audit, audit.referenced_ids);
   TaskGroup pages(context_.scheduler);
   for (size_t index = 0; index < map.GetPageCount(); ++index) {
     co_await pages.WaitUntilBelow(kMaxConcurrentPages);
@@ -261,7 +268,30 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
   }
   co_await pages.WaitForAll();
   if (audit.has_all_blobs) context_.replica.records.GetAudits().MarkComplete(audit.key, start_time);
+  if (audit.has_lost_blob) ExtendBackoff(audit);
   co_return audit;
+}
+
+Task<bool> BlobAuditor::CopyBlobs(Audit& audit, std::span<const BlobId> blob_ids) {
+  const Result<> result = co_await copier_.CopyMissingBlobs(audit.key, audit.version, blob_ids);
+  audit.has_lost_blob |= HasErrorCode(result, ENOENT);
+  co_return result.has_value();
+}
+
+bool BlobAuditor::IsBackingOff(const Key& key, Version version) {
+  const Backoff* backoff = backoffs_.Find(key);
+  return backoff != nullptr && backoff->version == version &&
+         context_.scheduler.GetTime() < backoff->end_time;
+}
+
+void BlobAuditor::ExtendBackoff(const Audit& audit) {
+  const TimePoint now = context_.scheduler.GetTime();
+  const Duration interval = context_.replica.timing.digest_interval;
+  const Duration max_pause = kMaxBackoffIntervalCount * interval;
+  backoffs_.Evict(now, 2 * max_pause, kMaxBackoffCount, kEvictionsPerUse);
+  Backoff& backoff = backoffs_.Touch(audit.key, now);
+  const Duration pause = backoff.version == audit.version ? std::min(2 * backoff.pause, max_pause) : interval;
+  backoff = {audit.version, pause, now + pause};
 }
 
 Task<> BlobAuditor::CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t page_index) {
@@ -270,7 +300,7 @@ Task<> BlobAuditor::CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t p
   const ByteRange range = map.GetPageRange(page_index);
   const std::vector<BlobId> blob_ids =
       ListBlobIds(ResolveExtents(page.value_or(Extents()), FindOverlap(map.edits, range), range));
-  const bool has_all_blobs = co_await copier_.CopyMissingBlobs(audit.key, audit.version, blob_ids);
+  const bool has_all_blobs = co_await CopyBlobs(audit, blob_ids);
   audit.has_all_pages &= page.has_value();
   audit.has_all_blobs &= has_all_blobs && page;
   std::ranges::copy(blob_ids, std::back_inserter(audit.referenced_ids));

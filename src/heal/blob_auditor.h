@@ -3,8 +3,10 @@
 #pragma once
 
 #include <set>
+#include <span>
 #include <vector>
 
+#include "base/expiring_map.h"
 #include "base/task_group.h"
 #include "heal/blob_copier.h"
 #include "heal/heal_context.h"
@@ -29,7 +31,15 @@ class BlobAuditor {
     std::vector<BlobId> referenced_ids;
     bool has_all_pages = true;
     bool has_all_blobs = true;
+    bool has_lost_blob = false;  // No replica has it.
     size_t page_count = 0;
+  };
+
+  // Delays the next audit of a version that references a lost blob.
+  struct Backoff {
+    Version version;
+    Duration pause{};
+    TimePoint end_time = TimePoint::min();
   };
 
   enum class SweepMode : uint8_t {
@@ -49,6 +59,10 @@ class BlobAuditor {
   Task<> PauseAfterAudit(const Audit& audit, Duration audit_duration);
   Task<Result<>> CopyUntilComplete(Key key);
   Task<Audit> CopyReferencedBlobs(Key key);
+  // Returns true if the replica then has all of `blob_ids`.
+  Task<bool> CopyBlobs(Audit& audit, std::span<const BlobId> blob_ids);
+  bool IsBackingOff(const Key& key, Version version);
+  void ExtendBackoff(const Audit& audit);
   Task<> CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t page_index);
   // Asks the set if this replica does not know yet.
   Task<bool> ConfirmChosen(const Audit& audit);
@@ -62,6 +76,7 @@ class BlobAuditor {
   BlobCopier& copier_;
   std::set<Key> background_keys_;
   std::set<Key> locked_small_files_;  // Their lock in the heal domain covers the whole file.
+  ExpiringMap<Backoff> backoffs_;
   size_t priority_audit_count_ = 0;
   Signal priority_ended_;
   uint64_t started_barrier_count_ = 0;

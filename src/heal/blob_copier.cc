@@ -42,10 +42,12 @@ size_t BlobCopier::GetBackgroundByteLimit() {
   return is_idle ? kMaxBytesWhileIdle : kMaxBytesUnderLoad;
 }
 
-Task<bool> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer, std::span<const BlobId> blob_ids) {
+Task<Result<>> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer,
+                                            std::span<const BlobId> blob_ids) {
   Store& store = context_.replica.store;
   const std::vector<std::string> blob_keys = MakeBlobKeys(key, blob_ids);
   const PrefetchHandle prefetched = co_await store.PrefetchBlobKeys(blob_keys);
+  bool has_lost_blob = false;
   TaskGroup copies(context_.scheduler);
   for (auto next = blob_ids.begin(); next != blob_ids.end();) {
     co_await context_.scheduler.YieldIfStepOver();
@@ -57,16 +59,20 @@ Task<bool> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer, std::s
       range.push_back(*next);
       byte_count += next->size;
     }
-    if (!range.empty()) copies.Spawn(CopyInBackground(key, referrer, std::move(range)));
+    if (!range.empty()) copies.Spawn(CopyInBackground(key, referrer, std::move(range), has_lost_blob));
   }
   co_await copies.WaitForAll();
-  co_return std::ranges::all_of(blob_keys,
-                                [&](const std::string& blob_key) { return store.HasBlob(blob_key); });
+  if (std::ranges::all_of(blob_keys, [&](const std::string& blob_key) { return store.HasBlob(blob_key); }))
+    co_return {};
+  co_return MakeError(has_lost_blob ? ENOENT : EAGAIN);
 }
 
-Task<> BlobCopier::CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids) {
+Task<> BlobCopier::CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids,
+                                    bool& has_lost_blob) {
   background_bytes_ += SumBlobBytes(blob_ids);
-  if (HasErrorCode(co_await CopyRange(key, referrer, blob_ids), ENOENT) && blob_ids.size() > 1) {
+  const bool is_incomplete = HasErrorCode(co_await CopyRange(key, referrer, blob_ids), ENOENT);
+  has_lost_blob |= is_incomplete;
+  if (is_incomplete && blob_ids.size() > 1) {
     // One overwritten or lost blob must not hold back the others.
     for (const BlobId& id : blob_ids) std::ignore = co_await CopyRange(key, referrer, {&id, 1});
   }

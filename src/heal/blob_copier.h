@@ -16,8 +16,9 @@ class BlobCopier {
  public:
   explicit BlobCopier(HealContext& context) : context_(context), copy_finished_(context.scheduler) {}
 
-  // Returns true if the replica then has all the blobs. `referrer` is a local version that references them.
-  Task<bool> CopyMissingBlobs(const Key& key, Version referrer, std::span<const BlobId> blob_ids);
+  // Succeeds if the replica then has all the blobs, and fails with ENOENT if both peers lack one of the
+  // missing ones. `referrer` is a local version that references them.
+  Task<Result<>> CopyMissingBlobs(const Key& key, Version referrer, std::span<const BlobId> blob_ids);
   // On-access heal: a client has asked for the blob. It goes ahead of the background work.
   Task<> CopyRequestedBlob(Key key, BlobId blob_id);
   // The peer's side of a copy.
@@ -27,7 +28,9 @@ class BlobCopier {
   // Returns false if the blob is present or another healer has locked it.
   bool TryLock(const Key& key, const BlobId& blob_id);
   size_t GetBackgroundByteLimit();
-  Task<> CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids);
+  // Sets `has_lost_blob` if both peers lack one of the blobs.
+  Task<> CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids,
+                          bool& has_lost_blob);
   Task<Result<>> CopyRange(const Key& key, Version referrer, std::span<const BlobId> blob_ids);
 
   HealContext& context_;
