@@ -49,6 +49,7 @@ Task<> ExchangeOpenFiles(HealContext& context, size_t peer_index) {
   const Duration interval = context.quorum_clock.GetEvidenceInterval();
   while (true) {
     const TimePoint start_time = context.scheduler.GetTime();
+    context.open_files.SaveChanges();
     const LogPosition position = context.replica.store.GetPosition();
     const bool is_copied = co_await CopyOpenFiles(context, peer_index);
     co_await context.replica.store.WaitUntilDurable(position);

@@ -9,6 +9,9 @@
 namespace mendfs {
 namespace {
 
+// The rest of an exhausted reserve is for the deletions that end that state.
+bool MayWriteProbe(const Store& store) { return store.GetSpaceLevel() != SpaceLevel::kExhausted; }
+
 Task<> WithdrawVoteUntilSync(Replica& replica) {
   CountBranch("disk stalled");
   const TimePoint start_time = replica.scheduler.GetTime() - replica.store.GetSyncLatency().pending;
@@ -32,14 +35,14 @@ Task<> MonitorDisk(Replica& replica) {
         std::min(timing.disk_probe_interval, timing.disk_stall_timeout - store.GetSyncLatency().pending));
     if (store.GetSyncLatency().pending >= timing.disk_stall_timeout) {
       co_await WithdrawVoteUntilSync(replica);
-    } else if (store.GetDurablePosition() == position && store.GetSpaceLevel() != SpaceLevel::kExhausted) {
-      // The rest of an exhausted reserve is for the deletions that end that state.
+    } else if (store.GetDurablePosition() == position && MayWriteProbe(store)) {
       store.StartSync();
     }
   }
 }
 
 Task<> ProbeDisk(Replica& replica) {
+  if (!MayWriteProbe(replica.store)) co_return;
   const LogPosition position = replica.store.GetDurablePosition();
   replica.store.StartSync();
   while (replica.store.GetDurablePosition() <= position && !replica.identity.IsStalled())

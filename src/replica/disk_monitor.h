@@ -8,7 +8,8 @@ namespace mendfs {
 // Never returns. It writes to an idle disk, whose failure would otherwise stay unknown.
 Task<> MonitorDisk(Replica& replica);
 
-// Returns once a write has become durable during the call, or the replica is stalled.
+// Returns once a write has become durable during the call, or the replica is stalled. On a disk whose
+// reserve is exhausted it writes nothing.
 // REQUIRES: MonitorDisk is running.
 Task<> ProbeDisk(Replica& replica);
 

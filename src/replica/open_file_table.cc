@@ -124,14 +124,28 @@ void OpenFileTable::EraseSilentClients() {
 }
 
 void OpenFileTable::StoreBucket(ClientId client_id, Client& client, const OpenFileBucket& bucket) {
-  const std::string key = MakeRowKey(client_id, bucket.index);
-  const bool is_present = !client.buckets[bucket.index].file_ids.empty();
-  if (!bucket.file_ids.empty()) {
-    replica_.store.InsertOrReplace(Table::kMetadata, key, Encode(bucket), is_present);
-  } else if (is_present) {
-    replica_.store.Erase(Table::kMetadata, key);
-  }
+  if (!bucket.file_ids.empty() || !client.buckets[bucket.index].file_ids.empty())
+    unsaved_buckets_.emplace(client_id, bucket.index);
   ReplaceBucket(client, bucket);
+  SaveChanges();
+}
+
+void OpenFileTable::SaveChanges() {
+  Store& store = replica_.store;
+  // Readers alone would use up the rest of the reserve, which is for the deletions that end that state.
+  if (store.GetSpaceLevel() == SpaceLevel::kExhausted) return;
+  for (const auto& [client_id, index] : std::exchange(unsaved_buckets_, {})) {
+    const std::string key = MakeRowKey(client_id, index);
+    const bool is_present = store.Get(Table::kMetadata, key).has_value();
+    const auto client = clients_.find(client_id);
+    if (client != clients_.end() && !client->second.buckets[index].file_ids.empty()) {
+      const Bucket& bucket = client->second.buckets[index];
+      store.InsertOrReplace(Table::kMetadata, key,
+                            Encode(OpenFileBucket{index, bucket.version, bucket.file_ids}), is_present);
+    } else if (is_present) {
+      store.Erase(Table::kMetadata, key);
+    }
+  }
 }
 
 void OpenFileTable::ReplaceBucket(Client& client, const OpenFileBucket& bucket) {

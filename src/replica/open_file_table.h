@@ -1,4 +1,5 @@
-// The files of this replica's set that each client has open. The files are durable; the liveness is not.
+// The files of this replica's set that each client has open. The files are durable unless the disk is full;
+// the liveness is not.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -6,6 +7,8 @@
 #include <array>
 #include <functional>
 #include <map>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "cluster/quorum_clock.h"
@@ -29,6 +32,8 @@ class OpenFileTable {
   // Takes a peer's newer sequence. Returns true if the peer may also have newer buckets.
   bool MergeSummary(const ClientSummary& summary);
   void EraseSilentClients();
+  // Writes the rows of the changed buckets, unless the store's reserve is exhausted.
+  void SaveChanges();
 
   std::vector<ClientSummary> ListClients() const;
   BucketVersions GetVersions(ClientId client_id) const;
@@ -61,7 +66,8 @@ class OpenFileTable {
   const QuorumClock& clock_;
   std::map<ClientId, Client> clients_;
   absl::btree_map<FileId, uint32_t> client_counts_;
-  size_t file_count_ = 0;  // The sum of client_counts_.
+  std::set<std::pair<ClientId, uint8_t>> unsaved_buckets_;  // With the index of the bucket.
+  size_t file_count_ = 0;                                   // The sum of client_counts_.
 };
 
 }  // namespace mendfs

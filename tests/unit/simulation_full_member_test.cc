@@ -7,6 +7,7 @@
 
 #include "admin/server_statuses.h"
 #include "base/task_group.h"
+#include "rpc/call.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -23,10 +24,9 @@ constexpr size_t kFileCount = 96;
 // The operations are not recorded, so each test removes all its names.
 class FullMemberTest : public testing::Test, public DirectedRun {
  protected:
-  // The windows never shrink, so the client can send the writes to all its files at once.
-  FullMemberTest()
-      : DirectedRun({.timing = {.bulk_queue_delay = 1000h},
-                     .store = {.segment_bytes = kSegmentBytes, .memory_bytes = kMebibyte}}) {}
+  explicit FullMemberTest(const Timing& timing = {})
+      : DirectedRun(
+            {.timing = timing, .store = {.segment_bytes = kSegmentBytes, .memory_bytes = kMebibyte}}) {}
 
   static Location GetLocation(size_t index) { return {kRootId, fmt::format("frame{}", index)}; }
   static std::string MakeContent(size_t index, size_t size = kFrameBytes) {
@@ -135,6 +135,12 @@ class FullMemberTest : public testing::Test, public DirectedRun {
   size_t reader_count_ = 0;
 };
 
+// The windows never shrink, so the client sends the writes to all its files before it sees a refusal.
+class FullMemberBurstTest : public FullMemberTest {
+ protected:
+  FullMemberBurstTest() : FullMemberTest({.bulk_queue_delay = 1000h}) {}
+};
+
 TEST_F(FullMemberTest, SetAcceptsOnlyWhatItsSmallestMemberHolds) {
   const auto scenario = [&]() -> Task<> {
     GetServer(0).disk.SetCapacity(kSmallDiskBytes);
@@ -175,7 +181,7 @@ TEST_F(FullMemberTest, SmallestMemberBoundsTheSetWhileItIsDown) {
   ExpectCorrectRun(scenario());
 }
 
-TEST_F(FullMemberTest, WritesThatOneReplicaHasStoredAreReverted) {
+TEST_F(FullMemberBurstTest, WritesThatOneReplicaHasStoredAreReverted) {
   const auto scenario = [&]() -> Task<> {
     co_await PublishFrames(kFileCount);
     GetServer(1).Crash(CrashType::kProcess);
@@ -194,7 +200,7 @@ TEST_F(FullMemberTest, WritesThatOneReplicaHasStoredAreReverted) {
   ExpectCorrectRun(scenario());
 }
 
-TEST_F(FullMemberTest, RebuildPassesValuesThatTheFullMemberCannotStore) {
+TEST_F(FullMemberBurstTest, RebuildPassesValuesThatTheFullMemberCannotStore) {
   const auto scenario = [&]() -> Task<> {
     co_await PublishFrames(kFileCount);
     co_await FillDiskUnnoticed(1);
@@ -248,6 +254,51 @@ TEST_F(FullMemberTest, ReadsAndUnlinksContinueWithoutFreeBlocks) {
     co_await Sleep(2s);
     co_await PublishFrames(kFileCount);
     co_await RemoveFrames();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(FullMemberTest, OpenFilesDoNotUseUpTheLog) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFrames(8);
+    SetAllDisksFilled(true);
+    co_await Sleep(2s);
+    for (size_t index = 0; index < 2000; ++index) {
+      const std::shared_ptr<void> handle = session_.KeepOpen(file_ids_[index % file_ids_.size()]);
+      co_await Sleep(3s);
+    }
+    co_await ExpectFramesReadable();
+    const FileId open_file_id = file_ids_.front();
+    const std::shared_ptr<void> handle = session_.KeepOpen(open_file_id);
+    co_await RemoveFrames();
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await Read(session_, open_file_id, 0, kFrameBytes));
+    EXPECT_EQ((co_await GetStatus(0)).blob_count, 1);
+    // With space, the report becomes durable and outlasts a power cut while its client is silent.
+    SetAllDisksFilled(false);
+    co_await Sleep(5s);
+    client_.host.SetFrozen(true);
+    for (size_t server_index = 0; server_index < kReplicaCount; ++server_index) RestartServer(server_index);
+    co_await GetServer(0).host.Sleep(1min);
+    client_.host.SetFrozen(false);
+    EXPECT_TRUE(co_await Read(session_, open_file_id, 0, kFrameBytes));
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(FullMemberTest, DiskProbesDoNotUseUpTheLog) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFrames(8);
+    SetAllDisksFilled(true);
+    co_await Sleep(2s);
+    size_t reply_count = 0;
+    while (reply_count < 5000 && co_await CallReplica(session_.cluster.GetSet(0), 0, ProbeDiskRequest{}))
+      ++reply_count;
+    EXPECT_EQ(reply_count, 5000);
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await RemoveFrames();
+    SetAllDisksFilled(false);
+    GetServer(1).Start();
   };
   ExpectCorrectRun(scenario());
 }
