@@ -8,7 +8,6 @@
 #include "heal/table_cursor.h"
 #include "replica/audit_table.h"
 #include "replica/lost_keys.h"
-#include "replica/set_space.h"
 #include "replica/work_tables.h"
 
 namespace mendfs {
@@ -147,11 +146,13 @@ class TableRepair {
     if (lost.table == kBlobTable) range = WidenRange(range, MakeInodeKey(kRootId).size());
     // The queue is in the order of time. A tombstone enters it again once both peers have confirmed it.
     if (table == Table::kTombstones) range = {};
+    // The rows of ParkedOrphans may be lost. Peers and clients report the open files and the sizes again.
+    if (table == Table::kMetadata) range = {};
     co_await VisitRows(Table::kRecords, range, [&](const Row& row) {
       const ValueTraits traits = DecodeState(row.value).traits;
       if (IsPendingTable(lost.table) || (table == Table::kTombstones && traits.is_tombstone))
         MarkPending(row.key, traits);
-      if (table == Table::kUnsettled) MarkIfUnsettled(row.key, traits);
+      if (table == Table::kUnsettled || table == Table::kMetadata) MarkIfUnsettled(row.key, traits);
       if (table == Table::kLockedFiles && traits.has_locks) InsertIfAbsent(table, row.key);
       if ((table == Table::kAudits && GetKind(row.key) == KeyKind::kInode) ||
           (lost.table == kBlobTable && traits.has_blobs))
@@ -229,7 +230,7 @@ std::vector<std::string> ListUnconfirmedKeys(Table table, const Row& row) {
 }  // namespace
 
 SalvageHints MakeSalvageHints() {
-  return {{std::string(kMetadataKey), std::string(kPeerSizesKey)}, ListUnconfirmedKeys};
+  return {{std::string(kMetadataKey), std::string(kLostKeysKey)}, ListUnconfirmedKeys};
 }
 
 Task<Result<>> RepairTables(Scheduler& scheduler, Store& store, size_t replica_index) {

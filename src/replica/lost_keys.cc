@@ -7,8 +7,6 @@
 namespace mendfs {
 namespace {
 
-constexpr std::string_view kLostKeysKey = "lost keys";
-
 struct LostKeysRow {
   std::vector<LostKey> keys;
   std::vector<KeyRange> unlisted_ranges;

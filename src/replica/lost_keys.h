@@ -6,12 +6,16 @@
 
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "protocol/messages.h"
 #include "storage/store.h"
 
 namespace mendfs {
+
+// Of a row of Table::kMetadata.
+inline constexpr std::string_view kLostKeysKey = "lost keys";
 
 // Each change is one durable write of the whole list.
 class LostKeys {

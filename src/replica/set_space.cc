@@ -8,6 +8,8 @@
 namespace mendfs {
 namespace {
 
+// Of a row of Table::kMetadata.
+constexpr std::string_view kPeerSizesKey = "peer sizes";
 // The usable bytes follow the size of the index, and are stored again after this share of the capacity.
 constexpr uint64_t kUsableBytesResolution = 256;
 

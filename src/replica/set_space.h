@@ -12,9 +12,6 @@
 
 namespace mendfs {
 
-// Of a row of Table::kMetadata.
-inline constexpr std::string_view kPeerSizesKey = "peer sizes";
-
 class SetSpace {
  public:
   explicit SetSpace(Store& store);

@@ -26,7 +26,7 @@ constexpr auto kRecordTable = static_cast<TableId>(Table::kRecords);
 
 // Whether the server can restore lost rows of `table`.
 constexpr bool IsRepairable(TableId table) {
-  return (table >= kRecordTable && table <= static_cast<TableId>(Table::kLockedFiles)) || table == kBlobTable;
+  return table <= static_cast<TableId>(Table::kLockedFiles) || table == kBlobTable;
 }
 
 // Returns a key above `begin` from which a scan succeeds, or an empty one. Bisects one byte after another.
@@ -68,10 +68,12 @@ class IndexCopier {
       });
       RETURN_IF_ERROR(CopyTable(table));
     }
-    RETURN_IF_ERROR(LookUpRows(kMetadataTable, hints_.metadata_keys));
+    std::vector<std::string> required_keys = hints_.required_metadata_keys;
+    required_keys.emplace_back(kLostRangesKey);
+    ASSIGN_OR_RETURN(const bool has_required_rows, LookUpRows(kMetadataTable, required_keys));
     std::ranges::sort(named_record_keys_);
     RETURN_IF_ERROR(LookUpRows(kRecordTable, named_record_keys_));
-    ASSIGN_OR_RETURN(const uint64_t lost_count, CountLostRows());
+    ASSIGN_OR_RETURN(const uint64_t lost_count, CountLostRows(has_required_rows));
     StoreState& state = store_.state;
     state.totals.row_counts = row_counts_;
     state.totals.blob_bytes = blob_bytes_;
@@ -145,29 +147,35 @@ class IndexCopier {
     return changes.empty() ? Result<>() : target_.Commit(changes);
   }
 
-  // Adds the readable ones among these rows of the lost ranges to the overlay.
-  Result<> LookUpRows(TableId table, const std::vector<std::string>& keys) {
+  // Adds the readable ones among these rows of the lost ranges to the overlay. Returns whether each one was
+  // readable or absent.
+  Result<bool> LookUpRows(TableId table, const std::vector<std::string>& keys) {
+    bool is_complete = true;
     for (const std::string& key : keys) {
       if (!IsInLostRange(table, key) || store_.state.tables[table].Find(key) != nullptr) continue;
       const Result<std::optional<std::string>> value = store_.index->Get(static_cast<char>(table), key);
-      if (HasErrorCode(value, EUCLEAN)) continue;
+      if (HasErrorCode(value, EUCLEAN)) {
+        is_complete = false;
+        continue;
+      }
       RETURN_IF_ERROR(value);
       if (const std::optional<std::string>& row = *value) {
         GetOverlay(table).Apply(RecordType::kInsert, key, *row);
         ++row_counts_[table];
       }
     }
-    return {};
+    return is_complete;
   }
 
   // A damaged block may have held only obsolete rows of a table, or none.
-  Result<uint64_t> CountLostRows() {
+  Result<uint64_t> CountLostRows(bool has_required_rows) {
     uint64_t total_count = 0;
     for (TableId table = 0; table < kTableIdLimit; ++table) {
       const uint64_t lost_count = store_.state.totals.row_counts[table] - row_counts_[table];
       if (lost_count == 0) {
         std::erase_if(lost_ranges_, [table](const LostRange& lost) { return lost.table == table; });
       } else if (std::ranges::count(lost_ranges_, table, &LostRange::table) == 0 || !IsRepairable(table) ||
+                 (table == kMetadataTable && !has_required_rows) ||
                  (table == kRecordTable && lost_count > kMaxLostRecordCount)) {
         return MakeError(EUCLEAN, "only {} of the {} rows of index table {} are readable", row_counts_[table],
                          store_.state.totals.row_counts[table], table);

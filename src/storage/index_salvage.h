@@ -21,13 +21,14 @@ inline constexpr std::string_view kLostRangesKey = "lost ranges";
 
 // A lookup often succeeds where a scan fails, because it skips the index files that lack its key.
 struct SalvageHints {
-  std::vector<std::string> metadata_keys;
+  // The salvage fails if one of these rows of Table::kMetadata may be lost.
+  std::vector<std::string> required_metadata_keys;
   // Returns the keys of Table::kRecords that a row of a later table names. Runs in a job.
   std::function<std::vector<std::string>(Table table, const Row& row)> list_record_keys;
 };
 
 // Returns the number of lost rows. Fails with EUCLEAN, and keeps the index, if the damage is elsewhere, or
-// includes the checkpoint, Table::kMetadata, Table::kDeferredKeys or too many records.
+// includes the checkpoint, a required row of Table::kMetadata, Table::kDeferredKeys or too many records.
 // REQUIRES: the store is closed.
 Task<Result<uint64_t>> SalvageIndex(Disk& disk, StoreOptions options, SalvageHints hints);
 

@@ -70,6 +70,29 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
     GetServer(2).Start();
   }
 
+  // Open files and parked orphans have rows in Table::kMetadata, beside those that no salvage can restore.
+  Task<> DamageRowsOfOpenOrphanBesideDeadDisk() {
+    const FileId file_id = (co_await Publish("open", "old")).value().file_id;
+    std::shared_ptr<void> handle = session_.KeepOpen(file_id);
+    EXPECT_TRUE(co_await Unlink(session_, {}, {kRootId, "open"}));
+    co_await Sleep(30s);
+    co_await PublishFrames(2500);
+    WipeServer(2);
+    const SimulatedDisk::IndexRows& rows = *GetServer(0).disk.GetImage().index;
+    for (const std::string prefix : {"open/", "parked/"}) {
+      const std::string key = rows.lower_bound(static_cast<char>(Table::kMetadata) + prefix)->first.substr(1);
+      EXPECT_TRUE(key.starts_with(prefix));
+      DamageRow(Table::kMetadata, key, /*is_unreadable=*/true);
+    }
+    co_await RestartServer(0);
+    co_await Sleep(1min);
+    EXPECT_EQ(branch_counts_["store replaced"], 0);
+    EXPECT_EQ((co_await GetStatus(0)).open_orphan_count, 1);
+    EXPECT_EQ((co_await Read(session_, file_id, 0, 3)).value_or(Buffer()).GetView(), "old");
+    handle.reset();
+    GetServer(2).Start();
+  }
+
   // Server 1 misses a write, and server 0 loses its record while server 2 is dead or only stopped.
   Task<> LoseRecordThatThePeerMissed(bool is_disk_dead) {
     co_await PublishFrames(200);
@@ -298,6 +321,11 @@ TEST(DiskDamageTest, DamageInAnyTableBesideADeadDiskLosesNothing) {
     DiskDamageRun run(seed);
     run.ExpectCorrectRun(run.DamageRandomRowsBesideDeadDisk());
   }
+}
+
+TEST(DiskDamageTest, DamagedRowsOfAnOpenOrphanBesideADeadDiskAreRestored) {
+  DiskDamageRun run;
+  run.ExpectConsistentRun(run.DamageRowsOfOpenOrphanBesideDeadDisk());
 }
 
 TEST(DiskDamageTest, KeyThatThePeerMissedIsRefusedUntilTheThirdServerReturns) {
