@@ -55,7 +55,11 @@ class Pass {
       for (size_t index = 0; index < kReplicaCount; ++index) {
         CO_ASSIGN_OR_RETURN(content[index], co_await cursors[index].TakeContent(*lowest_key));
       }
-      co_await CheckKey(*lowest_key, set_index * kReplicaCount, content);
+      if (IsValidKey(*lowest_key) && &session_.cluster.GetSetOfKey(*lowest_key) != &set) {
+        ++findings_.report.misplaced_record_count;
+      } else {
+        co_await CheckKey(*lowest_key, set_index * kReplicaCount, content);
+      }
     }
   }
 

@@ -21,6 +21,9 @@ struct FsckReport {
   // These two await their timeouts and are no problems.
   uint64_t orphan_count = 0;
   uint64_t tombstone_count = 0;
+  // On another set than their key's, from a client of an earlier release with a wrong map. No client reads
+  // them, and they are no problems.
+  uint64_t misplaced_record_count = 0;
   uint64_t problem_count = 0;
   std::vector<FsckProblem> problems;  // The first thousand.
 };

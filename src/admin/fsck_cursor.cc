@@ -53,15 +53,11 @@ Task<Result<>> ReplicaCursor::Refill() {
 }
 
 Task<Result<std::optional<Key>>> ReplicaCursor::PeekKey() {
-  while (true) {
-    CO_RETURN_IF_ERROR(co_await Refill());
-    std::optional<Key> key;
-    if (!blob_keys_.empty()) key = GetInodeKeyOfBlob(blob_keys_.front());
-    if (!rows_.empty() && (!key || rows_.front().key < *key)) key = rows_.front().key;
-    if (!key || !IsValidKey(*key) || &set_.GetCluster().GetSetOfKey(*key) == &set_) co_return key;
-    // A key of another set is not part of the file system. See HealContext::IsInOwnSet.
-    CO_RETURN_IF_ERROR(co_await TakeContent(*key));
-  }
+  CO_RETURN_IF_ERROR(co_await Refill());
+  std::optional<Key> key;
+  if (!blob_keys_.empty()) key = GetInodeKeyOfBlob(blob_keys_.front());
+  if (!rows_.empty() && (!key || rows_.front().key < *key)) key = rows_.front().key;
+  co_return key;
 }
 
 Task<Result<ReplicaContent>> ReplicaCursor::TakeContent(const Key& key) {

@@ -24,6 +24,7 @@ void PrintJson(const FsckReport& report) {
                           {"blob_count", report.blob_count},
                           {"orphan_count", report.orphan_count},
                           {"tombstone_count", report.tombstone_count},
+                          {"misplaced_record_count", report.misplaced_record_count},
                           {"problems", problems}};
   fmt::print("{}\n", SerializeReport(summary));
 }
@@ -31,6 +32,12 @@ void PrintJson(const FsckReport& report) {
 void PrintText(const FsckReport& report) {
   for (const FsckProblem& problem : report.problems) {
     fmt::print("{}: {}\n", FormatKey(problem.key), problem.description);
+  }
+  if (report.misplaced_record_count > 0) {
+    fmt::print(
+        "{} records are on the wrong set, where no client reads them. A client of an earlier release wrote "
+        "them with other [[sets]] in its configuration.\n",
+        report.misplaced_record_count);
   }
   fmt::print("Checked {} files, {} directories and {} blobs on all replicas: {} problems.\n",
              report.file_count, report.directory_count, report.blob_count, report.problem_count);

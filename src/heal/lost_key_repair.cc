@@ -140,6 +140,10 @@ Task<> EraseBlobsOfLaterVersions(Replica& replica, const Key& key) {
 Task<> RestoreKey(HealContext& context, const LostKey& lost, std::vector<Key>& restored_keys) {
   Replica& replica = context.replica;
   const Key& key = lost.key;
+  if (!context.IsInOwnSet(key)) {
+    restored_keys.push_back(key);
+    co_return;
+  }
   const Ballot ballot = context.GetSession().proposer.MakeBallot(key);
   const std::optional<PeerRecord> base = co_await PreparePeers(context, lost, ballot);
   if (!base || ballot.epoch != replica.identity.GetEpoch()) co_return;

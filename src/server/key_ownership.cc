@@ -15,8 +15,9 @@ bool AllKeysSatisfy(const RequestType& request, const Predicate& predicate) {
   if constexpr (std::is_same_v<RequestType, DigestRequest>)
     result &= std::ranges::all_of(request.items, predicate, &DigestItem::key);
   if constexpr (std::is_same_v<RequestType, ScanRequest>) {
-    // A bounded scan lists one shard. An unbounded one walks whatever the set holds.
-    if (!request.end.empty() && request.begin.size() >= sizeof(Slot)) result &= predicate(request.begin);
+    // A client's bounded scan lists one shard. Any other scan walks whatever the set holds.
+    if (!request.end.empty() && !request.lists_lost_keys && request.begin.size() >= sizeof(Slot))
+      result &= predicate(request.begin);
     if (request.guard_key) result &= predicate(*request.guard_key);
   }
   return result;

@@ -32,6 +32,23 @@ class SimulatedIdentityTest : public testing::Test, public DirectedRun {
     EXPECT_EQ(reply ? Status::kOk : reply.error(), Status::kWrongSet) << typeid(RequestType).name();
   }
 
+  // As wire version 3 did for a client with a wrong map. The rows reach the index.
+  static Task<> StoreForeignKeys(SimulatedServer& server, std::vector<Key> keys) {
+    const mendfs::Record record{{.sequence = 1}, Encode(Value{Counter{1}})};
+    server.Crash(CrashType::kProcess);
+    StoreOptions options = MakeSimulatedStoreOptions();
+    options.memory_bytes = 1;
+    auto store = (co_await OpenStore(server.host, server.disk, options, {})).value();
+    for (const Key& key : keys) {
+      store->Insert(Table::kRecords, key, Encode(record));
+      store->Insert(Table::kPendingPrevious, key, {});
+    }
+    while (!server.disk.GetImage().index->contains(static_cast<char>(Table::kRecords) + keys.back()))
+      co_await server.host.Sleep(10ms);
+    store.reset();
+    server.Start();
+  }
+
   const ClusterMap map_ = client_.GetSession().cluster.map;
   const Key own_key_ = MakeInodeKey(MakeFileId(1000, 1, 0));
   const Key foreign_key_ = MakeInodeKey(MakeFileId(1000, 1, 1));
@@ -92,20 +109,12 @@ TEST_F(SimulatedIdentityTest, RefusesEveryRequestWithAKeyOfAnotherSet) {
   ExpectCorrectRun(scenario());
 }
 
-// Wire version 3 accepted such keys from a client with a wrong map.
-TEST_F(SimulatedIdentityTest, HealsAStoreThatHoldsAKeyOfAnotherSet) {
+TEST_F(SimulatedIdentityTest, HealsAndReportsAStoreThatHoldsAKeyOfAnotherSet) {
   const auto scenario = [&]() -> Task<> {
-    const mendfs::Record record{{.sequence = 1}, Encode(Value{Counter{1}})};
-    for (SimulatedServer* server : {&GetServer(0), &GetServer(1)}) {
-      server->Crash(CrashType::kProcess);
-      auto store = (co_await OpenStore(server->host, server->disk, MakeSimulatedStoreOptions(), {})).value();
-      store->Insert(Table::kRecords, MakeAllocatorKey(1), Encode(record));
-      store->Insert(Table::kPendingPrevious, MakeAllocatorKey(1), {});
-      co_await store->WaitUntilDurable(store->GetPosition());
-      store.reset();
-      server->Start();
-    }
+    const std::vector<Key> keys = {MakeAllocatorKey(1)};
+    for (const size_t server_index : {0, 1}) co_await StoreForeignKeys(GetServer(server_index), keys);
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    EXPECT_EQ((co_await CheckConsistency(client_.GetSession())).value().misplaced_record_count, 1);
     for (size_t server_index = 0; server_index < 2; ++server_index) {
       GetServer(server_index).Crash(CrashType::kProcess);
       GetServer(server_index).disk.Wipe();
@@ -113,6 +122,25 @@ TEST_F(SimulatedIdentityTest, HealsAStoreThatHoldsAKeyOfAnotherSet) {
       EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
       EXPECT_EQ((co_await CheckConsistency(client_.GetSession())).value().problem_count, 0);
     }
+    EXPECT_EQ((co_await CheckConsistency(client_.GetSession())).value().misplaced_record_count, 0);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedIdentityTest, SalvagesAnIndexThatIsDamagedAmongKeysOfAnotherSet) {
+  const auto scenario = [&]() -> Task<> {
+    const std::vector<Key> keys = {MakeAllocatorKey(1), MakeAllocatorKey(3), MakeAllocatorKey(5)};
+    for (const size_t server_index : {0, 1, 2}) co_await StoreForeignKeys(GetServer(server_index), keys);
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await GetServer(0).ShutDown();
+    const std::string index_key = static_cast<char>(Table::kRecords) + keys[1];
+    GetServer(0).disk.GetImage().index_damage.push_back({index_key, index_key});
+    GetServer(0).Start();
+    co_await Sleep(10s);
+    const auto status = co_await CallReplica(client_.GetSession().cluster.GetSet(0), 0, StatusRequest{});
+    EXPECT_EQ(status.value().state, ReplicaState::kVoting);
+    EXPECT_EQ(status.value().membership.GetEpoch(), 0);
+    EXPECT_EQ(status.value().lost_key_count, 0);
   };
   ExpectCorrectRun(scenario());
 }
