@@ -46,7 +46,8 @@ void Reconnector::HandleMessage(Buffer message) {
   channel_.ReplaceConnection(std::move(attempt_), std::move(message));
 }
 
-void Reconnector::HandleClose(const Error& /*error*/) {
+void Reconnector::HandleClose(const Error& error) {
+  channel_.RecordCloseCause(error);
   attempt_.reset();
   transferred_bytes_.reset();
 }
