@@ -3,6 +3,7 @@
 import mmap
 import os
 import random
+import re
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -37,19 +38,19 @@ class Damage:
     def list_files(self, pattern: str) -> list[Path]:
         return sorted(self.cluster.get_server_directory(VICTIM).rglob(pattern))
 
-    def count_log_lines(self, text: str) -> int:
-        return self.cluster.read_logs()[f"server-{VICTIM}.log"].count(text)
+    def count_log_lines(self, pattern: str) -> int:
+        return len(re.findall(pattern, self.cluster.read_logs()[f"server-{VICTIM}.log"]))
 
-    def expect_log_line(self, text: str, inject: Callable[[], object],
+    def expect_log_line(self, pattern: str, inject: Callable[[], object],
                         probe: Callable[[], object] = lambda: None) -> None:
-        """Calls inject once, and then probe until the server has logged the text again."""
-        previous_count = self.count_log_lines(text)
+        """Calls inject once, and then probe until the server has logged a match of the pattern again."""
+        previous_count = self.count_log_lines(pattern)
         inject()
 
         def is_logged() -> bool:
             probe()
-            return self.count_log_lines(text) > previous_count
-        wait_until(is_logged, f"the log line {text!r}", DETECTION_TIMEOUT_SECONDS)
+            return self.count_log_lines(pattern) > previous_count
+        wait_until(is_logged, f"the log line {pattern!r}", DETECTION_TIMEOUT_SECONDS)
 
     def restart_server(self, inject: Callable[[], object], *command_prefix: object) -> None:
         self.cluster.control_server("kill", VICTIM)
@@ -104,7 +105,8 @@ class Damage:
             for path in self.list_files("*.sst"):
                 invert_byte(path, path.stat().st_size // 4)
         self.wait_for_index()
-        self.expect_log_line("the store is corrupt", lambda: self.restart_server(invert_tables))
+        self.expect_log_line("the index was rewritten|will be rebuilt",
+                             lambda: self.restart_server(invert_tables))
 
     def delete_index_files(self) -> None:
         def delete_tables() -> None:

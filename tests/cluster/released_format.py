@@ -48,8 +48,8 @@ def write_owed_changes(root: Path) -> None:
 
 
 def check_tree(root: Path) -> None:
-    assert set(os.listdir(root)) - {"interrupted"} == {
-        "fifo", "hard link", "large", "moved", "shot", "sparse", "symbolic link"}
+    assert sorted(name for name in os.listdir(root) if name != "interrupted") == [
+        "fifo", "hard link", "large", "moved", "shot", "sparse", "symbolic link"]
     assert {path.name: path.read_bytes() for path in (root / "shot").iterdir()} == {
         f"{index}.exr": make_content(f"frame {index}", 100 + index)
         for index in range(FRAME_COUNT) if index != 2}

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/checksum.h"
 #include "protocol/value_rules.h"
 #include "rpc/call.h"
 #include "support/simulated_cluster.h"
@@ -15,15 +16,23 @@ namespace {
 
 constexpr Timing kTiming{.lease_duration = 1ms, .server_settle_delay = 20ms, .digest_interval = 10ms};
 
+// Prepends the checksum that OpenMessage expects, which the fuzzer could not find.
+Buffer AddChecksum(std::string_view input) {
+  const auto sizes = Decoder(input).DecodeNext<std::array<uint32_t, 2>>().value_or(std::array<uint32_t, 2>{});
+  const std::string_view covered_bytes = input.substr(0, sizeof(sizes) + sizes[0] + sizes[1]);
+  return Buffer::Adopt(Encode(ComputeChecksum(covered_bytes, 0)).append(input));
+}
+
 template <typename... RequestTypes>
-void DecodeReplies(const Buffer& message, const std::variant<RequestTypes...>& /*request_types*/) {
-  std::ignore = OpenMessage(message);
-  ((std::ignore = Decoder(message.GetView()).DecodeNext<typename RequestTypes::Reply>()), ...);
+void DecodeReplies(std::string_view input, const std::variant<RequestTypes...>& /*request_types*/) {
+  const Buffer message = AddChecksum(input);
+  ((std::ignore = OpenMessage(message).DecodeNext<typename RequestTypes::Reply>()), ...);
+  ((std::ignore = Decoder(input).DecodeNext<typename RequestTypes::Reply>()), ...);
 }
 
 // Whatever decodes must encode to something that decodes to the same.
 void CheckDecoders(std::string_view input) {
-  DecodeReplies(Buffer::Copy(input), Request());
+  DecodeReplies(input, Request());
   std::ignore = DecodePage(input);
   for (const Key& key : {MakeInodeKey(kRootId), MakeEntryKey(kRootId, "name"), MakeMoveLockKey()}) {
     const Result<Value> value = DecodeValue(key, input);
