@@ -27,6 +27,10 @@ inline constexpr size_t kMaxRequestFieldBytes = kMaxValueBytes + (size_t{512} <<
 // Of the start or end of a scan, which is at most a key with a blob id or a byte appended.
 inline constexpr size_t kMaxScanBoundBytes = 512;
 inline constexpr size_t kMaxAddressBytes = 1024;
+// Longer texts of a ReachabilityReport are truncated.
+inline constexpr size_t kMaxReportTextBytes = 160;
+// A reply with the smallest files has the most: up to an unmerged extent map for each fetched key.
+inline constexpr size_t kMaxMessageBlobCount = 256 * kMaxBatchCount;
 // Of a lease or an age in a reply: about three days. It and the next limit rule out overflows.
 inline constexpr int64_t kMaxReplyNanoseconds = int64_t{1} << 48U;
 inline constexpr int64_t kMaxSubdirectoryCount = int64_t{1} << 48U;
@@ -37,6 +41,13 @@ inline constexpr int64_t kMaxSubdirectoryCount = int64_t{1} << 48U;
 inline constexpr size_t kMaxFifoLockCount = 262144;
 inline constexpr size_t kMaxLockWaiterCount = 16384;
 inline constexpr size_t kMaxLeasedKeyCount = 262144;
+// Of the waiting requests and their replies. A further request gets Status::kBusy.
+inline constexpr size_t kMaxReservedBytesPerConnection = size_t{256} << 20U;
+inline constexpr size_t kMaxReservedBytes = size_t{1} << 30U;
+// Clients do not wait for the slowest replica, so only the replica itself can bound its queue.
+inline constexpr size_t kMaxUnsyncedBlobBytes = size_t{256} << 20U;
+// Beyond it, only the first client with a particular failure is added.
+inline constexpr size_t kMaxReachabilityReportCount = 32'768;
 
 // ---- The open files that a client reports ----
 

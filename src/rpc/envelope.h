@@ -16,9 +16,6 @@ using RequestId = uint64_t;
 inline constexpr RequestId kUnsolicitedId = 0;
 inline constexpr RequestId kPingId = 1;
 
-// A reply with the smallest files has the most: up to an unmerged extent map for each fetched key.
-inline constexpr size_t kMaxMessageBlobCount = 256 * kMaxBatchCount;
-
 struct MessageHeader {
   uint64_t checksum = 0;  // Of what follows, up to the bytes of the blobs, which the table covers.
   uint32_t field_bytes = 0;

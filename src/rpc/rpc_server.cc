@@ -9,9 +9,6 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kMaxReservedBytesPerConnection = size_t{256} << 20U;
-constexpr size_t kMaxReservedBytes = size_t{1} << 30U;
-
 // The memory that a request can hold while it waits. Requests that never wait are never refused.
 size_t EstimateRequestBytes(const Request& request, size_t message_bytes) {
   constexpr size_t kCoroutineBytes = 4096;

@@ -7,8 +7,6 @@
 namespace mendfs {
 namespace {
 
-// Beyond it, only the first client with a particular failure is added.
-constexpr uint32_t kMaxClientCount = 32'768;
 // Relative to Timing::reachability_interval, at which a client renews a failure.
 constexpr int kFailureLifetimeFactor = 3;
 constexpr int kEvictionDivisor = 5;
@@ -34,7 +32,7 @@ void ReachabilityTable::AddReport(const Caller& caller, ReachabilityReport repor
   }
   const uint64_t client_id = report.client_id;
   for (Group& group : groups_) group.erase(client_id);
-  if (CountClients() >= kMaxClientCount && !groups_[mask].empty()) return;
+  if (CountClients() >= kMaxReachabilityReportCount && !groups_[mask].empty()) return;
   const TimePoint now = scheduler_.GetTime();
   const auto probe_age = std::clamp<Duration>(Duration(report.probe_age_nanoseconds), 0s, 24h);
   groups_[mask].emplace(client_id, Entry{caller, std::move(report), now - probe_age, now});
