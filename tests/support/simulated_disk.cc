@@ -5,6 +5,7 @@
 
 #include "base/key_order.h"
 #include "base/saturating.h"
+#include "replica/identity.h"
 #include "storage/damage.h"
 #include "storage/log_format.h"
 
@@ -408,23 +409,24 @@ bool SimulatedDisk::MakeSectorUnreadable() {
   return true;
 }
 
-bool SimulatedDisk::CorruptIndex() { return CorruptIndexRows(/*spared_count=*/0); }
+bool SimulatedDisk::CorruptIndex() { return CorruptIndexRows({}); }
 
 bool SimulatedDisk::CorruptInnerIndexRows() {
-  if (!image_.index) return false;
-  // The metadata table, whose id is 0, comes first.
-  const auto metadata_end = image_.index->lower_bound("\1");
-  return CorruptIndexRows(std::max<size_t>(std::distance(image_.index->begin(), metadata_end), 1));
+  return CorruptIndexRows(
+      {static_cast<char>(Table::kMetadata) + std::string(kMetadataKey), std::string(1, kCheckpointTable)});
 }
 
-bool SimulatedDisk::CorruptIndexRows(size_t spared_count) {
+bool SimulatedDisk::CorruptIndexRows(const std::set<std::string>& spared_keys) {
   constexpr size_t kMaxRowCount = 8;
-  if (!image_.index || image_.index->size() <= 2 * spared_count) return false;
-  const size_t end_index = image_.index->size() - spared_count;
-  const size_t first_index = spared_count + random_() % (end_index - spared_count);
-  const size_t last_index = std::min(first_index + random_() % kMaxRowCount, end_index - 1);
-  image_.index_damage.push_back({std::next(image_.index->begin(), first_index)->first,
-                                 std::next(image_.index->begin(), last_index)->first, random_() % 2 == 0});
+  if (!image_.index || image_.index->size() <= spared_keys.size()) return false;
+  const auto may_damage = [&](IndexRows::iterator row) {
+    return row != image_.index->end() && !spared_keys.contains(row->first);
+  };
+  auto first = image_.index->end();
+  while (!may_damage(first)) first = std::next(image_.index->begin(), random_() % image_.index->size());
+  auto last = first;
+  for (size_t count = random_() % kMaxRowCount; count > 0 && may_damage(std::next(last)); --count) ++last;
+  image_.index_damage.push_back({first->first, last->first, random_() % 2 == 0});
   return true;
 }
 

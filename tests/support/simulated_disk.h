@@ -152,7 +152,7 @@ class SimulatedDisk final : public Disk {
   uint64_t GetFreeBytes() const;
   FileIdentity DrawIdentity() { return {.inode_number = random_(), .birth_time_ns = 1}; }
   bool CorruptBatch(bool targets_blobs);
-  bool CorruptIndexRows(size_t spared_count);
+  bool CorruptIndexRows(const std::set<std::string>& spared_keys);
   Result<> CheckRead(bool is_unreadable);
 
   SimulatedDiskOptions options_;

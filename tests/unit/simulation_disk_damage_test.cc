@@ -174,6 +174,9 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
   // Server 0 is set aside, and its new store is full because of the old one.
   Task<> SetStoreAsideDuringBlobCopy() {
     co_await StartSlowBlobCopy();
+    // The slow disk alone would end the copy about when server 0 has been rebuilt.
+    HostLink& link = cluster_.fabric.GetLink(GetServer(2).host);
+    link.receive_bytes_per_second = 1'000'000;
     SimulatedDisk& disk = GetServer(0).disk;
     GetServer(0).Crash(CrashType::kProcess);
     disk.GetImage().is_superblock_unreadable = true;
@@ -185,6 +188,7 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
     EXPECT_GT((co_await GetStatus(2)).audit_count, 0);
     EXPECT_TRUE(disk.HasSetAsideVolume());
     GetServer(2).disk.SetMaxLatency(400us);
+    link = {};
     co_await Sleep(1min);
     EXPECT_FALSE(disk.HasSetAsideVolume());
     disk.SetCapacity(uint64_t{1} << 30U);
