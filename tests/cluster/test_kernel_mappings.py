@@ -138,10 +138,11 @@ def test_sqlite_with_mapped_reads_loses_no_commit(cluster):
                    for mount in cluster.mounts]
     for connection in connections:
         connection.execute("PRAGMA mmap_size=268435456")
-    for _ in range(10):
-        for statement in ("SELECT count(*) FROM frames", "INSERT INTO frames VALUES(1)"):
-            for connection in connections:
-                connection.execute(statement).fetchall()
+    for row_count in range(0, 20, 2):
+        for connection in connections:
+            assert connection.execute("SELECT count(*) FROM frames").fetchall() == [(row_count,)]
+        for connection in connections:
+            connection.execute("INSERT INTO frames VALUES(1)")
     for connection in connections:
         connection.close()
     assert count_rows(cluster.mounts[0]) == 20
