@@ -261,8 +261,10 @@ TEST_F(SilentClientTest, ConflictingRequestEvictsAndFencesASilentHolder) {
 TEST_F(SilentClientTest, SilentHoldersDoNotFillTheLockTable) {
   const auto scenario = [&]() -> Task<> {
     for (uint64_t owner_id = 1; owner_id <= kMaxLockHolderCount; ++owner_id) {
+      // Owners with equal ranges would join one holder.
       EXPECT_TRUE(co_await holder_.GetSession().file_locks.SetLock(
-          {file_id_, owner_id, owner_id}, {.lock = {LockMode::kShared}}, [] { return Result<>(); }));
+          {file_id_, owner_id, owner_id}, {.lock = {LockMode::kShared, {0, owner_id}}},
+          [] { return Result<>(); }));
     }
     holder_.host.SetFrozen(true);
     EXPECT_TRUE(HasErrorCode(co_await TryLock(session_, LockMode::kShared), ENOLCK));
