@@ -73,3 +73,8 @@ Considered and not built:
 - *Recover without a write.* The store would open, but could neither write a checkpoint nor vote.
 
 If another program holds every free block and the last allocated segment is used up, the server still retries until a block is free.
+
+Every repeating write must stop before it reaches the segment for restarts. Two did not: a client that opened a file every 3 s stopped all three
+simulated servers within 100 minutes, and 850 disk probes stopped one. Refusing the reports of open files would have stopped the deletion of
+orphans, which returns the space. So a replica with an exhausted reserve keeps them in memory, and writes them once it has space. If two such
+replicas and their peer restart while a client is silent, that client's unlinked files last only as long as any other orphan.

@@ -446,9 +446,10 @@ bool SimulatedDisk::DeleteFile() {
 
 uint64_t SimulatedDisk::GetUsedBytes() const {
   uint64_t bytes = GetIndexBytes();
-  for (const auto& [number, segment] : image_.segments)
+  for (const auto& [number, segment] : image_.segments) {
     bytes +=
         std::max<uint64_t>(segment.bytes.size(), options_.counts_allocations ? segment.allocated_bytes : 0);
+  }
   return bytes;
 }
 
