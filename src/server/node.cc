@@ -128,7 +128,8 @@ Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOpti
       if (result) result = co_await SetStoreAside(disk);
       if (!result) co_return result.error();
     } else if (is_store_failure || error.code == ENOSPC) {
-      CountBranch("store reopened after an I/O error");
+      CountBranch(error.code == ENOSPC ? "store reopened on a full disk"
+                                       : "store reopened after an I/O error");
       spdlog::error("the store has failed, and will be recovered from its log: {}", FormatError(error));
       co_await scheduler.Sleep(options.timing.round_timeout);
     } else {

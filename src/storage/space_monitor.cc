@@ -75,9 +75,10 @@ uint64_t SpaceMonitor::GetCheckpointBytes() const {
 uint64_t SpaceMonitor::GetSpareBytes() const {
   // A log that is short of space leaves only the blocks of a checkpoint, which releases its segments.
   uint64_t kept_bytes = GetReserveBytes() / 2;
-  if (log_reserve_.GetLevel() != LogSpace::kAmple)
+  if (log_reserve_.GetLevel() != LogSpace::kAmple) {
     kept_bytes =
         HasBlocksForCheckpoint() ? GetCheckpointBytes() + 4 * GetSegmentMarginBytes(core_.superblock) : 0;
+  }
   return SubtractSaturating(space_.free_bytes, kept_bytes);
 }
 

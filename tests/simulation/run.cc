@@ -59,6 +59,8 @@ class Run final : public TestHooks {
         verdict = MakeError(EAGAIN, "{} exited: {}", server.host.GetName(), FormatError(*error));
       }
     }
+    if (HasStoreFilledItsDisk())
+      verdict = MakeError(ENOSPC, "a store has failed on a disk that it filled itself");
     if (!validation_) verdict = validation_;
     // A wrong answer is the more precise symptom.
     if (Result<> result = CheckHistory(recorder_.GetHistory(), kRootId); !result) verdict = std::move(result);
@@ -70,6 +72,12 @@ class Run final : public TestHooks {
   }
 
  private:
+  bool HasStoreFilledItsDisk() const {
+    return event_counts_.contains("store reopened on a full disk") &&
+           !event_counts_.contains("fault: full disk") &&
+           !event_counts_.contains("fault: disk filled by another program");
+  }
+
   Task<Result<FsckReport>> CheckConsistencyUnderLoad() {
     co_await administrator_.host.Sleep(simulation_.GetRandom().DrawDuration(20ms, 300ms));
     co_return co_await CheckConsistency(administrator_.GetSession());
