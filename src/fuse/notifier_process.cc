@@ -53,15 +53,17 @@ void Perform(int device, const std::filesystem::path& mount_point, const Notific
   const uint64_t node_id = notification.node_id;
   switch (notification.kind) {
     case Notification::Kind::kInvalidatePages:
-      return WriteNotification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = node_id},
-                               0);
+      WriteNotification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = node_id}, 0);
+      break;
     case Notification::Kind::kRaiseSize:
       // A store of the last byte raises i_size before it copies the byte. The failed copy changes no page.
-      return WriteNotification(
-          device, FUSE_NOTIFY_STORE,
-          fuse_notify_store_out{.nodeid = node_id, .offset = notification.size - 1, .size = 1}, 1);
+      WriteNotification(device, FUSE_NOTIFY_STORE,
+                        fuse_notify_store_out{.nodeid = node_id, .offset = notification.size - 1, .size = 1},
+                        1);
+      break;
     case Notification::Kind::kReloadAttributes:
-      return ReloadAttributes(mount_point, notification);
+      ReloadAttributes(mount_point, notification);
+      break;
   }
 }
 

@@ -43,7 +43,7 @@ Task<> DigestExchange::Run(size_t peer_index) {
     // A key that has just changed will probably change again, and its accept may still be in flight.
     Sweep sweep{peer_index, context_.scheduler.GetTime() - interval / 2};
     // A replica that refuses or misses the accepts of a busy key would lack it as long as it stays busy.
-    if (!awaited.skipped.empty() && context_.scheduler.GetTime() - awaited.time > confirmation_age) {
+    if (!awaited.skipped.empty() && awaited.time < context_.scheduler.GetTime() - confirmation_age) {
       CountBranch("busy key is repaired");
       sweep.lagging = awaited.skipped;
     }

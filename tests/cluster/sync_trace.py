@@ -10,8 +10,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 # The prefixes of the messages in src/rpc/envelope.h and src/protocol/messages.h.
-REQUEST_PREFIX = struct.Struct("<IQi")  # Size of the fields, request id, request type.
-REPLY_PREFIX = struct.Struct("<IQB")  # Size of the fields, request id, status.
+REQUEST_PREFIX = struct.Struct("<16xQi")  # MessageHeader, request id, request type.
+REPLY_PREFIX = struct.Struct("<16xQB")  # MessageHeader, request id, status.
+FRAME_HEADER_BYTES = 8  # The size of the message and a checksum, as in src/runtime/framing.h.
 KEY_SIZE = struct.Struct("<I")
 ACCEPT_TYPE = 2
 STATUS_OK = 0
@@ -71,8 +72,8 @@ def extract_messages(calls: list[SystemCall], name: str) -> Iterator[tuple[Syste
             continue
         stream = streams[call.get_descriptor()]
         stream += call.get_bytes()[:call.result]
-        while len(stream) >= (end := 4 + int.from_bytes(stream[:4], "little")):
-            yield call, bytes(stream[4:end])
+        while len(stream) >= (end := FRAME_HEADER_BYTES + int.from_bytes(stream[:4], "little")):
+            yield call, bytes(stream[FRAME_HEADER_BYTES:end])
             del stream[:end]
 
 
@@ -95,14 +96,14 @@ def classify_acknowledgments(trace: str) -> Counter[str]:
     writes = [(write, write.get_bytes(), completion) for write, completion in find_durable_writes(calls)]
     accepts = {}
     for call, message in extract_messages(calls, "recvfrom"):
-        _, request_id, request_type = REQUEST_PREFIX.unpack_from(message)
+        request_id, request_type = REQUEST_PREFIX.unpack_from(message)
         if request_type == ACCEPT_TYPE:
             key_size, = KEY_SIZE.unpack_from(message, REQUEST_PREFIX.size)
             key = message[REQUEST_PREFIX.size + KEY_SIZE.size:][:key_size]
             accepts[call.get_descriptor(), request_id] = call, key
     counts: Counter[str] = Counter()
     for reply, message in extract_messages(calls, "sendmsg"):
-        _, request_id, status = REPLY_PREFIX.unpack_from(message)
+        request_id, status = REPLY_PREFIX.unpack_from(message)
         if status != STATUS_OK or (reply.get_descriptor(), request_id) not in accepts:
             continue
         request, key = accepts[reply.get_descriptor(), request_id]

@@ -2,6 +2,10 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
+# A simulated cluster has one thread.
+if(CMAKE_CXX_FLAGS MATCHES "sanitize=thread")
+  list(FILTER sources EXCLUDE REGEX "/simulation_[^/]*$")
+endif()
 add_executable(unit_tests ${sources})
 target_sources(unit_tests PRIVATE ../../src/cli/local_file.cc ../../src/cli/terminal.cc)
 target_include_directories(unit_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -33,9 +33,10 @@ class StateBatchTest : public ::testing::Test, public SimulatedStore {
 
   void SetUp() override {
     replica.identity.StartVoting();
-    for (const uint32_t peer_index : {1, 2})
+    for (const uint32_t peer_index : {1, 2}) {
       replica.identity.ObserveHeader(
           {.server_index = peer_index, .state = ReplicaState::kVoting, .generation = 0});
+    }
   }
 
   // The sequence of the stored row, or 0 if there is none.
