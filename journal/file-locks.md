@@ -110,6 +110,31 @@ An OFD lock must never get EDEADLK, and `fuse_lk_fill` sends the same fields for
 the mount reads the blocked thread's `/proc/PID/syscall`, but only once it has found a cycle. I expected Linux to ignore each cycle with an OFD waiter. It
 reports one if a POSIX request closes it; the mount does not.
 
+## Thousands of readers
+
+Each owner was an entry in the inode, limited to 256, and each mount renewed its entries every 2 s.
+
+| option | verdict |
+|---|---|
+| raise the limit (reasoned) | 4,000 entries are about 180 KB in every accept and read, and 2,000 renewals a second |
+| one entry for each mount (reasoned) | solves only the descriptors of one mount |
+| members in the servers' tables of open files (reasoned) | a writer must query and order that state against the inode, and a dead reader would count for 5 minutes |
+| **one entry that counts its members** | Constant size, the same fence, and no change to the servers. A dead member is noticed only after the live ones have left. |
+
+The first eight owners keep their own entries, so that small cases keep exact eviction and process ids. A member reads the inode every 2 s, and renews only if nobody has.
+
+Simulated clients that all lock at once (`SharedLockTest`; the run with 4,000 takes 164 s, so the test has 400):
+
+| clients | all have locked and read | all have closed | renewals in 20 s |
+|---|---|---|---|
+| 400 | 0.22 s | 0.22 s | 94 |
+| 4,000 | 2.2 s | 2.2 s | 89 |
+
+The simulator charges no CPU time, and hid a quadratic cost: each waiter for the inode's FIFO lock sent a renewal every 17 ms. With 4,000 library sessions in
+one process and real servers, at a load average of 35 to 60, locking took 63 s. A waiter now stops after 0.5 s: 6.8 s in one run, and 30 s in another, in which
+206 requests failed with an unknown outcome. A first shared lock is therefore retried; one run then took 42 s without a failure, and had not ended its unlocks after 75 s.
+Stopping after 0.2 s gave 9.0 s in one run, but would leave slow links less margin. The cause of the spread is not known: 500 sessions shared each client thread.
+
 ## Simulation
 
 `simulator --locks` passed 12,000 seeds: 419,091 completed critical sections, and 31,483 that ended with an error under

@@ -208,7 +208,7 @@ class LockRun final : public TestHooks {
 
   // An exclusive section ends with an unlink. After an eviction that may still be unsettled, so faults skip
   // this.
-  Task<Result<>> CheckAndChangeLinks(Session& session, size_t section, LockMode mode) {
+  Task<Result<>> CheckAndChangeLinks(Session& session, size_t section, LockMode mode) const {
     if (scenario_.fault_level != FaultLevel::kNone) co_return {};
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id_));
     if (inode->link_ids.size() != 1)

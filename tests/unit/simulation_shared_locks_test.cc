@@ -6,6 +6,8 @@
 #include "base/task_group.h"
 #include "client/inodes.h"
 #include "client/operations.h"
+#include "register/fifo_lock.h"
+#include "rpc/envelope.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -107,6 +109,33 @@ class SharedLockTest : public testing::Test, public DirectedRun {
 
 TEST_F(SharedLockTest, FourHundredClientsShareALock) { ExpectCorrectRun(RunFarm(400)); }
 
+TEST_F(SharedLockTest, AWaiterForATurnStopsSendingRenewals) {
+  size_t renewal_count = 0;
+  const auto count_renewal = [&](const Buffer& message) {
+    renewal_count += std::holds_alternative<RenewLockRequest>(DecodeRequest(message).value().request) ? 1 : 0;
+  };
+  const auto scenario = [&]() -> Task<> {
+    co_await StartReaders(1, LockFamily::kFlock);
+    const Key key = MakeInodeKey(caller_.file_id);
+    FifoLock holder(client_.GetSession().cluster, {key, kRoundLockScope});
+    FifoLock waiter(readers_[0]->GetSession().cluster, {key, kRoundLockScope});
+    co_await holder.Acquire();
+    TaskGroup wait(client_.host);
+    wait.Spawn(waiter.Acquire());
+    co_await Sleep(600ms);
+    cluster_.fabric.observe_request = count_renewal;
+    co_await Sleep(1s);
+    cluster_.fabric.observe_request = nullptr;
+    // Those of the holder.
+    EXPECT_NEAR(renewal_count, 60, 2);
+    holder.Release();
+    co_await wait.WaitForAll();
+    co_await Sleep(200ms);
+    EXPECT_TRUE(waiter.IsHeld());
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(SharedLockTest, ADeadMemberExpiresAfterTheLastLiveOne) {
   const auto scenario = [&]() -> Task<> {
     co_await LeaveOneLiveMember();
@@ -132,9 +161,10 @@ TEST_F(SharedLockTest, OnlyMembersOfOtherClientsExcludeAMappingLock) {
       co_return co_await locks.SetLock({caller_.file_id, 99, 99},
                                        {LockFamily::kMapping, {LockMode::kExclusive}}, RefuseWait);
     };
-    for (uint64_t id = 1; id <= 2 * kMaxSeparateHolderCount; ++id)
+    for (uint64_t id = 1; id <= 2 * kMaxSeparateHolderCount; ++id) {
       EXPECT_TRUE(
           co_await locks.SetLock({caller_.file_id, id, id}, {.lock = {LockMode::kShared}}, RefuseWait));
+    }
     co_await LockAndRead(*readers_[0]);
     EXPECT_TRUE(HasErrorCode(co_await lock_mapping(), EAGAIN));
     co_await Close(*readers_[0]);
