@@ -133,7 +133,10 @@ Simulated clients that all lock at once (`SharedLockTest`; the run with 4,000 ta
 The simulator charges no CPU time, and hid a quadratic cost: each waiter for the inode's FIFO lock sent a renewal every 17 ms. With 4,000 library sessions in
 one process and real servers, at a load average of 35 to 60, locking took 63 s. A waiter now stops after 0.5 s: 6.8 s in one run, and 30 s in another, in which
 206 requests failed with an unknown outcome. A first shared lock is therefore retried; one run then took 42 s without a failure, and had not ended its unlocks after 75 s.
-Stopping after 0.2 s gave 9.0 s in one run, but would leave slow links less margin. The cause of the spread is not known: 500 sessions shared each client thread.
+Stopping after 0.2 s gave 9.0 s in one run, but would leave slow links less margin. 500 sessions shared each client thread.
+
+One quadratic cost remains: a pending lock request counts as the server's silence, so each waiter pings it once in each hedge delay. Probing less often
+made waiters take the server for silent, and failed the contention tests. A queued request would first have to stop counting as silence.
 
 ## Simulation
 
