@@ -85,9 +85,9 @@ constexpr bool HasValidFieldList() {
 }
 
 // Writes the fields of one message.
-class Writer {
+class FieldWriter {
  public:
-  explicit Writer(std::string& output) : output_(output), writer_(output) {}
+  explicit FieldWriter(std::string& output) : output_(output), writer_(output) {}
 
   template <Message T>
   void WriteMessage(const T& message) {
@@ -97,7 +97,8 @@ class Writer {
   }
 
  private:
-  Writer(Writer& parent, uint32_t number) : output_(parent.output_), writer_(parent.writer_, number) {}
+  FieldWriter(FieldWriter& parent, uint32_t number)
+      : output_(parent.output_), writer_(parent.writer_, number) {}
 
   template <typename T, typename Member>
   void WriteField(const Field<T, Member>& field, const T& message) {
@@ -123,7 +124,7 @@ class Writer {
       writer_.add_bytes(number, value);
     } else if constexpr (Message<T>) {
       const size_t offset = output_.size();
-      Writer(*this, number).WriteMessage(value);
+      FieldWriter(*this, number).WriteMessage(value);
       // protozero removes a message without fields.
       if (output_.size() == offset) writer_.add_bytes(number, "", 0);
     } else {
@@ -161,9 +162,9 @@ class Writer {
 };
 
 // Reads the fields of one message. Throws cereal::Exception or protozero::exception.
-class Reader {
+class FieldReader {
  public:
-  explicit Reader(std::string_view bytes) : reader_(bytes.data(), bytes.size()) {}
+  explicit FieldReader(std::string_view bytes) : reader_(bytes.data(), bytes.size()) {}
 
   template <Message T>
   void ReadMessage(T& message) {
@@ -223,7 +224,7 @@ class Reader {
     } else if constexpr (std::is_same_v<T, std::string>) {
       value = ReadBytes();
     } else if constexpr (Message<T>) {
-      Reader(ReadBytes()).ReadMessage(value);
+      FieldReader(ReadBytes()).ReadMessage(value);
     } else if constexpr (Unpadded<T>) {
       const std::string_view bytes = ReadBytes();
       Require(bytes.size() == sizeof(T), "has a wrong size");
@@ -266,7 +267,7 @@ class Reader {
 
 template <typename T>
 void AppendTagged(const T& message, std::string& output) {
-  tagged_codec::Writer(output).WriteMessage(message);
+  tagged_codec::FieldWriter(output).WriteMessage(message);
 }
 
 // Fails with EBADMSG.
@@ -274,7 +275,7 @@ template <typename T>
 Result<T> DecodeTagged(std::string_view bytes) {
   Result<T> message;
   try {
-    tagged_codec::Reader(bytes).ReadMessage(*message);
+    tagged_codec::FieldReader(bytes).ReadMessage(*message);
   } catch (const cereal::Exception& exception) {
     message = MakeError(EBADMSG, "malformed encoding: {}", exception.what());
   } catch (const protozero::exception& exception) {
