@@ -10,6 +10,8 @@
 namespace mendfs {
 namespace {
 
+constexpr int kMaxComparisonCount = 3;
+
 bool IsSameLink(const std::optional<Link>& link, const Link& other) {
   return link && link->file_id == other.file_id && link->id == other.id;
 }
@@ -121,11 +123,18 @@ Task<Result<>> TreeRepairs::RestoreParent(const ListedFile& directory) {
 
 Task<Result<>> TreeRepairs::RemoveDuplicateName(ListedFile& kept, ListedFile other) {
   if (kept.entry_key == other.entry_key || kept.link.file_id != other.link.file_id) co_return {};
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer kept_entry, co_await ReadSettled(kept.entry_key));
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer other_entry, co_await ReadSettled(other.entry_key));
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer reread_entry, co_await session_.reader.Read(kept.entry_key));
+  SnapshotPointer kept_entry;
+  SnapshotPointer other_entry;
+  bool is_unchanged = false;
+  // A write that leaves the link alone, such as a repair by the servers, changes the version too.
+  for (int attempt = 0; attempt < kMaxComparisonCount && !is_unchanged; ++attempt) {
+    CO_ASSIGN_OR_RETURN(kept_entry, co_await ReadSettled(kept.entry_key));
+    CO_ASSIGN_OR_RETURN(other_entry, co_await ReadSettled(other.entry_key));
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer reread_entry, co_await session_.reader.Read(kept.entry_key));
+    is_unchanged = reread_entry->version == kept_entry->version;
+  }
   if (!HoldsLink(*other_entry, other.link)) co_return {};
-  if (!HoldsLink(*kept_entry, kept.link) || reread_entry->version != kept_entry->version) {
+  if (!HoldsLink(*kept_entry, kept.link) || !is_unchanged) {
     if (!other.link.IsDirectory()) kept = std::move(other);
     co_return {};
   }
