@@ -13,6 +13,7 @@ constexpr int kAveragedTurnCount = 8;
 
 void Waiter::await_suspend(std::coroutine_handle<> handle) {
   handle_ = handle;
+  trace_id_ = scheduler_.trace_id_;
   if (wait_list_ != nullptr) wait_list_->push_back(*this);
   if (deadline_ != kNoDeadline) scheduler_.timers_.insert(*this);
 }
@@ -26,9 +27,11 @@ void Scheduler::MakeReady(Waiter& waiter, bool is_notified) {
 
 void Scheduler::ResumeFirst(TaskPriority priority) {
   const std::coroutine_handle<> handle = GetQueue(priority).front().handle_;
+  trace_id_ = GetQueue(priority).front().trace_id_;
   GetQueue(priority).pop_front();
   priority_ = priority;
   handle.resume();
+  trace_id_ = kNoTrace;
   priority_ = TaskPriority::kForeground;
 }
 

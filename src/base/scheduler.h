@@ -25,6 +25,10 @@ class Scheduler;
 // While both background priorities have ready tasks, however many, kCleanup gets a quarter of their time.
 enum class TaskPriority : uint8_t { kForeground, kRepair, kCleanup };
 
+// Identifies the call that a task works for. A task keeps it and passes it on like its priority.
+using TraceId = uint64_t;
+inline constexpr TraceId kNoTrace = 0;
+
 // Background tasks together get one step in each turn.
 struct BackgroundBudget {
   // The step has this length if the average turn then stays below `target_turn`, and otherwise shrinks.
@@ -63,6 +67,7 @@ class [[nodiscard]] Waiter
   IntrusiveList<Waiter>* wait_list_ = nullptr;
   TimePoint deadline_;
   std::coroutine_handle<> handle_;
+  TraceId trace_id_ = kNoTrace;
   TaskPriority priority_ = TaskPriority::kForeground;
   bool is_ready_ = false;
   bool is_notified_ = false;
@@ -93,6 +98,9 @@ class Scheduler {
   Waiter YieldIfStepOver() { return IsStepOver() ? Yield() : Waiter(*this); }
   void SetBackgroundBudget(BackgroundBudget budget) { budget_ = budget; }
 
+  TraceId GetTraceId() const { return trace_id_; }
+  void SetTraceId(TraceId trace_id) { trace_id_ = trace_id; }
+
   // The first half of a turn: expires timers, and resumes every foreground task that is or becomes ready.
   void RunReadyTasks();
   // The second half. A step that exceeds its budget shortens the following ones.
@@ -114,6 +122,7 @@ class Scheduler {
   Duration ChooseStepLength(Duration foreground_time, Duration target_turn) const;
 
   TaskPriority priority_ = TaskPriority::kForeground;  // Of the running task.
+  TraceId trace_id_ = kNoTrace;                        // Of the running task.
   BackgroundBudget budget_;
   Duration step_debt_{};
   Duration average_foreground_time_{};  // Between two steps.

@@ -69,6 +69,9 @@ struct Timing {
   Duration permission_check_delay = 250ms;
   // A caller that only the kernel can check waits this long for permissions to stop changing.
   Duration permission_check_timeout = 2s;
+  // A mount logs a call that takes longer than this, and then no other for the interval.
+  Duration slow_call_latency = 100ms;
+  Duration slow_call_log_interval = 1s;
   // Tombstones, and the authors of a value, are kept for this long. Must exceed operation_timeout.
   Duration history_lifetime = 30s;
 

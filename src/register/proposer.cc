@@ -68,6 +68,10 @@ Task<Result<>> Proposer::Submit(const Key& key, Submission& submission) {
   ProposerKeyState& state = TouchKey(key);
   state.queue.insert(submission.mode == UpdateMode::kReserved ? state.queue.begin() : state.queue.end(),
                      submission);
+  submission.trace_id = cluster_.scheduler.GetTraceId();
+  // The rounds that it waits for belong to other calls.
+  std::optional<TraceSpan> span;
+  if (state.is_busy) span.emplace(cluster_.tracer, "queued update");
   if (!state.is_busy) rounds_.Spawn(RunRounds(key, state, false));
   if (submission.is_linked()) co_await submission.finished.Wait();
   co_return std::move(submission.result);
@@ -78,6 +82,7 @@ Task<> Proposer::RunRounds(Key key, ProposerKeyState& state, bool prepares_first
   if (prepares_first && cluster_.GetSetOfKey(key).HasQuorum())
     co_await Round(*this, cluster_, key, state).AcquireKey();
   while (!state.queue.empty()) {
+    cluster_.scheduler.SetTraceId(state.queue.front().trace_id);
     co_await Round(*this, cluster_, key, state).Run();
     // Holds no reference while it waits, because the destruction ends the wait.
     if (CompletionSignal* reservation = std::exchange(state.reservation, {}).lock().get())

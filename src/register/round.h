@@ -35,6 +35,7 @@ struct Submission : AutoUnlinkHook {
   Mutator mutator;
   UpdateMode mode;
   bool is_repair = false;
+  TraceId trace_id = kNoTrace;  // A round belongs to the trace of its first submission.
   Result<> result;
   Signal finished;
 };

@@ -1,6 +1,7 @@
 #include "rpc/call.h"
 
 #include <algorithm>
+#include <boost/type_index/ctti_type_index.hpp>
 
 #include "base/test_hooks.h"
 
@@ -10,6 +11,16 @@ namespace {
 // A hedge needs the request to have taken this many times the latency of the other replica.
 constexpr int kMinHedgeLatencyFactor = 3;
 
+// Returns "Accept" for an AcceptRequest.
+template <typename RequestType>
+std::string_view GetRequestName(const RequestType& /*request*/) {
+  // Has the form "mendfs::AcceptRequest]".
+  constexpr std::string_view kTypeName = boost::typeindex::ctti_type_index::type_id<RequestType>().raw_name();
+  constexpr std::string_view kSuffix = kTypeName.substr(kTypeName.rfind(':') + 1);
+  constexpr std::string_view kName = kSuffix.substr(0, std::min(kSuffix.rfind("Request"), kSuffix.find(']')));
+  return kName;
+}
+
 }  // namespace
 
 CallBase::CallBase(ReplicaSet& set, const Request& request)
@@ -17,6 +28,7 @@ CallBase::CallBase(ReplicaSet& set, const Request& request)
       scheduler_(set.GetCluster().scheduler),
       required_epoch_(set.GetEpoch()),
       request_(++set.last_request_id_, request),
+      request_name_(std::visit([](const auto& body) { return GetRequestName(body); }, request)),
       replica_finished_(scheduler_) {
   set_.calls_.emplace(request_.id, this);
 }
@@ -146,6 +158,7 @@ bool CallBase::HasTimedOut(const GatherPlan& plan, TimePoint start_time) const {
 }
 
 Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_sufficient) {
+  const TraceSpan span(set_.GetCluster().tracer, request_name_, set_.set_index_);
   const TimePoint start_time = scheduler_.GetTime();
   const Duration hedge_delay = plan.hedge_delay.value_or(set_.GetHedgeDelay());
   TimePoint now = start_time;
@@ -181,6 +194,7 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
 }
 
 Task<Status> CallBase::AskReplica(size_t replica_index, TimePoint deadline, bool needs_responsive) {
+  const TraceSpan span(set_.GetCluster().tracer, request_name_, set_.set_index_);
   const Duration probe_interval =
       needs_responsive ? set_.GetHedgeDelay() : set_.GetTiming().reconnect_interval;
   required_epoch_.reset();

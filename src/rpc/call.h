@@ -81,6 +81,7 @@ class CallBase {
   Scheduler& scheduler_;
   std::optional<Epoch> required_epoch_;
   OutgoingRequest request_;
+  std::string_view request_name_;
   std::array<Delivery, kReplicaCount> deliveries_;
   bool has_stalled_ = false;
   std::array<Status, kReplicaCount> statuses_{Status::kUnsent, Status::kUnsent, Status::kUnsent};

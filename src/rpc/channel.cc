@@ -38,10 +38,13 @@ const Timing& Channel::GetTiming() const { return set_.GetTiming(); }
 
 SendResult Channel::Send(const OutgoingRequest& request) {
   SendDeferredRequests();
-  return SendNow(request);
+  const SendResult result = SendNow(request);
+  if (result.is_accepted) set_.GetCluster().tracer.CountRequest();
+  return result;
 }
 
 void Channel::SendLater(OutgoingRequest request) {
+  set_.GetCluster().tracer.CountRequest();
   deferred_requests_.push_back(std::move(request));
   if (deferral_timer_.IsEmpty()) deferral_timer_.Spawn(SendDeferredRequestsAfterDelay());
 }
@@ -85,7 +88,9 @@ SendResult Channel::SendNow(const OutgoingRequest& request) {
 }
 
 void Channel::SendOneWay(const Request& request) {
-  if (connection_ != nullptr && HasQueueSpace()) connection_->Send(EncodeRequest(kUnsolicitedId, request));
+  if (connection_ == nullptr || !HasQueueSpace()) return;
+  set_.GetCluster().tracer.CountRequest();
+  connection_->Send(EncodeRequest(kUnsolicitedId, request));
 }
 
 std::unique_ptr<Connection> Channel::OpenConnection(ConnectionHandler& handler) {

@@ -11,6 +11,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/logical_clock.h"
 #include "cluster/timing.h"
+#include "rpc/call_tracer.h"
 #include "rpc/corruption_log.h"
 #include "rpc/replica_set.h"
 
@@ -58,6 +59,7 @@ class ClusterClient {
   const Timing timing;
   LogicalClock clock;
   CorruptionLog corruptions;
+  CallTracer tracer{scheduler, timing};
   // Invalidates whatever is cached under the key's lease. If some of it stays in use, returns until when, and
   // is called again then.
   std::function<TimePoint(const Key& key)> handle_recall;

@@ -22,6 +22,7 @@ class Retry {
     const TimePoint now = cluster_.scheduler.GetTime();
     remaining_time_ -= std::min(now - std::exchange(attempt_start_, now), timing.round_timeout);
     if (remaining_time_ <= Duration::zero()) co_return false;
+    const TraceSpan span(cluster_.tracer, "retry");
     if (++retry_count_ > kImmediateRetryCount) {
       const int exponent = std::min(retry_count_ - kImmediateRetryCount, kMaxExponent);
       const Duration delay =
