@@ -35,10 +35,7 @@ using Operation = std::string (*)(const FileOptions& options, const std::string&
 std::string CreateFile(const FileOptions& options, const std::string& path, size_t file_index) {
   Frame frame(options.file_size, '\0');
   FillFrame(frame, file_index, 0);
-  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0644);
-  if (descriptor < 0) return FormatErrno("open");
-  const std::string error = WriteFrame(descriptor, frame) ? "" : FormatErrno("write");
-  return close(descriptor) == 0 ? error : FormatErrno("close");
+  return CreateFrameFile(path, frame);
 }
 
 std::string StatFile(const FileOptions& options, const std::string& path, size_t /*file_index*/) {

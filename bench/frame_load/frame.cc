@@ -66,6 +66,13 @@ bool WriteFrame(int descriptor, const Frame& frame, size_t call_bytes) {
   return true;
 }
 
+std::string CreateFrameFile(const std::string& path, const Frame& frame, size_t call_bytes) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0644);
+  if (descriptor < 0) return FormatErrno("open");
+  const std::string error = WriteFrame(descriptor, frame, call_bytes) ? "" : FormatErrno("write");
+  return close(descriptor) == 0 ? error : FormatErrno("close");
+}
+
 Frame& PrepareReadBuffer(size_t frame_size) {
   thread_local Frame buffer;
   buffer.resize(frame_size + 1);  // The extra byte detects an oversized file.

@@ -27,6 +27,10 @@ void FillFrame(Frame& frame, uint64_t frame_id, uint64_t writer_index);
 // Returns false and sets errno on failure.
 bool WriteFrame(int descriptor, const Frame& frame, size_t call_bytes = kDefaultCallBytes);
 
+// Creates `path` exclusively, writes and closes it. Returns the reason of a failure, or an empty string.
+std::string CreateFrameFile(const std::string& path, const Frame& frame,
+                            size_t call_bytes = kDefaultCallBytes);
+
 // Returns this thread's buffer for FindFrameError. An early call keeps its page faults out of a measurement.
 Frame& PrepareReadBuffer(size_t frame_size);
 

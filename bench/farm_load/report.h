@@ -1,0 +1,43 @@
+// The results of the steps, as JSON that several machines can merge.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "bench/workload/latency_histogram.h"
+
+namespace farm_load {
+
+using Counts = std::map<std::string, uint64_t>;
+
+struct StepResult {
+  void Merge(const StepResult& other);
+
+  mendfs::bench::LatencyHistogram latencies;  // Of the operations that succeeded.
+  uint64_t unstarted = 0;
+  uint64_t verifications = 0;
+  Counts errors;                 // Failed calls and wrong answers, by reason.
+  Counts requests_by_operation;  // Empty if the mounts have no counters.
+};
+
+struct Report {
+  // Throws unless `other` is from other machines of the same run.
+  void Merge(const Report& other);
+
+  std::string workload;  // The parameters on which all machines must agree.
+  size_t machine_count = 0;
+  std::vector<size_t> machine_indexes;
+  size_t task_count = 0;
+  std::vector<std::string> step_names;
+  std::vector<StepResult> steps;
+};
+
+// Throws if the file holds no report.
+Report ReadReport(const std::string& path);
+
+// Prints one JSON line, and a summary on stderr. Returns true if no step had an error.
+bool PrintReport(const Report& report);
+
+}  // namespace farm_load
