@@ -9,8 +9,7 @@
 namespace mendfs::fuse {
 namespace {
 
-constexpr std::pair<fuse_opcode, std::string_view> kOperations[] = {
-    // NOLINT(*-avoid-c-arrays)
+constexpr auto kOperations = std::to_array<std::pair<fuse_opcode, std::string_view>>({
     {FUSE_LOOKUP, "lookup"},
     {FUSE_GETATTR, "getattr"},
     {FUSE_SETATTR, "setattr"},
@@ -44,7 +43,7 @@ constexpr std::pair<fuse_opcode, std::string_view> kOperations[] = {
     {FUSE_COPY_FILE_RANGE, "copy_file_range"},
     {FUSE_RENAME2, "rename"},
     {FUSE_SETLKW, "setlk"},
-};
+});
 
 constexpr auto kNamesByOpcode = [] {
   std::array<std::string_view, FUSE_COPY_FILE_RANGE + 1> names;
