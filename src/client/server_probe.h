@@ -8,7 +8,8 @@
 namespace mendfs {
 
 // Succeeds if the server answers a small and a large message, whether or not it votes. Otherwise the error
-// names the cause. Waits up to Timing::round_timeout for each.
+// names the cause. Waits up to Timing::round_timeout for each. The large message travels in packets of the
+// full size, and its result chooses the packet size of the channel's bulk connection.
 Task<Result<>> ProbeServer(ReplicaSet& set, size_t replica_index);
 
 // Why a call on the channel has ended with Status::kUnreachable.

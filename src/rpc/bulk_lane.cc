@@ -18,9 +18,11 @@ constexpr int kChecksPerStallTimeout = 8;
 
 std::optional<TransferNumber> BulkLane::Enqueue(const OutgoingRequest& request) {
   const TimePoint now = scheduler_.GetTime();
-  if (connection_ == nullptr) {
+  if (connection_ == nullptr || has_small_packets_ != UsesSmallPackets()) {
     if (now < next_connect_time_) return std::nullopt;
-    connection_ = channel_.OpenConnection(*this);
+    has_small_packets_ = needs_small_packets_;
+    connection_ = has_small_packets_ ? channel_.OpenReplacement(*this) : channel_.OpenConnection(*this);
+    is_ping_outstanding_ = false;
     progress_ = {};
   }
   const bool was_idle = sent_.empty();
@@ -137,7 +139,9 @@ Task<> BulkLane::MonitorConnection() {
   while (connection_ != nullptr) {
     if (sent_.empty()) {
       const bool is_notified = co_await became_busy_.Wait(scheduler_.GetTime() + timing_.bulk_idle_timeout);
-      if (!is_notified && sent_.empty()) Close();
+      if (is_notified || !sent_.empty()) continue;
+      needs_small_packets_ = false;
+      Close();
       continue;
     }
     co_await scheduler_.Sleep(timing_.bulk_stall_timeout / kChecksPerStallTimeout);
@@ -147,8 +151,8 @@ Task<> BulkLane::MonitorConnection() {
     if (std::exchange(was_stalled, is_stalled) && is_stalled) {
       CountBranch("stalled bulk connection closed");
       stall_time_ = scheduler_.GetTime();
-      failure_time_ = failure_time_.value_or(GetSilenceStart());
-      Close(/*has_stalled=*/true);
+      needs_small_packets_ = true;
+      Close(has_small_packets_ ? DisconnectType::kStalledSmallPackets : DisconnectType::kStalledLargePackets);
     }
   }
 }
@@ -159,14 +163,14 @@ void BulkLane::CloseIfStalled() {
   if (progress_time_ <= scheduler_.GetTime() - timing_.reconnect_interval) Close();
 }
 
-void BulkLane::Close(bool has_stalled) {
+void BulkLane::Close(DisconnectType type) {
   connection_.reset();
   is_ping_outstanding_ = false;
   sent_.clear();
   waiting_.clear();
   order_key_counts_.clear();
   waiting_bytes_ = detached_bytes_ = sent_bytes_ = 0;
-  channel_.HandleBulkClose(has_stalled);
+  channel_.HandleBulkClose(type);
 }
 
 void BulkLane::HandleClose(const Error& error) {
@@ -199,10 +203,8 @@ void BulkLane::FinishTransfer(RequestId id, Status status) {
   if (transfer == sent_.end()) return;
   const TimePoint now = scheduler_.GetTime();
   const size_t cost_bytes = transfer->request.traffic_class.cost_bytes;
-  if (status == Status::kOk && cost_bytes > kMaxSinglePacketBytes) {
+  if (status == Status::kOk && cost_bytes > kMaxSinglePacketBytes)
     estimator_.RecordDelivery(cost_bytes, now - transfer->enqueue_time, now);
-    failure_time_.reset();
-  }
   reply_time_ = progress_time_ = now;
   last_answered_number_ = std::max(last_answered_number_, transfer->number);
   sent_bytes_ -= cost_bytes;

@@ -18,6 +18,13 @@ namespace mendfs {
 
 class Channel;
 
+enum class DisconnectType : uint8_t {
+  kControl,
+  kBulk,
+  kStalledLargePackets,  // The next bulk connection uses small packets.
+  kStalledSmallPackets,
+};
+
 // Increases with each request of a lane.
 using TransferNumber = uint64_t;
 
@@ -37,7 +44,11 @@ class BulkLane final : public ConnectionHandler {
   // Fails all requests, unless bytes have moved within Timing::reconnect_interval.
   void CloseIfStalled();
   // Fails all requests.
-  void Close(bool has_stalled = false);
+  void Close(DisconnectType type = DisconnectType::kBulk);
+  // Applies to the next request that finds the lane idle. A stall sets it, and the idle timeout clears it.
+  void SetNeedsSmallPackets(bool needs_small_packets) { needs_small_packets_ = needs_small_packets; }
+  // Whether a new request would travel in small packets.
+  bool UsesSmallPackets() const { return sent_.empty() ? needs_small_packets_ : has_small_packets_; }
 
   bool HasRequestWithOrderKey(uint64_t order_key) const { return order_key_counts_.contains(order_key); }
   // No later request has been answered, so the progress of the lane is progress of this one.
@@ -50,9 +61,7 @@ class BulkLane final : public ConnectionHandler {
   size_t GetWindowBytes() const { return estimator_.GetWindowBytes(scheduler_.GetTime()); }
   // How long a new request would probably take.
   Duration EstimateLatency(size_t cost_bytes) const;
-  // Since when large transfers have stalled although the replica answers small requests, if they do.
-  std::optional<TimePoint> GetFailureTime() const { return failure_time_; }
-  // When a connection was last closed for that reason.
+  // When a connection was last closed because it stalled while the replica answered small requests.
   TimePoint GetStallTime() const { return stall_time_; }
 
  private:
@@ -97,7 +106,8 @@ class BulkLane final : public ConnectionHandler {
   bool is_ping_outstanding_ = false;
   TimePoint next_connect_time_ = TimePoint::min();
   TimePoint stall_time_ = TimePoint::min();
-  std::optional<TimePoint> failure_time_;
+  bool needs_small_packets_ = false;
+  bool has_small_packets_ = false;  // Of connection_.
   std::unique_ptr<Connection> connection_;
   Signal became_busy_{scheduler_};
   TaskScope monitor_;

@@ -82,7 +82,15 @@ void CallBase::HandleDisconnect(size_t replica_index, DisconnectType type) {
   std::optional<TransferNumber>& transfer = deliveries_[replica_index].transfer;
   if (transfer.has_value() == (type == DisconnectType::kControl)) return;
   transfer.reset();
-  has_stalled_ |= type == DisconnectType::kStalledBulk;
+  // A read of blobs is idempotent, and the other replicas may be behind the same path.
+  if (type == DisconnectType::kStalledLargePackets && request_.traffic_class.is_cancellable &&
+      statuses_[replica_index] == Status::kPending) {
+    CountBranch("stalled read repeated with small packets");
+    Send(replica_index);
+    replica_finished_.NotifyAll();
+    return;
+  }
+  has_stalled_ |= type >= DisconnectType::kStalledLargePackets;
   Finish(replica_index, Status::kUnreachable);
 }
 

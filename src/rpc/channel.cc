@@ -304,8 +304,6 @@ void Channel::HandleBulkReply(const ReplyHeader& header, Decoder& decoder) {
   set_.HandleReply(replica_index_, header, decoder);
 }
 
-void Channel::HandleBulkClose(bool has_stalled) {
-  set_.HandleDisconnect(replica_index_, has_stalled ? DisconnectType::kStalledBulk : DisconnectType::kBulk);
-}
+void Channel::HandleBulkClose(DisconnectType type) { set_.HandleDisconnect(replica_index_, type); }
 
 }  // namespace mendfs

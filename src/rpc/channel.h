@@ -17,8 +17,6 @@ namespace mendfs {
 
 class ReplicaSet;
 
-enum class DisconnectType : uint8_t { kControl, kBulk, kStalledBulk };
-
 struct SendResult {
   bool is_accepted = false;
   std::optional<TransferNumber> transfer;  // Set if the request went to the bulk lane.
@@ -91,7 +89,7 @@ class Channel final : public ConnectionHandler {
   void RecordCloseCause(const Error& error);
   void DropConnection();
   void HandleBulkReply(const ReplyHeader& header, Decoder& decoder);
-  void HandleBulkClose(bool has_stalled);
+  void HandleBulkClose(DisconnectType type);
 
   bool NeedsBulkLane(const TrafficClass& traffic_class) const;
   bool HasQueueSpace() const;

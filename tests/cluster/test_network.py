@@ -158,15 +158,16 @@ def test_drop_that_moves_between_servers_causes_no_stall(start_routed_cluster, o
     assert max(seconds for _, seconds in calls) < 1
 
 
-@pytest.mark.parametrize("write_bytes, expected_error_code", [(4096, 0), (65536, errno.EIO)])
-def test_dropped_large_packets_block_no_small_call(start_routed_cluster, open_file, write_bytes,
-                                                   expected_error_code):
+@pytest.mark.parametrize("max_packet_bytes, write_bytes, expected_error_code",
+                         [(1500, 4096, 0), (1500, 65536, 0), (1200, 65536, errno.EIO)])
+def test_dropped_large_packets_block_no_small_call(start_routed_cluster, open_file, max_packet_bytes,
+                                                   write_bytes, expected_error_code):
     cluster = start_routed_cluster(mtu=9000)
     held_descriptors = hold_files(open_file, cluster.mounts[0])
     frame = open_file(cluster.mounts[0] / "frame")
     directory = cluster.mounts[0] / "directory"
     (directory / "entry").mkdir(parents=True)
-    cluster.drop_packets(["c0"], "meta length > 1500")
+    cluster.drop_packets(["c0"], f"meta length > {max_packet_bytes}")
 
     small_calls = []
     with ThreadPoolExecutor(1) as executor:

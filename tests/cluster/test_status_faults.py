@@ -12,6 +12,8 @@ from operator_support import expect_failure, get_status, run_in_background, run_
 
 MEBIBYTE = 1 << 20
 LARGE_PACKETS = "meta length > 1500"
+# Also those of a connection that has fallen back to 1,280 bytes.
+FULL_PACKETS = "meta length > 1200"
 # A record may be 5 s late, and its data 5 s more.
 MAX_UNREPORTED_SECONDS = 10
 
@@ -57,7 +59,7 @@ def test_server_that_cannot_copy_a_small_backlog(start_routed_cluster):
             os.truncate(cluster.mounts[0] / "small", 0)
 
     cluster = start_routed_cluster(mtu=9000)
-    cluster.set_rules(f"ip saddr != {{admin}} ip daddr {{s2}} {LARGE_PACKETS} drop")
+    cluster.set_rules(f"ip saddr != {{admin}} ip daddr {{s2}} {FULL_PACKETS} drop")
     (cluster.mounts[0] / "frame").write_bytes(os.urandom(4 * MEBIBYTE))
     (cluster.mounts[0] / "small").touch()
     is_finished = threading.Event()

@@ -11,7 +11,7 @@ from local_cluster import Cluster, parse_report, run_command
 COMMAND = [sys.executable, Path(__file__).with_name("check_promises.py")]
 PARTIAL_FAULT_GROUPS = {
     "hung_disks": ["hang_disks", "hang_disks_and_reboot_peers"],
-    "frozen_mount": ["freeze_mount"],
+    "frozen_mount": ["freeze_mount", "drop_large_client_packets"],
     "full_disks": ["fill_disks", "fill_disks_and_kill_peers"],
     "damaged_bytes": ["damage_blob", "damage_index", "flip_bits"],
     "busy_client_link": ["saturate_client_downlink", "saturate_client_uplink"],

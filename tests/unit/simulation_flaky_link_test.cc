@@ -57,7 +57,7 @@ TEST_P(SimulatedWriteSizeTest, DropThatMovesBetweenServersDelaysWritesBriefly) {
   RunScenario(scenario());
 }
 
-TEST_P(SimulatedWriteSizeTest, DroppedLargePacketsFailLargeCallsAndBlockNoSmallOne) {
+TEST_P(SimulatedWriteSizeTest, DroppedLargePacketsFailNoCallAndBlockNoSmallOne) {
   const auto scenario = [&]() -> Task<> {
     const FileId readable_id = co_await CreateFile(client_, 1);
     std::vector<FileId> file_ids(8);
@@ -82,8 +82,8 @@ TEST_P(SimulatedWriteSizeTest, DroppedLargePacketsFailLargeCallsAndBlockNoSmallO
     small_calls.Spawn(ReportReachability(mount_.GetSession().cluster, "mount"));
     const auto expect_result = [&](Task<int> call) -> Task<> {
       const Duration start_time = GetTime();
-      EXPECT_EQ(co_await call, GetParam() < kMaxControlCostBytes ? 0 : EIO);
-      EXPECT_LT(GetTime() - start_time, 8s);
+      EXPECT_EQ(co_await call, 0);
+      EXPECT_LT(GetTime() - start_time, 2500ms);
     };
     TaskGroup calls(mount_.host);
     for (const FileId file_id : file_ids)
@@ -93,6 +93,51 @@ TEST_P(SimulatedWriteSizeTest, DroppedLargePacketsFailLargeCallsAndBlockNoSmallO
     co_await ExpectFilesStillHeld();
     GetLink(mount_.host) = {};
     EXPECT_EQ(co_await TryWrite(mount_, file_ids[0], MakeContent(GetParam())), 0);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(SimulatedFlakyLinkTest, FirstReadAfterLargePacketsAreDroppedSucceeds) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await CreateFile(client_, 1);
+    GetLink(mount_.host).max_message_bytes = 1500;
+    const Duration start_time = GetTime();
+    EXPECT_EQ(co_await TryRead(mount_, file_id, 0, kMebibyte), 0);
+    EXPECT_LT(GetTime() - start_time, 2s);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(SimulatedFlakyLinkTest, LargeCallsFailInTimeIfSmallPacketsAreDroppedToo) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId readable_id = co_await CreateFile(client_, 1);
+    const FileId file_id = co_await CreateFile(mount_);
+    GetLink(mount_.host).max_message_bytes = 1000;
+    Duration start_time = GetTime();
+    EXPECT_EQ(co_await TryRead(mount_, readable_id, 0, kMebibyte), EIO);
+    EXPECT_LT(GetTime() - start_time, 8s);
+    co_await Sleep(2 * Timing().bulk_idle_timeout);
+    start_time = GetTime();
+    EXPECT_EQ(co_await TryWrite(mount_, file_id, mebibyte_), EIO);
+    EXPECT_LT(GetTime() - start_time, 8s);
+    GetLink(mount_.host) = {};
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(SimulatedFlakyLinkTest, BulkConnectionReturnsToLargePackets) {
+  const auto scenario = [&]() -> Task<> {
+    const BulkLane& lane = mount_.GetSession().cluster.GetSet(0).GetChannel(0).GetBulkLane();
+    TaskScope tasks;
+    tasks.Spawn(ReportReachability(mount_.GetSession().cluster, "mount"));
+    tasks.Spawn(MeasureWrites(mount_, co_await CreateFile(mount_), 64 << 10));
+    GetLink(mount_.host).max_message_bytes = 1500;
+    co_await Sleep(12s);
+    EXPECT_TRUE(lane.UsesSmallPackets());
+    GetLink(mount_.host) = {};
+    co_await Sleep(Timing().reachability_interval);
+    EXPECT_FALSE(lane.UsesSmallPackets());
+    EXPECT_LT(GetLongestWrite(), 2500ms);
   };
   RunScenario(scenario());
 }
