@@ -47,7 +47,8 @@ Task<> LeaseTable::Recall(const Key& key) {
     absl::erase_if(holders, [now = scheduler_.GetTime()](const auto& lease) { return lease.second <= now; });
   };
   erase_expired();
-  if (leases.waiting_change_count++ == 0) {
+  if (leases.waiting_change_count++ == 0 && !holders.empty()) {
+    recalled_keys_.insert(key);
     for (const auto& [holder, expiry] : holders) send_recall_(holder, key);
   }
   while (!holders.empty()) {
@@ -55,7 +56,17 @@ Task<> LeaseTable::Recall(const Key& key) {
     CountBranch("accept waited for a lease to expire");
     erase_expired();
   }
-  if (--leases.waiting_change_count == 0) leases_.Erase(key);
+  if (--leases.waiting_change_count > 0) co_return;
+  recalled_keys_.erase(key);
+  leases_.Erase(key);
+}
+
+void LeaseTable::RepeatRecalls(HolderId holder) {
+  for (const Key& key : recalled_keys_) {
+    if (!leases_.Find(key)->expiry_by_holder.contains(holder)) continue;
+    CountBranch("recall repeated on a new connection");
+    send_recall_(holder, key);
+  }
 }
 
 }  // namespace mendfs

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstdint>
 #include <functional>
@@ -24,6 +25,8 @@ class LeaseTable {
   bool HasLeases(const Key& key) { return leases_.Find(key) != nullptr; }
   // Returns when the key has no lease. The caller must apply its change before it suspends again.
   Task<> Recall(const Key& key);
+  // Sends the recalls again that `holder` has not answered.
+  void RepeatRecalls(HolderId holder);
   void EvictExpired(size_t max_visit_count);
 
  private:
@@ -37,6 +40,7 @@ class LeaseTable {
   std::function<void(HolderId, const Key&)> send_recall_;
   Signal released_;
   ExpiringMap<Leases> leases_;
+  absl::btree_set<Key> recalled_keys_;  // Those for which a change waits.
 };
 
 }  // namespace mendfs

@@ -31,6 +31,7 @@ Channel::Channel(ReplicaSet& set, size_t replica_index, std::string address)
       scheduler_(set.GetCluster().scheduler),
       replica_index_(replica_index),
       address_(std::move(address)),
+      announcement_{.channel_id = scheduler_.DrawRandom()},
       reconnector_(*this, scheduler_),
       bulk_lane_(*this, scheduler_, set.GetTiming()) {}
 
@@ -103,10 +104,16 @@ std::unique_ptr<Connection> Channel::OpenReplacement(ConnectionHandler& handler)
                                                            handler);
 }
 
+void Channel::AnnounceConnection() {
+  ++announcement_.connection_number;
+  connection_->Send(EncodeRequest(kUnsolicitedId, announcement_));
+}
+
 bool Channel::Transmit(const Fragments& request) {
   if (connection_ == nullptr) {
     if (scheduler_.GetTime() < next_connect_time_) return false;
     connection_ = OpenConnection(*this);
+    AnnounceConnection();
   }
   if (outstanding_count_++ == 0) silence_start_ = scheduler_.GetTime();
   connection_->Send(request);
@@ -292,6 +299,7 @@ void Channel::ReplaceConnection(std::unique_ptr<Connection> connection, Buffer r
   connection_ = std::move(connection);
   connection_->SetHandler(*this);
   uses_small_packets_ = true;
+  AnnounceConnection();
   HandleMessage(std::move(reply));
   set_.GetCluster().VerifyConnections();
 }

@@ -87,6 +87,7 @@ class Channel final : public ConnectionHandler {
   // `reply` answers a ping on `connection`.
   void ReplaceConnection(std::unique_ptr<Connection> connection, Buffer reply);
   void RecordCloseCause(const Error& error);
+  void AnnounceConnection();
   void DropConnection();
   void HandleBulkReply(const ReplyHeader& header, Decoder& decoder);
   void HandleBulkClose(DisconnectType type);
@@ -105,6 +106,7 @@ class Channel final : public ConnectionHandler {
   Scheduler& scheduler_;
   size_t replica_index_;
   std::string address_;
+  AnnounceChannelRequest announcement_;  // Of the latest control connection.
   size_t outstanding_count_ = 0;
   bool is_ping_outstanding_ = false;
   bool is_silent_ = false;  // It has been found unresponsive since its latest message.

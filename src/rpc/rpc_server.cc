@@ -16,6 +16,7 @@ size_t EstimateRequestBytes(const Request& request, size_t message_bytes) {
   if (std::holds_alternative<PingRequest>(request) || std::holds_alternative<UnlockRequest>(request) ||
       std::holds_alternative<RenewLockRequest>(request) ||
       std::holds_alternative<ReleaseLeasesRequest>(request) ||
+      std::holds_alternative<AnnounceChannelRequest>(request) ||
       std::holds_alternative<CancelRequest>(request) || std::holds_alternative<StatusRequest>(request)) {
     return 0;
   }
@@ -111,6 +112,8 @@ bool RpcServer::IsAbandoned(const Caller& caller) const {
   const auto request = endpoint->second->is_cancelled_by_id.find(caller.request_id);
   return request != endpoint->second->is_cancelled_by_id.end() && request->second;
 }
+
+void RpcServer::Close(ConnectionId connection_id) { endpoints_.erase(connection_id); }
 
 void RpcServer::Send(ConnectionId connection_id, const Fragments& message) {
   if (const auto endpoint = endpoints_.find(connection_id); endpoint != endpoints_.end())

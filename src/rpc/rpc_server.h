@@ -57,6 +57,8 @@ class RpcServer {
   }
 
   void Send(ConnectionId connection_id, const Fragments& message);
+  // No further request of the connection is handled. Does nothing if it has closed.
+  void Close(ConnectionId connection_id);
 
  private:
   class Endpoint;

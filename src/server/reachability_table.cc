@@ -35,7 +35,8 @@ void ReachabilityTable::AddReport(const Caller& caller, ReachabilityReport repor
   if (CountClients() >= kMaxReachabilityReportCount && !groups_[mask].empty()) return;
   const TimePoint now = scheduler_.GetTime();
   const auto probe_age = std::clamp<Duration>(Duration(report.probe_age_nanoseconds), 0s, 24h);
-  groups_[mask].emplace(client_id, Entry{caller, std::move(report), now - probe_age, now});
+  groups_[mask].emplace(client_id, Entry{channels_.GetChannelId(caller.connection_id), std::move(report),
+                                         now - probe_age, now});
 }
 
 Task<> ReachabilityTable::EvictPeriodically() {
@@ -44,7 +45,7 @@ Task<> ReachabilityTable::EvictPeriodically() {
     for (size_t mask = 0; mask < groups_.size(); ++mask) {
       absl::erase_if(groups_[mask], [&](const auto& item) {
         const Duration age = scheduler_.GetTime() - item.second.report_time;
-        if (!rpc_server_.IsConnected(item.second.caller))
+        if (!channels_.IsConnected(item.second.channel_id))
           return mask != kAllReplicasMask || age > timing_.reachability_interval;
         return mask != 0 && age > kFailureLifetimeFactor * timing_.reachability_interval;
       });
@@ -55,7 +56,8 @@ Task<> ReachabilityTable::EvictPeriodically() {
 Task<> ReachabilityTable::SurveyClients(Fragments message) {
   const TimePoint start_time = scheduler_.GetTime();
   for (const Group& group : groups_) {
-    for (const auto& [client_id, entry] : group) rpc_server_.Send(entry.caller.connection_id, message);
+    for (const auto& [client_id, entry] : group)
+      rpc_server_.Send(channels_.GetConnection(entry.channel_id), message);
   }
   const auto has_outdated_report = [&](const Group& group) {
     return std::ranges::any_of(group, [&](const auto& item) { return item.second.probe_time < start_time; });

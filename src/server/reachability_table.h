@@ -8,16 +8,18 @@
 
 #include "cluster/timing.h"
 #include "rpc/rpc_server.h"
+#include "server/channel_table.h"
 
 namespace mendfs {
 
 class ReachabilityTable {
  public:
-  ReachabilityTable(Scheduler& scheduler, const Timing& timing, RpcServer& rpc_server)
-      : scheduler_(scheduler), timing_(timing), rpc_server_(rpc_server) {}
+  ReachabilityTable(Scheduler& scheduler, const Timing& timing, RpcServer& rpc_server,
+                    const ChannelTable& channels)
+      : scheduler_(scheduler), timing_(timing), rpc_server_(rpc_server), channels_(channels) {}
 
   void AddReport(const Caller& caller, ReachabilityReport report);
-  // Removes the reports of closed connections, and the failures that a client has stopped renewing.
+  // Removes the reports of disconnected channels, and the failures that a client has stopped renewing.
   Task<> EvictPeriodically();
   // Sends `message` to each client, and waits until all have reported a later probe. A frozen client never
   // does, so the wait ends after Timing::quorum_timeout.
@@ -28,7 +30,7 @@ class ReachabilityTable {
 
  private:
   struct Entry {
-    Caller caller;
+    ChannelId channel_id = 0;
     ReachabilityReport report;
     TimePoint probe_time;
     TimePoint report_time;
@@ -38,6 +40,7 @@ class ReachabilityTable {
   Scheduler& scheduler_;
   const Timing& timing_;
   RpcServer& rpc_server_;
+  const ChannelTable& channels_;
   // By the bit mask of the replicas that the clients cannot reach.
   std::array<Group, size_t{1} << kReplicaCount> groups_;
 };

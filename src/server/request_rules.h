@@ -18,7 +18,7 @@ template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
               ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport, SurveyClientsRequest,
-              CancelRequest>;
+              CancelRequest, AnnounceChannelRequest>;
 
 // A digest chooses its own priority.
 template <typename RequestType>
