@@ -6,6 +6,8 @@
 #include <map>
 #include <span>
 
+#include "client/server_probe.h"
+
 namespace mendfs {
 namespace {
 
@@ -48,7 +50,7 @@ const ClientFailure* FindClientsWithoutQuorum(std::span<const ServerBacklog> mem
     for (const ClientFailure& failure : reporter.status->client_failures) {
       size_t usable_count = 0;
       for (size_t index = 0; index < kReplicaCount; ++index)
-        usable_count += members[index].IsVoting() && failure.errors[index].empty() ? 1 : 0;
+        usable_count += members[index].IsVoting() && failure.CanUse(index) ? 1 : 0;
       if (usable_count < kQuorumSize) return &failure;
     }
   }
@@ -62,7 +64,9 @@ std::optional<std::string> FindOutage(std::span<const ServerBacklog> members, si
     return fmt::format("set {} refuses reads and writes: {} of its {} servers vote", set_index, voting_count,
                        kReplicaCount);
   }
-  const auto is_usable = [](const ServerBacklog& member) { return member.IsVoting() && !member.probe_error; };
+  const auto is_usable = [](const ServerBacklog& member) {
+    return member.IsVoting() && (!member.probe_error || member.probe_error->code == kNeedsSmallPacketsCode);
+  };
   if (std::cmp_less(std::ranges::count_if(members, is_usable), kQuorumSize))
     return fmt::format("set {} has no quorum for this host", set_index);
   const auto holds_all_keys = [](const ServerBacklog& member) {

@@ -75,13 +75,21 @@ class SetReporter {
       error.clear();
     } else if (!error.empty()) {
       // A lost large message blocks its connection, so a later timeout says less than the first cause.
-      if (result.error().code != ETIMEDOUT) error = FormatError(result.error());
+      const bool was_usable = (report_.small_packet_mask & (1U << replica_index)) != 0;
+      if (was_usable || result.error().code != ETIMEDOUT) SetError(replica_index, result.error());
     } else {
       // One timeout may come from a pause of this process.
       co_await scheduler_.Sleep(cluster_.timing.hedge_delay);
-      if (!co_await ProbeServer(set, replica_index)) error = FormatError(result.error());
+      if (const Result<> repeated = co_await ProbeServer(set, replica_index); !repeated)
+        SetError(replica_index, (repeated.error().code == ETIMEDOUT ? result : repeated).error());
     }
     was_failing_[replica_index] = set.GetChannel(replica_index).GetFailureTime().has_value();
+  }
+
+  void SetError(size_t replica_index, const Error& error) {
+    report_.errors[replica_index] = FormatError(error);
+    report_.small_packet_mask &= ~(1U << replica_index);
+    if (error.code == kNeedsSmallPacketsCode) report_.small_packet_mask |= 1U << replica_index;
   }
 
   void SendReport(ReplicaSet& set) {

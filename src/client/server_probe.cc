@@ -61,9 +61,12 @@ Task<Result<>> ProbeServer(ReplicaSet& set, size_t replica_index) {
     co_return tl::unexpected(GetUnreachableCause(set.GetChannel(replica_index)));
   const bool has_reply = co_await SendLargeProbe(set, replica_index);
   set.GetChannel(replica_index).GetBulkLane().SetNeedsSmallPackets(!has_reply);
-  if (!has_reply)
-    co_return MakeError(EMSGSIZE, "small messages get a reply, but one of {} bytes does not", kProbeBytes);
-  co_return {};
+  if (has_reply) co_return {};
+  if (!co_await SendProbe(set, replica_index, kProbeBytes))
+    co_return MakeError(ECOMM, "small messages get a reply, but one of {} bytes does not", kProbeBytes);
+  co_return MakeError(kNeedsSmallPacketsCode,
+                      "small messages get a reply, but one of {} bytes needs packets of a reduced size",
+                      kProbeBytes);
 }
 
 Error GetUnreachableCause(const Channel& channel) {

@@ -1,11 +1,15 @@
 // Tests the network path from this process to one server.
 #pragma once
 
+#include <cerrno>
 #include <cstddef>
 
 #include "rpc/replica_set.h"
 
 namespace mendfs {
+
+// The path drops large packets, but all calls work.
+inline constexpr int kNeedsSmallPacketsCode = EMSGSIZE;
 
 // Succeeds if the server answers a small and a large message, whether or not it votes. Otherwise the error
 // names the cause. Waits up to Timing::round_timeout for each. The large message travels in packets of the

@@ -37,6 +37,11 @@ struct ClientFailure {
   // From the report of one of them.
   std::string client_name;
   std::array<std::string, kReplicaCount> errors;
+  uint8_t small_packet_mask = 0;  // See ReachabilityReport.
+
+  bool CanUse(size_t replica_index) const {
+    return errors[replica_index].empty() || (small_packet_mask & (1U << replica_index)) != 0;
+  }
 };
 
 // Sums since the replica was opened.

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxDetachedBytes = size_t{32} << 20U;
 // Between two samples. A ping and its reply are smaller.
 constexpr uint64_t kMinProgressBytes = 512;
+// The handshake of a connection transfers less.
+constexpr uint64_t kMaxSetupBytes = 1024;
 constexpr int kChecksPerStallTimeout = 8;
 
 }  // namespace
@@ -148,19 +150,29 @@ Task<> BulkLane::MonitorConnection() {
     channel_.Probe();
     // After a pause of either process, the control connection may merely have been served first.
     const bool is_stalled = !sent_.empty() && IsStalled();
-    if (std::exchange(was_stalled, is_stalled) && is_stalled) {
-      CountBranch("stalled bulk connection closed");
-      stall_time_ = scheduler_.GetTime();
-      needs_small_packets_ = true;
-      Close(has_small_packets_ ? DisconnectType::kStalledSmallPackets : DisconnectType::kStalledLargePackets);
-    }
+    if (std::exchange(was_stalled, is_stalled) && is_stalled) CloseAfterStall();
   }
+}
+
+void BulkLane::CloseAfterStall() {
+  CountBranch("stalled bulk connection closed");
+  stall_time_ = scheduler_.GetTime();
+  needs_small_packets_ = true;
+  Close(has_small_packets_ ? DisconnectType::kStalledSmallPackets : DisconnectType::kStalledLargePackets);
 }
 
 void BulkLane::CloseIfStalled() {
   if (connection_ == nullptr) return;
   Poll();
-  if (progress_time_ <= scheduler_.GetTime() - timing_.reconnect_interval) Close();
+  if (progress_time_ > scheduler_.GetTime() - timing_.reconnect_interval) return;
+  // A path that passes the handshake and nothing after it has no outage. It may block each control connection
+  // too, before MonitorConnection can detect the stall.
+  if (!sent_.empty() && progress_.is_established && progress_.awaits_acknowledgment &&
+      progress_.transferred_bytes < kMaxSetupBytes) {
+    CloseAfterStall();
+  } else {
+    Close();
+  }
 }
 
 void BulkLane::Close(DisconnectType type) {

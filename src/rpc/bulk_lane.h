@@ -84,6 +84,7 @@ class BulkLane final : public ConnectionHandler {
   Task<> MonitorConnection();
   TimePoint GetSilenceStart() const { return std::max(progress_time_, busy_time_); }
   bool IsStalled() const;
+  void CloseAfterStall();
 
   Channel& channel_;
   Scheduler& scheduler_;

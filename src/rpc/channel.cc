@@ -68,7 +68,7 @@ bool Channel::NeedsBulkLane(const TrafficClass& traffic_class) const {
   const size_t cost_bytes = traffic_class.cost_bytes;
   if (cost_bytes > LimitControlBytes(kMaxControlCostBytes)) return true;
   if (cost_bytes <= kMaxSinglePacketBytes) return false;
-  if (traffic_class.needs_large_packets && uses_small_packets_) return true;
+  if (traffic_class.is_probe && uses_small_packets_ != bulk_lane_.UsesSmallPackets()) return true;
   return control_cost_bytes_ + cost_bytes > kControlWindowBytes;
 }
 

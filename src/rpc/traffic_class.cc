@@ -36,7 +36,7 @@ TrafficClass Classify(const ScanRequest& request, size_t /*message_bytes*/) {
 // A heartbeat and the report of a few files stay on the control connection.
 TrafficClass Classify(const KeepOpenRequest& /*request*/, size_t message_bytes) { return {message_bytes}; }
 TrafficClass Classify(const ProbeRequest& /*request*/, size_t message_bytes) {
-  return {.cost_bytes = 2 * message_bytes, .needs_large_packets = true};
+  return {.cost_bytes = 2 * message_bytes, .is_probe = true};
 }
 TrafficClass Classify(const DigestRequest& /*request*/, size_t message_bytes) {
   return {.cost_bytes = message_bytes, .holds_window = false};

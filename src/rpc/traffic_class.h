@@ -25,7 +25,7 @@ struct TrafficClass {
   bool is_cancellable = false;  // The server can save work if the caller abandons the request.
   // False if the server may first need a reply from the caller. Two full windows would wait for each other.
   bool holds_window = true;
-  bool needs_large_packets = false;  // Its purpose is to test them.
+  bool is_probe = false;  // It tests the packet size of the bulk connection.
 };
 
 struct OutgoingRequest {

@@ -30,6 +30,8 @@ void ReachabilityTable::AddReport(const Caller& caller, ReachabilityReport repor
     SanitizeText(report.errors[index]);
     if (!report.errors[index].empty()) mask |= size_t{1} << index;
   }
+  report.small_packet_mask &= mask;
+  mask |= size_t{report.small_packet_mask} << kReplicaCount;
   const uint64_t client_id = report.client_id;
   for (Group& group : groups_) group.erase(client_id);
   if (CountClients() >= kMaxReachabilityReportCount && !groups_[mask].empty()) return;
@@ -46,7 +48,7 @@ Task<> ReachabilityTable::EvictPeriodically() {
       absl::erase_if(groups_[mask], [&](const auto& item) {
         const Duration age = scheduler_.GetTime() - item.second.report_time;
         if (!channels_.IsConnected(item.second.channel_id))
-          return mask != kAllReplicasMask || age > timing_.reachability_interval;
+          return (mask & kAllReplicasMask) != kAllReplicasMask || age > timing_.reachability_interval;
         return mask != 0 && age > kFailureLifetimeFactor * timing_.reachability_interval;
       });
     }
@@ -79,7 +81,8 @@ std::vector<ClientFailure> ReachabilityTable::ListFailures() const {
   for (size_t mask = 1; mask < groups_.size(); ++mask) {
     if (groups_[mask].empty()) continue;
     const ReachabilityReport& example = groups_[mask].begin()->second.report;
-    failures.push_back({static_cast<uint32_t>(groups_[mask].size()), example.client_name, example.errors});
+    failures.push_back({static_cast<uint32_t>(groups_[mask].size()), example.client_name, example.errors,
+                        example.small_packet_mask});
   }
   return failures;
 }

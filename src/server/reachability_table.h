@@ -41,8 +41,8 @@ class ReachabilityTable {
   const Timing& timing_;
   RpcServer& rpc_server_;
   const ChannelTable& channels_;
-  // By the bit mask of the replicas that the clients cannot reach.
-  std::array<Group, size_t{1} << kReplicaCount> groups_;
+  // By the bit mask of the replicas that the clients report an error for, and above it the small_packet_mask.
+  std::array<Group, size_t{1} << (2 * kReplicaCount)> groups_;
 };
 
 }  // namespace mendfs

@@ -158,16 +158,14 @@ def test_drop_that_moves_between_servers_causes_no_stall(start_routed_cluster, o
     assert max(seconds for _, seconds in calls) < 1
 
 
-@pytest.mark.parametrize("max_packet_bytes, write_bytes, expected_error_code",
-                         [(1500, 4096, 0), (1500, 65536, 0), (1200, 65536, errno.EIO)])
-def test_dropped_large_packets_block_no_small_call(start_routed_cluster, open_file, max_packet_bytes,
-                                                   write_bytes, expected_error_code):
+@pytest.mark.parametrize("write_bytes", [4096, 65536])
+def test_dropped_large_packets_block_no_small_call(start_routed_cluster, open_file, write_bytes):
     cluster = start_routed_cluster(mtu=9000)
     held_descriptors = hold_files(open_file, cluster.mounts[0])
     frame = open_file(cluster.mounts[0] / "frame")
     directory = cluster.mounts[0] / "directory"
     (directory / "entry").mkdir(parents=True)
-    cluster.drop_packets(["c0"], f"meta length > {max_packet_bytes}")
+    cluster.drop_packets(["c0"], "meta length > 1500")
 
     small_calls = []
     with ThreadPoolExecutor(1) as executor:
@@ -177,10 +175,27 @@ def test_dropped_large_packets_block_no_small_call(start_routed_cluster, open_fi
             small_calls.append(measure_call(lambda: os.listdir(directory)))
             time.sleep(0.1)
     error_code, write_seconds = write.result()
-    assert error_code == expected_error_code and write_seconds < 8
+    assert error_code == 0 and write_seconds < 8
     assert all(error_code == 0 and seconds < 1 for error_code, seconds in small_calls), small_calls
     time.sleep(6)
     expect_readable(held_descriptors)
+
+
+def test_write_fails_in_time_if_no_packet_size_works(start_routed_cluster, open_file):
+    """The requests of a listing add up to a full packet, which blocks each control connection too."""
+    cluster = start_routed_cluster(mtu=9000)
+    frame = open_file(cluster.mounts[0] / "frame")
+    directory = cluster.mounts[0] / "directory"
+    (directory / "entry").mkdir(parents=True)
+    cluster.drop_packets(["c0"], "meta length > 1200")
+    with ThreadPoolExecutor(2) as executor:
+        write = executor.submit(measure_call, lambda: os.write(frame, bytes(65536)))
+        while not write.done():
+            executor.submit(measure_call, lambda: os.listdir(directory))
+            time.sleep(0.1)
+        cluster.drop_packets([])
+    error_code, write_seconds = write.result()
+    assert error_code == errno.EIO and write_seconds < 8
 
 
 def test_connections_that_a_firewall_forgot_are_replaced(start_routed_cluster):

@@ -49,6 +49,8 @@ def test_large_packets_of_a_client_are_dropped(start_routed_cluster):
     wait_for_problem(cluster, "cannot reach server 2: small messages get a reply")
     expect_refused_stop(cluster, 0, "cannot reach server 2")
     cluster.drop_packets(["c0"], LARGE_PACKETS)
+    assert get_routed_status(cluster, "c0")["health"] == "degraded"
+    cluster.drop_packets(["c0"], FULL_PACKETS)
     assert get_routed_status(cluster, "c0")["health"] == "unavailable"
 
 

@@ -100,12 +100,12 @@ class HealthScenarios : public HealthRun {
     co_await ExpectHealth(Health::kHealthy);
   }
 
-  Task<> DropLargeMessagesOfIdleClient() {
+  Task<> DropLargeMessagesOfIdleClient(size_t max_packet_bytes, Health expected_health) {
     co_await Sleep(1s);
-    cluster_.fabric.GetLink(mount_.host).max_message_bytes = 1500;
+    cluster_.fabric.GetLink(mount_.host).max_message_bytes = max_packet_bytes;
     co_await Sleep(10s);
     for (int sample_index = 0; sample_index < 60; ++sample_index) {
-      co_await ExpectHealth(Health::kUnavailable, "small messages get a reply");
+      co_await ExpectHealth(expected_health, "small messages get a reply");
       EXPECT_EQ((co_await FetchSummary()).servers[0].CountFailingClients(), 1);
       co_await Sleep(1s);
     }
@@ -246,7 +246,11 @@ TEST_F(SimulatedHealthTest, AServerThatAnIdleClientCannotReachIsNotHealthy) {
 }
 
 TEST_F(SimulatedHealthTest, APathThatDropsLargeMessagesIsNamed) {
-  ExpectCorrectRun(DropLargeMessagesOfIdleClient());
+  ExpectCorrectRun(DropLargeMessagesOfIdleClient(1000, Health::kUnavailable));
+}
+
+TEST_F(SimulatedHealthTest, ClientThatNeedsSmallPacketsDegradesTheCluster) {
+  ExpectCorrectRun(DropLargeMessagesOfIdleClient(1500, Health::kDegraded));
 }
 
 TEST_F(SimulatedHealthTest, ABusyLinkIsHealthy) { ExpectCorrectRun(SaturateLinkOfClient()); }
