@@ -37,7 +37,13 @@ The mechanisms were built together and were not measured one by one. [architectu
 - A promise lasts 4 s, and 1 MiB at a farm's share of the bandwidth takes longer, so the client now renews it.
 - After a replacement I first kept requests above 1 KiB off the control connection. The simulator passed, but a real write failed only after
   20 s: small messages added up to packets above 1,500 bytes, which blocked each new connection. A replacement now sets
-  `TCP_MAXSEG`, which also removed that rule. The same on the bulk connection would probably make such a path work completely; it was not tried.
+  `TCP_MAXSEG`, which also removed that rule.
+- Failing large transfers on such a path made the small writes of the same file wait 8 to 12.5 s behind them. A stalled bulk connection now gets
+  a successor with small packets, and in the promise check no call of that mount waits over 1.3 s. The large probe then needs a connection of its own.
+- Leases and reachability reports belonged to a connection. After a replacement a recall waited for the whole lease, and `check-stop` could miss the
+  client. Both now belong to the channel, which announces itself on each connection.
+- Waiters for a FIFO lock that stopped renewing lost their turns at a round trip of 25 to 50 ms, and 9 of 2,800 seeds of the `VerySlow` contention
+  test failed. A waiter now keeps renewing if the *shortest* round trip is long; the current one would rise with the load of the renewals.
 - The first sample of a connection's byte counters after an idle time took the bytes of earlier requests for progress, and kept forgotten
   bulk connections open for a second each.
 - A server whose replies were delayed by 0.5 s was never silent, because they kept arriving. Two slow pings in a row now make clients ask it last.

@@ -7,8 +7,7 @@ namespace mendfs {
 namespace {
 
 constexpr int kRenewalsPerLockDuration = 3;
-// Ten lock durations. Thousands of waiters that kept renewing would saturate the replica. A waiter with a
-// slow link may then lose its turn, and its next request is at the front of the queue and renews again.
+// Ten lock durations. Thousands of waiters that kept renewing would saturate the replica.
 constexpr int kMaxWaitingRenewalCount = 10 * kRenewalsPerLockDuration;
 constexpr size_t kMaxRequestCount = 6;
 // A silence is reported from this fraction of the hedge delay.
@@ -63,11 +62,14 @@ Task<LockReply> FifoLock::Acquire() {
 }
 
 Task<> FifoLock::RenewPeriodically(size_t replica_index) {
+  const Duration interval = cluster_.timing.lock_duration / kRenewalsPerLockDuration;
   for (int64_t renewal_count = 0;; ++renewal_count) {
-    co_await cluster_.scheduler.Sleep(cluster_.timing.lock_duration / kRenewalsPerLockDuration);
+    co_await cluster_.scheduler.Sleep(interval);
     const bool is_granted = hold_deadline_ != kNoDeadline;
     if (is_granted && !IsHeld()) co_return;
-    if (!is_granted && renewal_count >= kMaxWaitingRenewalCount) continue;
+    // On a slow link, the lock would expire before the first renewal that follows the grant arrives.
+    const bool is_link_fast = set_.GetChannel(replica_index).GetMinRoundTrip() < interval;
+    if (!is_granted && is_link_fast && renewal_count >= kMaxWaitingRenewalCount) continue;
     // A holder that reaches only one replica would delay the clients that reach two.
     if (!set_.GetChannel(set_.OrderVoters()[kQuorumSize - 1]).IsResponsive()) continue;
     renewal_time_ = cluster_.scheduler.GetTime();

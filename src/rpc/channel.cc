@@ -115,7 +115,7 @@ bool Channel::Transmit(const Fragments& request) {
     connection_ = OpenConnection(*this);
     AnnounceConnection();
   }
-  if (outstanding_count_++ == 0) silence_start_ = scheduler_.GetTime();
+  if (outstanding_count_++ == 0) first_request_time_ = silence_start_ = scheduler_.GetTime();
   connection_->Send(request);
   return true;
 }
@@ -155,6 +155,11 @@ void Channel::SendPing() {
   is_ping_outstanding_ = Transmit(EncodeRequest(kPingId, PingRequest{}));
   ping_time_ = scheduler_.GetTime();
   next_ping_time_ = ping_time_ + set_.GetHedgeDelay();
+}
+
+void Channel::RecordRoundTrip() {
+  if (const std::optional<TimePoint> send_time = std::exchange(first_request_time_, std::nullopt))
+    min_round_trip_ = std::min(min_round_trip_.value_or(Duration::max()), scheduler_.GetTime() - *send_time);
 }
 
 void Channel::FinishPing() {
@@ -251,6 +256,7 @@ void Channel::HandleMessage(Buffer message) {
   free_reserve_percent_ = header->free_reserve_percent;
   is_catching_up_ = header->is_catching_up;
   if (header->id != kUnsolicitedId && outstanding_count_ > 0) --outstanding_count_;
+  if (header->id != kUnsolicitedId) RecordRoundTrip();
   if (header->id == kPingId) FinishPing();
   if (const auto cost = cost_bytes_by_id_.extract(header->id)) control_cost_bytes_ -= cost.mapped();
   RecordStatus(header->status);

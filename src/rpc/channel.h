@@ -57,6 +57,8 @@ class Channel final : public ConnectionHandler {
   Duration GetAverageSilence() const { return average_silence_; }
   // The shorter round trip of the last two pings, so that a single pause does not count.
   Duration GetPingDelay() const;
+  // The shortest round trip so far, which a later overload of the replica does not raise. Zero if unknown.
+  Duration GetMinRoundTrip() const { return min_round_trip_.value_or(Duration::zero()); }
   Duration GetLastPingDuration() const { return last_ping_duration_; }
   TimePoint GetLastReplyTime() const { return last_reply_time_; }
   // When bytes of an incomplete reply last arrived on the otherwise silent control connection.
@@ -99,6 +101,7 @@ class Channel final : public ConnectionHandler {
   void SendDeferredRequests();
   Task<> SendDeferredRequestsAfterDelay();
   bool Transmit(const Fragments& request);
+  void RecordRoundTrip();
   void FinishPing();
   void RecordStatus(Status status);
 
@@ -115,6 +118,8 @@ class Channel final : public ConnectionHandler {
   TimePoint silence_start_;
   TimePoint recovery_expiry_ = TimePoint::min();
   Duration average_silence_{};
+  std::optional<Duration> min_round_trip_;
+  std::optional<TimePoint> first_request_time_;  // Since the connection was idle, until the next reply.
   TimePoint ping_time_;
   Duration last_ping_duration_{};
   Duration ping_delay_{};
