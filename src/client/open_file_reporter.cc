@@ -101,9 +101,8 @@ Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
     stored_.NotifyAll();
     if (!reply) paced_time = scheduler_.GetTime() + timing.orphan_lifetime / kRetriesPerOrphanLifetime;
     co_await scheduler_.SleepUntil(paced_time);
-    // The replica copies the rest from its peers when it returns.
-    if (!reply && IsStoredByQuorum())
-      co_await changed_.Wait(HasFiles() ? now + timing.GetHeartbeatInterval() : kNoDeadline);
+    // The replica copies the rest from its peers when it returns, but they forget a client without files.
+    if (!reply && IsStoredByQuorum()) co_await changed_.Wait(now + timing.GetHeartbeatInterval());
   }
 }
 

@@ -1,0 +1,52 @@
+// ETXTBSY across clients, after a replica has missed the end of an execution.
+#include <gtest/gtest.h>
+
+#include "client/executables.h"
+#include "unit/simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+// The parameter is the index of the server that misses the end.
+class ExecutableUseTest : public testing::TestWithParam<size_t>, public DirectedRun {
+ protected:
+  Task<> StartExecution() {
+    file_id_ = co_await MakeFile({kRootId, "program"}, "binary");
+    use_ = (co_await StartExecuting(executor_.GetSession(), file_id_)).value();
+    co_await Sleep(1s);
+    EXPECT_TRUE(HasErrorCode(co_await CheckNotExecuted(client_.GetSession(), file_id_), ETXTBSY));
+  }
+
+  // The other replicas forget a client without open files after Timing::orphan_lifetime.
+  Task<> EndExecution() {
+    use_.reset();
+    co_await Sleep(4 * Timing().orphan_lifetime);
+  }
+
+  Task<> ExpectWritableAfterHeartbeatInterval() {
+    co_await Sleep(Timing().GetHeartbeatInterval() + Timing().round_timeout);
+    const Result<> result = co_await CheckNotExecuted(client_.GetSession(), file_id_);
+    EXPECT_TRUE(result) << FormatError(result.error());
+  }
+
+  SimulatedServer& server_ = GetServer(GetParam());
+  SimulatedClient& executor_ = cluster_.AddClient("executor");
+  FileId file_id_ = 0;
+  ExecutableUse use_;
+};
+
+TEST_P(ExecutableUseTest, IdleClientCorrectsARestartedReplica) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartExecution();
+    server_.Crash(CrashType::kProcess);
+    co_await EndExecution();
+    server_.Start();
+    co_await ExpectWritableAfterHeartbeatInterval();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, ExecutableUseTest, testing::Range<size_t>(0, kReplicaCount));
+
+}  // namespace
+}  // namespace mendfs
