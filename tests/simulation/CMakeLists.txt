@@ -35,7 +35,7 @@ list(TRANSFORM rules REPLACE "^  k([A-Za-z]+),$" "\\1")
 # its own process.
 list(REMOVE_ITEM rules VerifyMessageChecksum)
 add_test(NAME simulation.detects_removal_of_VerifyMessageChecksum
-         COMMAND sh -c "seq 3000 | while read seed\ndo \"$@\" --seed $seed 2>&1 | grep '^seed .* failed' && break\ndone" sh
+         COMMAND sh -c "seq 3000 | while read seed\ndo \"$@\" --seed $seed 2>&1 | grep -a '^seed .* failed' && break\ndone" sh
                  $<TARGET_FILE:simulator> --threads 1 --count 1 --disable VerifyMessageChecksum --faults unrestricted)
 set_tests_properties(simulation.detects_removal_of_VerifyMessageChecksum PROPERTIES
                      PASS_REGULAR_EXPRESSION "seed [0-9]+ failed")
