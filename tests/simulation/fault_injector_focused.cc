@@ -101,6 +101,8 @@ Task<> FaultInjector::ReplaceMachine(size_t server_index) {
   const std::string address = fmt::format("r{}:1", random_.Draw());
   while (!co_await AnnounceNewAddress(server_index, address)) co_await WaitForFaultDuration();
   SimulatedServer& replacement = cluster_.AddReplacement(server_index, address);
+  // TakeOver copies the image to the disk of `server`, so it must fit that capacity.
+  replacement.disk.SetCapacity(capacities_[server_index]);
   co_await administrator_.host.Sleep(2 * scenario_.cluster.timing.lease_duration);
   co_await WaitForFaultDuration();
   UnblockLinks(links);
