@@ -78,3 +78,13 @@ Every repeating write must stop before it reaches the segment for restarts. Two 
 simulated servers within 100 minutes, and 850 disk probes stopped one. Refusing the reports of open files would have stopped the deletion of
 orphans, which returns the space. So a replica with an exhausted reserve keeps them in memory, and writes them once it has space. If two such
 replicas and their peer restart while a client is silent, that client's unlinked files last only as long as any other orphan.
+
+## Restarts that filled a disk
+
+Seed 701003078, one in 240,000, reported a store that had filled its own disk. The first guess was a fourth cause in the store, but the harness had
+rebuilt a replacement on a disk of 1 GiB, and then copied its 200 KiB to the old server's disk of 144 KiB. A replacement now has the capacity of
+the server that it replaces, so it also rebuilds on a small disk. Moving the large capacity with the image would have tested less.
+
+The search for other causes gave most servers 9 to 12 segments. No seed of 4,000 failed, but 18 of 16,000 did with `counts_allocations`, which the
+random simulator leaves off. The empty batch of a recovery did not end a full segment. A server that only restarted therefore extended that segment
+into the free blocks, and no checkpoint became due until it lacked the blocks for one. That batch now ends a full segment, like any other.

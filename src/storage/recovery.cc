@@ -106,7 +106,11 @@ class LogReplayer {
     // An empty batch proves that the batch before it is not torn.
     Batch seal(store_.cursor);
     ASSIGN_OR_RETURN(const bool needs_next_segment, NeedsNextSegment());
-    if (needs_next_segment) seal.EndSegment();
+    if (needs_next_segment) {
+      // A batch that ends its segment promises that the next segment exists.
+      RETURN_IF_ERROR(volume_.OpenSegment(GetNextSegment(), store_.superblock.segment_bytes));
+      seal.EndSegment();
+    }
     AlignedBuffer buffer;
     ASSIGN_OR_RETURN(store_.current_file,
                      WriteDurably(store_.cursor, seal.Encode(store_.superblock.store_id, buffer)));
@@ -132,19 +136,21 @@ class LogReplayer {
     return *reader_;
   }
 
-  // On a disk without free blocks, a batch that did not fit in the allocation of its segment may have stopped
-  // the store. The next one would too. If it returns true, the next segment exists.
+  // Whether the empty batch at the cursor must end its segment.
   Result<bool> NeedsNextSegment() {
+    // As in LogWriter. Restarts would otherwise extend the one segment that no checkpoint can release.
+    if (store_.cursor.offset + kBlockBytes >= store_.superblock.segment_bytes) return true;
+    // On a disk without free blocks, a batch that did not fit in the allocation of its segment may have
+    // stopped the store. The next one would too.
     const uint64_t margin_bytes = GetSegmentMarginBytes(store_.superblock);
-    const SegmentNumber next_number = store_.cursor.segment + kSegmentNumberStep;
     ASSIGN_OR_RETURN(const DiskSpace space, volume_.GetSpace());
     if (space.free_bytes >= 2 * margin_bytes) return false;
     ASSIGN_OR_RETURN(const uint64_t end, volume_.AllocateSegment(store_.cursor.segment, 0, false));
-    ASSIGN_OR_RETURN(const uint64_t next_end, volume_.AllocateSegment(next_number, 0, false));
-    if (end > store_.cursor.offset + margin_bytes || next_end <= margin_bytes) return false;
-    RETURN_IF_ERROR(volume_.OpenSegment(next_number, store_.superblock.segment_bytes));
-    return true;
+    ASSIGN_OR_RETURN(const uint64_t next_end, volume_.AllocateSegment(GetNextSegment(), 0, false));
+    return end <= store_.cursor.offset + margin_bytes && next_end > margin_bytes;
   }
+
+  SegmentNumber GetNextSegment() const { return store_.cursor.segment + kSegmentNumberStep; }
 
   // Applies all valid batches but the last. Returns whether a valid header follows the last.
   Result<bool> ReadBatches() {

@@ -75,6 +75,18 @@ TEST_P(StorageReclaimTest, LogLeavesReturnedBlocksToCheckpoint) {
   ExpectAllOverwritesStored();
 }
 
+TEST_P(StorageReclaimTest, RestartsDoNotFillTheDisk) {
+  constexpr uint64_t kCapacityBytes = 12 * kSegmentBytes;
+  disk.SetCapacity(kCapacityBytes);
+  // Each recovery writes one block, and the store writes nothing else.
+  for (uint64_t restart_count = 0; restart_count < 2 * kCapacityBytes / kBlockBytes; ++restart_count) {
+    ASSERT_EQ(Reopen(), 0) << "after " << restart_count << " restarts";
+    Sleep(10ms);
+  }
+  EXPECT_FALSE(failure) << FormatError(*failure);
+  EXPECT_EQ(store->Get(Table::kRecords, "key"), "0");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, StorageReclaimTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace
