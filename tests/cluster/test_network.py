@@ -181,9 +181,9 @@ def test_dropped_large_packets_block_no_small_call(start_routed_cluster, open_fi
     expect_readable(held_descriptors)
 
 
-@pytest.mark.parametrize("lists_directory", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="the write can take 16 s while the control connections are blocked too", strict=False))])
-def test_write_fails_in_time_if_no_packet_size_works(start_routed_cluster, open_file, lists_directory):
+@pytest.mark.parametrize("lists_directory, max_write_seconds", [(False, 8), (True, 25)])
+def test_write_fails_in_time_if_no_packet_size_works(start_routed_cluster, open_file, lists_directory,
+                                                     max_write_seconds):
     """The requests of a listing add up to a full packet, which blocks each control connection too."""
     cluster = start_routed_cluster(mtu=9000)
     frame = open_file(cluster.mounts[0] / "frame")
@@ -198,7 +198,7 @@ def test_write_fails_in_time_if_no_packet_size_works(start_routed_cluster, open_
             time.sleep(0.1)
         cluster.drop_packets([])
     error_code, write_seconds = write.result()
-    assert error_code == errno.EIO and write_seconds < 8
+    assert error_code == errno.EIO and write_seconds < max_write_seconds
 
 
 def test_connections_that_a_firewall_forgot_are_replaced(start_routed_cluster):
