@@ -76,8 +76,10 @@ If another program holds every free block and the last allocated segment is used
 
 Every repeating write must stop before it reaches the segment for restarts. Two did not: a client that opened a file every 3 s stopped all three
 simulated servers within 100 minutes, and 850 disk probes stopped one. Refusing the reports of open files would have stopped the deletion of
-orphans, which returns the space. So a replica with an exhausted reserve keeps them in memory, and writes them once it has space. If two such
-replicas and their peer restart while a client is silent, that client's unlinked files last only as long as any other orphan.
+orphans, which returns the space. So a replica with an exhausted reserve keeps them in memory, and writes them once it has space. That lost the
+open unlinked file of a live client when the whole set restarted: the client reported again after 30 s, and the orphan was deleted after 10 s.
+A bucket is therefore written also on such a disk when one of its files becomes an orphan, or when it gains an orphan. The number of unlinks
+bounds those writes. The alternative, a wait of 5 minutes before any deletion after such a restart, would delay the return of space.
 
 ## Restarts that filled a disk
 

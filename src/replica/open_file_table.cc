@@ -33,6 +33,10 @@ std::vector<FileId> SubtractFileIds(const std::vector<FileId>& left, const std::
 
 }  // namespace
 
+OpenFileTable::OpenFileTable(Replica& replica, const QuorumClock& clock) : replica_(replica), clock_(clock) {
+  replica_.records.handle_new_orphan = [this](FileId file_id) { SaveBucketsOfFile(file_id); };
+}
+
 Task<> OpenFileTable::Load() {
   KeyRange range{std::string(kRowPrefix), GetPrefixEnd(kRowPrefix)};
   while (true) {
@@ -126,25 +130,49 @@ void OpenFileTable::EraseSilentClients() {
 void OpenFileTable::StoreBucket(ClientId client_id, Client& client, const OpenFileBucket& bucket) {
   if (!bucket.file_ids.empty() || !client.buckets[bucket.index].file_ids.empty())
     unsaved_buckets_.emplace(client_id, bucket.index);
+  const auto may_be_orphan = [&](FileId file_id) {
+    return replica_.records.MayBeOrphan(MakeInodeKey(file_id));
+  };
+  const bool must_be_saved =
+      replica_.store.GetSpaceLevel() == SpaceLevel::kExhausted &&
+      std::ranges::any_of(SubtractFileIds(bucket.file_ids, client.buckets[bucket.index].file_ids),
+                          may_be_orphan);
   ReplaceBucket(client, bucket);
+  if (must_be_saved) SaveBucket(client_id, bucket.index);
   SaveChanges();
 }
 
 void OpenFileTable::SaveChanges() {
-  Store& store = replica_.store;
   // Readers alone would use up the rest of the reserve, which is for the deletions that end that state.
-  if (store.GetSpaceLevel() == SpaceLevel::kExhausted) return;
-  for (const auto& [client_id, index] : std::exchange(unsaved_buckets_, {})) {
-    const std::string key = MakeRowKey(client_id, index);
-    const bool is_present = store.Get(Table::kMetadata, key).has_value();
-    const auto client = clients_.find(client_id);
-    if (client != clients_.end() && !client->second.buckets[index].file_ids.empty()) {
-      const Bucket& bucket = client->second.buckets[index];
-      store.InsertOrReplace(Table::kMetadata, key,
-                            Encode(OpenFileBucket{index, bucket.version, bucket.file_ids}), is_present);
-    } else if (is_present) {
-      store.Erase(Table::kMetadata, key);
-    }
+  if (replica_.store.GetSpaceLevel() == SpaceLevel::kExhausted) return;
+  while (!unsaved_buckets_.empty()) {
+    const auto [client_id, index] = *unsaved_buckets_.begin();
+    SaveBucket(client_id, index);
+  }
+}
+
+void OpenFileTable::SaveBucket(ClientId client_id, uint8_t index) {
+  unsaved_buckets_.erase({client_id, index});
+  Store& store = replica_.store;
+  const std::string key = MakeRowKey(client_id, index);
+  const bool is_present = store.Get(Table::kMetadata, key).has_value();
+  const auto client = clients_.find(client_id);
+  if (client != clients_.end() && !client->second.buckets[index].file_ids.empty()) {
+    const Bucket& bucket = client->second.buckets[index];
+    store.InsertOrReplace(Table::kMetadata, key,
+                          Encode(OpenFileBucket{index, bucket.version, bucket.file_ids}), is_present);
+  } else if (is_present) {
+    store.Erase(Table::kMetadata, key);
+  }
+}
+
+void OpenFileTable::SaveBucketsOfFile(FileId file_id) {
+  if (unsaved_buckets_.empty() || !IsOpen(file_id)) return;
+  const uint8_t index = GetBucketIndex(file_id);
+  for (const auto& [client_id, client] : clients_) {
+    if (unsaved_buckets_.contains({client_id, index}) &&
+        std::ranges::binary_search(client.buckets[index].file_ids, file_id))
+      SaveBucket(client_id, index);
   }
 }
 

@@ -1,5 +1,5 @@
-// The files of this replica's set that each client has open. The files are durable unless the disk is full;
-// the liveness is not.
+// The files of this replica's set that each client has open. The files are durable, on a full disk only
+// if they are orphans; the liveness is not.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -19,7 +19,8 @@ namespace mendfs {
 
 class OpenFileTable {
  public:
-  OpenFileTable(Replica& replica, const QuorumClock& clock) : replica_(replica), clock_(clock) {}
+  OpenFileTable(Replica& replica, const QuorumClock& clock);
+  ~OpenFileTable() { replica_.records.handle_new_orphan = nullptr; }
 
   // Must precede all other calls.
   Task<> Load();
@@ -60,6 +61,8 @@ class OpenFileTable {
   void ObserveSequence(Client& client, uint64_t sequence, Duration silence) const;
   Duration GetSilence(const Client& client) const;
   void StoreBucket(ClientId client_id, Client& client, const OpenFileBucket& bucket);
+  void SaveBucket(ClientId client_id, uint8_t index);
+  void SaveBucketsOfFile(FileId file_id);
   void ReplaceBucket(Client& client, const OpenFileBucket& bucket);
 
   Replica& replica_;

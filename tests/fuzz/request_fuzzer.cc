@@ -46,9 +46,10 @@ void CompleteRequest(Session& session, AcceptRequest& accept) {
   const Result<Value> value = Decode<Value>(accept.record.value);
   if (!value || !accept.blobs.empty() || !IsValidKey(accept.key)) return;
   accept.record.version.ballot = session.proposer.MakeBallot(accept.key);
-  for (const BlobId& id : value->new_blobs)
+  for (const BlobId& id : value->new_blobs) {
     accept.blobs.push_back(BlobBytes::ComputeChecksums(MakeBlobKey(accept.key, id),
                                                        Buffer::Adopt(std::string(id.size % 64, 'x'))));
+  }
 }
 
 template <typename RequestType>

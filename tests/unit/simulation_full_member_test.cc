@@ -286,6 +286,28 @@ TEST_F(FullMemberTest, OpenFilesDoNotUseUpTheLog) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(FullMemberTest, OpenFilesSurviveRestartOfFullSet) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFrames(8);
+    SetAllDisksFilled(true);
+    co_await Sleep(2s);
+    const FileId early_id = file_ids_.front();
+    const FileId late_id = file_ids_.back();
+    const std::shared_ptr<void> early_handle = session_.KeepOpen(early_id);
+    co_await RemoveFrames();
+    co_await Sleep(2s);
+    // This report arrives after the file has become an orphan.
+    const std::shared_ptr<void> late_handle = session_.KeepOpen(late_id);
+    co_await Sleep(1s);
+    for (size_t server_index = 0; server_index < kReplicaCount; ++server_index) RestartServer(server_index);
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await Read(session_, early_id, 0, kFrameBytes));
+    EXPECT_TRUE(co_await Read(session_, late_id, 0, kFrameBytes));
+    SetAllDisksFilled(false);
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(FullMemberTest, DiskProbesDoNotUseUpTheLog) {
   const auto scenario = [&]() -> Task<> {
     co_await PublishFrames(8);
