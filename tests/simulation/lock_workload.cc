@@ -3,8 +3,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <set>
-#include <string_view>
 
 #include "admin/wait_for_heal.h"
 #include "client/inodes.h"
@@ -22,7 +20,6 @@ constexpr size_t kSectionCount = 40;
 constexpr size_t kStepsPerSection = 3;
 // As in production. A shorter timeout may end before a client has replaced a dead connection.
 constexpr int kMinRoundsPerTimeout = 5;
-constexpr std::string_view kUnknownOutcomePrefix = "the outcome of the change is unknown";
 
 Scenario DrawLockScenario(Random& random, std::optional<FaultLevel> fault_level) {
   Scenario scenario = DrawScenario(random, fault_level);
@@ -162,11 +159,9 @@ class LockRun final : public TestHooks {
     }
   }
 
-  // Only a silent client may lose a lock, whatever happens to the servers. An upgrade whose outcome is
-  // unknown also loses it, without an eviction.
+  // Only a silent client may lose a lock, whatever happens to the servers.
   Result<> CheckHolderWasNotEvicted(Session& session, const LockCaller& caller, Duration start_time) const {
     if (session.file_locks.MakeFence(caller).CheckKnownState() ||
-        undecided_upgrade_sections_.contains(caller.description_id) ||
         timeout_ < kMinRoundsPerTimeout * scenario_.cluster.timing.round_timeout ||
         silences_->SumSince(start_time) >= timeout_ / 4)
       return {};
@@ -188,8 +183,6 @@ class LockRun final : public TestHooks {
         // A member leaves its holder for an upgrade, also if that is refused.
         const Result<> upgraded = co_await session.file_locks.SetLock(
             caller, {.lock = {LockMode::kExclusive, {10, 11}}}, [] { return Result<>(MakeError(EAGAIN)); });
-        if (!upgraded && upgraded.error().message.starts_with(kUnknownOutcomePrefix))
-          undecided_upgrade_sections_.insert(section);
         if (!HasErrorCode(upgraded, EAGAIN)) CO_RETURN_IF_ERROR(upgraded);
         if (upgraded) mode = LockMode::kExclusive;
       }
@@ -253,7 +246,6 @@ class LockRun final : public TestHooks {
   SilenceLog* silences_ = nullptr;  // During RunPhases.
   FileId file_id_ = 0;
   std::vector<size_t> acknowledged_counts_;  // By section.
-  std::set<size_t> undecided_upgrade_sections_;
   EventCounts event_counts_;
   Result<> verdict_;
 };
