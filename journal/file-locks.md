@@ -138,6 +138,20 @@ Stopping after 0.2 s gave 9.0 s in one run, but would leave slow links less marg
 One quadratic cost remains: a pending lock request counts as the server's silence, so each waiter pings it once in each hedge delay. Probing less often
 made waiters take the server for silent, and failed the contention tests. A queued request would first have to stop counting as silence.
 
+## Changes with an unknown outcome
+
+Any change that failed with `EIO` used to mark its holder lost. Lock seed 714001193 showed the cost once the workload had upgrades: the set lost its quorum
+during one, and a client that was never silent lost its shared lock. Joined holders widened the case, because a member writes the inode even for a refused upgrade.
+
+| option | result |
+|---|---|
+| exempt the case from the check | leaves an outage able to take a lock |
+| roll the change back (reasoned) | splitting merged ranges can exceed the limits |
+| **the next renewal adopts the inode's entry** | No extra round. Its write also keeps the change from taking effect later. |
+
+Both outcomes of a change that only adds contain the old locks, so I/O continues meanwhile. That is false for a partial unlock or a downgrade, which still lose the lock.
+A member whose new id is absent cannot tell "never left" from "left and was evicted", so it counts itself again. The surplus expires like a dead member.
+
 ## Simulation
 
 `simulator --locks` passed 12,000 seeds: 419,091 completed critical sections, and 31,483 that ended with an error under

@@ -68,9 +68,14 @@ class FileLocks {
     std::set<uint64_t> description_ids;
     LockHolders own_entry;  // A copy of its ranges in the inode. Empty unless it has some.
     bool is_updating = false;
+    // A change that weakens no range has failed with EIO. The next successful renewal finds its outcome.
+    bool has_unresolved_change = false;
     // Set if it has joined a holder: the latest renewal count of that holder that it has seen.
     std::optional<uint32_t> seen_renewal_count;
     TimePoint closing_expiry = TimePoint::min();
+
+    // Ends the unresolved change. `entry` is this holder's entry in a value that was chosen after it.
+    void AdoptEntry(const LockHolder& entry);
   };
   using HolderPointer = std::shared_ptr<Holder>;
   using Attempt = Result<std::optional<LockConflict>>;
@@ -100,7 +105,8 @@ class FileLocks {
   Task<> RenewAfter(FileId file_id, Duration delay);
   // True if all of the session's locks on the file have joined holders that others have just renewed.
   Task<bool> AreRenewedByOthers(FileId file_id);
-  Task<> Renew(FileId file_id);
+  // Also resolves the holders' changes that have an unknown outcome.
+  Task<Result<>> Renew(FileId file_id);
 
   Session& session_;
   std::map<FileId, std::vector<HolderPointer>> holders_by_file_;

@@ -17,12 +17,12 @@ struct LockGrant {
     kRequested,
     kHeld,
     kReleased,  // Set before the accept that removes the entry is sent.
-    kLost,      // Evicted, or unknown after a failed change. Final.
+    kLost,      // Evicted, or unknown after a failed unlock or downgrade. Final.
   };
 
   OperationId holder_id;
   State state = State::kRequested;
-  // Set during a change, which moves the locks to this id if the holder has been joined.
+  // Set until the outcome of a change is known. It moves the locks to this id if the holder has been joined.
   std::optional<OperationId> next_holder_id;
 };
 

@@ -29,6 +29,11 @@ bool AreConflicting(const RangeLock& held, const RangeLock& requested) {
          (held.mode == LockMode::kExclusive || requested.mode == LockMode::kExclusive);
 }
 
+void AddMember(LockHolder& holder, ProposerId client_id) {
+  ++holder.joined_count;
+  if (holder.id.proposer != client_id) ++holder.foreign_count;
+}
+
 }  // namespace
 
 bool HasLockHolder(const LockHolders& holders, OperationId holder_id) {
@@ -85,8 +90,7 @@ const LockHolder* JoinHolder(LockHolders& holders, ProposerId client_id, const F
   }
   if (equal_count < LimitSeparateHolderCount(kMaxSeparateHolderCount)) return nullptr;
   CountBranch("lock holder joined");
-  ++latest->joined_count;
-  if (latest->id.proposer != client_id) ++latest->foreign_count;
+  AddMember(*latest, client_id);
   ++latest->renewal_count;
   latest->close_state = CloseState::kUnknown;
   return latest;
@@ -106,6 +110,15 @@ bool LeaveHolder(LockHolders& holders, const LockRequester& requester, Operation
   }
   holders.push_back(std::move(separate));
   return true;
+}
+
+LockHolder* RecoverHolder(LockHolders& holders, const LockRequester& requester, OperationId new_id) {
+  auto holder = std::ranges::find(holders, new_id, &LockHolder::id);
+  if (holder != holders.end()) return &*holder;
+  holder = std::ranges::find(holders, requester.holder_id, &LockHolder::id);
+  if (holder == holders.end()) return nullptr;
+  if (holder->HasBeenJoined()) AddMember(*holder, requester.client_id);
+  return &*holder;
 }
 
 }  // namespace mendfs

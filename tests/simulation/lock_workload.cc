@@ -183,7 +183,9 @@ class LockRun final : public TestHooks {
         // A member leaves its holder for an upgrade, also if that is refused.
         const Result<> upgraded = co_await session.file_locks.SetLock(
             caller, {.lock = {LockMode::kExclusive, {10, 11}}}, [] { return Result<>(MakeError(EAGAIN)); });
-        if (!HasErrorCode(upgraded, EAGAIN)) CO_RETURN_IF_ERROR(upgraded);
+        // The shared lock also outlasts an upgrade whose outcome is unknown.
+        const bool is_unknown = HasErrorCode(upgraded, EIO) && scenario_.fault_level != FaultLevel::kNone;
+        if (!HasErrorCode(upgraded, EAGAIN) && !is_unknown) CO_RETURN_IF_ERROR(upgraded);
         if (upgraded) mode = LockMode::kExclusive;
       }
       const bool appends = mode == LockMode::kExclusive && random_.DrawChance(0.7);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <span>
+#include <tuple>
 
 #include "base/task_group.h"
 #include "client/inodes.h"
@@ -173,6 +174,89 @@ TEST_F(SharedLockTest, OnlyMembersOfOtherClientsExcludeAMappingLock) {
   };
   ExpectCorrectRun(scenario());
 }
+
+// The parameters are the reader count, and whether the servers receive the change.
+class UnknownLockOutcomeTest : public SharedLockTest,
+                               public testing::WithParamInterface<std::tuple<size_t, bool>> {
+ protected:
+  Task<> StartAndLockReaders() {
+    co_await StartReaders(std::get<0>(GetParam()), LockFamily::kFcntl);
+    for (SimulatedClient* reader : readers_) co_await LockAndRead(*reader);
+  }
+
+  // Drops the accepts of the last reader's change, or their replies.
+  Task<> FailChange(RangeLock lock) {
+    SimulatedClient& client = *readers_.back();
+    const bool is_received = std::get<1>(GetParam());
+    const auto set_links = [&](auto set_link) {
+      for (size_t index = 0; index < kReplicaCount; ++index) {
+        const SimulatedHost& server = GetServer(index).host;
+        (cluster_.fabric.*set_link)(is_received ? server : client.host, is_received ? client.host : server);
+      }
+    };
+    size_t prepare_count = 0;
+    bool is_blocked = false;
+    cluster_.fabric.observe_request = [&](const Buffer& message) {
+      const Request request = DecodeRequest(message).value().request;
+      prepare_count += std::holds_alternative<ReadRequest>(request) ? 1 : 0;
+      const bool is_due =
+          is_received ? std::holds_alternative<AcceptRequest>(request) : prepare_count == kQuorumSize;
+      if (is_due && !std::exchange(is_blocked, true)) set_links(&NetworkFabric::Block);
+    };
+    const Result<> result =
+        co_await client.GetSession().file_locks.SetLock(caller_, {family_, lock}, RefuseWait);
+    cluster_.fabric.observe_request = nullptr;
+    EXPECT_TRUE(HasErrorCode(result, EIO));
+    cluster_.fabric.ForgetConnections(client.host);
+    set_links(&NetworkFabric::Unblock);
+  }
+};
+
+TEST_P(UnknownLockOutcomeTest, AFailedUpgradeKeepsTheSharedLock) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartAndLockReaders();
+    co_await FailChange({LockMode::kExclusive});
+    co_await Sleep(Timing().file_lock_timeout);
+    for (SimulatedClient* reader : readers_) co_await ExpectReadable(*reader);
+    for (SimulatedClient* reader : std::span(readers_).first(readers_.size() - 1)) co_await Close(*reader);
+    co_await Sleep(3 * Timing().file_lock_timeout);
+    EXPECT_TRUE(HasErrorCode(co_await SetLock(client_, LockMode::kExclusive), EAGAIN));
+    co_await ExpectReadable(*readers_.back());
+    co_await ExpectGrantAfterTimeout(*readers_.back());
+    EXPECT_TRUE((co_await ReadHolders()).empty());
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_P(UnknownLockOutcomeTest, AReleaseAfterAFailedUpgradeKeepsTheOtherLocks) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartAndLockReaders();
+    co_await FailChange({LockMode::kExclusive});
+    co_await Close(*readers_.back());
+    readers_.pop_back();
+    for (SimulatedClient* reader : readers_) {
+      co_await ExpectReadable(*reader);
+      co_await Close(*reader);
+    }
+    co_await ExpectGrantAfterTimeout(client_);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_P(UnknownLockOutcomeTest, AFailedPartialUnlockFailsLaterIo) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartAndLockReaders();
+    co_await FailChange({LockMode::kUnlocked, {0, 5}});
+    EXPECT_TRUE(
+        HasErrorCode(readers_.back()->GetSession().file_locks.MakeFence(caller_).CheckKnownState(), EIO));
+    for (SimulatedClient* reader : readers_) co_await Close(*reader);
+    co_await ExpectGrantAfterTimeout(client_);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(SeparateAndJoined, UnknownLockOutcomeTest,
+                         testing::Combine(testing::Values(1, 12), testing::Bool()));
 
 }  // namespace
 }  // namespace mendfs
