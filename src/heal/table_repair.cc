@@ -242,7 +242,7 @@ Task<Result<>> RepairTables(Scheduler& scheduler, Store& store, size_t replica_i
       return IsPendingTable(marks.table) && Overlap(marks.range, records.range);
     };
     if (Table{records.table} == Table::kRecords && std::ranges::any_of(lost_ranges, has_marks))
-      co_return MakeError(EUCLEAN, "the index has lost records together with their pending marks");
+      co_return MakeError(ESTALE, "the index has lost records together with their pending marks");
   }
   CountBranch("tables repaired after a salvage");
   co_await TableRepair(scheduler, store, replica_index).Run(lost_ranges);
