@@ -90,3 +90,20 @@ the server that it replaces, so it also rebuilds on a small disk. Moving the lar
 The search for other causes gave most servers 9 to 12 segments. No seed of 4,000 failed, but 18 of 16,000 did with `counts_allocations`, which the
 random simulator leaves off. The empty batch of a recovery did not end a full segment. A server that only restarted therefore extended that segment
 into the free blocks, and no checkpoint became due until it lacked the blocks for one. That batch now ends a full segment, like any other.
+
+## The share of removals in the log's allocation
+
+`check_promises.py run-partial small --only fill_disks fill_disks_and_kill_peers` once saw unlink fail with ENOSPC, 7 s after one member was filled and
+another killed. With the size `full` it failed on the first try, after 5 s. The first guess, a step of unlink with a `SpaceNeed`, was wrong: no step has one.
+A trace of the allocation showed two causes.
+
+| cause | change |
+|---|---|
+| Unlinks stopped at a quarter of the allocation, but chmod, truncate and locks only at a sixteenth. A rename that was refused also wrote an intent and withdrew it. These can repeat without bound, and used up the share of removals. | They stop at half (`LogSpace::kLow`, `SpaceNeed::kInPlaceChange`). |
+| The allocation of a small store was 4 MiB, refilled at 3 MiB. After a margin and the last quarter, as little as 1.5 MiB admitted unlinks: 384 batches of one block. The load wrote 100 to 170 a second. | The minimum is two segments, from 4 to 32 MiB. |
+
+The level reaches clients as 0% of the reserve. A refusal by the replica alone would not do: with the third member down, the other replica stores the value,
+and the rewrite that decides it costs the full one a batch too.
+
+A larger allocation alone only postpones the failure, so it was not tried by itself. The share of removals is still finite. Renewals of held locks, records that
+the full member copies from its peers, and renames that fail for another reason than space draw on it too.

@@ -37,6 +37,7 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
   const auto allocate = [&](Proposal& proposal, const Inode& current) -> Result<> {
     RETURN_IF_ERROR(CheckRegularFile(current));
     if (capacity) RETURN_IF_ERROR(CheckRangeFits(current, range, capacity->free_bytes));
+    RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kInPlaceChange));
     const uint64_t size = options.keeps_size ? current.size : std::max(current.size, range.end);
     if (options.makes_hole) {
       // A hole inside an extent splits it.

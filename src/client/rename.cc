@@ -2,11 +2,13 @@
 #include "base/test_hooks.h"
 #include "client/ancestors.h"
 #include "client/commit.h"
+#include "client/entries.h"
 #include "client/entry_update.h"
 #include "client/materialize.h"
 #include "client/operations.h"
 #include "client/permissions.h"
 #include "client/settle.h"
+#include "register/space_refusal.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -50,6 +52,19 @@ struct RenameRequest {
 
   bool IsMove(const Link& link) const {
     return link.IsDirectory() && GetFileId(source_key) != GetFileId(destination_key);
+  }
+
+  // Of the commit, if it displaces nothing.
+  SpaceNeed GetSpaceNeed() const {
+    const bool is_within_set =
+        &session.cluster.GetSetOfKey(source_key) == &session.cluster.GetSetOfKey(destination_key);
+    return is_within_set ? SpaceNeed::kRenameWithinSet : SpaceNeed::kRenameFromOtherSet;
+  }
+
+  // A refused commit would cost the source's log an intent and its withdrawal.
+  bool CouldWasteScarceLog() const {
+    return LacksSpace(session.cluster.GetSetOfKey(source_key), SpaceNeed::kInPlaceChange) &&
+           LacksSpace(session.cluster.GetSetOfKey(destination_key), GetSpaceNeed());
   }
 };
 
@@ -97,6 +112,12 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
       co_return HeldLink{prediction->first, prediction->second, session.local_creations.erase(file_id) > 0};
     }
   }
+  SpaceNeed intent_need = SpaceNeed::kNone;
+  if (request.CouldWasteScarceLog()) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Link> displaced,
+                        co_await ResolveEntry(session, request.destination_key, {}));
+    if (!displaced) intent_need = SpaceNeed::kInPlaceChange;
+  }
   HeldLink held{.intent = {.commit_key = request.destination_key}};
   const auto add_intent = [&](Proposal& proposal, const Entry& entry) -> Result<> {
     if (!entry.link) return MakeError(ENOENT);
@@ -104,6 +125,7 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
     if (entry.link->file_id == GetFileId(request.destination_key)) return MakeError(EINVAL);
     RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, W_OK));
     if (request.IsMove(*entry.link) && !request.queue_lock) return MakeError(kNeedsQueueLock);
+    if (intent_need != SpaceNeed::kNone) RETURN_IF_ERROR(proposal.RequireSpace(intent_need));
     held.link = *entry.link;
     held.is_new_file = entry.creation && session.local_creations.contains(held.link.file_id);
     held.intent.id = session.proposer.MakeOperationId();
@@ -138,14 +160,12 @@ Task<Result<>> AttemptRename(RenameRequest& request) {
   if (link.IsDirectory()) link.id = intent.id;
   // The change time of a file that was created a moment ago is current enough to save an update of its inode.
   const FileId renamed_file_id = is_new_file && !link.IsDirectory() ? 0 : link.file_id;
-  const bool is_within_set = &session.cluster.GetSetOfKey(request.source_key) ==
-                             &session.cluster.GetSetOfKey(request.destination_key);
   EntryChange change{
       .key = request.destination_key,
       .directory = request.destination_directory,
       .link = link,
       .mode = request.mode,
-      .space_need = is_within_set ? SpaceNeed::kRenameWithinSet : SpaceNeed::kRenameFromOtherSet,
+      .space_need = request.GetSpaceNeed(),
       .is_directory = link.IsDirectory(),
       .receipt = {.id = intent.id, .intent_keys = {request.source_key}, .renamed_file_id = renamed_file_id}};
   if (const Result<> result = co_await PrepareCommit(request, intent, link, change); !result) {

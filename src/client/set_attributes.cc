@@ -101,6 +101,8 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
     if (S_ISDIR(inode.mode) && !summary) return MakeError(kNeedsSummary);
+    const bool removes_content = changes.size == 0 && inode.size > 0;
+    if (!removes_content) RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kInPlaceChange));
     ApplyChanges(credentials, proposal, changes, AdvanceChangeTime(session, ModifyInode(proposal)));
     attributes = MakeAttributes(file_id, inode);
     if (summary && changes.modification_time) OverrideModificationTime(*summary, ModifyInode(proposal));

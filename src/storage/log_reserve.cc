@@ -10,7 +10,10 @@ namespace {
 
 // The target is a share of the log, within these bounds, so that a small store takes little space.
 constexpr uint64_t kTargetDivisor = 4;
-constexpr uint64_t kMinTargetBytes = uint64_t{4} << 20U;
+// The lower bound is this many segments, within the next two values. A batch takes at least one block.
+constexpr uint64_t kMinTargetSegmentCount = 2;
+constexpr uint64_t kSmallDiskTargetBytes = uint64_t{4} << 20U;
+constexpr uint64_t kLargeDiskTargetBytes = uint64_t{32} << 20U;
 constexpr uint64_t kMaxTargetSegmentCount = 8;
 // The least allocation of a later segment, in margins.
 constexpr uint64_t kMinMarginCount = 4;
@@ -18,8 +21,11 @@ constexpr uint64_t kMinMarginCount = 4;
 }  // namespace
 
 uint64_t LogReserve::GetTargetBytes() const {
-  return std::min(std::max(core_.state.segments.GetTotalBytes() / kTargetDivisor, kMinTargetBytes),
-                  kMaxTargetSegmentCount * core_.superblock.segment_bytes);
+  const uint64_t segment_bytes = core_.superblock.segment_bytes;
+  const uint64_t min_bytes =
+      std::clamp(kMinTargetSegmentCount * segment_bytes, kSmallDiskTargetBytes, kLargeDiskTargetBytes);
+  return std::min(std::max(core_.state.segments.GetTotalBytes() / kTargetDivisor, min_bytes),
+                  kMaxTargetSegmentCount * segment_bytes);
 }
 
 uint64_t LogReserve::GetAllocatedBytes(SegmentNumber number) const {
@@ -65,7 +71,8 @@ LogSpace LogReserve::GetLevel() const {
   const uint64_t spendable_bytes = SubtractSaturating(GetSpendableBytes(), GetMarginBytes());
   if (spendable_bytes == 0) return LogSpace::kExhausted;
   if (spendable_bytes < GetTargetBytes() / 16) return LogSpace::kCritical;
-  return spendable_bytes < GetTargetBytes() / 4 ? LogSpace::kScarce : LogSpace::kAmple;
+  if (spendable_bytes < GetTargetBytes() / 4) return LogSpace::kScarce;
+  return spendable_bytes < GetTargetBytes() / 2 ? LogSpace::kLow : LogSpace::kAmple;
 }
 
 void LogReserve::EndSegmentIfUsedUp() {

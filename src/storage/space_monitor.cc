@@ -75,7 +75,7 @@ uint64_t SpaceMonitor::GetCheckpointBytes() const {
 uint64_t SpaceMonitor::GetSpareBytes() const {
   // A log that is short of space leaves only the blocks of a checkpoint, which releases its segments.
   uint64_t kept_bytes = GetReserveBytes() / 2;
-  if (log_reserve_.GetLevel() != LogSpace::kAmple) {
+  if (log_reserve_.GetLevel() >= LogSpace::kScarce) {
     kept_bytes =
         HasBlocksForCheckpoint() ? GetCheckpointBytes() + 4 * GetSegmentMarginBytes(core_.superblock) : 0;
   }
@@ -116,9 +116,9 @@ uint64_t SpaceMonitor::GetReserveBytes() const {
 }
 
 uint8_t SpaceMonitor::GetFreeReservePercent() const {
-  const uint64_t free_bytes = GetFreeBytes();
+  if (GetLogSpace() != LogSpace::kAmple) return 0;
   const uint64_t reserve_bytes = GetReserveBytes();
-  return free_bytes >= reserve_bytes ? 100 : static_cast<uint8_t>(100 * free_bytes / reserve_bytes);
+  return std::max<uint8_t>(100 * std::min(GetFreeBytes(), reserve_bytes) / reserve_bytes, 1);
 }
 
 SpaceLevel SpaceMonitor::GetLevel() const {

@@ -67,6 +67,7 @@ enum class SpaceLevel : uint8_t {
 // On a disk without free blocks, the log continues in space that the store allocated earlier.
 enum class LogSpace : uint8_t {
   kAmple,
+  kLow,        // The rest is for removals, and for changes that have begun.
   kScarce,     // Changes may be finished and blobs erased, which can return space. None may begin.
   kCritical,   // Only values that some replica has accepted may still be decided.
   kExhausted,  // The rest is for restarts. Whatever mutates repeatedly must wait.
@@ -193,7 +194,7 @@ class Store {
   virtual void DeclareLogComplete() = 0;
 
   virtual SpaceLevel GetSpaceLevel() const = 0;
-  // 100 at SpaceLevel::kAvailable, and below 50 at kExhausted.
+  // 100 at SpaceLevel::kAvailable, and below 50 at kExhausted. 0 only from LogSpace::kLow on.
   virtual uint8_t GetFreeReservePercent() const = 0;
   virtual LogSpace GetLogSpace() const = 0;
   virtual StoreSpace GetSpace() const = 0;

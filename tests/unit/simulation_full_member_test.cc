@@ -2,11 +2,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "admin/server_statuses.h"
 #include "base/task_group.h"
+#include "client/inodes.h"
 #include "rpc/call.h"
 #include "unit/simulation_fixture.h"
 
@@ -127,6 +129,23 @@ class FullMemberTest : public testing::Test, public DirectedRun {
 
   void SetAllDisksFilled(bool is_filled) {
     for (SimulatedServer& server : cluster_.servers) server.disk.SetFilledByOtherProgram(is_filled);
+  }
+
+  // The quorum includes a member without free blocks, whose log `change` would use up several times.
+  Task<> ExpectRemovalsAfterRepeatedChange(std::function<Task<Result<>>()> change) {
+    co_await PublishFrames(16);
+    GetServer(0).disk.SetFilledByOtherProgram(true);
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Sleep(3s);
+    Result<> result;
+    for (size_t index = 0; index < 3000; ++index) result = co_await change();
+    EXPECT_TRUE(HasErrorCode(result, ENOSPC));
+    EXPECT_TRUE(co_await SetAttributes(session_, {}, file_ids_[1], {.size = 0}));
+    EXPECT_TRUE(co_await Rename(session_, {}, GetLocation(15), GetLocation(14), RenameMode::kReplace));
+    file_ids_.pop_back();
+    co_await RemoveFrames();
+    GetServer(0).disk.SetFilledByOtherProgram(false);
+    GetServer(1).Start();
   }
 
   Session& session_ = client_.GetSession();
@@ -325,14 +344,54 @@ TEST_F(FullMemberTest, DiskProbesDoNotUseUpTheLog) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(FullMemberTest, AttributeChangesLeaveLogForRemovals) {
+  ExpectCorrectRun(ExpectRemovalsAfterRepeatedChange([&]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await SetAttributes(session_, {}, file_ids_[0], {.mode = 0600}));
+    co_return {};
+  }));
+}
+
+TEST_F(FullMemberTest, TruncatesOfAnEmptyFileLeaveLogForRemovals) {
+  ExpectCorrectRun(ExpectRemovalsAfterRepeatedChange([&]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await SetAttributes(session_, {}, file_ids_[0], {.size = 0}));
+    co_return {};
+  }));
+}
+
+TEST_F(FullMemberTest, FallocatesLeaveLogForRemovals) {
+  ExpectCorrectRun(ExpectRemovalsAfterRepeatedChange(
+      [&]() -> Task<Result<>> { co_return co_await Allocate(session_, {}, file_ids_[0], 0, 1, {}); }));
+}
+
+TEST_F(FullMemberTest, FileLocksLeaveLogForRemovals) {
+  ExpectCorrectRun(ExpectRemovalsAfterRepeatedChange([&]() -> Task<Result<>> {
+    const LockCaller caller{.file_id = file_ids_[0], .description_id = 1, .owner_id = 1};
+    const FileLockRequest request{.lock = {.mode = LockMode::kExclusive, .range = kWholeLockRange}};
+    CO_RETURN_IF_ERROR(co_await session_.file_locks.SetLock(caller, request, [] { return Result<>(); }));
+    co_await session_.file_locks.CloseDescriptor(caller);
+    co_return {};
+  }));
+}
+
+TEST_F(FullMemberTest, RefusedRenamesLeaveLogForRemovals) {
+  ExpectCorrectRun(ExpectRemovalsAfterRepeatedChange([&]() -> Task<Result<>> {
+    co_return co_await Rename(session_, {}, GetLocation(0), {kRootId, "unused"}, RenameMode::kReplace);
+  }));
+}
+
 TEST_F(FullMemberTest, ReadsContinueAfterTheLogIsUsedUp) {
   const auto scenario = [&]() -> Task<> {
     co_await PublishFrames(8);
     SetAllDisksFilled(true);
     co_await Sleep(2s);
-    Result<Attributes> result;
+    // Like the steps of a removal, this change has SpaceNeed::kNone.
+    const auto toggle_mode = [](Proposal& proposal, const Inode&) {
+      ModifyInode(proposal).mode ^= S_IXOTH;
+      return Result<>();
+    };
+    Result<> result;
     for (uint32_t index = 0; result && index < 10000; ++index)
-      result = co_await SetAttributes(session_, {}, file_ids_[0], {.mode = 0600 + index % 2});
+      result = co_await UpdateInode(session_, file_ids_[0], toggle_mode);
     EXPECT_TRUE(HasErrorCode(result, ENOSPC));
     EXPECT_TRUE(HasErrorCode(co_await Unlink(session_, {}, GetLocation(0)), ENOSPC));
     co_await Sleep(1h);

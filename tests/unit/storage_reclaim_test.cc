@@ -87,6 +87,21 @@ TEST_P(StorageReclaimTest, RestartsDoNotFillTheDisk) {
   EXPECT_EQ(store->Get(Table::kRecords, "key"), "0");
 }
 
+TEST_P(StorageReclaimTest, NewStoreAllocatesLogForThousandsOfBatches) {
+  SimulatedStore large(GetParam(), {.max_latency = 100us, .counts_allocations = true});
+  large.options.segment_bytes = StoreOptions().segment_bytes;
+  large.disk.SetCapacity(uint64_t{8} << 30U);
+  ASSERT_EQ(large.Reopen(), 0);
+  large.Sleep(2s);
+  large.disk.SetFilledByOtherProgram(true);
+  large.Sleep(2s);
+  for (int index = 0; index < kOverwriteCount; ++index) {
+    ASSERT_LT(large.store->GetLogSpace(), LogSpace::kScarce) << index;
+    large.store->Insert(Table::kRecords, std::to_string(index), "0");
+    large.Sync();
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, StorageReclaimTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace
