@@ -122,3 +122,22 @@ Read in upstream 5.14-rc5, not run; Red Hat's backports were not read.
 | overlayfs gives ESTALE after its lower file is replaced | `ovl_revalidate_real` turns an invalid lower name into ESTALE | keep lower layers unchanged |
 
 Dropping pages when a lease ends would bound the age of mapped bytes, but every idle mapping of a library on 4,000 nodes would then need renewals.
+
+## Open: a stat beside a truncate of the same mount
+
+The promise check of `e1af6e9` (`run full --seed 8`) saw one `stat` return 3,500 bytes after the same thread had read a write that ended at 4,900. Another thread of that mount
+was in `ftruncate`. To reproduce it, one process alternates a `pwrite` that extends a file through mount B with an `ftruncate` that extends it through mount A, and
+publishes each acknowledged size. A second process calls `stat` through A, and compares the result with the size that it saw before the call.
+
+| variant | old sizes |
+|---|---|
+| Linux 7.3, `e1af6e9` | 365 of 6,797, and 296 of 16,821 on another machine |
+| Linux 7.3, `da8983d` | 349 of 8,044 |
+| `fstat` instead | 488 of 5,203 |
+| a `pwrite` through A instead of the truncate | 0 of 2,466 |
+| the truncate through B | 0 of 2,965 |
+| Linux 6.1 and 6.12, emulated | 0 of 737, and 0 of 875 |
+
+In the printed cases the old size was that of the previous truncate, which is the kernel's `i_size`. The guess is that 7.3 reports `i_size` in place of the reply while
+`FUSE_I_SIZE_UNSTABLE` is set; its source was not read. Nothing has been tried. Two candidates: hold a GETATTR reply from a truncate's announcement until
+the kernel has applied that truncate, or raise `i_size` before the reply, which must not undo a truncate that shrinks the file.

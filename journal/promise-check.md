@@ -397,3 +397,14 @@ build fails `check_stop` and `status`, so neither passes by default.
 The mixed workload found what single-purpose tests of the new transport had missed. With a client's large packets dropped, every call of that mount
 waited until the fault ended, and its locks and open files were lost, probably because large replies, and small messages that share a packet, travel on the control
 connection too. And a read of 8 KB in several extents counted as a bulk transfer, so it waited 13 s behind others, or failed.
+
+## The runs of e1af6e9
+
+The first complete run of the partial faults, at `45b5d1d`, failed on a client's dropped large packets and on a moving drop. Both were fixed in the transport.
+A `small` run under load got ENOSPC from `unlink`; see `full-disks.md`. Three `full` runs have passed since the transport's fixes, one of them at `8452ecc`.
+
+The six-machine record first failed twelve checks besides `latency` with `--clock-offset 0.05`, the bound that had sufficed 40 minutes earlier. The first violations were reads of one
+recorder's writes before they began. A UDP echo then measured that recorder's clock 128 ms ahead of another's, and with 0.14 only `latency` failed. That bound also makes
+the check less exact. Measure the offset in each run; the recorders could do so themselves.
+
+Three runs of `run full` found one wrong answer, which `da8983d` also gives: see the end of `kernel-contract.md`.
