@@ -38,6 +38,8 @@ void EraseOverwrittenBlobs(Value& value) {
   std::erase_if(value.new_blobs, [&](const BlobId& id) { return !referenced_ids.contains(id); });
 }
 
+auto MakeFullLogsError() { return MakeError(ENOSPC, "the logs of the replica set are full"); }
+
 // The value may now be chosen with one copy of its blobs, so its author must not report success. It finds its
 // history discarded instead.
 void DiscardLastAuthor(Value& value) {
@@ -133,7 +135,7 @@ Task<Result<bool>> Round::RunAttempt() {
   const bool is_confirmed = !state_.ownership || IsRepair();
   if (is_confirmed) co_await AcquireKey();
   std::unique_ptr<Ownership> ownership = std::move(state_.ownership);
-  if (is_prepare_refused_) co_return MakeError(ENOSPC, "the logs of the replica set are full");
+  if (is_prepare_refused_) co_return MakeFullLogsError();
   if (!ownership) co_return false;
   if (attempt_ && IsEnabled(SafetyRule::kRetryChecksAuthors)) {
     // A version at or above the attempt is chosen now, so its authors decide the attempt for good.
@@ -307,8 +309,7 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
     co_return false;
   }
   if (refused_space_need_ == SpaceNeed::kNone) {
-    for (Submission& each : submissions_)
-      each.result = MakeError(ENOSPC, "the logs of the replica set are full");
+    for (Submission& each : submissions_) each.result = MakeFullLogsError();
     co_return true;
   }
   if (is_exportable) co_await RecallLeases();
@@ -341,17 +342,16 @@ Task<> Round::RecallLeases() {
 Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& value) {
   const bool is_small = std::ranges::all_of(
       request.blobs, [](const BlobBytes& blob) { return blob.GetSize() <= kMaxDeferredBlobBytes; });
-  GatherPlan plan{.order = set_.OrderVoters(),
-                  .initial_count = is_small && request.predecessor ? kQuorumSize : kReplicaCount,
-                  .hedge_delay = cluster_.timing.vote_hedge_delay};
   const bool is_rewrite = !request.predecessor;
+  GatherPlan plan{.order = set_.OrderVoters(),
+                  .initial_count = is_small && !is_rewrite ? kQuorumSize : kReplicaCount,
+                  .hedge_delay = cluster_.timing.vote_hedge_delay};
   // A failing replica leaves the outcome unknown, and then a refusal by another one cannot be reverted.
   if (!is_rewrite && !request.blobs.empty() && FindFailingReplica(set_) == plan.order.back())
     plan.initial_count = plan.total_count = kQuorumSize;
   if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
   MENDFS_CHECK(!request.predecessor || *request.predecessor < request.record.version);
   const SpaceNeed space_need = request.space_need;
-  const bool is_change = request.predecessor.has_value();
   const Ballot ballot = request.record.version.ballot;
   Call call(set_, std::move(request));
   if (co_await GatherAcceptances(call, plan, cluster_, key_, ballot)) {
@@ -360,7 +360,7 @@ Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& 
     co_return AcceptResult::kChosen;
   }
   // The servers complete a refused rewrite by themselves.
-  if (is_change && call.CountStatus(Status::kMalformed) >= kQuorumSize) {
+  if (!is_rewrite && call.CountStatus(Status::kMalformed) >= kQuorumSize) {
     if (const Result<Value> valid = DecodeValidValue(key_, Encode(value)); !valid)
       value_check_ = MakeError(EIO, "the replicas refused {}: {}", FormatKey(key_), valid.error().message);
   }

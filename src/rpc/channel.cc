@@ -210,10 +210,6 @@ std::optional<TimePoint> Channel::GetFailureTime() const {
   return failure_time_;
 }
 
-TimePoint Channel::GetLastActivityTime() const {
-  return std::max({last_reply_time_, long_reply_progress_time_, bulk_lane_.GetProgressTime()});
-}
-
 bool Channel::HasQueueSpace() const {
   return connection_ == nullptr || connection_->GetQueuedBytes() < kMaxQueuedBytes;
 }

@@ -63,8 +63,6 @@ class Channel final : public ConnectionHandler {
   TimePoint GetLastReplyTime() const { return last_reply_time_; }
   // When bytes of an incomplete reply last arrived on the otherwise silent control connection.
   TimePoint GetLongReplyProgressTime() const { return long_reply_progress_time_; }
-  // When bytes last moved on either connection.
-  TimePoint GetLastActivityTime() const;
   BulkLane& GetBulkLane() { return bulk_lane_; }
   const BulkLane& GetBulkLane() const { return bulk_lane_; }
   bool HasSpace(SpaceNeed need) const { return IsSatisfied(need, free_reserve_percent_); }
