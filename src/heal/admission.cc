@@ -8,116 +8,12 @@
 #include "base/test_hooks.h"
 #include "heal/lost_key_repair.h"
 #include "heal/open_file_exchange.h"
+#include "heal/range_copy.h"
 #include "heal/space_exchange.h"
-#include "protocol/scan_merge.h"
 #include "rpc/call.h"
 
 namespace mendfs {
 namespace {
-
-constexpr size_t kMaxConcurrentReads = 128;
-
-Task<> ScanPeer(HealContext& context, size_t peer_index, const Key& begin, ScanReply& page) {
-  while (true) {
-    if (Outcome<ScanReply> reply = co_await CallReplica(
-            context.GetPeers(), peer_index, ScanRequest{.begin = begin, .lists_lost_keys = true})) {
-      page = std::move(*reply);
-      co_return;
-    }
-    co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
-  }
-}
-
-// A version that only one peer holds may or may not have been chosen with the lost disk. A read decides that
-// between the peers, with its blobs, so a learner never installs an unchosen version.
-Task<> CopyDisputedKey(HealContext& context, Key key) {
-  CountBranch("learner reads a disputed key");
-  while (true) {
-    if (const Result<SnapshotPointer> snapshot = co_await context.GetSession().reader.Read(key)) {
-      const Value& value = (*snapshot)->value;
-      context.replica.records.StoreLearned(key, {(*snapshot)->version, Encode(value)}, value, {});
-      if (GetKind(key) == KeyKind::kGuard)
-        context.replica.records.MergeShardChanges(key, (*snapshot)->shard.recent);
-      co_return;
-    }
-    co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
-  }
-}
-
-// One peer may have dropped a tombstone that the other still holds. No record then says as much as the
-// tombstone, because it stands for any history up to the horizon.
-bool IsCoveredByHorizon(const ScanRowPair& pair, Clock horizon) {
-  if (pair.first != nullptr && pair.second != nullptr) return false;
-  const Record& record = (pair.first != nullptr ? pair.first : pair.second)->record;
-  const Result<Value> value = Decode<Value>(record.value);
-  return value && value->IsTombstone() &&
-         std::max(record.version.ballot.clock, value->GetMaxClock()) <= horizon;
-}
-
-using PagePair = std::array<ScanReply, 2>;
-
-Task<> ScanPeers(HealContext& context, Key begin, std::optional<size_t> survivor_index, PagePair& pages) {
-  const std::array<size_t, 2> peer_indexes = context.replica.identity.GetPeerIndexes();
-  TaskGroup scans(context.scheduler);
-  if (survivor_index) {
-    co_await ScanPeer(context, *survivor_index, begin, pages[0]);
-    pages[1] = pages[0];
-  } else {
-    for (size_t rank = 0; rank < pages.size(); ++rank) {
-      scans.Spawn(ScanPeer(context, peer_indexes[IsEnabled(SafetyRule::kLearnerCopiesBothPeers) ? rank : 0],
-                           begin, pages[rank]));
-    }
-  }
-  co_await scans.WaitForAll();
-  context.ObservePeerClocks();
-}
-
-Task<> InstallPage(HealContext& context, const MergedScan& merged, TaskGroup& reads) {
-  Replica& replica = context.replica;
-  for (const ScanRowPair& pair : merged.pairs) {
-    if (!context.IsInOwnSet(pair.GetKey())) continue;
-    const auto [first, second] = pair;
-    if (replica.lost_keys.Contains(pair.GetKey())) continue;
-    if (IsCoveredByHorizon(pair, replica.identity.GetMetadata().horizon)) {
-      CountBranch("learner skips a tombstone below the horizon");
-    } else if (const Result<Value> value =
-                   pair.IsAgreed() ? Decode<Value>(first->record.value) : MakeError(EAGAIN);
-               !value) {
-      co_await reads.WaitUntilBelow(kMaxConcurrentReads);
-      reads.Spawn(CopyDisputedKey(context, pair.GetKey()));
-    } else {
-      replica.records.StoreLearned(first->key, first->record, *value, ReplicaMask().set());
-      if (GetKind(first->key) == KeyKind::kGuard) {
-        for (const ScanRow* row : {first, second})
-          replica.records.MergeShardChanges(row->key, row->shard_changes);
-      }
-    }
-    ++replica.counters.learned_record_count;
-  }
-  replica.records.EvictStates(kEvictionsPerUse * merged.pairs.size());
-}
-
-// The peers scan the next page while this replica installs the current one.
-Task<> CopyPages(HealContext& context, std::optional<size_t> survivor_index) {
-  Store& store = context.replica.store;
-  PagePair next_pages;
-  TaskGroup scans(context.scheduler);
-  TaskGroup reads(context.scheduler);
-  scans.Spawn(ScanPeers(context, Key(), survivor_index, next_pages));
-  LogPosition previous_page_position = 0;
-  for (bool has_next_page = true; has_next_page;) {
-    co_await scans.WaitForAll();
-    const PagePair pages = std::exchange(next_pages, {});
-    const MergedScan merged = MergeScans(pages[0], pages[1]);
-    has_next_page = merged.next_key.has_value();
-    if (merged.next_key) scans.Spawn(ScanPeers(context, *merged.next_key, survivor_index, next_pages));
-    co_await context.scheduler.Yield();  // Sends the requests.
-    InheritLostKeys(context.replica, pages);
-    co_await InstallPage(context, merged, reads);
-    co_await store.WaitUntilDurable(std::exchange(previous_page_position, store.GetPosition()));
-  }
-  co_await reads.WaitForAll();
-}
 
 // Returns the index of the sole survivor if this replica copies it, and otherwise once both peers vote.
 Task<std::optional<size_t>> WaitForSources(const Identity& identity, PeerMonitor& monitor) {
@@ -137,7 +33,6 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
   const std::optional<size_t> survivor_index = co_await WaitForSources(identity, monitor);
   if (!identity.GetMetadata().generation) co_await WaitUntilDataFits(context);
   identity.ChooseGeneration();
-  replica.lost_keys.Clear();  // The copy starts at the first key again.
   // In the new epoch the peers refuse old ballots, and drop no tombstone until this replica votes.
   Clock horizon = 0;
   co_await monitor.WaitForPeers(survivor_index ? 1 : 2, [&](const PeerHeader& header) {
@@ -151,7 +46,12 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
     while (survivor_index.value_or(peer_index) == peer_index && !co_await CopyOpenFiles(context, peer_index))
       co_await context.scheduler.Sleep(replica.timing.digest_interval);
   }
-  co_await CopyPages(context, survivor_index);
+  std::vector<CopySource> sources;
+  for (const size_t peer_index : identity.GetPeerIndexes()) {
+    if (survivor_index.value_or(peer_index) == peer_index)
+      sources.push_back({&context.GetPeers(), peer_index});
+  }
+  co_await CopyRecords(context, std::move(sources), SlotRange{});
   replica.records.RaiseFloorToClock();
 }
 
