@@ -35,7 +35,7 @@ void SettleQueue::AddReceipt(const Key& commit_key, Receipt receipt) {
 }
 
 void SettleQueue::AddCreation(FileId file_id) {
-  creations_.emplace_back(session_.scheduler.GetTime() + session_.cluster.timing.ownership_lifetime / 2,
+  creations_.emplace_back(session_.scheduler.GetTime() + session_.cluster.timing.GetCreationSettleDelay(),
                           file_id);
   work_added_.NotifyAll();
 }

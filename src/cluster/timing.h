@@ -1,6 +1,8 @@
-// Protocol intervals. Only the lease duration affects safety; the simulator varies all of them.
+// Protocol intervals. Only the lease duration affects safety; the simulator varies all of them. A value that
+// scales with another one is a getter, and CheckTiming lists the relations between them.
 #pragma once
 
+#include "base/result.h"
 #include "base/scheduler.h"
 
 namespace mendfs {
@@ -8,7 +10,7 @@ namespace mendfs {
 struct Timing {
   // An operation fails after a replica set has had no quorum for this long.
   Duration quorum_timeout = 5s;
-  // An operation fails after this long in total, whatever delays it.
+  // A call fails once its failed attempts, in all of its nested retry loops, have taken this long.
   Duration operation_timeout = 20s;
   // A read also asks the third replica after this long, or later if the whole set is slow.
   Duration hedge_delay = 10ms;
@@ -16,7 +18,7 @@ struct Timing {
   Duration third_replica_delay = 10ms;
   // An accept, or a prepare under a FIFO lock, asks the third replica if it has no quorum after this long.
   Duration vote_hedge_delay = 2ms;
-  // A round is retried after this long. Must exceed lease_duration, for which an accept may be withheld.
+  // A round is retried after this long.
   Duration round_timeout = 2s;
   // A server stops voting when a write to its log has been pending for this long.
   Duration disk_stall_timeout = 2s;
@@ -34,7 +36,7 @@ struct Timing {
   Duration bulk_stall_timeout = 1s;
   // An unused bulk connection is closed after this long.
   Duration bulk_idle_timeout = 30s;
-  // Must be equal on all servers. A grant tells the client its duration.
+  // Both ends of a connection verify that theirs is equal. A grant tells the client its duration.
   Duration lease_duration = 1s;
   // A file's times never decrease between clients whose wall clocks differ by at most this.
   Duration max_clock_skew = 10s;
@@ -72,13 +74,26 @@ struct Timing {
   // A mount logs a call that takes longer than this, and then no other for the interval.
   Duration slow_call_latency = 100ms;
   Duration slow_call_log_interval = 1s;
-  // Tombstones, and the authors of a value, are kept for this long. Must exceed operation_timeout.
+  // Tombstones, and the authors of a value, are kept for this long.
   Duration history_lifetime = 30s;
 
+  // The longest random delay before a retry, which doubles with `factor`.
+  Duration GetRetryDelay(int factor) const { return hedge_delay * factor / 64; }
+  // The longest delay between two connection attempts, while calls do not wait for the end of an outage.
+  Duration GetMaxConnectBackoff() const { return 20 * hedge_delay; }
+  // A call is refused only after the servers have been probed for this long.
+  Duration GetRefusalProbeTime() const { return quorum_timeout / 10; }
+  // A key counts as contended for this long after another proposer has delayed this one.
+  Duration GetContentionWindow() const { return 2 * lock_duration; }
+  // A client stores the inode of its new file, and withdraws the predicted rename, after this long.
+  Duration GetCreationSettleDelay() const { return ownership_lifetime / 2; }
   // A client with open files tells their set that it is alive at this interval.
   Duration GetHeartbeatInterval() const { return silent_client_lifetime / 10; }
   // Counted from the last heartbeat, which may precede the silence by an interval.
   Duration GetSilenceLimit() const { return silent_client_lifetime + GetHeartbeatInterval(); }
 };
+
+// Fails with EINVAL, and names both values, if `timing` violates a relation that avoids needless failures.
+Result<> CheckTiming(const Timing& timing);
 
 }  // namespace mendfs

@@ -79,6 +79,7 @@ Task<Result<>> SleepFor(ClientSession& client, Duration duration) {
 template <template <typename> class Reply>
 Result<BasicClient<Reply>> BasicClient<Reply>::Connect(const std::filesystem::path& config_path,
                                                        const ClientOptions& options) {
+  RETURN_IF_ERROR(CheckTiming({}));
   ASSIGN_OR_RETURN(const Config config, LoadConfig(config_path));
   ASSIGN_OR_RETURN(const NetworkOptions network_options, config.MakeNetworkOptions(Role::kClient));
   return BasicClient(

@@ -97,6 +97,7 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
   Task<> RunOperation(Task<Result<T>> task, Completion<T> completion) {
     ++running_count_;
     co_await DeferStart();
+    const CallContext call(session_->cluster.tracer.calls);
     completion.Complete(co_await task);
     // The child of a callback that has called fork must not return into the loop, which is the parent's.
     MENDFS_CHECK(!IsInherited());

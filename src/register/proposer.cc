@@ -29,7 +29,7 @@ bool Proposer::IsContended(const Key& key) {
 }
 
 void Proposer::MarkContended(const Key& key) {
-  TouchKey(key).contention_expiry = cluster_.scheduler.GetTime() + 2 * cluster_.timing.lock_duration;
+  TouchKey(key).contention_expiry = cluster_.scheduler.GetTime() + cluster_.timing.GetContentionWindow();
 }
 
 void Proposer::AssumeOwnership(const Key& key, Ballot ballot, Clock horizon) {

@@ -119,7 +119,7 @@ void Round::FinishSubmissions(const Result<>& result) {
 }
 
 void Round::MarkContended() {
-  state_.contention_expiry = cluster_.scheduler.GetTime() + 2 * cluster_.timing.lock_duration;
+  state_.contention_expiry = cluster_.scheduler.GetTime() + cluster_.timing.GetContentionWindow();
 }
 
 Task<Result<bool>> Round::RunAttempt() {

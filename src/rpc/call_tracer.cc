@@ -19,9 +19,8 @@ double ConvertToMilliseconds(Duration duration) {
 }  // namespace
 
 CallTrace* CallTracer::FindTrace(TraceId id) const {
-  if (id == kNoTrace) return nullptr;
-  const auto found = running_traces_.find(id);
-  return found == running_traces_.end() ? nullptr : found->second;
+  const CallContext* call = calls.FindCall(id);
+  return call == nullptr ? nullptr : call->trace;
 }
 
 void CallTracer::CountRequest() {
@@ -30,19 +29,17 @@ void CallTracer::CountRequest() {
 }
 
 CallTrace::CallTrace(CallTracer& tracer, std::string_view operation, uint64_t file_id, std::string_view name)
-    : tracer_(tracer),
+    : CallContext(tracer.calls),
+      tracer_(tracer),
       counters_(tracer.counters_by_operation_[operation]),
-      id_(++tracer.last_trace_id_),
       start_time_(tracer.scheduler_.GetTime()),
       operation_(operation),
       file_id_(file_id),
       name_(name.begin(), name.end()) {
-  tracer_.running_traces_.emplace(id_, this);
-  tracer_.scheduler_.SetTraceId(id_);
+  trace = this;
 }
 
 CallTrace::~CallTrace() {
-  tracer_.running_traces_.erase(id_);
   const TimePoint now = tracer_.scheduler_.GetTime();
   const Duration latency = now - start_time_ - excluded_time_;
   ++counters_.call_count;
@@ -85,7 +82,7 @@ void CallTrace::LogSlowCall(Duration latency) {
 
 TraceSpan::TraceSpan(CallTracer& tracer, std::string_view name, size_t set_index)
     : tracer_(tracer), trace_id_(tracer.scheduler_.GetTraceId()), span_{name, set_index} {
-  if (trace_id_ != kNoTrace) span_.start_time = tracer_.scheduler_.GetTime();
+  if (tracer_.FindTrace(trace_id_) != nullptr) span_.start_time = tracer_.scheduler_.GetTime();
 }
 
 TraceSpan::TraceSpan(CallTracer& tracer, std::string_view name, ExcludedWait) : TraceSpan(tracer, name) {

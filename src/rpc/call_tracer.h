@@ -1,7 +1,6 @@
 // Counters for each operation of a client, and the trace of a slow call. See journal/client-counters.md.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
@@ -11,10 +10,9 @@
 #include "base/scheduler.h"
 #include "cluster/timing.h"
 #include "protocol/latency_histogram.h"
+#include "rpc/call_context.h"
 
 namespace mendfs {
-
-class CallTrace;
 
 struct OperationCounters {
   uint64_t call_count = 0;
@@ -24,17 +22,19 @@ struct OperationCounters {
   LatencyHistogram latency;
 };
 
-// Tasks carry an id and not a pointer, because a task that a call has spawned may outlive the call.
 class CallTracer {
  public:
   // Counts the requests that belong to no running call, such as those that settle a finished one.
   static constexpr std::string_view kBackgroundName = "background";
 
-  CallTracer(Scheduler& scheduler, const Timing& timing) : scheduler_(scheduler), timing_(timing) {}
+  CallTracer(Scheduler& scheduler, const Timing& timing)
+      : calls(scheduler), scheduler_(scheduler), timing_(timing) {}
 
   // Attributes a request to the call of the running task.
   void CountRequest();
   const auto& GetCountersByOperation() const { return counters_by_operation_; }
+
+  CallTable calls;
 
  private:
   friend class CallTrace;
@@ -46,14 +46,12 @@ class CallTracer {
   const Timing& timing_;
   absl::node_hash_map<std::string_view, OperationCounters> counters_by_operation_;
   OperationCounters& background_counters_ = counters_by_operation_[kBackgroundName];
-  absl::flat_hash_map<TraceId, CallTrace*> running_traces_;
-  TraceId last_trace_id_ = kNoTrace;
   TimePoint next_log_time_ = TimePoint::min();
   uint64_t unlogged_count_ = 0;
 };
 
-// One call. The running task, and the tasks that it spawns, belong to it from its construction.
-class CallTrace {
+// A call that is counted, and logged if it is slow.
+class CallTrace : public CallContext {
  public:
   // `operation` must outlive `tracer`. `name`, which may be empty, is copied.
   CallTrace(CallTracer& tracer, std::string_view operation, uint64_t file_id, std::string_view name);
@@ -80,7 +78,6 @@ class CallTrace {
 
   CallTracer& tracer_;
   OperationCounters& counters_;
-  const TraceId id_;
   const TimePoint start_time_;
   const std::string_view operation_;
   const uint64_t file_id_;

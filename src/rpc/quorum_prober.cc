@@ -7,8 +7,6 @@
 namespace mendfs {
 namespace {
 
-// A refusal needs a series of probes of this fraction of the quorum timeout. It exceeds the connect backoff.
-constexpr int kMinSeriesDivisor = 10;
 // Relative to the hedge delay.
 constexpr int kIdleTimeoutFactor = 10;
 constexpr int kMinIntervalDivisor = 10;
@@ -20,7 +18,7 @@ bool QuorumProber::IsOutageConfirmed() const {
   const TimePoint now = scheduler_.GetTime();
   const Duration timeout = set_.GetTiming().quorum_timeout;
   return (set_.GetQuorumLossTime() <= now - timeout || set_.IsMisconfigured()) &&
-         now - series_start_ >= timeout / kMinSeriesDivisor;
+         now - series_start_ >= set_.GetTiming().GetRefusalProbeTime();
 }
 
 Task<Result<>> QuorumProber::WaitForQuorum() {

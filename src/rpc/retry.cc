@@ -1,0 +1,53 @@
+#include "rpc/retry.h"
+
+#include <algorithm>
+
+namespace mendfs {
+namespace {
+
+constexpr int kImmediateRetryCount = 2;
+constexpr int kMaxExponent = 7;
+
+}  // namespace
+
+Retry::~Retry() {
+  if (CallContext* call = cluster_.tracer.calls.FindCall(call_id_)) --call->retry_budget.loop_count;
+}
+
+bool Retry::ChargeAttempt() {
+  const Timing& timing = cluster_.timing;
+  const TimePoint now = cluster_.scheduler.GetTime();
+  const TimePoint start_time = std::exchange(attempt_start_, now);
+  // An attempt is charged at most one round, so that neither a pause of this process, nor a queue, nor the
+  // wait for a quorum ends the operation.
+  spent_time_ += std::min(now - start_time, timing.round_timeout);
+  if (spent_time_ >= timeout_) return false;
+  CallContext* call = cluster_.tracer.calls.FindCurrentCall();
+  if (call == nullptr) return true;
+  RetryBudget& budget = call->retry_budget;
+  // The earlier failures belong to a step that has succeeded, so a long call that makes progress never fails.
+  if (budget.charge_time < start_time && budget.loop_count == 0 &&
+      budget.spent_time < timing.operation_timeout)
+    budget.spent_time = {};
+  if (call_id_ == kNoTrace) {
+    call_id_ = cluster_.scheduler.GetTraceId();
+    ++budget.loop_count;
+  }
+  budget.spent_time += std::min(now - std::max(start_time, budget.charge_time), timing.round_timeout);
+  budget.charge_time = now;
+  // Each loop gets one round, in which it can still learn the outcome of an accept or withdraw an intent.
+  return budget.spent_time < timing.operation_timeout || spent_time_ < timing.round_timeout;
+}
+
+Task<bool> Retry::BackOff(Duration max_delay) {
+  if (!ChargeAttempt()) co_return false;
+  const TraceSpan span(cluster_.tracer, "retry");
+  if (++retry_count_ > kImmediateRetryCount) {
+    const int exponent = std::min(retry_count_ - kImmediateRetryCount, kMaxExponent);
+    const Duration delay = cluster_.scheduler.DrawDuration(cluster_.timing.GetRetryDelay(1 << exponent));
+    co_await cluster_.scheduler.Sleep(std::min(delay, max_delay));
+  }
+  co_return true;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,50 @@
+// The timeout that the retry loops of one call share, in exact time.
+#include "rpc/retry.h"
+#include "simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+constexpr Timing kTiming;
+
+class SimulatedRetryTest : public testing::Test, public DirectedRun {
+ protected:
+  ClusterClient& GetCluster() { return client_.GetSession().cluster; }
+
+  // Each attempt of a loop is a whole loop of the next level, and the innermost one fails for `failure_time`.
+  Task<Result<>> RunLoops(int depth, Duration failure_time) {
+    const TimePoint end_time = client_.host.GetTime() + failure_time;
+    co_return co_await RetryWhile(GetCluster(), EAGAIN, [&]() -> Task<Result<>> {
+      if (depth > 1) {
+        CO_RETURN_IF_ERROR(co_await RunLoops(depth - 1, failure_time));
+        co_return MakeError(EAGAIN);
+      }
+      co_await Sleep(100ms);
+      co_return MakeResult(client_.host.GetTime() < end_time ? EAGAIN : 0);
+    });
+  }
+};
+
+TEST_F(SimulatedRetryTest, NestedLoopsShareOneTimeout) {
+  const auto scenario = [&]() -> Task<> {
+    for (const Duration failure_time : {Duration(1s), Duration(15s), Duration(1h)}) {
+      const CallContext call(GetCluster().tracer.calls);
+      const TimePoint start_time = client_.host.GetTime();
+      EXPECT_TRUE(HasErrorCode(co_await RunLoops(4, failure_time), EBUSY));
+      EXPECT_GE(client_.host.GetTime() - start_time, kTiming.operation_timeout);
+      EXPECT_LE(client_.host.GetTime() - start_time, kTiming.operation_timeout + 2 * kTiming.round_timeout);
+    }
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRetryTest, ACallWhoseStepsSucceedHasNoTimeout) {
+  const auto scenario = [&]() -> Task<> {
+    const CallContext call(GetCluster().tracer.calls);
+    for (int step = 0; step < 4; ++step) EXPECT_TRUE(co_await RunLoops(1, 15s));
+  };
+  ExpectCorrectRun(scenario());
+}
+
+}  // namespace
+}  // namespace mendfs
