@@ -14,6 +14,8 @@ namespace {
 
 // The kernel writes the watermark back after this many jobs.
 constexpr uint64_t kWritebackJobCount = 5;
+// For DeviceAccess. No segment has this number.
+constexpr uint64_t kIndexFileNumber = UINT64_MAX;
 
 struct BatchExtent {
   std::string* bytes;
@@ -78,8 +80,10 @@ class SimulatedDisk::SimulatedIndex final : public Index {
     RETURN_IF_ERROR(CheckFiles());
     if (disk_.is_filled_by_other_program_) return MakeError(ENOSPC);
     std::string previous_key;
+    DeviceAccess& access = disk_.job_accesses_.emplace_back(DeviceAccess::Type::kWrite, kIndexFileNumber);
     for (const IndexChange& change : changes) {
       const std::string key = MakeKey(change.table, change.key);
+      access.size += key.size() + change.value.value_or("").size();
       MENDFS_CHECK(std::exchange(previous_key, key) < key);
       if (change.value) {
         (*image_.index)[key] = *change.value;
@@ -149,10 +153,12 @@ class SimulatedDisk::SimulatedSegmentFile final : public SegmentFile {
                                            sector < old_size ? kSectorBytes : 0);
     }
     bytes.copy(segment.bytes.data() + offset, bytes.size());
+    disk_.job_accesses_.push_back({DeviceAccess::Type::kWrite, number_, offset, bytes.size()});
     return {};
   }
 
   Result<> Sync() override {
+    disk_.job_accesses_.push_back({DeviceAccess::Type::kSync});
     if (!std::exchange(disk_.fails_next_sync_, false)) {
       job_syncs_.push_back(number_);
       return {};
@@ -189,8 +195,10 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     co_await disk_.WaitForLatency();
     while (disk_.IsHanging(queue)) co_await disk_.hang_mode_changed_->Wait();
     if (++disk_.job_count_ % kWritebackJobCount == 0) image_.durable_watermark = image_.watermark;
+    disk_.job_accesses_.clear();
     job();
     const std::vector<SegmentNumber> syncs = std::exchange(job_syncs_, {});
+    co_await disk_.device_.Serve(*disk_.scheduler_, disk_.options_.speed, std::move(disk_.job_accesses_));
     co_await disk_.WaitForLatency();
     if (queue == WorkQueue::kLog && disk_.sync_delay_ > Duration::zero())
       co_await disk_.scheduler_->Sleep(disk_.sync_delay_);
@@ -253,6 +261,7 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     const size_t size = std::min(output.size(), segment.size - std::min(offset, segment.size));
     const size_t copied = offset < segment.bytes.size() ? segment.bytes.copy(output.data(), size, offset) : 0;
     std::ranges::fill(output.subspan(copied, size - copied), '\0');
+    disk_.job_accesses_.push_back({DeviceAccess::Type::kRead, number, offset, size});
     return size;
   }
 

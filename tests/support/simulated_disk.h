@@ -13,6 +13,7 @@
 
 #include "base/scheduler.h"
 #include "storage/disk.h"
+#include "support/simulated_device.h"
 
 namespace mendfs {
 
@@ -24,6 +25,8 @@ struct SimulatedDiskOptions {
   uint64_t index_row_bytes = 0;
   // Whether allocated bytes take free space before they are written, as on a real file system.
   bool counts_allocations = false;
+  // The reads, writes and syncs of segments and the commits of the index also queue for this device.
+  DeviceSpeed speed;
 };
 
 // Store options that make segment rotation, checkpoints and compaction frequent and cheap.
@@ -81,6 +84,7 @@ class SimulatedDisk final : public Disk {
   void Attach(Scheduler& scheduler) {
     scheduler_ = &scheduler;
     hang_mode_changed_.emplace(scheduler);
+    device_.ClearQueue();
   }
 
   // REQUIRES for these five: the store is destroyed.
@@ -124,6 +128,8 @@ class SimulatedDisk final : public Disk {
   // The index takes no checkpoint meanwhile, as while it compacts its own files.
   void SetIndexBacklogged(bool is_backlogged) { is_index_backlogged_ = is_backlogged; }
   void SetMaxLatency(Duration max_latency) { options_.max_latency = max_latency; }
+  void SetSpeed(DeviceSpeed speed) { options_.speed = speed; }
+  const DeviceStatistics& GetDeviceStatistics() const { return device_.GetStatistics(); }
   // Each job of the log takes this much longer.
   void SetSyncDelay(Duration delay) { sync_delay_ = delay; }
   // A job hangs either before it takes effect, or between its writes and its sync.
@@ -161,6 +167,8 @@ class SimulatedDisk final : public Disk {
   HangMode hang_mode_ = HangMode::kNone;
   std::optional<Signal> hang_mode_changed_;
   Duration sync_delay_{};
+  SimulatedDevice device_;
+  std::vector<DeviceAccess> job_accesses_;  // Of the running job.
   Image image_;
   std::string synced_watermark_;
   uint64_t boot_id_ = 1;
