@@ -123,7 +123,7 @@ Read in upstream 5.14-rc5, not run; Red Hat's backports were not read.
 
 Dropping pages when a lease ends would bound the age of mapped bytes, but every idle mapping of a library on 4,000 nodes would then need renewals.
 
-## Open: a stat beside a truncate of the same mount
+## A stat beside a truncate of the same mount
 
 The promise check of `e1af6e9` (`run full --seed 8`) saw one `stat` return 3,500 bytes after the same thread had read a write that ended at 4,900. Another thread of that mount
 was in `ftruncate`. To reproduce it, one process alternates a `pwrite` that extends a file through mount B with an `ftruncate` that extends it through mount A, and
@@ -138,6 +138,23 @@ publishes each acknowledged size. A second process calls `stat` through A, and c
 | the truncate through B | 0 of 2,965 |
 | Linux 6.1 and 6.12, emulated | 0 of 737, and 0 of 875 |
 
-In the printed cases the old size was that of the previous truncate, which is the kernel's `i_size`. The guess is that 7.3 reports `i_size` in place of the reply while
-`FUSE_I_SIZE_UNSTABLE` is set; its source was not read. Nothing has been tried. Two candidates: hold a GETATTR reply from a truncate's announcement until
-the kernel has applied that truncate, or raise `i_size` before the reply, which must not undo a truncate that shrinks the file.
+The source of 7.3 was not available. A FUSE program of 30 lines that delays chosen replies showed its rule (`i_size` was 100):
+
+| the GETATTR reply arrives | reply | `stat` |
+|---|---|---|
+| during a truncate or a `fallocate`, also if the request preceded it | 300 | **100** |
+| during a truncate | 50 | 50 |
+| after a truncate that began after the request | 700 | 700 |
+| during a direct write or a `chmod`; after an invalidation or another `stat` | 300, 700 | the reply |
+
+So while `FUSE_I_SIZE_UNSTABLE` is set, the result is the minimum of the reply and `i_size`. Options:
+
+- Hold the reply until the truncate has ended. The mount does not learn that: the thread applies the reply when it next runs. A barrier on the inode's lock
+  deadlocks with a GETATTR of the lock's next holder, and a fixed wait would delay every `stat` after a truncate.
+- Raise `i_size` before every reply. The kernel then discards the reply's mode, and `tail -f` pays a notification for each poll.
+- **Raise it only near a resize.** The announcement updates the node, which covers replies that are under way. From then until 0.25 s after the resize's reply,
+  a GETATTR raises `i_size` first. If the file has outgrown a truncate that the kernel may not have applied, the GETATTR waits until that thread's next request,
+  or those 0.25 s, since the truncate would undo the raise. The reply to a truncate waits for the raises that are under way; `UpdateNode` had that race too.
+  The first version reloaded the attributes after such a raise instead, and `SEEK_END` saw the old size in between.
+
+The reproduction then gave 0 of 6,686 old sizes.

@@ -37,12 +37,23 @@ struct SizeBounds {
   uint64_t max = 0;
 };
 
+struct Truncation {
+  uint64_t size = 0;
+  std::optional<TimePoint> applied_time;  // The kernel has applied the reply by then. Empty until the reply.
+};
+
 struct NodeState {
   // The kernel applies replies in any order, so its i_size can become any size that it has been told since
   // the last update.
   SizeBounds kernel_sizes;
   uint64_t latest_size = 0;
   bool is_executable = false;  // In the latest attributes.
+
+  size_t resize_request_count = 0;  // See resizes.h.
+  TimePoint resize_end_time = TimePoint::min();
+  std::weak_ptr<const Truncation> truncation;  // The latest. Expires once its thread sends another request.
+  uint64_t truncation_count = 0;               // Those that have committed.
+  size_t pending_raise_count = 0;
 
   std::optional<ContentVersion> page_version;  // Of the cached pages. Empty if there are none.
   bool has_mixed_pages = false;                // Some page is not of `page_version`.

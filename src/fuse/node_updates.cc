@@ -55,6 +55,28 @@ bool MayBeOutdated(const NodeState& node) {
   return node.is_updating || HasPages(node) || node.kernel_sizes.min < node.latest_size;
 }
 
+Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  ++node.pending_raise_count;
+  const Result<> result = co_await adapter.notifier.Send({Notification::Kind::kRaiseSize, node_id, size});
+  --node.pending_raise_count;
+  RecordWrite(node, size);
+  adapter.node_progress.NotifyAll();
+  co_return result;
+}
+
+Task<> RecordTruncation(Adapter& adapter, NodeId node_id, uint64_t size) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  ++node.truncation_count;
+  // A raise takes effect before it locks a page, which it may get only after the truncation.
+  const TimePoint deadline =
+      adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+  while (node.pending_raise_count > 0 && adapter.scheduler.GetTime() < deadline)
+    co_await adapter.node_progress.Wait(deadline);
+  node.kernel_sizes = {};  // The kernel applies the reply, and discards the earlier ones.
+  ForgetPageBytes(node, {.begin = size});
+}
+
 Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id) {
   NodeState& node = adapter.nodes.GetState(node_id);
   const FileId file_id = adapter.nodes.GetFileId(node_id);
@@ -68,6 +90,7 @@ Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id) {
     node.is_updating = false;
     adapter.node_progress.NotifyAll();
   };
+  const uint64_t truncation_count = node.truncation_count;
   CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(adapter.session, file_id));
   const Attributes attributes = MakeAttributes(file_id, *inode);
   // Dirty pages are written back first, while i_size still ends them where their reader saw the file end.
@@ -77,9 +100,9 @@ Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id) {
                                                        .node_id = node_id,
                                                        .generation = GetGeneration(node_id, file_id)}));
   }
-  if (std::min(sizes.min, node.kernel_sizes.min) < attributes.size)
-    CO_RETURN_IF_ERROR(
-        co_await adapter.notifier.Send({Notification::Kind::kRaiseSize, node_id, attributes.size}));
+  if (node.truncation_count == truncation_count &&
+      std::min(sizes.min, node.kernel_sizes.min) < attributes.size)
+    CO_RETURN_IF_ERROR(co_await RaiseSize(adapter, node_id, attributes.size));
   sizes = {attributes.size, attributes.size};
   node.latest_size = attributes.size;
   co_return attributes;

@@ -10,6 +10,11 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
 // Must precede the reply to a write, which raises i_size to the end of the range that the kernel asked for.
 void RecordWrite(NodeState& node, uint64_t end_offset);
 
+// Raises i_size. REQUIRES: the node's `truncation_count` has not changed since the read of `size` began.
+Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size);
+// Must precede the reply to a truncation, so that no raise to an earlier size follows it.
+Task<> RecordTruncation(Adapter& adapter, NodeId node_id, uint64_t size);
+
 // False if the kernel has no pages of the node, and its i_size is that of the latest reply.
 bool MayBeOutdated(const NodeState& node);
 // Drops the node's pages unless they are current, and corrects its i_size. Returns the current attributes.

@@ -25,8 +25,10 @@ Request::Request(Adapter& adapter, fuse_req_t handle, NodeId node_id)
       caller(adapter, handle, node_id),
       credentials{
           .user_id = fuse_req_ctx(handle)->uid, .group_id = fuse_req_ctx(handle)->gid, .caller = &caller} {
-  if (ThreadHistory* history = adapter.threads.Find(MakeThreadKey(GetThreadId())))
+  if (ThreadHistory* history = adapter.threads.Find(MakeThreadKey(GetThreadId()))) {
     created_file = std::exchange(history->created_file, std::nullopt);
+    if (GetThreadId() != LeaseExport::kUnknownThreadId) history->truncation.reset();
+  }
 }
 
 ThreadHistory& Request::GetThreadHistory() const {

@@ -1,6 +1,7 @@
 // What a thread's earlier requests reveal about the system call that it is in.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "fuse/node_table.h"
@@ -41,6 +42,8 @@ class ThreadHistory {
   // The kernel checks the mode of a file that it has just created, within the same system call, so the
   // thread's next request is answered from here if it asks for those attributes.
   std::optional<Attributes> created_file;
+  // The thread's previous request, if that was a truncation.
+  std::shared_ptr<const Truncation> truncation;
 
  private:
   NodeLocation latest_location_;

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import fcntl
 import mmap
+import multiprocessing
 import os
 
 import pytest
@@ -72,6 +73,38 @@ def test_seek_end_is_current_beside_stat(mounts, step):
             for size in range(MIB, MIB + step * RACE_STEP_COUNT, step):
                 os.ftruncate(writer, size)
                 assert os.lseek(seeker, 0, os.SEEK_END) == size
+
+
+def allocate_prefix(descriptor, size):
+    os.posix_fallocate(descriptor, 0, size)
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("resize", [os.ftruncate, allocate_prefix])
+def test_stat_is_current_beside_a_resize_through_the_same_mount(mounts, resize):
+    def extend_file():
+        for size in range(RECORD_BYTES, RECORD_BYTES * RACE_STEP_COUNT, RECORD_BYTES):
+            os.pwrite(writer, b"x", size - 1)
+            acknowledged_size.value = size
+            resize(resizer, size + 1)
+
+    acknowledged_size = multiprocessing.RawValue(ctypes.c_int64, 0)
+    with open_descriptor(mounts[0] / "file") as writer, open_descriptor(mounts[1] / "file") as resizer:
+        process = multiprocessing.Process(target=extend_file)
+        process.start()
+        samples = []
+        while process.is_alive():
+            samples.append((acknowledged_size.value, os.fstat(resizer).st_size))
+    assert process.exitcode == 0 and samples
+    assert [(min_size, size) for min_size, size in samples if size < min_size] == []
+
+
+def test_stat_beside_a_truncate_leaves_the_truncated_size(mounts):
+    with open_descriptor(mounts[0] / "file") as descriptor, poll_attributes(mounts[0] / "file"):
+        for _ in range(RACE_STEP_COUNT // 4):
+            os.ftruncate(descriptor, MIB)
+            os.ftruncate(descriptor, 1)
+            assert os.lseek(descriptor, 0, os.SEEK_END) == 1
 
 
 def test_alternating_seeks_and_writes_lose_no_record(cluster):
