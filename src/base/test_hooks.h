@@ -40,6 +40,7 @@ enum class SafetyRule : uint8_t {
   kAcceptChecksValue,
   kLostKeysAreRestored,
   kRevertNeedsTwoRefusals,
+  kRebuiltFilesAreAudited,
 };
 
 // A fault of the simulator waits for this branch.
@@ -56,6 +57,7 @@ class TestHooks {
   size_t max_control_bytes = SIZE_MAX;
   size_t max_window_bytes = SIZE_MAX;
   size_t max_separate_holder_count = SIZE_MAX;
+  size_t min_stream_bytes = SIZE_MAX;
 };
 
 inline thread_local TestHooks* test_hooks = nullptr;
@@ -85,6 +87,11 @@ inline size_t LimitWindowBytes(size_t byte_count) {
 // Lets small runs join a lock holder.
 inline size_t LimitSeparateHolderCount(size_t holder_count) {
   return test_hooks == nullptr ? holder_count : std::min(holder_count, test_hooks->max_separate_holder_count);
+}
+
+// Lets small runs copy blobs in disk order.
+inline size_t LimitMinStreamBytes(size_t byte_count) {
+  return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->min_stream_bytes);
 }
 
 // Records that a rare branch was reached. `name` is a string literal.

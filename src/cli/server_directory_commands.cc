@@ -81,8 +81,8 @@ void DescribeLoss(Store& store, size_t server_index) {
       "  - data of at most {5} files ({6}) that it had not finished copying. Reads of that data fail\n"
       "    with EIO.\n",
       server_index, first_peer, second_peer, store.GetRowCount(Table::kRecords),
-      FormatBytes(store.GetStatistics().blob_bytes), store.GetRowCount(Table::kAudits),
-      FormatBytes(store.GetCounter(kAuditBytesCounter)));
+      FormatBytes(store.GetStatistics().blob_bytes), AuditTable::GetTotals(store).file_count,
+      FormatBytes(AuditTable::GetTotals(store).file_bytes));
 }
 
 Result<> RecoverKeys(const RecoverArguments& arguments) {

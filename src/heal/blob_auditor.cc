@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/key_order.h"
 #include "base/test_hooks.h"
+#include "heal/audit_queuer.h"
 #include "heal/record_transfer.h"
 #include "heal/table_cursor.h"
 #include "replica/blob_lists.h"
@@ -40,6 +41,7 @@ Task<> BlobAuditor::Run() {
 }
 
 Task<> BlobAuditor::SweepTable(TaskGroup& audits, SweepMode mode) {
+  co_await QueueRebuiltFiles(context_.replica);
   TaskGroup batches(context_.scheduler);
   for (TableCursor cursor(context_.replica.store, Table::kAudits, kBatchSize); !cursor.IsAtEnd();) {
     while (priority_audit_count_ > 0) co_await priority_ended_.Wait();

@@ -91,7 +91,7 @@ Task<ReadBlobsRequest::Reply> BlobCopier::HandleRepairRead(const ReadBlobsReques
 Task<> BlobCopier::CopyRequestedBlob(Key key, BlobId blob_id) {
   RecordTable& records = context_.replica.records;
   if (requested_count_ >= kMaxRequestedCount || blob_id.size > kMaxAtomicBytes) co_return;
-  if (blob_id.version > records.LoadState(key).version || !records.GetAudits().Find(key) ||
+  if (blob_id.version > records.LoadState(key).version || !records.GetAudits().MayLackBlobs(key) ||
       !TryLock(key, blob_id))
     co_return;
   CountBranch("on-access blob heal");

@@ -14,6 +14,16 @@ constexpr size_t kMaxReplacedPageCount = 1024;
 
 }  // namespace
 
+FileTotals AuditTable::GetTotals(const Store& store) {
+  const FileTotals unqueued = UnqueuedFiles::GetTotals(store);
+  return {unqueued.file_count + store.GetRowCount(Table::kAudits),
+          unqueued.file_bytes + store.GetCounter(kAuditBytesCounter)};
+}
+
+bool AuditTable::MayLackBlobs(const Key& key) {
+  return !UnqueuedFiles::IsEmpty(store_) || (!incomplete_files_.IsComplete(key) && Find(key));
+}
+
 std::optional<AuditRow> AuditTable::Find(const Key& key) {
   if (store_.GetRowCount(Table::kAudits) == 0) return std::nullopt;
   const std::optional<std::string> row = store_.Get(Table::kAudits, key);
@@ -74,7 +84,7 @@ void AuditTable::MarkComplete(const Key& key, TimePoint start_time) {
 }
 
 std::optional<Duration> AuditTable::GetMissingBlobAge() const {
-  return incomplete_files_.GetAge(static_cast<uint64_t>(store_.GetCounter(kAuditBytesCounter)));
+  return incomplete_files_.GetAge(GetTotals(store_).file_bytes);
 }
 
 }  // namespace mendfs

@@ -10,6 +10,7 @@
 
 #include "protocol/keys.h"
 #include "replica/incomplete_files.h"
+#include "replica/unqueued_files.h"
 #include "storage/store.h"
 
 namespace mendfs {
@@ -39,7 +40,17 @@ class AuditTable {
   // All local blobs of a deleted file, if the value of its row lists them. They need no search.
   static std::vector<BlobId> DecodeDeletedBlobs(std::string_view row_value);
 
+  // Of the files with rows and the unqueued ones.
+  static FileTotals GetTotals(const Store& store);
+
   std::optional<AuditRow> Find(const Key& key);
+  // Stands for a Mark of each of these files, which a rebuild has installed over no earlier record.
+  void AddUnqueuedFiles(uint64_t file_count, uint64_t file_bytes) {
+    unqueued_files_.Add({file_count, file_bytes});
+  }
+  UnqueuedFiles& GetUnqueuedFiles() { return unqueued_files_; }
+  // False if the file is known to have all its blobs. It may still have garbage.
+  bool MayLackBlobs(const Key& key);
   // `deleted_blobs` are those that the file referenced before its deletion. Without `may_lack_blobs`, the
   // mark adds only garbage.
   void Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage,
@@ -60,6 +71,7 @@ class AuditTable {
   uint64_t next_token_;
   absl::flat_hash_map<Key, ReplacedPages> replaced_pages_;
   IncompleteFiles incomplete_files_;
+  UnqueuedFiles unqueued_files_{store_};
 };
 
 }  // namespace mendfs

@@ -32,6 +32,11 @@ void IncompleteFiles::HandleCompleteAudit(const Key& key, uint64_t file_bytes, T
 
 void IncompleteFiles::Erase(const Key& key) { Extract(key); }
 
+bool IncompleteFiles::IsComplete(const Key& key) const {
+  const auto file = files_.find(key);
+  return file != files_.end() && !file->second.complete_time;
+}
+
 std::optional<Duration> IncompleteFiles::GetAge(uint64_t table_bytes) const {
   if (table_bytes != tracked_bytes_) return std::nullopt;
   return complete_times_.empty() ? Duration::zero() : scheduler_.GetTime() - *complete_times_.begin();

@@ -23,6 +23,8 @@ class IncompleteFiles {
   // An audit that began at `start_time` has found or copied every blob of a file that still has a row.
   void HandleCompleteAudit(const Key& key, uint64_t file_bytes, TimePoint start_time);
   void Erase(const Key& key);
+  // False if the file is not tracked.
+  bool IsComplete(const Key& key) const;
 
   // How long ago the replica last held every blob, or nothing if that is unknown. `table_bytes` is the sum
   // of file_bytes over the whole table.

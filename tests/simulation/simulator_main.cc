@@ -51,6 +51,7 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"AcceptChecksValue", kAcceptChecksValue},
     {"LostKeysAreRestored", kLostKeysAreRestored},
     {"RevertNeedsTwoRefusals", kRevertNeedsTwoRefusals},
+    {"RebuiltFilesAreAudited", kRebuiltFilesAreAudited},
 };
 
 const std::map<std::string, FaultLevel> kFaultLevelsByName = {{"none", FaultLevel::kNone},
