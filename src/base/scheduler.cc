@@ -42,8 +42,8 @@ void Scheduler::RunReadyTasks() {
 }
 
 Duration Scheduler::ChooseStepLength(Duration foreground_time, Duration target_turn) const {
-  const auto min_step = std::chrono::duration_cast<Duration>(foreground_time * budget_.min_time_ratio);
-  return std::max(std::min(budget_.step, target_turn - average_foreground_time_),
+  const auto min_step = std::chrono::duration_cast<Duration>(foreground_time * step_limits_.min_time_ratio);
+  return std::max(std::min(step_limits_.step, target_turn - average_foreground_time_),
                   std::min(min_step, kMaxStep));
 }
 
@@ -54,17 +54,18 @@ void Scheduler::RunBackgroundStep() {
   const Duration foreground_time = now - backlog_time.value_or(now);
   const Duration sample = std::min(foreground_time, kMaxStep);
   if (backlog_time) average_foreground_time_ += (sample - average_foreground_time_) / kAveragedTurnCount;
-  step_end_ = now + ChooseStepLength(foreground_time, budget_.target_turn) - step_debt_;
-  const TimePoint cleanup_end =
-      std::min(step_end_, now + ChooseStepLength(foreground_time, budget_.cleanup_target_turn) - step_debt_);
+  step_end_ = now + ChooseStepLength(foreground_time, step_limits_.target_turn) - step_debt_;
+  const TimePoint cleanup_end = std::min(
+      step_end_, now + ChooseStepLength(foreground_time, step_limits_.cleanup_target_turn) - step_debt_);
   if (!HasReadyTask(TaskPriority::kRepair)) step_end_ = cleanup_end;
   for (bool has_time = now <= step_end_; has_time && HasBackgroundTask();) {
     const bool is_repair = HasReadyTask(TaskPriority::kRepair) &&
                            (repair_lead_ <= Duration::zero() || !HasReadyTask(TaskPriority::kCleanup));
     ResumeFirst(is_repair ? TaskPriority::kRepair : TaskPriority::kCleanup);
     const TimePoint start_time = std::exchange(now, GetTime());
-    repair_lead_ = std::clamp(repair_lead_ + (is_repair ? 1 : -budget_.repair_weight) * (now - start_time),
-                              -kMaxStep, kMaxStep);
+    repair_lead_ =
+        std::clamp(repair_lead_ + (is_repair ? 1 : -step_limits_.repair_weight) * (now - start_time),
+                   -kMaxStep, kMaxStep);
     if (!HasReadyTask(TaskPriority::kRepair)) step_end_ = std::clamp(now, cleanup_end, step_end_);
     has_time = now < step_end_;
   }

@@ -30,7 +30,7 @@ using TraceId = uint64_t;
 inline constexpr TraceId kNoTrace = 0;
 
 // Background tasks together get one step in each turn.
-struct BackgroundBudget {
+struct StepLimits {
   // The step has this length if the average turn then stays below `target_turn`, and otherwise shrinks.
   Duration step = 200us;
   Duration target_turn = Duration::max();
@@ -96,7 +96,10 @@ class Scheduler {
   // True if a background task should yield.
   bool IsStepOver() const { return priority_ != TaskPriority::kForeground && GetTime() >= step_end_; }
   Waiter YieldIfStepOver() { return IsStepOver() ? Yield() : Waiter(*this); }
-  void SetBackgroundBudget(BackgroundBudget budget) { budget_ = budget; }
+  void SetStepLimits(StepLimits limits) { step_limits_ = limits; }
+
+  // Of the running task.
+  TaskPriority GetPriority() const { return priority_; }
 
   TraceId GetTraceId() const { return trace_id_; }
   void SetTraceId(TraceId trace_id) { trace_id_ = trace_id; }
@@ -123,7 +126,7 @@ class Scheduler {
 
   TaskPriority priority_ = TaskPriority::kForeground;  // Of the running task.
   TraceId trace_id_ = kNoTrace;                        // Of the running task.
-  BackgroundBudget budget_;
+  StepLimits step_limits_;
   Duration step_debt_{};
   Duration average_foreground_time_{};  // Between two steps.
   TimePoint step_end_;

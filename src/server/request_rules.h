@@ -20,6 +20,11 @@ inline constexpr bool kNeedsVotingReplica =
               ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport, SurveyClientsRequest,
               CancelRequest, AnnounceChannelRequest>;
 
+// A client's requests of these types make the server busy. See BackgroundBudget.
+template <typename RequestType>
+inline constexpr bool kCountsAsLoad =
+    kIsAnyOf<RequestType, ReadRequest, AcceptRequest, ReadBlobsRequest, ScanRequest>;
+
 // A digest chooses its own priority.
 template <typename RequestType>
 inline constexpr bool kMayWaitForBackground =

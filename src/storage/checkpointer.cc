@@ -33,7 +33,7 @@ bool Checkpointer::IsCheckpointDue() {
   const bool has_large_overlay =
       core_.state.tables[static_cast<TableId>(Table::kRecords)].active->GetMemoryBytes() >=
       GetOverlayLimit() / 16;
-  return (segment_count > 0 || has_large_overlay) && core_.IsIdle();
+  return (segment_count > 0 || has_large_overlay) && core_.IsQuiescent();
 }
 
 Task<Result<>> Checkpointer::WriteCheckpoint() {

@@ -81,7 +81,7 @@ Task<> Compactor::Run() {
   for (Result<bool> has_evacuated = false;
        core_.failure.Check(has_evacuated) && !core_.failure.HasFailed();) {
     if (!*has_evacuated) {
-      const Duration interval = core_.IsIdle() ? kIdleInterval : kBusyInterval;
+      const Duration interval = core_.IsQuiescent() ? kIdleInterval : kBusyInterval;
       co_await core_.segments_released.Wait(core_.scheduler.GetTime() + interval);
     }
     has_evacuated = co_await RunPass();
@@ -119,7 +119,7 @@ bool Compactor::IsSparse(const SegmentUsage& usage, uint64_t max_live_percent) c
 }
 
 std::optional<SegmentNumber> Compactor::SelectVictim() {
-  uint64_t max_live_percent = core_.IsIdle() ? kIdleLivePercent : kBusyLivePercent;
+  uint64_t max_live_percent = core_.IsQuiescent() ? kIdleLivePercent : kBusyLivePercent;
   if (space_.IsTight()) max_live_percent = kTightLivePercent;
   std::optional<SegmentNumber> victim;
   for (const auto& [number, usage] : core_.state.segments.GetSegments()) {
@@ -138,7 +138,7 @@ void Compactor::EndLogSegmentIfSparse() {
   // Without free blocks, the rest of the segment is needed for the log.
   if (current == segments.end() || !space_.HasFreeBlocks()) return;
   if (core_.damaged_segments.contains(current->first) ||
-      (core_.IsIdle() && IsSparse(current->second, kIdleLivePercent))) {
+      (core_.IsQuiescent() && IsSparse(current->second, kIdleLivePercent))) {
     core_.log.EndSegment();
   }
 }
@@ -264,7 +264,7 @@ void Compactor::CloseColdSegment(SegmentNumber number) {
 }
 
 Waiter Compactor::Pace(TimePoint step_start) {
-  const bool is_urgent = space_.IsTight() || core_.IsIdle();
+  const bool is_urgent = space_.IsTight() || !core_.budget.IsBusy();
   return core_.scheduler.Sleep(is_urgent ? Duration::zero() : (core_.scheduler.GetTime() - step_start) / 4);
 }
 

@@ -16,7 +16,7 @@ namespace {
 constexpr int kPauseFactor = 10;
 constexpr Duration kMinPause = 10s;
 constexpr Duration kMaxPause = 24h;
-// The rate is divided by this while the store is in use.
+// The rate is divided by this while the server is busy.
 constexpr int kBusySlowdown = 4;
 // The pause between two listings of the segment files grows by this much for each file.
 constexpr Duration kListingPausePerFile = 1ms;
@@ -167,7 +167,7 @@ Waiter Scrubber::Pace(uint64_t bytes) {
                                             core_.options.scrub_bytes_per_second);
   const TimePoint now = core_.scheduler.GetTime();
   next_read_time_ = std::max(next_read_time_, now) +
-                    std::chrono::duration_cast<Duration>(delay * (core_.IsIdle() ? 1 : kBusySlowdown));
+                    std::chrono::duration_cast<Duration>(delay * (core_.budget.IsBusy() ? kBusySlowdown : 1));
   return core_.scheduler.Sleep(next_read_time_ - now);
 }
 

@@ -48,7 +48,7 @@ Task<> SpaceMonitor::Run() {
                                              GetSegmentMarginBytes(core_.superblock));
     co_await core_.log.WaitForWrittenBytes(measured_log_bytes_ + interval_bytes,
                                            core_.scheduler.GetTime() + kBusyInterval);
-    if (core_.IsIdle())
+    if (core_.IsQuiescent())
       co_await core_.log.WaitForSync(core_.scheduler.GetTime() + kIdleInterval - kBusyInterval);
   } while (core_.failure.Check(co_await Measure()));
 }

@@ -32,8 +32,7 @@ class LogStore final : public Store {
     CO_RETURN_IF_ERROR(co_await space_.Start());
     tasks_.Spawn(space_.Run());
     tasks_.Spawn(checkpointer_.Run());
-    tasks_.Spawn(compactor_.Run());
-    scrubber_.Start();
+    tasks_.Spawn(RunMaintenance());
     co_return {};
   }
 
@@ -161,6 +160,8 @@ class LogStore final : public Store {
   bool IsLogComplete() const override { return core_.recovered.watermark.IsLogComplete(); }
   void DeclareLogComplete() override { core_.recovered.watermark.DeclareLogComplete(); }
 
+  BackgroundBudget& GetBackgroundBudget() override { return core_.budget; }
+
   SpaceLevel GetSpaceLevel() const override { return space_.GetLevel(); }
   uint8_t GetFreeReservePercent() const override { return space_.GetFreeReservePercent(); }
   LogSpace GetLogSpace() const override { return space_.GetLogSpace(); }
@@ -177,6 +178,12 @@ class LogStore final : public Store {
   }
 
  private:
+  Task<> RunMaintenance() {
+    co_await core_.scheduler.SwitchPriority(TaskPriority::kCleanup);
+    scrubber_.Start();
+    co_await compactor_.Run();
+  }
+
   const TableLayers& GetLayers(Table table) const { return core_.state.tables[static_cast<TableId>(table)]; }
 
   // Returns true if the blob has not been read recently. Only a repeated read should fill the page cache.

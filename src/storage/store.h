@@ -19,6 +19,7 @@
 #include "base/result.h"
 #include "base/scheduler.h"
 #include "base/task.h"
+#include "storage/background_budget.h"
 
 namespace mendfs {
 
@@ -192,6 +193,8 @@ class Store {
   // false, across restarts, until DeclareLogComplete.
   virtual bool IsLogComplete() const = 0;
   virtual void DeclareLogComplete() = 0;
+
+  virtual BackgroundBudget& GetBackgroundBudget() = 0;
 
   virtual SpaceLevel GetSpaceLevel() const = 0;
   // 100 at SpaceLevel::kAvailable, and below 50 at kExhausted. 0 only from LogSpace::kLow on.

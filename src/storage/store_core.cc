@@ -5,7 +5,7 @@
 namespace mendfs {
 namespace {
 
-constexpr Duration kIdleDelay = 2s;
+constexpr Duration kQuiescenceDelay = 2s;
 
 }  // namespace
 
@@ -44,9 +44,9 @@ bool StoreCore::DiscardDamagedBlob(std::string_view key, const BlobLocation& loc
   return true;
 }
 
-bool StoreCore::IsIdle() {
+bool StoreCore::IsQuiescent() {
   if (std::exchange(has_new_user_mutation, false)) last_activity_time = scheduler.GetTime();
-  return scheduler.GetTime() - last_activity_time >= kIdleDelay;
+  return scheduler.GetTime() - last_activity_time >= kQuiescenceDelay;
 }
 
 }  // namespace mendfs

@@ -26,8 +26,9 @@ struct StoreCore {
   // Erases and reports a blob that is damaged at `location`. Returns false if it is not there any more.
   bool DiscardDamagedBlob(std::string_view key, const BlobLocation& location);
 
-  // Whether the store's user has not mutated it for a while.
-  bool IsIdle();
+  // True if the store's user has not mutated it for 2 s, so that its garbage has stopped growing. This
+  // decides which work is worthwhile; `budget` decides how fast it runs.
+  bool IsQuiescent();
 
   Scheduler& scheduler;
   Volume& volume;
@@ -37,6 +38,7 @@ struct StoreCore {
   const Superblock& superblock = recovered.superblock;
   Index& index = *recovered.index;
   StoreState& state = recovered.state;
+  BackgroundBudget budget{scheduler};
   FailureLatch failure;
   TableReader tables;
   LogWriter log;
@@ -47,7 +49,7 @@ struct StoreCore {
   Signal segments_released{scheduler};
   // Segments with a missing file or corrupt records, which the compactor evacuates first.
   absl::btree_set<SegmentNumber> damaged_segments = std::move(recovered.missing_segments);
-  bool has_new_user_mutation = true;  // Since the previous IsIdle.
+  bool has_new_user_mutation = true;  // Since the previous IsQuiescent.
   TimePoint last_activity_time;
   uint64_t damaged_blob_count = 0;
 };

@@ -126,7 +126,7 @@ TEST_F(TaskTest, ChildOfBackgroundTaskRunsAfterForegroundTasks) {
 }
 
 TEST_F(TaskTest, LongBackgroundStepShortensTheNextSteps) {
-  SetBackgroundBudget({.step = 1ms});
+  SetStepLimits({.step = 1ms});
   scope.Spawn(WorkInBackground(3500us, 1));
   scope.Spawn(WorkInBackground(1ms, 2));
   for (int turn = 0; turn < 3; ++turn) RunBackgroundStep();
@@ -136,7 +136,7 @@ TEST_F(TaskTest, LongBackgroundStepShortensTheNextSteps) {
 }
 
 TEST_F(TaskTest, BackgroundStepGrowsWithForegroundTime) {
-  SetBackgroundBudget({.step = 1ms, .min_time_ratio = 0.5});
+  SetStepLimits({.step = 1ms, .min_time_ratio = 0.5});
   for (int event = 1; event <= 5; ++event) scope.Spawn(WorkInBackground(1ms, event));
   RunBackgroundStep();
   EXPECT_THAT(events, ElementsAre(1));
@@ -146,7 +146,7 @@ TEST_F(TaskTest, BackgroundStepGrowsWithForegroundTime) {
 }
 
 TEST_F(TaskTest, BackgroundStepShrinksWhileTurnsExceedTheirTarget) {
-  SetBackgroundBudget({.step = 400us, .target_turn = 1200us, .min_time_ratio = 0.05});
+  SetStepLimits({.step = 400us, .target_turn = 1200us, .min_time_ratio = 0.05});
   for (int event = 0; event < 10000; ++event) scope.Spawn(WorkInBackground(10us, event));
   const auto measure_step = [this](Duration foreground_time) {
     TimePoint start_time;
@@ -163,7 +163,7 @@ TEST_F(TaskTest, BackgroundStepShrinksWhileTurnsExceedTheirTarget) {
 }
 
 TEST_F(TaskTest, CleanupDoesNotInheritTheStepOfRepair) {
-  SetBackgroundBudget({.step = 400us, .cleanup_target_turn = 100us, .repair_weight = 1000});
+  SetStepLimits({.step = 400us, .cleanup_target_turn = 100us, .repair_weight = 1000});
   for (int event = 0; event < 1000; ++event)
     scope.Spawn(WorkInBackground(10us, event, TaskPriority::kCleanup));
   for (int event = 0; event < 60; ++event) scope.Spawn(WorkInBackground(10us, event));
@@ -185,7 +185,7 @@ TEST_F(TaskTest, CleanupGetsQuarterOfBackgroundTime) {
 }
 
 TEST_F(TaskTest, RepairWeightSetsTheShareOfCleanup) {
-  SetBackgroundBudget({.repair_weight = 9});
+  SetStepLimits({.repair_weight = 9});
   for (int event = 1; event <= 2; ++event) scope.Spawn(WorkInBackground(1ms, event, TaskPriority::kCleanup));
   for (int event = 3; event <= 4; ++event) scope.Spawn(WorkInBackground(9ms, event));
   RunUntilIdle();

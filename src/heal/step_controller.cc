@@ -1,4 +1,4 @@
-#include "heal/background_budget.h"
+#include "heal/step_controller.h"
 
 #include <algorithm>
 
@@ -30,7 +30,7 @@ bool IsDegraded(const Replica& replica) {
 
 // Deletions must keep up with the unlinks that cause them, but a backlog of them waits for idle time as long
 // as there is space. They may also lag in a degraded set, where requests cost more.
-Task<> UpdateBackgroundBudget(Replica& replica) {
+Task<> UpdateStepLimits(Replica& replica) {
   const WorkTables& work_tables = replica.records.GetWorkTables();
   double orphans_per_interval = 0;
   double accepts_per_interval = 0;
@@ -42,14 +42,14 @@ Task<> UpdateBackgroundBudget(Replica& replica) {
     backlog_growth = is_degraded ? 0 : std::clamp(backlog_growth, 0.0, max_growth);
     const double backlog_ratio = has_space ? backlog_growth / max_growth : 1;
     const double deletion_ratio = kAcceptsPerDeletion * orphans_per_interval / (accepts_per_interval + 1);
-    BackgroundBudget budget{.step = replica.timing.repair_step,
-                            .target_turn = kStepsPerTargetTurn * replica.timing.repair_step,
-                            .min_time_ratio = kMinTimeRatio + backlog_ratio * deletion_ratio};
+    StepLimits limits{.step = replica.timing.repair_step,
+                      .target_turn = kStepsPerTargetTurn * replica.timing.repair_step,
+                      .min_time_ratio = kMinTimeRatio + backlog_ratio * deletion_ratio};
     if (is_degraded && has_space) {
-      budget.repair_weight = kRepairWeightWhileCleanupMayLag;
-      budget.cleanup_target_turn = budget.step / kStepDivisorWhileCleanupMayLag;
+      limits.repair_weight = kRepairWeightWhileCleanupMayLag;
+      limits.cleanup_target_turn = limits.step / kStepDivisorWhileCleanupMayLag;
     }
-    replica.scheduler.SetBackgroundBudget(budget);
+    replica.scheduler.SetStepLimits(limits);
     const auto accept_count = static_cast<double>(replica.counters.accept_count);
     const auto orphan_count = static_cast<double>(replica.records.GetCreatedOrphanCount());
     backlog_growth -= static_cast<double>(work_tables.GetUnsettledCount());

@@ -5,6 +5,6 @@
 
 namespace mendfs {
 
-Task<> UpdateBackgroundBudget(Replica& replica);
+Task<> UpdateStepLimits(Replica& replica);
 
 }  // namespace mendfs
