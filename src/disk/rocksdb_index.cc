@@ -115,6 +115,13 @@ rocksdb::Options MakeOptions(uint64_t cache_bytes) {
   return options;
 }
 
+// A read with these options ends as incomplete if it misses the block cache.
+rocksdb::ReadOptions MakeCacheReadOptions() {
+  rocksdb::ReadOptions options;
+  options.read_tier = rocksdb::kBlockCacheTier;
+  return options;
+}
+
 std::string MakeIndexKey(char table, std::string_view key) {
   std::string index_key;
   index_key.reserve(1 + key.size());
@@ -151,21 +158,23 @@ class RocksDbIndex final : public Index {
 
   Result<std::optional<std::string>> Get(char table, std::string_view key) override {
     if (!filter_->MayContain(table, key)) return std::nullopt;
-    thread_local std::string index_key;
-    index_key.assign(1, table).append(key);
-    std::string value;
-    const std::shared_lock lock(database_mutex_);
-    const rocksdb::Status status = database_->Get(read_options_, index_key, &value);
-    if (status.IsNotFound()) return std::nullopt;
-    RETURN_IF_ERROR(ConvertStatus(status));
+    std::optional<std::string> value;
+    RETURN_IF_ERROR(ConvertStatus(ReadRow(read_options_, table, key, value)));
     return value;
   }
 
+  bool MayContain(char table, std::string_view key) override { return filter_->MayContain(table, key); }
+
+  bool TryGet(char table, std::string_view key, std::optional<std::string>& value) override {
+    return !is_ingesting_ && ReadRow(cache_read_options_, table, key, value).ok();
+  }
+
   Result<IndexPage> Scan(char table, const KeyRange& range, size_t row_limit, ScanMode mode) override {
+    if (mode == ScanMode::kBounded && is_ingesting_) return IndexPage();
     const std::string end = range.end.empty() ? MakeIndexKey(table + 1, {}) : MakeIndexKey(table, range.end);
     const std::string begin = MakeIndexKey(table, range.begin);
     const rocksdb::Slice upper_bound = end;
-    rocksdb::ReadOptions options;
+    rocksdb::ReadOptions options = mode == ScanMode::kBounded ? cache_read_options_ : read_options_;
     options.iterate_upper_bound = &upper_bound;
     options.prefix_same_as_start = IsWithinOnePrefix(begin, end);
     options.total_order_seek = !options.prefix_same_as_start;
@@ -205,8 +214,12 @@ class RocksDbIndex final : public Index {
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
-    return filter_->AddKeys(changes,
-                            [&] { return ConvertStatus(database_->IngestExternalFile({path}, options)); });
+    return filter_->AddKeys(changes, [&] {
+      is_ingesting_ = true;
+      const rocksdb::Status status = database_->IngestExternalFile({path}, options);
+      is_ingesting_ = false;
+      return ConvertStatus(status);
+    });
   }
 
   bool IsBacklogged() override {
@@ -239,6 +252,17 @@ class RocksDbIndex final : public Index {
 
  private:
   enum class OpenMode : uint8_t { kCreate, kReadWrite, kReadOnly };
+
+  rocksdb::Status ReadRow(const rocksdb::ReadOptions& options, char table, std::string_view key,
+                          std::optional<std::string>& value) {
+    thread_local std::string index_key;
+    index_key.assign(1, table).append(key);
+    const std::shared_lock lock(database_mutex_);
+    rocksdb::Status status = database_->Get(options, index_key, &value.emplace());
+    if (!status.IsNotFound()) return status;
+    value.reset();
+    return rocksdb::Status::OK();
+  }
 
   // Replaces the open database, if there is one. Only kReadOnly needs no free space.
   Result<> OpenDatabase(OpenMode mode) {
@@ -306,6 +330,9 @@ class RocksDbIndex final : public Index {
   std::filesystem::path directory_;
   rocksdb::Options file_options_;
   const rocksdb::ReadOptions read_options_;
+  const rocksdb::ReadOptions cache_read_options_ = MakeCacheReadOptions();
+  // An ingestion reads the disk under RocksDB's mutex, which a read takes after each change of the file set.
+  std::atomic<bool> is_ingesting_ = false;
   std::shared_ptr<ErrorListener> listener_ = std::make_shared<ErrorListener>();
   // Guards the next two. Only Open and Commit replace them, so these read them without it.
   std::shared_mutex database_mutex_;

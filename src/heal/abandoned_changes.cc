@@ -17,6 +17,7 @@ Task<> ReloadChanges(HealContext& context, UnfinishedChanges& changes, TimePoint
     co_await context.scheduler.YieldIfStepOver();
     for (const Row& scanned : co_await cursor.ReadBatch()) {
       if (DecodeTrusted<UnsettledRow>(scanned.value).is_orphan) continue;
+      const RowPins pins = co_await replica.store.PinRows(Table::kUnsettled, {scanned.key});
       // The row may have changed since the scan.
       const std::optional<std::string> bytes = replica.store.Get(Table::kUnsettled, scanned.key);
       if (!bytes) continue;

@@ -34,7 +34,7 @@ Task<> QueueNextBatch(Replica& replica) {
                                                            LimitScanRowCount(kMaxBatchCount), kMaxScanBytes);
   const Key last_key = rows.empty() ? Key() : rows.back().key;
   const std::vector<FileSize> files = co_await ListFilesWithBlobs(replica.store, std::move(rows));
-  const PrefetchHandle prefetched = co_await replica.store.Prefetch({Table::kAudits}, GetKeys(files));
+  const RowPins pins = co_await replica.store.PinRows(Table::kAudits, GetKeys(files));
   FileTotals queued;
   for (const FileSize& file : files) {
     co_await replica.scheduler.YieldIfStepOver();

@@ -54,8 +54,8 @@ Task<> BlobAuditor::SweepTable(TaskGroup& audits, SweepMode mode) {
 
 Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, SweepMode mode) {
   Replica& replica = context_.replica;
-  const PrefetchHandle prefetched_rows = co_await replica.store.Prefetch({Table::kAudits}, GetKeys(rows));
-  const PrefetchHandle prefetched_records = co_await replica.records.Prefetch(GetKeys(rows));
+  const RowPins pins_rows = co_await replica.store.PinRows(Table::kAudits, GetKeys(rows));
+  const RowPins pins_records = co_await replica.records.PinRows(GetKeys(rows), KeyAccess::kRead);
   if (mode == SweepMode::kBackground) co_await FreeDeletedFiles(rows);
   const bool has_space = replica.store.GetSpaceLevel() != SpaceLevel::kExhausted;
   StateBatch batch(replica.records, GetKeys(rows));
@@ -100,7 +100,7 @@ Task<> BlobAuditor::FreeDeletedFiles(std::vector<Row>& rows) {
     files.emplace_back(row, std::move(ids));
     return true;
   });
-  const PrefetchHandle prefetched = co_await replica.store.PrefetchBlobKeys(std::move(blob_keys));
+  const RowPins pins = co_await replica.store.PinRows(Table::kBlobs, std::move(blob_keys));
   co_await context_.VisitInSteps(files, [&](const auto& file) {
     const auto& [row, ids] = file;
     if (!replica.records.GetAudits().Clear(row.key, DecodeTrusted<AuditRow>(row.value))) return;
@@ -131,7 +131,7 @@ Task<> BlobAuditor::AuditFilesQueuedByPeer(size_t peer_index) {
     const Outcome<std::vector<Key>> keys = co_await CallReplica(context_.GetPeers(), peer_index, request);
     if (!keys || keys->empty() || keys->back() < request.begin) break;
     request.begin = GetSuccessorKey(keys->back());
-    const PrefetchHandle prefetched = co_await replica.store.Prefetch({Table::kAudits}, *keys);
+    const RowPins pins = co_await replica.store.PinRows(Table::kAudits, *keys);
     for (const Key& key : *keys) {
       co_await context_.scheduler.YieldIfStepOver();
       const std::optional<AuditRow> row = replica.records.GetAudits().Find(key);

@@ -46,7 +46,7 @@ Task<Result<>> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer,
                                             std::span<const BlobId> blob_ids) {
   Store& store = context_.replica.store;
   const std::vector<std::string> blob_keys = MakeBlobKeys(key, blob_ids);
-  const PrefetchHandle prefetched = co_await store.PrefetchBlobKeys(blob_keys);
+  const RowPins pins = co_await store.PinRows(Table::kBlobs, blob_keys);
   bool has_lost_blob = false;
   TaskGroup copies(context_.scheduler);
   for (auto next = blob_ids.begin(); next != blob_ids.end();) {
@@ -91,8 +91,11 @@ Task<ReadBlobsRequest::Reply> BlobCopier::HandleRepairRead(const ReadBlobsReques
 Task<> BlobCopier::CopyRequestedBlob(Key key, BlobId blob_id) {
   RecordTable& records = context_.replica.records;
   if (requested_count_ >= kMaxRequestedCount || blob_id.size > kMaxAtomicBytes) co_return;
-  if (blob_id.version > records.LoadState(key).version || !records.GetAudits().MayLackBlobs(key) ||
-      !TryLock(key, blob_id))
+  std::vector<RowKey> rows{{Table::kBlobs, MakeBlobKey(key, blob_id)}};
+  RecordTable::ListRows(key, KeyAccess::kChange, rows);
+  const RowPins pins = co_await context_.replica.store.PinRows(std::move(rows));
+  if (requested_count_ >= kMaxRequestedCount || blob_id.version > records.LoadState(key).version ||
+      !records.GetAudits().MayLackBlobs(key) || !TryLock(key, blob_id))
     co_return;
   CountBranch("on-access blob heal");
   ++requested_count_;

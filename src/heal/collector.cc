@@ -23,6 +23,8 @@ bool IsDue(const HealContext& context, const Key& key, const UnsettledRow& row) 
 
 Task<Result<>> DeleteOrPark(HealContext& context, Key key, ParkedOrphans& parked_orphans) {
   Replica& replica = context.replica;
+  const RowPins pins = co_await replica.records.LoadRows(key, KeyAccess::kChange);
+  if (!replica.records.MayBeOrphan(key)) co_return {};
   // The scanned row may be outdated, and an orphan that has changed since must not be deleted.
   const std::optional<std::string> row = replica.store.Get(Table::kUnsettled, key);
   if (!row || !IsDue(context, key, DecodeTrusted<UnsettledRow>(*row))) co_return {};
@@ -39,7 +41,7 @@ Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
   Replica& replica = context.replica;
   const size_t young_count =
       std::erase_if(rows, [&](const Row& row) { return !replica.records.IsOldEnoughToDrop(row); });
-  const PrefetchHandle prefetched = co_await replica.records.PrefetchTombstones(rows);
+  const RowPins pins = co_await replica.records.PinTombstoneRows(rows);
   for (const Row& row : rows) {
     co_await context.scheduler.YieldIfStepOver();
     if (!replica.identity.AreAllVoting()) co_return false;

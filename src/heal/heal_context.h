@@ -53,19 +53,24 @@ class HealContext {
     co_return true;
   }
 
-  // The same for keys of `batch`, which it loads first.
+  // The same for keys of `batch`, whose rows it loads first.
   template <typename Visit>
-  Task<bool> VisitStates(StateBatch& batch, std::span<BatchItem> items, Visit visit) {
+  Task<bool> VisitStates(StateBatch& batch, std::span<BatchItem> items, Visit visit,
+                         KeyAccess access = KeyAccess::kState) {
     const Epoch epoch = replica.identity.GetEpoch();
-    while (!items.empty()) {
+    RowPins pins;
+    for (bool is_loaded = true; !items.empty();) {
       co_await scheduler.YieldIfStepOver();
       co_await batch.Load();
+      if (!is_loaded) pins = co_await batch.PinRows(items, access);
       if (replica.identity.GetEpoch() != epoch || !replica.identity.IsVoting()) co_return false;
       do {
         const std::span<BatchItem> chunk = items.first(std::min(items.size(), StateBatch::kChunkSize));
-        items = items.subspan(chunk.size());
         replica.records.EvictStates(kEvictionsPerUse * chunk.size());
         batch.WarmStates(chunk);
+        is_loaded = batch.TryLoadRows(chunk, access);
+        if (!is_loaded) break;
+        items = items.subspan(chunk.size());
         for (BatchItem& item : chunk) visit(item);
       } while (!items.empty() && !scheduler.IsStepOver());
       replica.records.GetWorkTables().GetTombstones().Flush();

@@ -36,6 +36,7 @@ Task<> LockEvictor::SweepLockedFiles() {
   TaskGroup evictions(context_.scheduler);
   for (TableCursor cursor(replica.store, Table::kLockedFiles, kBatchSize); !cursor.IsAtEnd();) {
     for (Row& row : co_await cursor.ReadBatch()) {
+      const RowPins pins = co_await context_.replica.records.LoadRows(row.key, KeyAccess::kRead);
       LockHolders expired_holders;
       for (LockHolder& holder : LoadHolders(row.key)) {
         const auto known = first_sweep_times_.find(holder.GetRenewal());

@@ -108,6 +108,9 @@ Task<bool> AcceptRewrite(HealContext& context, const Key& key, const Record& rec
   const BlobFetchOptions options{.is_repair = true, .excluded_replica = replica.identity.GetReplicaIndex()};
   Result<std::vector<BlobBytes>> blobs =
       co_await FetchWholeBlobs(context.GetPeers(), key, value.new_blobs, options);
+  std::vector<RowKey> blob_rows;
+  for (const BlobId& id : value.new_blobs) blob_rows.push_back({Table::kBlobs, MakeBlobKey(key, id)});
+  const RowPins pins = co_await replica.store.PinRows(std::move(blob_rows));
   if (!blobs || !replica.identity.IsVoting() || ballot.epoch != replica.identity.GetEpoch()) co_return false;
   if (GetKind(key) == KeyKind::kEntry) {
     const Key guard_key = GetGuardKey(key);
@@ -129,6 +132,7 @@ Task<> EraseBlobsOfLaterVersions(Replica& replica, const Key& key) {
   for (KeyRange range{key, GetPrefixEnd(key)};;) {
     const std::vector<std::string> blob_keys = co_await replica.store.ListBlobs(range, kMaxBatchCount);
     if (blob_keys.empty()) co_return;
+    const RowPins pins = co_await replica.store.PinRows(Table::kBlobs, blob_keys);
     const Version version = replica.records.LoadState(key).version;
     for (const std::string& blob_key : blob_keys) {
       if (GetBlobId(blob_key).version > version) replica.store.EraseBlob(blob_key);
@@ -144,6 +148,7 @@ Task<> RestoreKey(HealContext& context, const LostKey& lost, std::vector<Key>& r
     restored_keys.push_back(key);
     co_return;
   }
+  const RowPins pins = co_await replica.records.PinRows({&key, 1}, KeyAccess::kChange);
   const Ballot ballot = context.GetSession().proposer.MakeBallot(key);
   const std::optional<PeerRecord> base = co_await PreparePeers(context, lost, ballot);
   if (!base || ballot.epoch != replica.identity.GetEpoch()) co_return;

@@ -46,10 +46,12 @@ Task<> ParkedOrphans::RestoreClosed() {
   while (!closed_file_ids_.empty()) {
     const FileId file_id = closed_file_ids_.extract(closed_file_ids_.begin()).value();
     CountBranch("parked orphan closed");
-    parked_file_ids_.erase(file_id);
-    context_.replica.store.Erase(Table::kMetadata, MakeRowKey(file_id));
     const Key key = MakeInodeKey(file_id);
     records.EvictStates(kEvictionsPerUse);
+    const RowPins pins = co_await records.LoadRows(key, KeyAccess::kChange);
+    closed_file_ids_.erase(file_id);  // It may have been closed again meanwhile.
+    parked_file_ids_.erase(file_id);
+    context_.replica.store.Erase(Table::kMetadata, MakeRowKey(file_id));
     records.GetWorkTables().RestoreUnsettledRow(key, records.LoadState(key));
     co_await context_.scheduler.YieldIfStepOver();
   }

@@ -97,7 +97,8 @@ Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const Fetch
       byte_count += id.size;
     }
   };
-  if (!co_await context.VisitStates(batch, items, add_record)) co_return tl::unexpected(Status::kWrongEpoch);
+  if (!co_await context.VisitStates(batch, items, add_record, KeyAccess::kRead))
+    co_return tl::unexpected(Status::kWrongEpoch);
   const LogPosition position = replica.store.GetPosition();
 
   std::vector<std::optional<BlobBytes>> blobs =
@@ -131,7 +132,7 @@ Task<std::vector<size_t>> FetchRecords(HealContext& context, size_t peer_index, 
       if (records[index] && items[index].version.HasRecord())
         std::ranges::copy(records[index]->blob_keys, std::back_inserter(blob_keys));
     }
-    const PrefetchHandle prefetched = co_await replica.store.PrefetchBlobKeys(std::move(blob_keys));
+    const RowPins pins = co_await replica.store.PinRows(Table::kBlobs, std::move(blob_keys));
     if (replica.identity.GetEpoch() != epoch) break;
     replica.identity.Save();
     auto record = records.begin();
@@ -146,7 +147,8 @@ Task<std::vector<size_t>> FetchRecords(HealContext& context, size_t peer_index, 
       }
     };
     const uint64_t learned_count = replica.counters.learned_record_count;
-    if (!co_await context.VisitStates(batch, items.first(records.size()), install_record)) break;
+    if (!co_await context.VisitStates(batch, items.first(records.size()), install_record, KeyAccess::kChange))
+      break;
     if (replica.counters.learned_record_count != learned_count) replica.MarkCatchingUp();
     items = items.subspan(records.size());
   }

@@ -9,6 +9,7 @@
 #include "replica/clock_limit.h"
 #include "replica/lease_table.h"
 #include "replica/replica.h"
+#include "replica/request_row_loader.h"
 
 namespace mendfs {
 
@@ -29,14 +30,17 @@ class Acceptor {
   Duration RenewLease(const LeaseRenewal& renewal, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
   bool ConflictsWithLeases(const AcceptRequest& request, const KeyState& state);
-  // Returns kPending, and stores nothing, if the key's leases must be recalled first.
+  // Returns kPending, and stores nothing, if a blob's row is not loaded or the key's leases must be recalled.
+  // REQUIRES: the rows of the key are loaded.
   Status TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases);
+  Task<Status> AcceptAfterWaiting(const AcceptRequest& request, Role role);
   bool HasSpaceForBlobs(const AcceptRequest& request) const;
   bool HasSpace(const AcceptRequest& request, const Value& value);
   Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);
 
   Replica& replica_;
   LeaseTable& leases_;
+  RequestRowLoader row_loader_{replica_};
   ClockLimit clock_limit_{replica_.scheduler, replica_.identity.GetClock()};
   size_t unsynced_blob_bytes_ = 0;
 };

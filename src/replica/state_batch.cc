@@ -71,14 +71,31 @@ void StateBatch::WarmStates(std::span<const BatchItem> items) {
   if (generation_) records_.store_.WarmRows(kStateTables, keys);
 }
 
-KeyState& StateBatch::FindState(size_t index) {
+bool StateBatch::TryLoadRows(std::span<const BatchItem> items, KeyAccess access) {
+  return std::ranges::all_of(items, [&](const BatchItem& item) {
+    const KeyState* state = FindIndexState(item.index);
+    return state != nullptr ? records_.TryLoadRows(GetKey(item.index), *state, access)
+                            : records_.TryLoadRows(GetKey(item.index), access);
+  });
+}
+
+Task<RowPins> StateBatch::PinRows(std::span<const BatchItem> items, KeyAccess access) {
+  std::vector<RowKey> rows;
+  for (const BatchItem& item : items) RecordTable::ListRows(GetKey(item.index), access, rows);
+  return records_.store_.PinRows(std::move(rows));
+}
+
+KeyState* StateBatch::FindIndexState(size_t index) {
   const HashedKey& key = hashed_keys_[index];
-  if (generation_ && !needs_map_[index] && records_.states_.Find(key) == nullptr) {
-    std::optional<KeyState>& state = content_->index_states[index];
-    if (state && records_.store_.IsIndexCurrent(*generation_, kStateTables, key)) {
-      CountBranch("state used without the map");
-      return *state;
-    }
+  if (!generation_ || needs_map_[index] || records_.states_.Find(key) != nullptr) return nullptr;
+  std::optional<KeyState>& state = content_->index_states[index];
+  return state && records_.store_.IsIndexCurrent(*generation_, kStateTables, key) ? &*state : nullptr;
+}
+
+KeyState& StateBatch::FindState(size_t index) {
+  if (KeyState* state = FindIndexState(index)) {
+    CountBranch("state used without the map");
+    return *state;
   }
   needs_map_[index] = true;
   return records_.LoadState(GetKey(index));

@@ -29,9 +29,12 @@ class StateBatch {
   // One for each key, without versions.
   std::vector<BatchItem> ListItems() const;
 
-  // Keeps the other methods from waiting for the index, until its next checkpoint. It changes no result.
+  // Reads the states that only the index holds. They stay valid until its next checkpoint.
   Task<> Load();
   void WarmStates(std::span<const BatchItem> items);
+  // Like the methods of RecordTable.
+  bool TryLoadRows(std::span<const BatchItem> items, KeyAccess access);
+  Task<RowPins> PinRows(std::span<const BatchItem> items, KeyAccess access);
 
   // Like RecordTable::LoadState, but the promise and the change time may be too low.
   const KeyState& GetState(size_t index) { return FindState(index); }
@@ -55,6 +58,8 @@ class StateBatch {
     std::vector<std::optional<KeyState>> index_states;
   };
 
+  // Returns null unless the copy that Load has read is current.
+  KeyState* FindIndexState(size_t index);
   KeyState& FindState(size_t index);
 
   RecordTable& records_;

@@ -19,6 +19,12 @@ const std::string& GetListenAddress(const NodeOptions& options) {
   return options.listen_address.empty() ? options.GetAdvertisedAddress() : options.listen_address;
 }
 
+std::vector<RowKey> ListLostBlobRows(std::string_view blob_key) {
+  std::vector<RowKey> rows;
+  RecordTable::ListRows(GetInodeKeyOfBlob(blob_key), KeyAccess::kChange, rows);
+  return rows;
+}
+
 struct Interruption {
   Error error;
   bool is_store_failure = false;
@@ -44,9 +50,9 @@ Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk
       AuditTable(scheduler, *open_store).Mark(key, GetBlobId(blob_key).size, false);
     }
   };
-  const Result<std::unique_ptr<Store>> store =
-      co_await OpenStore(scheduler, disk, options.store,
-                         {handle_lost_blob, [&](const Error& error) { interrupt(error, true); }});
+  const Result<std::unique_ptr<Store>> store = co_await OpenStore(
+      scheduler, disk, options.store,
+      {handle_lost_blob, [&](const Error& error) { interrupt(error, true); }, ListLostBlobRows});
   if (!store) co_return Interruption{store.error()};
   open_store = store->get();
   Result<ReplicaMetadata> metadata = LoadMetadata(**store, options.cluster_map, options.server_index);

@@ -234,7 +234,7 @@ Task<Result<>> Compactor::MoveBlobs(std::shared_ptr<SegmentReader> reader, std::
     for (size_t index = 0; index < step.size(); ++index) {
       const StoredBlob& blob = step[index];
       if (copied.locations[index].size == 0) {
-        core_.DiscardDamagedBlob(blob.key, blob.location);
+        co_await core_.DiscardDamagedBlob(blob.key, blob.location);
       } else if (IsLive(blob, /*is_live_in_index=*/true, generation)) {
         core_.ChangeBlob(blob.key, {.current = copied.locations[index], .previous = blob.location});
       }

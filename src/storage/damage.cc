@@ -22,7 +22,14 @@ class DamageDetectingIndex final : public Index {
     return ReadOrDetectDamage(volume_, [&] { return index_->Get(table, key); });
   }
 
+  bool MayContain(char table, std::string_view key) override { return index_->MayContain(table, key); }
+  bool TryGet(char table, std::string_view key, std::optional<std::string>& value) override {
+    return index_->TryGet(table, key, value);
+  }
+
   Result<IndexPage> Scan(char table, const KeyRange& range, size_t row_limit, ScanMode mode) override {
+    // The probe of the disk would block. The caller's next scan meets the error again.
+    if (mode == ScanMode::kBounded) return index_->Scan(table, range, row_limit, mode).value_or(IndexPage());
     return ReadOrDetectDamage(volume_, [&] { return index_->Scan(table, range, row_limit, mode); });
   }
 

@@ -77,7 +77,9 @@ struct IndexPage {
 };
 
 enum class ScanMode : uint8_t {
-  kBounded,  // Returns early, possibly without a row, instead of skipping many erased rows.
+  // Never blocks: returns early, possibly without a row, instead of reading the disk or skipping many erased
+  // rows.
+  kBounded,
   kComplete,
   kUncached,  // Like kComplete, and leaves the cache alone.
 };
@@ -87,6 +89,10 @@ class Index {
  public:
   virtual ~Index() = default;
   virtual Result<std::optional<std::string>> Get(char table, std::string_view key) = 0;
+  // Never blocks. False proves that the row is absent.
+  virtual bool MayContain(char table, std::string_view key) = 0;
+  // Like Get, but returns false instead of blocking or failing.
+  virtual bool TryGet(char table, std::string_view key, std::optional<std::string>& value) = 0;
   // A page of large values may have fewer rows, unless `row_limit` is SIZE_MAX.
   virtual Result<IndexPage> Scan(char table, const KeyRange& range, size_t row_limit, ScanMode mode) = 0;
   // Atomic, and durable on return. REQUIRES: not empty, strictly ascending by table and key; one caller.

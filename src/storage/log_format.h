@@ -15,9 +15,9 @@ namespace mendfs {
 
 // A Table, or one of the store's own tables.
 using TableId = uint8_t;
-inline constexpr TableId kBlobTable = 10;        // Blob key -> BlobLocation.
-inline constexpr TableId kSegmentTable = 11;     // Segment number -> SegmentUsage.
-inline constexpr TableId kCheckpointTable = 12;  // One row, with an empty key.
+inline constexpr TableId kBlobTable = static_cast<TableId>(Table::kBlobs);  // Blob key -> BlobLocation.
+inline constexpr TableId kSegmentTable = 11;                                // Segment number -> SegmentUsage.
+inline constexpr TableId kCheckpointTable = 12;                             // One row, with an empty key.
 
 constexpr bool IsPublicTable(TableId table) {
   return table < kBlobTable || (table > kCheckpointTable && table < kTableIdLimit);

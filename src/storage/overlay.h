@@ -25,6 +25,9 @@ class Overlay {
   struct Entry {
     std::string_view GetKey() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
     std::string_view GetValue() const { return {value, value_size}; }
+    std::optional<std::string> CopyRow() const {
+      return is_erased ? std::nullopt : std::optional<std::string>(GetValue());
+    }
     // The record that creates this entry in an empty overlay.
     RecordType GetRecordType() const;
 

@@ -334,6 +334,7 @@ Result<RecoveredStore> RecoverStore(Volume& volume, const StoreOptions& options,
   RETURN_IF_ERROR(OpenOrCreateStore(volume, options, new_store_id, store));
   ASSIGN_OR_RETURN(store.cursor, LoadCheckpoint(*store.index, store.state));
   RETURN_IF_ERROR(LoadSegments(*store.index, store.state.segments));
+  RETURN_IF_ERROR(store.pinned_rows->LoadResidentTables(*store.index));
   ASSIGN_OR_RETURN(const std::vector<SegmentNumber> files, volume.ListSegments());
   RETURN_IF_ERROR(ReplayLog(volume, options, files, store));
   RETURN_IF_ERROR(ReconcileSegments(volume, files, store));

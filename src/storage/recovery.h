@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "storage/pinned_rows.h"
 #include "storage/store_state.h"
 #include "storage/superblock.h"
 #include "storage/watermark.h"
@@ -19,6 +20,7 @@ struct RecoveredStore {
   Watermark watermark;
   Index* index = nullptr;
   StoreState state;
+  std::shared_ptr<PinnedRows> pinned_rows = std::make_shared<PinnedRows>();
   SegmentNumber checkpoint_segment = 0;  // Replay needs the log segments from this one on.
   LogCursor cursor;                      // Of the next batch.
   std::shared_ptr<SegmentFile> current_file;

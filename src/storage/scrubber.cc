@@ -118,7 +118,7 @@ Task<> Scrubber::ScrubSegment(SegmentNumber number, uint64_t end) {
       if (IsDamage(page.error())) core_.damaged_segments.insert(number);
       co_return;
     }
-    for (const StoredBlob& blob : page->blobs) core_.DiscardDamagedBlob(blob.key, blob.location);
+    for (const StoredBlob& blob : page->blobs) co_await core_.DiscardDamagedBlob(blob.key, blob.location);
     co_await Pace(page->next_offset - offset);
     offset = page->next_offset;
   }

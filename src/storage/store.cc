@@ -63,12 +63,12 @@ class LogStore final : public Store {
     return core_.tables.Scan(static_cast<TableId>(table), std::move(range), row_limit, byte_limit);
   }
 
-  Task<PrefetchHandle> Prefetch(std::vector<Table> tables, std::vector<std::string> keys) override {
-    std::vector<TableId> table_ids(tables.size());
-    std::ranges::transform(tables, table_ids.begin(),
-                           [](Table table) { return static_cast<TableId>(table); });
-    return core_.tables.Prefetch(std::move(table_ids), std::move(keys));
+  bool TryLoadRow(Table table, std::string_view key) override {
+    return core_.tables.TryLoadRow(static_cast<TableId>(table), key);
   }
+  using Store::PinRows;
+  Task<RowPins> PinRows(std::vector<RowKey> rows) override { return core_.tables.PinRows(std::move(rows)); }
+  void ForbidBlockingReads() override { core_.tables.ForbidBlockingReads(); }
 
   Task<std::optional<IndexGeneration>> RunRepairJob(std::function<void(IndexReader)> job) override {
     return core_.tables.RunRepairJob(std::move(job));
@@ -105,8 +105,10 @@ class LogStore final : public Store {
   }
 
   Task<Result<BlobBytes>> ReadBlob(std::string key, uint32_t offset, uint32_t length) override {
+    RowPins pins;
     // Repeats only if the blob was moved or written again during the read.
     while (true) {
+      if (!TryLoadRow(Table::kBlobs, key)) pins = co_await PinRows(Table::kBlobs, {key});
       const BlobLocation location = core_.FindBlob(key);
       if (location.size == 0) co_return MakeError(ENOENT);
       if (offset >= location.size || length == 0) co_return BlobBytes();
@@ -117,9 +119,9 @@ class LogStore final : public Store {
         return is_first_read ? ReadBlobOnce(volume, key, location)
                              : ReadBlobRange(volume, key, location, offset, size);
       };
-      Result<BlobBytes> bytes = co_await volume_->RunJob(WorkQueue::kForeground, std::move(read));
+      Result<BlobBytes> bytes = co_await core_.tables.RunRead(std::move(read));
       if (bytes || !IsDamage(bytes.error())) co_return bytes;
-      if (core_.DiscardDamagedBlob(key, location)) {
+      if (co_await core_.DiscardDamagedBlob(key, location)) {
         if (bytes.error().code == ENOENT) core_.damaged_segments.insert(location.segment);
         co_return MakeError(ENOENT, "the blob was damaged: {}", FormatError(bytes.error()));
       }
@@ -137,10 +139,6 @@ class LogStore final : public Store {
     co_return blobs;
   }
 
-  Task<PrefetchHandle> PrefetchBlobKeys(std::vector<std::string> keys) override {
-    return core_.tables.Prefetch({kBlobTable}, std::move(keys));
-  }
-
   Task<std::vector<std::string>> ListBlobs(KeyRange range, size_t key_limit) override {
     std::vector<Row> rows = co_await core_.tables.Scan(kBlobTable, std::move(range), key_limit);
     std::vector<std::string> keys;
@@ -156,6 +154,7 @@ class LogStore final : public Store {
   Task<> WaitUntilDurable(LogPosition position) override { return core_.log.WaitUntilDurable(position); }
   void StartSync() override { core_.log.StartSync(); }
   SyncLatency GetSyncLatency() const override { return core_.log.GetSyncLatency(); }
+  Duration GetReadStall() const override { return core_.tables.GetReadStall(); }
   Task<> SealLog() override { return core_.log.SealTail(); }
   bool IsLogComplete() const override { return core_.recovered.watermark.IsLogComplete(); }
   void DeclareLogComplete() override { core_.recovered.watermark.DeclareLogComplete(); }
@@ -174,7 +173,8 @@ class LogStore final : public Store {
             .log_bytes = core_.state.segments.GetTotalBytes(),
             .sync_count = core_.log.GetSyncCount(),
             .scrubbed_bytes = scrubber_.GetScrubbedBytes(),
-            .damaged_blob_count = core_.damaged_blob_count};
+            .damaged_blob_count = core_.damaged_blob_count,
+            .blocking_read_count = core_.tables.GetBlockingReadCount()};
   }
 
  private:
@@ -239,6 +239,13 @@ class LogStore final : public Store {
 };
 
 }  // namespace
+
+Task<RowPins> Store::PinRows(Table table, std::vector<std::string> keys) {
+  std::vector<RowKey> rows;
+  rows.reserve(keys.size());
+  for (std::string& key : keys) rows.push_back({table, std::move(key)});
+  return PinRows(std::move(rows));
+}
 
 Task<Result<std::unique_ptr<Store>>> OpenStore(Scheduler& scheduler, Disk& disk, StoreOptions options,
                                                StoreCallbacks callbacks) {

@@ -38,6 +38,7 @@ enum class Table : uint8_t {
   kTombstones = 7,       // Queue of tombstones that all replicas hold.
   kLockedFiles = 8,      // Inode keys with flock or fcntl locks.
   kDeferredKeys = 9,     // Batches of register keys whose pending and unsettled rows are deferred.
+  kBlobs = 10,           // Only for TryLoadRow and PinRows: the store's own row of a blob, by the blob's key.
 };
 // These can rise without a change of the stored bytes.
 inline constexpr uint8_t kTableIdLimit = 24;
@@ -93,6 +94,7 @@ struct StoreStatistics {
   uint64_t sync_count = 0;
   uint64_t scrubbed_bytes = 0;
   uint64_t damaged_blob_count = 0;
+  uint64_t blocking_read_count = 0;  // Of the index, on the scheduler's thread, since ForbidBlockingReads.
 };
 
 struct SyncLatency {
@@ -102,8 +104,13 @@ struct SyncLatency {
   Duration GetEstimate() const { return std::max(pending, recent); }
 };
 
-// Keeps prefetched rows in memory. It may outlive the store.
-using PrefetchHandle = std::shared_ptr<const void>;
+struct RowKey {
+  Table table{};
+  std::string key;
+};
+
+// Keeps rows in memory. It may outlive the store.
+using RowPins = std::shared_ptr<const void>;
 
 // Changes whenever the index has taken over the rows of a checkpoint.
 using IndexGeneration = uint64_t;
@@ -112,6 +119,8 @@ using IndexReader = absl::FunctionRef<std::optional<std::string>(Table table, st
 
 // All calls come from the scheduler's thread. A mutation is visible at once and durable later. Mutations
 // become durable in order, and those made without an intervening suspension become durable atomically.
+// Get, Append, HasBlob, PutBlob and EraseBlob block on the disk unless TryLoadRow or PinRows has loaded their
+// row. The rows of Table::kMetadata and Table::kDeferredKeys are always loaded.
 // Destruction is equivalent to a process crash. REQUIRES at destruction: the callers' tasks are cancelled.
 class Store {
  public:
@@ -139,9 +148,14 @@ class Store {
   virtual Task<std::vector<Row>> ScanBytes(Table table, KeyRange range, size_t row_limit,
                                            size_t byte_limit) = 0;
 
-  // Reads these keys of each table off the scheduler's thread, so that Get does not wait for the index while
-  // the handle exists. It changes no result.
-  virtual Task<PrefetchHandle> Prefetch(std::vector<Table> tables, std::vector<std::string> keys) = 0;
+  // Loads a row until the caller's next suspension. Returns false if that needs the disk.
+  virtual bool TryLoadRow(Table table, std::string_view key) = 0;
+  // Reads the rows on a thread, and keeps them loaded while the result exists, also across checkpoints. It
+  // changes no result, and does not suspend if the index holds none of them.
+  virtual Task<RowPins> PinRows(std::vector<RowKey> rows) = 0;
+  Task<RowPins> PinRows(Table table, std::vector<std::string> keys);
+  // From now on, the use of a row that is not loaded is a defect: it is counted, and fails the simulator.
+  virtual void ForbidBlockingReads() = 0;
 
   // Runs `job` on a repair thread. It may outlive a cancelled caller, so it must own what it uses. Returns
   // the generation at its start, or nothing if one of its reads failed.
@@ -172,8 +186,6 @@ class Store {
   virtual Task<Result<BlobBytes>> ReadBlob(std::string key, uint32_t offset, uint32_t length) = 0;
   // Like ReadBlob for whole blobs, in batches that never occupy the threads of foreground reads.
   virtual Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys) = 0;
-  // Like Prefetch, for HasBlob, PutBlob and EraseBlob.
-  virtual Task<PrefetchHandle> PrefetchBlobKeys(std::vector<std::string> keys) = 0;
   // Like Scan, for blob keys.
   virtual Task<std::vector<std::string>> ListBlobs(KeyRange range, size_t key_limit) = 0;
 
@@ -186,6 +198,8 @@ class Store {
   // Makes the durable position advance, if necessary with an empty batch. Counts as a suspension.
   virtual void StartSync() = 0;
   virtual SyncLatency GetSyncLatency() const = 0;
+  // For how long the reads of foreground tasks have made no progress. Zero for a wait that a seek explains.
+  virtual Duration GetReadStall() const = 0;
   // Ends the log with an empty batch and syncs the watermark, so that the log is complete after a reboot too.
   // REQUIRES: no later mutation is acknowledged.
   virtual Task<> SealLog() = 0;
@@ -210,6 +224,8 @@ struct StoreCallbacks {
   // Called once. EUCLEAN: metadata is corrupt. Any other code: an I/O error, after which the store may be
   // opened again. Must not destroy the store inline.
   std::function<void(const Error& error)> handle_failure;
+  // Optional. Returns the rows that handle_lost_blob uses for the blob `key`.
+  std::function<std::vector<RowKey>(std::string_view key)> list_lost_blob_rows;
 };
 
 struct StoreOptions {

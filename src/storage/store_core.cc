@@ -15,9 +15,10 @@ StoreCore::StoreCore(Scheduler& scheduler, Volume& volume, const StoreOptions& o
       volume(volume),
       options(options),
       handle_lost_blob(std::move(callbacks.handle_lost_blob)),
+      list_lost_blob_rows(std::move(callbacks.list_lost_blob_rows)),
       recovered(std::move(recovered_store)),
       failure(std::move(callbacks.handle_failure)),
-      tables(scheduler, volume, index, failure, state),
+      tables(scheduler, volume, index, failure, state, recovered.pinned_rows),
       log(scheduler, volume, failure, recovered) {}
 
 void StoreCore::Mutate(const LogRecord& record) {
@@ -35,13 +36,16 @@ void StoreCore::ChangeBlob(std::string_view key, const BlobChange& change) {
   Mutate({.type = RecordType::kChangeBlob, .key = key, .value = AsBytes(change)});
 }
 
-bool StoreCore::DiscardDamagedBlob(std::string_view key, const BlobLocation& location) {
-  if (FindBlob(key) != location) return false;
+Task<bool> StoreCore::DiscardDamagedBlob(std::string key, BlobLocation location) {
+  std::vector<RowKey> rows = list_lost_blob_rows ? list_lost_blob_rows(key) : std::vector<RowKey>();
+  rows.push_back({Table::kBlobs, key});
+  const RowPins pins = co_await tables.PinRows(std::move(rows));
+  if (FindBlob(key) != location) co_return false;
   CountBranch("store discards a damaged blob");
   ChangeBlob(key, {.previous = location});
   ++damaged_blob_count;
   if (handle_lost_blob) handle_lost_blob(key);
-  return true;
+  co_return true;
 }
 
 bool StoreCore::IsQuiescent() {

@@ -24,7 +24,7 @@ struct StoreCore {
   BlobLocation FindBlob(std::string_view key);
   void ChangeBlob(std::string_view key, const BlobChange& change);
   // Erases and reports a blob that is damaged at `location`. Returns false if it is not there any more.
-  bool DiscardDamagedBlob(std::string_view key, const BlobLocation& location);
+  Task<bool> DiscardDamagedBlob(std::string key, BlobLocation location);
 
   // True if the store's user has not mutated it for 2 s, so that its garbage has stopped growing. This
   // decides which work is worthwhile; `budget` decides how fast it runs.
@@ -34,6 +34,7 @@ struct StoreCore {
   Volume& volume;
   const StoreOptions options;
   const std::function<void(std::string_view)> handle_lost_blob;
+  const std::function<std::vector<RowKey>(std::string_view)> list_lost_blob_rows;
   RecoveredStore recovered;
   const Superblock& superblock = recovered.superblock;
   Index& index = *recovered.index;

@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "base/key_order.h"
+#include "base/test_hooks.h"
 #include "storage/checkpoint.h"
 
 namespace mendfs {
@@ -46,38 +47,93 @@ std::vector<Row> MergeLayers(const TableLayers& layers, const KeyRange& range, s
   return rows;
 }
 
+Result<std::vector<std::optional<std::string>>> ReadRows(Index& index, std::span<const RowKey> rows) {
+  std::vector<std::optional<std::string>> values;
+  values.reserve(rows.size());
+  for (const RowKey& row : rows) {
+    ASSIGN_OR_RETURN(values.emplace_back(), index.Get(static_cast<char>(row.table), row.key));
+  }
+  return values;
+}
+
 }  // namespace
+
+TableReader::TableReader(Scheduler& scheduler, Volume& volume, Index& index, FailureLatch& failure,
+                         StoreState& state, std::shared_ptr<PinnedRows> pinned_rows)
+    : scheduler_(scheduler),
+      volume_(volume),
+      index_(index),
+      failure_(failure),
+      state_(state),
+      pinned_rows_(std::move(pinned_rows)) {
+  tasks_.Spawn(ReleaseTransientPins());
+}
 
 bool TableReader::HasRowsBelowActive(TableId table) const {
   return state_.totals.row_counts[table] != state_.tables[table].active->GetRowCount();
 }
 
 std::optional<std::string> TableReader::Get(TableId table, std::string_view key) {
-  if (const Overlay::Entry* entry = state_.tables[table].Find(key)) {
-    return entry->is_erased ? std::nullopt : std::optional<std::string>(entry->GetValue());
-  }
-  if (!HasRowsBelowActive(table)) return std::nullopt;
-  for (PrefetchedRows& rows : prefetched_) {
-    const std::optional<std::string>* row = rows.Find(table, key);
-    if (row == nullptr) continue;
-    rows.unlink();
-    prefetched_.push_front(rows);
-    return *row;
-  }
+  if (const Overlay::Entry* entry = state_.tables[table].Find(key)) return entry->CopyRow();
+  if (!HasRowsBelowActive(table) || !index_.MayContain(static_cast<char>(table), key)) return std::nullopt;
+  if (const std::optional<std::string>* copy = pinned_rows_->Find(table, key)) return *copy;
+  const bool is_forbidden =
+      are_blocking_reads_forbidden_ && scheduler_.GetPriority() == TaskPriority::kForeground;
+  MENDFS_SLOW_CHECK(!is_forbidden);
+  if (std::optional<std::string> value; index_.TryGet(static_cast<char>(table), key, value)) return value;
+  if (are_blocking_reads_forbidden_) ++blocking_read_count_;
   Result<std::optional<std::string>> value = index_.Get(static_cast<char>(table), key);
   return failure_.Check(value) ? std::move(*value) : std::nullopt;
 }
 
-Task<PrefetchHandle> TableReader::Prefetch(std::vector<TableId> tables, std::vector<std::string> keys) {
-  std::erase_if(tables, [this](TableId table) { return !HasRowsBelowActive(table); });
-  if (tables.empty() || keys.empty()) co_return nullptr;
-  const IndexGeneration generation = index_generation_;
-  auto read = [&index = index_, tables = std::move(tables), keys = std::move(keys)]() mutable {
-    return std::make_unique<PrefetchedRows>(index, std::move(tables), std::move(keys));
-  };
-  std::unique_ptr<PrefetchedRows> rows = co_await volume_.RunJob(WorkQueue::kRepair, std::move(read));
-  if (generation == index_generation_) prefetched_.push_front(*rows);
-  co_return std::move(rows);
+bool TableReader::TryLoadRow(TableId table, std::string_view key) {
+  if (!HasRowsBelowActive(table) || !index_.MayContain(static_cast<char>(table), key) ||
+      pinned_rows_->Find(table, key) != nullptr)
+    return true;
+  if (state_.tables[table].Find(key) != nullptr) return true;
+  std::optional<std::string> value;
+  if (!index_.TryGet(static_cast<char>(table), key, value)) return false;
+  if (transient_pins_.IsEmpty()) transient_pin_added_.NotifyOne();
+  transient_pins_.Add(table, std::string(key)).Load(std::move(value));
+  return true;
+}
+
+Task<> TableReader::ReleaseTransientPins() {
+  while (true) {
+    co_await transient_pin_added_.Wait();
+    transient_pins_.Clear();
+  }
+}
+
+Task<RowPins> TableReader::PinRows(std::vector<RowKey> rows) {
+  auto pins = std::make_shared<PinnedRows::PinList>(pinned_rows_);
+  std::vector<PinnedRows::Copy*> unloaded_copies;
+  std::vector<RowKey> unloaded_rows;
+  for (RowKey& row : rows) {
+    const auto table = static_cast<TableId>(row.table);
+    if (PinnedRows::IsResident(table)) continue;
+    PinnedRows::Copy& copy = pins->Add(table, row.key);
+    if (copy.is_loaded) continue;
+    // An overlay's entry hides the copy until a checkpoint updates it, or leaves only if the index lacks the
+    // row.
+    if (!HasRowsBelowActive(table) || !index_.MayContain(static_cast<char>(table), row.key) ||
+        state_.tables[table].Find(row.key) != nullptr) {
+      copy.Load(std::nullopt);
+    } else {
+      unloaded_copies.push_back(&copy);
+      unloaded_rows.push_back(std::move(row));
+    }
+  }
+  if (unloaded_rows.empty()) co_return pins;
+  auto read = [&index = index_, rows = std::move(unloaded_rows)] { return ReadRows(index, rows); };
+  Result<std::vector<std::optional<std::string>>> values = co_await RunRead(std::move(read));
+  failure_.Check(values);
+  for (size_t index = 0; index < unloaded_copies.size(); ++index) {
+    // A checkpoint may have loaded a newer value meanwhile.
+    if (!unloaded_copies[index]->is_loaded)
+      unloaded_copies[index]->Load(values ? std::move((*values)[index]) : std::nullopt);
+  }
+  co_return pins;
 }
 
 Task<std::optional<IndexGeneration>> TableReader::RunRepairJob(std::function<void(IndexReader)> job) {
@@ -143,7 +199,7 @@ Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers,
     auto scan = [&index = index_, table, range = std::move(range), row_limit, mode] {
       return index.Scan(static_cast<char>(table), range, row_limit, mode);
     };
-    page = co_await volume_.RunJob(WorkQueue::kForeground, std::move(scan));
+    page = co_await RunRead(std::move(scan));
   }
   if (!failure_.Check(page)) co_return IndexPage{.is_last = true};
   if (starts_at_floor && generation == index_generation_ && !page->rows.empty()) {
@@ -157,10 +213,11 @@ Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers,
 
 void TableReader::DropFrozenOverlays() {
   ++index_generation_;
-  prefetched_.clear();
   for (size_t table = 0; table < kTableIdLimit; ++table) {
     const std::shared_ptr<Overlay> overlay = std::exchange(state_.tables[table].frozen, nullptr);
-    if (overlay && overlay->GetRowCount() > 0) index_floors_[table].clear();
+    if (!overlay) continue;
+    pinned_rows_->ApplyCheckpoint(table, *overlay);
+    if (overlay->GetRowCount() > 0) index_floors_[table].clear();
   }
 }
 

@@ -1,6 +1,8 @@
 // Reads a table through its overlays and the index.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <array>
 #include <optional>
 #include <string>
@@ -8,7 +10,8 @@
 
 #include "base/scheduler.h"
 #include "storage/failure_latch.h"
-#include "storage/prefetched_rows.h"
+#include "storage/pinned_rows.h"
+#include "storage/read_progress.h"
 #include "storage/store_state.h"
 
 namespace mendfs {
@@ -16,12 +19,27 @@ namespace mendfs {
 // An error of the index fails the store and reads as absence.
 class TableReader {
  public:
-  TableReader(Scheduler& scheduler, Volume& volume, Index& index, FailureLatch& failure, StoreState& state)
-      : scheduler_(scheduler), volume_(volume), index_(index), failure_(failure), state_(state) {}
+  TableReader(Scheduler& scheduler, Volume& volume, Index& index, FailureLatch& failure, StoreState& state,
+              std::shared_ptr<PinnedRows> pinned_rows);
 
   std::optional<std::string> Get(TableId table, std::string_view key);
   Task<std::vector<Row>> Scan(TableId table, KeyRange range, size_t row_limit, size_t byte_limit = SIZE_MAX);
-  Task<PrefetchHandle> Prefetch(std::vector<TableId> tables, std::vector<std::string> keys);
+  // See Store for these three.
+  bool TryLoadRow(TableId table, std::string_view key);
+  Task<RowPins> PinRows(std::vector<RowKey> rows);
+  void ForbidBlockingReads() { are_blocking_reads_forbidden_ = true; }
+  uint64_t GetBlockingReadCount() const { return blocking_read_count_; }
+
+  // Runs `job`, which reads the disk. A background task never occupies the threads of foreground reads.
+  template <typename Job>
+  Task<std::invoke_result_t<Job>> RunRead(Job job) {
+    if (scheduler_.GetPriority() != TaskPriority::kForeground)
+      co_return co_await volume_.RunJob(WorkQueue::kRepair, std::move(job));
+    read_progress_.BeginRead();
+    const absl::Cleanup end_read = [this] { read_progress_.EndRead(); };
+    co_return co_await volume_.RunJob(WorkQueue::kForeground, std::move(job));
+  }
+  Duration GetReadStall() const { return read_progress_.GetStall(); }
   Task<std::optional<IndexGeneration>> RunRepairJob(std::function<void(IndexReader)> job);
 
   // Removes the frozen overlays, which the index now holds.
@@ -31,6 +49,7 @@ class TableReader {
 
  private:
   bool HasRowsBelowActive(TableId table) const;
+  Task<> ReleaseTransientPins();
   Task<IndexPage> ScanIndex(TableId table, const TableLayers& layers, KeyRange range, size_t row_limit,
                             ScanMode mode);
 
@@ -40,10 +59,16 @@ class TableReader {
   FailureLatch& failure_;
   StoreState& state_;
   IndexGeneration index_generation_ = 0;
-  PrefetchedRows::List prefetched_;  // Of the current generation, the most recently used first.
+  std::shared_ptr<PinnedRows> pinned_rows_;
+  PinnedRows::PinList transient_pins_{pinned_rows_};  // Of TryLoadRow.
+  Signal transient_pin_added_{scheduler_};
+  ReadProgress read_progress_{scheduler_};
+  bool are_blocking_reads_forbidden_ = false;
+  uint64_t blocking_read_count_ = 0;
   // The overlays hide every row of the index before this key. Scans start here, so that a table that is
   // erased in key order does not make each of them skip all the erased rows again.
   std::array<std::string, kTableIdLimit> index_floors_;
+  TaskScope tasks_;
 };
 
 }  // namespace mendfs

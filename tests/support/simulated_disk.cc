@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 
 #include "base/key_order.h"
 #include "base/saturating.h"
@@ -55,7 +56,24 @@ class SimulatedDisk::SimulatedIndex final : public Index {
     const std::string index_key = MakeKey(table, key);
     RETURN_IF_ERROR(CheckRange(index_key, GetSuccessorKey(index_key)));
     const auto row = image_.index->find(index_key);
-    return row == image_.index->end() ? std::nullopt : std::optional(row->second);
+    if (row == image_.index->end()) return std::nullopt;
+    if (cached_keys_.insert(index_key).second) {
+      disk_.job_accesses_.push_back({DeviceAccess::Type::kRead, kIndexFileNumber,
+                                     ComputeChecksum(key, table) % (uint64_t{1} << 40U), kBlockBytes});
+    }
+    return row->second;
+  }
+
+  bool MayContain(char table, std::string_view key) override {
+    return !IsIntact() || ComputeChecksum(key, table) % kFalsePositiveDivisor == 0 ||
+           image_.index->contains(MakeKey(table, key));
+  }
+
+  bool TryGet(char table, std::string_view key, std::optional<std::string>& value) override {
+    const std::string index_key = MakeKey(table, key);
+    if (!IsIntact() || ComputeChecksum(key, table) % kColdKeyDivisor == 0) return false;
+    if (image_.index->contains(index_key) && !cached_keys_.contains(index_key)) return false;
+    return Get(table, key).map([&](std::optional<std::string> row) { value = std::move(row); }).has_value();
   }
 
   Result<IndexPage> Scan(char table, const KeyRange& range, size_t row_limit, ScanMode mode) override {
@@ -85,6 +103,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
       const std::string key = MakeKey(change.table, change.key);
       access.size += key.size() + change.value.value_or("").size();
       MENDFS_CHECK(std::exchange(previous_key, key) < key);
+      cached_keys_.erase(key);
       if (change.value) {
         (*image_.index)[key] = *change.value;
       } else {
@@ -103,6 +122,12 @@ class SimulatedDisk::SimulatedIndex final : public Index {
   bool TakeBackgroundFailure() override { return std::exchange(has_failed_scan_, false); }
 
  private:
+  // One absent key in so many passes the filter.
+  static constexpr uint64_t kFalsePositiveDivisor = 16;
+  // One key in so many, present or absent, is never answered from the cache.
+  static constexpr uint64_t kColdKeyDivisor = 128;
+
+  bool IsIntact() const { return image_.index && image_.index_damage.empty(); }
   static std::string MakeKey(char table, std::string_view key) { return std::string(1, table).append(key); }
 
   Result<> CheckRange(const std::string& begin, const std::string& end) {
@@ -117,6 +142,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
   SimulatedDisk& disk_;
   Image& image_;
   bool has_failed_scan_;
+  std::set<std::string> cached_keys_;  // Read since they were committed.
 };
 
 // A sync takes effect at the job's next write or at its completion, so a crash can come between the two.

@@ -32,8 +32,7 @@ class StoragePrefetchTest : public ::testing::Test, public SimulatedStore {
 TEST_F(StoragePrefetchTest, PrefetchedRowsNeverHideLaterChanges) {
   for (const char* key : {"erased", "kept", "replaced"}) store->Insert(Table::kRecords, key, "old");
   FlushRows();
-  const PrefetchHandle handle =
-      Run(store->Prefetch({Table::kRecords}, {"added", "erased", "kept", "replaced"}));
+  const RowPins handle = Run(store->PinRows(Table::kRecords, {"added", "erased", "kept", "replaced"}));
   ASSERT_NE(handle, nullptr);
   store->Insert(Table::kRecords, "added", "new");
   store->Erase(Table::kRecords, "erased");
