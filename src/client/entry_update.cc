@@ -5,6 +5,7 @@
 #include "client/entries.h"
 #include "client/materialize.h"
 #include "client/settle.h"
+#include "register/fifo_lock.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -26,6 +27,25 @@ class EntryUpdate {
   EntryUpdate(Session& session, const Key& key, EntryUpdateOptions options, EntryMutator mutator)
       : session_(session), key_(key), options_(options), mutator_(mutator) {}
 
+  Task<Result<>> Run() {
+    return RetryWhile(session_.cluster, kIsBlocked, [this] { return Attempt(); });
+  }
+
+  // One of the clients that race to add or remove a name takes a turn on the key, and the others only read.
+  Task<Result<>> RunInBatch() {
+    const OperationId scope =
+        options_.condition == NameCondition::kAbsent ? kCreationLockScope : kRemovalLockScope;
+    FifoLock lock(session_.cluster, MakeBatchRequest(key_, scope, session_.proposer.GetId()));
+    CO_RETURN_IF_ERROR(co_await ReadAndCheckCondition());
+    for (int count = 0; count < kMaxFollowedBatchCount; ++count) {
+      const LockReply reply = co_await lock.Acquire();
+      if (reply.has_waited) CO_RETURN_IF_ERROR(co_await ReadAndCheckCondition());
+      if (!reply.batch) break;
+    }
+    co_return co_await Run();
+  }
+
+ private:
   Task<Result<>> Attempt() {
     // A delay of this update would raise it.
     const Duration late_change_age = GetLateChangeAge();
@@ -38,12 +58,12 @@ class EntryUpdate {
       if (change_) RecordNameChange(session_, GetFileId(key_), *change_);
     }
     if (!HasErrorCode(result, kIsBlocked)) co_return result;
-    CO_RETURN_IF_ERROR(
-        co_await (options_.condition == NameCondition::kAbsent ? RequireAbsence() : Unblock()));
+    if (options_.condition == NameCondition::kAbsent)
+      CO_RETURN_IF_ERROR(co_await RequireAbsence(blocking_snapshot_));
+    CO_RETURN_IF_ERROR(co_await Unblock());
     co_return result;
   }
 
- private:
   // Above this age, later changes may have filled the shard's summary. An overload or a slow disk, on which
   // an accept waits for up to two syncs, must not add writes.
   Duration GetLateChangeAge() const {
@@ -97,15 +117,24 @@ class EntryUpdate {
   }
 
   // A link stands until its intent commits, so EEXIST need not wait for the decision.
-  Task<Result<>> RequireAbsence() {
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
-                        co_await FollowIntents(session_, key_, blocking_snapshot_));
-    if (snapshot == nullptr || !snapshot->value.GetEntry().link) co_return co_await Unblock();
+  Task<Result<>> RequireAbsence(SnapshotPointer snapshot) {
+    CO_ASSIGN_OR_RETURN(snapshot, co_await FollowIntents(session_, key_, snapshot));
+    if (snapshot == nullptr || !snapshot->value.GetEntry().link) co_return {};
     if (options_.existing_link != nullptr) {
       CO_RETURN_IF_ERROR(co_await MaterializeEntry(session_, key_, snapshot->value.GetEntry()));
       *options_.existing_link = snapshot->value.GetEntry().link;
     }
     co_return MakeError(EEXIST);
+  }
+
+  // Replicas that disagree prove nothing, because a repair by every loser would be a turn for each.
+  Task<Result<>> ReadAndCheckCondition() {
+    const Result<SnapshotPointer> snapshot = co_await session_.reader.Read(key_, {.only_polls = true});
+    if (HasErrorCode(snapshot, EAGAIN)) co_return {};
+    CO_RETURN_IF_ERROR(snapshot);
+    if (options_.condition == NameCondition::kAbsent) co_return co_await RequireAbsence(*snapshot);
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer current, co_await FollowIntents(session_, key_, *snapshot));
+    co_return MakeResult(current != nullptr && current->value.GetEntry().link ? 0 : ENOENT);
   }
 
   Task<Result<>> Unblock() {
@@ -152,8 +181,13 @@ class EntryUpdate {
 
 Task<Result<>> UpdateEntry(Session& session, const Key& key, EntryUpdateOptions options,
                            EntryMutator mutator) {
+  // An update that has intents on other keys must not wait for a leader, which may be waiting for them.
+  if (options.condition != NameCondition::kNone && !options.own_id && options.mode == UpdateMode::kCombined)
+    options.mode = UpdateMode::kUnlessContended;
   EntryUpdate update(session, key, options, mutator);
-  co_return co_await RetryWhile(session.cluster, kIsBlocked, [&] { return update.Attempt(); });
+  Result<> result = co_await update.Run();
+  if (HasErrorCode(result, kIsContended)) result = co_await update.RunInBatch();
+  co_return result;
 }
 
 Entry& ModifyEntry(Proposal& proposal) {

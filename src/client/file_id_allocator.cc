@@ -30,17 +30,44 @@ Slot FileIdAllocator::ChooseAllocator(Slot entry_slot) {
   return static_cast<Slot>(first_slot);
 }
 
+Task<Result<uint64_t>> FileIdAllocator::AddBlocks(Slot allocator, uint64_t added_count, UpdateMode mode) {
+  uint64_t first_block = 0;
+  const auto add_blocks = [&](Proposal& proposal) -> Result<> {
+    const auto* counter = std::get_if<Counter>(&proposal.GetValue().content);
+    first_block = (counter != nullptr ? counter->count : 0) + 1;
+    if (counter != nullptr && counter->count > kMaxIdBlockCount - added_count)
+      return MakeError(ENOSPC, "allocator {} has no file ids left", allocator);
+    proposal.Modify().GetOrCreate<Counter>().count += added_count;
+    return {};
+  };
+  CO_RETURN_IF_ERROR(
+      MarkNotApplied(co_await proposer_.Update(MakeAllocatorKey(allocator), add_blocks, mode)));
+  co_return first_block;
+}
+
+// The tasks of a job create their first name in one directory, and therefore choose among few allocators.
+Task<Result<uint64_t>> FileIdAllocator::AddBlockInBatch(Slot allocator) {
+  FifoLock lock(cluster_,
+                MakeBatchRequest(MakeAllocatorKey(allocator), kCreationLockScope, proposer_.GetId()));
+  LockReply reply = co_await lock.Acquire();
+  for (int count = 1; reply.batch; ++count, reply = co_await lock.Acquire()) {
+    const Result<uint64_t> first_block = Decode<uint64_t>(reply.batch->result.value_or(""));
+    if (first_block && *first_block < kMaxIdBlockCount &&
+        reply.batch->follower_index < kMaxIdBlockCount - *first_block)
+      co_return *first_block + 1 + reply.batch->follower_index;
+    if (count == kMaxFollowedBatchCount) break;
+  }
+  CO_ASSIGN_OR_RETURN(const uint64_t first_block,
+                      co_await AddBlocks(allocator, 1 + reply.follower_ids.size(), UpdateMode::kCombined));
+  lock.FinishBatch(Encode(first_block));
+  co_return first_block;
+}
+
 Task<Result<>> FileIdAllocator::ReserveBlock(Slot allocator) {
-  uint64_t block_count = 0;
-  CO_RETURN_IF_ERROR(MarkNotApplied(
-      co_await proposer_.Update(MakeAllocatorKey(allocator), [&](Proposal& proposal) -> Result<> {
-        const auto* counter = std::get_if<Counter>(&proposal.GetValue().content);
-        if (counter != nullptr && counter->count >= kMaxIdBlockCount)
-          return MakeError(ENOSPC, "allocator {} has no file ids left", allocator);
-        block_count = ++proposal.Modify().GetOrCreate<Counter>().count;
-        return {};
-      })));
-  next_serial_number_ = (block_count * kAllocatorCount + allocator) * kBlockSize;
+  Result<uint64_t> block = co_await AddBlocks(allocator, 1, UpdateMode::kUnlessContended);
+  if (HasErrorCode(block, kIsContended)) block = co_await AddBlockInBatch(allocator);
+  CO_RETURN_IF_ERROR(block);
+  next_serial_number_ = (*block * kAllocatorCount + allocator) * kBlockSize;
   end_serial_number_ = next_serial_number_ + kBlockSize;
   co_return {};
 }

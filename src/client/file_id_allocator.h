@@ -30,6 +30,9 @@ class FileIdAllocator {
   Task<Result<FileId>> Allocate(Slot entry_slot, uint32_t shard_count);
   Slot ChooseFileSlot(Slot entry_slot);
   Slot ChooseAllocator(Slot entry_slot);
+  // Both return the number of the first block that they have reserved for this client.
+  Task<Result<uint64_t>> AddBlocks(Slot allocator, uint64_t added_count, UpdateMode mode);
+  Task<Result<uint64_t>> AddBlockInBatch(Slot allocator);
   Task<Result<>> ReserveBlock(Slot allocator);
 
   ClusterClient& cluster_;

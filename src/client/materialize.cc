@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "client/entries.h"
 #include "protocol/value_rules.h"
+#include "register/fifo_lock.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -63,26 +64,50 @@ Task<Result<SnapshotPointer>> ReadInEpoch(Session& session, const Key& key, Epoc
   co_return MakeError(EROFS, "no replica of {} has reached epoch {} of its creation", FormatKey(key), epoch);
 }
 
-}  // namespace
-
-Task<Result<>> Materialize(Session& session, const Key& entry_key, FileId file_id, const Creation& creation) {
-  if (IsKnownMaterialized(session, file_id)) co_return {};
-  const Key inode_key = MakeInodeKey(file_id);
-  session.cluster.clock.Observe(creation.ballot.clock);
-  if (creation.ballot.proposer != session.proposer.GetId()) {
+// Waits in `lock` while other clients materialize the inode. Returns false if the caller has to do so.
+Task<Result<bool>> WaitForMaterialization(Session& session, const Key& inode_key, Epoch epoch,
+                                          FifoLock& lock) {
+  bool is_leader = false;
+  for (int count = 1;; ++count) {
     // A read does not preempt the creator.
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
-                        co_await ReadInEpoch(session, inode_key, creation.ballot.epoch));
-    if (snapshot->value.HasContent()) co_return {};
-    CountBranch("materialization by another client");
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadInEpoch(session, inode_key, epoch));
+    if (snapshot->value.HasContent() || is_leader) co_return snapshot->value.HasContent();
+    const LockReply reply = co_await lock.Acquire();
+    if (reply.batch && reply.batch->result) co_return true;
+    if (!reply.has_waited) co_return false;
+    is_leader = !reply.batch || count == kMaxFollowedBatchCount;
   }
+}
+
+Task<Result<>> WriteRegisters(Session& session, const Key& entry_key, FileId file_id,
+                              const Creation& creation) {
   if (S_ISDIR(creation.inode.mode)) {
     TaskGroup guards(session.scheduler);
     for (const Key& key : MakeGuardKeys(file_id))
       guards.Spawn(MaterializeKey(session, key, entry_key, file_id, creation));
     CO_RETURN_IF_ERROR(co_await guards.Join());
   }
-  CO_RETURN_IF_ERROR(co_await MaterializeKey(session, inode_key, entry_key, file_id, creation));
+  co_return co_await MaterializeKey(session, MakeInodeKey(file_id), entry_key, file_id, creation);
+}
+
+}  // namespace
+
+Task<Result<>> Materialize(Session& session, const Key& entry_key, FileId file_id, const Creation& creation) {
+  if (IsKnownMaterialized(session, file_id)) co_return {};
+  const Key inode_key = MakeInodeKey(file_id);
+  session.cluster.clock.Observe(creation.ballot.clock);
+  FifoLock lock(session.cluster, MakeBatchRequest(inode_key, kCreationLockScope, session.proposer.GetId()));
+  bool is_materialized = false;
+  if (creation.ballot.proposer != session.proposer.GetId()) {
+    CO_ASSIGN_OR_RETURN(is_materialized,
+                        co_await WaitForMaterialization(session, inode_key, creation.ballot.epoch, lock));
+    if (!is_materialized) CountBranch("materialization by another client");
+  } else if (S_ISDIR(creation.inode.mode)) {
+    // Keeps other clients from competing for the guards.
+    lock.StartAcquire();
+  }
+  if (!is_materialized) CO_RETURN_IF_ERROR(co_await WriteRegisters(session, entry_key, file_id, creation));
+  lock.FinishBatch();
   MarkMaterialized(session, file_id);
   co_return {};
 }

@@ -40,6 +40,8 @@ inline constexpr int64_t kMaxSubdirectoryCount = int64_t{1} << 48U;
 // Of FIFO locks, and of the waiters for one. A further contender proceeds without a turn.
 inline constexpr size_t kMaxFifoLockCount = 262144;
 inline constexpr size_t kMaxLockWaiterCount = 16384;
+inline constexpr size_t kMaxFollowerCount = 4096;  // Of one batch.
+inline constexpr size_t kMaxBatchResultBytes = 256;
 inline constexpr size_t kMaxLeasedKeyCount = 262144;
 // Of the waiting requests and their replies. A further request gets Status::kBusy.
 inline constexpr size_t kMaxReservedBytesPerConnection = size_t{256} << 20U;

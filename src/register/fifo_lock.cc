@@ -7,7 +7,7 @@ namespace mendfs {
 namespace {
 
 constexpr int kRenewalsPerLockDuration = 3;
-// Ten lock durations. Thousands of waiters that kept renewing would saturate the replica.
+// Ten lock durations. A longer wait is not for a round, and a renewal after the grant is early enough.
 constexpr int kMaxWaitingRenewalCount = 10 * kRenewalsPerLockDuration;
 constexpr size_t kMaxRequestCount = 6;
 // A silence is reported from this fraction of the hedge delay.
@@ -41,24 +41,61 @@ Task<LockReply> FifoLock::Acquire() {
   Release();
   for (size_t count = 0; count < kMaxRequestCount; ++count) {
     const size_t replica_index = set_.OrderVoters()[0];
-    replica_index_ = replica_index;
-    request_.owner = cluster_.scheduler.DrawRandom();
-    request_.waited_nanoseconds = (cluster_.scheduler.GetTime() - creation_time_).count();
-    // Renewals start with the request, because a round trip may take longer than the lock lasts.
-    if (!request_.only_waits) renewals_.Spawn(RenewPeriodically(replica_index));
-    Outcome<LockReply> reply = co_await CallReplica(set_, replica_index, request_, kNoDeadline, true);
+    Outcome<LockReply> reply = co_await SendRequest(replica_index, true);
+    is_queue_long_ = reply && reply->is_queue_long;
+    if (is_queue_long_) {
+      CountBranch("lock request repeated as a long poll");
+      renewals_.CancelAll();
+      reply = co_await SendRequest(replica_index, true);
+      is_queue_long_ = false;
+    }
     // A replica that only seemed silent has answered meanwhile, and has the queue of the other clients.
-    if (reply && replica_index == set_.OrderVoters()[0]) {
-      renewal_time_ = cluster_.scheduler.GetTime();
-      hold_deadline_ = renewal_time_ + cluster_.timing.quorum_timeout;
-      if (request_.only_waits) replica_index_.reset();
-      AdoptSilences(cluster_, reply->silent_servers, set_.GetChannel(replica_index));
+    if (reply && (reply->batch || !reply->follower_ids.empty() || replica_index == set_.OrderVoters()[0])) {
+      AdoptReply(replica_index, *reply);
       co_return std::move(*reply);
     }
     CountBranch("lock request abandoned");
     Release();
   }
   co_return LockReply{.has_waited = true};
+}
+
+Task<std::optional<LockReply>> FifoLock::AcquireOnce() {
+  Release();
+  const size_t replica_index = set_.OrderVoters()[0];
+  Outcome<LockReply> reply = co_await SendRequest(replica_index, false);
+  if (!reply) {
+    Release();
+    co_return std::nullopt;
+  }
+  AdoptReply(replica_index, *reply);
+  co_return std::move(*reply);
+}
+
+Task<Outcome<LockReply>> FifoLock::SendRequest(size_t replica_index, bool needs_responsive) {
+  replica_index_ = replica_index;
+  request_.owner = cluster_.scheduler.DrawRandom();
+  request_.waited_nanoseconds = (cluster_.scheduler.GetTime() - creation_time_).count();
+  request_.is_long_poll = is_queue_long_ || request_.batch_client_id;
+  // The first renewal of a long poll arrives a round trip after its grant.
+  const Duration round_trip =
+      std::max(set_.GetHedgeDelay(), set_.GetChannel(replica_index).GetMinRoundTrip());
+  request_.extra_duration_nanoseconds =
+      (min_extra_duration_ + (request_.is_long_poll ? round_trip : Duration::zero())).count();
+  // Otherwise renewals start with the request, because a round trip may take longer than the lock lasts.
+  if (!request_.only_waits && !request_.is_long_poll) renewals_.Spawn(RenewPeriodically(replica_index));
+  const TimePoint deadline =
+      needs_responsive ? kNoDeadline : cluster_.scheduler.GetTime() + cluster_.timing.quorum_timeout;
+  co_return co_await CallReplica(set_, replica_index, request_, deadline, needs_responsive);
+}
+
+void FifoLock::AdoptReply(size_t replica_index, const LockReply& reply) {
+  renewal_time_ = cluster_.scheduler.GetTime();
+  hold_deadline_ = renewal_time_ + cluster_.timing.quorum_timeout;
+  if (request_.only_waits || reply.batch) replica_index_.reset();
+  if (replica_index_ && request_.is_long_poll) renewals_.Spawn(RenewPeriodically(replica_index));
+  if (reply.batch) CountBranch("lock request followed a batch");
+  AdoptSilences(cluster_, reply.silent_servers, set_.GetChannel(replica_index));
 }
 
 Task<> FifoLock::RenewPeriodically(size_t replica_index) {
@@ -78,17 +115,25 @@ Task<> FifoLock::RenewPeriodically(size_t replica_index) {
 }
 
 bool FifoLock::IsHeld() {
-  const TimePoint expiry = std::min(hold_deadline_, renewal_time_ + cluster_.timing.lock_duration);
+  const Duration duration = cluster_.timing.lock_duration + Duration(request_.extra_duration_nanoseconds);
+  const TimePoint expiry = std::min(hold_deadline_, renewal_time_ + duration);
   return replica_index_ == set_.OrderVoters()[0] && cluster_.scheduler.GetTime() < expiry;
 }
 
-void FifoLock::Release(std::optional<BallotTransfer> transfer) {
+void FifoLock::Release(std::optional<BallotTransfer> transfer) { SendUnlock(std::move(transfer), {}); }
+
+void FifoLock::FinishBatch(std::string result) {
+  MENDFS_CHECK(result.size() <= kMaxBatchResultBytes);
+  SendUnlock({}, std::move(result));
+}
+
+void FifoLock::SendUnlock(std::optional<BallotTransfer> transfer, std::optional<std::string> batch_result) {
   renewals_.CancelAll();
   hold_deadline_ = kNoDeadline;
   if (const std::optional<size_t> replica_index = std::exchange(replica_index_, std::nullopt)) {
     set_.GetChannel(*replica_index)
         .SendOneWay(UnlockRequest{request_.key, request_.scope, request_.owner, std::move(transfer),
-                                  ListSilentServers(cluster_)});
+                                  ListSilentServers(cluster_), std::move(batch_result)});
   }
 }
 

@@ -23,19 +23,28 @@ class FifoLock {
   // Returns without the lock if no replica answers. Has no timeout, because the turn of each holder has one.
   // After the loss of the lock, a further call queues ahead of the locks that were created later.
   Task<LockReply> Acquire();
+  // Sends one request, which therefore is in at most one batch. Returns nothing if its outcome is unknown.
+  Task<std::optional<LockReply>> AcquireOnce();
   // Later calls of Acquire queue as if this lock had been created `credit` earlier.
   void AddWaitCredit(Duration credit) { creation_time_ -= credit; }
   void StartAcquire() { acquisition_.Spawn(Acquire()); }
   // False if the lock has probably expired, or if other clients now queue on another replica.
   bool IsHeld();
   void Release(std::optional<BallotTransfer> transfer = {});
+  // Releases the lock, and passes `result` to the followers. REQUIRES: at most kMaxBatchResultBytes.
+  void FinishBatch(std::string result = {});
 
  private:
+  Task<Outcome<LockReply>> SendRequest(size_t replica_index, bool needs_responsive);
+  void AdoptReply(size_t replica_index, const LockReply& reply);
+  void SendUnlock(std::optional<BallotTransfer> transfer, std::optional<std::string> batch_result);
   Task<> RenewPeriodically(size_t replica_index);
 
   ClusterClient& cluster_;
   ReplicaSet& set_;
   LockRequest request_;
+  const Duration min_extra_duration_{request_.extra_duration_nanoseconds};
+  bool is_queue_long_ = false;
   TimePoint creation_time_ = cluster_.scheduler.GetTime();
   std::optional<size_t> replica_index_;  // Has the request, granted or not.
   TimePoint hold_deadline_ = kNoDeadline;
@@ -43,5 +52,18 @@ class FifoLock {
   TaskScope renewals_;
   TaskScope acquisition_;
 };
+
+// The number of leaders that may fail before a follower makes the change itself.
+inline constexpr int kMaxFollowedBatchCount = 4;
+
+// For clients that need the same change of a key. One of them makes it for all that were waiting at its
+// grant, so that any number takes about two turns. See journal/herds.md.
+inline LockRequest MakeBatchRequest(Key key, OperationId scope, ProposerId client_id,
+                                    Duration extra_duration = {}) {
+  return {.key = std::move(key),
+          .scope = scope,
+          .extra_duration_nanoseconds = extra_duration.count(),
+          .batch_client_id = client_id};
+}
 
 }  // namespace mendfs

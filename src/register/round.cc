@@ -130,7 +130,10 @@ Task<Result<bool>> Round::RunAttempt() {
     CO_ASSIGN_OR_RETURN(is_directory_removed_, co_await proposer_.resolve_guard(GetGuardKey(key_)));
   }
   const bool is_contended = lock_ || cluster_.scheduler.GetTime() < state_.contention_expiry;
-  if (!state_.ownership && is_contended && !(lock_ && lock_->IsHeld())) co_await LockKey();
+  if (!state_.ownership && is_contended && !(lock_ && lock_->IsHeld())) {
+    if (!lock_ && !attempt_ && RefuseContendedSubmissions()) co_return true;
+    co_await LockKey();
+  }
   if (!attempt_) TakeSubmissions();
   const bool is_confirmed = !state_.ownership || IsRepair();
   if (is_confirmed) co_await AcquireKey();
@@ -163,6 +166,17 @@ void Round::TakeSubmissions() {
       break;
     submissions_.splice(submissions_.end(), queue, queue.begin());
   }
+}
+
+bool Round::RefuseContendedSubmissions() {
+  const auto is_refused = [](const Submission& each) { return each.mode == UpdateMode::kUnlessContended; };
+  const auto refuse = [](Submission* submission) {
+    submission->result = MakeError(kIsContended);
+    submission->finished.NotifyAll();
+  };
+  submissions_.remove_and_dispose_if(is_refused, refuse);
+  state_.queue.remove_and_dispose_if(is_refused, refuse);
+  return submissions_.empty() && state_.queue.empty();
 }
 
 Task<> Round::LockKey() {
@@ -207,7 +221,13 @@ Task<> Round::AcquireKey() {
   has_lost_replica_ = false;
   // Without the lock, a refusal ends the prepare, which leaves the holder of the lock a quorum.
   const bool yields_to_lock = !lock_;
-  Call call(set_, ReadRequest{.key = key_, .ballot = ballot, .yields_to_lock = yields_to_lock});
+  // In a herd, each preempted accept would need a turn to learn its outcome.
+  const bool yields_to_promise = yields_to_lock && !attempt_ && !submissions_.empty() &&
+                                 submissions_.front().mode == UpdateMode::kUnlessContended;
+  Call call(set_, ReadRequest{.key = key_,
+                              .ballot = ballot,
+                              .yields_to_lock = yields_to_lock,
+                              .yields_to_promise = yields_to_promise});
   // The third promise may save a rewrite, but a wait for a slow disk would cost more.
   const TimePoint deadline =
       needs_all_promises_ ? kNoDeadline : cluster_.scheduler.GetTime() + cluster_.timing.lock_duration / 4;

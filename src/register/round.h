@@ -18,7 +18,11 @@ enum class UpdateMode : uint8_t {
   kCombined,  // May share an accept with other updates of the key.
   kAlone,     // The mutator sees exactly the chosen value.
   kReserved,  // Like kCombined, and ahead of the queued updates. See Proposal::ReserveKey.
+  // Like kCombined, but fails with kIsContended, unapplied, instead of queueing in the key's FIFO lock.
+  kUnlessContended,
 };
+
+inline constexpr int kIsContended = EUSERS;
 
 struct Ownership {
   Ballot ballot;
@@ -77,6 +81,8 @@ class Round {
   // Returns true if the submissions have their results.
   Task<Result<bool>> RunAttempt();
   void TakeSubmissions();
+  // Fails the submissions with UpdateMode::kUnlessContended. Returns true if no other one remains.
+  bool RefuseContendedSubmissions();
   // May receive the ownership from the previous holder of the lock.
   Task<> LockKey();
   void AdoptTransfer(const BallotTransfer& transfer);

@@ -5,6 +5,7 @@
 
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "base/scheduler.h"
@@ -28,17 +29,32 @@ class LockTable {
   void EvictExpired();
 
  private:
+  // Outlives the lock, until all followers have their replies.
+  struct Batch {
+    explicit Batch(Scheduler& scheduler) : finished(scheduler) {}
+
+    TimePoint expiry;  // That of the leader's lock.
+    bool is_finished = false;
+    std::optional<std::string> result;
+    Signal finished;
+  };
+
   struct LockWaiter {
     LockOwner owner;
     TimePoint arrival_time;
+    std::optional<ProposerId> batch_client_id;
     Signal woken;
     bool is_withdrawn = false;
+    std::shared_ptr<Batch> batch;  // Set once it is a follower.
+    uint32_t follower_index = 0;
   };
 
   struct KeyLock {
     std::optional<LockOwner> holder;
     TimePoint expiry = TimePoint::min();
+    Duration duration{};  // Of the holder.
     std::list<LockWaiter> waiters;
+    std::weak_ptr<Batch> batch;                // Of the holder.
     std::optional<BallotTransfer> transfer;    // For the next holder.
     std::vector<SilentServer> silent_servers;  // For the next holder.
 
@@ -46,6 +62,10 @@ class LockTable {
   };
 
   using LockName = std::pair<Key, OperationId>;
+
+  // Makes the waiters behind the first one its followers, and returns their clients.
+  std::vector<ProposerId> StartBatch(KeyLock& lock);
+  Task<BatchOutcome> FollowBatch(std::shared_ptr<Batch> batch, uint32_t follower_index);
 
   Scheduler& scheduler_;
   Duration duration_;

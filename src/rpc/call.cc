@@ -207,13 +207,23 @@ Task<Status> CallBase::AskReplica(size_t replica_index, TimePoint deadline, bool
       needs_responsive ? set_.GetHedgeDelay() : set_.GetTiming().reconnect_interval;
   required_epoch_.reset();
   Send(replica_index);
+  Channel& channel = set_.GetChannel(replica_index);
+  const TimePoint start_time = scheduler_.GetTime();
   while (statuses_[replica_index] == Status::kPending) {
-    if (co_await replica_finished_.Wait(std::min(deadline, scheduler_.GetTime() + probe_interval))) continue;
+    // A long poll costs one ping each time that its wait has doubled.
+    const TimePoint now = scheduler_.GetTime();
+    const bool is_idle = request_.traffic_class.is_long_poll && channel.GetSilence() == Duration::zero();
+    const Duration interval = is_idle ? std::max(probe_interval, now - start_time) : probe_interval;
+    if (co_await replica_finished_.Wait(std::min(deadline, now + interval))) continue;
     const bool is_responsive = ProbePendingReplicas();
     deadline =
         std::max(deadline, deliveries_[replica_index].progress_time + set_.GetTiming().failure_silence);
     if (scheduler_.GetTime() >= deadline || (needs_responsive && !is_responsive))
       Finish(replica_index, Status::kUnreachable);
+    if (is_idle && statuses_[replica_index] == Status::kPending) {
+      channel.SendPing();
+      co_await replica_finished_.Wait(std::min(deadline, scheduler_.GetTime() + probe_interval));
+    }
   }
   co_return statuses_[replica_index];
 }

@@ -82,6 +82,7 @@ SendResult Channel::SendNow(const OutgoingRequest& request) {
     return {transfer.has_value(), transfer};
   }
   if (!HasQueueSpace() || !Transmit(request.message)) return {};
+  if (request.traffic_class.is_long_poll && long_poll_ids_.insert(request.id).second) --outstanding_count_;
   const size_t cost_bytes = request.traffic_class.cost_bytes;
   if (cost_bytes > kMaxSinglePacketBytes && cost_bytes_by_id_.emplace(request.id, cost_bytes).second)
     control_cost_bytes_ += cost_bytes;
@@ -251,8 +252,10 @@ void Channel::HandleMessage(Buffer message) {
   connect_backoff_ = Duration::zero();
   free_reserve_percent_ = header->free_reserve_percent;
   is_catching_up_ = header->is_catching_up;
-  if (header->id != kUnsolicitedId && outstanding_count_ > 0) --outstanding_count_;
-  if (header->id != kUnsolicitedId) RecordRoundTrip();
+  if (header->id != kUnsolicitedId && long_poll_ids_.erase(header->id) == 0) {
+    if (outstanding_count_ > 0) --outstanding_count_;
+    RecordRoundTrip();
+  }
   if (header->id == kPingId) FinishPing();
   if (const auto cost = cost_bytes_by_id_.extract(header->id)) control_cost_bytes_ -= cost.mapped();
   RecordStatus(header->status);
@@ -282,6 +285,7 @@ void Channel::RecordCloseCause(const Error& error) {
 void Channel::DropConnection() {
   outstanding_count_ = 0;
   is_ping_outstanding_ = false;
+  long_poll_ids_.clear();
   cost_bytes_by_id_.clear();
   control_cost_bytes_ = 0;
   incomplete_reply_bytes_ = 0;

@@ -2,6 +2,8 @@
 // and tracks whether the replica answers on it. Large requests go to its BulkLane.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstddef>
 #include <memory>
 #include <optional>
@@ -107,8 +109,9 @@ class Channel final : public ConnectionHandler {
   Scheduler& scheduler_;
   size_t replica_index_;
   std::string address_;
-  AnnounceChannelRequest announcement_;  // Of the latest control connection.
-  size_t outstanding_count_ = 0;
+  AnnounceChannelRequest announcement_;           // Of the latest control connection.
+  size_t outstanding_count_ = 0;                  // Without the long polls.
+  absl::flat_hash_set<RequestId> long_poll_ids_;  // Unanswered.
   bool is_ping_outstanding_ = false;
   bool is_silent_ = false;  // It has been found unresponsive since its latest message.
   uint8_t free_reserve_percent_ = 100;

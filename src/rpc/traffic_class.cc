@@ -14,6 +14,10 @@ constexpr size_t kRecordBatchCostBytes = size_t{256} << 10U;
 // Leases belong to the control connection, and locks and pings must not wait for a window.
 TrafficClass Classify(const auto& /*request*/, size_t /*message_bytes*/) { return {}; }
 
+TrafficClass Classify(const LockRequest& request, size_t /*message_bytes*/) {
+  return {.is_long_poll = request.is_long_poll};
+}
+
 // A replica that gets the versions of a key out of order refuses the earlier one, and must copy its blobs.
 TrafficClass Classify(const AcceptRequest& request, size_t message_bytes) {
   return {.cost_bytes = message_bytes, .order_key = HashBytes(request.key)};

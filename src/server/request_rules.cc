@@ -48,6 +48,7 @@ bool HasValidFields(const AcceptRequest& request) {
 
 bool HasValidFields(const UnlockRequest& request) {
   return request.silent_servers.size() <= kMaxSilentServerCount &&
+         (!request.batch_result || request.batch_result->size() <= kMaxBatchResultBytes) &&
          (!request.transfer || request.transfer->record.value.size() <= kMaxTransferBytes);
 }
 

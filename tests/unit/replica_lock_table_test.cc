@@ -17,6 +17,10 @@ class LockTableTest : public testing::Test {
   void Lock(LockOwner owner, bool only_waits = false, Duration waited = {}) {
     requests_.Spawn(RecordReply({"key", kRoundLockScope, owner, only_waits, waited.count()}));
   }
+  void StartLongPoll(LockOwner owner, std::optional<ProposerId> batch_client_id = {}) {
+    requests_.Spawn(RecordReply(
+        {.key = "key", .owner = owner, .is_long_poll = true, .batch_client_id = batch_client_id}));
+  }
   void Renew(LockOwner owner) { locks_.Renew({"key", kRoundLockScope, owner}); }
   void Unlock(LockOwner owner, std::optional<BallotTransfer> transfer = {}) {
     locks_.Unlock({"key", kRoundLockScope, owner, std::move(transfer)});
@@ -51,9 +55,47 @@ TEST_F(LockTableTest, UnlockWithdrawsAWaitingRequest) {
 }
 
 TEST_F(LockTableTest, AnswersAWaiterBeyondTheLimitAtOnce) {
-  for (LockOwner owner = 0; owner <= kMaxLockWaiterCount + 1; ++owner) Lock(owner);
+  for (LockOwner owner = 0; owner <= kMaxLockWaiterCount + 1; ++owner) StartLongPoll(owner);
   EXPECT_FALSE(replies_.contains(kMaxLockWaiterCount));
   EXPECT_TRUE(replies_.contains(kMaxLockWaiterCount + 1));
+}
+
+TEST_F(LockTableTest, QueuesOnlyLongPollsAndOlderRequestsBehindManyWaiters) {
+  for (LockOwner owner = 0; owner < 100; ++owner) StartLongPoll(owner);
+  Lock(100);
+  Lock(101, false, 1s);
+  EXPECT_TRUE(replies_.at(100).is_queue_long);
+  EXPECT_FALSE(replies_.contains(101));
+}
+
+TEST_F(LockTableTest, FollowersGetTheResultOfALeaderThatWasGrantedAfterTheirArrival) {
+  for (const LockOwner owner : {1, 2, 3, 4}) StartLongPoll(owner, 10 * owner);
+  EXPECT_TRUE(replies_.at(1).follower_ids.empty());
+  locks_.Unlock({.key = "key", .owner = 1, .batch_result = "first"});
+  AdvanceTime(1ms);
+  EXPECT_EQ(replies_.at(2).follower_ids, (std::vector<ProposerId>{30, 40}));
+  StartLongPoll(5, 50);
+  for (int count = 0; count < 4; ++count) {
+    AdvanceTime(kLockDuration / 2);
+    Renew(2);
+  }
+  EXPECT_EQ(replies_.size(), 2);
+  locks_.Unlock({.key = "key", .owner = 2, .batch_result = "second"});
+  AdvanceTime(1ms);
+  for (const LockOwner owner : {3, 4}) {
+    const BatchOutcome outcome = replies_.at(owner).batch.value_or(BatchOutcome());
+    EXPECT_EQ(outcome.result, "second");
+    EXPECT_EQ(outcome.follower_index, owner - 3);
+  }
+  EXPECT_FALSE(replies_.at(5).batch);
+}
+
+TEST_F(LockTableTest, FollowersOfAnExpiredLeaderGetNoResult) {
+  for (const LockOwner owner : {1, 2, 3, 4}) StartLongPoll(owner, owner);
+  Unlock(1);
+  AdvanceTime(kLockDuration + 1ms);
+  for (const LockOwner owner : {3, 4})
+    EXPECT_FALSE(replies_.at(owner).batch.value_or(BatchOutcome{.result = ""}).result);
 }
 
 TEST_F(LockTableTest, DisconnectedClientsDelayNobody) {
