@@ -36,6 +36,9 @@ struct ClientOptions {
   // Turn it off in a virtual machine that may be paused, whose clock then stops, so that an expired lease
   // appears valid. Every lookup and read then asks a quorum.
   bool uses_leases = true;
+  // An operation on a replica set without a quorum waits this long for it, from 0 to a year. With 0 it is
+  // refused within seconds.
+  std::chrono::milliseconds outage_timeout{0};
 };
 
 // An open file of one client. Copies share it, and it is closed by Close or with its last copy. It stays

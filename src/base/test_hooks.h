@@ -41,6 +41,8 @@ enum class SafetyRule : uint8_t {
   kLostKeysAreRestored,
   kRevertNeedsTwoRefusals,
   kRebuiltFilesAreAudited,
+  kAuthorsOutlastOutages,
+  kTombstonesOutlastOutages,
 };
 
 // A fault of the simulator waits for this branch.

@@ -6,9 +6,12 @@
 #include <unistd.h>
 
 #include <array>
+#include <charconv>
+#include <ranges>
 
 #include "allocator/background_thread.h"
 #include "cli/command.h"
+#include "cluster/timing.h"
 #include "fuse/mount.h"
 
 namespace mendfs {
@@ -19,11 +22,34 @@ struct MountArguments {
   bool is_foreground = false;
 };
 
+constexpr std::string_view kOutageTimeoutName = "outage_timeout";
+
+// As with other mount options, the last value counts.
+Result<> ExtractOutageTimeout(MountOptions& options) {
+  const auto is_timeout = [](std::string_view option) {
+    return option.substr(0, option.find('=')) == kOutageTimeoutName;
+  };
+  for (const std::string_view option : options.fuse_options | std::views::filter(is_timeout)) {
+    const std::string_view value = option.substr(std::min(option.size(), kOutageTimeoutName.size() + 1));
+    uint32_t seconds = 0;
+    const auto [end, error] = std::from_chars(value.begin(), value.end(), seconds);
+    options.outage_timeout = std::chrono::seconds(seconds);
+    if (error != std::errc() || end != value.end() || options.outage_timeout > kMaxOutageTimeout) {
+      return MakeError(EINVAL,
+                       "the mount option {} is {:?}, and must be a whole number of seconds from 0 to {}",
+                       kOutageTimeoutName, value, kMaxOutageTimeout.count());
+    }
+  }
+  std::erase_if(options.fuse_options, is_timeout);
+  return {};
+}
+
 // Moves the values of "-o" that libfuse does not know to their own fields.
-void ExtractOwnOptions(MountOptions& options) {
+Result<> ExtractOwnOptions(MountOptions& options) {
   options.allows_unavailable = std::erase(options.fuse_options, "allow_unavailable") > 0;
   options.buffers_writes = std::erase(options.fuse_options, "buffered_writes") > 0;
   options.uses_leases = std::erase(options.fuse_options, "no_leases") == 0;
+  return ExtractOutageTimeout(options);
 }
 
 // Leaves the caller's terminal, working directory and standard streams, and reports that on `ready_pipe`.
@@ -66,13 +92,15 @@ void AddMountCommand(CLI::App& app) {
   mount.footer("Unmount with `umount MOUNT_POINT` or `fusermount3 -u MOUNT_POINT`.");
   AddConfigOption(mount, arguments->options.config_path);
   mount.add_option("MOUNT_POINT", arguments->options.mount_point, "An existing directory")->required();
-  mount.add_option("-o", arguments->options.fuse_options, "Comma-separated mount options, such as ro,noexec")
+  mount
+      .add_option("-o", arguments->options.fuse_options,
+                  "Comma-separated mount options, such as ro,outage_timeout=900")
       ->delimiter(',')
       ->allow_extra_args(false);
   mount.add_flag("-f,--foreground", arguments->is_foreground,
                  "Run until unmounted, and log to stderr instead of syslog");
-  SetAction(mount, [arguments] {
-    ExtractOwnOptions(arguments->options);
+  SetAction(mount, [arguments]() -> Result<> {
+    RETURN_IF_ERROR(ExtractOwnOptions(arguments->options));
     return arguments->is_foreground ? RunMount(arguments->options) : MountInBackground(arguments->options);
   });
 }

@@ -83,11 +83,11 @@ Task<Result<>> ResolveGuardIntent(Session& session, const Key& guard_key, const 
   };
   const auto resolution = std::make_shared<Resolution>(session.scheduler);
   session.background_tasks.Spawn(resolve(session, guard_key, intent, resolution));
-  const Timing& timing = session.cluster.timing;
-  // In steps, so that a pause of this process does not end the wait.
-  for (Duration waited{}; !resolution->result && waited < timing.operation_timeout;
-       waited += timing.round_timeout)
-    co_await resolution->finished.Wait(session.scheduler.GetTime() + timing.round_timeout);
+  // In steps, so that neither a pause of this process nor an outage ends the wait.
+  for (Retry retry(session.cluster); !resolution->result;) {
+    co_await resolution->finished.Wait(session.scheduler.GetTime() + session.cluster.timing.round_timeout);
+    if (!resolution->result && !co_await retry.BackOff(Duration::zero())) break;
+  }
   co_return resolution->result.value_or(
       MakeError(EROFS, "the intent on the {} was not decided within the timeout", FormatKey(guard_key)));
 }

@@ -34,12 +34,16 @@ Result<> WriteBuffer::AddWrite(const std::shared_ptr<BufferedWriter>& writer, co
   file->writes.back().bytes.append(bytes);
   buffered_bytes_ += bytes.size();
   if (file->writes.back().bytes.size() == kMaxAtomicBytes) SealLastWrite(*file);
+  const TraceId trace_id = session_.scheduler.GetTraceId();
   if (is_new) tasks_.Spawn(ApplyWrites(writer->file_id, file));
+  session_.scheduler.SetTraceId(trace_id);
   return {};
 }
 
-Task<> WriteBuffer::WaitForSpace() {
-  while (buffered_bytes_ > kMaxBufferedBytes) co_await write_finished_.Wait();
+Task<> WriteBuffer::WaitForSpace(FileId file_id) {
+  OutageWait outage(session_.cluster.GetSetOfKey(MakeInodeKey(file_id)), write_finished_);
+  while (buffered_bytes_ > kMaxBufferedBytes && HasWrites(file_id) && outage.CheckInterrupt())
+    co_await write_finished_.Wait();
 }
 
 void WriteBuffer::SealLastWrite(File& file) {
@@ -47,12 +51,17 @@ void WriteBuffer::SealLastWrite(File& file) {
   file.sealed.NotifyAll();
 }
 
-Task<> WriteBuffer::Flush(FileId file_id) {
-  if (!HasWrites(file_id)) co_return;
+Task<Result<>> WriteBuffer::Flush(FileId file_id) {
+  if (!HasWrites(file_id)) co_return {};
   const std::shared_ptr<File> file = files_.at(file_id);
   SealLastWrite(*file);
   const uint64_t target_count = file->finished_count + file->writes.size();
-  while (file->finished_count < target_count) co_await write_finished_.Wait();
+  OutageWait outage(session_.cluster.GetSetOfKey(MakeInodeKey(file_id)), write_finished_);
+  while (file->finished_count < target_count) {
+    CO_RETURN_IF_ERROR(outage.CheckInterrupt());
+    co_await write_finished_.Wait();
+  }
+  co_return {};
 }
 
 Task<> WriteBuffer::FlushAll() {
@@ -66,6 +75,7 @@ Task<> WriteBuffer::ApplyWrites(FileId file_id, std::shared_ptr<File> file) {
     write.is_sealed = true;
     const size_t size = write.bytes.size();
     if (write.writer->result) {
+      const CallContext call(session_.cluster.tracer.calls);
       const Result<uint64_t> result =
           co_await Write(session_, {.user_id = write.user_id}, file_id, write.offset,
                          Buffer::Adopt(std::move(write.bytes)), write.fence);

@@ -28,12 +28,14 @@ class WriteBuffer {
   // REQUIRES: at most kMaxAtomicBytes, and a Flush between writes under different locks.
   Result<> AddWrite(const std::shared_ptr<BufferedWriter>& writer, const Credentials& credentials,
                     uint64_t offset, std::string_view bytes, const LockFence& fence);
-  Task<> WaitForSpace();
+  // A file waits only for its own writes, because another one's set may have no quorum.
+  Task<> WaitForSpace(FileId file_id);
 
   bool IsEmpty() const { return files_.empty(); }
   bool HasWrites(FileId file_id) const { return files_.contains(file_id); }
-  // Returns when every write to the file that was added before the call is durable or has failed.
-  Task<> Flush(FileId file_id);
+  // Returns when every write to the file that was added before the call is durable or has failed. Fails
+  // only if the call is interrupted in an outage.
+  Task<Result<>> Flush(FileId file_id);
   Task<> FlushAll();
 
  private:

@@ -27,7 +27,8 @@ void QuorumClock::AddInterval(TimePoint begin, TimePoint end) {
     }
   }
   intervals_.push_back(interval);
-  const Duration max_timeout = 2 * timing_.GetSilenceLimit() + timing_.orphan_lifetime;
+  const Duration max_timeout =
+      std::max(2 * timing_.GetSilenceLimit() + timing_.orphan_lifetime, timing_.history_lifetime);
   while (interval.reading - intervals_.front().reading > max_timeout) intervals_.pop_front();
 }
 

@@ -32,6 +32,8 @@ Result<> CheckTiming(const Timing& timing) {
            MENDFS_SHORTER(ownership_lifetime, promise_lifetime),
            // A file is reported as open before it can be deleted.
            MENDFS_SHORTER(GetCreationSettleDelay(), orphan_lifetime),
+           // Waiting clients renew their locks and reports before the QuorumClock resumes.
+           MENDFS_SHORTER(GetMaxOutageProbeInterval(), round_timeout),
            MENDFS_SHORTER(disk_probe_interval, disk_stall_timeout),
            MENDFS_SHORTER(digest_interval, max_backlog_age),
            MENDFS_SHORTER(file_lock_timeout, silent_client_lifetime),

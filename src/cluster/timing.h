@@ -7,9 +7,13 @@
 
 namespace mendfs {
 
+inline constexpr std::chrono::seconds kMaxOutageTimeout = std::chrono::days(365);
+
 struct Timing {
   // An operation fails after a replica set has had no quorum for this long.
   Duration quorum_timeout = 5s;
+  // If it is not zero, a call waits at least this long for a quorum. The user sets it, for clients only.
+  Duration outage_timeout{};
   // A call fails once its failed attempts, in all of its nested retry loops, have taken this long.
   Duration operation_timeout = 20s;
   // A read also asks the third replica after this long, or later if the whole set is slow.
@@ -74,7 +78,7 @@ struct Timing {
   // A mount logs a call that takes longer than this, and then no other for the interval.
   Duration slow_call_latency = 100ms;
   Duration slow_call_log_interval = 1s;
-  // Tombstones, and the authors of a value, are kept for this long.
+  // Tombstones, and the authors of a value, are kept for this long, in which outages hardly count.
   Duration history_lifetime = 30s;
 
   // The longest random delay before a retry, which doubles with `factor`.
@@ -83,6 +87,15 @@ struct Timing {
   Duration GetMaxConnectBackoff() const { return 20 * hedge_delay; }
   // A call is refused only after the servers have been probed for this long.
   Duration GetRefusalProbeTime() const { return quorum_timeout / 10; }
+  // Calls that follow each other within this time share those probes.
+  Duration GetRefusalGap() const { return 10 * hedge_delay; }
+  // A refusal suspends its caller for this long.
+  Duration GetRefusalDelay() const { return hedge_delay / 100; }
+  // The interval between the probes of a set without a quorum grows from here to the hedge delay, or in a
+  // client that waits for outages to the second value.
+  Duration GetMinProbeInterval() const { return hedge_delay / 10; }
+  Duration GetMaxOutageProbeInterval() const { return round_timeout / 4; }
+  bool WaitsForOutages() const { return outage_timeout > Duration::zero(); }
   // A key counts as contended for this long after another proposer has delayed this one.
   Duration GetContentionWindow() const { return 2 * lock_duration; }
   // A client stores the inode of its new file, and withdraws the predicted rename, after this long.

@@ -74,7 +74,7 @@ Task<Result<>> ExcludeOtherMounts(Adapter& adapter, NodeId node_id, WriterState&
 Task<Result<>> WriteUnchangedPages(Adapter& adapter, NodeId node_id, WriterState& writers, uint64_t offset,
                                    Buffer bytes, LockFence fence) {
   const FileId file_id = adapter.nodes.GetFileId(node_id);
-  co_await adapter.write_buffer.Flush(file_id);
+  CO_RETURN_IF_ERROR(co_await adapter.write_buffer.Flush(file_id));
   CO_RETURN_IF_ERROR(
       co_await ExcludeOtherMounts(adapter, node_id, writers, {offset, offset + bytes.GetSize()}));
   std::ranges::move(adapter.session.file_locks.MakeFence(MakeMappingCaller(adapter, node_id)).grants,

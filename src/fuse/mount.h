@@ -1,6 +1,7 @@
 // Mounts a cluster through FUSE.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <string>
@@ -21,6 +22,9 @@ struct MountOptions {
   // Turn it off in a virtual machine that may be paused: every lookup and read then asks a quorum. See
   // journal/paused-virtual-machines.md.
   bool uses_leases = true;
+  // See Timing::outage_timeout. It is zero because the refusal tells a program of the outage at once. Set it
+  // where jobs should outlast one. See journal/outage-wait.md.
+  std::chrono::seconds outage_timeout{};
   // The other values of "-o", for libfuse, such as "ro" and "noexec".
   std::vector<std::string> fuse_options;
   // Optional. Called once, when the mount point serves requests. It must not access the mount point.

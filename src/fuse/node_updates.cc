@@ -80,7 +80,9 @@ Task<> RecordTruncation(Adapter& adapter, NodeId node_id, uint64_t size) {
 Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id) {
   NodeState& node = adapter.nodes.GetState(node_id);
   const FileId file_id = adapter.nodes.GetFileId(node_id);
-  while (node.is_updating) co_await adapter.node_progress.Wait();
+  for (OutageWait outage(adapter.session.cluster.GetSetOfKey(MakeInodeKey(file_id)), adapter.node_progress);
+       node.is_updating; co_await adapter.node_progress.Wait())
+    CO_RETURN_IF_ERROR(outage.CheckRefusal());
   node.is_updating = true;
   // The replies that are sent during the update widen the bounds from here.
   SizeBounds sizes = std::exchange(node.kernel_sizes, {});

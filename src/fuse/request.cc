@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "fuse/thread_credentials.h"
+
 namespace mendfs::fuse {
 namespace {
 
@@ -18,8 +20,9 @@ std::string_view MakeThreadKey(const pid_t& thread_id) {
 
 }  // namespace
 
-Request::Request(Adapter& adapter, fuse_req_t handle, NodeId node_id)
+Request::Request(Adapter& adapter, fuse_req_t handle, NodeId node_id, CallContext& call)
     : adapter(adapter),
+      call(call),
       session(adapter.session),
       handle(handle),
       caller(adapter, handle, node_id),
@@ -29,6 +32,21 @@ Request::Request(Adapter& adapter, fuse_req_t handle, NodeId node_id)
     created_file = std::exchange(history->created_file, std::nullopt);
     if (GetThreadId() != LeaseExport::kUnknownThreadId) history->truncation.reset();
   }
+  call.is_interrupted = [this] { return IsInterrupted(); };
+}
+
+// The kernel sends no interrupt for the close of a process that is exiting.
+bool Request::IsInterrupted() const {
+  return (!ignores_caught_signals && fuse_req_interrupted(handle) != 0) || IsThreadDying(GetThreadId());
+}
+
+Task<Result<>> Request::FlushBufferedWrites(FileId file_id, std::string_view operation) const {
+  // The kernel does not repeat a release, and does not wait for it.
+  if (operation == "release") call.is_interrupted = nullptr;
+  Result<> result = co_await adapter.write_buffer.Flush(file_id);
+  // These report the outcome of the writes.
+  if (!result && (operation == "flush" || operation == "fsync")) result.error().code = EIO;
+  co_return result;
 }
 
 ThreadHistory& Request::GetThreadHistory() const {
@@ -48,6 +66,7 @@ void Request::LogError(const Error& error) const {
 void Request::ReplyError(const Error& error, RequestKind kind, fuse_ino_t node_id) const {
   LogError(error);
   int code = error.code;
+  if (code == EROFS && call.was_interrupted) code = EINTR;
   if (code == EROFS && kind == RequestKind::kRead) code = EIO;
   // A path that starts in a removed directory cannot be resolved again.
   if (code == ESTALE && GetNode(node_id).directory_attributes != nullptr) code = ENOENT;

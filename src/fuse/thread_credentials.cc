@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -75,6 +76,21 @@ bool ThreadCredentials::HasCapability(Capability capability, std::optional<Permi
   return namespace_id == GetUserNamespaceId(getpid()) ||
          (IsIdMapped(thread_id_, "uid_map", file->user_id) &&
           (file->group_id == kAnyGroupId || IsIdMapped(thread_id_, "gid_map", file->group_id)));
+}
+
+bool IsThreadDying(pid_t thread_id) {
+  // Of /proc/PID/stat, counted from the field after the command name. See proc(5).
+  constexpr size_t kFlagsIndex = 6;
+  constexpr size_t kPendingSignalsIndex = 28;
+  constexpr uint64_t kExitingFlag = 0x4;  // The kernel's PF_EXITING.
+  if (thread_id == 0 || !IsProcOfOwnNamespace()) return false;
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), line, '\0');
+  std::istringstream rest(line.substr(line.rfind(')') + 1));
+  const std::vector<std::string> fields{std::istream_iterator<std::string>(rest), {}};
+  if (fields.size() <= kPendingSignalsIndex) return false;
+  return (std::stoull(fields[kFlagsIndex]) & kExitingFlag) != 0 ||
+         (std::stoull(fields[kPendingSignalsIndex]) & (1U << (SIGKILL - 1U))) != 0;
 }
 
 }  // namespace mendfs::fuse

@@ -27,4 +27,7 @@ class ThreadCredentials {
   uint64_t capability_mask_ = 0;
 };
 
+// True if the thread has a fatal signal pending, or is exiting. False if the mount cannot see it.
+bool IsThreadDying(pid_t thread_id);
+
 }  // namespace mendfs::fuse

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/scheduler.h"
 #include "fuse/node_table.h"
 #include "mendfs/types.h"
 
@@ -44,6 +45,8 @@ class ThreadHistory {
   std::optional<Attributes> created_file;
   // The thread's previous request, if that was a truncation.
   std::shared_ptr<const Truncation> truncation;
+  // Until then, a lookup continues the system call whose previous lookup was refused.
+  TimePoint repeated_lookup_deadline = TimePoint::min();
 
  private:
   NodeLocation latest_location_;

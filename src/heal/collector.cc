@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/test_hooks.h"
 #include "client/settle.h"
 #include "heal/settle_pool.h"
 #include "heal/table_cursor.h"
@@ -36,11 +37,21 @@ Task<Result<>> DeleteOrPark(HealContext& context, Key key, ParkedOrphans& parked
   co_return co_await DeleteOrphan(context.GetSession(), key, value.GetLastAuthor());
 }
 
+// A client that has waited for the end of an outage still needs the history from before it.
+bool IsHistoryExpired(HealContext& context, const Row& row) {
+  Replica& replica = context.replica;
+  if (!replica.records.IsOldEnoughToDrop(row)) return false;
+  const Duration age = replica.identity.GetClock().GetAge(TombstoneQueue::GetClock(row));
+  return context.quorum_clock.GetElapsedSince(context.scheduler.GetTime() - age) >=
+             replica.timing.history_lifetime ||
+         !IsEnabled(SafetyRule::kTombstonesOutlastOutages);
+}
+
 // Returns false once a tombstone must stay.
 Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
   Replica& replica = context.replica;
   const size_t young_count =
-      std::erase_if(rows, [&](const Row& row) { return !replica.records.IsOldEnoughToDrop(row); });
+      std::erase_if(rows, [&](const Row& row) { return !IsHistoryExpired(context, row); });
   const RowPins pins = co_await replica.records.PinTombstoneRows(rows);
   for (const Row& row : rows) {
     co_await context.scheduler.YieldIfStepOver();

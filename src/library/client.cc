@@ -79,6 +79,10 @@ Task<Result<>> SleepFor(ClientSession& client, Duration duration) {
 template <template <typename> class Reply>
 Result<BasicClient<Reply>> BasicClient<Reply>::Connect(const std::filesystem::path& config_path,
                                                        const ClientOptions& options) {
+  if (options.outage_timeout < 0ms || options.outage_timeout > kMaxOutageTimeout) {
+    return MakeError(EINVAL, "outage_timeout is {} ms, and must be from 0 to {} s",
+                     options.outage_timeout.count(), kMaxOutageTimeout.count());
+  }
   RETURN_IF_ERROR(CheckTiming({}));
   ASSIGN_OR_RETURN(const Config config, LoadConfig(config_path));
   ASSIGN_OR_RETURN(const NetworkOptions network_options, config.MakeNetworkOptions(Role::kClient));

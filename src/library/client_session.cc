@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <future>
 
+#include "client/detached_task.h"
 #include "client/reachability_reporter.h"
 #include "runtime/host_name.h"
 
@@ -40,9 +41,11 @@ std::shared_ptr<ClientSession> ClientSession::Create(std::shared_ptr<ClientThrea
                                                      const ClientOptions& options,
                                                      bool reports_reachability) {
   auto self = std::make_shared<ClientSession>(std::move(thread), options);
-  self->Dispatch([self, reports_reachability, uses_leases = options.uses_leases] {
-    Session& session =
-        self->session_.emplace(self->loop_, self->thread_->GetNetwork(), self->thread_->GetClusterMap());
+  const Timing timing{.outage_timeout = std::clamp<std::chrono::milliseconds>(options.outage_timeout, 0ms,
+                                                                              kMaxOutageTimeout)};
+  self->Dispatch([self, timing, reports_reachability, uses_leases = options.uses_leases] {
+    Session& session = self->session_.emplace(self->loop_, self->thread_->GetNetwork(),
+                                              self->thread_->GetClusterMap(), timing);
     if (!uses_leases) session.reader.DisableLeases();
     if (reports_reachability)
       session.background_tasks.Spawn(ReportReachability(session.cluster, GetHostName()));
@@ -121,7 +124,7 @@ FileHandle ClientSession::RegisterFile(FileId file_id, int flags, std::shared_pt
 
 Task<> ClientSession::CloseFile(FileId file_id, uint64_t handle_id) {
   keep_open_by_handle_.erase(handle_id);
-  co_await session_->file_locks.CloseDescription(file_id, handle_id);
+  co_await DetachInOutage(*session_, file_id, session_->file_locks.CloseDescription(file_id, handle_id));
 }
 
 void ClientSession::StartCloseFile(FileId file_id, uint64_t handle_id) {

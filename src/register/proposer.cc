@@ -73,7 +73,14 @@ Task<Result<>> Proposer::Submit(const Key& key, Submission& submission) {
   std::optional<TraceSpan> span;
   if (state.is_busy) span.emplace(cluster_.tracer, "queued update");
   if (!state.is_busy) rounds_.Spawn(RunRounds(key, state, false));
-  if (submission.is_linked()) co_await submission.finished.Wait();
+  // The round may serve other calls too, so each call leaves it at its own timeout.
+  OutageWait outage(cluster_.GetSetOfKey(key), submission.finished);
+  while (submission.is_linked()) {
+    co_await submission.finished.Wait();
+    if (!submission.is_linked()) break;
+    if (Result<> refusal = outage.CheckRefusal(); !refusal)
+      co_return submission.MakeFailure(std::move(refusal.error()));
+  }
   co_return std::move(submission.result);
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.h"
 #include "protocol/value_rules.h"
+#include "register/authors.h"
 #include "register/blob_fetch.h"
 #include "register/proposer.h"
 #include "register/quorum.h"
@@ -54,18 +55,13 @@ bool IsExportable(const Value& value) {
   return link && link->IsDirectory() && !value.IsUnsettled();
 }
 
-void AddAuthor(Value& value, OperationId author, Duration history_lifetime) {
-  std::erase_if(value.authors, [author](OperationId other) { return other.proposer == author.proposer; });
-  const auto lifetime = static_cast<Clock>(history_lifetime.count());
-  while (!value.authors.empty() &&
-         (value.authors.size() >= kMaxAuthorCount || value.authors.front().clock + lifetime < author.clock)) {
-    value.horizon = std::max(value.horizon, value.authors.front().clock);
-    value.authors.erase(value.authors.begin());
-  }
-  value.authors.push_back(author);
-}
-
 }  // namespace
+
+Result<> Submission::MakeFailure(Error cause) const {
+  if (!is_in_flight) return tl::unexpected(std::move(cause));
+  CountBranch("outcome unknown");
+  return MakeError(EIO, "the outcome of the change is unknown: {}", cause.message);
+}
 
 Task<> Round::Run() {
   lock_ = std::move(state_.retained_lock);
@@ -124,10 +120,10 @@ void Round::MarkContended() {
 
 Task<Result<bool>> Round::RunAttempt() {
   CO_RETURN_IF_ERROR(value_check_);
-  CO_RETURN_IF_ERROR(co_await set_.WaitForQuorum());
+  if (!set_.HasQuorum()) CO_RETURN_IF_ERROR(co_await WaitForQuorum());
   if (std::exchange(is_guard_closed_, false)) {
-    UnlockKey();
-    CO_ASSIGN_OR_RETURN(is_directory_removed_, co_await proposer_.resolve_guard(GetGuardKey(key_)));
+    CO_ASSIGN_OR_RETURN(const bool is_resolved, co_await ResolveGuard());
+    if (!is_resolved) co_return false;
   }
   const bool is_contended = lock_ || cluster_.scheduler.GetTime() < state_.contention_expiry;
   if (!state_.ownership && is_contended && !(lock_ && lock_->IsHeld())) {
@@ -155,7 +151,57 @@ Task<Result<bool>> Round::RunAttempt() {
   }
   attempt_.reset();
   attempt_base_.reset();
+  SetInFlight(false);
+  if (ownership->value.authors.size() >= kMaxAuthorCount &&
+      co_await YieldToInterruptedAuthors(ownership->value))
+    co_return false;
   co_return co_await ProposeChange(std::move(ownership), is_confirmed);
+}
+
+// Lasts while any submission waits. See Proposer::Submit.
+Task<Result<>> Round::WaitForQuorum() {
+  if (!cluster_.timing.WaitsForOutages()) co_return co_await set_.WaitForQuorum();
+  Signal probed(cluster_.scheduler);
+  for (OutageWait outage(set_, probed); outage.IsInOutage(); co_await probed.Wait()) {
+    if (submissions_.empty() && state_.queue.empty()) co_return set_.MakeNoQuorumError();
+  }
+  co_return {};
+}
+
+Task<Result<bool>> Round::ResolveGuard() {
+  UnlockKey();
+  if (!submissions_.empty()) cluster_.scheduler.SetTraceId(submissions_.front().trace_id);
+  const Result<bool> is_removed = co_await proposer_.resolve_guard(GetGuardKey(key_));
+  is_directory_removed_ = is_removed.value_or(is_directory_removed_);
+  if (is_removed) co_return true;
+  if (!cluster_.timing.WaitsForOutages()) co_return is_removed;
+  // The timeout or the interrupt was that of one call.
+  submissions_.remove_and_dispose_if(
+      [&](const Submission& each) { return each.trace_id == cluster_.scheduler.GetTraceId(); },
+      [&](Submission* each) {
+        each->result = each->MakeFailure(is_removed.error());
+        each->finished.NotifyAll();
+      });
+  is_guard_closed_ = !submissions_.empty();
+  co_return false;
+}
+
+// Clients notice the end of an outage at different times, and the first ones could fill the list meanwhile.
+Task<bool> Round::YieldToInterruptedAuthors(const Value& value) {
+  const TimePoint recovery_time = set_.GetProber().GetRecoveryTime();
+  const TimePoint end_time = recovery_time + cluster_.timing.round_timeout;
+  const TimePoint now = cluster_.scheduler.GetTime();
+  if (now >= end_time) co_return false;
+  if (!WouldDisplaceAuthor(value, proposer_.GetId(), cluster_.clock.Tick() - (now - recovery_time).count()))
+    co_return false;
+  CountBranch("change waits for the authors from before an outage");
+  UnlockKey();
+  co_await cluster_.scheduler.SleepUntil(end_time);
+  co_return true;
+}
+
+void Round::SetInFlight(bool is_in_flight) {
+  for (Submission& each : submissions_) each.is_in_flight = is_in_flight;
 }
 
 void Round::TakeSubmissions() {
@@ -332,6 +378,7 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
     for (Submission& each : submissions_) each.result = MakeFullLogsError();
     co_return true;
   }
+  SetInFlight(true);
   if (is_exportable) co_await RecallLeases();
   const OperationId author = proposer_.MakeOperationId();
   AddAuthor(ownership->value, author, cluster_.timing.history_lifetime);
@@ -342,6 +389,7 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
                                                    .frees_blobs = proposal.frees_blobs_,
                                                    .space_need = proposal.space_need_},
                                                   ownership->value);
+  if (result == AcceptResult::kRefused) SetInFlight(false);
   if (result >= AcceptResult::kUnknown) attempt_ = {version, author};
   if (result == AcceptResult::kUnchosen) attempt_base_ = std::move(base);
   if (result != AcceptResult::kChosen) co_return false;

@@ -36,8 +36,12 @@ struct Submission : AutoUnlinkHook {
   Submission(Scheduler& scheduler, Mutator mutator, UpdateMode mode)
       : mutator(mutator), mode(mode), finished(scheduler) {}
 
+  // Returns EIO instead of `cause` if the change may be applied.
+  Result<> MakeFailure(Error cause) const;
+
   Mutator mutator;
   UpdateMode mode;
+  bool is_in_flight = false;  // An accept has carried the change, and its outcome is not known yet.
   bool is_repair = false;
   TraceId trace_id = kNoTrace;  // A round belongs to the trace of its first submission.
   Result<> result;
@@ -80,6 +84,12 @@ class Round {
   void FinishSubmissions(const Result<>& result);
   // Returns true if the submissions have their results.
   Task<Result<bool>> RunAttempt();
+  Task<Result<>> WaitForQuorum();
+  // Returns false if the submissions of other calls need another attempt.
+  Task<Result<bool>> ResolveGuard();
+  // Returns true after a wait, which lets the clients that an outage has interrupted learn their outcomes.
+  Task<bool> YieldToInterruptedAuthors(const Value& value);
+  void SetInFlight(bool is_in_flight);
   void TakeSubmissions();
   // Fails the submissions with UpdateMode::kUnlessContended. Returns true if no other one remains.
   bool RefuseContendedSubmissions();

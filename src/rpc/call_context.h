@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+
 #include "base/scheduler.h"
 
 namespace mendfs {
@@ -23,6 +25,11 @@ class CallTable {
   }
   // Returns the call of the running task.
   CallContext* FindCurrentCall() const { return FindCall(scheduler_.GetTraceId()); }
+
+  // The client is shutting down, so no call waits for Timing::outage_timeout.
+  bool is_stopping = false;
+  // When a client with an outage timeout last waited for the quorum of any set.
+  TimePoint outage_time = TimePoint::min();
 
  private:
   friend class CallContext;
@@ -50,6 +57,13 @@ class CallContext {
   CallContext& operator=(const CallContext&) = delete;
   ~CallContext() { table_.calls_.erase(id_); }
 
+  bool PollInterrupt() { return was_interrupted = was_interrupted || (is_interrupted && is_interrupted()); }
+
+  // Optional. Polled only while the call waits for a quorum, and ends that wait.
+  std::function<bool()> is_interrupted;
+  bool was_interrupted = false;
+  // The call has reached Timing::outage_timeout, so its remaining steps do not wait for that again.
+  bool is_refused = false;
   CallTrace* trace = nullptr;  // Null unless the call is traced.
   RetryBudget retry_budget;
 

@@ -2,37 +2,90 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+#include "rpc/cluster_client.h"
 #include "rpc/replica_set.h"
 
 namespace mendfs {
 namespace {
 
-// Relative to the hedge delay.
-constexpr int kIdleTimeoutFactor = 10;
-constexpr int kMinIntervalDivisor = 10;
-constexpr int kRefusalDelayDivisor = 100;
+// The interval between probes is this fraction of the time that they have taken, within its limits.
+constexpr int kElapsedTimeDivisor = 4;
 
 }  // namespace
 
-bool QuorumProber::IsOutageConfirmed() const {
-  const TimePoint now = scheduler_.GetTime();
+OutageWait::OutageWait(ReplicaSet& set, Signal& signal) : prober_(set.GetProber()), signal_(signal) {
+  if (prober_.WaitsForOutages()) prober_.waits_.push_back(*this);
+}
+
+bool OutageWait::IsInOutage() {
+  if (!is_linked() || prober_.set_.HasQuorum()) {
+    initial_probed_duration_.reset();
+    return false;
+  }
+  if (!initial_probed_duration_) initial_probed_duration_ = prober_.probed_duration_;
+  prober_.ExtendSeries();
+  return true;
+}
+
+bool OutageWait::IsConfirmed() { return IsInOutage() && prober_.HasSeriesLasted(); }
+
+Result<> OutageWait::CheckInterrupt() {
+  if (!IsConfirmed()) return {};
+  CallContext* call = prober_.set_.GetCluster().tracer.calls.FindCurrentCall();
+  if (call == nullptr || !call->PollInterrupt()) return {};
+  CountBranch("wait for a quorum interrupted");
+  return prober_.set_.MakeNoQuorumError();
+}
+
+Result<> OutageWait::CheckRefusal() {
+  RETURN_IF_ERROR(CheckInterrupt());
+  if (!initial_probed_duration_) return {};
+  const ReplicaSet& set = prober_.set_;
+  const Duration waited_duration = prober_.probed_duration_ - *initial_probed_duration_;
+  if (!prober_.IsOutageConfirmed(waited_duration)) return {};
+  const CallTable& calls = set.GetCluster().tracer.calls;
+  if (CallContext* call = calls.FindCurrentCall(); call != nullptr && !call->is_refused) {
+    if (waited_duration < set.GetTiming().outage_timeout && !calls.is_stopping && !set.IsMisconfigured())
+      return {};
+    call->is_refused = true;
+  }
+  return set.MakeNoQuorumError();
+}
+
+bool QuorumProber::WaitsForOutages() const { return set_.GetTiming().WaitsForOutages(); }
+
+bool QuorumProber::HasSeriesLasted() const {
+  return scheduler_.GetTime() - series_start_ >= set_.GetTiming().GetRefusalProbeTime();
+}
+
+bool QuorumProber::IsOutageConfirmed(Duration waited_duration) const {
   const Duration timeout = set_.GetTiming().quorum_timeout;
-  return (set_.GetQuorumLossTime() <= now - timeout || set_.IsMisconfigured()) &&
-         now - series_start_ >= set_.GetTiming().GetRefusalProbeTime();
+  // This bounds the wait for servers that keep reporting that they are starting.
+  if (waited_duration >= timeout) return true;
+  return (set_.GetQuorumLossTime() <= scheduler_.GetTime() - timeout || set_.IsMisconfigured()) &&
+         HasSeriesLasted();
+}
+
+void QuorumProber::ExtendSeries() {
+  const Timing& timing = set_.GetTiming();
+  const TimePoint now = scheduler_.GetTime();
+  if (now >= idle_deadline_) series_start_ = now;
+  idle_deadline_ = now + timing.GetRefusalGap();
+  if (WaitsForOutages()) idle_deadline_ += timing.GetMaxOutageProbeInterval();
+  if (probe_task_.IsEmpty()) probe_task_.Spawn(ProbeReplicas());
 }
 
 Task<Result<>> QuorumProber::WaitForQuorum() {
-  const Timing& timing = set_.GetTiming();
+  if (set_.HasQuorum()) co_return {};
   const Duration initial_probed_duration = probed_duration_;
+  OutageWait wait(set_, interval_ended_);
   while (!set_.HasQuorum()) {
-    const TimePoint now = scheduler_.GetTime();
-    if (now >= idle_deadline_) series_start_ = now;
-    idle_deadline_ = now + kIdleTimeoutFactor * timing.hedge_delay;
-    if (probe_task_.IsEmpty()) probe_task_.Spawn(ProbeReplicas());
-    // The second condition bounds the wait for servers that keep reporting that they are starting.
-    if (IsOutageConfirmed() || probed_duration_ - initial_probed_duration >= timing.quorum_timeout) {
+    ExtendSeries();
+    if (WaitsForOutages() ? !wait.CheckRefusal()
+                          : IsOutageConfirmed(probed_duration_ - initial_probed_duration)) {
       // A caller that retries at once must not keep the event loop from the replies to the probes.
-      co_await scheduler_.Sleep(timing.hedge_delay / kRefusalDelayDivisor);
+      co_await scheduler_.Sleep(set_.GetTiming().GetRefusalDelay());
       if (!set_.HasQuorum()) co_return set_.MakeNoQuorumError();
     } else {
       co_await interval_ended_.Wait();
@@ -41,19 +94,46 @@ Task<Result<>> QuorumProber::WaitForQuorum() {
   co_return {};
 }
 
+// Thousands of clients may wait for minutes, so their probes become rare, and spread over the interval.
+Duration QuorumProber::ChooseInterval(Duration series_duration) {
+  const Timing& timing = set_.GetTiming();
+  const Duration min_interval = timing.GetMinProbeInterval();
+  if (!WaitsForOutages())
+    return std::clamp(series_duration / kElapsedTimeDivisor, min_interval, timing.hedge_delay);
+  const Duration limit = std::max(
+      min_interval, std::min(outage_duration_ / kElapsedTimeDivisor, timing.GetMaxOutageProbeInterval()));
+  return limit - scheduler_.DrawDuration(limit / kElapsedTimeDivisor);
+}
+
 Task<> QuorumProber::ProbeReplicas() {
-  const Duration max_interval = set_.GetTiming().hedge_delay;
-  Duration elapsed{};
+  Duration series_duration{};
   do {
+    const TimePoint start_time = scheduler_.GetTime();
+    const Duration interval = ChooseInterval(series_duration);
     // The remaining replica may know a new address of one of the others.
+    const bool pings_healthy_replica = !WaitsForOutages() || start_time >= next_healthy_ping_time_;
+    if (pings_healthy_replica) next_healthy_ping_time_ = start_time + kElapsedTimeDivisor * interval;
     for (size_t index = 0; index < kReplicaCount; ++index)
-      set_.GetChannel(index).Probe(/*pings_healthy_replica=*/true);
-    const Duration interval = std::clamp(elapsed / 4, max_interval / kMinIntervalDivisor, max_interval);
-    co_await scheduler_.Sleep(interval);
-    elapsed += interval;
+      set_.GetChannel(index).Probe(pings_healthy_replica);
+    if (WaitsForOutages()) outage_duration_ += interval;
+    co_await quorum_returned_.Wait(start_time + interval);
+    series_duration += interval;
     probed_duration_ += interval;
-    interval_ended_.NotifyAll();
+    if (WaitsForOutages()) set_.GetCluster().tracer.calls.outage_time = scheduler_.GetTime();
+    NotifyWaiters();
   } while (!set_.HasQuorum() && scheduler_.GetTime() < idle_deadline_);
+}
+
+void QuorumProber::EndOutageIfOver() {
+  if (!set_.HasQuorum()) return;
+  outage_duration_ = {};
+  recovery_time_ = scheduler_.GetTime();
+  quorum_returned_.NotifyAll();
+}
+
+void QuorumProber::NotifyWaiters() {
+  interval_ended_.NotifyAll();
+  for (const OutageWait& wait : waits_) wait.signal_.NotifyAll();
 }
 
 }  // namespace mendfs

@@ -1,5 +1,8 @@
-// The wait for a lost quorum. One task probes the set for all callers. See journal/quorum-refusal.md.
+// The wait for a lost quorum. One task probes the set for all callers. See journal/quorum-refusal.md and
+// journal/outage-wait.md.
 #pragma once
+
+#include <optional>
 
 #include "base/result.h"
 #include "base/scheduler.h"
@@ -7,7 +10,35 @@
 
 namespace mendfs {
 
+class CallContext;
+class QuorumProber;
 class ReplicaSet;
+
+// Lets a call give up any wait that an outage of one set prolongs. While the set is probed, `signal` is
+// notified after each probe. It does nothing unless the client has a Timing::outage_timeout.
+class OutageWait : public AutoUnlinkHook {
+ public:
+  OutageWait(ReplicaSet& set, Signal& signal);
+  OutageWait(const OutageWait&) = delete;
+  OutageWait& operator=(const OutageWait&) = delete;
+
+  // Fails with EROFS if the set has no quorum, and the running call is interrupted or has reached its
+  // timeout. A task that belongs to no call gets the refusal of a client without an outage timeout.
+  Result<> CheckRefusal();
+  // The same without a timeout, for a wait behind work that has its own.
+  Result<> CheckInterrupt();
+  // Keeps the probes running. Returns false if the set has a quorum.
+  bool IsInOutage();
+  // Also requires recent probes, because the set may have recovered since an older failure.
+  bool IsConfirmed();
+
+ private:
+  friend class QuorumProber;
+
+  QuorumProber& prober_;
+  Signal& signal_;
+  std::optional<Duration> initial_probed_duration_;
+};
 
 class QuorumProber {
  public:
@@ -15,21 +46,43 @@ class QuorumProber {
 
   // Fails with EROFS if the quorum has been lost for Timing::quorum_timeout and the current probes confirm
   // it. Callers that follow each other closely share those probes, and therefore do not wait for their own.
+  // With a Timing::outage_timeout, OutageWait::CheckRefusal decides.
   Task<Result<>> WaitForQuorum();
+  // Ends the wait without the delay of a probe interval.
+  void HandleReply() {
+    if (outage_duration_ > Duration::zero()) EndOutageIfOver();
+  }
+  // When the latest outage that this client has probed ended.
+  TimePoint GetRecoveryTime() const { return recovery_time_; }
 
  private:
+  friend class OutageWait;
+
+  void ExtendSeries();
   // Ends when the set has a quorum, or at idle_deadline_.
   Task<> ProbeReplicas();
-  bool IsOutageConfirmed() const;
+  Duration ChooseInterval(Duration series_duration);
+  void EndOutageIfOver();
+  void NotifyWaiters();
+  bool WaitsForOutages() const;
+  bool HasSeriesLasted() const;
+  // `waited_duration` is the caller's share of probed_duration_.
+  bool IsOutageConfirmed(Duration waited_duration) const;
 
   ReplicaSet& set_;
   Scheduler& scheduler_;
   // The sum of all probe intervals. Unlike the clock, it does not count a pause of this process.
   Duration probed_duration_{};
+  // The part of it since the set last had a quorum.
+  Duration outage_duration_{};
   // A series of probes ends once no caller has waited until this time, also because the process was paused.
   TimePoint idle_deadline_ = TimePoint::min();
   TimePoint series_start_;
+  TimePoint next_healthy_ping_time_ = TimePoint::min();
+  TimePoint recovery_time_ = TimePoint::min();
   Signal interval_ended_{scheduler_};
+  Signal quorum_returned_{scheduler_};
+  IntrusiveList<OutageWait> waits_;
   TaskScope probe_task_;
 };
 

@@ -114,6 +114,7 @@ tl::unexpected<Error> ReplicaSet::MakeNoQuorumError() const {
 
 void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder) {
   has_received_reply_ = true;
+  prober_.HandleReply();
   cluster_.clock.Observe(header.clock);
   ObserveEpoch(header.epoch);
   sync_reports_.Record(replica_index, std::chrono::microseconds(header.sync_microseconds),

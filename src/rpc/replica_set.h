@@ -52,7 +52,8 @@ class ReplicaSet {
   bool AreRepliesDelayed(size_t replica_index) const;
   // Two replicas are not known to be failing.
   bool HasQuorum() const;
-  // Fails with EROFS once two replicas have been failing for the quorum timeout.
+  QuorumProber& GetProber() { return prober_; }
+  // Fails with EROFS once two replicas have been failing for the quorum timeout, or the outage timeout.
   Task<Result<>> WaitForQuorum() { return prober_.WaitForQuorum(); }
   // When the second replica began to fail, or kNoDeadline.
   TimePoint GetQuorumLossTime() const;

@@ -18,6 +18,11 @@ bool Retry::ChargeAttempt() {
   const Timing& timing = cluster_.timing;
   const TimePoint now = cluster_.scheduler.GetTime();
   const TimePoint start_time = std::exchange(attempt_start_, now);
+  // Each of several outages would otherwise cost a round.
+  if (cluster_.tracer.calls.outage_time > start_time && excused_time_ < timing.outage_timeout) {
+    excused_time_ += std::min(now - start_time, timing.round_timeout);
+    return true;
+  }
   // An attempt is charged at most one round, so that neither a pause of this process, nor a queue, nor the
   // wait for a quorum ends the operation.
   spent_time_ += std::min(now - start_time, timing.round_timeout);

@@ -28,6 +28,7 @@ class Retry {
   ClusterClient& cluster_;
   Duration timeout_;
   Duration spent_time_{};
+  Duration excused_time_{};  // Of the attempts that overlapped the wait for an outage.
   TimePoint attempt_start_;
   int retry_count_ = 0;
   TraceId call_id_ = kNoTrace;  // Of the call whose budget counts this loop.

@@ -40,7 +40,12 @@ add_test(NAME simulation.detects_removal_of_VerifyMessageChecksum
 set_tests_properties(simulation.detects_removal_of_VerifyMessageChecksum PROPERTIES
                      PASS_REGULAR_EXPRESSION "seed [0-9]+ failed")
 foreach(rule ${rules})
-  add_simulation_test(detects_removal_of_${rule} --disable ${rule} --faults unrestricted --count 30000
+  set(fault_level unrestricted)
+  # Without these a call fails, which unrestricted faults excuse.
+  if(rule MATCHES "OutlastOutages$")
+    set(fault_level masked)
+  endif()
+  add_simulation_test(detects_removal_of_${rule} --disable ${rule} --faults ${fault_level} --count 30000
                       --max-failures 1)
   set_tests_properties(simulation.detects_removal_of_${rule} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed")
 endforeach()

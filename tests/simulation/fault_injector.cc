@@ -107,8 +107,11 @@ Task<> FaultInjector::Run() {
       co_await trigger_.Wait(host.GetTime() + scenario_.workload.max_pause);
       co_await host.Sleep(random_.DrawDuration(10us, 3ms));
     }
-    active_faults_.Spawn(InjectFault(GetFaultTypes()[random_.DrawWeightedIndex(weights)],
-                                     random_.DrawBelow(cluster_.servers.size())));
+    static constexpr FaultType kOutage{"take the quorum away", &FaultInjector::TakeQuorumAway, true};
+    const bool is_outage = scenario_.cluster.timing.WaitsForOutages() && random_.DrawChance(0.5);
+    active_faults_.Spawn(
+        InjectFault(is_outage ? kOutage : GetFaultTypes()[random_.DrawWeightedIndex(weights)],
+                    random_.DrawBelow(cluster_.servers.size())));
   }
   co_await active_faults_.WaitUntilBelow(1);
   co_await unequal_disks.WaitForAll();
@@ -123,7 +126,8 @@ std::optional<Duration> FaultInjector::GetSilenceAfter(Fault fault) const {
       &FaultInjector::RollBackDisk,  &FaultInjector::SkewClock,    &FaultInjector::StopBeyondHistoryLifetime,
       &FaultInjector::ZeroLastBatch, &FaultInjector::DamageIndex,  &FaultInjector::FailReads};
   // The latter records its own period.
-  if (std::ranges::count(kServerFaults, fault) > 0 || fault == &FaultInjector::IsolateServersBeyondAllTimers)
+  if (std::ranges::count(kServerFaults, fault) > 0 || fault == &FaultInjector::TakeQuorumAway ||
+      fault == &FaultInjector::IsolateServersBeyondAllTimers)
     return std::nullopt;
   const Timing& timing = scenario_.cluster.timing;
   const bool leaves_delays = fault == &FaultInjector::DegradeNetwork || fault == &FaultInjector::StallHosts;

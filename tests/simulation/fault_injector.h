@@ -107,6 +107,8 @@ class FaultInjector {
   Task<> LimitAcceptsToOneReplica(size_t server_index);
   Task<> StopBeyondHistoryLifetime(size_t server_index);
   Task<> IsolateServersBeyondAllTimers(size_t server_index);
+  // Not one of GetFaultTypes.
+  Task<> TakeQuorumAway(size_t server_index);
   Task<> ReplaceMachine(size_t server_index);
   Task<Result<>> AnnounceNewAddress(size_t server_index, const std::string& address);
 

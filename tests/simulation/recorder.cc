@@ -90,7 +90,7 @@ Task<Result<>> ExecuteBufferedWrite(Session& session, const RecordedOperation& o
     CO_RETURN_IF_ERROR(
         buffer.AddWrite(writer, {}, operation.offset + offset, bytes.substr(offset, operation.length), {}));
   }
-  co_await buffer.Flush(operation.file_id);
+  CO_RETURN_IF_ERROR(co_await buffer.Flush(operation.file_id));
   co_return writer->result;
 }
 
@@ -135,6 +135,7 @@ Task<const RecordedOperation*> Recorder::Execute(Session& session, RecordedOpera
   operation.call_index = next_event_index_++;
   if (simulation_.IsTracing()) simulation_.Trace("CALL {}", FormatCall(operation));
   Result<> result;
+  const CallContext call(session.cluster.tracer.calls);
   if (kernel == nullptr || !kernel->Answer(operation)) {
     result = co_await (IsByFileId(operation.type) ? ExecuteByFileId(session, operation)
                                                   : ExecuteByName(session, user_id_, operation));

@@ -127,6 +127,11 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
   }
   // A sixth of the seeds, without a draw that would change the others.
   scenario.workload.has_virtual_machine = scenario.max_scan_row_count == 2;
+  // A quarter of the seeds. With unrestricted faults, many outages exceed the timeout.
+  if (scenario.max_control_bytes == 300) {
+    scenario.cluster.timing.outage_timeout =
+        scenario.fault_level == FaultLevel::kUnrestricted ? timing.history_lifetime : kMaxInjectionTime;
+  }
   return scenario;
 }
 
@@ -136,12 +141,12 @@ std::string FormatScenario(const Scenario& scenario) {
   return fmt::format(
       "fault_level {}, {} sets, {} clients with {} tasks; in ms: lease {}, round {}, operation {}, history "
       "{}, "
-      "lock {}, promise {}, client_settle {}, server_settle {}, digest {}, orphan {}",
+      "lock {}, promise {}, client_settle {}, server_settle {}, digest {}, orphan {}, outage {}",
       static_cast<int>(scenario.fault_level), scenario.cluster.set_count, scenario.workload.client_count,
       scenario.workload.tasks_per_client, to_ms(timing.lease_duration), to_ms(timing.round_timeout),
       to_ms(timing.operation_timeout), to_ms(timing.history_lifetime), to_ms(timing.lock_duration),
       to_ms(timing.promise_lifetime), to_ms(timing.client_settle_delay), to_ms(timing.server_settle_delay),
-      to_ms(timing.digest_interval), to_ms(timing.orphan_lifetime));
+      to_ms(timing.digest_interval), to_ms(timing.orphan_lifetime), to_ms(timing.outage_timeout));
 }
 
 std::vector<uint32_t> DrawWeights(Random& random, size_t choice_count) {

@@ -19,6 +19,7 @@ constexpr Duration kMaxInjectionTime = 50s;
 enum class FaultLevel : uint8_t {
   kNone,
   // At most one server of each set is impaired at a time, so no operation may fail for lack of a quorum.
+  // Clients with an outage timeout also get outages that are shorter than that, and the same rule applies.
   kMasked,
   kUnrestricted,
 };

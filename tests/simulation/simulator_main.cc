@@ -52,6 +52,8 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"LostKeysAreRestored", kLostKeysAreRestored},
     {"RevertNeedsTwoRefusals", kRevertNeedsTwoRefusals},
     {"RebuiltFilesAreAudited", kRebuiltFilesAreAudited},
+    {"AuthorsOutlastOutages", kAuthorsOutlastOutages},
+    {"TombstonesOutlastOutages", kTombstonesOutlastOutages},
 };
 
 const std::map<std::string, FaultLevel> kFaultLevelsByName = {{"none", FaultLevel::kNone},

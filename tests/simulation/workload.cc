@@ -152,7 +152,8 @@ Task<const RecordedOperation*> Workload::Execute(Client& client, RecordedOperati
       co_await recorder_.Execute(client.process.GetSession(), std::move(request), kernel.get());
   const bool is_excused = fault_level_ == FaultLevel::kUnrestricted || client.was_frozen;
   if (IsAvailabilityError(operation->error_code) && !is_excused && availability_) {
-    availability_ = MakeViolation(EAGAIN, "an operation failed although every set had a quorum", *operation);
+    availability_ =
+        MakeViolation(EAGAIN, "an operation failed although no outage exceeded its timeout", *operation);
   }
   if (IsCreation(operation->type) && operation->attributes) {
     new_files_[operation->attributes->file_id] = {&client, operation->location};

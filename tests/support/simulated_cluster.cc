@@ -18,6 +18,7 @@ SimulatedServer::SimulatedServer(Simulation& simulation, NetworkFabric& fabric, 
       fabric_(fabric),
       network_(fabric, host, Role::kAdmin),
       options_(std::move(options)) {
+  options_.timing.outage_timeout = {};
   disk.Attach(host);
 }
 
