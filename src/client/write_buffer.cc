@@ -41,6 +41,8 @@ Result<> WriteBuffer::AddWrite(const std::shared_ptr<BufferedWriter>& writer, co
 }
 
 Task<> WriteBuffer::WaitForSpace(FileId file_id) {
+  if (buffered_bytes_ <= kMaxBufferedBytes || !HasWrites(file_id)) co_return;
+  SealLastWrite(*files_.at(file_id));
   OutageWait outage(session_.cluster.GetSetOfKey(MakeInodeKey(file_id)), write_finished_);
   while (buffered_bytes_ > kMaxBufferedBytes && HasWrites(file_id) && outage.CheckInterrupt())
     co_await write_finished_.Wait();
