@@ -42,7 +42,6 @@ enum class SafetyRule : uint8_t {
   kRevertNeedsTwoRefusals,
   kRebuiltFilesAreAudited,
   kAuthorsOutlastOutages,
-  kTombstonesOutlastOutages,
 };
 
 // A fault of the simulator waits for this branch.

@@ -1,5 +1,7 @@
 #include "client/file_id_allocator.h"
 
+#include <algorithm>
+
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -74,14 +76,17 @@ Task<Result<>> FileIdAllocator::ReserveBlock(Slot allocator) {
 
 Task<Result<FileId>> FileIdAllocator::Allocate(Slot entry_slot, uint32_t shard_count) {
   while (next_serial_number_ == end_serial_number_) {
-    if (is_reserving_) {
-      CO_RETURN_IF_ERROR(co_await cluster_.GetSetOfSlot(entry_slot).WaitForQuorum());
-      if (is_reserving_) co_await reservation_finished_.Wait();
+    ReplicaSet& set = cluster_.GetSetOfSlot(entry_slot);
+    // A reservation on a set without a quorum delays only the calls that need that set.
+    const auto is_awaited = [&](ReplicaSet* other) { return other == &set || other->HasQuorum(); };
+    if (std::ranges::any_of(reserving_sets_, is_awaited)) {
+      co_await reservation_finished_.Wait(cluster_.scheduler.GetTime() + cluster_.timing.failure_silence);
+      CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
       continue;
     }
-    is_reserving_ = true;
+    reserving_sets_.push_back(&set);
     const Result<> result = co_await ReserveBlock(ChooseAllocator(entry_slot));
-    is_reserving_ = false;
+    std::erase(reserving_sets_, &set);
     reservation_finished_.NotifyAll();
     CO_RETURN_IF_ERROR(result);
   }

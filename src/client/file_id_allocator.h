@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <type_traits>
+#include <vector>
 
 #include "register/proposer.h"
 
@@ -39,7 +40,7 @@ class FileIdAllocator {
   Proposer& proposer_;
   uint64_t next_serial_number_ = 0;
   uint64_t end_serial_number_ = 0;
-  bool is_reserving_ = false;
+  std::vector<ReplicaSet*> reserving_sets_;
   Signal reservation_finished_;
 };
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "base/test_hooks.h"
 #include "client/settle.h"
 #include "heal/settle_pool.h"
 #include "heal/table_cursor.h"
@@ -42,9 +41,8 @@ bool IsHistoryExpired(HealContext& context, const Row& row) {
   Replica& replica = context.replica;
   if (!replica.records.IsOldEnoughToDrop(row)) return false;
   const Duration age = replica.identity.GetClock().GetAge(TombstoneQueue::GetClock(row));
-  return context.quorum_clock.GetElapsedSince(context.scheduler.GetTime() - age) >=
-             replica.timing.history_lifetime ||
-         !IsEnabled(SafetyRule::kTombstonesOutlastOutages);
+  return  context.quorum_clock.GetElapsedSince(context.scheduler.GetTime() - age) >=
+                              replica.timing.history_lifetime;
 }
 
 // Returns false once a tombstone must stay.

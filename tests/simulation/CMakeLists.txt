@@ -41,8 +41,8 @@ set_tests_properties(simulation.detects_removal_of_VerifyMessageChecksum PROPERT
                      PASS_REGULAR_EXPRESSION "seed [0-9]+ failed")
 foreach(rule ${rules})
   set(fault_level unrestricted)
-  # Without these a call fails, which unrestricted faults excuse.
-  if(rule MATCHES "OutlastOutages$")
+  # Without it a call fails, which unrestricted faults excuse.
+  if(rule STREQUAL "AuthorsOutlastOutages")
     set(fault_level masked)
   endif()
   add_simulation_test(detects_removal_of_${rule} --disable ${rule} --faults ${fault_level} --count 30000

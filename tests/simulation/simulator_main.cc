@@ -53,7 +53,6 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"RevertNeedsTwoRefusals", kRevertNeedsTwoRefusals},
     {"RebuiltFilesAreAudited", kRebuiltFilesAreAudited},
     {"AuthorsOutlastOutages", kAuthorsOutlastOutages},
-    {"TombstonesOutlastOutages", kTombstonesOutlastOutages},
 };
 
 const std::map<std::string, FaultLevel> kFaultLevelsByName = {{"none", FaultLevel::kNone},

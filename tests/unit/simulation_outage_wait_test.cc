@@ -116,6 +116,31 @@ TEST_F(SimulatedOutageWaitTest, AnAppendInFlightLearnsItsOutcomeAfterARestartOfT
   });
 }
 
+// Without a record, a key's history ends at the latest tombstone that its replicas have dropped.
+TEST_F(SimulatedOutageWaitTest, ALostCreateLearnsItsOutcomeAlthoughALaterTombstoneHasAged) {
+  const auto scenario = [&]() -> Task<> {
+    SimulatedClient& creator = cluster_.AddClient("creator");
+    const Location removed{kRootId, "removed"};
+    const Location created{kRootId, "created"};
+    co_await Execute(creator, {.type = kPublish, .location = removed});
+    // This lookup also prepares, so the create starts with its accept.
+    co_await Record(creator, {.type = kLookUp, .location = created, .length = 1});
+    for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Block(creator.host, server.host);
+    TaskGroup calls(client_.host);
+    calls.Spawn(Execute(creator, {.type = kCreate, .location = created}));
+    co_await Execute({.type = kUnlink, .location = removed});
+    co_await Sleep(1500ms);
+    for (SimulatedServer& server : cluster_.servers) server.host.SetFrozen(true);
+    co_await Sleep(120s);
+    cluster_.fabric.ResetConnections(creator.host);
+    for (SimulatedServer& server : cluster_.servers) server.host.SetFrozen(false);
+    co_await Sleep(2s);
+    for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Unblock(creator.host, server.host);
+    co_await calls.WaitForAll();
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(SimulatedOutageWaitTest, AnInterruptEndsOnlyItsOwnCallAndTellsWhetherTheChangeMayBeApplied) {
   RunWithFile([&](FileId file_id) -> Task<> {
     bool is_interrupted = true;
