@@ -41,8 +41,8 @@ bool IsHistoryExpired(HealContext& context, const Row& row) {
   Replica& replica = context.replica;
   if (!replica.records.IsOldEnoughToDrop(row)) return false;
   const Duration age = replica.identity.GetClock().GetAge(TombstoneQueue::GetClock(row));
-  return  context.quorum_clock.GetElapsedSince(context.scheduler.GetTime() - age) >=
-                              replica.timing.history_lifetime;
+  return context.quorum_clock.GetElapsedSince(context.scheduler.GetTime() - age) >=
+         replica.timing.history_lifetime;
 }
 
 // Returns false once a tombstone must stay.

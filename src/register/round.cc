@@ -191,7 +191,7 @@ Task<bool> Round::YieldToInterruptedAuthors(const Value& value) {
   const TimePoint recovery_time = set_.GetProber().GetRecoveryTime();
   const TimePoint end_time = recovery_time + cluster_.timing.round_timeout;
   const TimePoint now = cluster_.scheduler.GetTime();
-  if ( now >= end_time) co_return false;
+  if (now >= end_time) co_return false;
   if (!WouldDisplaceAuthor(value, proposer_.GetId(), cluster_.clock.Tick() - (now - recovery_time).count()))
     co_return false;
   CountBranch("change waits for the authors from before an outage");

@@ -135,7 +135,11 @@ Task<const RecordedOperation*> Recorder::Execute(Session& session, RecordedOpera
   operation.call_index = next_event_index_++;
   if (simulation_.IsTracing()) simulation_.Trace("CALL {}", FormatCall(operation));
   Result<> result;
-  const CallContext call(session.cluster.tracer.calls);
+  // A test may trace several operations as one call.
+  std::optional<CallContext> call;
+  CallTable& calls = session.cluster.tracer.calls;
+  if (const CallContext* current = calls.FindCurrentCall(); current == nullptr || current->trace == nullptr)
+    call.emplace(calls);
   if (kernel == nullptr || !kernel->Answer(operation)) {
     result = co_await (IsByFileId(operation.type) ? ExecuteByFileId(session, operation)
                                                   : ExecuteByName(session, user_id_, operation));
