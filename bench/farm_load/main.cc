@@ -16,15 +16,26 @@ constexpr const char* kStepHelp =
                         in a second such step the directory exists
   assets:SECONDS        read the same 50 small files, each after two misses
   list:SECONDS          list one directory of 200 frames
+  create:SECONDS        open one new file with O_CREAT
+  shared:SECONDS        take a shared flock on one file, read it, and close it
+  exclusive:SECONDS     the same with an exclusive flock
+  execute:SECONDS       run one program, a copy of /bin/true
   publish:SECONDS:RATE  publish and unlink RATE frames a second in one of 64 shared directories (Zipf)
   scatter:SECONDS:RATE  the same, with each frame in another directory
   idle:SECONDS
 Exit status: 0 no error, 1 a failed call or a wrong answer, 2 usage or setup error.)";
 
 Step ParseStep(const std::string& text) {
-  const std::map<std::string, StepType> types = {
-      {"mkdir", StepType::kMkdir},     {"assets", StepType::kAssets},   {"list", StepType::kList},
-      {"publish", StepType::kPublish}, {"scatter", StepType::kScatter}, {"idle", StepType::kIdle}};
+  const std::map<std::string, StepType> types = {{"mkdir", StepType::kMkdir},
+                                                 {"assets", StepType::kAssets},
+                                                 {"list", StepType::kList},
+                                                 {"publish", StepType::kPublish},
+                                                 {"scatter", StepType::kScatter},
+                                                 {"idle", StepType::kIdle},
+                                                 {"create", StepType::kCreate},
+                                                 {"shared", StepType::kSharedLock},
+                                                 {"exclusive", StepType::kExclusiveLock},
+                                                 {"execute", StepType::kExecute}};
   const std::vector<std::string> fields = CLI::detail::split(text, ':');
   const auto parse_field = [&](size_t index, double& value) {
     return CLI::detail::lexical_cast(fields[index], value) && value > 0 && value <= 1e6;

@@ -8,7 +8,18 @@
 
 namespace farm_load {
 
-enum class StepType : uint8_t { kMkdir, kAssets, kList, kPublish, kScatter, kIdle };
+enum class StepType : uint8_t {
+  kMkdir,
+  kAssets,
+  kList,
+  kCreate,
+  kSharedLock,
+  kExclusiveLock,
+  kExecute,
+  kPublish,
+  kScatter,
+  kIdle
+};
 
 struct Step {
   std::string text;

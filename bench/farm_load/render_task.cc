@@ -3,11 +3,15 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/limits.h>
+#include <spawn.h>
+#include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <array>
 #include <boost/asio/post.hpp>
 #include <deque>
 #include <filesystem>
@@ -32,6 +36,8 @@ constexpr size_t kAssetCount = 50;
 constexpr size_t kListedFrameCount = 200;
 constexpr size_t kInputFileSize = 4096;
 constexpr size_t kRetainedFrameCount = 4;
+constexpr const char* kLockedFilePath = "tools/scene.h5";
+constexpr const char* kProgramPath = "tools/true";
 // Between two steps a mount settles its changes, and its counters are read twice.
 constexpr Seconds kStepGap(1);
 constexpr Seconds kCounterMargin = kStepGap / 4;
@@ -113,6 +119,8 @@ void PrepareTree(const Options& options) {
   for (size_t index = 0; index < kAssetCount; ++index) publish_input(MakeAssetPath("lib", index));
   for (size_t index = 0; index < kListedFrameCount; ++index)
     publish_input(fmt::format("shows/film/plates/{}.exr", index));
+  publish_input(kLockedFilePath);
+  copy_file("/bin/true", root / kProgramPath, std::filesystem::copy_options::overwrite_existing);
 }
 
 RenderTask::RenderTask(const Options& options, size_t mount_index)
@@ -151,6 +159,16 @@ void RenderTask::RunStep(const Step& step, TimePoint start_time) {
       break;
     case StepType::kList:
       RecordOutcome(start_time, ListFrames());
+      break;
+    case StepType::kCreate:
+      RecordOutcome(start_time, OpenNewFile());
+      break;
+    case StepType::kSharedLock:
+    case StepType::kExclusiveLock:
+      RecordOutcome(start_time, ReadLockedFile(step.type == StepType::kSharedLock ? LOCK_SH : LOCK_EX));
+      break;
+    case StepType::kExecute:
+      RecordOutcome(start_time, RunProgram());
       break;
     case StepType::kPublish:
     case StepType::kScatter:
@@ -226,6 +244,37 @@ std::string RenderTask::ListFrames() {
   if (error) return FormatErrorCode("list", error);
   ++result_.verifications;
   return names == expected_names ? "" : "listing_mismatch";
+}
+
+// A later create step of the run finds the file of the first one.
+std::string RenderTask::OpenNewFile() {
+  const std::string path =
+      fmt::format("{}/shows/film/job{:.3f}.log", mount_point_, options_.start_unix_seconds);
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, DEFFILEMODE);
+  if (descriptor < 0) return FormatErrno("open");
+  return close(descriptor) == 0 ? "" : FormatErrno("close");
+}
+
+std::string RenderTask::ReadLockedFile(int lock_operation) {
+  const int descriptor =
+      open(fmt::format("{}/{}", mount_point_, kLockedFilePath).c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return FormatErrno("open");
+  const std::string error = flock(descriptor, lock_operation) == 0
+                                ? FindContentError(mount_point_, kLockedFilePath, kInputFileSize)
+                                : FormatErrno("flock");
+  ++result_.verifications;
+  return close(descriptor) == 0 ? error : FormatErrno("close");
+}
+
+std::string RenderTask::RunProgram() {
+  std::string path = fmt::format("{}/{}", mount_point_, kProgramPath);
+  const std::array<char*, 2> arguments{path.data(), nullptr};
+  pid_t process_id = 0;
+  errno = posix_spawn(&process_id, path.c_str(), nullptr, nullptr, arguments.data(), environ);
+  if (errno != 0) return FormatErrno("execute");
+  int status = 0;
+  if (waitpid(process_id, &status, 0) < 0) return FormatErrno("wait");
+  return status == 0 ? "" : "program_failed";
 }
 
 std::shared_future<std::string> RenderTask::StartVerification(std::function<std::string()> find_error) {

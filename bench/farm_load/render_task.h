@@ -34,6 +34,9 @@ class RenderTask {
   // These return the reason of a failure, or an empty string.
   std::string ReadAssets();
   std::string ListFrames();
+  std::string OpenNewFile();
+  std::string ReadLockedFile(int lock_operation);
+  std::string RunProgram();
 
   // Runs `find_error` on another thread, so that a slow verifier delays no publish.
   std::shared_future<std::string> StartVerification(std::function<std::string()> find_error);

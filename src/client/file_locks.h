@@ -19,6 +19,7 @@
 #include "client/lock_waiters.h"
 #include "protocol/lock_holders.h"
 #include "register/proposal.h"
+#include "register/round.h"
 
 namespace mendfs {
 
@@ -74,11 +75,15 @@ class FileLocks {
     std::optional<uint32_t> seen_renewal_count;
     TimePoint closing_expiry = TimePoint::min();
 
+    // `entry` has the ranges that it now holds under `id`.
+    void AdoptGrant(OperationId id, LockHolders entry);
     // Ends the unresolved change. `entry` is this holder's entry in a value that was chosen after it.
     void AdoptEntry(const LockHolder& entry);
   };
   using HolderPointer = std::shared_ptr<Holder>;
   using Attempt = Result<std::optional<LockConflict>>;
+  // Adds the changes of a batch's followers to the holders. The id is the leader's after its own change.
+  using FollowerChange = absl::FunctionRef<void(LockHolders&, OperationId holder_id)>;
 
   const std::vector<HolderPointer>& GetHolders(FileId file_id) const;
   HolderPointer FindHolder(const LockCaller& caller, LockFamily family) const;
@@ -86,6 +91,8 @@ class FileLocks {
   std::vector<BlockingOwner> ListBlockingOwners(const LockWaiter& waiter) const;
   // Returns 0 unless another owner of this session has the lock.
   uint32_t FindProcessId(const LockCaller& caller, const LockConflict& conflict) const;
+  // See LockQueue::WaitForPoll.
+  bool HasCommonConflicts(const LockCaller& caller, const FileLockRequest& request) const;
   void DropUnusedHolders(FileId file_id);
 
   // Repeats `attempt` while it reports a conflict with a holder that may be closing, for a bounded time.
@@ -96,10 +103,16 @@ class FileLocks {
   // UpdateInode, which also applies the file's removed links.
   Task<Result<>> UpdateLockedInode(FileId file_id,
                                    absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator,
-                                   LockFence fence = {});
+                                   LockFence fence = {}, UpdateMode mode = UpdateMode::kCombined);
   Task<Attempt> TrySetLock(LockCaller caller, FileLockRequest request);
   // REQUIRES: the holder is not updating.
   Task<Attempt> UpdateHolder(FileId file_id, HolderPointer holder, FileLockRequest request);
+  Task<Attempt> ApplyRequest(FileId file_id, HolderPointer holder, FileLockRequest request, UpdateMode mode,
+                             FollowerChange change_followers);
+  // A first lock can, and so can the release by a member.
+  bool CanJoinBatch(FileId file_id, const Holder& holder, const FileLockRequest& request) const;
+  Task<Attempt> LockInBatch(FileId file_id, HolderPointer holder, FileLockRequest request);
+  Task<Attempt> LeaveInBatch(FileId file_id, HolderPointer holder, FileLockRequest request);
   Task<> ReleaseOwner(LockCaller caller, LockFamily family);
   Task<> ReleaseHolder(FileId file_id, HolderPointer holder);
   Task<> RenewAfter(FileId file_id, Duration delay);

@@ -49,6 +49,12 @@ Task<Result<InodePointer>> ReadInode(Session& session, FileId file_id) {
 
 Task<Result<>> UpdateInode(Session& session, FileId file_id,
                            absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence) {
+  return UpdateInodeInMode(session, file_id, mutator, std::move(fence), UpdateMode::kCombined);
+}
+
+Task<Result<>> UpdateInodeInMode(Session& session, FileId file_id,
+                                 absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator,
+                                 LockFence fence, UpdateMode mode) {
   LockFence evicted;
   const auto update = [&](Proposal& proposal) -> Result<> {
     // The first write of a new file materializes it in the same accept.
@@ -65,7 +71,7 @@ Task<Result<>> UpdateInode(Session& session, FileId file_id,
     return evicted.grants.empty() ? mutator(proposal, *inode) : MakeError(kGrantEvicted);
   };
   const bool was_unmaterialized = FindUnmaterialized(session, file_id) != nullptr;
-  Result<> result = co_await session.proposer.Update(MakeInodeKey(file_id), update);
+  Result<> result = co_await session.proposer.Update(MakeInodeKey(file_id), update, mode);
   if (was_unmaterialized && HasErrorCode(result, ESTALE)) {
     CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
     result = co_await session.proposer.Update(MakeInodeKey(file_id), update);

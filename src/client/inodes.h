@@ -19,6 +19,9 @@ Task<Result<InodePointer>> ReadInode(Session& session, FileId file_id);
 Task<Result<>> UpdateInode(Session& session, FileId file_id,
                            absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator,
                            LockFence fence = {});
+Task<Result<>> UpdateInodeInMode(Session& session, FileId file_id,
+                                 absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator,
+                                 LockFence fence, UpdateMode mode);
 
 inline Inode& ModifyInode(Proposal& proposal) { return std::get<Inode>(proposal.Modify().content); }
 

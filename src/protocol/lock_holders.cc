@@ -96,18 +96,36 @@ const LockHolder* JoinHolder(LockHolders& holders, ProposerId client_id, const F
   return latest;
 }
 
+const LockHolder* AddMembers(LockHolders& holders, OperationId holder_id,
+                             std::span<const ProposerId> client_ids) {
+  const auto holder = std::ranges::find(holders, holder_id, &LockHolder::id);
+  if (holder == holders.end() || holder->locks.size() != 1 || holder->locks.front().mode != LockMode::kShared)
+    return nullptr;
+  if (!holder->HasBeenJoined() && client_ids.size() < LimitSeparateHolderCount(kMaxSeparateHolderCount))
+    return nullptr;
+  for (const ProposerId client_id : client_ids) AddMember(*holder, client_id);
+  holder->close_state = CloseState::kUnknown;
+  return &*holder;
+}
+
+void RemoveMember(LockHolders& holders, const LockRequester& requester) {
+  const auto holder = std::ranges::find(holders, requester.holder_id, &LockHolder::id);
+  if (holder == holders.end() || !holder->HasBeenJoined()) return;
+  if (holder->joined_count == 0) {
+    holders.erase(holder);
+    return;
+  }
+  --holder->joined_count;
+  if (holder->id.proposer != requester.client_id) --holder->foreign_count;
+}
+
 bool LeaveHolder(LockHolders& holders, const LockRequester& requester, OperationId new_id,
                  uint32_t process_id) {
   const auto holder = std::ranges::find(holders, requester.holder_id, &LockHolder::id);
   if (holder == holders.end() || !holder->HasBeenJoined()) return false;
   LockHolder separate{
       .id = new_id, .family = holder->family, .process_id = process_id, .locks = holder->locks};
-  if (holder->joined_count == 0) {
-    holders.erase(holder);
-  } else {
-    --holder->joined_count;
-    if (holder->id.proposer != requester.client_id) --holder->foreign_count;
-  }
+  RemoveMember(holders, requester);
   holders.push_back(std::move(separate));
   return true;
 }

@@ -76,7 +76,7 @@ Task<Outcome<LockReply>> FifoLock::SendRequest(size_t replica_index, bool needs_
   replica_index_ = replica_index;
   request_.owner = cluster_.scheduler.DrawRandom();
   request_.waited_nanoseconds = (cluster_.scheduler.GetTime() - creation_time_).count();
-  request_.is_long_poll = is_queue_long_ || request_.batch_client_id;
+  request_.is_long_poll = is_queue_long_ || request_.batch_client_id || !has_hold_limit_;
   // The first renewal of a long poll arrives a round trip after its grant.
   const Duration round_trip =
       std::max(set_.GetHedgeDelay(), set_.GetChannel(replica_index).GetMinRoundTrip());
@@ -99,7 +99,7 @@ void FifoLock::AdoptReply(size_t replica_index, const LockReply& reply) {
 }
 
 Task<> FifoLock::RenewPeriodically(size_t replica_index) {
-  const Duration interval = cluster_.timing.lock_duration / kRenewalsPerLockDuration;
+  const Duration interval = (cluster_.timing.lock_duration + min_extra_duration_) / kRenewalsPerLockDuration;
   for (int64_t renewal_count = 0;; ++renewal_count) {
     co_await cluster_.scheduler.Sleep(interval);
     const bool is_granted = hold_deadline_ != kNoDeadline;
@@ -116,7 +116,7 @@ Task<> FifoLock::RenewPeriodically(size_t replica_index) {
 
 bool FifoLock::IsHeld() {
   const Duration duration = cluster_.timing.lock_duration + Duration(request_.extra_duration_nanoseconds);
-  const TimePoint expiry = std::min(hold_deadline_, renewal_time_ + duration);
+  const TimePoint expiry = std::min(has_hold_limit_ ? hold_deadline_ : kNoDeadline, renewal_time_ + duration);
   return replica_index_ == set_.OrderVoters()[0] && cluster_.scheduler.GetTime() < expiry;
 }
 

@@ -27,6 +27,8 @@ class FifoLock {
   Task<std::optional<LockReply>> AcquireOnce();
   // Later calls of Acquire queue as if this lock had been created `credit` earlier.
   void AddWaitCredit(Duration credit) { creation_time_ -= credit; }
+  // For a holder that waits for something else, for an unbounded time. Its requests are long polls.
+  void RemoveHoldLimit() { has_hold_limit_ = false; }
   void StartAcquire() { acquisition_.Spawn(Acquire()); }
   // False if the lock has probably expired, or if other clients now queue on another replica.
   bool IsHeld();
@@ -45,6 +47,7 @@ class FifoLock {
   LockRequest request_;
   const Duration min_extra_duration_{request_.extra_duration_nanoseconds};
   bool is_queue_long_ = false;
+  bool has_hold_limit_ = true;
   TimePoint creation_time_ = cluster_.scheduler.GetTime();
   std::optional<size_t> replica_index_;  // Has the request, granted or not.
   TimePoint hold_deadline_ = kNoDeadline;

@@ -210,10 +210,12 @@ Task<Status> CallBase::AskReplica(size_t replica_index, TimePoint deadline, bool
   Channel& channel = set_.GetChannel(replica_index);
   const TimePoint start_time = scheduler_.GetTime();
   while (statuses_[replica_index] == Status::kPending) {
-    // A long poll costs one ping each time that its wait has doubled.
+    // A long poll costs one ping each time that its wait has doubled, up to a limit.
     const TimePoint now = scheduler_.GetTime();
     const bool is_idle = request_.traffic_class.is_long_poll && channel.GetSilence() == Duration::zero();
-    const Duration interval = is_idle ? std::max(probe_interval, now - start_time) : probe_interval;
+    const Duration interval =
+        is_idle ? std::max(probe_interval, std::min(now - start_time, set_.GetTiming().quorum_timeout))
+                : probe_interval;
     if (co_await replica_finished_.Wait(std::min(deadline, now + interval))) continue;
     const bool is_responsive = ProbePendingReplicas();
     deadline =

@@ -16,7 +16,8 @@ def test_two_machines_run_every_step_and_merge(start_cluster, work_directory):
     def run_machine(index):
         result = run_command(FARM_LOAD, "run", "--start-at", start_time, "--index", index, "--count", 2,
                              "--frame-size", "32K", "--write-size", "8K", "--steps",
-                             "mkdir:1,assets:1,list:1,publish:2:2,scatter:2:2", *mounts[index::2])
+                             "mkdir:1,assets:1,list:1,publish:2:2,scatter:2:2,create:0.1,shared:0.1,"
+                             "exclusive:0.1,execute:0.1", *mounts[index::2])
         path = work_directory / f"{index}.json"
         path.write_text(result.stdout)
         return path
@@ -24,11 +25,11 @@ def test_two_machines_run_every_step_and_merge(start_cluster, work_directory):
     with ThreadPoolExecutor(2) as executor:
         paths = list(executor.map(run_machine, range(2)))
     steps = parse_report(run_command(FARM_LOAD, "merge", *paths))["steps"]
-    assert [step["completed"] + step["unstarted"] for step in steps] == [4, 4, 4, 16, 16]
+    assert [step["completed"] + step["unstarted"] for step in steps] == [4, 4, 4, 16, 16, 4, 4, 4, 4]
     assert [step["verifications"] for step in steps[:3]] == [4, 200, 4]
     for step in steps:
         assert step["errors"] == {}
-    for step in steps[3:]:
+    for step in steps[3:5]:
         assert step["verifications"] == 2 * step["completed"]
         # Each of the four pieces needs two servers.
         assert step["requests_by_operation"]["write"] >= 8 * step["completed"]

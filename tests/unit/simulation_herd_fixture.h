@@ -45,7 +45,7 @@ class HerdTest : public testing::Test, public DirectedRun {
     const double share = 1.0 / static_cast<double>(clients_.size());
     cluster_.fabric.observe_request = [&](const Buffer& message) {
       const auto decoded = DecodeRequest(message);
-      if (!decoded || std::holds_alternative<AnnounceChannelRequest>(decoded->request)) return;
+      if (!decoded || IsConnectionOrPeerRequest(decoded->request)) return;
       std::visit([&](const auto& request) { counts_by_type[typeid(request).name()] += share; },
                  decoded->request);
       cost.request_count += share;
@@ -67,8 +67,27 @@ class HerdTest : public testing::Test, public DirectedRun {
     co_return cost;
   }
 
+  // The calls of a herd are not in the history that ExpectCorrectRun checks.
+  void RunScenario(Task<> scenario) {
+    const auto run = [&]() -> Task<> {
+      EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+      co_await scenario;
+    };
+    ASSERT_TRUE(simulation_.Run(run(), 1h));
+  }
+
   const Credentials root_;
   std::vector<SimulatedClient*> clients_;
+
+ private:
+  template <typename... Types>
+  static bool HoldsAnyOf(const Request& request) {
+    return (std::holds_alternative<Types>(request) || ...);
+  }
+  static bool IsConnectionOrPeerRequest(const Request& request) {
+    return HoldsAnyOf<AnnounceChannelRequest, HelloRequest, StatusRequest, DigestRequest, ListClientsRequest>(
+        request);
+  }
 };
 
 }  // namespace mendfs

@@ -34,15 +34,6 @@ class CreationHerdTest : public HerdTest {
     EXPECT_TRUE(co_await Rename(session, root_, source, {directory_id, name}, RenameMode::kReplace));
   }
 
-  // The calls of this test are not in the history that ExpectCorrectRun checks.
-  void RunScenario(Task<> scenario) {
-    const auto run = [&]() -> Task<> {
-      EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
-      co_await scenario;
-    };
-    ASSERT_TRUE(simulation_.Run(run(), 1h));
-  }
-
   size_t created_count_ = 0;
   std::set<FileId> file_ids_;
 };

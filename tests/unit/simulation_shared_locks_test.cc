@@ -71,7 +71,7 @@ class SharedLockTest : public testing::Test, public DirectedRun {
   Task<> RunFarm(size_t reader_count) {
     co_await StartReaders(reader_count, LockFamily::kFlock);
     const Duration lock_time = co_await RunOnReaders(&SharedLockTest::LockAndRead);
-    EXPECT_EQ((co_await ReadHolders()).size(), kMaxSeparateHolderCount);
+    EXPECT_LE((co_await ReadHolders()).size(), kMaxSeparateHolderCount);
     const uint32_t renewal_count = co_await CountRenewals(20s);
     EXPECT_TRUE(HasErrorCode(co_await SetLock(client_, LockMode::kExclusive), EAGAIN));
     co_await RunOnReaders(&SharedLockTest::ExpectReadable);
@@ -80,8 +80,8 @@ class SharedLockTest : public testing::Test, public DirectedRun {
     RecordProperty("lock_ms", static_cast<int>(lock_time / 1ms));
     RecordProperty("close_ms", static_cast<int>(close_time / 1ms));
     RecordProperty("renewals_in_20_s", static_cast<int>(renewal_count));
-    EXPECT_LT(lock_time, 1s + 1ms * static_cast<int>(reader_count));
-    EXPECT_LT(close_time, 1s + 1ms * static_cast<int>(reader_count));
+    EXPECT_LT(lock_time, 50ms);
+    EXPECT_LT(close_time, 50ms);
     EXPECT_LT(renewal_count, 100 + reader_count / 10);
   }
 

@@ -1,0 +1,44 @@
+// Orders the clients that wait for the same file lock, so that only the first of them polls the inode.
+#pragma once
+
+#include "base/task.h"
+#include "protocol/lock_holders.h"
+#include "register/fifo_lock.h"
+
+namespace mendfs {
+
+class Session;
+
+enum class LockScopeType : uint8_t { kAttempt, kWait };
+
+// The scope of a FIFO lock on an inode that the clients with an equal request share.
+OperationId MakeFileLockScope(const FileLockRequest& request, LockScopeType type);
+
+// The position of one request. It only saves polls: the inode decides who gets the lock.
+class LockQueue {
+ public:
+  LockQueue(Session& session, FileId file_id, const FileLockRequest& request);
+
+  // Sleeps for a poll interval, or until the request reaches the front. Returns true if it should poll then.
+  // `has_common_conflicts`: whatever excludes an equal request of another client also excludes this one.
+  Task<bool> WaitForPoll(bool has_common_conflicts);
+  // A poll has found no conflict. Wakes all waiters for a shared lock.
+  void ReportRelease();
+
+ private:
+  Task<> WaitForFront();
+  void Leave();
+
+  Session& session_;
+  const bool is_shared_;
+  FifoLock lock_;
+  TimePoint poll_start_;
+  bool is_behind_others_ = false;
+  Signal front_reached_;
+  TaskScope acquisition_;
+};
+
+// Returns a random interval that prolongs a wait since `wait_start` by a bounded fraction.
+Duration DrawPollInterval(Session& session, TimePoint wait_start);
+
+}  // namespace mendfs
