@@ -50,14 +50,17 @@ Task<RowPins> RequestRowLoader::PinRows(const AcceptRequest& request) {
 
 Task<RowPins> RequestRowLoader::PinRowsInOrder(const Key& key, std::vector<RowKey> rows) {
   CountBranch("request waits for its rows");
-  CompletionSignal completion(replica_.scheduler);
+  const auto completion = std::make_shared<CompletionSignal>(replica_.scheduler);
   const absl::Cleanup leave_queue = [&] {
     const auto last = last_completions_.find(key);
-    if (last != last_completions_.end() && last->second == &completion) last_completions_.erase(last);
+    if (last != last_completions_.end() && last->second.lock() == completion) last_completions_.erase(last);
   };
-  if (CompletionSignal* previous = std::exchange(last_completions_[key], &completion))
-    co_await previous->Wait();
-  co_return co_await replica_.store.PinRows(std::move(rows));
+  const std::weak_ptr<CompletionSignal> previous = std::exchange(last_completions_[key], completion);
+  // The requests of a queue pin their rows at once, and therefore share one read.
+  RowPins pins = co_await replica_.store.PinRows(std::move(rows));
+  // Holds no reference while it waits, because the destruction ends the wait.
+  if (CompletionSignal* signal = previous.lock().get()) co_await signal->Wait();
+  co_return pins;
 }
 
 }  // namespace mendfs

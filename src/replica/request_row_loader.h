@@ -30,7 +30,7 @@ class RequestRowLoader {
 
   Replica& replica_;
   // For each key, the completion of the last request that waits in PinRows.
-  absl::flat_hash_map<Key, CompletionSignal*> last_completions_;
+  absl::flat_hash_map<Key, std::weak_ptr<CompletionSignal>> last_completions_;
 };
 
 }  // namespace mendfs

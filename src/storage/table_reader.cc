@@ -124,7 +124,22 @@ Task<RowPins> TableReader::PinRows(std::vector<RowKey> rows) {
       unloaded_rows.push_back(std::move(row));
     }
   }
-  if (unloaded_rows.empty()) co_return pins;
+  // Thousands of clients may ask for one key at once.
+  const auto is_being_read = [&](const PinnedRows::Copy* copy) { return running_reads_.contains(copy); };
+  const auto is_loaded = [](const PinnedRows::Copy* copy) { return copy->is_loaded; };
+  while (!unloaded_copies.empty() && std::ranges::all_of(unloaded_copies, is_being_read))
+    co_await running_reads_.at(unloaded_copies.front())->Wait();
+  if (std::ranges::all_of(unloaded_copies, is_loaded)) co_return pins;
+  CompletionSignal finished(scheduler_);
+  const absl::Cleanup end_read = [&] {
+    for (const PinnedRows::Copy* copy : unloaded_copies) {
+      const auto read = running_reads_.find(copy);
+      if (read != running_reads_.end() && read->second == &finished) running_reads_.erase(read);
+    }
+  };
+  if (scheduler_.GetPriority() == TaskPriority::kForeground) {
+    for (const PinnedRows::Copy* copy : unloaded_copies) running_reads_.try_emplace(copy, &finished);
+  }
   auto read = [&index = index_, rows = std::move(unloaded_rows)] { return ReadRows(index, rows); };
   Result<std::vector<std::optional<std::string>>> values = co_await RunRead(std::move(read));
   failure_.Check(values);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <optional>
@@ -60,7 +61,8 @@ class TableReader {
   StoreState& state_;
   IndexGeneration index_generation_ = 0;
   std::shared_ptr<PinnedRows> pinned_rows_;
-  PinnedRows::PinList transient_pins_{pinned_rows_};  // Of TryLoadRow.
+  PinnedRows::PinList transient_pins_{pinned_rows_};                               // Of TryLoadRow.
+  absl::flat_hash_map<const PinnedRows::Copy*, CompletionSignal*> running_reads_;  // Of the foreground.
   Signal transient_pin_added_{scheduler_};
   ReadProgress read_progress_{scheduler_};
   bool are_blocking_reads_forbidden_ = false;

@@ -182,6 +182,8 @@ class UnknownLockOutcomeTest : public SharedLockTest,
   Task<> StartAndLockReaders() {
     co_await StartReaders(std::get<0>(GetParam()), LockFamily::kFcntl);
     for (SimulatedClient* reader : readers_) co_await LockAndRead(*reader);
+    // FailChange must not see the deferred accepts of these locks.
+    co_await Sleep(2 * Timing().third_replica_delay);
   }
 
   // Drops the accepts of the last reader's change, or their replies.
