@@ -42,6 +42,8 @@ enum class SafetyRule : uint8_t {
   kRevertNeedsTwoRefusals,
   kRebuiltFilesAreAudited,
   kAuthorsOutlastOutages,
+  kSummaryIsRepublished,
+  kOvertakenChangeIsRestamped,
 };
 
 // A fault of the simulator waits for this branch.

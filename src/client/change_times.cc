@@ -1,6 +1,7 @@
 #include "client/change_times.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace mendfs {
 namespace {
@@ -16,6 +17,10 @@ WallTime ChooseChangeTime(const Session& session, WallTime previous_time, WallTi
 
 }  // namespace
 
+WallTime AddTimeOffset(WallTime time, WallTime offset) {
+  return std::min(time, std::numeric_limits<WallTime>::max() - offset) + offset;
+}
+
 WallTime AdvanceChangeTime(Session& session, Inode& inode) {
   inode.change_clock = std::max(inode.change_clock, session.cluster.clock.Tick());
   inode.change_time = ChooseChangeTime(session, inode.change_time, session.scheduler.GetWallTime());
@@ -25,6 +30,15 @@ WallTime AdvanceChangeTime(Session& session, Inode& inode) {
 void AdvanceChangeTime(const Session& session, Inode& inode, const Receipt& receipt) {
   inode.change_time = ChooseChangeTime(session, inode.change_time, receipt.time);
   inode.change_clock = std::max(inode.change_clock, receipt.id.clock);
+}
+
+void StampEntry(Session& session, Entry& entry) {
+  entry.change_clock = std::max(entry.change_clock + 1, session.cluster.clock.Tick());
+  entry.change_time = session.scheduler.GetWallTime();
+}
+
+NameChange MakeSourceChange(const Key& source_key, Clock previous_clock, const Receipt& receipt) {
+  return MakeNameChange(source_key, std::max(previous_clock + 1, receipt.id.clock), receipt.time);
 }
 
 bool StampsSource(const Key& source_key, const Key& commit_key, bool is_directory) {

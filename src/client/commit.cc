@@ -3,8 +3,8 @@
 #include "base/test_hooks.h"
 #include "client/change_times.h"
 #include "client/close_directory.h"
-#include "client/directory_summary.h"
 #include "client/entry_update.h"
+#include "client/overtaken_changes.h"
 #include "client/permissions.h"
 #include "client/settle.h"
 #include "rpc/retry.h"
@@ -34,14 +34,17 @@ class Commit {
       co_return result.error().code == kIsSameFile ? Result<>() : result;
     }
     for (const Key& key : receipt.intent_keys) {
-      if (GetKind(key) == KeyKind::kEntry && StampsSource(key, change_.key, change_.is_directory))
-        RecordOutgoingRename(session_, key, receipt);
+      if (!change_.is_directory && GetKind(key) == KeyKind::kEntry && StampsSource(key, change_.key, false))
+        CO_RETURN_IF_ERROR(co_await RecordSourceRemoval(session_, key, change_.key, receipt));
     }
     if (change_.is_directory) {
       // Parent ids and link counts of directories follow before the call returns. Servers cover a failure.
       const Result<> settled = co_await SettleReceipts(session_, change_.key, {&receipt, 1});
-      InvalidateDirectorySummary(session_, GetFileId(change_.key));
-      for (const Key& key : receipt.intent_keys) InvalidateDirectorySummary(session_, GetFileId(key));
+      for (const Key& key : receipt.intent_keys) {
+        if (settled && GetKind(key) == KeyKind::kEntry &&
+            !session_.shard_cache.ListsChange(key, receipt.id.clock))
+          CO_RETURN_IF_ERROR(co_await RestampIfOvertaken(session_, key, receipt.id.clock));
+      }
       if (!settled && receipt.move_sequence != 0) {
         co_return MakeError(EIO, "the directory has moved, and its '..' may not have: {}",
                             settled.error().message);

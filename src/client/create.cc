@@ -1,7 +1,6 @@
 // Creates a file or directory with one accept, on its entry.
 #include <bit>
 
-#include "client/directory_summary.h"
 #include "client/entries.h"
 #include "client/entry_update.h"
 #include "client/materialize.h"
@@ -100,7 +99,6 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
       }));
   const Attributes attributes = MakeAttributes(file_id, creation.inode);
   session.local_creations.emplace(file_id, LocalCreation{key, std::move(creation)});
-  if (link.IsDirectory()) InvalidateDirectorySummary(session, location.directory_id);
   session.recent_names.Add(key, {link, std::move(intent)});
   session.settle_queue.AddCreation(file_id);
   co_return attributes;

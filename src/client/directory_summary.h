@@ -1,30 +1,26 @@
-// A directory's times and link count, which its shards keep so that a create never touches its inode.
+// A directory's times and link count. Its shards keep them, so that a create never touches its inode, and
+// servers copy them into the inode, so that a stat reads no shard. See journal/directory-times.md.
 #pragma once
 
 #include "client/session.h"
 
 namespace mendfs {
 
-// Reads every shard, and skips those that have no quorum.
-Task<ShardTotals> ReadShardSummaries(Session& session, FileId directory_id);
+// A directory's times exceed the wall time of a change by less than this. It is below the duration of a
+// change, so that the times of consecutive changes keep their order.
+inline constexpr WallTime kMaxTimeOffset = 65536;
 
-// Shows this session's own changes at once, and those of others within a lease duration.
-Task<ShardTotals> LoadDirectorySummary(Session& session, FileId directory_id);
-// Reads every shard that has a quorum. The result, and every later one, shows all earlier changes.
-Task<ShardTotals> RefreshDirectorySummary(Session& session, FileId directory_id);
-// The same, but waits for the shards that have no quorum.
-Task<Result<ShardTotals>> LoadCompleteSummary(Session& session, FileId directory_id);
+// True if the inode has no complete summary, and the session has not just read the shards.
+bool NeedsShardRead(Session& session, FileId directory_id, const Inode& directory);
+// Reads the shards, and completes the inode's summary in the background.
+Task<> CompleteSummary(Session& session, FileId directory_id);
+// Merges `summary` into that of the inode. Succeeds also if the directory has been removed.
+Task<Result<>> StoreSummary(Session& session, FileId directory_id, const DirectorySummary& summary);
 
-// Returns the summary if that needs no round, or null. The pointer is valid until the next suspension.
-const ShardTotals* FindDirectorySummary(Session& session, FileId directory_id);
-// Keeps a cached summary current through a change by this session.
-void RecordNameChange(Session& session, FileId directory_id, const NameChange& change);
-// The same for the source of a committed rename, which its shard may not show yet.
-void RecordOutgoingRename(Session& session, const Key& source_key, const Receipt& receipt);
-void InvalidateDirectorySummary(Session& session, FileId directory_id);
-
-// Makes the modification time of `directory` hold until the first change of a name that `summary` lacks.
-void OverrideModificationTime(const ShardTotals& summary, Inode& directory);
-void ApplyDirectorySummary(const ShardTotals& summary, const Inode& directory, Attributes& attributes);
+// Makes the modification time of `directory` hold until the first change of a name that the session has not
+// seen. REQUIRES: the session has just read all shards.
+void OverrideModificationTime(Session& session, FileId directory_id, Inode& directory);
+// Sets the times and the link count. They show the session's own changes, and the shards that it has read.
+void ApplyDirectorySummary(Session& session, const Inode& directory, Attributes& attributes);
 
 }  // namespace mendfs

@@ -1,9 +1,10 @@
 #include "client/entry_update.h"
 
 #include "base/test_hooks.h"
-#include "client/directory_summary.h"
+#include "client/change_times.h"
 #include "client/entries.h"
 #include "client/materialize.h"
+#include "client/overtaken_changes.h"
 #include "client/settle.h"
 #include "register/fifo_lock.h"
 #include "rpc/retry.h"
@@ -16,11 +17,6 @@ namespace {
 constexpr size_t kInitialReceiptLimit = 64;
 // An internal result of the mutator. Unlike EAGAIN, it never rests on an outdated value.
 constexpr int kIsBlocked = EDEADLK;
-
-void StampEntry(Session& session, Entry& entry) {
-  entry.change_clock = std::max(entry.change_clock + 1, session.cluster.clock.Tick());
-  entry.change_time = session.scheduler.GetWallTime();
-}
 
 class EntryUpdate {
  public:
@@ -47,45 +43,19 @@ class EntryUpdate {
 
  private:
   Task<Result<>> Attempt() {
-    // A delay of this update would raise it.
-    const Duration late_change_age = GetLateChangeAge();
     const Result<> result = co_await session_.proposer.Update(
         key_, [this](Proposal& proposal) { return Mutate(proposal); },
         std::exchange(options_.mode, UpdateMode::kCombined));
     if (result) {
       session_.local_creations.erase(created_file_id_);
-      if (change_ && session_.cluster.clock.GetAge(change_->clock) > late_change_age) co_await RestampEntry();
-      if (change_) RecordNameChange(session_, GetFileId(key_), *change_);
+      if (session_.shard_cache.MayBeOvertaken(key_, change_clock_))
+        CO_RETURN_IF_ERROR(co_await RestampIfOvertaken(session_, key_, change_clock_));
     }
     if (!HasErrorCode(result, kIsBlocked)) co_return result;
     if (options_.condition == NameCondition::kAbsent)
       CO_RETURN_IF_ERROR(co_await RequireAbsence(blocking_snapshot_));
     CO_RETURN_IF_ERROR(co_await Unblock());
     co_return result;
-  }
-
-  // Above this age, later changes may have filled the shard's summary. An overload or a slow disk, on which
-  // an accept waits for up to two syncs, must not add writes.
-  Duration GetLateChangeAge() const {
-    const Timing& timing = session_.cluster.timing;
-    const ReplicaSet& set = session_.cluster.GetSetOfKey(key_);
-    return timing.late_change_age / timing.hedge_delay * set.GetHedgeDelay() + 2 * set.GetMaxSyncLatency();
-  }
-
-  // The change has committed, so a failure does not concern the caller.
-  Task<> RestampEntry() {
-    CountBranch("late change restamped");
-    std::optional<NameChange> restamped;
-    const Result<> result = co_await session_.proposer.Update(key_, [&](Proposal& proposal) -> Result<> {
-      restamped.reset();
-      const Value& value = proposal.GetValue();
-      if (proposal.IsDirectoryRemoved() || value.GetEntry().change_clock != change_->clock) return {};
-      auto& entry = proposal.Modify().GetOrCreate<Entry>();
-      StampEntry(session_, entry);
-      restamped = MakeNameChange(key_, entry.change_clock, entry.change_time);
-      return {};
-    });
-    if (result && restamped) change_ = restamped;
   }
 
   bool NeedsMaterialization(const Entry& entry) const {
@@ -110,9 +80,7 @@ class EntryUpdate {
     }
     const Clock previous_clock = entry.change_clock;
     RETURN_IF_ERROR(mutator_(proposal, entry));
-    change_.reset();
-    if (const Entry& changed = value.GetEntry(); changed.change_clock != previous_clock)
-      change_ = MakeNameChange(key_, changed.change_clock, changed.change_time);
+    change_clock_ = value.GetEntry().change_clock != previous_clock ? value.GetEntry().change_clock : 0;
     return {};
   }
 
@@ -174,7 +142,7 @@ class EntryUpdate {
   std::optional<OperationId> decided_id_;
   std::optional<Receipt> receipt_;  // Of decided_id_, if that has committed.
   size_t receipt_limit_ = options_.uses_max_receipt_limit ? kMaxReceiptCount : kInitialReceiptLimit;
-  std::optional<NameChange> change_;
+  Clock change_clock_ = 0;  // Of the stamp that the mutator has made, or 0.
 };
 
 }  // namespace

@@ -14,8 +14,10 @@ Task<Result<Attributes>> GetAttributes(Session& session, FileId file_id) {
     CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(session, file_id));
   }
   Attributes attributes = MakeAttributes(file_id, *inode);
-  if (S_ISDIR(inode->mode))
-    ApplyDirectorySummary(co_await LoadDirectorySummary(session, file_id), *inode, attributes);
+  if (S_ISDIR(inode->mode)) {
+    if (NeedsShardRead(session, file_id, *inode)) co_await CompleteSummary(session, file_id);
+    ApplyDirectorySummary(session, *inode, attributes);
+  }
   co_return attributes;
 }
 

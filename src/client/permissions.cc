@@ -99,7 +99,8 @@ Inode MakeInode(const Credentials& credentials, const Inode& directory, uint32_t
           .group_id = inherits_group ? directory.group_id : credentials.group_id,
           .access_time = time,
           .modification_time = time,
-          .change_time = time};
+          .change_time = time,
+          .summary = S_ISDIR(mode) ? std::optional(DirectorySummary{.is_complete = true}) : std::nullopt};
 }
 
 }  // namespace mendfs

@@ -15,6 +15,7 @@ Session::Session(Scheduler& scheduler, Network& network, ClusterMap cluster_map,
       file_locks(*this),
       settle_queue(*this) {
   proposer.resolve_guard = [this](Key guard_key) { return ResolveGuard(*this, std::move(guard_key)); };
+  proposer.handle_entry_accept = std::bind_front(&ShardCache::RecordAccept, &shard_cache);
   background_tasks.Spawn(open_files.ReportDeferredChanges());
   background_tasks.Spawn(file_locks.RenewPeriodically());
   background_tasks.Spawn(settle_queue.Run());

@@ -4,11 +4,12 @@
 #include "client/extent_edits.h"
 #include "client/operations.h"
 #include "client/permissions.h"
+#include "client/read_shards.h"
 
 namespace mendfs {
 namespace {
 
-// An internal result of the mutator: the file is a directory, whose shard summary must be loaded first.
+// An internal result of the mutator: the file is a directory, whose shards must be read first.
 constexpr int kNeedsSummary = EINPROGRESS;
 
 // chown(-1, -1) changes nothing but the set-id bits and the change time.
@@ -96,28 +97,31 @@ void ApplyChanges(const Credentials& credentials, Proposal& proposal, const Attr
 
 Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& credentials, FileId file_id,
                                        AttributeChanges changes, bool is_open_for_writing, LockFence fence) {
-  std::optional<ShardTotals> summary;
+  bool has_read_shards = false;
   Attributes attributes;
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
-    if (S_ISDIR(inode.mode) && !summary) return MakeError(kNeedsSummary);
+    if (S_ISDIR(inode.mode) && !has_read_shards &&
+        (changes.modification_time || NeedsShardRead(session, file_id, inode)))
+      return MakeError(kNeedsSummary);
     const bool removes_content = changes.size == 0 && inode.size > 0;
     if (!removes_content) RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kInPlaceChange));
     ApplyChanges(credentials, proposal, changes, AdvanceChangeTime(session, ModifyInode(proposal)));
     attributes = MakeAttributes(file_id, inode);
-    if (summary && changes.modification_time) OverrideModificationTime(*summary, ModifyInode(proposal));
-    if (summary) ApplyDirectorySummary(*summary, inode, attributes);
+    if (!S_ISDIR(inode.mode)) return {};
+    if (changes.modification_time) OverrideModificationTime(session, file_id, ModifyInode(proposal));
+    ApplyDirectorySummary(session, inode, attributes);
     return {};
   };
   Result<> result = co_await (changes.size ? EditFile : UpdateInode)(session, file_id, update, fence);
   if (HasErrorCode(result, kNeedsSummary)) {
-    InvalidateDirectorySummary(session, file_id);
     if (changes.modification_time) {
       // The time of a skipped shard would later replace the new one.
-      CO_ASSIGN_OR_RETURN(summary, co_await LoadCompleteSummary(session, file_id));
+      CO_RETURN_IF_ERROR(co_await ReadAllShards(session, file_id));
     } else {
-      summary = co_await LoadDirectorySummary(session, file_id);
+      co_await ReadAvailableShards(session, file_id);
     }
+    has_read_shards = true;
     result = co_await UpdateInode(session, file_id, update, fence);
   }
   CO_RETURN_IF_ERROR(result);

@@ -108,7 +108,7 @@ void EraseIntent(const Key& key, Value& value, const Receipt* receipt) {
   if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed) {
     if (value.intent && entry->link &&
         StampsSource(key, value.intent->commit_key, entry->link->IsDirectory())) {
-      entry->change_clock = receipt->id.clock;
+      entry->change_clock = MakeSourceChange(key, entry->change_clock, *receipt).clock;
       entry->change_time = receipt->time;
     }
     entry->link.reset();

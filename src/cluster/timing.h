@@ -44,8 +44,10 @@ struct Timing {
   Duration lease_duration = 1s;
   // A file's times never decrease between clients whose wall clocks differ by at most this.
   Duration max_clock_skew = 10s;
-  // A change of a name that took longer to commit gets new times. Grows with the set's hedge delay.
-  Duration late_change_age = 100ms;
+  // Replicas publish the summaries of their changed shards at this interval of the logical clock.
+  Duration summary_interval = 500ms;
+  // The server that writes a directory's inode collects the summaries of its shards for this long.
+  Duration summary_batch_delay = 50ms;
   // A FIFO lock passes to the next waiter if its holder has not renewed it for this long.
   Duration lock_duration = 50ms;
   // An unused promise stays in server memory for this long.
@@ -100,6 +102,10 @@ struct Timing {
   Duration GetContentionWindow() const { return 2 * lock_duration; }
   // A client stores the inode of its new file, and withdraws the predicted rename, after this long.
   Duration GetCreationSettleDelay() const { return ownership_lifetime / 2; }
+  // Other clients see a change of a directory's names in its attributes after at most this long.
+  Duration GetSummaryLag() const { return 2 * summary_interval + lease_duration; }
+  // A client remembers its own changes of a directory for this long, in case an outage delays their summary.
+  Duration GetShardCacheLifetime() const { return 600 * lease_duration; }
   // A client with open files tells their set that it is alive at this interval.
   Duration GetHeartbeatInterval() const { return silent_client_lifetime / 10; }
   // Counted from the last heartbeat, which may precede the silence by an interval.

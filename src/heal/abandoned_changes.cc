@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "base/test_hooks.h"
-#include "client/settle.h"
+#include "client/overtaken_changes.h"
 #include "heal/settle_pool.h"
 #include "heal/table_cursor.h"
 
@@ -29,7 +29,7 @@ Task<> ReloadChanges(HealContext& context, UnfinishedChanges& changes, TimePoint
 
 Task<Result<>> SettleChange(HealContext& context, Key key) {
   CountBranch("server settles an abandoned change");
-  co_return co_await SettleKey(context.GetSession(), std::move(key));
+  co_return co_await SettleAbandonedKey(context.GetSession(), std::move(key));
 }
 
 }  // namespace

@@ -11,6 +11,10 @@ bool IsValidDuration(int64_t nanoseconds) { return nanoseconds >= 0 && nanosecon
 
 bool IsValidCount(int64_t count) { return count >= -kMaxSubdirectoryCount && count <= kMaxSubdirectoryCount; }
 
+bool IsValidShard(const ShardSummary& shard) {
+  return IsValidCount(shard.subdirectory_count) && shard.outgoing_count >= 0 && shard.recent.IsValid();
+}
+
 bool HasValidClock(const Record& record) { return record.version.ballot.clock <= kMaxClock; }
 
 template <typename Items, typename GetKey>
@@ -24,8 +28,7 @@ bool IsSortedBatch(const Items& items, GetKey get_key) {
 bool IsWellFormedReply(std::type_identity<ReadRequest> /*type*/, const ReadReply& reply) {
   return HasValidClock(reply.record) && reply.horizon <= kMaxClock &&
          IsValidDuration(reply.lease_nanoseconds) &&
-         std::ranges::all_of(reply.renewal_nanoseconds, IsValidDuration) &&
-         IsValidCount(reply.shard.subdirectory_count) && reply.shard.recent.IsValid();
+         std::ranges::all_of(reply.renewal_nanoseconds, IsValidDuration) && IsValidShard(reply.shard);
 }
 
 bool IsWellFormedReply(std::type_identity<ScanRequest> /*type*/, const ScanReply& reply) {
@@ -38,8 +41,13 @@ bool IsWellFormedReply(std::type_identity<ScanRequest> /*type*/, const ScanReply
           (!reply.rows.empty() && *reply.next_key == GetSuccessorKey(reply.rows.back().key)));
 }
 
-bool IsWellFormedReply(std::type_identity<SummaryRequest> /*type*/, const SummaryRequest::Reply& reply) {
-  return !reply || (IsValidDuration(reply->age_nanoseconds) && reply->summary.recent.IsValid());
+bool IsWellFormedReply(std::type_identity<AcceptRequest> /*type*/, const AcceptReply& reply) {
+  return !reply.shard || IsValidShard(*reply.shard);
+}
+
+bool IsWellFormedReply(std::type_identity<ReadShardsRequest> /*type*/,
+                       const ReadShardsRequest::Reply& reply) {
+  return std::ranges::all_of(reply, IsValidShard);
 }
 
 bool IsWellFormedReply(std::type_identity<FetchRequest> /*type*/, const FetchRequest::Reply& reply) {

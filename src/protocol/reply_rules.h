@@ -10,7 +10,8 @@ namespace mendfs {
 // The first argument selects the type of the request, since two of them may have the same type of reply.
 bool IsWellFormedReply(std::type_identity<ReadRequest> type, const ReadReply& reply);
 bool IsWellFormedReply(std::type_identity<ScanRequest> type, const ScanReply& reply);
-bool IsWellFormedReply(std::type_identity<SummaryRequest> type, const SummaryRequest::Reply& reply);
+bool IsWellFormedReply(std::type_identity<AcceptRequest> type, const AcceptReply& reply);
+bool IsWellFormedReply(std::type_identity<ReadShardsRequest> type, const ReadShardsRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<FetchRequest> type, const FetchRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<ListBlobsRequest> type, const ListBlobsRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<ListAuditsRequest> type, const ListAuditsRequest::Reply& reply);

@@ -1,9 +1,8 @@
 #include "protocol/shard_summary.h"
 
 #include <algorithm>
-#include <array>
 #include <functional>
-#include <limits>
+#include <tuple>
 
 #include "base/codec.h"
 
@@ -28,19 +27,22 @@ NameChange MakeNameChange(std::string_view entry_key, Clock clock, WallTime time
   return {clock, time, static_cast<uint32_t>(HashBytes(GetName(entry_key)) >> 32U), GetSlot(entry_key)};
 }
 
+bool IsOutgoing(std::string_view entry_key, const Value& value) {
+  return value.intent && GetFileId(value.intent->commit_key) != GetFileId(entry_key);
+}
+
+Clock GetStampClock(std::string_view entry_key, const Value& value) {
+  return value.intent && IsOutgoing(entry_key, value) ? value.intent->id.clock
+                                                      : value.GetEntry().change_clock;
+}
+
 void RecentChanges::Add(const NameChange& change) {
   if (change.clock == 0) {
     unordered_time = std::max(unordered_time, change.time);
     return;
   }
   if (changes.size() == kMaxCount && change <= changes.back()) return;
-  size_t shard_count = 0;
-  auto replaced = changes.end();
-  for (auto other = changes.begin(); other != changes.end() && replaced == changes.end(); ++other) {
-    if (other->shard_slot == change.shard_slot &&
-        (other->name_hash == change.name_hash || ++shard_count == kMaxCountPerShard))
-      replaced = other;
-  }
+  const auto replaced = std::ranges::find(changes, change.name_hash, &NameChange::name_hash);
   if (replaced != changes.end()) {
     if (change <= *replaced) return;
     changes.erase(replaced);
@@ -57,26 +59,94 @@ void RecentChanges::Merge(const RecentChanges& other) {
   for (const NameChange& change : other.changes) Add(change);
 }
 
+bool RecentChanges::Includes(const RecentChanges& other) const {
+  return std::ranges::all_of(other.changes, [this](const NameChange& change) {
+    const auto own = std::ranges::find(changes, change.name_hash, &NameChange::name_hash);
+    return own != changes.end() ? *own >= change : changes.size() == kMaxCount && changes.back() > change;
+  });
+}
+
 bool RecentChanges::IsValid() const {
   return changes.size() <= kMaxCount &&
          std::ranges::adjacent_find(changes, std::less_equal()) == changes.end() &&
-         GetLatestClock() <= kMaxClock;
+         (changes.empty() || changes.front().clock <= kMaxClock);
 }
 
-WallTime RecentChanges::ComputeOffset(Clock salt) const {
-  std::array<Clock, kMaxCount + 1> clocks{salt};
-  std::ranges::transform(changes, clocks.begin() + 1, &NameChange::clock);
-  const std::string_view bytes(reinterpret_cast<const char*>(clocks.data()),
-                               (changes.size() + 1) * sizeof(Clock));
-  return static_cast<WallTime>(HashBytes(bytes) % kMaxTimeOffset);
+uint64_t RecentChanges::ComputeWeight() const {
+  uint64_t weight = 0;
+  for (const NameChange& change : changes) weight += std::min(change.clock, UINT64_MAX - weight);
+  return weight;
 }
 
-WallTime RecentChanges::ComputeTime() const {
-  return changes.empty() ? unordered_time : AddTimeOffset(changes.front().time, ComputeOffset(0));
+uint64_t QuorumShard::ComputeWeight() const {
+  uint64_t undecided_count = is_agreed ? 0 : 1;
+  // A list with room takes the source of a rename, whatever its clock.
+  if (summary.recent.changes.size() == RecentChanges::kMaxCount) undecided_count += summary.outgoing_count;
+  const uint64_t weight = summary.recent.ComputeWeight();
+  return weight - std::min(weight, undecided_count);
 }
 
-WallTime AddTimeOffset(WallTime time, WallTime offset) {
-  return std::min(time, std::numeric_limits<WallTime>::max() - offset) + offset;
+ShardReplies SelectShard(const std::array<std::optional<std::vector<ShardSummary>>, kReplicaCount>& lists,
+                         size_t index) {
+  ShardReplies replies{};
+  std::ranges::transform(lists, replies.begin(), [index](const auto& list) {
+    return list && index < list->size() ? &(*list)[index] : nullptr;
+  });
+  return replies;
+}
+
+// Every acknowledged change is in one of two replies.
+std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies) {
+  if (kReplicaCount - std::ranges::count(replies, nullptr) < kQuorumSize) return std::nullopt;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const ShardSummary* first = replies[index];
+    const ShardSummary* second = replies[(index + 1) % kReplicaCount];
+    if (first != nullptr && second != nullptr && first->recent == second->recent &&
+        first->subdirectory_count == second->subdirectory_count)
+      return QuorumShard{std::max(*first, *second), /*is_agreed=*/true};
+  }
+  ShardSummary merged;
+  const ShardSummary* latest = nullptr;
+  for (const ShardSummary* reply : replies) {
+    if (reply == nullptr) continue;
+    if (latest == nullptr || *reply > *latest) latest = reply;
+    merged.recent.Merge(reply->recent);
+    merged.outgoing_count = std::max(merged.outgoing_count, reply->outgoing_count);
+    merged.subdirectory_count = latest->subdirectory_count;
+  }
+  return QuorumShard{std::move(merged)};
+}
+
+DirectorySummary SummarizeShard(Slot slot, const QuorumShard& shard, Clock read_clock) {
+  const RecentChanges& recent = shard.summary.recent;
+  const NameChange latest =
+      recent.changes.empty() ? NameChange{.time = recent.unordered_time} : recent.changes.front();
+  const auto subdirectory_count =
+      static_cast<uint32_t>(std::clamp<int64_t>(shard.summary.subdirectory_count, 0, UINT32_MAX));
+  return {.latest_clock = latest.clock,
+          .latest_time = latest.time,
+          .shards = {{slot, subdirectory_count, shard.ComputeWeight(), read_clock}}};
+}
+
+void MergeSummary(DirectorySummary& summary, const DirectorySummary& other, ShardOrder order) {
+  if (std::tie(other.latest_clock, other.latest_time) > std::tie(summary.latest_clock, summary.latest_time)) {
+    summary.latest_clock = other.latest_clock;
+    summary.latest_time = other.latest_time;
+  }
+  for (const ShardState& state : other.shards) {
+    const auto position = std::ranges::lower_bound(summary.shards, state.slot, {}, &ShardState::slot);
+    if (position == summary.shards.end() || position->slot != state.slot) {
+      summary.shards.insert(position, state);
+    } else if (order == ShardOrder::kByWeight ? state.weight > position->weight
+                                              : state.read_clock > position->read_clock) {
+      *position = state;
+    }
+  }
+}
+
+bool AreValidShardStates(const std::vector<ShardState>& states) {
+  return states.size() <= kMaxShardCount &&
+         std::ranges::adjacent_find(states, std::greater_equal(), &ShardState::slot) == states.end();
 }
 
 std::string EncodeShardRow(const ShardSummary& shard) {

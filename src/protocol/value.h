@@ -27,6 +27,27 @@ struct ExtendedAttribute {
   std::string value;
 };
 
+// What a directory's inode knows of one shard. See protocol/shard_summary.h.
+struct ShardState {
+  uint32_t slot = 0;
+  uint32_t subdirectory_count = 0;
+  uint64_t weight = 0;   // QuorumShard::ComputeWeight.
+  Clock read_clock = 0;  // Orders the states that the shard's replicas have published.
+
+  bool operator==(const ShardState&) const = default;
+};
+
+// A copy of the summaries of a directory's shards, which lags by up to Timing::summary_interval. No lease
+// covers it, so that its changes recall none.
+struct DirectorySummary {
+  // False for a directory of an earlier release, until a client has read all of its shards.
+  bool is_complete = false;
+  Clock latest_clock = 0;  // Of the latest change of a name. 0 in replica formats 1 and 2.
+  WallTime latest_time = 0;
+  std::vector<ShardState> shards;  // Sorted by slot. May omit those that never had a name.
+  UnknownFields unknown_fields;
+};
+
 struct Inode {
   uint32_t mode = 0;
   uint32_t user_id = 0;
@@ -46,11 +67,16 @@ struct Inode {
   // Directories only.
   FileId parent_id = 0;
   uint64_t move_sequence = 0;  // Of the move that set parent_id. A lower one never overwrites it.
-  // An explicit modification_time holds while RecentChanges::ComputeTime of the shards returns this time.
+  // The next two are the latest change of a name before an explicit modification_time.
   WallTime overridden_shard_time = 0;
-  Clock overridden_change_clock = 0;  // Of the latest change of a name before that explicit time.
+  Clock overridden_change_clock = 0;
 
   Clock change_clock = 0;  // Of the change that set change_time. 0 for the creation.
+
+  // Directories only.
+  std::optional<DirectorySummary> summary;
+  // An explicit modification_time holds while no shard has a higher weight than here.
+  std::vector<ShardState> overridden_shards;
 
   UnknownFields unknown_fields;
 

@@ -21,6 +21,14 @@ inline constexpr auto kFields<LockHolder> = std::tuple{
 };
 
 template <>
+inline constexpr auto kFields<DirectorySummary> = std::tuple{
+    Field{1, &DirectorySummary::is_complete},
+    Field{2, &DirectorySummary::latest_clock},
+    Field{3, &DirectorySummary::latest_time},
+    Field{4, &DirectorySummary::shards},
+};
+
+template <>
 inline constexpr auto kFields<Inode> = std::tuple{
     Field{1, &Inode::mode},
     Field{2, &Inode::user_id},
@@ -40,6 +48,8 @@ inline constexpr auto kFields<Inode> = std::tuple{
     Field{16, &Inode::overridden_shard_time},
     Field{17, &Inode::overridden_change_clock},
     Field{18, &Inode::change_clock},
+    Field{19, &Inode::summary},
+    Field{20, &Inode::overridden_shards},
 };
 
 template <>

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "protocol/limits.h"
+#include "protocol/shard_summary.h"
 
 namespace mendfs {
 namespace {
@@ -68,6 +69,10 @@ Result<> CheckInode(const Inode& inode) {
   RETURN_IF_ERROR(CheckAttributeBytes(inode.extended_attributes));
   for (const ExtendedAttribute& attribute : inode.extended_attributes)
     RETURN_IF_ERROR(Require(CheckAttributeName(attribute.name).has_value(), "an attribute name is invalid"));
+  if (inode.summary) RETURN_IF_ERROR(CheckUnknownFields(*inode.summary));
+  RETURN_IF_ERROR(Require(AreValidShardStates(inode.overridden_shards) &&
+                              (!inode.summary || AreValidShardStates(inode.summary->shards)),
+                          "its shard states are unsorted or too many"));
   return CheckLockHolders(inode.lock_holders);
 }
 

@@ -13,6 +13,9 @@
 
 namespace mendfs {
 
+// By replica index. All are empty if an accept had an unknown outcome, and a later round has found it chosen.
+using AcceptReplies = std::array<std::optional<AcceptReply>, kReplicaCount>;
+
 class Proposer {
  public:
   explicit Proposer(ClusterClient& cluster);
@@ -43,10 +46,16 @@ class Proposer {
   // Takes ownership if two of the replies to a read promised `ballot` on a key without a record.
   void AdoptPromises(const Key& key, Ballot ballot, const ReadReplies& replies);
 
+  void ReportAccept(const Key& key, const Value& value, const AcceptReplies& replies) const {
+    if (handle_entry_accept && GetKind(key) == KeyKind::kEntry) handle_entry_accept(key, value, replies);
+  }
+
   // Called when a guard refuses an entry. Decides the guard and returns true if the directory is removed.
   std::function<Task<Result<bool>>(Key guard_key)> resolve_guard;
   // Called before each accept is sent. It returns this client's lease, which saves the round of a recall.
   std::function<void(const Key& key)> prepare_accept;
+  // Called when an accept of an entry has been chosen, before its update returns.
+  std::function<void(const Key& key, const Value& value, const AcceptReplies& replies)> handle_entry_accept;
 
  private:
   ProposerKeyState& TouchKey(const Key& key);

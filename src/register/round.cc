@@ -146,6 +146,7 @@ Task<Result<bool>> Round::RunAttempt() {
     }
     if (own_change != value.authors.end() && *own_change == author) {
       CountBranch("preempted change was applied");
+      proposer_.ReportAccept(key_, value, {});
       co_return true;
     }
   }
@@ -424,6 +425,7 @@ Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& 
   Call call(set_, std::move(request));
   if (co_await GatherAcceptances(call, plan, cluster_, key_, ballot)) {
     call.SendLaterToRemainingReplicas();
+    proposer_.ReportAccept(key_, value, call.replies);
     has_lost_replica_ = call.CountStatus(Status::kPreempted) > 0;
     co_return AcceptResult::kChosen;
   }

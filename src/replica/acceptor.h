@@ -19,21 +19,29 @@ class Acceptor {
   Acceptor(Replica& replica, LeaseTable& leases) : replica_(replica), leases_(leases) {}
 
   Task<Outcome<ReadReply>> Read(const ReadRequest& request, LeaseTable::HolderId holder);
-  Task<Outcome<EmptyReply>> Accept(const AcceptRequest& request, Role role);
+  Task<Outcome<AcceptReply>> Accept(const AcceptRequest& request, Role role);
   Task<Outcome<ScanReply>> Scan(const ScanRequest& request);
 
   ClockLimit& GetClockLimit() { return clock_limit_; }
 
  private:
+  // Of an accept that has changed the summary of a shard.
+  struct StoredStamp {
+    std::optional<ShardSummary> shard;
+    bool is_overtaken = false;
+  };
+
   Result<Value> DecodeAcceptedValue(const AcceptRequest& request, Role role);
   Status CheckBallot(const KeyState& state, const Ballot& ballot);
   Duration RenewLease(const LeaseRenewal& renewal, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
-  bool ConflictsWithLeases(const AcceptRequest& request, const KeyState& state);
+  bool ConflictsWithLeases(const AcceptRequest& request, const Value& value, const KeyState& state);
   // Returns kPending, and stores nothing, if a blob's row is not loaded or the key's leases must be recalled.
   // REQUIRES: the rows of the key are loaded.
-  Status TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases);
-  Task<Status> AcceptAfterWaiting(const AcceptRequest& request, Role role);
+  Status TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases, StoredStamp& stamp);
+  Task<Status> AcceptAfterWaiting(const AcceptRequest& request, Role role, StoredStamp& stamp);
+  // Replies with the later state of a shard that has overtaken the stored change.
+  Task<AcceptReply> ReloadShard(const Key& entry_key, uint64_t previous_weight);
   bool HasSpaceForBlobs(const AcceptRequest& request) const;
   bool HasSpace(const AcceptRequest& request, const Value& value);
   Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);

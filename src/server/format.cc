@@ -31,8 +31,10 @@ Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options)
     if (options.cluster_map.GetSetIndex(GetSlot(key)) != options.server_index / kReplicaCount) return;
     store->Insert(Table::kRecords, key, Encode(Record{{.sequence = 1}, Encode(value)}));
   };
-  add_record(MakeInodeKey(kRootId),
-             {Inode{.mode = S_IFDIR | S_ISVTX | ACCESSPERMS, .link_ids = {{}}, .parent_id = kRootId}});
+  add_record(MakeInodeKey(kRootId), {Inode{.mode = S_IFDIR | S_ISVTX | ACCESSPERMS,
+                                           .link_ids = {{}},
+                                           .parent_id = kRootId,
+                                           .summary = DirectorySummary{.is_complete = true}}});
   for (const Key& key : MakeGuardKeys(kRootId)) add_record(key, {Guard{}});
 
   const auto sync = [&]() -> Task<> {

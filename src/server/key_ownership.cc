@@ -14,6 +14,10 @@ bool AllKeysSatisfy(const RequestType& request, const Predicate& predicate) {
     result &= std::ranges::all_of(request.renewals, predicate, &LeaseRenewal::key);
   if constexpr (std::is_same_v<RequestType, DigestRequest>)
     result &= std::ranges::all_of(request.items, predicate, &DigestItem::key);
+  if constexpr (std::is_same_v<RequestType, PublishSummariesRequest>) {
+    for (const SummaryUpdate& update : request.updates)
+      result &= predicate(MakeInodeKey(update.directory_id));
+  }
   if constexpr (std::is_same_v<RequestType, ScanRequest>) {
     // A client's bounded scan lists one shard. Any other scan walks whatever the set holds.
     if (!request.end.empty() && !request.lists_lost_keys && request.begin.size() >= sizeof(Slot))

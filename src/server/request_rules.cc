@@ -52,6 +52,21 @@ bool HasValidFields(const UnlockRequest& request) {
          (!request.transfer || request.transfer->record.value.size() <= kMaxTransferBytes);
 }
 
+bool HasValidFields(const ReadShardsRequest& request) {
+  return request.read_clock <= kMaxClock &&
+         (request.fingerprints.empty() || request.fingerprints.size() == request.keys.size()) &&
+         std::ranges::all_of(request.keys, [](const Key& key) { return GetKind(key) == KeyKind::kGuard; });
+}
+
+bool HasValidFields(const PublishSummariesRequest& request) {
+  return request.updates.size() <= kMaxBatchCount &&
+         std::ranges::all_of(request.updates, [](const SummaryUpdate& update) {
+           const FileId id = update.directory_id;
+           return (update.shard.slot - GetSlot(MakeGuardKey(id, 0))) % kSlotCount < GetShardCount(id) &&
+                  update.shard.slot < kSlotCount && update.latest_clock <= kMaxClock;
+         });
+}
+
 bool HasValidFields(const KeepOpenRequest& request) { return AreValidBuckets(request.buckets); }
 
 bool HasValidFields(const ScanRequest& request) {
@@ -82,7 +97,7 @@ bool IsWellFormed(const Request& request) {
 bool NeedsAdminKey(const Request& request) {
   return IsAnyOf<HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest, FetchRequest,
                  ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest,
-                 SurveyClientsRequest>(request);
+                 SurveyClientsRequest, PublishSummariesRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

@@ -47,7 +47,7 @@ class PinnedRows {
 
   // Requests read and write these small tables at points where they cannot wait, so all their rows are
   // copied.
-  static constexpr std::array kResidentTables{Table::kMetadata, Table::kDeferredKeys};
+  static constexpr std::array kResidentTables{Table::kMetadata, Table::kDeferredKeys, Table::kChangedShards};
   static bool IsResident(TableId table);
 
   // Blocks.

@@ -26,7 +26,7 @@ namespace mendfs {
 class Disk;
 
 // The ids are part of the disk format. The store keeps a table under any id below kTableIdLimit but 10 to 12,
-// which are its own, whether or not this release names it. A new table takes the next id from 13.
+// which are its own, whether or not this release names it. A new table takes the next unused id.
 enum class Table : uint8_t {
   kMetadata = 0,         // A few rows that describe the replica.
   kRecords = 1,          // Register key -> version and value.
@@ -39,6 +39,7 @@ enum class Table : uint8_t {
   kLockedFiles = 8,      // Inode keys with flock or fcntl locks.
   kDeferredKeys = 9,     // Batches of register keys whose pending and unsettled rows are deferred.
   kBlobs = 10,           // Only for TryLoadRow and PinRows: the store's own row of a blob, by the blob's key.
+  kChangedShards = 13,   // Guard keys whose summary the directory's inode may lack.
 };
 // These can rise without a change of the stored bytes.
 inline constexpr uint8_t kTableIdLimit = 24;

@@ -87,7 +87,8 @@ std::vector<Request> MakeValidRequests() {
       link, Creation{{.mode = S_IFREG}}, {{.intent_keys = {inode_key}, .displaced_link = link}}};
   return {
       ReadRequest{inode_key, LeaseCondition::kIfStable, Ballot{}, false, {{entry_key, blob.version}}},
-      SummaryRequest{kRootId},
+      ReadShardsRequest{{GetGuardKey(entry_key)}},
+      PublishSummariesRequest{{{kRootId, 1, 1, {GetSlot(entry_key), 1, 1, 1}}}},
       AcceptRequest{inode_key, {blob.version, Encode(Value{.content = inode, .new_blobs = {blob}})}},
       AcceptRequest{entry_key,
                     {blob.version, Encode(Value{entry, Intent{{}, MakeEntryKey(kRootId, "other")}})}},

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "admin/fsck.h"
 #include "admin/server_statuses.h"
 #include "admin/wait_for_heal.h"
+#include "client/read_shards.h"
 
 namespace mendfs {
 namespace {
@@ -35,11 +37,15 @@ class TreeReader {
       }
     }
     for (const auto& [file_id, link_count] : link_counts_) {
-      CO_ASSIGN_OR_RETURN(const RecordedOperation* status, co_await ReadAttributes(file_id));
-      if (status->attributes->link_count == link_count) continue;
-      co_return MakeViolation(
-          EUCLEAN, fmt::format("link_count is {} instead of {}", status->attributes->link_count, link_count),
-          *status);
+      CO_ASSIGN_OR_RETURN(const RecordedOperation* status,
+                          co_await Execute({.type = kGetAttributes, .file_id = file_id}));
+      const Attributes& attributes = *status->attributes;
+      if (attributes.link_count != link_count) {
+        co_return MakeViolation(
+            EUCLEAN, fmt::format("link_count is {} instead of {}", attributes.link_count, link_count),
+            *status);
+      }
+      if (S_ISDIR(attributes.mode)) CO_RETURN_IF_ERROR(co_await CheckTimesAreCurrent(*status));
     }
     co_return {};
   }
@@ -51,21 +57,16 @@ class TreeReader {
     co_return MakeViolation(EAGAIN, "an operation failed after the heal", *operation);
   }
 
-  // Failed syncs that were injected earlier can take effect only now, and a directory's link count is unknown
-  // while a shard has no quorum.
-  Task<Result<const RecordedOperation*>> ReadAttributes(FileId file_id) {
-    const RecordedOperation request{.type = kGetAttributes, .file_id = file_id};
-    const Result<const RecordedOperation*> operation = co_await Execute(request);
-    bool has_all_quorums = true;
-    for (size_t index = 0; index < session_.cluster.GetSetCount(); ++index)
-      has_all_quorums &= session_.cluster.GetSet(index).HasQuorum();
-    if (!operation || has_all_quorums) co_return operation;
-    if (const auto& attributes = (*operation)->attributes;
-        !S_ISDIR(attributes->mode) || attributes->link_count != 1)
-      co_return operation;
-    CO_RETURN_IF_ERROR(co_await WaitForHeal(session_));
-    co_await session_.scheduler.Sleep(session_.cluster.timing.lease_duration);
-    co_return co_await Execute(request);
+  // The inode has every change by now, so that reading the shards adds none.
+  Task<Result<>> CheckTimesAreCurrent(const RecordedOperation& status) {
+    co_await ReadAvailableShards(session_, status.file_id);
+    CO_ASSIGN_OR_RETURN(const RecordedOperation* current,
+                        co_await Execute({.type = kGetAttributes, .file_id = status.file_id}));
+    const auto get_state = [](const Attributes& attributes) {
+      return std::tuple(attributes.modification_time, attributes.change_time, attributes.link_count);
+    };
+    if (get_state(*current->attributes) == get_state(*status.attributes)) co_return {};
+    co_return MakeViolation(EUCLEAN, "the directory's inode lacks a change of its shards", status);
   }
 
   Task<Result<>> ReadEntry(Location location) {
@@ -171,6 +172,8 @@ Task<Result<>> RunFinalCheck(Session& session, Recorder& recorder) {
     result = co_await CheckReplicasAfterRebuilds(session);
   }
   CO_RETURN_IF_ERROR(result);
+  // A lease may hold an earlier summary of a directory.
+  co_await session.scheduler.Sleep(session.cluster.timing.lease_duration);
   co_return co_await TreeReader(session, recorder).ReadTree();
 }
 

@@ -22,6 +22,7 @@ class Recorder {
                                          KernelCache* kernel = nullptr);
 
   const History& GetHistory() const { return history_; }
+  EventIndex GetNextEventIndex() const { return next_event_index_; }
 
  private:
   Simulation& simulation_;

@@ -122,6 +122,7 @@ class Run final : public TestHooks {
     verdict = workload.GetAvailability();
     if (verdict) verdict = co_await online_check.Join();
     if (verdict) verdict = redundancy_;
+    if (verdict) verdict = CheckDirectoryTimes(recorder_.GetHistory(), workload.GetObservations());
     if (verdict) verdict = co_await RunFinalCheck(administrator_.GetSession(), recorder_);
   }
 

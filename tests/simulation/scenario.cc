@@ -30,6 +30,8 @@ Timing DrawTiming(Random& random, FaultLevel fault_level) {
   timing.client_settle_delay = random.DrawDuration(100us, 20ms);
   timing.server_settle_delay = random.DrawDuration(has_tight_timeouts ? 2ms : 40ms, 150ms);
   timing.digest_interval = random.DrawDuration(timing.history_lifetime / 100, timing.history_lifetime / 20);
+  timing.summary_interval = timing.round_timeout / 4;
+  timing.summary_batch_delay = timing.summary_interval / 10;
   timing.orphan_lifetime = random.DrawDuration(has_tight_timeouts ? 10ms : 200ms, 400ms);
   timing.silent_client_lifetime = 2s;
   // Simulated time stands still within a step, so only a step of zero ends in the middle of a batch.
@@ -102,6 +104,16 @@ void FocusOnDirectoryLeases(Random& random, Scenario& scenario) {
                        .max_pause = 3 * scenario.cluster.timing.lease_duration};
 }
 
+// Enough concurrent changes for some to overtake others.
+void FocusOnDirectoryTimes(Random& random, Scenario& scenario) {
+  scenario.workload = {.focus = Focus::kDirectoryTimes,
+                       .client_count = random.DrawBetween(2, 3),
+                       .tasks_per_client = random.DrawBetween(1, 2),
+                       .operation_count = 200,
+                       .pause_probability = 0.3,
+                       .max_pause = random.DrawOneOf<Duration>({1ms, scenario.cluster.timing.round_timeout})};
+}
+
 }  // namespace
 
 Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
@@ -124,6 +136,8 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
     FocusOnOneFile(random, scenario);
   } else if (random.DrawChance(0.08)) {
     FocusOnDirectoryLeases(random, scenario);
+  } else if (random.DrawChance(0.06)) {
+    FocusOnDirectoryTimes(random, scenario);
   }
   // A sixth of the seeds, without a draw that would change the others.
   scenario.workload.has_virtual_machine = scenario.max_scan_row_count == 2;

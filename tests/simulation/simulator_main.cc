@@ -53,6 +53,8 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"RevertNeedsTwoRefusals", kRevertNeedsTwoRefusals},
     {"RebuiltFilesAreAudited", kRebuiltFilesAreAudited},
     {"AuthorsOutlastOutages", kAuthorsOutlastOutages},
+    {"SummaryIsRepublished", kSummaryIsRepublished},
+    {"OvertakenChangeIsRestamped", kOvertakenChangeIsRestamped},
 };
 
 const std::map<std::string, FaultLevel> kFaultLevelsByName = {{"none", FaultLevel::kNone},

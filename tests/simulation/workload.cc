@@ -63,6 +63,11 @@ void Workload::DrawActions() {
     action_weights_ = {5, 1};
     return;
   }
+  if (options_.focus == Focus::kDirectoryTimes) {
+    actions_ = {&Workload::RunNameChanges, &Workload::RunTimesObservation};
+    action_weights_ = {1, random_.DrawOneOf<uint32_t>({1, 4})};
+    return;
+  }
   if (options_.focus == Focus::kDirectoryLeases) {
     actions_ = {&Workload::RunLookupsAroundPause, &Workload::RunDirectoryMove,
                 &Workload::RunSingleOperation<kRemoveDirectory>, &Workload::RunBusyPath};

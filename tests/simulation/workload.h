@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "simulation/directory_times_checker.h"
 #include "simulation/recorder.h"
 #include "simulation/scenario.h"
 #include "simulation/silence_log.h"
@@ -36,6 +37,7 @@ class Workload {
   bool IsFinished() const;
   // The first error that the scenario's fault level does not excuse.
   const Result<>& GetAvailability() const { return availability_; }
+  const std::vector<TimesObservation>& GetObservations() const { return observations_; }
 
  private:
   using Action = Task<> (Workload::*)(Client&);
@@ -75,6 +77,9 @@ class Workload {
   Task<> RunHotNamePublication(Client& client);
   Task<> RunHotNameLookup(Client& client);
   Task<> RunOverwrite(Client& client);
+  Task<> RunNameChanges(Client& client);
+  Task<> RunTimesObservation(Client& client);
+  Task<bool> FindWatchedDirectory(Client& client);
 
   RecordedOperation DrawOperation(OperationType type);
   void DrawFileArguments(RecordedOperation& operation);
@@ -107,6 +112,9 @@ class Workload {
   WorkingSet<Location> occupied_locations_;
   // Files whose ids only the creating session may use yet: any other must look the name up first.
   std::map<FileId, NewFile> new_files_;
+  FileId watched_directory_id_ = 0;
+  std::vector<RecordedOperation> removals_;  // Each would remove one name of that directory.
+  std::vector<TimesObservation> observations_;
   Result<> availability_;
 };
 

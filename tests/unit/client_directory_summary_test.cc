@@ -32,18 +32,19 @@ class DirectorySummaryTest : public testing::Test, public DirectedRun {
   }
 
   Task<uint32_t> GetLinkCount() {
-    co_return (co_await GetAttributes(session_, directory_id_)).value_or(Attributes{}).link_count;
+    co_return (co_await GetAttributes(observer_, directory_id_)).value_or(Attributes{}).link_count;
   }
 
   Session& session_ = client_.GetSession();
+  Session& observer_ = cluster_.AddClient("observer").GetSession();
   FileId directory_id_ = 0;
   size_t first_server_index_ = 0;
 };
 
-TEST_F(DirectorySummaryTest, LinkCountIsUnknownOnlyDuringTheOutage) {
+TEST_F(DirectorySummaryTest, LinkCountNeedsNoShard) {
   const auto scenario = [&]() -> Task<> {
     co_await StartOutage();
-    EXPECT_EQ(co_await GetLinkCount(), 1);
+    EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
     co_await EndOutage();
     EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
   };

@@ -145,7 +145,7 @@ TEST_F(SharedDirectoryTest, KeyThatChangedAfterItsLeaseIsNotRenewed) {
   RunScenario(scenario());
 }
 
-TEST_F(SharedDirectoryTest, ClientsShareTheReadsOfTheShards) {
+TEST_F(SharedDirectoryTest, ClientsReadNoShard) {
   constexpr size_t kClientCount = 100;
   const auto scenario = [&]() -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(const Attributes directory, co_await Create(writer_, {}, {kRootId, "wide"},
@@ -156,13 +156,13 @@ TEST_F(SharedDirectoryTest, ClientsShareTheReadsOfTheShards) {
     const uint64_t initial_count = co_await CountReads();
     co_await writer_.scheduler.Sleep(10s);
     const uint64_t read_count = co_await CountReads() - initial_count;
-    EXPECT_LT(read_count, 10 * kClientCount * 64 / 3);
+    EXPECT_LT(read_count, 10 * kClientCount * 2.5);
     co_return {};
   };
   RunScenario(scenario());
 }
 
-TEST_F(SharedDirectoryTest, SharedSummaryShowsOwnChangesAtOnceAndOthersWithinALease) {
+TEST_F(SharedDirectoryTest, SummaryShowsOwnChangesAtOnceAndOthersWithinItsLag) {
   const auto scenario = [&]() -> Task<Result<>> {
     const FileId directory_id = directory_ids_.back();
     StartPollingClients(100, directory_id);
@@ -170,7 +170,7 @@ TEST_F(SharedDirectoryTest, SharedSummaryShowsOwnChangesAtOnceAndOthersWithinALe
       CO_RETURN_IF_ERROR(
           co_await Create(writer_, {}, {directory_id, std::to_string(count)}, {.mode = S_IFDIR}));
       EXPECT_EQ((co_await GetAttributes(writer_, directory_id)).value().link_count, 2 + count);
-      co_await writer_.scheduler.Sleep(1050ms);
+      co_await writer_.scheduler.Sleep(Timing().GetSummaryLag());
       EXPECT_EQ((co_await GetAttributes(reader_, directory_id)).value().link_count, 2 + count);
       CO_ASSIGN_OR_RETURN(
           const Attributes file,

@@ -32,7 +32,8 @@ TEST(ReplyRulesTest, RefusesNumbersThatWouldOverflow) {
   EXPECT_FALSE(IsAccepted<ReadRequest>({.lease_nanoseconds = INT64_MAX}));
   EXPECT_FALSE(IsAccepted<ReadRequest>({.shard = {.subdirectory_count = INT64_MIN}}));
   EXPECT_FALSE(IsAccepted<ReadRequest>({.renewal_nanoseconds = {INT64_MAX}}));
-  EXPECT_FALSE(IsAccepted<SummaryRequest>(RecentSummary{.age_nanoseconds = INT64_MIN}));
+  EXPECT_FALSE(IsAccepted<ReadShardsRequest>({{.outgoing_count = -1}}));
+  EXPECT_FALSE(IsAccepted<AcceptRequest>({.shard = ShardSummary{.subdirectory_count = INT64_MIN}}));
   EXPECT_FALSE(IsAccepted<FetchRequest>({FetchedRecord{.record = {{{.clock = UINT64_MAX}}}}}));
 }
 

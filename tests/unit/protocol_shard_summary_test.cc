@@ -14,13 +14,15 @@ namespace {
 TEST(ShardSummaryTest, MergeIgnoresOrderGroupingAndRepetition) {
   std::mt19937_64 generator(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (int round = 0; round < 300; ++round) {
-    const uint64_t shard_count = 1U << (round % 7);
     std::vector<NameChange> changes(generator() % 600);
     RecentChanges expected;
     for (NameChange& change : changes) {
       change = {generator() % 1000, static_cast<WallTime>(generator() % 1000),
-                static_cast<uint32_t>(generator() % 20), static_cast<uint16_t>(generator() % shard_count)};
+                static_cast<uint32_t>(generator() % 20)};
+      const RecentChanges previous = expected;
       expected.Add(change);
+      ASSERT_TRUE(expected.Includes(previous));
+      ASSERT_EQ(previous.Includes(expected), previous.changes == expected.changes);
     }
     std::ranges::shuffle(changes, generator);
     std::vector<RecentChanges> parts(5);
@@ -34,24 +36,43 @@ TEST(ShardSummaryTest, MergeIgnoresOrderGroupingAndRepetition) {
   }
 }
 
-TEST(ShardSummaryTest, ChangeWithLowerClockChangesTheTime) {
+TEST(ShardSummaryTest, ChangeWithLowerClockRaisesTheWeightUnlessItIsOvertaken) {
   RecentChanges recent;
   recent.Add({.clock = 100, .time = 5000});
-  for (uint32_t index = 1; index < RecentChanges::kMaxCountPerShard; ++index) {
-    const WallTime previous_time = recent.ComputeTime();
+  for (uint32_t index = 1; index < 2 * RecentChanges::kMaxCount; ++index) {
+    const uint64_t previous_weight = recent.ComputeWeight();
+    const bool is_overtaken = recent.Overtakes(100 - index);
+    EXPECT_EQ(is_overtaken, index >= RecentChanges::kMaxCount);
     recent.Add({.clock = 100 - index, .time = 9000000, .name_hash = index});
-    EXPECT_NE(recent.ComputeTime(), previous_time);
-    EXPECT_LT(recent.ComputeTime(), 5000 + kMaxTimeOffset);
+    EXPECT_EQ(recent.ComputeWeight(), previous_weight + (is_overtaken ? 0 : 100 - index));
+    EXPECT_EQ(SummarizeShard(0, {{recent}}).latest_time, 5000);
   }
+}
+
+TEST(ShardSummaryTest, WeightChangesWhenASecondReplicaStoresAChange) {
+  ShardSummary behind;
+  behind.recent.Add({.clock = 100});
+  ShardSummary ahead = behind;
+  ahead.recent.Add({.clock = 200, .name_hash = 1});
+  ahead.subdirectory_count = 1;
+  EXPECT_FALSE(MergeShardReplies({&ahead, nullptr, nullptr}));
+  const QuorumShard before = MergeShardReplies({&ahead, &behind, &behind}).value_or(QuorumShard{});
+  const QuorumShard undecided = MergeShardReplies({&ahead, nullptr, &behind}).value_or(QuorumShard{});
+  const QuorumShard after = MergeShardReplies({&ahead, &behind, &ahead}).value_or(QuorumShard{});
+  EXPECT_EQ(before.summary, behind);
+  EXPECT_EQ(undecided.summary, ahead);
+  EXPECT_EQ(after.summary, ahead);
+  EXPECT_LT(before.ComputeWeight(), undecided.ComputeWeight());
+  EXPECT_LT(undecided.ComputeWeight(), after.ComputeWeight());
 }
 
 TEST(ShardSummaryTest, RowOfEarlierFormatKeepsItsTimeUntilTheNextChange) {
   constexpr WallTime kStoredTime = 9000000000;
   ShardSummary shard = DecodeShardRow(Encode(kStoredTime) + Encode(int64_t{3}));
-  EXPECT_EQ(shard.recent.ComputeTime(), kStoredTime);
+  EXPECT_EQ(SummarizeShard(0, {shard}).latest_time, kStoredTime);
   EXPECT_EQ(shard.subdirectory_count, 3);
   shard.recent.Add({.clock = 1, .time = 1000});
-  EXPECT_LT(shard.recent.ComputeTime(), 1000 + kMaxTimeOffset);
+  EXPECT_EQ(SummarizeShard(0, {shard}).latest_time, 1000);
   EXPECT_EQ(DecodeShardRow(EncodeShardRow(shard)), shard);
 }
 

@@ -12,8 +12,8 @@ namespace {
 
 using enum OperationType;
 
-// One second, and the error of a simulated clock's rate.
-constexpr Duration kMaxLag = 1001ms;
+// The interval of the summaries, their batch delay, and a lease. A mount's kernel adds up to 0.1 s.
+constexpr Duration kMaxLag = 1550ms;
 constexpr Duration kPollInterval = 20ms;
 
 // The parameter is the number of clients that poll the directory.
@@ -91,11 +91,10 @@ class SimulatedDirectoryLagTest : public testing::TestWithParam<int>, public Dir
   std::optional<CompletedChange> last_change_;  // Empty while a change is in progress.
 };
 
-TEST_P(SimulatedDirectoryLagTest, OtherClientsSeeLinkCountAndTimesWithinASecond) {
+TEST_P(SimulatedDirectoryLagTest, OtherClientsSeeLinkCountAndTimesWithinTheLag) {
   ExpectCorrectRun(ChangePolledDirectory());
 }
 
-// One observer reads the shards. With 200, the servers cache the summary, whose age must count as lag.
 INSTANTIATE_TEST_SUITE_P(ObserverCounts, SimulatedDirectoryLagTest, testing::Values(1, 200),
                          testing::PrintToStringParamName());
 

@@ -9,6 +9,7 @@
 #include "client/directory_summary.h"
 #include "client/inodes.h"
 #include "client/operations.h"
+#include "client/read_shards.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -39,10 +40,9 @@ class SimulatedDirectoryTimesTest : public testing::TestWithParam<int>, public D
     co_return MakeState((co_await GetAttributes(client.GetSession(), directory_id_)).value());
   }
 
-  // What a client without a cache sees after opendir.
+  // What a client sees after opendir.
   Task<DirectoryState> OpenAndStat() {
-    observer_.GetSession().directory_summaries.Erase(MakeInodeKey(directory_id_));
-    EXPECT_TRUE(co_await LoadCompleteSummary(observer_.GetSession(), directory_id_));
+    EXPECT_TRUE(co_await ReadAllShards(observer_.GetSession(), directory_id_));
     co_return co_await Stat(observer_);
   }
 
@@ -62,7 +62,7 @@ class SimulatedDirectoryTimesTest : public testing::TestWithParam<int>, public D
         EXPECT_LE(time, return_time + kMaxTimeOffset) << FormatCall(request);
       }
     }
-    co_await Sleep(1100ms);
+    co_await Sleep(Timing().GetSummaryLag());
     EXPECT_EQ(co_await Stat(client), current) << FormatCall(request);
     EXPECT_EQ(co_await OpenAndStat(), current) << FormatCall(request);
   }
@@ -220,6 +220,7 @@ TEST_P(SimulatedDirectoryTimesTest, FailedCallsChangeNoTime) {
     co_await MakeFile(file, "bytes");
     co_await MakeFile({co_await MakeDirectory(subdirectory), "file"}, "bytes");
     const DirectoryState expected = co_await OpenAndStat();
+    co_await Sleep(Timing().GetSummaryLag());
     const std::array<RecordedOperation, 4> requests{{
         {.type = kRename, .location = file, .destination = subdirectory},
         {.type = kRename, .location = file, .destination = {kRootId, "shot"}},

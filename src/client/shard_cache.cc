@@ -1,0 +1,120 @@
+#include "client/shard_cache.h"
+
+#include <algorithm>
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxDirectoryCount = 4096;
+
+}  // namespace
+
+ShardCache::Directory& ShardCache::TouchDirectory(FileId directory_id) {
+  const TimePoint now = cluster_.scheduler.GetTime();
+  const Timing& timing = cluster_.timing;
+  directories_.Evict(now, timing.GetShardCacheLifetime(), kMaxDirectoryCount, kEvictionsPerUse,
+                     [&](std::string_view, const Directory& directory) {
+                       return now - directory.update_time > 2 * timing.GetSummaryLag();
+                     });
+  Directory& directory = directories_.Touch(MakeInodeKey(directory_id), now);
+  directory.update_time = now;
+  return directory;
+}
+
+// An unchosen change never reaches the inode. The others do, but only after an outage has ended.
+bool ShardCache::IsExpired(const Shard& shard) const {
+  const Timing& timing = cluster_.timing;
+  const Duration lifetime =
+      shard.latest.is_agreed ? timing.GetShardCacheLifetime() : 2 * timing.GetSummaryLag();
+  return shard.update_time < cluster_.scheduler.GetTime() - lifetime;
+}
+
+// The replies to concurrent requests arrive in any order.
+void ShardCache::UpdateShard(Shard& shard, QuorumShard update) {
+  RecentChanges& cached = shard.latest.summary.recent;
+  if (!IsExpired(shard) && !update.summary.recent.Includes(cached)) {
+    if (cached.Includes(update.summary.recent)) return;
+    update.summary.recent.Merge(cached);
+    update.is_agreed = false;
+  }
+  shard.latest = std::move(update);
+  shard.update_time = cluster_.scheduler.GetTime();
+}
+
+void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const AcceptReplies& replies) {
+  if (std::ranges::none_of(replies, &std::optional<AcceptReply>::has_value)) {
+    TouchShard(entry_key).overtaken_clock = cluster_.clock.Tick();
+    return;
+  }
+  ShardReplies shards{};
+  size_t later_change_count = 0;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const std::optional<AcceptReply>& reply = replies[index];
+    if (!reply || !reply->shard) continue;
+    shards[index] = &*reply->shard;
+    later_change_count += reply->has_later_change ? 1 : 0;
+  }
+  std::optional<QuorumShard> merged = MergeShardReplies(shards);
+  if (!merged) return;
+  Shard& shard = TouchShard(entry_key);
+  const Clock clock = GetStampClock(entry_key, value);
+  if (merged->summary.recent.Overtakes(clock) && later_change_count < kQuorumSize)
+    shard.overtaken_clock = std::max(shard.overtaken_clock, clock);
+  UpdateShard(shard, std::move(*merged));
+}
+
+void ShardCache::RecordShardRead(const Key& guard_key, QuorumShard shard, TimePoint start_time) {
+  Shard& cached = TouchShard(guard_key);
+  if (cached.update_time < start_time) cached.update_time = TimePoint::min();
+  UpdateShard(cached, std::move(shard));
+}
+
+void ShardCache::RecordDirectoryRead(FileId directory_id, DirectoryRead read) {
+  TouchDirectory(directory_id).read = read;
+}
+
+bool ShardCache::RecordSourceChange(const Key& source_key, const NameChange& change) {
+  Shard& shard = TouchShard(source_key);
+  shard.source_changes.Add(change);
+  ShardSummary& summary = shard.latest.summary;
+  summary.outgoing_count = std::max<int64_t>(summary.outgoing_count - 1, 0);
+  const auto is_later = [&](const NameChange& other) {
+    return other.name_hash == change.name_hash && other.clock >= change.clock && other != change;
+  };
+  return change.clock > shard.overtaken_clock && std::ranges::none_of(summary.recent.changes, is_later);
+}
+
+bool ShardCache::MayBeOvertaken(const Key& entry_key, Clock clock) {
+  return clock != 0 && clock <= TouchShard(entry_key).overtaken_clock;
+}
+
+bool ShardCache::ListsChange(const Key& entry_key, Clock clock) {
+  const uint32_t name_hash = MakeNameChange(entry_key, clock, 0).name_hash;
+  return std::ranges::any_of(
+      TouchShard(entry_key).latest.summary.recent.changes,
+      [&](const NameChange& change) { return change.name_hash == name_hash && change.clock >= clock; });
+}
+
+ShardCache::DirectoryRead ShardCache::GetDirectoryRead(FileId directory_id) {
+  const Directory* directory = directories_.Find(MakeInodeKey(directory_id));
+  return directory != nullptr ? directory->read : DirectoryRead{};
+}
+
+void ShardCache::MergeInto(FileId directory_id, DirectorySummary& summary, WeightType type) {
+  const Directory* directory = directories_.Find(MakeInodeKey(directory_id));
+  if (directory == nullptr) return;
+  for (const auto& [slot, shard] : directory->shards) {
+    if (IsExpired(shard)) continue;
+    if (shard.source_changes.changes.empty() && type == WeightType::kCurrent) {
+      MergeSummary(summary, SummarizeShard(slot, shard.latest), ShardOrder::kByWeight);
+      continue;
+    }
+    QuorumShard merged = shard.latest;
+    merged.summary.recent.Merge(shard.source_changes);
+    if (type == WeightType::kDecided)
+      merged = {{merged.summary.recent, merged.summary.subdirectory_count}, true};
+    MergeSummary(summary, SummarizeShard(slot, merged), ShardOrder::kByWeight);
+  }
+}
+
+}  // namespace mendfs

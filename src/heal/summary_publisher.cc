@@ -1,0 +1,130 @@
+#include "heal/summary_publisher.h"
+
+#include <map>
+#include <set>
+
+#include "base/test_hooks.h"
+#include "heal/table_cursor.h"
+#include "rpc/call.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kBatchSize = 256;
+// For each destination set. The other keys wait for a later interval.
+constexpr size_t kMaxPendingKeyCount = 16 * kBatchSize;
+
+class SummaryPublisher {
+ public:
+  explicit SummaryPublisher(HealContext& context)
+      : context_(context), replica_(context.replica), marks_(replica_.records.GetChangedShards()) {}
+
+  Task<> Run() {
+    const Duration interval = replica_.timing.summary_interval;
+    while (true) {
+      // All servers publish at the same clock, so that one accept of an inode carries all of its shards.
+      co_await context_.scheduler.Sleep(interval - Duration(replica_.identity.GetClock().Tick()) % interval);
+      for (TableCursor cursor(replica_.store, Table::kChangedShards, kBatchSize); !cursor.IsAtEnd();) {
+        std::vector<Key> keys = GetKeys(co_await cursor.ReadBatch());
+        std::erase_if(keys, [this](const Key& key) { return !CanPublish(key); });
+        if (!keys.empty() && !co_await PublishBatch(std::move(keys))) break;
+      }
+    }
+  }
+
+ private:
+  struct Publication {
+    std::vector<Key> keys;
+    PublishSummariesRequest request;
+  };
+
+  size_t GetDestination(const Key& guard_key) const {
+    return context_.GetMap().GetSetIndex(GetSlot(MakeInodeKey(GetFileId(guard_key))));
+  }
+
+  bool CanPublish(const Key& guard_key) {
+    if (!context_.IsInOwnSet(guard_key) || !IsCanonicalKey(guard_key)) {
+      marks_.StartPublication(guard_key);
+      marks_.FinishPublication(guard_key);
+      return false;
+    }
+    const std::set<Key>& pending = pending_keys_[GetDestination(guard_key)];
+    return pending.size() < kMaxPendingKeyCount && !pending.contains(guard_key) &&
+           !replica_.lost_keys.Contains(guard_key);
+  }
+
+  // This replica's summary may lack acknowledged changes, or have unchosen ones, so it publishes a quorum's.
+  // Whichever replica changes afterwards publishes again, with a higher clock. Returns false without a
+  // quorum.
+  Task<bool> PublishBatch(std::vector<Key> keys) {
+    const RowPins pins = co_await replica_.records.PinRows(keys, KeyAccess::kRead);
+    if (!replica_.identity.IsVoting()) co_return false;
+    const Clock read_clock = replica_.identity.GetClock().Tick();
+    ReadShardsRequest request{keys, read_clock};
+    std::vector<ShardSummary> own_shards;
+    for (const Key& key : keys) {
+      marks_.StartPublication(key);
+      own_shards.push_back(replica_.records.LoadShard(key));
+      request.fingerprints.push_back(own_shards.back().ComputeFingerprint());
+    }
+    replica_.identity.CoverClock(read_clock);
+    co_await replica_.WaitUntilDurable();
+    const auto [first_peer, second_peer] = replica_.identity.GetPeerIndexes();
+    const size_t own_index = replica_.identity.GetReplicaIndex();
+    Call call(context_.GetPeers(), std::move(request));
+    co_await call.GatherQuorum({.order = {first_peer, second_peer, own_index}, .total_count = kQuorumSize});
+    if (!replica_.identity.IsVoting()) co_return false;
+    call.replies[own_index] = std::move(own_shards);
+    std::map<size_t, Publication> publications;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const std::optional<QuorumShard> shard = MergeShardReplies(SelectShard(call.replies, index));
+      if (!shard) co_return false;
+      if (shard->is_agreed) {
+        // This replica's list can lack changes whose entries it learned before their guard, and can have
+        // unchosen ones that it merged in a rebuild.
+        replica_.records.AdoptShardChanges(keys[index], shard->summary.recent);
+      } else {
+        marks_.Mark(keys[index]);
+      }
+      const DirectorySummary summary = SummarizeShard(GetSlot(keys[index]), *shard, read_clock);
+      Publication& publication = publications[GetDestination(keys[index])];
+      publication.request.updates.push_back(
+          {GetFileId(keys[index]), summary.latest_clock, summary.latest_time, summary.shards.front()});
+      publication.keys.push_back(keys[index]);
+    }
+    for (auto& [set_index, publication] : publications) sends_.Spawn(Send(set_index, std::move(publication)));
+    co_return true;
+  }
+
+  // The marks of a failed publication stay for a later interval.
+  Task<> Send(size_t set_index, Publication publication) {
+    std::set<Key>& pending = pending_keys_[set_index];
+    pending.insert(publication.keys.begin(), publication.keys.end());
+    ReplicaSet& set = context_.GetSession().cluster.GetSet(set_index);
+    bool is_published = false;
+    // All senders choose the same writer, so that the writers of an inode do not contend.
+    for (const size_t replica_index : set.OrderVoters()) {
+      const TimePoint deadline = context_.scheduler.GetTime() + replica_.timing.operation_timeout;
+      is_published =
+          (co_await CallReplica(set, replica_index, publication.request, deadline, true)).has_value();
+      if (is_published) break;
+      CountBranch("summary sent to another writer");
+    }
+    for (const Key& key : publication.keys) {
+      pending.erase(key);
+      if (is_published || !IsEnabled(SafetyRule::kSummaryIsRepublished)) marks_.FinishPublication(key);
+    }
+  }
+
+  HealContext& context_;
+  Replica& replica_;
+  ChangedShards& marks_;
+  std::map<size_t, std::set<Key>> pending_keys_;  // By destination set.
+  TaskScope sends_;
+};
+
+}  // namespace
+
+Task<> PublishSummaries(HealContext& context) { co_await SummaryPublisher(context).Run(); }
+
+}  // namespace mendfs

@@ -1,0 +1,11 @@
+// Sends the summaries of this replica's changed shards to the sets of their directories' inodes.
+#pragma once
+
+#include "heal/heal_context.h"
+
+namespace mendfs {
+
+// Never returns. Each replica that stored a change publishes it, so the loss of one delays nothing.
+Task<> PublishSummaries(HealContext& context);
+
+}  // namespace mendfs

@@ -1,0 +1,35 @@
+#include "heal/summary_writer.h"
+
+#include "client/directory_summary.h"
+
+namespace mendfs {
+
+Task<Outcome<EmptyReply>> SummaryWriter::WriteSummaries(const PublishSummariesRequest& request) {
+  std::vector<std::shared_ptr<Batch>> batches;
+  for (const SummaryUpdate& update : request.updates) {
+    std::shared_ptr<Batch>& batch = open_batches_[update.directory_id];
+    if (batch == nullptr) {
+      batch = std::make_shared<Batch>(context_.scheduler);
+      writes_.Spawn(WriteBatch(update.directory_id, batch));
+    }
+    MergeSummary(
+        batch->summary,
+        {.latest_clock = update.latest_clock, .latest_time = update.latest_time, .shards = {update.shard}},
+        ShardOrder::kByReadClock);
+    batches.push_back(batch);
+  }
+  for (const std::shared_ptr<Batch>& batch : batches) {
+    if (!batch->is_stored.has_value()) co_await batch->finished.Wait();
+    if (batch->is_stored != true) co_return tl::unexpected(Status::kBusy);
+  }
+  co_return EmptyReply{};
+}
+
+Task<> SummaryWriter::WriteBatch(FileId directory_id, std::shared_ptr<Batch> batch) {
+  co_await context_.scheduler.Sleep(context_.replica.timing.summary_batch_delay);
+  open_batches_.erase(directory_id);
+  batch->is_stored = (co_await StoreSummary(context_.GetSession(), directory_id, batch->summary)).has_value();
+  batch->finished.NotifyAll();
+}
+
+}  // namespace mendfs

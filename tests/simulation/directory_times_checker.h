@@ -1,0 +1,25 @@
+// Checks that a program which lists a directory again whenever its times differ never keeps an old listing.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/result.h"
+#include "simulation/history.h"
+
+namespace mendfs {
+
+// A stat of a directory, and a listing that began after it. Both have succeeded.
+struct TimesObservation {
+  const RecordedOperation* status = nullptr;
+  const RecordedOperation* listing = nullptr;
+  // Set if the session has read all shards before the stat, as opendir does. The earlier events are below it.
+  std::optional<EventIndex> open_index;
+  // That read has found two equal replicas of each shard. Otherwise the link count may lag.
+  bool is_agreed = false;
+};
+
+// REQUIRES: each name of the directory is added at most once.
+Result<> CheckDirectoryTimes(const History& history, std::span<const TimesObservation> observations);
+
+}  // namespace mendfs
