@@ -79,6 +79,13 @@ std::optional<std::string> FindOutage(std::span<const ServerBacklog> members, si
   return std::nullopt;
 }
 
+void AddIncidentNotes(const ServerStatus& status, size_t server_index, std::vector<std::string>& notes) {
+  for (const Incident& incident : status.incidents) {
+    notes.push_back(fmt::format("server {} has seen for {} s that {} {}", server_index,
+                                Duration(incident.age_nanoseconds) / 1s, incident.subject, incident.cause));
+  }
+}
+
 struct SetAssessment {
   Health health = Health::kHealthy;
   std::optional<SetCapacity> capacity;
@@ -136,6 +143,7 @@ Assessment AssessHealth(const HealSummary& summary) {
   for (auto& [health, problem] : problems) assessment.problems.push_back(std::move(problem));
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     const ServerBacklog& server = summary.servers[index];
+    if (server.status) AddIncidentNotes(*server.status, index, assessment.notes);
     if (!server.status || server.status->damaged_blob_count == 0) continue;
     assessment.notes.push_back(
         fmt::format("server {} has found {} damaged blobs on its disk since it started (set {}, {})", index,

@@ -80,6 +80,8 @@ struct Timing {
   // A mount logs a call that takes longer than this, and then no other for the interval.
   Duration slow_call_latency = 100ms;
   Duration slow_call_log_interval = 1s;
+  // A fault, and its end, are logged once they have lasted for this long.
+  Duration incident_delay = 1s;
   // Tombstones, and the authors of a value, are kept for this long, in which outages hardly count.
   Duration history_lifetime = 30s;
 
@@ -98,6 +100,7 @@ struct Timing {
   Duration GetMinProbeInterval() const { return hedge_delay / 10; }
   Duration GetMaxOutageProbeInterval() const { return round_timeout / 4; }
   bool WaitsForOutages() const { return outage_timeout > Duration::zero(); }
+  Duration GetIncidentSampleInterval() const { return incident_delay / 4; }
   // A key counts as contended for this long after another proposer has delayed this one.
   Duration GetContentionWindow() const { return 2 * lock_duration; }
   // A client stores the inode of its new file, and withdraws the predicted rename, after this long.

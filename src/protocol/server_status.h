@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/incident_log.h"
 #include "cluster/membership.h"
 #include "protocol/latency_histogram.h"
 
@@ -96,6 +97,7 @@ struct ServerStatus {
   uint64_t lost_key_count =
       0;  // Keys that the replica refuses, because it may have lost their latest record.
   uint64_t scrubbed_bytes = 0;
+  std::vector<Incident> incidents;
   uint64_t corrupt_message_count = 0;  // Received since the replica was opened.
   ReplicaCounters counters;
   uint32_t client_count = 0;  // The connected clients that send a ReachabilityReport.

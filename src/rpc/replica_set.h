@@ -26,6 +26,7 @@ class ReplicaSet {
   ReplicaSet(ClusterClient& cluster, size_t set_index);
 
   ClusterClient& GetCluster() const { return cluster_; }
+  size_t GetIndex() const { return set_index_; }
   const Timing& GetTiming() const;
   // After this long, a silent replica is pinged and another one is asked. It grows with the latency of the
   // set, because hedges and pings feed congestion. See journal/scale.md.

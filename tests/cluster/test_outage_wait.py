@@ -21,7 +21,7 @@ WAITING_OPTIONS = "outage_timeout=900"
 # Beyond the default refusal, which takes up to 8 s.
 OUTAGE_SECONDS = 12
 
-# Python repeats a call after EINTR, so the calls go through ctypes. Runs the expression after a line of input.
+# Python repeats a call after EINTR, so the calls go through ctypes. A line of input starts the call.
 CALLER_SCRIPT = """
 import ctypes, fcntl, mmap, os, signal, sys
 libc = ctypes.CDLL(None, use_errno=True)
@@ -133,7 +133,8 @@ def test_signal_ends_the_wait_with_eio_if_the_outcome_is_unknown(start_cluster):
     path = cluster.mounts[0] / "file"
     path.write_bytes(b"content")
     # Between two writes the mount keeps its ballot, so the failing one has sent its accept.
-    with start_caller(path, "next(-1 for _ in iter(int, 1) if libc.pwrite(descriptor, b'x', 1, 0) < 0)") as caller:
+    expression = "next(-1 for _ in iter(int, 1) if libc.pwrite(descriptor, b'x', 1, 0) < 0)"
+    with start_caller(path, expression) as caller:
         print(file=caller.stdin)
         wait_until(lambda: path.read_bytes() == b"xontent", "the first write")
         with stop_servers(cluster, "pause", 0, 1):

@@ -62,10 +62,12 @@ class SimulatedOutageWaitTest : public testing::Test, public DirectedRun {
 
   // The servers store the append, and the writer gets no reply before they all crash.
   Task<> CrashDuringAppend(SimulatedClient& writer, FileId file_id, TaskGroup& calls) {
+    co_await Sleep(2s);
     co_await AppendByte(writer, file_id);
     for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Block(server.host, writer.host);
     calls.Spawn(AppendByte(writer, file_id));
     co_await Sleep(20ms);
+    EXPECT_EQ(co_await GetSize(file_id), 3);
     CrashServers(0, kReplicaCount, CrashType::kPowerLoss);
   }
   void UnblockReplies(SimulatedClient& writer) {
@@ -129,7 +131,7 @@ TEST_F(SimulatedOutageWaitTest, ALostCreateLearnsItsOutcomeAlthoughALaterTombsto
     TaskGroup calls(client_.host);
     calls.Spawn(Execute(creator, {.type = kCreate, .location = created}));
     co_await Execute({.type = kUnlink, .location = removed});
-    co_await Sleep(1500ms);
+    co_await Sleep(5s);
     for (SimulatedServer& server : cluster_.servers) server.host.SetFrozen(true);
     co_await Sleep(120s);
     cluster_.fabric.ResetConnections(creator.host);
