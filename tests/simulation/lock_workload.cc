@@ -142,6 +142,7 @@ class LockRun final : public TestHooks {
       acknowledged_counts_.push_back(0);
       const LockCaller caller{file_id_, section, owner_id};
       const RangeLock lock = DrawLock();
+      const CallContext call(session.cluster.tracer.calls);
       const Duration start_time = silences_->GetTime();
       Result<> result = co_await locks.SetLock(caller, {.lock = lock}, allow_wait);
       if (result) {
