@@ -152,6 +152,7 @@ Task<Result<>> UpdateEntry(Session& session, const Key& key, EntryUpdateOptions 
   // An update that has intents on other keys must not wait for a leader, which may be waiting for them.
   if (options.condition != NameCondition::kNone && !options.own_id && options.mode == UpdateMode::kCombined)
     options.mode = UpdateMode::kUnlessContended;
+  session.recent_names.RecordNameChange();
   EntryUpdate update(session, key, options, mutator);
   Result<> result = co_await update.Run();
   if (HasErrorCode(result, kIsContended)) result = co_await update.RunInBatch();

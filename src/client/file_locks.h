@@ -37,6 +37,10 @@ class FileLocks {
   Task<Result<>> SetLock(LockCaller caller, FileLockRequest request,
                          absl::FunctionRef<Result<>()> check_may_wait,
                          std::function<bool()> is_owned_by_process = nullptr);
+  // The caller's ranges, as far as the session knows.
+  std::vector<RangeLock> ListRanges(const LockCaller& caller, LockFamily family) const;
+  // Gives up what the granted `request` has added to `previous_ranges`, at the latest with the next renewal.
+  Task<> RevertLock(LockCaller caller, FileLockRequest request, std::vector<RangeLock> previous_ranges);
   // F_GETLK. The process id is 0 unless the holder is in this session.
   Task<Result<std::optional<LockConflict>>> FindConflict(LockCaller caller, FileLockRequest request);
 
@@ -69,14 +73,17 @@ class FileLocks {
     std::set<uint64_t> description_ids;
     LockHolders own_entry;  // A copy of its ranges in the inode. Empty unless it has some.
     bool is_updating = false;
-    // A change that weakens no range has failed with EIO. The next successful renewal finds its outcome.
+    // A change has failed with EIO. The next successful renewal finds its outcome.
     bool has_unresolved_change = false;
+    // Unlocks and downgrades that own_entry has, and that the inode may lack. They precede any other change.
+    std::vector<FileLockRequest> pending_releases;
     // Set if it has joined a holder: the latest renewal count of that holder that it has seen.
     std::optional<uint32_t> seen_renewal_count;
     TimePoint closing_expiry = TimePoint::min();
 
     // `entry` has the ranges that it now holds under `id`.
     void AdoptGrant(OperationId id, LockHolders entry);
+    void DeferRelease(const FileLockRequest& request);
     // Ends the unresolved change. `entry` is this holder's entry in a value that was chosen after it.
     void AdoptEntry(const LockHolder& entry);
   };
@@ -109,6 +116,8 @@ class FileLocks {
   Task<Attempt> UpdateHolder(FileId file_id, HolderPointer holder, FileLockRequest request);
   Task<Attempt> ApplyRequest(FileId file_id, HolderPointer holder, FileLockRequest request, UpdateMode mode,
                              FollowerChange change_followers);
+  Task<Result<>> ApplyPendingReleases(FileId file_id, HolderPointer holder);
+  Task<> FinishPendingReleases(FileId file_id);
   // A first lock can, and so can the release by a member.
   bool CanJoinBatch(FileId file_id, const Holder& holder, const FileLockRequest& request) const;
   Task<Attempt> LockInBatch(FileId file_id, HolderPointer holder, FileLockRequest request);

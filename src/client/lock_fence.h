@@ -17,7 +17,7 @@ struct LockGrant {
     kRequested,
     kHeld,
     kReleased,  // Set before the accept that removes the entry is sent.
-    kLost,      // Evicted, or unknown after a failed unlock or downgrade. Final.
+    kLost,      // Evicted, or unknown after a failed downgrade that also added bytes. Final.
   };
 
   OperationId holder_id;

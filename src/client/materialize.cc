@@ -96,6 +96,12 @@ Task<Result<>> Materialize(Session& session, const Key& entry_key, FileId file_i
   if (IsKnownMaterialized(session, file_id)) co_return {};
   const Key inode_key = MakeInodeKey(file_id);
   session.cluster.clock.Observe(creation.ballot.clock);
+  // Each walk through a new directory comes here until its entry is settled.
+  const SnapshotPointer leased = session.reader.FindLeasedValue(inode_key);
+  if (leased && leased->value.HasContent() && leased->version.ballot.epoch >= creation.ballot.epoch) {
+    MarkMaterialized(session, file_id);
+    co_return {};
+  }
   FifoLock lock(session.cluster, MakeBatchRequest(inode_key, kCreationLockScope, session.proposer.GetId()));
   bool is_materialized = false;
   if (creation.ballot.proposer != session.proposer.GetId()) {

@@ -4,6 +4,8 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxNameCount = 16384;
+// Several times the lookups of one publish.
+constexpr uint64_t kMaxPreparingLookupCount = 16;
 
 }  // namespace
 
@@ -21,6 +23,10 @@ void RecentNames::Add(const Key& key, Name name) {
   const TimePoint now = scheduler_.GetTime();
   names_.Evict(now, lifetime_, kMaxNameCount, kEvictionsPerUse);
   names_.Touch(key, now) = std::move(name);
+}
+
+bool RecentNames::ExpectsNameChange(std::string_view name) const {
+  return file_lookup_count_ < kMaxPreparingLookupCount || PredictFinalName(name);
 }
 
 bool RecentNames::IsPrediction(const Key& key, const Intent& intent) {

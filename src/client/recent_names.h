@@ -35,10 +35,16 @@ class RecentNames {
   // Hands the link and the intent over to the rename that was predicted.
   std::optional<std::pair<Link, Intent>> TakePrediction(const Key& key, const Key& destination_key);
 
+  // A lookup that prepares must ask the two replicas that all writers use, so a mere reader stops doing so.
+  bool ExpectsNameChange(std::string_view name) const;
+  void CountFileLookup() { ++file_lookup_count_; }
+  void RecordNameChange() { file_lookup_count_ = 0; }
+
  private:
   Scheduler& scheduler_;
   Duration lifetime_;
   ExpiringMap<Name> names_;
+  uint64_t file_lookup_count_ = 0;  // Of files and absent names, since the session last changed a name.
 };
 
 }  // namespace mendfs

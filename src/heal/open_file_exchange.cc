@@ -53,6 +53,7 @@ Task<> ExchangeOpenFiles(HealContext& context, size_t peer_index) {
     const LogPosition position = context.replica.store.GetPosition();
     const bool is_copied = co_await CopyOpenFiles(context, peer_index);
     co_await context.replica.store.WaitUntilDurable(position);
+    if (!is_copied) context.open_files.RecordMissedExchange();
     if (is_copied && context.replica.identity.IsVoting()) {
       context.quorum_clock.RecordEvidence(start_time, context.scheduler.GetTime());
       context.open_files.EraseSilentClients();

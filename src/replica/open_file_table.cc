@@ -109,11 +109,16 @@ void OpenFileTable::EraseSilentClients() {
   // A reported silence lags. Without a margin, the replicas would keep copying the client from each other.
   const Duration max_silence =
       replica_.timing.GetSilenceLimit() + kMarginIntervalCount * clock_.GetEvidenceInterval();
+  const bool may_peer_lag =
+      missed_exchange_time_ > replica_.scheduler.GetTime() - replica_.timing.orphan_lifetime;
   for (auto position = clients_.begin(); position != clients_.end();) {
     auto& [client_id, client] = *position;
     // The versions of empty buckets stay until the peers have had the time to fetch them.
     const bool has_files = client.checksum != 0;
-    if (GetSilence(client) < (has_files ? max_silence : replica_.timing.orphan_lifetime)) {
+    const bool is_needed_by_peer =
+        !has_files && may_peer_lag && clients_.size() <= kMaxReportingClientCount / 2;
+    if (is_needed_by_peer ||
+        GetSilence(client) < (has_files ? max_silence : replica_.timing.orphan_lifetime)) {
       ++position;
       continue;
     }

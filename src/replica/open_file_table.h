@@ -33,6 +33,8 @@ class OpenFileTable {
   // Takes a peer's newer sequence. Returns true if the peer may also have newer buckets.
   bool MergeSummary(const ClientSummary& summary);
   void EraseSilentClients();
+  // An exchange with a peer has failed, so that peer may keep lists that are outdated by now.
+  void RecordMissedExchange() { missed_exchange_time_ = replica_.scheduler.GetTime(); }
   // Writes the rows of the changed buckets, unless the store's reserve is exhausted.
   void SaveChanges();
 
@@ -68,6 +70,7 @@ class OpenFileTable {
   Replica& replica_;
   const QuorumClock& clock_;
   std::map<ClientId, Client> clients_;
+  TimePoint missed_exchange_time_ = TimePoint::min();
   absl::btree_map<FileId, uint32_t> client_counts_;
   std::set<std::pair<ClientId, uint8_t>> unsaved_buckets_;  // With the index of the bucket.
   size_t file_count_ = 0;                                   // The sum of client_counts_.

@@ -17,7 +17,7 @@ class ExecutableUseTest : public testing::TestWithParam<size_t>, public Directed
     EXPECT_TRUE(HasErrorCode(co_await CheckNotExecuted(client_.GetSession(), file_id_), ETXTBSY));
   }
 
-  // The other replicas forget a client without open files after Timing::orphan_lifetime.
+  // A healthy set forgets a client without open files after Timing::orphan_lifetime.
   Task<> EndExecution() {
     use_.reset();
     co_await Sleep(4 * Timing().orphan_lifetime);
@@ -42,6 +42,22 @@ TEST_P(ExecutableUseTest, IdleClientCorrectsARestartedReplica) {
     co_await EndExecution();
     server_.Start();
     co_await ExpectWritableAfterHeartbeatInterval();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_P(ExecutableUseTest, PeersCorrectARestartedReplicaAfterTheClientHasEnded) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartExecution();
+    server_.Crash(CrashType::kProcess);
+    co_await EndExecution();
+    executor_.Restart(CrashType::kProcess);
+    co_await Sleep(2 * Timing().silent_client_lifetime);
+    server_.Start();
+    for (int count = 0; count < 30; ++count) {
+      co_await Sleep(1s);
+      EXPECT_TRUE(co_await CheckNotExecuted(client_.GetSession(), file_id_));
+    }
   };
   ExpectCorrectRun(scenario());
 }

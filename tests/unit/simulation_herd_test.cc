@@ -1,6 +1,7 @@
 // All tasks of a job create the same names. The cost for each must not depend on their number.
 #include <set>
 
+#include "rpc/call.h"
 #include "unit/simulation_herd_fixture.h"
 
 namespace mendfs {
@@ -72,6 +73,32 @@ TEST_F(CreationHerdTest, AllOpenOneFileWithCreate) {
     EXPECT_EQ(file_ids_.size(), 1);
     EXPECT_LT(cost.duration / kRoundTrip, 75);
     EXPECT_LT(cost.request_count, 30);
+  };
+  RunScenario(scenario());
+}
+
+// A mount cannot tell whether a create will follow a lookup.
+TEST_F(CreationHerdTest, MissesOfReadersSpreadOverAllReplicas) {
+  constexpr int kNameCount = 100;
+  const auto miss_names = [&](Session& session, size_t /*client_index*/) -> Task<> {
+    for (int index = 0; index < kNameCount; ++index) {
+      const Location location{kRootId, fmt::format("module{}.py", index)};
+      EXPECT_TRUE(HasErrorCode(co_await LookUp(session, root_, location, LookupPurpose::kCreate), ENOENT));
+    }
+  };
+  const auto count_reads = [&](size_t replica_index) -> Task<uint64_t> {
+    uint64_t read_count = 0;
+    for (size_t index = 0; index < client_.GetSession().cluster.GetSetCount(); ++index) {
+      ReplicaSet& set = client_.GetSession().cluster.GetSet(index);
+      read_count += (co_await CallReplica(set, replica_index, StatusRequest{})).value().counters.read_count;
+    }
+    co_return read_count;
+  };
+  const auto scenario = [&]() -> Task<> {
+    AddClients(100);
+    EXPECT_LT((co_await RunHerd("misses", miss_names)).request_count, 2.2 * kNameCount);
+    const uint64_t first_count = co_await count_reads(0);
+    EXPECT_GT(co_await count_reads(2), first_count * 2 / 3);
   };
   RunScenario(scenario());
 }

@@ -187,7 +187,7 @@ class UnknownLockOutcomeTest : public SharedLockTest,
   }
 
   // Drops the accepts of the last reader's change, or their replies.
-  Task<> FailChange(RangeLock lock) {
+  Task<> FailChange(RangeLock lock, int expected_code = EIO) {
     SimulatedClient& client = *readers_.back();
     const bool is_received = std::get<1>(GetParam());
     const auto set_links = [&](auto set_link) {
@@ -208,7 +208,7 @@ class UnknownLockOutcomeTest : public SharedLockTest,
     const Result<> result =
         co_await client.GetSession().file_locks.SetLock(caller_, {family_, lock}, RefuseWait);
     cluster_.fabric.observe_request = nullptr;
-    EXPECT_TRUE(HasErrorCode(result, EIO));
+    EXPECT_EQ(result ? 0 : result.error().code, expected_code);
     cluster_.fabric.ForgetConnections(client.host);
     set_links(&NetworkFabric::Unblock);
   }
@@ -245,14 +245,42 @@ TEST_P(UnknownLockOutcomeTest, AReleaseAfterAFailedUpgradeKeepsTheOtherLocks) {
   ExpectCorrectRun(scenario());
 }
 
-TEST_P(UnknownLockOutcomeTest, AFailedPartialUnlockFailsLaterIo) {
+TEST_P(UnknownLockOutcomeTest, APartialUnlockIsRepeatedAndKeepsTheOtherRanges) {
+  const auto lock_range = [&](ByteRange range) {
+    return client_.GetSession().file_locks.SetLock(caller_, {family_, {LockMode::kExclusive, range}},
+                                                   RefuseWait);
+  };
   const auto scenario = [&]() -> Task<> {
     co_await StartAndLockReaders();
-    co_await FailChange({LockMode::kUnlocked, {0, 5}});
-    EXPECT_TRUE(
-        HasErrorCode(readers_.back()->GetSession().file_locks.MakeFence(caller_).CheckKnownState(), EIO));
-    for (SimulatedClient* reader : readers_) co_await Close(*reader);
+    co_await FailChange({LockMode::kUnlocked, {0, 5}}, 0);
+    co_await Sleep(Timing().file_lock_timeout);
+    for (SimulatedClient* reader : std::span(readers_).first(readers_.size() - 1)) co_await Close(*reader);
+    co_await Sleep(3 * Timing().file_lock_timeout);
+    EXPECT_TRUE(co_await lock_range({0, 5}));
+    EXPECT_TRUE(HasErrorCode(co_await lock_range({5, 6}), EAGAIN));
+    co_await ExpectReadable(*readers_.back());
+    co_await Close(*readers_.back());
     co_await ExpectGrantAfterTimeout(client_);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SharedLockTest, AGrantIsRevertedAfterAnOutage) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartReaders(1, LockFamily::kFcntl);
+    FileLocks& locks = readers_[0]->GetSession().file_locks;
+    EXPECT_TRUE(co_await locks.SetLock(caller_, {family_, {LockMode::kShared, {10, 20}}}, RefuseWait));
+    EXPECT_TRUE(co_await locks.SetLock(caller_, {family_, {LockMode::kExclusive, {30, 40}}}, RefuseWait));
+    const std::vector<RangeLock> previous_ranges = locks.ListRanges(caller_, family_);
+    const FileLockRequest request{family_, {LockMode::kExclusive, {15, 50}}};
+    EXPECT_TRUE(co_await locks.SetLock(caller_, request, RefuseWait));
+    for (const size_t index : {0, 1}) GetServer(index).Crash(CrashType::kProcess);
+    co_await locks.RevertLock(caller_, request, previous_ranges);
+    for (const size_t index : {0, 1}) GetServer(index).Start();
+    co_await Sleep(Timing().file_lock_timeout);
+    EXPECT_EQ(Encode((co_await ReadHolders()).at(0).locks), Encode(previous_ranges));
+    co_await locks.RevertLock(caller_, request, {});
+    EXPECT_TRUE((co_await ReadHolders()).empty());
   };
   ExpectCorrectRun(scenario());
 }
