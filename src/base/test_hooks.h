@@ -54,6 +54,8 @@ class TestHooks {
   virtual ~TestHooks() = default;
   virtual bool IsDisabled(SafetyRule rule) const = 0;
   virtual void CountBranch(std::string_view name) = 0;
+  // A server starts a request that could have waited, for which a simulated host may be charged CPU time.
+  virtual void RecordDispatch() {}
 
   size_t max_scan_row_count = SIZE_MAX;
   size_t max_unsynced_bytes = SIZE_MAX;

@@ -57,7 +57,9 @@ Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& k
     CO_ASSIGN_OR_RETURN(const SnapshotPointer current, co_await session.reader.Read(key));
     if (!current->value.intent || current->value.intent->id != intent.id) co_return std::nullopt;
     if (policy == FencePolicy::kFenceAtOnce) break;
-    const Duration remaining_time = session.cluster.timing.lock_duration - clock.GetAge(intent.id.clock);
+    const Duration remaining_time =
+        session.cluster.peak_delay.ExtendTimeout(session.cluster.timing.lock_duration) -
+        clock.GetAge(intent.id.clock);
     if (remaining_time > Duration::zero() && co_await retry.BackOff(remaining_time)) continue;
     if (policy == FencePolicy::kIgnoreOwner) break;
     FifoLock owner_lock(session.cluster, {.key = intent.commit_key, .scope = intent.id, .only_waits = true});

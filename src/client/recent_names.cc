@@ -20,8 +20,9 @@ std::optional<std::string_view> PredictFinalName(std::string_view name) {
 }
 
 void RecentNames::Add(const Key& key, Name name) {
-  const TimePoint now = scheduler_.GetTime();
-  names_.Evict(now, lifetime_, kMaxNameCount, kEvictionsPerUse);
+  const TimePoint now = cluster_.scheduler.GetTime();
+  const Duration lifetime = cluster_.peak_delay.ExtendTimeout(cluster_.timing.ownership_lifetime);
+  names_.Evict(now, lifetime, kMaxNameCount, kEvictionsPerUse);
   names_.Touch(key, now) = std::move(name);
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/expiring_map.h"
 #include "protocol/value.h"
+#include "rpc/cluster_client.h"
 
 namespace mendfs {
 
@@ -22,7 +23,7 @@ class RecentNames {
     bool is_withdrawn = false;     // No commit will be sent.
   };
 
-  RecentNames(Scheduler& scheduler, Duration lifetime) : scheduler_(scheduler), lifetime_(lifetime) {}
+  explicit RecentNames(const ClusterClient& cluster) : cluster_(cluster) {}
 
   void Add(const Key& key, Name name);
   // Only a hint: another client may have changed the entry. Valid until a suspension.
@@ -41,8 +42,7 @@ class RecentNames {
   void RecordNameChange() { file_lookup_count_ = 0; }
 
  private:
-  Scheduler& scheduler_;
-  Duration lifetime_;
+  const ClusterClient& cluster_;
   ExpiringMap<Name> names_;
   uint64_t file_lookup_count_ = 0;  // Of files and absent names, since the session last changed a name.
 };

@@ -10,7 +10,7 @@ Session::Session(Scheduler& scheduler, Network& network, ClusterMap cluster_map,
       proposer(cluster),
       reader(cluster, proposer),
       file_ids(cluster, proposer),
-      recent_names(scheduler, timing.ownership_lifetime),
+      recent_names(cluster),
       open_files(*this),
       file_locks(*this),
       settle_queue(*this) {

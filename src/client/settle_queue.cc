@@ -49,7 +49,8 @@ Task<> SettleQueue::Run() {
   while (true) {
     if (receipts_.empty() && creations_.empty()) co_await work_added_.Wait();
     co_await session_.scheduler.Sleep(session_.cluster.timing.client_settle_delay);
-    StartBatch(session_.scheduler.GetTime());
+    // A slow write and rename settle the creation themselves.
+    StartBatch(session_.scheduler.GetTime() - session_.cluster.peak_delay.ExtendTimeout({}));
   }
 }
 

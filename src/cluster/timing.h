@@ -60,6 +60,8 @@ struct Timing {
   Duration server_settle_delay = 3s;
   // Peers compare their pending keys at this interval.
   Duration digest_interval = 200ms;
+  // A saturated server polls its sockets again after it has started requests for this long.
+  Duration request_step = 2ms;
   // Background work yields to requests after this long. See journal/heal-pacing.md.
   Duration repair_step = 400us;
   // The next three are measured on a QuorumClock.

@@ -27,6 +27,14 @@ Task<> ReloadChanges(HealContext& context, UnfinishedChanges& changes, TimePoint
   }
 }
 
+// A slow client is not dead. It defers its own settling by one extension, and needs half another to finish
+// it.
+Duration GetSettleDelay(const HealContext& context) {
+  const Timing& timing = context.replica.timing;
+  return std::max(timing.server_settle_delay,
+                  ExtendTimeout(timing.GetCreationSettleDelay(), context.GetClientDelay() * 3 / 2, timing));
+}
+
 Task<Result<>> SettleChange(HealContext& context, Key key) {
   CountBranch("server settles an abandoned change");
   co_return co_await SettleAbandonedKey(context.GetSession(), std::move(key));
@@ -47,8 +55,7 @@ Task<> SettleAbandonedChanges(HealContext& context) {
       reload.Spawn(ReloadChanges(context, changes, boot_time));
     for (auto change = start_times.begin(); change != start_times.end() && !IsBehindPeer(context);) {
       const auto [key, start_time] = *change;
-      if (context.scheduler.GetTime() - start_time >=
-          replica.timing.server_settle_delay + GetTurnDelay(replica, key))
+      if (context.scheduler.GetTime() - start_time >= GetSettleDelay(context) + GetTurnDelay(replica, key))
         co_await pool.StartTask(key, SettleChange(context, key));
       co_await context.scheduler.YieldIfStepOver();
       change = start_times.upper_bound(key);

@@ -272,7 +272,12 @@ Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
     }
   }
   TaskGroup repairs(context_.scheduler);
+  const Duration min_age = ExtendTimeout({}, context_.GetClientDelay(), context_.replica.timing);
   for (const BatchItem& target : targets) {
+    // The accept may still wait in the queue of the peer, and a repair would preempt its client.
+    if (min_age > Duration() && context_.replica.records.LoadState(batch.GetKey(target.index)).change_time >
+                                    context_.scheduler.GetTime() - min_age)
+      continue;
     CountBranch("healer repairs an unchosen version");
     co_await repairs.WaitUntilBelow(kMaxConcurrentRepairs);
     repairs.Spawn(context_.GetSession().proposer.Repair(batch.GetKey(target.index)));

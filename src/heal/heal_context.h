@@ -25,6 +25,11 @@ class HealContext {
   ReplicaSet& GetPeers();
   // A client of the whole cluster, whose ballots are above every ballot that this replica holds.
   Session& GetSession();
+  // The longest that the requests of clients are known to wait, at this server or another.
+  Duration GetClientDelay() const {
+    return std::max(
+        {replica.queue_delay.Get(), peer_connections_.peak_delay.Get(), session_.cluster.peak_delay.Get()});
+  }
   // Observes the clocks of all replies that have arrived from the peers.
   void ObservePeerClocks() { replica.identity.GetClock().Observe(peer_connections_.clock.Tick()); }
   const ClusterMap& GetMap() const { return peer_connections_.map; }

@@ -81,7 +81,8 @@ Task<Outcome<LockReply>> FifoLock::SendRequest(size_t replica_index, bool needs_
   const Duration round_trip =
       std::max(set_.GetHedgeDelay(), set_.GetChannel(replica_index).GetMinRoundTrip());
   request_.extra_duration_nanoseconds =
-      (min_extra_duration_ + (request_.is_long_poll ? round_trip : Duration::zero())).count();
+      set_.ExtendTimeout(min_extra_duration_ + (request_.is_long_poll ? round_trip : Duration::zero()))
+          .count();
   // Otherwise renewals start with the request, because a round trip may take longer than the lock lasts.
   if (!request_.only_waits && !request_.is_long_poll) renewals_.Spawn(RenewPeriodically(replica_index));
   const TimePoint deadline =
@@ -91,7 +92,7 @@ Task<Outcome<LockReply>> FifoLock::SendRequest(size_t replica_index, bool needs_
 
 void FifoLock::AdoptReply(size_t replica_index, const LockReply& reply) {
   renewal_time_ = cluster_.scheduler.GetTime();
-  hold_deadline_ = renewal_time_ + cluster_.timing.quorum_timeout;
+  hold_deadline_ = renewal_time_ + set_.ExtendTimeout(cluster_.timing.quorum_timeout);
   if (request_.only_waits || reply.batch) replica_index_.reset();
   if (replica_index_ && request_.is_long_poll) renewals_.Spawn(RenewPeriodically(replica_index));
   if (reply.batch) CountBranch("lock request followed a batch");
@@ -99,7 +100,10 @@ void FifoLock::AdoptReply(size_t replica_index, const LockReply& reply) {
 }
 
 Task<> FifoLock::RenewPeriodically(size_t replica_index) {
-  const Duration interval = (cluster_.timing.lock_duration + min_extra_duration_) / kRenewalsPerLockDuration;
+  const Duration interval =
+      std::min(set_.ExtendTimeout(cluster_.timing.lock_duration + min_extra_duration_),
+               cluster_.timing.lock_duration + Duration(request_.extra_duration_nanoseconds)) /
+      kRenewalsPerLockDuration;
   for (int64_t renewal_count = 0;; ++renewal_count) {
     co_await cluster_.scheduler.Sleep(interval);
     const bool is_granted = hold_deadline_ != kNoDeadline;

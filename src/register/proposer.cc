@@ -15,7 +15,7 @@ Proposer::Proposer(ClusterClient& cluster) : cluster_(cluster), id_(cluster.sche
 
 ProposerKeyState& Proposer::TouchKey(const Key& key) {
   const TimePoint now = cluster_.scheduler.GetTime();
-  keys_.Evict(now, cluster_.timing.ownership_lifetime, kMaxKeyCount, kEvictionsPerUse,
+  keys_.Evict(now, GetOwnershipLifetime(), kMaxKeyCount, kEvictionsPerUse,
               [](std::string_view, const ProposerKeyState& state) { return !state.is_busy; });
   ProposerKeyState& state = keys_.Touch(key, now);
   if (!state.is_busy && (now >= state.ownership_expiry || now < state.contention_expiry))
@@ -38,7 +38,7 @@ void Proposer::AssumeOwnership(const Key& key, Ballot ballot, Clock horizon) {
   if (state.is_busy || (state.ownership && state.ownership->ballot > ballot)) return;
   state.ownership =
       std::make_unique<Ownership>(ballot, Version(), Value{.fence = horizon, .horizon = horizon});
-  state.ownership_expiry = cluster_.scheduler.GetTime() + cluster_.timing.ownership_lifetime;
+  state.ownership_expiry = cluster_.scheduler.GetTime() + GetOwnershipLifetime();
 }
 
 void Proposer::AdoptPromises(const Key& key, Ballot ballot, const ReadReplies& replies) {
@@ -93,10 +93,11 @@ Task<> Proposer::RunRounds(Key key, ProposerKeyState& state, bool prepares_first
     co_await Round(*this, cluster_, key, state).Run();
     // Holds no reference while it waits, because the destruction ends the wait.
     if (CompletionSignal* reservation = std::exchange(state.reservation, {}).lock().get())
-      co_await reservation->Wait(cluster_.scheduler.GetTime() + cluster_.timing.round_timeout);
+      co_await reservation->Wait(cluster_.scheduler.GetTime() +
+                                 cluster_.peak_delay.ExtendTimeout(cluster_.timing.round_timeout));
   }
   state.retained_lock.reset();
-  state.ownership_expiry = cluster_.scheduler.GetTime() + cluster_.timing.ownership_lifetime;
+  state.ownership_expiry = cluster_.scheduler.GetTime() + GetOwnershipLifetime();
   state.is_busy = false;
 }
 

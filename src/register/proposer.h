@@ -58,6 +58,9 @@ class Proposer {
   std::function<void(const Key& key, const Value& value, const AcceptReplies& replies)> handle_entry_accept;
 
  private:
+  Duration GetOwnershipLifetime() const {
+    return cluster_.peak_delay.ExtendTimeout(cluster_.timing.ownership_lifetime);
+  }
   ProposerKeyState& TouchKey(const Key& key);
   Task<Result<>> Submit(const Key& key, Submission& submission);
   Task<> RunRounds(Key key, ProposerKeyState& state, bool prepares_first);

@@ -103,7 +103,8 @@ Task<Result<SnapshotPointer>> Reader::RenewLease(const Key& key, ReadOptions opt
   const TimePoint start_time = cluster_.scheduler.GetTime();
   if (LeaseCache::Renewal* renewal = leases_.FindRenewal(key, start_time)) {
     CountBranch("read waited for the renewal of a lease");
-    co_await renewal->finished.Wait(start_time + cluster_.timing.round_timeout);
+    co_await renewal->finished.Wait(start_time +
+                                    cluster_.peak_delay.ExtendTimeout(cluster_.timing.round_timeout));
     // The lease may have expired by now. It suffices that the value was current during this read.
     if (SnapshotPointer snapshot = leases_.FindValueAt(key, start_time)) co_return snapshot;
     co_return co_await ReadReplicas(key, options);

@@ -7,6 +7,7 @@
 #include "replica/lost_keys.h"
 #include "replica/record_table.h"
 #include "replica/set_space.h"
+#include "rpc/peak_delay.h"
 #include "storage/store.h"
 
 namespace mendfs {
@@ -16,6 +17,7 @@ struct Replica {
   Store& store;
   const Timing timing;
   Identity identity;
+  PeakDelay queue_delay{scheduler, timing};  // Of the requests of clients.
   RecordTable records{scheduler, store, identity, timing};
   LostKeys lost_keys{store};
   SetSpace space{store};

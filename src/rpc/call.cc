@@ -154,13 +154,30 @@ bool CallBase::ChooseHedge(std::span<size_t> candidates, Duration elapsed, Durat
   return true;
 }
 
+// A request on a working connection is never lost, so a repetition would only queue behind it.
+Duration CallBase::GetPendingTimeout(size_t replica_index, Duration timeout) const {
+  const Channel& channel = set_.GetChannel(replica_index);
+  if (channel.GetFailureTime()) return timeout;
+  return ExtendTimeout(timeout, channel.GetLatency(), set_.GetTiming());
+}
+
+bool CallBase::IsQueuedAtResponsiveReplicas(Duration elapsed) const {
+  if (elapsed >= set_.GetQueuedHedgeDelay()) return false;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (statuses_[index] == Status::kPending && !set_.GetChannel(index).IsResponsive()) return false;
+  }
+  return true;
+}
+
 bool CallBase::HasTimedOut(const GatherPlan& plan, TimePoint start_time) const {
   const Timing& timing = set_.GetTiming();
   for (size_t index = 0; index < kReplicaCount; ++index) {
     if (statuses_[index] != Status::kPending) continue;
     const bool waits_for_disk = plan.reads_blobs && !set_.GetChannel(index).GetFailureTime();
-    const Duration timeout = waits_for_disk ? timing.operation_timeout : timing.round_timeout;
-    if (scheduler_.GetTime() < std::max(start_time, deliveries_[index].progress_time) + timeout) return false;
+    const Duration timeout = waits_for_disk ? std::max(timing.operation_timeout, GetPendingTimeout(index, {}))
+                                            : GetPendingTimeout(index, timing.round_timeout);
+    const TimePoint progress_time = std::max(start_time, deliveries_[index].progress_time);
+    if (scheduler_.GetTime() < progress_time + timeout) return false;
   }
   return true;
 }
@@ -180,7 +197,9 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
     const bool is_hedge_due = now >= send_time + hedge_delay;
     if (!unsent.empty() &&
         (needs_replica ||
-         (is_hedge_due && (!plan.reads_blobs || ChooseHedge(unsent, now - send_time, hedge_delay))))) {
+         (is_hedge_due &&
+          (plan.reads_blobs ? ChooseHedge(unsent, now - send_time, hedge_delay)
+                            : plan.hedge_delay || !IsQueuedAtResponsiveReplicas(now - send_time))))) {
       const size_t replica_index = plan.order[sent_count++];
       if (statuses_[replica_index] == Status::kUnsent) Send(replica_index);
       send_time = now;
@@ -204,7 +223,7 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
 Task<Status> CallBase::AskReplica(size_t replica_index, TimePoint deadline, bool needs_responsive) {
   const TraceSpan span(set_.GetCluster().tracer, request_name_, set_.set_index_);
   const Duration probe_interval =
-      needs_responsive ? set_.GetHedgeDelay() : set_.GetTiming().reconnect_interval;
+      needs_responsive ? set_.GetHedgeDelay() : set_.ScaleSilence(set_.GetTiming().reconnect_interval);
   required_epoch_.reset();
   Send(replica_index);
   Channel& channel = set_.GetChannel(replica_index);
@@ -216,11 +235,13 @@ Task<Status> CallBase::AskReplica(size_t replica_index, TimePoint deadline, bool
     const Duration interval =
         is_idle ? std::max(probe_interval, std::min(now - start_time, set_.GetTiming().quorum_timeout))
                 : probe_interval;
-    if (co_await replica_finished_.Wait(std::min(deadline, now + interval))) continue;
+    const Duration extension = GetPendingTimeout(replica_index, {});
+    if (co_await replica_finished_.Wait(std::min(deadline, now + interval - extension) + extension)) continue;
     const bool is_responsive = ProbePendingReplicas();
     deadline =
         std::max(deadline, deliveries_[replica_index].progress_time + set_.GetTiming().failure_silence);
-    if (scheduler_.GetTime() >= deadline || (needs_responsive && !is_responsive))
+    if (scheduler_.GetTime() - GetPendingTimeout(replica_index, {}) >= deadline ||
+        (needs_responsive && !is_responsive))
       Finish(replica_index, Status::kUnreachable);
     if (is_idle && statuses_[replica_index] == Status::kPending) {
       channel.SendPing();

@@ -36,7 +36,7 @@ class CallBase {
   // Only replies from the epoch in which the call began count as kOk, so that they are comparable.
   Task<bool> Gather(GatherPlan plan, absl::FunctionRef<bool()> is_sufficient);
   // Waits for one replica, in any epoch, while it answers pings (promptly, with `needs_responsive`).
-  // A transfer that makes progress defers `deadline`.
+  // An overload, or a transfer that makes progress, defers `deadline`.
   Task<Status> AskReplica(size_t replica_index, TimePoint deadline, bool needs_responsive);
 
   // Makes the next Gather ask the replicas again that answered kBusy.
@@ -71,6 +71,9 @@ class CallBase {
   void HandleDisconnect(size_t replica_index, DisconnectType type);
   // Moves a replica to the front of `candidates` that is likely to answer before the pending ones, if any.
   bool ChooseHedge(std::span<size_t> candidates, Duration elapsed, Duration hedge_delay);
+  Duration GetPendingTimeout(size_t replica_index, Duration timeout) const;
+  // A request that was sent `elapsed` ago is no later than the others that the set currently serves.
+  bool IsQueuedAtResponsiveReplicas(Duration elapsed) const;
   bool HasTimedOut(const GatherPlan& plan, TimePoint start_time) const;
   // Probes the replicas whose replies are due. Returns true if one of them is responsive.
   bool ProbePendingReplicas();

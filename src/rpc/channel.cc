@@ -74,7 +74,13 @@ bool Channel::NeedsBulkLane(const TrafficClass& traffic_class) const {
 
 SendResult Channel::SendNow(const OutgoingRequest& request) {
   if (GetSilence() > set_.GetHedgeDelay()) Probe();
-  if (GetSilence() >= GetTiming().failure_silence) return {};
+  if (GetSilence() >= set_.ScaleSilence(GetTiming().failure_silence)) return {};
+  // No caller waits for such a replica, so nothing else would bound its queue.
+  if (queue_delay_ >= GetTiming().failure_silence && set_.AreRepliesDelayed(replica_index_)) {
+    CountBranch("request to a lagging replica dropped");
+    Probe();
+    return {};
+  }
   if (NeedsBulkLane(request.traffic_class)) {
     if (connection_ == nullptr) SendPing();
     if (connection_ == nullptr) return {};
@@ -83,6 +89,8 @@ SendResult Channel::SendNow(const OutgoingRequest& request) {
   }
   if (!HasQueueSpace() || !Transmit(request.message)) return {};
   if (request.traffic_class.is_long_poll && long_poll_ids_.insert(request.id).second) --outstanding_count_;
+  if (request.traffic_class.measures_latency && !timed_request_)
+    timed_request_ = {request.id, scheduler_.GetTime()};
   const size_t cost_bytes = request.traffic_class.cost_bytes;
   if (cost_bytes > kMaxSinglePacketBytes && cost_bytes_by_id_.emplace(request.id, cost_bytes).second)
     control_cost_bytes_ += cost_bytes;
@@ -128,7 +136,8 @@ void Channel::Probe(bool pings_healthy_replica) {
   // A ping on the control connection tells a server that does not answer from one that is busy.
   const bool is_lane_silent = bulk_lane_.Poll();
   const bool is_suspect = failure_time_ || is_lane_silent || GetSilence() >= set_.GetHedgeDelay() ||
-                          last_ping_duration_ >= set_.GetUnresponsiveSilence();
+                          last_ping_duration_ >= set_.GetUnresponsiveSilence() ||
+                          (queue_delay_ > Duration() && set_.AreRepliesDelayed(replica_index_));
   if ((is_suspect || pings_healthy_replica) && scheduler_.GetTime() >= next_ping_time_) SendPing();
 }
 
@@ -137,7 +146,7 @@ void Channel::CheckSilentConnection() {
   if (std::exchange(incomplete_reply_bytes_, byte_count) < byte_count) {
     long_reply_progress_time_ = silence_start_ = scheduler_.GetTime();
     reconnector_.Reset();
-  } else if (GetSilence() > GetTiming().connection_timeout) {
+  } else if (GetSilence() > set_.ScaleSilence(GetTiming().connection_timeout)) {
     HandleClose({ETIMEDOUT, "the server does not answer"});
   } else {
     reconnector_.Check(*connection_, GetSilence());
@@ -161,6 +170,24 @@ void Channel::SendPing() {
 void Channel::RecordRoundTrip() {
   if (const std::optional<TimePoint> send_time = std::exchange(first_request_time_, std::nullopt))
     min_round_trip_ = std::min(min_round_trip_.value_or(Duration::max()), scheduler_.GetTime() - *send_time);
+}
+
+void Channel::RecordDelays(const ReplyHeader& header) {
+  using std::chrono::microseconds;
+  if (header.id != kUnsolicitedId) queue_delay_ = microseconds(header.queue_microseconds);
+  // A ping waits neither in the queue nor for the disk. The figure of a disk whose reads hang has no limit.
+  if (header.id == kPingId && is_ping_outstanding_) {
+    RecordLatency(last_reply_time_ - ping_time_ + queue_delay_ +
+                  std::min<Duration>(microseconds(header.sync_microseconds), GetTiming().disk_stall_timeout));
+  }
+  if (timed_request_ && timed_request_->first == header.id)
+    RecordLatency(last_reply_time_ - std::exchange(timed_request_, std::nullopt)->second);
+}
+
+// The bound keeps one stall from dominating the average.
+void Channel::RecordLatency(Duration latency) {
+  latency = std::min(latency, 2 * std::max(set_.GetHedgeDelay(), GetLatency()));
+  average_latency_ += (latency - average_latency_) / kAveragedReplyCount;
 }
 
 void Channel::FinishPing() {
@@ -207,7 +234,7 @@ bool Channel::IsAnswering() const {
 }
 
 std::optional<TimePoint> Channel::GetFailureTime() const {
-  if (!failure_time_ && GetSilence() >= GetTiming().failure_silence) return silence_start_;
+  if (!failure_time_ && GetSilence() >= set_.ScaleSilence(GetTiming().failure_silence)) return silence_start_;
   return failure_time_;
 }
 
@@ -243,9 +270,9 @@ void Channel::HandleMessage(Buffer message) {
   // The bound keeps one stall, such as a pause of this process, from dominating the average.
   const Duration silence = std::min(GetSilence(), 2 * set_.GetHedgeDelay());
   average_silence_ += (silence - average_silence_) / kAveragedReplyCount;
-  set_.UpdateHedgeDelay();
   if (GetFailureTime()) recovery_expiry_ = scheduler_.GetTime() + set_.GetTiming().round_timeout;
   last_reply_time_ = silence_start_ = scheduler_.GetTime();
+  RecordDelays(*header);
   is_silent_ = false;
   incomplete_reply_bytes_ = 0;
   reconnector_.Reset();
@@ -259,6 +286,7 @@ void Channel::HandleMessage(Buffer message) {
   if (header->id == kPingId) FinishPing();
   if (const auto cost = cost_bytes_by_id_.extract(header->id)) control_cost_bytes_ -= cost.mapped();
   RecordStatus(header->status);
+  set_.UpdateDelays();
   set_.HandleReply(replica_index_, *header, decoder);
 }
 
@@ -286,6 +314,8 @@ void Channel::DropConnection() {
   outstanding_count_ = 0;
   is_ping_outstanding_ = false;
   long_poll_ids_.clear();
+  queue_delay_ = average_latency_ = Duration::zero();
+  timed_request_.reset();
   cost_bytes_by_id_.clear();
   control_cost_bytes_ = 0;
   incomplete_reply_bytes_ = 0;

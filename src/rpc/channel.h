@@ -57,6 +57,13 @@ class Channel final : public ConnectionHandler {
   Duration GetSilence() const;
   // How long a due reply has recently taken, counted from the previous message.
   Duration GetAverageSilence() const { return average_silence_; }
+  // For how long the requests of this channel wait in the server's queue, by its latest reply.
+  Duration GetQueueDelay() const { return queue_delay_; }
+  // How long a request currently takes, whether it waits in the server, in the network or in this process.
+  // Zero if the replica does not vote.
+  Duration GetLatency() const {
+    return failure_time_ ? Duration() : std::max(queue_delay_, average_latency_);
+  }
   // The shorter round trip of the last two pings, so that a single pause does not count.
   Duration GetPingDelay() const;
   // The shortest round trip so far, which a later overload of the replica does not raise. Zero if unknown.
@@ -102,6 +109,8 @@ class Channel final : public ConnectionHandler {
   Task<> SendDeferredRequestsAfterDelay();
   bool Transmit(const Fragments& request);
   void RecordRoundTrip();
+  void RecordDelays(const ReplyHeader& header);
+  void RecordLatency(Duration latency);
   void FinishPing();
   void RecordStatus(Status status);
 
@@ -119,6 +128,10 @@ class Channel final : public ConnectionHandler {
   TimePoint silence_start_;
   TimePoint recovery_expiry_ = TimePoint::min();
   Duration average_silence_{};
+  Duration queue_delay_{};
+  Duration average_latency_{};
+  // One request at a time is timed, so that a pause of this process gives one sample.
+  std::optional<std::pair<RequestId, TimePoint>> timed_request_;
   std::optional<Duration> min_round_trip_;
   std::optional<TimePoint> first_request_time_;  // Since the connection was idle, until the next reply.
   TimePoint ping_time_;

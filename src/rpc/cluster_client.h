@@ -13,6 +13,7 @@
 #include "cluster/timing.h"
 #include "rpc/call_tracer.h"
 #include "rpc/corruption_log.h"
+#include "rpc/peak_delay.h"
 #include "rpc/replica_set.h"
 
 namespace mendfs {
@@ -58,6 +59,7 @@ class ClusterClient {
   const ClusterMap map;
   const Timing timing;
   LogicalClock clock;
+  PeakDelay peak_delay{scheduler, timing};  // Of the requests to any set.
   CorruptionLog corruptions;
   CallTracer tracer{scheduler, timing};
   // Invalidates whatever is cached under the key's lease. If some of it stays in use, returns until when, and

@@ -34,8 +34,10 @@ struct ReplyHeader {
   Clock clock = 0;
   Epoch epoch = 0;
   uint8_t free_reserve_percent = 100;
-  bool is_catching_up = false;     // The replica is learning records that it missed.
-  uint32_t sync_microseconds = 0;  // SyncLatency::GetEstimate, or a longer ReadProgress::GetStall.
+  bool is_catching_up = false;           // The replica is learning records that it missed.
+  uint32_t sync_microseconds = 0;        // SyncLatency::GetEstimate, or a longer ReadProgress::GetStall.
+  uint32_t queue_microseconds = 0;       // RequestQueue::GetDelay.
+  uint32_t peak_queue_microseconds = 0;  // For another server: how long the requests of clients wait.
 };
 
 Fragments FinishMessage(Encoder& encoder);

@@ -15,7 +15,7 @@ constexpr int kMaxAcknowledgedSilence = 2;
 void Reconnector::Check(const Connection& connection, Duration silence) {
   const TimePoint now = scheduler_.GetTime();
   if (now < next_check_time_) return;
-  const Duration interval = channel_.GetTiming().reconnect_interval;
+  const Duration interval = channel_.set_.ScaleSilence(channel_.GetTiming().reconnect_interval);
   next_check_time_ = now + interval;
   const ConnectionProgress progress = (attempt_ ? *attempt_ : connection).GetProgress();
   const bool has_progress =

@@ -7,11 +7,21 @@
 #include "rpc/cluster_client.h"
 
 namespace mendfs {
+namespace {
+
+// Of the hedge delay to the usual silence or latency.
+constexpr int kHedgeFactor = 3;
+// Up to this fraction of Timing::round_timeout, the hedge delay fits the unscaled limits on silence.
+constexpr int kUnscaledHedgeDivisor = 16;
+// The scaled Timing::failure_silence must stay below Timing::quorum_timeout.
+constexpr int kMaxSilenceScale = 4;
+
+}  // namespace
 
 ReplicaSet::ReplicaSet(ClusterClient& cluster, size_t set_index)
     : cluster_(cluster),
       set_index_(set_index),
-      hedge_delay_(cluster.timing.hedge_delay),
+      silence_hedge_delay_(cluster.timing.hedge_delay),
       channels_{Channel(*this, 0, cluster.map.set_addresses[set_index][0]),
                 Channel(*this, 1, cluster.map.set_addresses[set_index][1]),
                 Channel(*this, 2, cluster.map.set_addresses[set_index][2])},
@@ -55,17 +65,19 @@ void ReplicaSet::ProbeUnresponsiveReplicas() {
 }
 
 bool ReplicaSet::IsDiskLagging(size_t replica_index) const {
-  return sync_reports_.IsOutlier(replica_index, hedge_delay_, cluster_.scheduler, GetTiming()) &&
+  return sync_reports_.IsOutlier(replica_index, GetHedgeDelay(), cluster_.scheduler, GetTiming()) &&
          std::ranges::all_of(channels_, &Channel::IsAnswering);
 }
 
 bool ReplicaSet::AreRepliesDelayed(size_t replica_index) const {
   constexpr int kMinOutlierFactor = 4;
-  const Duration delay = channels_[replica_index].GetPingDelay();
+  const Channel& channel = channels_[replica_index];
+  const Duration delay = channel.GetPingDelay() + channel.GetQueueDelay();
   if (delay < GetUnresponsiveSilence()) return false;
   return std::ranges::all_of(channels_, [&](const Channel& other) {
-    return &other == &channels_[replica_index] ||
-           (other.IsAnswering() && delay > kMinOutlierFactor * other.GetLastPingDuration());
+    return &other == &channel ||
+           (other.IsAnswering() &&
+            delay > kMinOutlierFactor * (other.GetLastPingDuration() + other.GetQueueDelay()));
   });
 }
 
@@ -117,6 +129,7 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   prober_.HandleReply();
   cluster_.clock.Observe(header.clock);
   ObserveEpoch(header.epoch);
+  cluster_.peak_delay.Record(std::chrono::microseconds(header.peak_queue_microseconds));
   sync_reports_.Record(replica_index, std::chrono::microseconds(header.sync_microseconds),
                        cluster_.scheduler);
   if (header.id == kUnsolicitedId) {
@@ -144,11 +157,54 @@ Task<> ReplicaSet::ReleaseLease(size_t replica_index, Key key) {
 }
 
 // The median ignores one slow replica, which is the case that hedging exists for.
-void ReplicaSet::UpdateHedgeDelay() {
-  std::array<Duration, kReplicaCount> silences;
-  std::ranges::transform(channels_, silences.begin(), &Channel::GetAverageSilence);
-  std::ranges::sort(silences);
-  hedge_delay_ = std::max(GetTiming().hedge_delay, std::min(3 * silences[1], GetTiming().round_timeout / 16));
+void ReplicaSet::UpdateDelays() {
+  const auto sort_delays = [this](auto get_delay) {
+    std::array<Duration, kReplicaCount> delays;
+    std::ranges::transform(channels_, delays.begin(), get_delay);
+    std::ranges::sort(delays);
+    return delays;
+  };
+  const Timing& timing = GetTiming();
+  const Duration silence = sort_delays(&Channel::GetAverageSilence)[1];
+  silence_hedge_delay_ = std::max(
+      timing.hedge_delay, std::min(kHedgeFactor * silence, timing.round_timeout / kUnscaledHedgeDivisor));
+  const std::array latencies = sort_delays(&Channel::GetLatency);
+  if (latencies[2] <= timing.hedge_delay) {
+    median_latency_ = max_latency_ = Duration();
+    return;
+  }
+  // Without the third replica, a round waits for the slower of the two others.
+  const bool has_failing_replica = std::ranges::any_of(
+      channels_, [](const Channel& channel) { return channel.GetFailureTime().has_value(); });
+  const Duration latency = latencies[has_failing_replica ? 2 : 1];
+  median_latency_ = latency > timing.hedge_delay ? latency : Duration();
+  max_latency_ = latencies[2];
+  latency_expiry_ =
+      cluster_.scheduler.GetTime() + mendfs::ExtendTimeout(timing.round_timeout, max_latency_, timing);
+  cluster_.peak_delay.Record(median_latency_);
+}
+
+Duration ReplicaSet::GetMedianLatency() const {
+  return median_latency_ > Duration() && cluster_.scheduler.GetTime() < latency_expiry_ ? median_latency_
+                                                                                        : Duration();
+}
+
+Duration ReplicaSet::GetHedgeDelay() const {
+  const Duration limit = kMaxSilenceScale * GetTiming().round_timeout / kUnscaledHedgeDivisor;
+  return std::max(silence_hedge_delay_, std::min(kHedgeFactor * GetMedianLatency(), limit));
+}
+
+Duration ReplicaSet::GetQueuedHedgeDelay() const { return kHedgeFactor * GetMedianLatency(); }
+
+Duration ReplicaSet::ExtendTimeout(Duration timeout) const {
+  return mendfs::ExtendTimeout(timeout, GetMedianLatency(), GetTiming());
+}
+
+Duration ReplicaSet::ScaleSilence(Duration limit) const {
+  if (median_latency_ == Duration()) return limit;
+  const Duration unscaled_delay = GetTiming().round_timeout / kUnscaledHedgeDivisor;
+  const int64_t scale = (kHedgeFactor * GetMedianLatency() + unscaled_delay - 1ns) / unscaled_delay;
+  return std::clamp<int64_t>(scale, 1, kMaxSilenceScale) * limit;
 }
 
 void ReplicaSet::HandleDisconnect(size_t replica_index, DisconnectType type) {

@@ -30,10 +30,16 @@ class ReplicaSet {
   const Timing& GetTiming() const;
   // After this long, a silent replica is pinged and another one is asked. It grows with the latency of the
   // set, because hedges and pings feed congestion. See journal/scale.md.
-  Duration GetHedgeDelay() const { return hedge_delay_; }
+  Duration GetHedgeDelay() const;
+  // While the replicas that were asked keep answering, another one is not asked before this long.
+  Duration GetQueuedHedgeDelay() const;
+  // Adds to `timeout` what several rounds wait for the slowest replica, if it is overloaded.
+  Duration ExtendTimeout(Duration timeout) const;
+  // Multiplies a limit on the silence of a replica by up to four, if most of the set is slow.
+  Duration ScaleSilence(Duration limit) const;
   Duration GetMaxSyncLatency() const { return sync_reports_.GetMaxLatency(); }
   // After this long, callers avoid a silent replica.
-  Duration GetUnresponsiveSilence() const { return 3 * hedge_delay_; }
+  Duration GetUnresponsiveSilence() const { return 3 * GetHedgeDelay(); }
   UploadGate& GetUploadGate() { return upload_gate_; }
   Channel& GetChannel(size_t replica_index) { return channels_[replica_index]; }
   ServerIdentity MakeIdentity(size_t replica_index) const;
@@ -76,12 +82,17 @@ class ReplicaSet {
 
   void HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
   Task<> ReleaseLease(size_t replica_index, Key key);
-  void UpdateHedgeDelay();
+  void UpdateDelays();
+  Duration GetMedianLatency() const;
   void HandleDisconnect(size_t replica_index, DisconnectType type);
 
   ClusterClient& cluster_;
   size_t set_index_;
-  Duration hedge_delay_;
+  Duration silence_hedge_delay_;
+  // Of Channel::GetLatency. Both count as zero from latency_expiry_, since an overload ends without a reply.
+  Duration median_latency_{};
+  Duration max_latency_{};
+  TimePoint latency_expiry_;
   bool has_received_reply_ = false;
   Epoch epoch_ = 0;
   Membership membership_;

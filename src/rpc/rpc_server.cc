@@ -13,9 +13,7 @@ namespace {
 size_t EstimateRequestBytes(const Request& request, size_t message_bytes) {
   constexpr size_t kCoroutineBytes = 4096;
   constexpr size_t kTypicalRowBytes = 256;
-  if (std::holds_alternative<PingRequest>(request) || std::holds_alternative<UnlockRequest>(request) ||
-      std::holds_alternative<RenewLockRequest>(request) ||
-      std::holds_alternative<ReleaseLeasesRequest>(request) ||
+  if (std::holds_alternative<PingRequest>(request) || std::holds_alternative<RenewLockRequest>(request) ||
       std::holds_alternative<AnnounceChannelRequest>(request) ||
       std::holds_alternative<CancelRequest>(request) || std::holds_alternative<StatusRequest>(request)) {
     return 0;
@@ -87,8 +85,13 @@ Result<> RpcServer::Listen(Network& network, const std::string& address, const S
 
 bool RpcServer::HasCapacity(const Caller& caller) const {
   if (caller.reserved_bytes == 0 || reserved_bytes_ <= kMaxReservedBytesPerConnection) return true;
+  // The last quarter is divided equally, so that a few connections cannot get all others refused.
+  constexpr size_t kDividedBytes = kMaxReservedBytes / 4;
+  const size_t max_bytes = reserved_bytes_ <= kMaxReservedBytes - kDividedBytes
+                               ? kMaxReservedBytesPerConnection
+                               : kDividedBytes / endpoints_.size() + caller.reserved_bytes;
   return reserved_bytes_ <= kMaxReservedBytes &&
-         endpoints_.at(caller.connection_id)->reserved_bytes <= kMaxReservedBytesPerConnection;
+         endpoints_.at(caller.connection_id)->reserved_bytes <= max_bytes;
 }
 
 void RpcServer::FinishRequest(const Caller& caller) {

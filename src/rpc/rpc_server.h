@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/network.h"
+#include "base/scheduler.h"
 #include "rpc/corruption_log.h"
 #include "rpc/envelope.h"
 
@@ -22,6 +23,7 @@ struct Caller {
   Role role = Role::kClient;
   size_t reserved_bytes = 0;  // Counted against the limits of RpcServer until the reply.
   bool is_cancellable = false;
+  Duration queue_delay{};  // For how long the request has waited to start.
 };
 
 class RpcServer {

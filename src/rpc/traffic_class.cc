@@ -18,6 +18,10 @@ TrafficClass Classify(const LockRequest& request, size_t /*message_bytes*/) {
   return {.is_long_poll = request.is_long_poll};
 }
 
+TrafficClass Classify(const ReadRequest& /*request*/, size_t /*message_bytes*/) {
+  return {.measures_latency = true};
+}
+
 // A replica that gets the versions of a key out of order refuses the earlier one, and must copy its blobs.
 TrafficClass Classify(const AcceptRequest& request, size_t message_bytes) {
   return {.cost_bytes = message_bytes, .order_key = HashBytes(request.key)};

@@ -26,8 +26,9 @@ struct TrafficClass {
   // False if the server may first need a reply from the caller. Two full windows would wait for each other.
   bool holds_window = true;
   bool is_probe = false;  // It tests the packet size of the bulk connection.
-  bool is_long_poll =
-      false;  // The reply waits for other clients, so its absence is no silence of the server.
+  // The reply waits for other clients, so its absence is no silence of the server.
+  bool is_long_poll = false;
+  bool measures_latency = false;  // The server answers it without waiting for another client.
 };
 
 struct OutgoingRequest {

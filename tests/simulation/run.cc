@@ -48,6 +48,8 @@ class Run final : public TestHooks {
     if (name == kTakeoverBranch) takeover_.NotifyAll();
   }
 
+  void RecordDispatch() override { simulation_.ChargeRequest(); }
+
   RunReport Execute() {
     Result<> verdict;
     if (!simulation_.Run(RunPhases(verdict), kTimeLimit)) {

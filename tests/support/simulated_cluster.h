@@ -90,6 +90,10 @@ class SimulatedCluster {
 
   // The client lives as long as the cluster.
   SimulatedClient& AddClient(std::string name, Role role = Role::kClient);
+  // A further client process on `host`.
+  SimulatedClient& AddClient(SimulatedHost& host) {
+    return clients_.emplace_back(host, fabric, Role::kClient, cluster_map_, options_.timing);
+  }
   // Starts a further machine with an empty disk, which is not in `servers`.
   SimulatedServer& AddReplacement(size_t server_index, const std::string& address);
 

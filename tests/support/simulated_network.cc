@@ -59,7 +59,8 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     fabric_.CorruptMessage(host_, bytes, payload_bytes);
     fabric_.CorruptMessage(remote_host_, bytes, payload_bytes);
     fabric_.simulation_.AddToHash(bytes);
-    peer->Enqueue({.message = Buffer::Adopt(std::move(bytes))}, fabric_.DrawDelay());
+    peer->Enqueue({.message = Buffer::Adopt(std::move(bytes))},
+                  host_.ConsumeCpu(host_.cpu_costs.message) + fabric_.DrawDelay());
     if (GetRandom().DrawChance(fabric_.conditions.reset_probability)) Reset(ECONNRESET);
   }
 
@@ -278,8 +279,10 @@ void NetworkFabric::Endpoint::DeliverPacket(const Packet& packet) {
                        fabric_.format_message(connection_number_, packet.message, socket_ != nullptr));
     }
     if (socket_ != nullptr && fabric_.observe_request) fabric_.observe_request(packet.message);
+    host_.ConsumeCpu(host_.cpu_costs.message);
     handler->HandleMessage(packet.message);
   } else if (packet.type == PacketType::kOpen && socket_->callback) {
+    host_.ConsumeCpu(host_.cpu_costs.handshake);
     if (const Result<> match = CheckIdentity(expected_identity_, socket_->identity)) {
       socket_->callback(std::make_unique<EndpointHandle>(shared_from_this()));
     } else {

@@ -43,7 +43,7 @@ void SimulatedHost::SetFrozen(bool is_frozen) {
 
 TimePoint SimulatedHost::GetTime() const {
   if (stopped_time_) return *stopped_time_;
-  const Duration true_time = simulation_.GetTrueTime();
+  const Duration true_time = simulation_.GetTrueTime() + turn_cpu_time_;
   return TimePoint(clock_offset_ + true_time + true_time * rate_error_ppm_ / kMillion);
 }
 
@@ -55,6 +55,11 @@ uint64_t SimulatedHost::DrawRandom() { return simulation_.GetRandom().Draw(); }
 
 void SimulatedHost::Post(Duration true_time, std::function<void()> callback) {
   callbacks_.emplace(true_time, std::move(callback));
+}
+
+Duration SimulatedHost::ConsumeCpu(Duration duration) {
+  // A test may drive a client from a task of another host.
+  return simulation_.running_host_ == this ? turn_cpu_time_ += duration : Duration();
 }
 
 Duration SimulatedHost::GetNextTurnTime() {
@@ -79,6 +84,7 @@ void SimulatedHost::RunTurn() {
   }
   RunReadyTasks();
   RunBackgroundStep();
+  busy_until_ += std::exchange(turn_cpu_time_, {});
   if (Random& random = simulation_.GetRandom();
       stall_probability_ > 0 && random.DrawChance(stall_probability_)) {
     busy_until_ += random.DrawDuration(max_stall_duration_ / 30, max_stall_duration_);

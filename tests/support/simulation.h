@@ -19,6 +19,13 @@ namespace mendfs {
 
 class Simulation;
 
+// The time for which each event keeps a host from its next turn.
+struct CpuCosts {
+  Duration message{};    // Sent or received.
+  Duration request{};    // Needs TestHooks that call Simulation::ChargeRequest.
+  Duration handshake{};  // Of an accepted connection.
+};
+
 // The scheduler of one machine. Its clocks differ from the true time, which only the simulation knows.
 class SimulatedHost final : public Scheduler {
  public:
@@ -43,6 +50,10 @@ class SimulatedHost final : public Scheduler {
   void SetWallClockSkew(Duration skew) { wall_clock_skew_ = skew; }
   // Gives the monotonic clock a new origin and rate, as a reboot does, unless a timer is pending.
   void ResetMonotonicClock();
+  // Advances the clocks of the running host. Returns the CPU time of the current turn so far.
+  Duration ConsumeCpu(Duration duration);
+
+  CpuCosts cpu_costs;
 
  private:
   friend class Simulation;
@@ -61,6 +72,7 @@ class SimulatedHost final : public Scheduler {
   double stall_probability_ = 0;
   Duration max_stall_duration_{};
   Duration busy_until_{};
+  Duration turn_cpu_time_{};
   std::multimap<Duration, std::function<void()>> callbacks_;
 };
 
@@ -77,6 +89,7 @@ class Simulation {
 
   Duration GetTrueTime() const { return true_time_; }
   Random& GetRandom() { return random_; }
+  void ChargeRequest() { running_host_->ConsumeCpu(running_host_->cpu_costs.request); }
 
   // Two runs with equal hashes took the same turns at the same times and passed the same bytes to AddToHash.
   uint64_t GetTraceHash() const { return trace_hash_; }
@@ -90,6 +103,8 @@ class Simulation {
   }
 
  private:
+  friend class SimulatedHost;
+
   void PrintTraceLine(std::string_view text) const;
 
   Random random_;
@@ -97,7 +112,7 @@ class Simulation {
   Duration true_time_{};
   uint64_t trace_hash_ = 0;
   std::deque<SimulatedHost> hosts_;
-  const SimulatedHost* running_host_ = nullptr;
+  SimulatedHost* running_host_ = nullptr;
 };
 
 }  // namespace mendfs
