@@ -40,6 +40,10 @@ enum class SafetyRule : uint8_t {
   kAcceptChecksValue,
   kLostKeysAreRestored,
   kRevertNeedsTwoRefusals,
+  kOldRecordsCheckHorizon,
+  kLoggedTombstonesAreHeld,
+  kRangeChecksumsAreCompared,
+  kProgressFollowsIngestion,
   kRebuiltFilesAreAudited,
   kAuthorsOutlastOutages,
   kSummaryIsRepublished,
@@ -61,6 +65,7 @@ class TestHooks {
   size_t max_unsynced_bytes = SIZE_MAX;
   size_t max_control_bytes = SIZE_MAX;
   size_t max_window_bytes = SIZE_MAX;
+  size_t max_missed_log_bytes = SIZE_MAX;
   size_t max_separate_holder_count = SIZE_MAX;
   size_t min_stream_bytes = SIZE_MAX;
 };
@@ -87,6 +92,11 @@ inline size_t LimitControlBytes(size_t byte_count) {
 // Lets small runs fill its window.
 inline size_t LimitWindowBytes(size_t byte_count) {
   return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->max_window_bytes);
+}
+
+// Lets small runs fill the log of what a peer has missed.
+inline size_t LimitMissedLogBytes(size_t byte_count) {
+  return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->max_missed_log_bytes);
 }
 
 // Lets small runs join a lock holder.

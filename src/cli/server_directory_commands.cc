@@ -8,6 +8,7 @@
 #include "disk/posix_disk.h"
 #include "replica/audit_table.h"
 #include "replica/lost_keys.h"
+#include "replica/record_store.h"
 #include "server/offline_changes.h"
 #include "server/store_owner.h"
 
@@ -80,7 +81,7 @@ void DescribeLoss(Store& store, size_t server_index) {
       "    these changes is left.\n"
       "  - data of at most {5} files ({6}) that it had not finished copying. Reads of that data fail\n"
       "    with EIO.\n",
-      server_index, first_peer, second_peer, store.GetRowCount(Table::kRecords),
+      server_index, first_peer, second_peer, CountRecords(store),
       FormatBytes(store.GetStatistics().blob_bytes), AuditTable::GetTotals(store).file_count,
       FormatBytes(AuditTable::GetTotals(store).file_bytes));
 }

@@ -53,7 +53,8 @@ Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
   const RowPins pins = co_await replica.records.PinTombstoneRows(rows);
   for (const Row& row : rows) {
     co_await context.scheduler.YieldIfStepOver();
-    if (!replica.identity.AreAllVoting()) co_return false;
+    if (!replica.identity.AreAllVoting() || context.scheduler.GetTime() < replica.drop_pause_expiry)
+      co_return false;
     replica.records.DropTombstones(row);
   }
   co_return young_count == 0;
@@ -84,7 +85,8 @@ Task<> DropOldTombstones(HealContext& context) {
   Replica& replica = context.replica;
   while (true) {
     co_await context.scheduler.Sleep(replica.timing.server_settle_delay / kSweepsPerDelay);
-    for (TableCursor cursor(replica.store, Table::kTombstones, kBatchSize); !cursor.IsAtEnd();) {
+    for (TableCursor cursor(replica.store, Table::kTombstones, kBatchSize, TombstoneQueue::GetKeyRange());
+         !cursor.IsAtEnd();) {
       if (!co_await DropBatch(context, co_await cursor.ReadBatch())) break;
     }
   }

@@ -5,6 +5,8 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "heal/catch_up_sender.h"
+#include "heal/peer_header_check.h"
 #include "heal/record_transfer.h"
 #include "heal/table_cursor.h"
 #include "rpc/call.h"
@@ -15,8 +17,6 @@ namespace {
 constexpr size_t kDigestSize = 256;
 // Covers the index lookups, blob reads and syncs that a digest waits for.
 constexpr size_t kMaxConcurrentDigests = 16;
-constexpr uint64_t kRowsPerRange = 16 * kDigestSize;
-constexpr uint64_t kMaxRangeCount = 256;
 // Most disagreements are accepts in flight, or end when the other peer proves the version chosen.
 constexpr int kDigestCountBeforeRepair = 3;
 constexpr size_t kMaxConcurrentRepairs = 16;
@@ -118,7 +118,14 @@ Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index)
     co_await context_.scheduler.Sleep(interval);
     co_await SendDeferredDigests(batch_index);
   }
-  context_.replica.records.RetireDeferredBatch(batch_index);
+  RecordTable& records = context_.replica.records;
+  std::vector<RowKey> rows;
+  for (const Key& key : records.GetWorkTables().GetDeferredKeys().LoadBatch(batch_index)) {
+    if (records.LoadState(key).pending_peers.none() || records.GetRecordStore().TryLoadRow(key)) continue;
+    for (const Table table : kRecordTables) rows.push_back({table, key});
+  }
+  const RowPins pins = co_await context_.replica.store.PinRows(std::move(rows));
+  records.RetireDeferredBatch(batch_index, /*logs_missed_records=*/true);
   reported_batches_.erase(batch_index);
 }
 
@@ -155,20 +162,6 @@ Task<bool> DigestExchange::BringPeersUpToDate(std::optional<size_t> excluded_rep
   co_return true;
 }
 
-// Both peers of a replica that was away have the same marks. They start at opposite ends of the key space, so
-// that each one sends half of the records and only confirms the other half.
-std::vector<KeyRange> DigestExchange::PlanSweep(size_t peer_index) const {
-  const Table table = context_.replica.records.GetWorkTables().GetPendingTable(peer_index);
-  const uint64_t row_count = context_.replica.store.GetRowCount(table);
-  std::vector<KeyRange> ranges(std::clamp<uint64_t>(row_count / kRowsPerRange, 1, kMaxRangeCount));
-  for (size_t index = 1; index < ranges.size(); ++index) {
-    const std::string slot = EncodeBigEndian(index * kSlotCount / ranges.size());
-    ranges[index - 1].end = ranges[index].begin = slot.substr(slot.size() - sizeof(Slot));
-  }
-  if (table == Table::kPendingPrevious) std::ranges::reverse(ranges);
-  return ranges;
-}
-
 Task<bool> DigestExchange::RunSweep(Sweep& sweep) {
   const size_t peer_index = sweep.peer_index;
   Replica& replica = context_.replica;
@@ -181,21 +174,23 @@ Task<bool> DigestExchange::RunSweep(Sweep& sweep) {
       co_await repairs.WaitUntilBelow(kMaxConcurrentDigests);
     }
   };
-  for (const KeyRange& range : PlanSweep(peer_index)) {
-    TableCursor cursor(replica.store, replica.records.GetWorkTables().GetPendingTable(peer_index),
-                       kDigestSize, range);
-    while (!sweep.has_failed && !cursor.IsAtEnd()) {
-      digests.Spawn(ReportBatch(sweep, GetKeys(co_await cursor.ReadBatch())));
-      co_await digests.WaitUntilBelow(sweep.has_answered ? kMaxConcurrentDigests : 1);
-      co_await start_repairs(kDigestSize);
-    }
+  // The log comes first, because the records that the peer refuses get pending marks.
+  const Clock start_clock = replica.identity.GetClock().Tick();
+  sweep.has_failed = !co_await SendMissedLog(context_, peer_index);
+  TableCursor cursor(replica.store, replica.records.GetWorkTables().GetPendingTable(peer_index), kDigestSize);
+  while (!sweep.has_failed && !cursor.IsAtEnd()) {
+    digests.Spawn(ReportBatch(sweep, GetKeys(co_await cursor.ReadBatch())));
+    co_await digests.WaitUntilBelow(sweep.has_answered ? kMaxConcurrentDigests : 1);
+    co_await start_repairs(kDigestSize);
   }
   co_await digests.WaitForAll();
   co_await start_repairs(1);
   co_await repairs.WaitForAll();
+  const bool is_complete = !sweep.has_failed && !sweep.has_unrepaired_key;
+  if (is_complete) co_await ReleaseHeldTombstones(replica, peer_index, start_clock);
   is_sweeping_[peer_index] = false;
   sweep_finished_.NotifyAll();
-  co_return !sweep.has_failed && !sweep.has_unrepaired_key;
+  co_return is_complete;
 }
 
 Task<> DigestExchange::ReportBatch(Sweep& sweep, std::vector<Key> keys) {
@@ -218,7 +213,8 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, StateBatch& batch, std:
   const auto add_item = [&](const BatchItem& target) {
     const KeyState& state = batch.GetState(target.index);
     if (!state.pending_peers[peer_index]) return;
-    if (sweep != nullptr && state.change_time >= sweep->change_time_limit) {
+    // A complete sweep releases the held tombstones, so it skips none.
+    if (sweep != nullptr && state.change_time >= sweep->change_time_limit && !state.traits.is_tombstone) {
       if (sweep->skipped.size() < kMaxSkippedCount)
         sweep->skipped.push_back({batch.GetKey(target.index), state.version});
       return;
@@ -240,11 +236,9 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, StateBatch& batch, std:
       is_repair ? kNoDeadline : context_.scheduler.GetTime() + replica.timing.round_timeout / 2;
   const Outcome<DigestReply> reply =
       co_await CallReplica(context_.GetPeers(), peer_index, std::move(request), deadline);
-  if (!reply || reply->versions.size() != targets.size() || !replica.identity.IsFromPeer(reply->header) ||
-      !replica.identity.ObserveHeader(reply->header) || !replica.identity.IsVoterInSameEpoch(reply->header)) {
+  if (!reply || reply->versions.size() != targets.size() ||
+      CheckPeerHeader(replica, reply->header) != Status::kOk)
     co_return false;
-  }
-  replica.identity.Save();
   std::vector<BatchItem> lagging;
   auto peer_version = reply->versions.begin();
   const auto clear_mark = [&](const BatchItem& target) {
@@ -290,12 +284,9 @@ Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
 Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& request) {
   Replica& replica = context_.replica;
   Identity& identity = replica.identity;
-  if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
-  if (!identity.ObserveHeader(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
-  if (replica.store.GetLogSpace() == LogSpace::kExhausted) co_return tl::unexpected(Status::kNoSpace);
   if (request.is_repair) co_await context_.scheduler.SwitchPriority(TaskPriority::kRepair);
-  if (!identity.IsVoterInSameEpoch(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
-  identity.Save();
+  if (const Status status = CheckPeerHeader(replica, request.header); status != Status::kOk)
+    co_return tl::unexpected(status);
   const size_t peer_index = request.header.server_index % kReplicaCount;
   StateBatch batch(replica.records, GetKeys(request.items));
   std::vector<BatchItem> items = batch.ListItems();

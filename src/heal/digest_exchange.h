@@ -17,8 +17,8 @@ class DigestExchange {
       : context_(context), monitor_(monitor), sweep_finished_(context.scheduler) {}
 
   Task<> Run(size_t peer_index);
-  // Reports each deferred key, usually once. Only the keys on which a peer disagrees reach the pending
-  // tables.
+  // Reports each deferred key, usually once. Only the keys on which a peer disagrees reach its missed log or
+  // the pending tables.
   Task<> ReportDeferredKeys();
   // See HealStage::kRecords. Returns false if a peer is unreachable or a repair failed.
   Task<bool> BringPeersUpToDate(std::optional<size_t> excluded_replica);
@@ -61,7 +61,6 @@ class DigestExchange {
   // Removes the keys whose version the peer has reached, and repairs nothing.
   Task<> RemoveReachedKeys(size_t peer_index, std::vector<LaggingKey>& keys);
   void RecordConfirmation(size_t peer_index, TimePoint time);
-  std::vector<KeyRange> PlanSweep(size_t peer_index) const;
   Task<> ReportBatch(Sweep& sweep, std::vector<Key> keys);
   // Sends one digest and removes the targets whose version the peer has reached. A target without a version
   // gets the local one. The keys that `sweep` skips move to its list. Returns false if the peer does not

@@ -43,7 +43,8 @@ Task<> ListLostKeys(HealContext& context, PeerMonitor& monitor) {
   Identity& identity = context.replica.identity;
   for (size_t rank = 0; !context.replica.lost_keys.GetUnlistedRanges().empty(); rank = 1 - rank) {
     const size_t peer_index = identity.GetPeerIndexes()[rank];
-    if (!monitor.IsVoting(peer_index) || !co_await ListKeysOnPeer(context, peer_index)) {
+    if (!monitor.IsVoting(peer_index) || context.replica.lost_keys.IsExcluded(peer_index) ||
+        !co_await ListKeysOnPeer(context, peer_index)) {
       co_await context.scheduler.Sleep(context.replica.timing.digest_interval / 4);
       continue;
     }
@@ -202,16 +203,13 @@ Task<> ListAndRestoreLostKeys(HealContext& context, PeerMonitor& monitor) {
   for (bool has_progress = true; has_progress;) has_progress = co_await RestoreKeys(context, monitor);
 }
 
-void InheritLostKeys(Replica& replica, const std::array<ScanReply, 2>& pages) {
-  for (size_t rank = 0; rank < pages.size(); ++rank) {
-    std::vector<LostKey> keys = pages[rank].lost_keys;
-    for (LostKey& lost : keys) {
-      CountBranch("learner inherits a lost key");
-      lost.holders[replica.identity.GetReplicaIndex()] = false;
-      lost.holders[replica.identity.GetPeerIndexes()[rank]] = false;
-    }
-    replica.lost_keys.Add(keys);
+void InheritLostKeys(Replica& replica, size_t source_index, std::vector<LostKey> keys, bool is_sole_source) {
+  for (LostKey& lost : keys) {
+    CountBranch("learner inherits a lost key");
+    if (is_sole_source) lost.holders = {};
+    lost.holders[replica.identity.GetReplicaIndex()] = lost.holders[source_index] = false;
   }
+  replica.lost_keys.Add(keys);
 }
 
 Task<> RestoreRemainingLostKeys(HealContext& context, const PeerMonitor& monitor) {

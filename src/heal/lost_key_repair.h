@@ -10,9 +10,8 @@ namespace mendfs {
 // can.
 Task<> ListAndRestoreLostKeys(HealContext& context, PeerMonitor& monitor);
 
-// For a learner. Without a peer's record, its copy of the other peer's could be outdated. `pages` are the
-// scans of the next and the previous replica.
-void InheritLostKeys(Replica& replica, const std::array<ScanReply, 2>& pages);
+// For a learner. Without one source's record, its copy of the other source's could be outdated.
+void InheritLostKeys(Replica& replica, size_t source_index, std::vector<LostKey> keys, bool is_sole_source);
 
 // Returns when no key is lost any more.
 Task<> RestoreRemainingLostKeys(HealContext& context, const PeerMonitor& monitor);

@@ -18,6 +18,7 @@ struct SlotRange {
     };
     return {encode_slot(begin), encode_slot(end)};
   }
+  bool operator==(const SlotRange&) const = default;
 };
 
 // A server that answers requests as `replica_index` of `set`. The set must outlive the copy.
@@ -31,5 +32,10 @@ struct CopySource {
 // it succeeds. REQUIRES: one or two sources, which refuse the ballots of earlier epochs and drop no
 // tombstone.
 Task<> CopyRecords(HealContext& context, std::vector<CopySource> sources, SlotRange slots);
+// Makes the next copy start at the first key. Otherwise it resumes the previous one, also after a restart.
+void ForgetCopyProgress(Store& store);
+
+// The replica holds every chosen record that a peer held before this clock, or a higher version.
+Clock GetCopyClock(const Store& store);
 
 }  // namespace mendfs

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/test_hooks.h"
+#include "heal/repair_job.h"
 #include "replica/blob_lists.h"
 #include "rpc/call.h"
 
@@ -19,46 +20,52 @@ std::vector<BlobId> ListSmallFileBlobs(const Value& value) {
   return SumBlobBytes(ids) <= kMaxSmallFileBytes ? ids : std::vector<BlobId>();
 }
 
-struct ReceivedRecord {
-  EncodedRecord record;
-  ReplicaMask holders;
-  std::vector<BlobBytes> blobs;
-  std::vector<std::string> blob_keys;
-};
-
 // Returns nothing for a record that must not be installed.
 std::optional<ReceivedRecord> CheckRecord(const Key& key, FetchedRecord fetched) {
-  const Result<Value> value = DecodeValue(key, fetched.record.value);
-  if (!value || (!fetched.is_chosen && IsEnabled(SafetyRule::kLearnNeedsChosen))) return std::nullopt;
-  ReceivedRecord received{.record = {fetched.record, *value}, .blobs = std::move(fetched.blobs)};
-  for (size_t index = 0; index < kReplicaCount; ++index) received.holders[index] = fetched.holders[index];
-  if (received.blobs.empty()) return received;
-  const std::vector<BlobId> ids = ListSmallFileBlobs(*value);
-  if (!std::ranges::equal(ids, received.blobs, {}, &BlobId::size, &BlobBytes::GetSize)) return std::nullopt;
-  for (size_t index = 0; index < ids.size(); ++index) {
-    received.blob_keys.push_back(MakeBlobKey(key, ids[index]));
-    if (!received.blobs[index].StartsAt(received.blob_keys.back(), 0)) return std::nullopt;
-  }
+  if (!fetched.is_chosen && IsEnabled(SafetyRule::kLearnNeedsChosen)) return std::nullopt;
+  std::optional<ReceivedRecord> received = DecodeReceivedRecord(key, fetched.record);
+  if (!received) return std::nullopt;
+  for (size_t index = 0; index < kReplicaCount; ++index) received->holders[index] = fetched.holders[index];
+  received->SetBlobs(std::move(fetched.blobs));
   return received;
 }
 
 // Decodes the reply on a repair thread.
 Task<std::vector<std::optional<ReceivedRecord>>> CheckRecords(Store& store, std::vector<Key> keys,
                                                               FetchRequest::Reply reply) {
-  auto records = std::make_shared<std::vector<std::optional<ReceivedRecord>>>();
-  co_await store.RunRepairJob(
-      [records, keys = std::move(keys), reply = std::move(reply)](IndexReader) mutable {
-        records->reserve(reply.size());
-        for (size_t index = 0; index < reply.size(); ++index)
-          records->push_back(CheckRecord(keys[index], std::move(reply[index])));
-      });
-  co_return std::move(*records);
+  return ComputeOnRepairThread(store, [keys = std::move(keys), reply = std::move(reply)]() mutable {
+    std::vector<std::optional<ReceivedRecord>> records;
+    records.reserve(reply.size());
+    for (size_t index = 0; index < reply.size(); ++index)
+      records.push_back(CheckRecord(keys[index], std::move(reply[index])));
+    return records;
+  });
 }
 
-// Returns true if the local version then has all its blobs.
+}  // namespace
+
+void ReceivedRecord::SetBlobs(std::vector<BlobBytes> candidates) {
+  const auto is_whole_blob = [](const BlobBytes& bytes, const std::string& blob_key) {
+    return bytes.GetSize() == GetBlobId(blob_key).size && bytes.StartsAt(blob_key, 0);
+  };
+  if (std::ranges::equal(candidates, blob_keys, is_whole_blob)) blobs = std::move(candidates);
+}
+
+std::optional<ReceivedRecord> DecodeReceivedRecord(std::string_view key, const Record& record) {
+  const Result<Value> value = DecodeValue(key, record.value);
+  if (!value || !record.version.HasRecord() || record.version.ballot.clock > kMaxClock) return std::nullopt;
+  ReceivedRecord received{.record = {record, *value}};
+  for (const BlobId& id : ListSmallFileBlobs(*value)) received.blob_keys.push_back(MakeBlobKey(key, id));
+  return received;
+}
+
 bool InstallRecord(Replica& replica, StateBatch& batch, BatchItem& item, ReceivedRecord& received) {
   auto& [record, holders, blobs, blob_keys] = received;
-  const bool has_blobs = !blobs.empty() && replica.store.GetSpaceLevel() != SpaceLevel::kExhausted;
+  const auto try_load_row = [&](const std::string& blob_key) {
+    return replica.store.TryLoadRow(Table::kBlobs, blob_key);
+  };
+  const bool has_blobs = !blobs.empty() && replica.store.GetSpaceLevel() != SpaceLevel::kExhausted &&
+                         std::ranges::all_of(blob_keys, try_load_row);
   const Version version = record.version;
   const Version previous_version =
       std::exchange(item.version, batch.StoreLearned(item.index, record, holders, has_blobs));
@@ -72,12 +79,11 @@ bool InstallRecord(Replica& replica, StateBatch& batch, BatchItem& item, Receive
   return has_blobs;
 }
 
-}  // namespace
-
 Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const FetchRequest& request) {
   Replica& replica = context.replica;
   StateBatch batch(replica.records, request.keys);
   std::vector<BatchItem> items = batch.ListItems();
+  const MissedLog& missed_log = replica.records.GetWorkTables().GetMissedLog();
   FetchRequest::Reply reply;
   reply.reserve(items.size());
   std::vector<std::string> blob_keys;
@@ -87,7 +93,7 @@ Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const Fetch
     const KeyState& state = batch.GetState(item.index);
     FetchedRecord& fetched = reply.emplace_back(batch.LoadRecord(item.index), state.IsChosen());
     for (size_t index = 0; index < kReplicaCount; ++index)
-      fetched.holders[index] = !state.pending_peers[index];
+      fetched.holders[index] = !state.pending_peers[index] && missed_log.IsEmpty(index);
     byte_count += fetched.record.value.size();
     if (state.traits.file_bytes == 0 || state.traits.file_bytes > kMaxSmallFileBytes) return;
     if (!fetched.record.version.HasRecord()) return;  // The store has failed, and the reply is never sent.

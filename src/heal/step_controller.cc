@@ -21,8 +21,7 @@ void UpdateAverage(double& average, double sample) { average += (sample - averag
 
 bool IsDegraded(const Replica& replica) {
   return replica.IsCatchingUp() || std::ranges::any_of(replica.identity.GetPeerIndexes(), [&](size_t index) {
-           return replica.store.GetRowCount(replica.records.GetWorkTables().GetPendingTable(index)) >=
-                  kDegradedRowCount;
+           return replica.records.GetWorkTables().CountMissedKeys(index) >= kDegradedRowCount;
          });
 }
 

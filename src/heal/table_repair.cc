@@ -5,9 +5,11 @@
 
 #include "base/codec.h"
 #include "base/test_hooks.h"
+#include "heal/range_copy.h"
 #include "heal/table_cursor.h"
 #include "replica/audit_table.h"
 #include "replica/lost_keys.h"
+#include "replica/record_store.h"
 #include "replica/work_tables.h"
 
 namespace mendfs {
@@ -21,6 +23,17 @@ constexpr std::array kDependentTables{Table::kPendingNext, Table::kPendingPrevio
                                       Table::kUnsettled, Table::kLockedFiles};
 
 bool IsPendingTable(TableId table) { return std::ranges::count(kPendingTables, Table{table}) > 0; }
+
+bool IsRecordTable(TableId table) { return std::ranges::count(kRecordTables, Table{table}) > 0; }
+
+std::vector<Key> ListMissedKeys(const Row& row) {
+  const auto batch = DecodeTrusted<MissedBatch>(row.value);
+  const std::vector<RowView> records = UnpackRows(batch.packed_records).value();
+  std::vector<Key> keys;
+  keys.reserve(records.size());
+  for (const RowView& record : records) keys.emplace_back(record.key);
+  return keys;
+}
 
 bool Overlap(const KeyRange& left, const KeyRange& right) {
   return left.Contains(right.begin) || right.Contains(left.begin);
@@ -44,15 +57,19 @@ class TableRepair {
       : store_(store), peer_indexes_(GetPeerServerIndexes(replica_index)), audits_(scheduler, store) {}
 
   // Each step can be repeated, and leaves the evidence that a repetition needs.
-  Task<> Run(const std::vector<LostRange>& lost_ranges) {
+  Task<Result<>> Run(const std::vector<LostRange>& lost_ranges) {
+    const ReplicaMask damaged_peers = co_await CountMissedRecords();
+    if (std::ranges::any_of(lost_ranges, IsRecordTable, &LostRange::table) &&
+        !lost_keys_.ExcludeHolders(damaged_peers))
+      co_return MakeError(ESTALE, "the index has lost records together with the missed logs of both peers");
     EndDeferrals();
     for (const LostRange& lost : lost_ranges) {
-      if (Table{lost.table} == Table::kRecords) {
+      if (IsRecordTable(lost.table)) {
         co_await ListLostRecords(lost.range);
       } else if (Table{lost.table} != Table::kShards) {
         co_await DeriveRows(lost);
       }
-      if (Table{lost.table} == Table::kRecords || Table{lost.table} == Table::kShards)
+      if (IsRecordTable(lost.table) || Table{lost.table} == Table::kShards)
         co_await RecountShards(WidenRange(lost.range, sizeof(Slot)));
     }
     for (size_t rank = 0; rank < kPendingTables.size(); ++rank) {
@@ -66,6 +83,9 @@ class TableRepair {
     }
     co_await RecountAuditBytes();
     co_await RebuildTombstoneQueue();
+    for (const size_t peer_index : peer_indexes_)
+      SaveMissedSums(store_, peer_index, missed_sums_[peer_index]);
+    co_return {};
   }
 
  private:
@@ -77,19 +97,19 @@ class TableRepair {
     }
   }
 
+  Task<> VisitRecords(KeyRange range, absl::FunctionRef<void(const Row&)> visit) {
+    for (const Table table : kRecordTables) co_await VisitRows(table, range, visit);
+  }
+
   KeyState ReadState(const Key& key) {
-    const std::optional<std::string> row = store_.Get(Table::kRecords, key);
-    return row ? DecodeState(*row) : KeyState();
+    const std::optional<RecordRow> row = FindRecordRow(store_, key);
+    return row ? DecodeState(row->value) : KeyState();
   }
 
   bool InsertIfAbsent(Table table, const Key& key, std::string_view value = {}) {
     if (store_.Get(table, key)) return false;
     store_.Insert(table, key, value);
     return true;
-  }
-
-  void SetCounter(size_t index, uint64_t value) {
-    store_.AddToCounter(index, static_cast<int64_t>(value) - store_.GetCounter(index));
   }
 
   // A superfluous mark costs one digest.
@@ -122,16 +142,27 @@ class TableRepair {
     lost_keys_.Add(lost_keys);
   }
 
-  // A peer for which a key has no pending mark holds at least the lost version.
+  // A peer for which a key has neither a pending mark nor a logged record holds at least the lost version.
   Task<> ListLostRecords(const KeyRange& range) {
     std::vector<LostKey> lost_keys;
     for (const Table table : kDependentTables) {
       co_await VisitRows(table, range, [&](const Row& row) {
-        if (store_.Get(Table::kRecords, row.key)) return;
+        if (FindRecordRow(store_, row.key)) return;
         dangling_rows_.emplace_back(table, row.key);
         LostKey& lost = lost_keys.emplace_back(row.key);
         for (size_t rank = 0; rank < kPendingTables.size(); ++rank)
           lost.holders[peer_indexes_[rank]] = table != kPendingTables[rank];
+      });
+    }
+    for (const size_t peer_index : peer_indexes_) {
+      co_await VisitRows(Table::kMissedRecords, MissedLog::GetKeyRange(peer_index), [&](const Row& row) {
+        for (Key& key : ListMissedKeys(row)) {
+          if (!range.Contains(key) || FindRecordRow(store_, key) ||
+              !IsEnabled(SafetyRule::kLostKeysAreRestored))
+            continue;
+          LostKey& lost = lost_keys.emplace_back(std::move(key));
+          for (const size_t index : peer_indexes_) lost.holders[index] = index != peer_index;
+        }
       });
     }
     lost_keys_.Add(lost_keys);
@@ -148,9 +179,12 @@ class TableRepair {
     if (table == Table::kTombstones) range = {};
     // The rows of ParkedOrphans may be lost. Peers and clients report the open files and the sizes again.
     if (table == Table::kMetadata) range = {};
-    co_await VisitRows(Table::kRecords, range, [&](const Row& row) {
+    // A lost row of a missed log may have held any key.
+    if (table == Table::kMissedRecords) range = {};
+    co_await VisitRecords(range, [&](const Row& row) {
       const ValueTraits traits = DecodeState(row.value).traits;
-      if (IsPendingTable(lost.table) || (table == Table::kTombstones && traits.is_tombstone))
+      if (IsPendingTable(lost.table) || table == Table::kMissedRecords ||
+          (table == Table::kTombstones && traits.is_tombstone))
         MarkPending(row.key, traits);
       if (table == Table::kUnsettled || table == Table::kMetadata) MarkIfUnsettled(row.key, traits);
       if (table == Table::kLockedFiles && traits.has_locks) InsertIfAbsent(table, row.key);
@@ -165,7 +199,7 @@ class TableRepair {
     std::map<Key, ShardSummary> shards;
     co_await VisitRows(Table::kShards, range,
                        [&](const Row& row) { shards[row.key].recent = DecodeShardRow(row.value).recent; });
-    co_await VisitRows(Table::kRecords, range, [&](const Row& row) {
+    co_await VisitRecords(range, [&](const Row& row) {
       if (GetKind(row.key) != KeyKind::kEntry) return;
       const ValueTraits traits = DecodeState(row.value).traits;
       ShardSummary& shard = shards[GetGuardKey(row.key)];
@@ -185,20 +219,32 @@ class TableRepair {
     co_await VisitRows(kPendingTables[rank], {}, [&](const Row& row) {
       if (GetKind(row.key) == KeyKind::kInode) byte_count += ReadState(row.key).traits.file_bytes;
     });
-    SetCounter(kFirstPendingBytesCounter + rank, byte_count);
+    store_.SetCounter(kFirstPendingBytesCounter + rank, byte_count);
   }
 
   Task<> RecountAuditBytes() {
     uint64_t byte_count = 0;
     co_await VisitRows(Table::kAudits, {},
                        [&](const Row& row) { byte_count += DecodeTrusted<AuditRow>(row.value).file_bytes; });
-    SetCounter(kAuditBytesCounter, byte_count);
+    store_.SetCounter(kAuditBytesCounter, byte_count);
+  }
+
+  // Returns the peers whose log has lost rows.
+  Task<ReplicaMask> CountMissedRecords() {
+    ReplicaMask damaged_peers;
+    for (const size_t peer_index : peer_indexes_) {
+      MissedSums& sums = missed_sums_[peer_index];
+      co_await VisitRows(Table::kMissedRecords, MissedLog::GetKeyRange(peer_index),
+                         [&](const Row& row) { sums.Add(DecodeTrusted<MissedBatch>(row.value)); });
+      damaged_peers[peer_index] = sums.record_count != LoadMissedSums(store_, peer_index).record_count;
+    }
+    co_return damaged_peers;
   }
 
   // Removes the tombstones that will enter the queue again, which must not list one twice.
   Task<> RebuildTombstoneQueue() {
     const auto will_return = [this](const Tombstone& tombstone) {
-      return !store_.Get(Table::kRecords, tombstone.key) || store_.Get(Table::kPendingNext, tombstone.key);
+      return !FindRecordRow(store_, tombstone.key) || store_.Get(Table::kPendingNext, tombstone.key);
     };
     uint64_t tombstone_count = 0;
     co_await VisitRows(Table::kTombstones, {}, [&](const Row& row) {
@@ -211,19 +257,21 @@ class TableRepair {
         store_.Replace(Table::kTombstones, row.key, Encode(tombstones));
       }
     });
-    SetCounter(kTombstoneCounter, tombstone_count);
+    store_.SetCounter(kTombstoneCounter, tombstone_count);
   }
 
   Store& store_;
   std::array<size_t, 2> peer_indexes_;
   LostKeys lost_keys_{store_};
   AuditTable audits_;
+  std::array<MissedSums, kReplicaCount> missed_sums_;
   std::vector<DanglingRow> dangling_rows_;  // Their record is lost.
 };
 
 // A record that a peer may lack is the one whose loss cannot be repaired.
 std::vector<std::string> ListUnconfirmedKeys(Table table, const Row& row) {
   if (table == Table::kDeferredKeys) return DeferredKeys::DecodeBatch(row.value);
+  if (table == Table::kMissedRecords) return ListMissedKeys(row);
   return IsPendingTable(static_cast<TableId>(table)) ? std::vector{row.key} : std::vector<std::string>();
 }
 
@@ -241,11 +289,12 @@ Task<Result<>> RepairTables(Scheduler& scheduler, Store& store, size_t replica_i
     const auto has_marks = [&](const LostRange& marks) {
       return IsPendingTable(marks.table) && Overlap(marks.range, records.range);
     };
-    if (Table{records.table} == Table::kRecords && std::ranges::any_of(lost_ranges, has_marks))
+    if (IsRecordTable(records.table) && std::ranges::any_of(lost_ranges, has_marks))
       co_return MakeError(ESTALE, "the index has lost records together with their pending marks");
   }
   CountBranch("tables repaired after a salvage");
-  co_await TableRepair(scheduler, store, replica_index).Run(lost_ranges);
+  CO_RETURN_IF_ERROR(co_await TableRepair(scheduler, store, replica_index).Run(lost_ranges));
+  ForgetCopyProgress(store);
   store.Erase(Table::kMetadata, kLostRangesKey);
   co_return {};
 }

@@ -41,6 +41,15 @@ bool IsWellFormedReply(std::type_identity<ScanRequest> /*type*/, const ScanReply
           (!reply.rows.empty() && *reply.next_key == GetSuccessorKey(reply.rows.back().key)));
 }
 
+// A repair thread checks the records.
+bool IsWellFormedReply(std::type_identity<ReadRangeRequest> /*type*/, const ReadRangeReply& reply) {
+  const auto is_valid = [](const ShardChanges& shard) {
+    return IsValidKey(shard.key) && GetKind(shard.key) == KeyKind::kGuard && shard.changes.IsValid();
+  };
+  return IsSortedBatch(reply.chunks, &RangeChunk::end) && std::ranges::all_of(reply.shards, is_valid) &&
+         std::ranges::all_of(reply.lost_keys, IsValidKey, &LostKey::key);
+}
+
 bool IsWellFormedReply(std::type_identity<AcceptRequest> /*type*/, const AcceptReply& reply) {
   return !reply.shard || IsValidShard(*reply.shard);
 }

@@ -12,6 +12,7 @@ bool IsWellFormedReply(std::type_identity<ReadRequest> type, const ReadReply& re
 bool IsWellFormedReply(std::type_identity<ScanRequest> type, const ScanReply& reply);
 bool IsWellFormedReply(std::type_identity<AcceptRequest> type, const AcceptReply& reply);
 bool IsWellFormedReply(std::type_identity<ReadShardsRequest> type, const ReadShardsRequest::Reply& reply);
+bool IsWellFormedReply(std::type_identity<ReadRangeRequest> type, const ReadRangeReply& reply);
 bool IsWellFormedReply(std::type_identity<FetchRequest> type, const FetchRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<ListBlobsRequest> type, const ListBlobsRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<ListAuditsRequest> type, const ListAuditsRequest::Reply& reply);

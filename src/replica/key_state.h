@@ -55,8 +55,9 @@ using ReplicaMask = std::bitset<kReplicaCount>;
 struct KeyState {
   Version version;
   ValueTraits traits;
-  ReplicaMask pending_peers;  // The peers that are not known to hold `version`.
+  ReplicaMask pending_peers;  // The peers that neither are known to hold `version` nor have it logged.
   bool is_deferred = false;   // DeferredKeys lists the key, which has no pending or unsettled row.
+  bool is_archived = false;   // See RecordStore.
   bool is_mapped = true;      // False for the copy in a StateBatch.
   Ballot promise;             // No lower ballot is accepted.
   TimePoint promise_time = TimePoint::min();

@@ -7,6 +7,9 @@
 namespace mendfs {
 namespace {
 
+// The store's counter that holds the ReplicaMask of ExcludeHolders.
+constexpr size_t kExcludedPeersCounter = 21;
+
 struct LostKeysRow {
   std::vector<LostKey> keys;
   std::vector<KeyRange> unlisted_ranges;
@@ -41,16 +44,29 @@ bool LostKeys::AffectsRequest(const AcceptRequest& request) const {
                                                          Contains(GetGuardKey(request.key))));
 }
 
+bool LostKeys::IsExcluded(size_t peer_index) const {
+  return ReplicaMask(store_.GetCounter(kExcludedPeersCounter))[peer_index];
+}
+
+bool LostKeys::ExcludeHolders(ReplicaMask peers) {
+  peers |= store_.GetCounter(kExcludedPeersCounter);
+  if (peers.count() >= kQuorumSize) return false;
+  store_.SetCounter(kExcludedPeersCounter, peers.to_ulong());
+  return true;
+}
+
 void LostKeys::Add(std::span<const LostKey> keys) {
   for (const LostKey& lost : keys) {
     LostKey::Holders& holders = holders_.try_emplace(lost.key, lost.holders).first->second;
     std::ranges::transform(holders, lost.holders, holders.begin(), std::logical_and());
+    for (size_t index = 0; index < kReplicaCount; ++index) holders[index] &= !IsExcluded(index);
   }
   if (!keys.empty()) Save();
 }
 
 void LostKeys::SetUnlistedRanges(std::vector<KeyRange> ranges) {
   unlisted_ranges_ = std::move(ranges);
+  if (unlisted_ranges_.empty()) store_.SetCounter(kExcludedPeersCounter, 0);
   Save();
 }
 
@@ -66,6 +82,7 @@ void LostKeys::Clear() {
 
 void LostKeys::AcceptLoss() {
   for (auto& [key, holders] : holders_) holders.fill(true);
+  store_.SetCounter(kExcludedPeersCounter, 0);
   Save();
 }
 

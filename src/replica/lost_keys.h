@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/messages.h"
+#include "replica/key_state.h"
 #include "storage/store.h"
 
 namespace mendfs {
@@ -31,7 +32,11 @@ class LostKeys {
   bool AffectsRequest(const AcceptRequest& request) const;
   // Ranges that may have further lost keys, which both peers hold. The replica must not vote meanwhile.
   const std::vector<KeyRange>& GetUnlistedRanges() const { return unlisted_ranges_; }
+  // The peer holds no key that is added while there are unlisted ranges, and cannot list those.
+  bool IsExcluded(size_t peer_index) const;
 
+  // For peers that may lack any record. Returns false, and does nothing, if that would leave none.
+  bool ExcludeHolders(ReplicaMask peers);
   // A key that is listed already keeps only the holders that both lists name.
   void Add(std::span<const LostKey> keys);
   void SetUnlistedRanges(std::vector<KeyRange> ranges);

@@ -15,7 +15,7 @@ bool RecordTable::TryLoadRows(const Key& key, const KeyState& state, KeyAccess a
   if (access == KeyAccess::kState) return true;
   const bool has_value = !state.version.HasRecord() || !state.cached_value.empty() ||
                          (state.traits.is_orphan && orphan_records_.contains(key));
-  if (!has_value && !store_.TryLoadRow(Table::kRecords, key)) return false;
+  if (!has_value && !record_store_.TryLoadRow(key)) return false;
   if (GetKind(key) == KeyKind::kGuard) {
     // UpdateShard loads the guard's state into the map.
     return store_.TryLoadRow(Table::kShards, key) &&

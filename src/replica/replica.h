@@ -24,6 +24,9 @@ struct Replica {
   ReplicaCounters counters;
   // Until this time clients prefer the peers, because this replica is being repaired.
   TimePoint catch_up_expiry = TimePoint::min();
+  // Until this time no tombstone is dropped, because a higher horizon would refuse the old records that
+  // arrive.
+  TimePoint drop_pause_expiry = TimePoint::min();
 
   void MarkCatchingUp() { catch_up_expiry = scheduler.GetTime() + 2 * timing.digest_interval; }
   bool IsCatchingUp() const { return scheduler.GetTime() < catch_up_expiry; }

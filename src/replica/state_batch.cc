@@ -15,9 +15,10 @@ using PendingTables = std::array<std::optional<Table>, kReplicaCount>;
 
 KeyState ReadState(IndexReader get_row, const PendingTables& pending_tables, const Key& key) {
   KeyState state{.is_mapped = false};
-  const std::optional<std::string> row = get_row(Table::kRecords, key);
+  const std::optional<RecordRow> row = FindRecordRow(get_row, key);
   if (!row) return state;
-  state.SetRecord(DecodeTrusted<Record>(*row));
+  state.SetRecord(DecodeTrusted<Record>(row->value));
+  state.is_archived = row->is_archived;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const std::optional<Table> table = pending_tables[index];
     state.pending_peers[index] = table && get_row(*table, key);
@@ -119,6 +120,12 @@ Version StateBatch::StoreLearned(size_t index, const EncodedRecord& record, Repl
     records_.StoreLearned(GetKey(index), state, record, holders, has_blobs);
   }
   return state.version;
+}
+
+void StateBatch::RestorePendingMark(size_t index, size_t peer_index) {
+  KeyState& state = FindState(index);
+  needs_map_[index] = true;
+  records_.work_tables_.RestorePendingMark(GetKey(index), state, peer_index);
 }
 
 void StateBatch::ForgetStates() {

@@ -48,6 +48,9 @@ class StateBatch {
   // caller stores the missing blobs of the value before it suspends.
   Version StoreLearned(size_t index, const EncodedRecord& record, ReplicaMask holders, bool has_blobs);
 
+  // See WorkTables::RestorePendingMark.
+  void RestorePendingMark(size_t index, size_t peer_index);
+
   // Keeps the states that did enter the map from filling the processor's cache.
   void ForgetStates();
 

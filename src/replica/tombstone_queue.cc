@@ -8,8 +8,26 @@ namespace {
 
 // Far more than the overwrites within the lifetime of a tombstone, because each collision costs a read.
 constexpr size_t kOverwriteClockCount = 131072;
+// Takes the place of the boot id in the rows of TombstoneListing::kUnverified.
+constexpr uint64_t kUnverifiedBootId = 0;
+// Above the first byte of every clock.
+constexpr char kHeldPrefix = '\x7f';
+
+uint64_t GetBootId(const Row& row) {
+  return DecodeBigEndian(std::string_view(row.key).substr(sizeof(Clock)));
+}
+
+std::string MakeHeldKey(size_t peer_index, Clock clock) {
+  return std::string{kHeldPrefix, static_cast<char>(peer_index)} + EncodeBigEndian(clock);
+}
 
 }  // namespace
+
+KeyRange TombstoneQueue::GetKeyRange() { return {{}, {kHeldPrefix}}; }
+
+KeyRange TombstoneQueue::GetHeldRange(size_t peer_index, Clock end_clock) {
+  return {MakeHeldKey(peer_index, 0), MakeHeldKey(peer_index, end_clock)};
+}
 
 TombstoneQueue::TombstoneQueue(Store& store, Identity& identity)
     : store_(store), identity_(identity), overwrite_clocks_(kOverwriteClockCount) {}
@@ -23,16 +41,35 @@ uint64_t TombstoneQueue::GetCount() const {
   return store_.GetCounter(kTombstoneCounter);
 }
 
-void TombstoneQueue::Flush() {
-  if (added_.empty()) return;
-  // The clock has observed both peers' reports, so it is above every promise that predates their tombstones.
+// The clock has observed both peers' reports, so it is above every promise that predates their tombstones.
+Clock TombstoneQueue::TickClock() {
   const Clock clock = identity_.GetClock().Tick();
   // A restart of the whole set resumes the clock at the ceiling. A row above that would be dropped late.
   identity_.CoverClock(clock);
-  store_.Insert(Table::kTombstones, EncodeBigEndian(clock) + EncodeBigEndian(identity_.GetBootId()),
-                Encode(added_));
-  store_.AddToCounter(kTombstoneCounter, std::ssize(added_));
-  added_.clear();
+  return clock;
+}
+
+void TombstoneQueue::InsertRow(const std::string& row_key, std::vector<Tombstone>& tombstones) {
+  store_.Insert(Table::kTombstones, row_key, Encode(tombstones));
+  store_.AddToCounter(kTombstoneCounter, std::ssize(tombstones));
+  tombstones.clear();
+}
+
+void TombstoneQueue::Flush() {
+  const std::array boot_ids{identity_.GetBootId(), kUnverifiedBootId};
+  for (size_t index = 0; index < added_.size(); ++index) {
+    if (!added_[index].empty())
+      InsertRow(EncodeBigEndian(TickClock()) + EncodeBigEndian(boot_ids[index]), added_[index]);
+  }
+  for (size_t peer_index = 0; peer_index < held_.size(); ++peer_index) {
+    if (!held_[peer_index].empty()) InsertRow(MakeHeldKey(peer_index, TickClock()), held_[peer_index]);
+  }
+}
+
+void TombstoneQueue::Release(const Row& held_row) {
+  store_.Erase(Table::kTombstones, held_row.key);
+  store_.Insert(Table::kTombstones, EncodeBigEndian(TickClock()) + EncodeBigEndian(kUnverifiedBootId),
+                held_row.value);
 }
 
 void TombstoneQueue::ShrinkRow(const Row& row, size_t previous_count,
@@ -50,8 +87,13 @@ void TombstoneQueue::RecordOverwrite(const Key& key) {
   overwrite_clocks_[HashBytes(key) % kOverwriteClockCount] = identity_.GetClock().Tick();
 }
 
+void TombstoneQueue::RecordDrop(const Key& key, const Row& row) {
+  // Another row may list the same version.
+  if (GetBootId(row) == kUnverifiedBootId) RecordOverwrite(key);
+}
+
 bool TombstoneQueue::IsUnchanged(const Key& key, const Row& row) const {
-  return DecodeBigEndian(std::string_view(row.key).substr(sizeof(Clock))) == identity_.GetBootId() &&
+  return GetBootId(row) == identity_.GetBootId() &&
          overwrite_clocks_[HashBytes(key) % kOverwriteClockCount] < GetClock(row);
 }
 

@@ -1,5 +1,6 @@
 #include "replica/work_tables.h"
 
+#include <bit>
 #include <utility>
 
 #include "base/codec.h"
@@ -13,6 +14,7 @@ WorkTables::WorkTables(Scheduler& scheduler, Store& store, Identity& identity)
       store_(store),
       identity_(identity),
       deferred_keys_(store),
+      missed_log_(store, identity),
       tombstones_(store, identity) {}
 
 size_t WorkTables::GetPeerRank(size_t peer_index) const {
@@ -25,8 +27,14 @@ Table WorkTables::GetPendingTable(size_t peer_index) const {
 
 PeerBacklog WorkTables::GetBacklog(size_t peer_index) const {
   const PeerBacklog& deferred = deferred_totals_.backlogs[peer_index];
-  return {deferred.key_count + store_.GetRowCount(GetPendingTable(peer_index)),
-          deferred.file_bytes + store_.GetCounter(kFirstPendingBytesCounter + GetPeerRank(peer_index))};
+  const MissedSums logged = missed_log_.GetSums(peer_index);
+  return {deferred.key_count + CountMissedKeys(peer_index),
+          deferred.file_bytes + logged.file_bytes +
+              store_.GetCounter(kFirstPendingBytesCounter + GetPeerRank(peer_index))};
+}
+
+uint64_t WorkTables::CountMissedKeys(size_t peer_index) const {
+  return missed_log_.GetSums(peer_index).record_count + store_.GetRowCount(GetPendingTable(peer_index));
 }
 
 uint64_t WorkTables::GetUnsettledCount() const {
@@ -77,7 +85,7 @@ ValueTraits WorkTables::ApplyChange(const Key& key, KeyState& state, const Value
   const ValueTraits previous = std::exchange(state.traits, traits);
   const ReplicaMask previous_peers = std::exchange(state.pending_peers, pending_peers);
   CountIfDeferred(state, 1);
-  UpdatePendingRows(key, state, previous_peers, previous.file_bytes);
+  UpdatePendingRows(key, state, previous_peers, previous.file_bytes, TombstoneListing::kFirst);
   UpdateUnsettledRow(key, !state.is_deferred && HasUnsettledRow(key, previous), state);
   if (traits.has_locks && !previous.has_locks) store_.Insert(Table::kLockedFiles, key, {});
   if (previous.has_locks && !traits.has_locks) store_.Erase(Table::kLockedFiles, key);
@@ -88,18 +96,45 @@ void WorkTables::SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pe
   CountIfDeferred(state, -1);
   const ReplicaMask previous_peers = std::exchange(state.pending_peers, pending_peers);
   CountIfDeferred(state, 1);
-  UpdatePendingRows(key, state, previous_peers, state.traits.file_bytes);
+  UpdatePendingRows(key, state, previous_peers, state.traits.file_bytes, TombstoneListing::kUnverified);
 }
 
 void WorkTables::EndDeferral(const Key& key, KeyState& state) {
   CountIfDeferred(state, -1);
   state.is_deferred = false;
-  UpdatePendingRows(key, state, {}, 0);
+  UpdatePendingRows(key, state, {}, 0, TombstoneListing::kFirst);
   UpdateUnsettledRow(key, false, state);
 }
 
+void WorkTables::EndDeferralWithLog(const Key& key, KeyState& state, std::string_view row) {
+  MENDFS_CHECK(state.pending_peers.count() == 1);
+  const auto peer_index = static_cast<size_t>(std::countr_zero(state.pending_peers.to_ulong()));
+  if (!missed_log_.TryAdd(peer_index, {key, row}, state.traits.file_bytes)) return EndDeferral(key, state);
+  CountIfDeferred(state, -1);
+  state.is_deferred = false;
+  state.pending_peers.reset();
+  UpdateUnsettledRow(key, false, state);
+  if (!state.traits.is_tombstone) return;
+  if (IsEnabled(SafetyRule::kLoggedTombstonesAreHeld)) {
+    tombstones_.Hold(key, state.version, peer_index);
+  } else {
+    tombstones_.Add(key, state.version, TombstoneListing::kUnverified);
+  }
+}
+
+void WorkTables::RestorePendingMark(const Key& key, KeyState& state, size_t peer_index) {
+  // The marks of a deferred or marked version are complete, because it is not in a log.
+  if (state.is_deferred || state.pending_peers.any() || !state.version.HasRecord()) return;
+  if (state.traits.is_tombstone) tombstones_.RecordOverwrite(key);
+  ReplicaMask pending_peers;
+  // The current version may be a later one, in the log of the other peer.
+  for (const size_t index : identity_.GetPeerIndexes())
+    pending_peers[index] = index == peer_index || !missed_log_.IsEmpty(index);
+  SetPendingPeers(key, state, pending_peers);
+}
+
 void WorkTables::UpdatePendingRows(const Key& key, const KeyState& state, ReplicaMask previous_peers,
-                                   uint64_t previous_file_bytes) {
+                                   uint64_t previous_file_bytes, TombstoneListing listing) {
   if (state.is_deferred) return;
   for (const size_t peer_index : identity_.GetPeerIndexes()) {
     const bool was_pending = previous_peers[peer_index];
@@ -113,7 +148,8 @@ void WorkTables::UpdatePendingRows(const Key& key, const KeyState& state, Replic
   }
   const bool is_held_by_all =
       state.pending_peers.none() || (state.IsChosen() && !IsEnabled(SafetyRule::kDropNeedsAllReplicas));
-  if (state.traits.is_tombstone && is_held_by_all) tombstones_.Add(key, state.version);
+  if (state.traits.is_tombstone && is_held_by_all)
+    tombstones_.Add(key, state.version, state.is_archived ? TombstoneListing::kUnverified : listing);
 }
 
 bool WorkTables::HasUnsettledRow(const Key& key, const ValueTraits& traits) {

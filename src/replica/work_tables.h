@@ -1,6 +1,6 @@
-// The rows that tell the healers which keys need work: the pending marks of both peers, the unsettled keys,
-// the locked files and the tombstones. They follow the states of the keys. See DeferredKeys for the fast
-// path.
+// The rows that tell the healers which keys need work: the pending marks and missed logs of both peers, the
+// unsettled keys, the locked files and the tombstones. They follow the states of the keys. See DeferredKeys
+// for the fast path.
 #pragma once
 
 #include <array>
@@ -10,6 +10,7 @@
 #include "replica/deferred_keys.h"
 #include "replica/identity.h"
 #include "replica/key_state.h"
+#include "replica/missed_log.h"
 #include "replica/tombstone_queue.h"
 #include "replica/unfinished_changes.h"
 #include "storage/store.h"
@@ -34,9 +35,12 @@ class WorkTables {
 
   Table GetPendingTable(size_t peer_index) const;
   PeerBacklog GetBacklog(size_t peer_index) const;
+  // The same without the deferred keys.
+  uint64_t CountMissedKeys(size_t peer_index) const;
   uint64_t GetUnsettledCount() const;
   uint64_t GetTombstoneCount() const;
   DeferredKeys& GetDeferredKeys() { return deferred_keys_; }
+  MissedLog& GetMissedLog() { return missed_log_; }
   TombstoneQueue& GetTombstones() { return tombstones_; }
   UnfinishedChanges& GetUnfinishedChanges() { return unfinished_changes_; }
   // Sets the pending peers of `state` from the rows of `key`.
@@ -55,6 +59,11 @@ class WorkTables {
   void SetPendingPeers(const Key& key, KeyState& state, ReplicaMask pending_peers);
   // Writes the rows that a deferred key still needs.
   void EndDeferral(const Key& key, KeyState& state);
+  // The same, but moves the state's only pending mark to the missed log if that takes the record's `row`.
+  // MissedLog::Flush must follow too.
+  void EndDeferralWithLog(const Key& key, KeyState& state, std::string_view row);
+  // For a logged record that the peer could not install.
+  void RestorePendingMark(const Key& key, KeyState& state, size_t peer_index);
   // Gives a parked orphan its row again. See ParkedOrphans.
   void RestoreUnsettledRow(const Key& key, const KeyState& state);
 
@@ -70,7 +79,7 @@ class WorkTables {
   bool HasUnsettledRow(const Key& key, const ValueTraits& traits);
   // Both do nothing for a deferred key.
   void UpdatePendingRows(const Key& key, const KeyState& state, ReplicaMask previous_peers,
-                         uint64_t previous_file_bytes);
+                         uint64_t previous_file_bytes, TombstoneListing listing);
   void UpdateUnsettledRow(const Key& key, bool has_row, const KeyState& state);
   void EraseUnsettledRow(const Key& key);
   // Adds a deferred state to deferred_totals_ (sign 1) or subtracts it (sign -1).
@@ -82,6 +91,7 @@ class WorkTables {
   Identity& identity_;
   DeferredKeys deferred_keys_;
   DeferredTotals deferred_totals_;
+  MissedLog missed_log_;
   TombstoneQueue tombstones_;
   UnfinishedChanges unfinished_changes_;
 };

@@ -49,10 +49,16 @@ TrafficClass Classify(const ProbeRequest& /*request*/, size_t message_bytes) {
 TrafficClass Classify(const DigestRequest& /*request*/, size_t message_bytes) {
   return {.cost_bytes = message_bytes, .holds_window = false};
 }
+TrafficClass Classify(const CatchUpRequest& /*request*/, size_t message_bytes) {
+  return {.cost_bytes = message_bytes, .holds_window = false};
+}
+TrafficClass Classify(const FetchBlobsRequest& request, size_t message_bytes) {
+  return {.cost_bytes = message_bytes + request.CountReplyBytes()};
+}
 
 template <typename RequestType>
-  requires std::same_as<RequestType, FetchRequest> || std::same_as<RequestType, ListBlobsRequest> ||
-           std::same_as<RequestType, ListAuditsRequest>
+  requires std::same_as<RequestType, FetchRequest> || std::same_as<RequestType, ReadRangeRequest> ||
+           std::same_as<RequestType, ListBlobsRequest> || std::same_as<RequestType, ListAuditsRequest>
 TrafficClass Classify(const RequestType& /*request*/, size_t /*message_bytes*/) {
   return {.cost_bytes = kRecordBatchCostBytes};
 }

@@ -19,9 +19,7 @@ bool AllKeysSatisfy(const RequestType& request, const Predicate& predicate) {
       result &= predicate(MakeInodeKey(update.directory_id));
   }
   if constexpr (std::is_same_v<RequestType, ScanRequest>) {
-    // A client's bounded scan lists one shard. Any other scan walks whatever the set holds.
-    if (!request.end.empty() && !request.lists_lost_keys && request.begin.size() >= sizeof(Slot))
-      result &= predicate(request.begin);
+    if (request.IsShardScan() && request.begin.size() >= sizeof(Slot)) result &= predicate(request.begin);
     if (request.guard_key) result &= predicate(*request.guard_key);
   }
   return result;

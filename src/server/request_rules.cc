@@ -82,6 +82,20 @@ bool HasValidFields(const DigestRequest& request) {
          std::ranges::all_of(request.items, IsValidKey, &DigestItem::key);
 }
 
+// The handler checks the records.
+bool HasValidFields(const CatchUpRequest& request) { return request.clock <= kMaxClock; }
+
+bool HasValidFields(const ReadRangeRequest& request) {
+  return request.begin < request.end && request.end.size() <= kMaxScanBoundBytes &&
+         request.copy_clock <= kMaxClock && request.known_chunks.size() <= kMaxBatchCount;
+}
+
+bool HasValidFields(const FetchBlobsRequest& request) {
+  return request.blob_keys.size() <= kMaxMessageBlobCount &&
+         std::ranges::all_of(request.blob_keys, IsValidBlobKey) &&
+         request.CountReplyBytes() <= kMaxBatchBytes;
+}
+
 bool HasValidFields(const ReadBlobsRequest& request) {
   return GetKind(request.key) == KeyKind::kInode && request.ranges.size() <= kMaxBatchCount &&
          request.CountReplyBytes() <= kMaxBatchBytes;
@@ -97,7 +111,8 @@ bool IsWellFormed(const Request& request) {
 bool NeedsAdminKey(const Request& request) {
   return IsAnyOf<HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest, FetchRequest,
                  ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest,
-                 SurveyClientsRequest, PublishSummariesRequest>(request);
+                 SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest, FetchBlobsRequest,
+                 ReadRangeRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

@@ -48,10 +48,38 @@ void AppendSortedChanges(TableId table, const Overlay& overlay, std::vector<Inde
   }
 }
 
+// An ingested row replaces the erasure of an earlier one.
+std::vector<IndexChange> MergeRuns(std::span<const IndexChange> changes, std::span<const RowRun> runs) {
+  size_t row_count = changes.size();
+  for (const RowRun& run : runs) row_count += run.rows.size();
+  std::vector<IndexChange> merged;
+  merged.reserve(row_count);
+  auto change = changes.begin();
+  for (const RowRun& run : runs) {
+    const auto table = static_cast<char>(run.table);
+    for (const auto& [key, value] : run.rows) {
+      for (; change != changes.end() && std::tie(change->table, change->key) <= std::tie(table, key);
+           ++change) {
+        const bool is_replaced = change->table == table && change->key == key;
+        MENDFS_CHECK(!is_replaced || !change->value);
+        if (!is_replaced) merged.push_back(*change);
+      }
+      merged.push_back({table, key, value});
+    }
+  }
+  merged.insert(merged.end(), change, changes.end());
+  return merged;
+}
+
 }  // namespace
 
-Checkpoint::Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_bytes)
-    : checkpoint_row_(EncodeTotals(cursor, state.totals)) {
+Checkpoint::Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_bytes,
+                       std::vector<RowRun> runs)
+    : runs_(std::move(runs)) {
+  std::ranges::sort(runs_, {},
+                    [](const RowRun& run) { return std::pair(run.table, run.rows.front().first); });
+  for (const RowRun& run : runs_) state.totals.row_counts[static_cast<TableId>(run.table)] += run.rows.size();
+  checkpoint_row_ = EncodeTotals(cursor, state.totals);
   for (TableId table = 0; table < kTableIdLimit; ++table) {
     if (!IsRowTable(table)) continue;
     TableLayers& layers = state.tables[table];
@@ -86,7 +114,7 @@ Result<> Checkpoint::Commit(Index& index) const {
       AppendSortedChanges(table, *overlays_[table], changes);
     }
   }
-  return index.Commit(changes);
+  return index.Commit(runs_.empty() ? std::move(changes) : MergeRuns(changes, runs_));
 }
 
 Result<LogCursor> LoadCheckpoint(Index& index, StoreState& state) {

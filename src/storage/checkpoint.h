@@ -23,7 +23,10 @@ class Checkpoint {
   // Freezes the overlays of `state`, whose next batch starts at `cursor`. The overlay of a work table with at
   // most `carry_bytes` of payload is copied into the checkpoint row and the new overlay instead, which keeps
   // short-lived rows and their tombstones out of the index. REQUIRES: no overlay is frozen.
-  Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_bytes);
+  Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_bytes, std::vector<RowRun> runs = {});
+
+  // The ingested rows, which it adds to the row counts and the index.
+  const std::vector<RowRun>& GetRuns() const { return runs_; }
 
   // Blocks. REQUIRES: the log is durable up to the cursor.
   Result<> Commit(Index& index) const;
@@ -31,6 +34,7 @@ class Checkpoint {
  private:
   std::array<std::shared_ptr<const Overlay>, kTableIdLimit> overlays_;
   std::vector<std::pair<std::string, std::optional<SegmentUsage>>> segment_rows_;
+  std::vector<RowRun> runs_;  // In the order of the index.
   std::string checkpoint_row_;
 };
 

@@ -21,10 +21,19 @@ Task<> Checkpointer::Run() {
   }
 }
 
+Task<> Checkpointer::IngestRows(std::vector<RowRun> runs) {
+  added_run_count_ += runs.size();
+  std::ranges::move(runs, std::back_inserter(queued_runs_));
+  if (!runs.empty()) core_.log.StartSync();  // Wakes Run.
+  for (const uint64_t run_count = added_run_count_; ingested_run_count_ < run_count;)
+    co_await runs_ingested_.Wait();
+}
+
 bool Checkpointer::IsCheckpointDue() {
   const uint64_t memory_bytes = core_.state.GetMemoryBytes();
   // The log holds the changes meanwhile.
   if (!space_.HasBlocksForCheckpoint()) return false;
+  if (!queued_runs_.empty()) return true;
   const uint64_t segment_count =
       (core_.log.GetCurrentSegment() - core_.checkpoint_segment) / kSegmentNumberStep;
   if (memory_bytes >= GetOverlayLimit() || segment_count >= kMaxReplaySegmentCount) return true;
@@ -39,7 +48,8 @@ bool Checkpointer::IsCheckpointDue() {
 Task<Result<>> Checkpointer::WriteCheckpoint() {
   CountBranch("store writes a checkpoint");
   const LogCursor cursor = core_.log.SealBatch();
-  auto checkpoint = std::make_shared<Checkpoint>(core_.state, cursor, GetOverlayLimit() / kCarryDivisor);
+  auto checkpoint = std::make_shared<Checkpoint>(core_.state, cursor, GetOverlayLimit() / kCarryDivisor,
+                                                 std::exchange(queued_runs_, {}));
   co_await core_.log.WaitUntilDurable(cursor.position - 1);
   TaskScope back_pressure;
   back_pressure.Spawn(ApplyBackPressure());
@@ -57,6 +67,9 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
   core_.checkpoint_segment = cursor.segment;
   if (space_.IsTight()) core_.segments_released.NotifyAll();
   core_.tables.DropFrozenOverlays();
+  for (const RowRun& run : checkpoint->GetRuns()) core_.tables.ShowIngestedRows(run);
+  ingested_run_count_ += checkpoint->GetRuns().size();
+  runs_ingested_.NotifyAll();
   co_return {};
 }
 

@@ -15,6 +15,8 @@ class Checkpointer {
   Checkpointer(StoreCore& core, SpaceMonitor& space) : core_(core), space_(space) {}
 
   Task<> Run();
+  // See Store::IngestRows.
+  Task<> IngestRows(std::vector<RowRun> runs);
 
  private:
   uint64_t GetOverlayLimit() const { return std::max<uint64_t>(core_.options.memory_bytes / 8, 1); }
@@ -26,6 +28,11 @@ class Checkpointer {
 
   StoreCore& core_;
   SpaceMonitor& space_;
+  std::vector<RowRun> queued_runs_;
+  // Counted since the store was opened.
+  uint64_t added_run_count_ = 0;
+  uint64_t ingested_run_count_ = 0;
+  Signal runs_ingested_{core_.scheduler};
 };
 
 }  // namespace mendfs

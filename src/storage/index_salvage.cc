@@ -23,10 +23,12 @@ constexpr uint64_t kMaxLostRecordCount = 65536;
 
 constexpr auto kMetadataTable = static_cast<TableId>(Table::kMetadata);
 constexpr auto kRecordTable = static_cast<TableId>(Table::kRecords);
+constexpr auto kArchiveTable = static_cast<TableId>(Table::kArchivedTombstones);
 
 // Whether the server can restore lost rows of `table`.
 constexpr bool IsRepairable(TableId table) {
-  return table <= static_cast<TableId>(Table::kLockedFiles) || table == kBlobTable;
+  return table <= static_cast<TableId>(Table::kLockedFiles) || table == kBlobTable ||
+         table == kArchiveTable || table == static_cast<TableId>(Table::kMissedRecords);
 }
 
 // Returns a key above `begin` from which a scan succeeds, or an empty one. Bisects one byte after another.
@@ -176,7 +178,7 @@ class IndexCopier {
         std::erase_if(lost_ranges_, [table](const LostRange& lost) { return lost.table == table; });
       } else if (std::ranges::count(lost_ranges_, table, &LostRange::table) == 0 || !IsRepairable(table) ||
                  (table == kMetadataTable && !has_required_rows) ||
-                 (table == kRecordTable && lost_count > kMaxLostRecordCount)) {
+                 ((table == kRecordTable || table == kArchiveTable) && lost_count > kMaxLostRecordCount)) {
         return MakeError(EUCLEAN, "only {} of the {} rows of index table {} are readable", row_counts_[table],
                          store_.state.totals.row_counts[table], table);
       }

@@ -43,6 +43,14 @@ const std::optional<std::string>* PinnedRows::Find(TableId table, std::string_vi
   return copy->second.is_loaded ? &copy->second.value : nullptr;
 }
 
+void PinnedRows::ApplyIngestion(const RowRun& run) {
+  for (auto& [key, copy] : copies_[static_cast<TableId>(run.table)]) {
+    const auto row =
+        std::ranges::lower_bound(run.rows, key, std::less(), [](const auto& each) { return each.first; });
+    if (row != run.rows.end() && row->first == key) copy.Load(std::string(row->second));
+  }
+}
+
 void PinnedRows::ApplyCheckpoint(TableId table, const Overlay& overlay) {
   CopyMap& copies = copies_[table];
   if (IsResident(table)) {

@@ -56,6 +56,7 @@ class PinnedRows {
   const std::optional<std::string>* Find(TableId table, std::string_view key) const;
   // The index now holds the changes of `overlay`.
   void ApplyCheckpoint(TableId table, const Overlay& overlay);
+  void ApplyIngestion(const RowRun& run);
 
  private:
   std::array<CopyMap, kTableIdLimit> copies_;

@@ -55,6 +55,7 @@ class LogStore final : public Store {
       Replace(table, key, Get(table, key).value_or("").append(bytes));
     }
   }
+  Task<> IngestRows(std::vector<RowRun> runs) override { return checkpointer_.IngestRows(std::move(runs)); }
   uint64_t GetRowCount(Table table) const override {
     return core_.state.totals.row_counts[static_cast<TableId>(table)];
   }

@@ -40,6 +40,10 @@ enum class Table : uint8_t {
   kDeferredKeys = 9,     // Batches of register keys whose pending and unsettled rows are deferred.
   kBlobs = 10,           // Only for TryLoadRow and PinRows: the store's own row of a blob, by the blob's key.
   kChangedShards = 13,   // Guard keys whose summary the directory's inode may lack.
+  // Like kRecords, for the entry tombstones that a replica has missed.
+  kArchivedTombstones = 14,
+  // Batches of chosen records that one peer is not known to hold.
+  kMissedRecords = 15,
 };
 // These can rise without a change of the stored bytes.
 inline constexpr uint8_t kTableIdLimit = 24;
@@ -51,6 +55,13 @@ using LogPosition = uint64_t;
 struct Row {
   std::string key;
   std::string value;
+};
+
+// Rows in ascending order, as keys and values that point into `owner`.
+struct RowRun {
+  Table table{};
+  std::vector<std::pair<std::string_view, std::string_view>> rows;
+  std::shared_ptr<const void> owner;
 };
 
 // The keys in [begin, end). An empty `end` means no upper bound.
@@ -139,6 +150,11 @@ class Store {
     is_present ? Replace(table, key, value) : Insert(table, key, value);
   }
   virtual uint64_t GetRowCount(Table table) const = 0;
+  // Inserts rows with a checkpoint, past the log and the overlays. They become visible and durable
+  // atomically, after all earlier mutations and ingestions, and also if the caller is cancelled. REQUIRES:
+  // the rows are absent and not mutated meanwhile; no run is empty or overlaps another; the table is not a
+  // work table.
+  virtual Task<> IngestRows(std::vector<RowRun> runs) = 0;
 
   // Returns the first `row_limit` rows of `range` in key order; fewer only at the end of the range. Each
   // row, and each absence, was current at some time during the call.
@@ -171,6 +187,9 @@ class Store {
   // Durable sums with the atomicity of rows. REQUIRES: index < kCounterIdLimit.
   virtual void AddToCounter(size_t index, int64_t delta) = 0;
   virtual int64_t GetCounter(size_t index) const = 0;
+  void SetCounter(size_t index, uint64_t value) {
+    AddToCounter(index, static_cast<int64_t>(value - GetCounter(index)));
+  }
 
   // A key always names the same bytes. REQUIRES: 1 byte to 1 MiB. An existing blob is written again.
   // The log takes the checksums as they are.

@@ -171,7 +171,9 @@ Task<std::vector<Row>> TableReader::Scan(TableId table, KeyRange range, size_t r
   std::vector<Row> rows;
   size_t byte_count = 0;
   const bool may_be_short = !IsWorkTable(table) && (!range.end.empty() || row_limit <= kInlineRowCount);
-  ScanMode mode = may_be_short ? ScanMode::kBounded : ScanMode::kComplete;
+  // The pages of a learner's copy would evict the rows that requests use.
+  const ScanMode complete_mode = row_limit > kStepRowCount ? ScanMode::kUncached : ScanMode::kComplete;
+  ScanMode mode = may_be_short ? ScanMode::kBounded : complete_mode;
   for (size_t min_page_rows = 1;
        rows.size() < row_limit && byte_count <= byte_limit && !failure_.HasFailed();) {
     // These overlays stay valid, and cover the index, even if checkpoints complete during this step.
@@ -180,7 +182,7 @@ Task<std::vector<Row>> TableReader::Scan(TableId table, KeyRange range, size_t r
     IndexPage page{.is_last = true};
     if (HasRowsBelowActive(table)) {
       page = co_await ScanIndex(table, layers, range, std::max(step_limit, min_page_rows), mode);
-      mode = ScanMode::kComplete;
+      mode = complete_mode;
       min_page_rows = std::min(8 * min_page_rows, kStepRowCount);
       if (page.rows.empty() && !page.is_last) continue;
     } else {
@@ -224,6 +226,11 @@ Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers,
         std::max(floor, visible == page->rows.end() ? GetSuccessorKey(page->rows.back().key) : visible->key);
   }
   co_return std::move(*page);
+}
+
+void TableReader::ShowIngestedRows(const RowRun& run) {
+  pinned_rows_->ApplyIngestion(run);
+  index_floors_[static_cast<TableId>(run.table)].clear();
 }
 
 void TableReader::DropFrozenOverlays() {

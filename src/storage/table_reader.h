@@ -45,6 +45,8 @@ class TableReader {
 
   // Removes the frozen overlays, which the index now holds.
   void DropFrozenOverlays();
+  // Follows it for each run of that checkpoint.
+  void ShowIngestedRows(const RowRun& run);
   // While this is unchanged, what the index returned is current for the keys that no overlay has.
   IndexGeneration GetIndexGeneration() const { return index_generation_; }
 

@@ -30,6 +30,7 @@ class Run final : public TestHooks {
     cluster_.fabric.format_message = MessageFormatter();
     if (options.is_tracing) simulation_.Trace("{}", FormatScenario(scenario_));
     max_scan_row_count = scenario_.max_scan_row_count;
+    max_missed_log_bytes = scenario_.max_missed_log_bytes;
     max_unsynced_bytes = scenario_.max_unsynced_bytes;
     max_control_bytes = scenario_.max_control_bytes;
     max_window_bytes = scenario_.max_window_bytes;

@@ -130,6 +130,8 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
   if (scenario.max_scan_row_count == 5) scenario.max_unsynced_bytes = 0;
   scenario.max_control_bytes = random.DrawOneOf<size_t>({50, 300, SIZE_MAX, SIZE_MAX});
   scenario.max_window_bytes = random.DrawOneOf<size_t>({1, 2000, SIZE_MAX});
+  // In a quarter of the seeds, the missed log holds one batch.
+  if (scenario.max_control_bytes == 300) scenario.max_missed_log_bytes = 1;
   if (random.DrawChance(0.02)) {
     FocusOnHotName(scenario);
   } else if (scenario.fault_level == FaultLevel::kUnrestricted && random.DrawChance(0.2)) {

@@ -56,6 +56,7 @@ struct Scenario {
   Duration max_fault_interval{};
   Duration max_fault_duration{};
   size_t max_scan_row_count = SIZE_MAX;
+  size_t max_missed_log_bytes = SIZE_MAX;
   size_t max_unsynced_bytes = SIZE_MAX;
   size_t max_control_bytes = SIZE_MAX;
   size_t max_window_bytes = SIZE_MAX;

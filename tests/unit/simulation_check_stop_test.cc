@@ -43,7 +43,7 @@ class StopScenarios : public HealthRun {
   }
 
   Task<> StopDuringBlobCopy() {
-    co_await WriteFiles(400);
+    co_await WriteFiles(1200);
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
     WipeServer(2);
     GetServer(2).disk.SetMaxLatency(200ms);

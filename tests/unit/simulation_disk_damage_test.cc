@@ -94,7 +94,8 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
   }
 
   // Server 1 misses a write, and server 0 loses its record while server 2 is dead or only stopped.
-  Task<> LoseRecordThatThePeerMissed(bool is_disk_dead) {
+  Task<> LoseRecordThatThePeerMissed(bool is_disk_dead, bool is_logged) {
+    if (!is_logged) max_missed_log_bytes = 0;
     co_await PublishFrames(200);
     const FileId file_id = co_await FindFrame(7);
     GetServer(1).Crash(CrashType::kProcess);
@@ -110,7 +111,7 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
     GetServer(2).Start();
     co_await Sleep(30s);
     if (is_disk_dead) co_await AcceptLossOfFrame(7);
-    EXPECT_EQ(co_await ReadFrame(7), is_disk_dead ? "old" : "new");
+    EXPECT_EQ(co_await ReadFrame(7), is_disk_dead && !is_logged ? "old" : "new");
   }
 
   // A merge has queued the file for the deletion of its replaced pages when a repair read finds the damage.
@@ -333,13 +334,20 @@ TEST(DiskDamageTest, DamagedRowsOfAnOpenOrphanBesideADeadDiskAreRestored) {
 }
 
 TEST(DiskDamageTest, KeyThatThePeerMissedIsRefusedUntilTheThirdServerReturns) {
+  for (const bool is_logged : {false, true}) {
+    DiskDamageRun run;
+    run.ExpectConsistentRun(run.LoseRecordThatThePeerMissed(/*is_disk_dead=*/false, is_logged));
+  }
+}
+
+TEST(DiskDamageTest, MissedLogRestoresTheOnlyCurrentCopyOfAKey) {
   DiskDamageRun run;
-  run.ExpectConsistentRun(run.LoseRecordThatThePeerMissed(/*is_disk_dead=*/false));
+  run.ExpectConsistentRun(run.LoseRecordThatThePeerMissed(/*is_disk_dead=*/true, /*is_logged=*/true));
 }
 
 TEST(DiskDamageTest, KeyWithoutAnyCurrentCopyIsRefusedUntilItsLossIsAccepted) {
   DiskDamageRun run;
-  run.ExpectConsistentRun(run.LoseRecordThatThePeerMissed(/*is_disk_dead=*/true));
+  run.ExpectConsistentRun(run.LoseRecordThatThePeerMissed(/*is_disk_dead=*/true, /*is_logged=*/false));
 }
 
 TEST(DiskDamageTest, DamagedBlobIsCopiedAlthoughAMergeHasQueuedItsFile) {

@@ -1,0 +1,164 @@
+#include "heal/catch_up_receiver.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/test_hooks.h"
+#include "heal/peer_header_check.h"
+#include "heal/range_copy.h"
+#include "heal/repair_job.h"
+#include "rpc/call.h"
+
+namespace mendfs {
+namespace {
+
+constexpr uint64_t kMaxFetchedBlobBytes = uint64_t{1} << 20U;
+
+// Only the first record of each key, which is the latest.
+struct DecodedRecords {
+  std::vector<uint32_t> request_indexes;
+  std::vector<Key> keys;
+  std::vector<ReceivedRecord> records;
+  std::vector<Key> guard_keys;  // Of the entries, without duplicates.
+};
+
+std::optional<DecodedRecords> DecodeRecords(std::string_view packed_records) {
+  const Result<std::vector<RowView>> rows = UnpackRows(packed_records);
+  if (!rows || rows->size() > kMaxBatchCount) return std::nullopt;
+  DecodedRecords decoded;
+  decoded.keys.reserve(rows->size());
+  decoded.records.reserve(rows->size());
+  absl::flat_hash_set<std::string_view> keys(rows->size());
+  for (uint32_t index = 0; index < rows->size(); ++index) {
+    const RowView& row = (*rows)[index];
+    if (!keys.insert(row.key).second) continue;
+    decoded.request_indexes.push_back(index);
+    const Result<Record> record = Decode<Record>(row.value);
+    std::optional<ReceivedRecord> received = record ? DecodeReceivedRecord(row.key, *record) : std::nullopt;
+    if (!received) return std::nullopt;
+    received->holders.set();
+    decoded.keys.emplace_back(row.key);
+    decoded.records.push_back(std::move(*received));
+    if (GetKind(row.key) == KeyKind::kEntry) decoded.guard_keys.push_back(GetGuardKey(row.key));
+  }
+  std::ranges::sort(decoded.guard_keys);
+  decoded.guard_keys.erase(std::ranges::unique(decoded.guard_keys).begin(), decoded.guard_keys.end());
+  return decoded;
+}
+
+}  // namespace
+
+Task<Outcome<CatchUpReply>> CatchUpReceiver::HandleCatchUp(const CatchUpRequest& request) {
+  Replica& replica = context_.replica;
+  std::optional<DecodedRecords> decoded = co_await ComputeOnRepairThread(
+      replica.store, [packed_records = request.packed_records] { return DecodeRecords(packed_records); });
+  if (!decoded) co_return tl::unexpected(Status::kMalformed);
+  if (!std::ranges::all_of(decoded->keys, [&](const Key& key) { return context_.IsInOwnSet(key); }))
+    co_return tl::unexpected(Status::kWrongSet);
+  if (const Status status = CheckPeerHeader(replica, request.header); status != Status::kOk)
+    co_return tl::unexpected(status);
+  if (replica.identity.GetClock().GetAge(request.clock) > replica.timing.history_lifetime / 2)
+    replica.drop_pause_expiry = context_.scheduler.GetTime() + replica.timing.round_timeout;
+  Page page{request.header.server_index % kReplicaCount,
+            request.clock,
+            {replica.records, std::move(decoded->keys)},
+            std::move(decoded->records)};
+  if (!co_await FetchMissingGuards(page.peer_index, std::move(decoded->guard_keys)))
+    co_return tl::unexpected(Status::kBusy);
+  for (std::vector<BatchItem> items = page.batch.ListItems(); !items.empty();) {
+    if (!co_await InstallSomeRecords(page, items)) co_return tl::unexpected(Status::kBusy);
+    while (!items.empty() && fetched_keys_.contains(page.batch.GetKey(items.front().index)))
+      co_await keys_released_.Wait();
+  }
+  for (uint32_t& index : page.refused_indexes) index = decoded->request_indexes[index];
+  if (!replica.identity.IsVoterInSameEpoch(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
+  const CatchUpReply reply{replica.identity.AnnouncePosition(), std::move(page.refused_indexes),
+                           GetCopyClock(replica.store)};
+  co_await replica.WaitUntilDurable();
+  page.batch.ForgetStates();
+  co_return reply;
+}
+
+// The newest records come first, and a shard without a guard keeps no summary of its entries.
+Task<bool> CatchUpReceiver::FetchMissingGuards(size_t peer_index, std::vector<Key> guard_keys) {
+  StateBatch batch(context_.replica.records, std::move(guard_keys));
+  std::vector<BatchItem> items = batch.ListItems();
+  std::vector<BatchItem> missing;
+  const auto add_if_missing = [&](const BatchItem& item) {
+    if (!batch.GetState(item.index).version.HasRecord()) missing.push_back(item);
+  };
+  if (!co_await context_.VisitStates(batch, items, add_if_missing)) co_return false;
+  co_await FetchRecords(context_, peer_index, batch, missing);
+  co_return context_.replica.identity.IsVoting();
+}
+
+Task<bool> CatchUpReceiver::InstallSomeRecords(Page& page, std::vector<BatchItem>& items) {
+  Store& store = context_.replica.store;
+  std::vector<BatchItem> small_files;
+  std::vector<BatchItem> ready;
+  for (const BatchItem& item : std::exchange(items, {}))
+    (page.records[item.index].blob_keys.empty() ? ready : small_files).push_back(item);
+  std::vector<BatchItem> files;
+  FetchBlobsRequest request;
+  uint64_t byte_count = 0;
+  const auto add_if_missing = [&](const BatchItem& item) {
+    const ReceivedRecord& received = page.records[item.index];
+    if (page.batch.GetState(item.index).version >= received.record.version) return;
+    if (byte_count >= kMaxFetchedBlobBytes || !fetched_keys_.insert(page.batch.GetKey(item.index)).second)
+      return items.push_back(item);
+    files.push_back(item);
+    for (const std::string& blob_key : received.blob_keys)
+      byte_count += GetBlobId(request.blob_keys.emplace_back(blob_key)).size;
+  };
+  bool is_installed = co_await context_.VisitStates(page.batch, small_files, add_if_missing);
+  std::vector<std::string> unloaded_blob_keys;
+  std::ranges::copy_if(
+      request.blob_keys, std::back_inserter(unloaded_blob_keys),
+      [&](const std::string& blob_key) { return !store.TryLoadRow(Table::kBlobs, blob_key); });
+  is_installed = is_installed && co_await FetchBlobs(page, files, std::move(request));
+  const RowPins pins = co_await store.PinRows(Table::kBlobs, std::move(unloaded_blob_keys));
+  ready.insert(ready.end(), files.begin(), files.end());
+  const auto install_record = [&](BatchItem& item) { InstallOrRefuse(page, item); };
+  is_installed =
+      is_installed && co_await context_.VisitStates(page.batch, ready, install_record, KeyAccess::kChange);
+  for (const BatchItem& file : files) fetched_keys_.erase(page.batch.GetKey(file.index));
+  keys_released_.NotifyAll();
+  co_return is_installed;
+}
+
+Task<bool> CatchUpReceiver::FetchBlobs(Page& page, std::span<const BatchItem> files,
+                                       FetchBlobsRequest request) {
+  const size_t blob_count = request.blob_keys.size();
+  if (blob_count == 0 || context_.replica.store.GetSpaceLevel() == SpaceLevel::kExhausted) co_return true;
+  auto reply = co_await CallReplica(context_.GetPeers(), page.peer_index, std::move(request));
+  if (!reply || reply->size() != blob_count) co_return false;
+  auto blob = reply->begin();
+  for (const BatchItem& file : files) {
+    ReceivedRecord& received = page.records[file.index];
+    std::vector<BlobBytes> blobs(received.blob_keys.size());
+    for (BlobBytes& bytes : blobs) bytes = std::move(*blob++).value_or(BlobBytes());
+    received.SetBlobs(std::move(blobs));
+  }
+  co_return true;
+}
+
+void CatchUpReceiver::InstallOrRefuse(Page& page, BatchItem& item) {
+  Replica& replica = context_.replica;
+  ReceivedRecord& received = page.records[item.index];
+  item.version = page.batch.GetState(item.index).version;
+  if (item.version >= received.record.version) return;
+  // A tombstone above the record was queued after the sender had it, and so with a clock above that of the
+  // page. The horizon covers each tombstone that this replica has dropped, but not one that it has lost.
+  const bool may_lack_tombstone = replica.identity.GetMetadata().horizon >= page.clock ||
+                                  replica.lost_keys.Contains(page.batch.GetKey(item.index));
+  if (!item.version.HasRecord() && may_lack_tombstone && IsEnabled(SafetyRule::kOldRecordsCheckHorizon)) {
+    CountBranch("logged record is older than the horizon");
+    page.refused_indexes.push_back(item.index);
+    return;
+  }
+  CountBranch("logged record installed");
+  replica.MarkCatchingUp();
+  InstallRecord(replica, page.batch, item, received);
+}
+
+}  // namespace mendfs
