@@ -19,16 +19,15 @@ void AddPeerFaults(HealContext& context, const PeerMonitor& peers, Faults& fault
   size_t voter_count = identity.IsVoting() ? 1 : 0;
   for (const size_t index : identity.GetPeerIndexes()) {
     const std::optional<PeerHeader>& header = peers.GetHeader(index);
-    if (peers.IsVoting(index)) {
+    const Channel& channel = set.GetChannel(index);
+    // Without a header or a failure, the peer's hello waits for a disk or for a congested link.
+    if (header ? peers.IsVoting(index) : !channel.GetFailureTime()) {
       ++voter_count;
     } else if (header) {
       faults[FormatServer(set, index)] =
           header->state == ReplicaState::kRebuilding ? "is rebuilding" : "is starting";
-    } else if (set.GetChannel(index).GetFailureTime()) {
-      faults[FormatServer(set, index)] = DescribeFailure(set.GetChannel(index));
     } else {
-      // Its hello waits for a disk, or for a link that is congested.
-      ++voter_count;
+      faults[FormatServer(set, index)] = DescribeFailure(channel);
     }
   }
   if (voter_count < kQuorumSize)
