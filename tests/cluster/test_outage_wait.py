@@ -1,7 +1,6 @@
 """The mount option outage_timeout, with which calls wait for a lost quorum."""
 
 import errno
-import mmap
 import os
 import signal
 import subprocess
@@ -205,8 +204,9 @@ def test_calls_on_another_set_go_on(start_cluster):
             os.posix_fadvise(descriptor, 0, 4096, os.POSIX_FADV_WILLNEED)
         descriptor = next(descriptor for descriptor, write in zip(descriptors, writes) if write.done())
         os.posix_fadvise(descriptor, 0, 4096, os.POSIX_FADV_WILLNEED)
-        read = executor.submit(lambda: mmap.mmap(descriptor, 7, mmap.MAP_PRIVATE).read())
-        assert read.result(timeout=20) == b"Content"
+        # A page fault in this process would block all its threads.
+        script = "import mmap; assert mmap.mmap(0, 7, mmap.MAP_PRIVATE).read() == b'Content'"
+        subprocess.run([sys.executable, "-c", script], stdin=descriptor, timeout=20, check=True)
     assert [write.result() for write in writes] == [1] * len(paths)
     for descriptor in descriptors:
         os.close(descriptor)
