@@ -34,6 +34,14 @@ result = eval(sys.argv[3])
 print(ctypes.get_errno() if result == -1 else 0, flush=True)
 """
 
+# Starts a readahead on each descriptor, and waits for that of the last one.
+READAHEAD_SCRIPT = """
+import mmap, os, sys
+for descriptor in map(int, sys.argv[1:]):
+    os.posix_fadvise(descriptor, 0, 4096, os.POSIX_FADV_WILLNEED)
+assert mmap.mmap(descriptor, 7, mmap.MAP_PRIVATE).read() == b"Content"
+"""
+
 
 @contextmanager
 def start_caller(path, expression, setup=""):
@@ -200,13 +208,9 @@ def test_calls_on_another_set_go_on(start_cluster):
         wait(writes, timeout=2)
         waiting = [descriptor for descriptor, write in zip(descriptors, writes) if not write.done()]
         assert len(waiting) > 256
-        for descriptor in waiting:
-            os.posix_fadvise(descriptor, 0, 4096, os.POSIX_FADV_WILLNEED)
-        descriptor = next(descriptor for descriptor, write in zip(descriptors, writes) if write.done())
-        os.posix_fadvise(descriptor, 0, 4096, os.POSIX_FADV_WILLNEED)
-        # A page fault in this process would block all its threads.
-        script = "import mmap; assert mmap.mmap(0, 7, mmap.MAP_PRIVATE).read() == b'Content'"
-        subprocess.run([sys.executable, "-c", script], stdin=descriptor, timeout=20, check=True)
+        available = next(descriptor for descriptor, write in zip(descriptors, writes) if write.done())
+        run_readahead = [sys.executable, "-c", READAHEAD_SCRIPT, *map(str, waiting), str(available)]
+        subprocess.run(run_readahead, pass_fds=descriptors, timeout=20, check=True)
     assert [write.result() for write in writes] == [1] * len(paths)
     for descriptor in descriptors:
         os.close(descriptor)
