@@ -42,8 +42,8 @@ and locks were on the quorum clock already.
 ## Figures
 
 In the simulator at production timing, 200 clients wait with two servers dead (`WaitingClientsSendFewRequestsAndResumeWithinASecond`). Each sends 0.9 requests and makes 4.5 connection attempts a second,
-and the last call returns 1.49 s after the servers start, of which 1 s is their wait for a lease. For 4,000 mounts that extrapolates to 3,600 requests a second; it was not measured on real mounts, which add their
-reachability probes.
+and the last call returns 1.49 s after the servers start, of which 1 s is their wait for a lease. With 100 real mounts on a loaded machine, one run, the surviving server used 306 ms of CPU in 15 s
+while all was healthy and idle, 333 ms with two servers dead, and 437 ms with a call waiting on each mount. That extrapolates to a third of a core more for 4,000 mounts. All calls returned 1.7 s after a server was started.
 
 Blender (Cycles, 40 frames) and ffmpeg (20 s in real time, to an MP4 with `+faststart` and 500 PNGs) wrote to one mount while its set was down for 60 s, from the third frame. The output was read through
 a second mount, and compared with a run on a local disk: ffmpeg's files by their bytes, Blender's by their pixels. One run each:
