@@ -42,6 +42,11 @@ struct StepLimits {
   int repair_weight = 3;
 };
 
+struct TurnStatistics {
+  Duration longest_turn{};  // Of the last one to two minutes.
+  uint64_t long_turn_count = 0;
+};
+
 // A suspended coroutine that resumes at its deadline or when notified. co_await yields true if notified.
 class [[nodiscard]] Waiter
     : public AutoUnlinkHook,
@@ -82,6 +87,8 @@ class Scheduler {
   // May be skewed and may jump. It affects file times and progress, never safety.
   virtual WallTime GetWallTime() const = 0;
   virtual uint64_t DrawRandom() = 0;
+  // Zeros unless the driver measures its turns.
+  virtual TurnStatistics GetTurnStatistics() const { return {}; }
 
   // Returns a uniformly distributed duration in [0, limit].
   Duration DrawDuration(Duration limit) { return Duration(DrawRandom() % (limit.count() + 1)); }

@@ -32,6 +32,7 @@ Result<> RunServer(const ServerArguments& arguments) {
   const PrivateUmask private_umask;
   EventLoop loop;
   loop.StopOnTerminationSignals();
+  loop.MonitorTurns(server.node_options.timing.long_turn_duration);
   TcpNetwork network(loop, std::move(network_options));
   PosixDisk disk(loop, server.directory);
   Signal shutdown(loop);

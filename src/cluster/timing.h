@@ -79,6 +79,8 @@ struct Timing {
   Duration permission_check_delay = 250ms;
   // A caller that only the kernel can check waits this long for permissions to stop changing.
   Duration permission_check_timeout = 2s;
+  // A server logs a turn of its event loop that takes this long.
+  Duration long_turn_duration = 20ms;
   // A mount logs a call that takes longer than this, and then no other for the interval.
   Duration slow_call_latency = 100ms;
   Duration slow_call_log_interval = 1s;

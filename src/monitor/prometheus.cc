@@ -80,6 +80,12 @@ void AddStatusMetrics(MetricList& metrics, const Labels& labels, const ServerSta
   metrics.Add("healed_records_total", "Records copied from peers.", labels, counters.learned_record_count);
   metrics.Add("healed_bytes_total", "File data copied from peers.", labels, counters.healed_bytes);
   metrics.Add("scrubbed_bytes_total", "Bytes that the scrub has verified.", labels, status.scrubbed_bytes);
+  metrics.Add("longest_turn_seconds", "Longest turn of the event loop in the last one to two minutes.",
+              labels, static_cast<double>(status.longest_turn_nanoseconds) / std::nano::den);
+  metrics.Add("long_turns_total", "Turns of the event loop that took 20 ms or longer.", labels,
+              status.long_turn_count);
+  metrics.Add("blocking_index_reads_total", "Reads of the index for which the event loop waited.", labels,
+              status.blocking_read_count);
   metrics.Add("damaged_blobs_total", "Blobs that failed their checksum.", labels, status.damaged_blob_count);
   metrics.Add("corrupt_messages_total", "Received messages that failed their checksum.", labels,
               status.corrupt_message_count);

@@ -98,6 +98,9 @@ struct ServerStatus {
       0;  // Keys that the replica refuses, because it may have lost their latest record.
   uint64_t scrubbed_bytes = 0;
   std::vector<Incident> incidents;
+  int64_t longest_turn_nanoseconds = 0;  // See TurnStatistics.
+  uint64_t long_turn_count = 0;
+  uint64_t blocking_read_count = 0;    // See StoreStatistics.
   uint64_t corrupt_message_count = 0;  // Received since the replica was opened.
   ReplicaCounters counters;
   uint32_t client_count = 0;  // The connected clients that send a ReachabilityReport.

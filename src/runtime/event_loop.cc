@@ -61,6 +61,10 @@ TimePoint EventLoop::GetTime() const { return TimePoint(ReadClock(CLOCK_BOOTTIME
 
 WallTime EventLoop::GetWallTime() const { return ReadClock(CLOCK_REALTIME).count(); }
 
+TurnStatistics EventLoop::GetTurnStatistics() const { return reactor_->GetTurnStatistics(); }
+
+void EventLoop::MonitorTurns(Duration long_turn_duration) { reactor_->MonitorTurns(long_turn_duration); }
+
 void EventLoop::Run() {
   RunUntil([this] { return std::exchange(is_stop_requested_, false); });
 }

@@ -35,6 +35,10 @@ class EventLoop final : public Scheduler {
   WallTime GetWallTime() const override;
   uint64_t DrawRandom() override { return random_generator_(); }
 
+  TurnStatistics GetTurnStatistics() const override;
+  // From now on, measures each turn, and logs those that take `long_turn_duration` or longer.
+  void MonitorTurns(Duration long_turn_duration);
+
   // Runs until Stop. May be called again. REQUIRES: not called from the loop itself.
   void Run();
   // Makes the current or next Run or RunUntilStopped return at the end of a turn.

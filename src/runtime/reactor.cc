@@ -36,15 +36,19 @@ void Reactor::RunHandlers() {
 void Reactor::RequestTurn() {
   if (std::exchange(is_turn_requested_, true)) return;
   turn_start_time_ = scheduler_.GetTime();
+  if (turn_monitor_) turn_monitor_->BeginTurn(turn_start_time_);
   asio::post(context_, [this] { RunTurn(); });
 }
 
 void Reactor::RunTurn() {
   is_turn_requested_ = false;
+  TurnTimes times{.input_start = turn_start_time_, .foreground_start = GetPhaseTime()};
   scheduler_.RunReadyTasks();
+  times.background_start = times.output_start = GetPhaseTime();
   if (scheduler_.HasBackgroundTask()) {
     flush_queue_.StartFlushes();
     scheduler_.RunBackgroundStep();
+    times.output_start = GetPhaseTime();
   }
   // With background work left, the next turn follows at once, and completes the flushes.
   if (!scheduler_.HasBackgroundTask()) flush_queue_.FlushAll();
@@ -56,6 +60,8 @@ void Reactor::RunTurn() {
   const TimePoint deadline = scheduler_.GetNextDeadline();
   const TimePoint now = scheduler_.GetTime();
   poll_policy_.RecordTurn(turn_start_time_, now);
+  times.end = now;
+  if (turn_monitor_) turn_monitor_->EndTurn(times);
   if (deadline <= now) {
     Post([] {});  // Unlike RequestTurn, this lets the handlers of the next poll run before the next turn.
   } else if (deadline < armed_deadline_) {

@@ -11,6 +11,7 @@
 #include "base/scheduler.h"
 #include "runtime/flush_queue.h"
 #include "runtime/poll_policy.h"
+#include "runtime/turn_monitor.h"
 
 namespace mendfs {
 
@@ -42,12 +43,19 @@ class Reactor {
   // Flushes the target once at the end of this turn.
   void RequestFlush(FlushTarget& target) { flush_queue_.Add(target); }
 
+  void MonitorTurns(Duration long_turn_duration) { turn_monitor_.emplace(long_turn_duration); }
+  TurnStatistics GetTurnStatistics() const {
+    return turn_monitor_ ? turn_monitor_->GetStatistics() : TurnStatistics();
+  }
+
   // Evaluates `is_finished` after each turn.
   void RunUntil(const std::function<bool()>& is_finished);
 
  private:
   void RequestTurn();
   void RunTurn();
+  // Reads the clock only if turns are monitored.
+  TimePoint GetPhaseTime() const { return turn_monitor_ ? scheduler_.GetTime() : TimePoint(); }
   void RunHandlers();
   void ArmTimer(TimePoint deadline, TimePoint now);
 
@@ -62,6 +70,7 @@ class Reactor {
   bool is_turn_requested_ = false;
   TimePoint turn_start_time_;
   PollPolicy poll_policy_;
+  std::optional<TurnMonitor> turn_monitor_;
 };
 
 }  // namespace mendfs

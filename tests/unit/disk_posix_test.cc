@@ -241,6 +241,25 @@ TEST_F(DiskPosixTest, SettingAsideLeavesUnrelatedFiles) {
   EXPECT_EQ(names, (std::set<std::string>{"lost+found", "mendfs-store", "notes"}));
 }
 
+TEST_F(DiskPosixTest, RowIsLoadedWithoutAThreadOnlyFromTheCache) {
+  const StoreModel model = CreateStore(300);
+  RealStore real(directory);
+  real.options.memory_bytes = 64U << 20U;
+  ASSERT_EQ(real.Reopen(), 0);
+  real.store->ForbidBlockingReads();
+  size_t miss_count = 0;
+  for (const auto& [key, value] : model.tables[static_cast<size_t>(Table::kRecords)]) {
+    if (!real.store->TryLoadRow(Table::kRecords, key)) {
+      ++miss_count;
+      real.loop.RunUntilComplete(real.store->PinRows(Table::kRecords, {key}));
+      EXPECT_TRUE(real.store->TryLoadRow(Table::kRecords, key));
+    }
+    EXPECT_EQ(real.store->Get(Table::kRecords, key), value);
+  }
+  EXPECT_GT(miss_count, 0);
+  EXPECT_EQ(real.store->GetStatistics().blocking_read_count, 0);
+}
+
 TEST_F(DiskPosixTest, MissingIndexFileIsCorruption) {
   for (const std::string_view part : {".sst", "CURRENT", "MANIFEST"}) {
     CreateStore(300);

@@ -53,5 +53,28 @@ TEST_F(SimulatedAbandonedChangeTest, IsSettledDuringABacklogOfDeletions) {
   ExpectCorrectRun(scenario());
 }
 
+// The keys cover each order in which the replicas take their turns.
+TEST_F(SimulatedAbandonedChangeTest, IsSettledIfOneReplicaMissedItAndAnotherDies) {
+  const auto scenario = [&]() -> Task<> {
+    GetServer(0).Crash(CrashType::kProcess);
+    std::vector<Key> keys;
+    for (int index = 0; index < 12; ++index) {
+      keys.push_back(MakeEntryKey(kRootId, std::to_string(index)));
+      EXPECT_TRUE(co_await session_.proposer.Update(keys.back(), [&](Proposal& proposal) -> Result<> {
+        proposal.Modify().content = Entry{.receipts = {{session_.proposer.MakeOperationId()}}};
+        return {};
+      }));
+    }
+    GetServer(0).Start();
+    co_await Sleep(2s);
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Sleep(8s);
+    for (const Key& key : keys)
+      EXPECT_FALSE((co_await session_.reader.Read(key)).value()->value.IsUnsettled());
+    GetServer(1).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
 }  // namespace
 }  // namespace mendfs

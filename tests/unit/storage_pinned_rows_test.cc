@@ -1,4 +1,4 @@
-// The store's batch reads for repair.
+// The store's reads on threads.
 #include <gtest/gtest.h>
 
 #include "storage_fixture.h"
@@ -6,7 +6,7 @@
 namespace mendfs {
 namespace {
 
-class StoragePrefetchTest : public ::testing::Test, public SimulatedStore {
+class StoragePinnedRowsTest : public ::testing::Test, public SimulatedStore {
  public:
   using SimulatedStore::Run;
 
@@ -15,6 +15,7 @@ class StoragePrefetchTest : public ::testing::Test, public SimulatedStore {
   // Writes enough for a checkpoint, which moves the earlier rows to the index.
   void FlushRows() {
     for (int index = 0; index < 200; ++index) {
+      const RowPins pins = Run(store->PinRows(Table::kBlobs, {"filler"}));
       store->PutBlob("filler", Buffer::Copy(MakeBytes(index, 8000)));
       Sync();
     }
@@ -29,11 +30,11 @@ class StoragePrefetchTest : public ::testing::Test, public SimulatedStore {
   }
 };
 
-TEST_F(StoragePrefetchTest, PrefetchedRowsNeverHideLaterChanges) {
+TEST_F(StoragePinnedRowsTest, PinnedRowsNeverHideLaterChanges) {
   for (const char* key : {"erased", "kept", "replaced"}) store->Insert(Table::kRecords, key, "old");
   FlushRows();
   const RowPins handle = Run(store->PinRows(Table::kRecords, {"added", "erased", "kept", "replaced"}));
-  ASSERT_NE(handle, nullptr);
+  store->ForbidBlockingReads();
   store->Insert(Table::kRecords, "added", "new");
   store->Erase(Table::kRecords, "erased");
   store->Replace(Table::kRecords, "replaced", "new");
@@ -43,9 +44,29 @@ TEST_F(StoragePrefetchTest, PrefetchedRowsNeverHideLaterChanges) {
     EXPECT_EQ(store->Get(Table::kRecords, "kept"), "old");
     EXPECT_EQ(store->Get(Table::kRecords, "replaced"), "new");
   }
+  EXPECT_EQ(store->GetStatistics().blocking_read_count, 0);
 }
 
-TEST_F(StoragePrefetchTest, IndexIsCurrentOnlyForUnchangedKeysOfItsGeneration) {
+TEST_F(StoragePinnedRowsTest, OnlyARowThatIsNotLoadedBlocks) {
+  for (const char* key : {"loaded", "cold"}) store->Insert(Table::kRecords, key, "value");
+  for (const char* key : {"erased", "resident"}) store->Insert(Table::kMetadata, key, "value");
+  FlushRows();
+  ASSERT_EQ(Reopen(), 0);
+  store->Erase(Table::kMetadata, "erased");
+  FlushRows();
+  store->ForbidBlockingReads();
+  EXPECT_EQ(store->Get(Table::kMetadata, "resident"), "value");
+  EXPECT_EQ(store->Get(Table::kMetadata, "erased"), std::nullopt);
+  EXPECT_FALSE(store->TryLoadRow(Table::kRecords, "loaded"));
+  Run(store->PinRows(Table::kRecords, {"loaded"}));
+  EXPECT_TRUE(store->TryLoadRow(Table::kRecords, "loaded"));
+  EXPECT_EQ(store->Get(Table::kRecords, "loaded"), "value");
+  EXPECT_EQ(store->GetStatistics().blocking_read_count, 0);
+  EXPECT_EQ(store->Get(Table::kRecords, "cold"), "value");
+  EXPECT_EQ(store->GetStatistics().blocking_read_count, 1);
+}
+
+TEST_F(StoragePinnedRowsTest, IndexIsCurrentOnlyForUnchangedKeysOfItsGeneration) {
   for (const char* key : {"erased", "kept", "marked", "replaced"}) store->Insert(Table::kRecords, key, "old");
   FlushRows();
   const auto row = std::make_shared<std::optional<std::string>>();
@@ -70,7 +91,7 @@ TEST_F(StoragePrefetchTest, IndexIsCurrentOnlyForUnchangedKeysOfItsGeneration) {
   EXPECT_TRUE(list_current_keys().empty());
 }
 
-TEST_F(StoragePrefetchTest, RepairReadsFollowChangesThatTheIndexLacks) {
+TEST_F(StoragePinnedRowsTest, RepairReadsFollowChangesThatTheIndexLacks) {
   for (const char* key : {"erased", "kept", "rewritten"}) store->PutBlob(key, Buffer::Copy(key));
   FlushRows();
   store->EraseBlob("erased");
@@ -79,7 +100,7 @@ TEST_F(StoragePrefetchTest, RepairReadsFollowChangesThatTheIndexLacks) {
             (std::vector<std::string>{"none", "kept", "rewritten"}));
 }
 
-TEST_F(StoragePrefetchTest, RepairReadsReturnOnlyVerifiedBlobs) {
+TEST_F(StoragePinnedRowsTest, RepairReadsReturnOnlyVerifiedBlobs) {
   const std::string large = MakeBytes(1, 100'000);
   store->PutBlob("damaged", Buffer::Copy(large + "marker"));
   store->PutBlob("large", Buffer::Copy(large));
