@@ -22,6 +22,10 @@ def parse_arguments() -> argparse.Namespace:
                         help="small asserts correctness; full also asserts latencies and rates")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the amount of data")
     parser.add_argument("--directory", type=Path, help="where the temporary cluster is created")
+    parser.add_argument("--fixed-rate", action="store_true",
+                        help="full offers each set 1,250 publishes/s, not 70%% of its peak, within 50 ms")
+    parser.add_argument("--trace", type=Path,
+                        help="a file for the slow calls, the servers' logs and the host's stalls, by time")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -30,11 +34,12 @@ def run_scenario(arguments: argparse.Namespace) -> int:
     sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/cluster"))
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     scenario = importlib.import_module("scenario").Scenario(
-        arguments.inside, arguments.size == "full", arguments.scale)
+        arguments.inside, arguments.size == "full", arguments.scale, arguments.fixed_rate, arguments.trace)
     with scenario:
         importlib.import_module(arguments.name.replace("-", "_")).run_scenario(scenario)
     print(json.dumps({"scenario": arguments.name, "size": arguments.size, "scale": arguments.scale,
-                      **scenario.figures, "missed_targets": scenario.missed_targets}))
+                      "fixed_rate": arguments.fixed_rate, **scenario.figures,
+                      "missed_targets": scenario.missed_targets}))
     return 1 if scenario.missed_targets else 0
 
 

@@ -138,7 +138,7 @@ def run_scenario(scenario: Scenario) -> None:
     scenario.record("acknowledged_rename_count", len(race.acknowledged_ids))
     scenario.record("observed_winner_count", len(race.observed_ids))
     scenario.record("observer_operations", vars(race.observer_timings))
-    scenario.check_latency("observers", race.observer_timings.max_ms)
+    scenario.check_latency("observers", race.observer_timings.max_ms, waits_for_failed_clients=True)
     race.check_outcome()
     for mode in (PRIVATE, SHARED):
         for path in list((cluster.mounts[0] / mode).iterdir()):

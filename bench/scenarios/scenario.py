@@ -13,11 +13,15 @@ from operator import itemgetter, sub
 from pathlib import Path
 from typing import Any, TypeVar
 
+from latency_trace import find_maximums, merge_logs, select_slowest_call
 from local_cluster import (MENDFS_BINARY, Cluster, ServerAction, parse_report, run_command, run_mendfs,
                            wait_until)
 
 MAX_LATENCY_MS = 200
 LOAD_SHARE = 0.7
+# Twice the studio's peak, for each set.
+FIXED_LOAD_PER_SECOND = 1250
+FIXED_LOAD_MAX_LATENCY_MS = 50
 LOAD_CLIENT_COUNT = 256
 SMALL_LOAD_PER_SECOND = 200
 # Servers delete an unlinked frame after 10 s. Only then is the load in its steady state.
@@ -45,7 +49,8 @@ class PrioritizedCluster(Cluster):
 
 
 class Scenario:
-    def __init__(self, directory: Path, is_full: bool, scale: float) -> None:
+    def __init__(self, directory: Path, is_full: bool, scale: float, has_fixed_rate: bool = False,
+                 trace_path: Path | None = None) -> None:
         self.directory = directory
         self.is_full = is_full
         self.scale = scale
@@ -53,18 +58,35 @@ class Scenario:
         self.missed_targets: list[str] = []
         self.cleanups = ExitStack()
         self._load_per_second: float = SMALL_LOAD_PER_SECOND
+        self._has_fixed_rate = has_fixed_rate
+        self._max_latency_ms = FIXED_LOAD_MAX_LATENCY_MS if has_fixed_rate else MAX_LATENCY_MS
+        self._trace_path = trace_path
+        self._host_log = directory / "host.log"
+        self._load_log = directory / "load.log"
         self._start_time = time.monotonic()
 
     def __enter__(self) -> "Scenario":
+        self._load_log.touch()
+        with self._host_log.open("w") as log:
+            probe = self.cleanups.enter_context(subprocess.Popen(
+                [sys.executable, Path(__file__).with_name("host_probe.py"), self.directory,
+                 *([] if self.is_full else ["--processors", "1"])], stdout=log))
+        self.cleanups.callback(probe.terminate)
         return self
 
     def __exit__(self, exception_type: object, *_: object) -> None:
         with self.cleanups:
+            if self._trace_path and hasattr(self, "cluster"):
+                self._trace_path.write_text("".join(f"{line}\n" for line in self.read_trace(0)))
             if exception_type is None:
                 self.figures["elapsed_seconds"] = round(time.monotonic() - self._start_time)
             elif hasattr(self, "cluster"):
                 for name, text in self.cluster.read_logs().items():
                     print(f"--- {name}\n{text[-2000:]}", file=sys.stderr)
+
+    def read_trace(self, start_unix_seconds: float) -> list[str]:
+        own_logs = {path.name: path.read_text(errors="replace") for path in (self._host_log, self._load_log)}
+        return merge_logs(self.cluster.read_logs() | own_logs, start_unix_seconds)
 
     def choose(self, small: Choice, full: Choice) -> Choice:
         return full if self.is_full else small
@@ -149,50 +171,62 @@ class Scenario:
         return int(run_command("du", "-sB1", self.cluster.directory, check=False).stdout.split()[0])
 
     def calibrate_load(self) -> None:
-        """Measures the peak of the healthy cluster, and its latency at the load that run_load offers."""
+        """Chooses the load that run_load offers, and measures the latency of the healthy cluster at it."""
         if not self.is_full:
             return
+        self._load_per_second = (FIXED_LOAD_PER_SECOND * self.server_count // 3 if self._has_fixed_rate
+                                 else round(LOAD_SHARE * self.measure_peak()))
+        self.record("offered_per_second", self._load_per_second)
+        with self.run_load("healthy"):
+            time.sleep(PEAK_WARM_UP_SECONDS + PEAK_SECONDS)
+
+    def measure_peak(self) -> float:
         report = parse_report(run_command(*self.make_publish_command(
             "--unlink", "--clients", LOAD_CLIENT_COUNT, "--duration", PEAK_WARM_UP_SECONDS + PEAK_SECONDS)))
         intervals = report["timeline"][PEAK_WARM_UP_SECONDS:PEAK_WARM_UP_SECONDS + PEAK_SECONDS]
-        peak_per_second = statistics.mean(interval["publish_count"] for interval in intervals)
-        self._load_per_second = round(LOAD_SHARE * peak_per_second)
+        peak_per_second: float = statistics.mean(interval["publish_count"] for interval in intervals)
         self.record("peak_per_second", round(peak_per_second))
-        self.record("offered_per_second", self._load_per_second)
         # The servers still have to delete the frames of the peak, at the rate of the peak.
         time.sleep(PEAK_WARM_UP_SECONDS)
-        with self.run_load("healthy"):
-            time.sleep(PEAK_WARM_UP_SECONDS + PEAK_SECONDS)
+        return peak_per_second
 
     @contextmanager
     def run_load(self, phase: str) -> Iterator[None]:
         """Publishes, verifies and unlinks 4 KiB frames at a fixed rate. Any error fails the scenario."""
         command = self.make_publish_command("--unlink", "--clients", self.choose(16, LOAD_CLIENT_COUNT),
-                                            "--rate", self._load_per_second, "--duration", TIMEOUT_SECONDS)
-        start_ticks = read_processor_ticks()
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+                                            "--rate", self._load_per_second, "--duration", TIMEOUT_SECONDS,
+                                            "--log-calls-over", self._max_latency_ms // 2)
+        start_ticks, start_unix_seconds = read_processor_ticks(), time.time()
+        start_count = self._load_log.read_text().count("Publishing")
+        with (self._load_log.open("a") as log,
+              subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True) as process):
             try:
-                assert process.stderr is not None
-                assert (first_line := process.stderr.readline()).startswith("Publishing"), first_line
+                wait_until(lambda: self._load_log.read_text().count("Publishing") > start_count
+                           or process.poll() is not None, "the start of the load", TIMEOUT_SECONDS)
+                assert process.poll() is None, self._load_log.read_text()[-2000:]
                 yield
             finally:
                 process.send_signal(signal.SIGINT)
-            output, errors = process.communicate()
-        assert process.returncode == 0, f"the load failed during {phase}: {output[:1000]}{errors}"
+            output, _ = process.communicate()
+        assert process.returncode == 0, (
+            f"the load failed during {phase}: {output[:1000]}{self._load_log.read_text()[-2000:]}")
+        trace = self.read_trace(start_unix_seconds)
         report = parse_report(subprocess.CompletedProcess(command, 0, output))
         worst_second = max(report["timeline"], key=itemgetter("max_ms"))["start_seconds"]
         self.record(phase, {"p99_ms": round(report["p99_ms"], 1), "max_ms": round(report["max_ms"], 1),
                             "max_call_ms": round(report["max_call_ms"], 1), "max_at_second": worst_second,
                             "seconds": round(report["elapsed_seconds"], 1),
                             "publishes_per_second": round(report["publishes_per_second"]),
-                            "steal_percent": compute_steal_percent(start_ticks)})
-        if report["max_ms"] > MAX_LATENCY_MS:
+                            "steal_percent": compute_steal_percent(start_ticks), **find_maximums(trace)})
+        if report["max_ms"] > self._max_latency_ms:
             maximums = [round(interval["max_ms"]) for interval in report["timeline"]]
             print("max_ms by second:", *maximums, file=sys.stderr)
+            print(*select_slowest_call(trace), sep="\n", file=sys.stderr)
         self.check_latency(phase, report["max_ms"])
 
-    def check_latency(self, name: str, max_ms: float) -> None:
-        self.check_target(max_ms <= MAX_LATENCY_MS, f"{name}: {max_ms:.0f} ms; expected {MAX_LATENCY_MS}")
+    def check_latency(self, name: str, max_ms: float, waits_for_failed_clients: bool = False) -> None:
+        limit_ms = MAX_LATENCY_MS if waits_for_failed_clients else self._max_latency_ms
+        self.check_target(max_ms <= limit_ms, f"{name}: {max_ms:.0f} ms; expected {limit_ms}")
 
 
 def pass_on_priority(process_id: int) -> None:

@@ -33,6 +33,8 @@ struct ClientOptions {
   std::optional<UserIdentity> identity;
   // Destruction waits this long for outstanding operations. The rest end with ECANCELED, outcome unknown.
   std::chrono::milliseconds shutdown_timeout{5000};
+  // Operations that take longer are logged with their rounds, through spdlog. 0 logs none.
+  std::chrono::milliseconds slow_call_threshold{0};
   // Turn it off in a virtual machine that may be paused, whose clock then stops, so that an expired lease
   // appears valid. Every lookup and read then asks a quorum.
   bool uses_leases = true;

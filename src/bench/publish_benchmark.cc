@@ -65,13 +65,15 @@ bench::Schedule::Options MakeScheduleOptions(const PublishBenchmarkOptions& opti
 
 // Session i and worker i run on thread i % thread_count.
 Result<std::deque<Client>> ConnectSessions(const PublishBenchmarkOptions& options) {
+  const ClientOptions client_options{.slow_call_threshold =
+                                         std::chrono::milliseconds(options.slow_call_milliseconds)};
   std::deque<Client> sessions;
   while (sessions.size() < options.thread_count) {
-    ASSIGN_OR_RETURN(Client client, Client::Connect(options.config_path));
+    ASSIGN_OR_RETURN(Client client, Client::Connect(options.config_path, client_options));
     sessions.push_back(std::move(client));
   }
   while (sessions.size() < options.session_count) {
-    sessions.push_back(sessions[sessions.size() % options.thread_count].CreateSession());
+    sessions.push_back(sessions[sessions.size() % options.thread_count].CreateSession(client_options));
   }
   return sessions;
 }

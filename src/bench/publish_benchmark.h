@@ -36,8 +36,9 @@ struct PublishBenchmarkOptions {
   uint32_t shard_count = 0;         // --shards: of the directories of the frames. 0: inherited.
   double start_unix_seconds = 0;    // --start-at: after the setup, wait for this time.
   bool reports_histograms = false;  // --histograms: lets the results of several processes be merged.
-  std::function<void()> handle_start;  // Optional. Called when the setup has finished.
-  std::function<bool()> should_stop;   // Optional, and thread-safe. True ends the run early.
+  uint32_t slow_call_milliseconds = 0;  // --log-calls-over: see ClientOptions::slow_call_threshold.
+  std::function<void()> handle_start;   // Optional. Called when the setup has finished.
+  std::function<bool()> should_stop;    // Optional, and thread-safe. True ends the run early.
 };
 
 // The publishes that completed in one interval.

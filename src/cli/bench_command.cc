@@ -48,6 +48,8 @@ void AddWorkloadOptions(CLI::App& command, PublishBenchmarkOptions& options) {
   command.add_option("--start-at", options.start_unix_seconds,
                      "Unix time of the start, at most an hour from now");
   command.add_flag("--histograms", options.reports_histograms, "Add each interval's latencies to the JSON");
+  command.add_option("--log-calls-over", options.slow_call_milliseconds,
+                     "Log the rounds of calls that take more milliseconds than this");
   command.option_defaults()->always_capture_default();
   command.add_option("--clients", options.client_count, "Concurrent publishers");
   command.add_option("--size", options.frame_bytes, "Bytes of each frame; K, M and G are powers of 1024")

@@ -70,6 +70,7 @@ Reply<T> MakeReply(const std::shared_ptr<ClientSession>& session,
 }
 
 Task<Result<>> SleepFor(ClientSession& client, Duration duration) {
+  const TraceSpan span(client.GetSession().cluster.tracer, "sleep", TraceSpan::ExcludedWait());
   co_await client.GetScheduler().Sleep(std::clamp(duration, Duration::zero(), kMaxSleep));
   co_return {};
 }

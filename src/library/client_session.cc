@@ -47,6 +47,7 @@ std::shared_ptr<ClientSession> ClientSession::Create(std::shared_ptr<ClientThrea
     Session& session = self->session_.emplace(self->loop_, self->thread_->GetNetwork(),
                                               self->thread_->GetClusterMap(), timing);
     if (!uses_leases) session.reader.DisableLeases();
+    session.cluster.tracer.SetSlowCallThreshold(self->slow_call_threshold_);
     if (reports_reachability)
       session.background_tasks.Spawn(ReportReachability(session.cluster, GetHostName()));
   });
@@ -59,6 +60,7 @@ ClientSession::ClientSession(std::shared_ptr<ClientThread> thread, const ClientO
       thread_id_(thread_->GetId()),
       shutdown_timeout_(std::min<std::chrono::milliseconds>(options.shutdown_timeout, 24h)),
       credentials_(MakeCredentials(options.identity ? *options.identity : GetProcessIdentity())),
+      slow_call_threshold_(std::min<std::chrono::milliseconds>(options.slow_call_threshold, 24h)),
       start_signal_(loop_),
       shutdown_progress_(loop_) {}
 

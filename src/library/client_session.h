@@ -97,11 +97,21 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
   Task<> RunOperation(Task<Result<T>> task, Completion<T> completion) {
     ++running_count_;
     co_await DeferStart();
-    const CallContext call(session_->cluster.tracer.calls);
-    completion.Complete(co_await task);
+    if (slow_call_threshold_ > Duration::zero()) {
+      completion.Complete(co_await TraceOperation(std::move(task)));
+    } else {
+      const CallContext call(session_->cluster.tracer.calls);
+      completion.Complete(co_await task);
+    }
     // The child of a callback that has called fork must not return into the loop, which is the parent's.
     MENDFS_CHECK(!IsInherited());
     if (--running_count_ == 0) shutdown_progress_.NotifyAll();
+  }
+
+  template <typename T>
+  Task<Result<T>> TraceOperation(Task<Result<T>> task) {
+    const CallTrace call(session_->cluster.tracer, "library operation", 0, {});
+    co_return co_await task;
   }
 
   Task<> DeferStart();
@@ -114,6 +124,7 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
   const uint64_t fork_generation_ = GetForkGeneration();
   const Duration shutdown_timeout_;
   const Credentials credentials_;
+  const Duration slow_call_threshold_;
 
   std::mutex dispatch_mutex_;
   std::atomic<bool> is_closed_ = false;  // Written under dispatch_mutex_.

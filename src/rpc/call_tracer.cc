@@ -44,13 +44,13 @@ CallTrace::~CallTrace() {
   const Duration latency = now - start_time_ - excluded_time_;
   ++counters_.call_count;
   counters_.latency.Record(latency);
-  if (latency <= tracer_.timing_.slow_call_latency) return;
+  if (latency <= tracer_.slow_call_latency_) return;
   ++counters_.slow_call_count;
   if (now < tracer_.next_log_time_) {
     ++tracer_.unlogged_count_;
     return;
   }
-  tracer_.next_log_time_ = now + tracer_.timing_.slow_call_log_interval;
+  tracer_.next_log_time_ = now + tracer_.log_interval_;
   LogSlowCall(latency);
 }
 
@@ -64,7 +64,8 @@ void CallTrace::AddSpan(const Span& span) {
 }
 
 void CallTrace::LogSlowCall(Duration latency) {
-  std::string line = fmt::format("slow call: {} of file {:#x}", operation_, file_id_);
+  std::string line = fmt::format("slow call: {}", operation_);
+  if (file_id_ != 0) line += fmt::format(" of file {:#x}", file_id_);
   // Any user chooses the name, so its control characters and invalid UTF-8 are escaped.
   if (!name_.empty()) line += fmt::format(", name {:?},", std::string_view(name_.data(), name_.size()));
   line += fmt::format(" took {:.1f} ms", ConvertToMilliseconds(latency));

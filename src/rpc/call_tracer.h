@@ -28,7 +28,16 @@ class CallTracer {
   static constexpr std::string_view kBackgroundName = "background";
 
   CallTracer(Scheduler& scheduler, const Timing& timing)
-      : calls(scheduler), scheduler_(scheduler), timing_(timing) {}
+      : calls(scheduler),
+        scheduler_(scheduler),
+        slow_call_latency_(timing.slow_call_latency),
+        log_interval_(timing.slow_call_log_interval) {}
+
+  // Replaces Timing::slow_call_latency, and logs every slow call.
+  void SetSlowCallThreshold(Duration threshold) {
+    slow_call_latency_ = threshold;
+    log_interval_ = {};
+  }
 
   // Attributes a request to the call of the running task.
   void CountRequest();
@@ -43,7 +52,8 @@ class CallTracer {
   CallTrace* FindTrace(TraceId id) const;
 
   Scheduler& scheduler_;
-  const Timing& timing_;
+  Duration slow_call_latency_;
+  Duration log_interval_;
   absl::node_hash_map<std::string_view, OperationCounters> counters_by_operation_;
   OperationCounters& background_counters_ = counters_by_operation_[kBackgroundName];
   TimePoint next_log_time_ = TimePoint::min();
