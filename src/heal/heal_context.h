@@ -63,6 +63,7 @@ class HealContext {
   Task<bool> VisitStates(StateBatch& batch, std::span<BatchItem> items, Visit visit,
                          KeyAccess access = KeyAccess::kState) {
     const Epoch epoch = replica.identity.GetEpoch();
+    if (access == KeyAccess::kChange) co_await replica.store.GetBackgroundBudget().WaitForLateCheckpoint();
     RowPins pins;
     for (bool is_loaded = true; !items.empty();) {
       co_await scheduler.YieldIfStepOver();

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kBusyDuration = 2s;
 // The first request that reaches an idle server waits about this long for background I/O.
 constexpr Duration kIdleQueueDelay = 50ms;
-constexpr Duration kMaxFirstWaiterDelay = 1s;
+constexpr Duration kMaxWait = 1s;
 constexpr double kAveragedPermitCount = 8;
 
 }  // namespace
@@ -35,7 +35,7 @@ bool BackgroundBudget::HasRoom(uint64_t byte_count) const {
 Task<DiskPermit> BackgroundBudget::AcquireDisk(uint64_t byte_count) {
   QueueEntry entry(*this);
   while (&queue_.front() != &entry) co_await entry.signal.Wait();
-  const TimePoint deadline = scheduler_.GetTime() + kMaxFirstWaiterDelay;
+  const TimePoint deadline = scheduler_.GetTime() + kMaxWait;
   while (!HasRoom(byte_count) && scheduler_.GetTime() < deadline) co_await entry.signal.Wait(deadline);
   in_flight_bytes_ += byte_count;
   DiskPermit permit;
@@ -44,6 +44,12 @@ Task<DiskPermit> BackgroundBudget::AcquireDisk(uint64_t byte_count) {
   permit.queued_bytes_ = in_flight_bytes_;
   permit.grant_time_ = scheduler_.GetTime();
   co_return permit;
+}
+
+Waiter BackgroundBudget::WaitForLateCheckpoint() {
+  if (!is_checkpoint_late_ || scheduler_.GetPriority() == TaskPriority::kForeground)
+    return Waiter(scheduler_);
+  return checkpoint_ended_.Wait(scheduler_.GetTime() + kMaxWait);
 }
 
 void BackgroundBudget::ReleasePermit(const DiskPermit& permit) {

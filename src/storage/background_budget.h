@@ -56,6 +56,14 @@ class BackgroundBudget {
   // The first waiter gets its permit after a second in any case, so a holder may wait for a waiter.
   Task<DiskPermit> AcquireDisk(uint64_t byte_count);
 
+  // The overlays are full again before the running checkpoint has ended. Further rows would delay the log.
+  void SetCheckpointLate(bool is_late) {
+    if (std::exchange(is_checkpoint_late_, is_late) && !is_late) checkpoint_ended_.NotifyAll();
+  }
+  // A background task calls this between its batches of rows. It waits for a late checkpoint, but at most a
+  // second, because that may need the space that the task frees.
+  Waiter WaitForLateCheckpoint();
+
  private:
   friend class DiskPermit;
 
@@ -87,6 +95,8 @@ class BackgroundBudget {
   uint64_t idle_window_bytes_ = 2 * kBusyWindowBytes;
   uint64_t in_flight_bytes_ = 0;
   IntrusiveList<QueueEntry> queue_;
+  bool is_checkpoint_late_ = false;
+  Signal checkpoint_ended_{scheduler_};
 };
 
 }  // namespace mendfs

@@ -36,6 +36,17 @@ std::string EncodeTotals(const LogCursor& cursor, const StoreTotals& totals) {
   return row;
 }
 
+// Appends the entries of `overlay` to `row`. Returns a sorted copy without the space of its erased entries.
+std::shared_ptr<Overlay> CarryOverlay(TableId table, const Overlay& overlay, std::string& row) {
+  auto copy = std::make_shared<Overlay>();
+  overlay.VisitEntries([&](const Overlay::Entry& entry) {
+    AppendRecord({entry.GetRecordType(), table, entry.GetKey(), entry.GetValue()}, row);
+    copy->Apply(entry.GetRecordType(), entry.GetKey(), entry.GetValue());
+  });
+  copy->SortRows(SIZE_MAX);
+  return copy;
+}
+
 void AppendSortedChanges(TableId table, const Overlay& overlay, std::vector<IndexChange>& changes) {
   // Three words reach into the names, so that the sort seldom loads an entry.
   std::vector<Overlay::SortKey<3>> keys;
@@ -83,15 +94,8 @@ Checkpoint::Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_
   for (TableId table = 0; table < kTableIdLimit; ++table) {
     if (!IsRowTable(table)) continue;
     TableLayers& layers = state.tables[table];
-    std::shared_ptr<Overlay> overlay = std::exchange(layers.active, std::make_shared<Overlay>());
-    if (IsWorkTable(table) && overlay->GetPayloadBytes() <= carry_bytes) {
-      overlay->VisitEntries([&](const Overlay::Entry& entry) {
-        AppendRecord({entry.GetRecordType(), table, entry.GetKey(), entry.GetValue()}, checkpoint_row_);
-        layers.active->Apply(entry.GetRecordType(), entry.GetKey(), entry.GetValue());
-      });
-    } else {
-      overlays_[table] = layers.frozen = std::move(overlay);
-    }
+    overlays_[table] = layers.frozen = std::exchange(layers.active, std::make_shared<Overlay>());
+    is_carried_[table] = IsWorkTable(table) && layers.frozen->GetPayloadBytes() <= carry_bytes;
   }
   const auto& segments = state.segments.GetSegments();
   for (const SegmentNumber number : state.segments.TakeChanged()) {
@@ -100,7 +104,11 @@ Checkpoint::Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_
   }
 }
 
-Result<> Checkpoint::Commit(Index& index) const {
+Result<> Checkpoint::Commit(Index& index) {
+  std::string row = checkpoint_row_;
+  for (TableId table = 0; table < kTableIdLimit; ++table) {
+    if (is_carried_[table]) carried_overlays_[table] = CarryOverlay(table, *overlays_[table], row);
+  }
   std::vector<IndexChange> changes;
   for (TableId table = 0; table < kTableIdLimit; ++table) {
     if (table == kSegmentTable) {
@@ -109,12 +117,24 @@ Result<> Checkpoint::Commit(Index& index) const {
         if (usage) changes.back().value = AsBytes(*usage);
       }
     } else if (table == kCheckpointTable) {
-      changes.push_back({kCheckpointTable, {}, checkpoint_row_});
-    } else if (overlays_[table]) {
+      changes.push_back({kCheckpointTable, {}, row});
+    } else if (overlays_[table] && !is_carried_[table]) {
       AppendSortedChanges(table, *overlays_[table], changes);
     }
   }
   return index.Commit(runs_.empty() ? std::move(changes) : MergeRuns(changes, runs_));
+}
+
+void Checkpoint::RestoreCarriedOverlays(StoreState& state) {
+  for (TableId table = 0; table < kTableIdLimit; ++table) {
+    if (!is_carried_[table]) continue;
+    TableLayers& layers = state.tables[table];
+    Overlay& carried = *carried_overlays_[table];
+    layers.active->VisitEntries([&](const Overlay::Entry& entry) {
+      carried.Apply(entry.GetRecordType(), entry.GetKey(), entry.GetValue());
+    });
+    layers = {.active = std::move(carried_overlays_[table])};
+  }
 }
 
 Result<LogCursor> LoadCheckpoint(Index& index, StoreState& state) {

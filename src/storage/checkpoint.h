@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <memory>
 #include <optional>
 #include <string>
@@ -21,7 +22,7 @@ constexpr bool IsWorkTable(TableId table) {
 class Checkpoint {
  public:
   // Freezes the overlays of `state`, whose next batch starts at `cursor`. The overlay of a work table with at
-  // most `carry_bytes` of payload is copied into the checkpoint row and the new overlay instead, which keeps
+  // most `carry_bytes` of payload is carried in the checkpoint row and in memory instead, which keeps
   // short-lived rows and their tombstones out of the index. REQUIRES: no overlay is frozen.
   Checkpoint(StoreState& state, const LogCursor& cursor, size_t carry_bytes, std::vector<RowRun> runs = {});
 
@@ -29,10 +30,15 @@ class Checkpoint {
   const std::vector<RowRun>& GetRuns() const { return runs_; }
 
   // Blocks. REQUIRES: the log is durable up to the cursor.
-  Result<> Commit(Index& index) const;
+  Result<> Commit(Index& index);
+  // Replaces both layers of each carried table with one. It copies only the changes since the constructor.
+  // REQUIRES: Commit has succeeded.
+  void RestoreCarriedOverlays(StoreState& state);
 
  private:
   std::array<std::shared_ptr<const Overlay>, kTableIdLimit> overlays_;
+  std::bitset<kTableIdLimit> is_carried_;
+  std::array<std::shared_ptr<Overlay>, kTableIdLimit> carried_overlays_;  // Built by Commit.
   std::vector<std::pair<std::string, std::optional<SegmentUsage>>> segment_rows_;
   std::vector<RowRun> runs_;  // In the order of the index.
   std::string checkpoint_row_;

@@ -64,12 +64,17 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
   CO_RETURN_IF_ERROR(result);
   back_pressure.CancelAll();
   core_.log.SetWriteDelay({});
+  core_.budget.SetCheckpointLate(false);
+  checkpoint->RestoreCarriedOverlays(core_.state);
   core_.checkpoint_segment = cursor.segment;
   if (space_.IsTight()) core_.segments_released.NotifyAll();
   core_.tables.DropFrozenOverlays();
   for (const RowRun& run : checkpoint->GetRuns()) core_.tables.ShowIngestedRows(run);
   ingested_run_count_ += checkpoint->GetRuns().size();
   runs_ingested_.NotifyAll();
+  // Freeing the overlays takes milliseconds.
+  releases_.Spawn(core_.volume.Execute(
+      WorkQueue::kBackground, [checkpoint = std::move(checkpoint)]() mutable { checkpoint.reset(); }));
   co_return {};
 }
 
@@ -94,6 +99,8 @@ Task<Result<>> Checkpointer::Commit(std::shared_ptr<Checkpoint> checkpoint) {
 
 Task<> Checkpointer::ApplyBackPressure() {
   while (true) {
+    // Repair fills the overlays faster than requests do, so it waits first.
+    core_.budget.SetCheckpointLate(core_.state.GetMemoryBytes() >= GetOverlayLimit());
     const double excess = static_cast<double>(core_.state.GetMemoryBytes()) / GetOverlayLimit() - 2;
     core_.log.SetWriteDelay(
         std::chrono::duration_cast<Duration>(std::max(excess, 0.0) * core_.options.back_pressure_delay));

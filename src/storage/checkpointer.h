@@ -33,6 +33,7 @@ class Checkpointer {
   uint64_t added_run_count_ = 0;
   uint64_t ingested_run_count_ = 0;
   Signal runs_ingested_{core_.scheduler};
+  TaskScope releases_;
 };
 
 }  // namespace mendfs
