@@ -16,9 +16,13 @@ Task<> AskServer(Session& session, size_t server_index, ServerReport& report) {
     return CallReplica(set, server_index % kReplicaCount, StatusRequest{}, deadline);
   };
   Outcome<ServerStatus> status = co_await request_status();
-  // A pending DNS lookup says nothing about the server.
-  for (Retry retry(session.cluster, session.cluster.timing.quorum_timeout);
-       !status && channel.GetLastError().code == EINPROGRESS;) {
+  // A pending DNS lookup says nothing about the server, and neither does a timeout while others report an
+  // overload.
+  const auto may_answer_later = [&] {
+    const int code = channel.GetLastError().code;
+    return code == EINPROGRESS || (code == 0 && session.cluster.peak_delay.Get() > Duration());
+  };
+  for (Retry retry(session.cluster, session.cluster.timing.quorum_timeout); !status && may_answer_later();) {
     if (!co_await retry.BackOff()) break;
     status = co_await request_status();
   }

@@ -58,7 +58,8 @@ class SetReporter {
       const bool is_new_failure = is_failing && !std::exchange(was_failing_[index], true);
       was_failing_[index] = is_failing;
       has_new_failure |= is_new_failure;
-      if (probes_all || is_new_failure || !report_.errors[index].empty()) probes.Spawn(Probe(set, index));
+      if (probes_all || is_new_failure || !report_.errors[index].empty())
+        probes.Spawn(Probe(set, index, probes_all));
     }
     co_await probes.WaitForAll();
     const size_t reached_count = std::ranges::count_if(report_.errors, &std::string::empty);
@@ -68,8 +69,12 @@ class SetReporter {
     if (probes_all || has_new_failure || needs_renewal || report_.errors != previous_errors) SendReport(set);
   }
 
-  Task<> Probe(ReplicaSet& set, size_t replica_index) {
-    const Result<> result = co_await ProbeServer(set, replica_index);
+  Task<> Probe(ReplicaSet& set, size_t replica_index, bool is_regular) {
+    // All clients see a server return at once. Their large probes would saturate its link, fail and repeat.
+    const bool is_small = !is_regular && was_refused_[replica_index];
+    const Result<> result = co_await (is_small ? ProbeWithSmallMessage : ProbeServer)(set, replica_index);
+    if (result || !HasErrorCode(result, ETIMEDOUT))
+      was_refused_[replica_index] = HasErrorCode(result, ECONNREFUSED) || HasErrorCode(result, EHOSTUNREACH);
     std::string& error = report_.errors[replica_index];
     if (result) {
       error.clear();
@@ -103,7 +108,8 @@ class SetReporter {
   size_t set_index_;
   ReachabilityReport report_;
   std::array<bool, kReplicaCount> was_failing_{};
-  TimePoint probe_time_;  // The start of the latest probe of all servers.
+  std::array<bool, kReplicaCount> was_refused_{};  // The server or its host was down at the latest probe.
+  TimePoint probe_time_;                           // The start of the latest probe of all servers.
   TimePoint next_probe_time_ = TimePoint::min();
   TimePoint report_time_ = TimePoint::min();
   Signal survey_started_{scheduler_};

@@ -56,9 +56,13 @@ Task<bool> SendLargeProbe(ReplicaSet& set, size_t replica_index) {
 
 }  // namespace
 
+Task<Result<>> ProbeWithSmallMessage(ReplicaSet& set, size_t replica_index) {
+  if (co_await SendProbe(set, replica_index, 0)) co_return {};
+  co_return tl::unexpected(GetUnreachableCause(set.GetChannel(replica_index)));
+}
+
 Task<Result<>> ProbeServer(ReplicaSet& set, size_t replica_index) {
-  if (!co_await SendProbe(set, replica_index, 0))
-    co_return tl::unexpected(GetUnreachableCause(set.GetChannel(replica_index)));
+  CO_RETURN_IF_ERROR(co_await ProbeWithSmallMessage(set, replica_index));
   const bool has_reply = co_await SendLargeProbe(set, replica_index);
   set.GetChannel(replica_index).GetBulkLane().SetNeedsSmallPackets(!has_reply);
   if (has_reply) co_return {};

@@ -15,6 +15,8 @@ inline constexpr int kNeedsSmallPacketsCode = EMSGSIZE;
 // names the cause. Waits up to Timing::round_timeout for each. The large message travels in packets of the
 // full size, and its result chooses the packet size of the channel's bulk connection.
 Task<Result<>> ProbeServer(ReplicaSet& set, size_t replica_index);
+// Only the first step of ProbeServer.
+Task<Result<>> ProbeWithSmallMessage(ReplicaSet& set, size_t replica_index);
 
 // Why a call on the channel has ended with Status::kUnreachable.
 Error GetUnreachableCause(const Channel& channel);

@@ -26,7 +26,10 @@ Task<Outcome<EmptyReply>> SummaryWriter::WriteSummaries(const PublishSummariesRe
 }
 
 Task<> SummaryWriter::WriteBatch(FileId directory_id, std::shared_ptr<Batch> batch) {
-  co_await context_.scheduler.Sleep(context_.replica.timing.summary_batch_delay);
+  // Each write ends the leases on the directory, and a slow call would then have to read it for itself.
+  const Timing& timing = context_.replica.timing;
+  co_await context_.scheduler.Sleep(
+      ExtendTimeout(timing.summary_batch_delay, context_.GetClientDelay(), timing));
   open_batches_.erase(directory_id);
   batch->is_stored = (co_await StoreSummary(context_.GetSession(), directory_id, batch->summary)).has_value();
   batch->finished.NotifyAll();

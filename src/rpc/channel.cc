@@ -18,6 +18,13 @@ constexpr int kAveragedReplyCount = 4;
 // Of the hedge delay.
 constexpr int kMaxConnectBackoffFactor = 20;
 
+// A server admits a few handshakes at a time. A new connection would start at the end of that queue, and the
+// setup has its own timeout.
+bool WaitsForHandshake(const Connection& connection) {
+  const ConnectionProgress progress = connection.GetProgress();
+  return !progress.is_established && !progress.awaits_acknowledgment;
+}
+
 }  // namespace
 
 Result<ReplyHeader> DecodeReplyHeader(Decoder& decoder) {
@@ -135,7 +142,10 @@ void Channel::Probe(bool pings_healthy_replica) {
   is_silent_ |= GetSilence() >= set_.GetUnresponsiveSilence();
   // A ping on the control connection tells a server that does not answer from one that is busy.
   const bool is_lane_silent = bulk_lane_.Poll();
-  const bool is_suspect = failure_time_ || is_lane_silent || GetSilence() >= set_.GetHedgeDelay() ||
+  // The server is silent while the requests wait in its queue. The ping must still precede is_silent_.
+  const Duration max_silence =
+      std::clamp(2 * queue_delay_, set_.GetHedgeDelay(), set_.GetUnresponsiveSilence() / 2);
+  const bool is_suspect = failure_time_ || is_lane_silent || GetSilence() >= max_silence ||
                           last_ping_duration_ >= set_.GetUnresponsiveSilence() ||
                           (queue_delay_ > Duration() && set_.AreRepliesDelayed(replica_index_));
   if ((is_suspect || pings_healthy_replica) && scheduler_.GetTime() >= next_ping_time_) SendPing();
@@ -146,7 +156,8 @@ void Channel::CheckSilentConnection() {
   if (std::exchange(incomplete_reply_bytes_, byte_count) < byte_count) {
     long_reply_progress_time_ = silence_start_ = scheduler_.GetTime();
     reconnector_.Reset();
-  } else if (GetSilence() > set_.ScaleSilence(GetTiming().connection_timeout)) {
+  } else if (GetSilence() > set_.ScaleSilence(GetTiming().connection_timeout) &&
+             !WaitsForHandshake(*connection_)) {
     HandleClose({ETIMEDOUT, "the server does not answer"});
   } else {
     reconnector_.Check(*connection_, GetSilence());

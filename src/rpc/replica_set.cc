@@ -170,7 +170,7 @@ void ReplicaSet::UpdateDelays() {
       timing.hedge_delay, std::min(kHedgeFactor * silence, timing.round_timeout / kUnscaledHedgeDivisor));
   const std::array latencies = sort_delays(&Channel::GetLatency);
   if (latencies[2] <= timing.hedge_delay) {
-    median_latency_ = max_latency_ = Duration();
+    median_latency_ = Duration();
     return;
   }
   // Without the third replica, a round waits for the slower of the two others.
@@ -178,9 +178,8 @@ void ReplicaSet::UpdateDelays() {
       channels_, [](const Channel& channel) { return channel.GetFailureTime().has_value(); });
   const Duration latency = latencies[has_failing_replica ? 2 : 1];
   median_latency_ = latency > timing.hedge_delay ? latency : Duration();
-  max_latency_ = latencies[2];
   latency_expiry_ =
-      cluster_.scheduler.GetTime() + mendfs::ExtendTimeout(timing.round_timeout, max_latency_, timing);
+      cluster_.scheduler.GetTime() + mendfs::ExtendTimeout(timing.round_timeout, median_latency_, timing);
   cluster_.peak_delay.Record(median_latency_);
 }
 

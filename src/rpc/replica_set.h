@@ -33,7 +33,7 @@ class ReplicaSet {
   Duration GetHedgeDelay() const;
   // While the replicas that were asked keep answering, another one is not asked before this long.
   Duration GetQueuedHedgeDelay() const;
-  // Adds to `timeout` what several rounds wait for the slowest replica, if it is overloaded.
+  // Adds to `timeout` what several rounds wait for a quorum, if the set is overloaded.
   Duration ExtendTimeout(Duration timeout) const;
   // Multiplies a limit on the silence of a replica by up to four, if most of the set is slow.
   Duration ScaleSilence(Duration limit) const;
@@ -89,9 +89,8 @@ class ReplicaSet {
   ClusterClient& cluster_;
   size_t set_index_;
   Duration silence_hedge_delay_;
-  // Of Channel::GetLatency. Both count as zero from latency_expiry_, since an overload ends without a reply.
+  // Of Channel::GetLatency. It counts as zero from latency_expiry_, since an overload ends without a reply.
   Duration median_latency_{};
-  Duration max_latency_{};
   TimePoint latency_expiry_;
   bool has_received_reply_ = false;
   Epoch epoch_ = 0;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <vector>
@@ -141,11 +142,18 @@ Task<Result<bool>> ExchangeGreetings(TransportContext& context, Tcp::socket& soc
   co_return options.requires_encryption || greeting.requires_encryption != 0;
 }
 
+bool HasPeerClosed(int socket) {
+  pollfd descriptor{.fd = socket, .events = POLLRDHUP};
+  return poll(&descriptor, 1, 0) > 0;
+}
+
 Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::socket socket, TlsSide side,
                                                const ServerIdentity& identity, TimePoint deadline) {
   // A peer that sends nothing costs no TLS state.
   if (side == TlsSide::kAcceptor) CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
   co_await context.throttle.WaitForAdmission();
+  // The handshakes of peers that have timed out would make the waiting ones time out too.
+  if (side == TlsSide::kAcceptor && HasPeerClosed(socket.native_handle())) co_return MakeError(ECONNRESET);
   auto tls = std::make_unique<TlsStream>(context.tls, context.options, socket.native_handle(), side);
   while (true) {
     CO_ASSIGN_OR_RETURN(const bool is_complete, tls->ContinueHandshake());

@@ -34,6 +34,9 @@ class Run final : public TestHooks {
     max_unsynced_bytes = scenario_.max_unsynced_bytes;
     max_control_bytes = scenario_.max_control_bytes;
     max_window_bytes = scenario_.max_window_bytes;
+    for (SimulatedServer& server : cluster_.servers) {
+      if (scenario_.cluster.timing.request_step == Duration()) server.host.cpu_costs.request = 20us;
+    }
     test_hooks = this;
   }
 

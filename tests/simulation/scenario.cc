@@ -36,6 +36,8 @@ Timing DrawTiming(Random& random, FaultLevel fault_level) {
   timing.silent_client_lifetime = 2s;
   // Simulated time stands still within a step, so only a step of zero ends in the middle of a batch.
   if (timing.digest_interval.count() % 2 == 0) timing.repair_step = {};
+  // Every request of a client then passes through the server's queue, where urgent ones overtake it.
+  if (timing.digest_interval.count() % 3 == 0) timing.request_step = {};
   return timing;
 }
 

@@ -2,6 +2,8 @@
 // clients wait as long as 8,000 would.
 #include <gtest/gtest.h>
 
+#include "client/reachability_reporter.h"
+#include "rpc/call.h"
 #include "unit/simulation_overload_fixture.h"
 
 namespace mendfs {
@@ -15,6 +17,7 @@ struct Bottleneck {
   std::string name;
   FarmShape shape;
   uint64_t link_bytes_per_second = 0;
+  Duration duration = 20s;
 };
 
 void PrintTo(const Bottleneck& bottleneck, std::ostream* stream) { *stream << bottleneck.name; }
@@ -41,7 +44,7 @@ TEST_P(SimulatedBottleneckTest, ThreeTimesTheCapacityKeepsThePeakRate) {
     const LoadResult before = co_await OfferLoad(peak_rate / 4, 5s);
     TaskScope status;
     status.Spawn(CheckStatusRepeatedly());
-    const LoadResult overload = co_await OfferLoad(3 * peak_rate, 1min);
+    const LoadResult overload = co_await OfferLoad(3 * peak_rate, GetParam().duration);
     co_await Sleep(5s);
     const LoadResult after = co_await OfferLoad(peak_rate / 4, 5s);
     RecordProperty("peak_rate", static_cast<int>(peak_rate));
@@ -56,10 +59,27 @@ TEST_P(SimulatedBottleneckTest, ThreeTimesTheCapacityKeepsThePeakRate) {
 
 INSTANTIATE_TEST_SUITE_P(
     Limits, SimulatedBottleneckTest,
-    testing::Values(Bottleneck{"ServerCpu", {.server_costs = kServerCosts}},
-                    Bottleneck{"DeepClients",
-                               {.client_count = 10, .task_count = 200, .server_costs = kServerCosts}}),
+    testing::Values(
+        Bottleneck{"ServerCpu", {.server_costs = kServerCosts}, 0, 1min},
+        Bottleneck{"DeepClients", {.client_count = 10, .task_count = 200, .server_costs = kServerCosts}},
+        Bottleneck{"Link", {.client_count = 40, .task_count = 2, .frame_bytes = 16U << 10U}, 1'000'000}),
     testing::PrintToStringParamName());
+
+TEST_F(SimulatedOverloadTest, GreedyClientDoesNotStarveLightOnes) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.server_costs = kServerCosts});
+    SimulatedClient& greedy = cluster_.AddClient("greedy");
+    TaskGroup tasks(greedy.host);
+    const Duration end_time = GetTime() + 30s;
+    for (size_t index = 0; index < 2000; ++index) tasks.Spawn(PublishUntil(greedy, end_time));
+    const LoadResult light = co_await OfferLoad(kServerCapacity / 4, 30s);
+    co_await tasks.WaitForAll();
+    RecordProperty("light_p99_ms", static_cast<int>(light.GetPercentile(99) / 1ms));
+    // A publish of the greedy client takes over 10 s.
+    EXPECT_LT(light.GetPercentile(99) / 1ms, 1000);
+  };
+  RunScenario(scenario());
+}
 
 class SimulatedOverloadFaultTest : public SimulatedOverloadTest, public testing::WithParamInterface<size_t> {
  protected:
@@ -78,6 +98,21 @@ class SimulatedOverloadFaultTest : public SimulatedOverloadTest, public testing:
   }
 };
 
+TEST_P(SimulatedOverloadFaultTest, RestartAtHalfTheCapacityCausesNoErrorOrBacklog) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.server_costs = kServerCosts});
+    std::ignore = co_await OfferLoad(kServerCapacity / 2, 15s);
+    const LoadResult healthy = co_await OfferLoad(kServerCapacity / 2, 30s);
+    TaskScope fault;
+    fault.Spawn(RestartServerAfter(2s));
+    const LoadResult degraded = co_await OfferLoad(kServerCapacity / 2, 30s);
+    RecordProperty("healthy_p99_ms", static_cast<int>(healthy.GetPercentile(99) / 1ms));
+    RecordProperty("degraded_p99_ms", static_cast<int>(degraded.GetPercentile(99) / 1ms));
+    EXPECT_LT(degraded.GetPercentile(99) / 1ms, 200);
+  };
+  RunScenario(scenario());
+}
+
 TEST_P(SimulatedOverloadFaultTest, LossOfOneServerDuringAnOverloadCausesNoError) {
   const auto scenario = [&]() -> Task<> {
     co_await StartFarm({.server_costs = kServerCosts});
@@ -92,6 +127,39 @@ TEST_P(SimulatedOverloadFaultTest, LossOfOneServerDuringAnOverloadCausesNoError)
 }
 
 INSTANTIATE_TEST_SUITE_P(Servers, SimulatedOverloadFaultTest, testing::Values(0, 2));
+
+class SimulatedIdleFarmTest : public SimulatedOverloadTest {
+ protected:
+  SimulatedIdleFarmTest() : SimulatedOverloadTest(/*set_count=*/20) {}
+
+  Task<size_t> CountFailingClients() {
+    const Outcome<ServerStatus> status =
+        co_await CallReplica(client_.GetSession().cluster.GetSet(0), 1, StatusRequest{});
+    size_t client_count = 0;
+    for (const ClientFailure& failure : status.value().client_failures) client_count += failure.client_count;
+    co_return client_count;
+  }
+};
+
+// The regular probes take half of the link, and one large probe from each client would take 10 s.
+TEST_F(SimulatedIdleFarmTest, ClientsWithdrawTheirReportsSoonAfterARestart) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_count = 100});
+    for (SimulatedClient* client : clients_) {
+      client->tasks.Spawn(ReportReachability(client->GetSession().cluster, "node"));
+      co_await Sleep(200ms);
+    }
+    HostLink& link = cluster_.fabric.GetLink(GetServer(0).host);
+    link.send_bytes_per_second = link.receive_bytes_per_second = 160'000;
+    GetServer(0).Crash(CrashType::kProcess);
+    co_await Sleep(6s);
+    EXPECT_EQ(co_await CountFailingClients(), clients_.size());
+    GetServer(0).Start();
+    co_await Sleep(4s);
+    EXPECT_EQ(co_await CountFailingClients(), 0);
+  };
+  RunScenario(scenario());
+}
 
 // The limits on silence have grown by then.
 TEST_F(SimulatedOverloadTest, LossOfTheQuorumDuringAnOverloadIsRefusedInTime) {
