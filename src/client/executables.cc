@@ -36,7 +36,7 @@ Task<Result<>> WaitUntilUnreported(Session& session, FileId marker, std::string_
 }
 
 Task<ExecutableUse> ReportMarker(Session& session, FileId marker) {
-  const ExecutableUse use = session.KeepOpen(marker);
+  const ExecutableUse use = session.KeepOpen(marker, ReportMode::kMarker);
   co_await session.open_files.WaitUntilReported(marker);
   co_return use;
 }

@@ -75,6 +75,31 @@ Task<FileLocks::Attempt> FileLocks::LockInBatch(FileId file_id, HolderPointer ho
   co_return conflict;
 }
 
+Task<> FileLocks::RenewInBatch(FileId file_id) {
+  const std::vector<HolderPointer>& holders = GetHolders(file_id);
+  if (holders.empty()) co_return;
+  const OperationId joined_id = holders.front()->holder_id;
+  const bool has_only_members = std::ranges::all_of(holders, [&](const HolderPointer& holder) {
+    return holder->holder_id == joined_id && holder->seen_renewal_count && !holder->has_unresolved_change;
+  });
+  if (!HasErrorCode(
+          co_await Renew(file_id, has_only_members ? UpdateMode::kUnlessContended : UpdateMode::kCombined),
+          kIsContended))
+    co_return;
+  FifoLock lock(session_.cluster, MakeBatchRequest(MakeInodeKey(file_id), MakeRenewalScope(joined_id),
+                                                   session_.proposer.GetId()));
+  for (int count = 0; count < kMaxFollowedBatchCount; ++count) {
+    const LockReply reply = co_await lock.Acquire();
+    if (!reply.batch) break;
+    if (reply.batch->result) co_return;
+  }
+  // The leader may have left the holder meanwhile, and then renews nothing for its followers.
+  const auto is_member = [&](const HolderPointer& holder) {
+    return holder->state == LockGrant::State::kHeld && holder->holder_id == joined_id;
+  };
+  if (co_await Renew(file_id) && std::ranges::any_of(GetHolders(file_id), is_member)) lock.FinishBatch();
+}
+
 // A member that left twice would end the lock of another one. So once a leader may have been told of this
 // member, it does nothing further, and at worst stays counted like a dead one.
 Task<FileLocks::Attempt> FileLocks::LeaveInBatch(FileId file_id, HolderPointer holder,

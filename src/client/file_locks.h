@@ -128,7 +128,9 @@ class FileLocks {
   // True if all of the session's locks on the file have joined holders that others have just renewed.
   Task<bool> AreRenewedByOthers(FileId file_id);
   // Also resolves the holders' changes that have an unknown outcome.
-  Task<Result<>> Renew(FileId file_id);
+  Task<Result<>> Renew(FileId file_id, UpdateMode mode = UpdateMode::kCombined);
+  // Of the members of one holder that find its renewal due at the same time, only one takes a turn.
+  Task<> RenewInBatch(FileId file_id);
 
   Session& session_;
   std::map<FileId, std::vector<HolderPointer>> holders_by_file_;

@@ -30,6 +30,10 @@ OperationId MakeFileLockScope(const FileLockRequest& request, LockScopeType type
   return {1 + static_cast<Clock>(type), HashBytes(Encode(FileLockRequest{request.family, request.lock}))};
 }
 
+OperationId MakeRenewalScope(OperationId holder_id) {
+  return {1 + static_cast<Clock>(LockScopeType::kRenewal), HashBytes(Encode(holder_id))};
+}
+
 Duration DrawPollInterval(Session& session, TimePoint wait_start) {
   const Duration timeout = session.cluster.timing.file_lock_timeout;
   return session.scheduler.DrawDuration(

@@ -9,10 +9,12 @@ namespace mendfs {
 
 class Session;
 
-enum class LockScopeType : uint8_t { kAttempt, kWait };
+enum class LockScopeType : uint8_t { kAttempt, kWait, kRenewal };
 
 // The scope of a FIFO lock on an inode that the clients with an equal request share.
 OperationId MakeFileLockScope(const FileLockRequest& request, LockScopeType type);
+// The same for the members of a holder that renew it.
+OperationId MakeRenewalScope(OperationId holder_id);
 
 // The position of one request. It only saves polls: the inode decides who gets the lock.
 class LockQueue {

@@ -7,6 +7,8 @@ namespace mendfs {
 namespace {
 
 constexpr int kReportsPerOrphanLifetime = 20;
+// Each report carries a whole bucket.
+constexpr size_t kMaxRetainedFileCount = 1024;
 
 }  // namespace
 
@@ -25,8 +27,13 @@ Result<> OpenFiles::CheckLimit() const {
 
 std::shared_ptr<void> OpenFiles::Add(FileId file_id, ReportMode mode) {
   const bool is_first = state_->handle_counts[file_id]++ == 0;
-  if (mode == ReportMode::kImmediate && !session_.local_creations.contains(file_id)) {
+  if (mode != ReportMode::kDeferred && !session_.local_creations.contains(file_id)) {
     ReportIfOpen(file_id);
+    if (mode == ReportMode::kImmediate && retention_ends_.size() < kMaxRetainedFileCount) {
+      const TimePoint end_time = session_.scheduler.GetTime() + session_.cluster.timing.orphan_lifetime / 2;
+      if (retention_ends_.insert_or_assign(file_id, end_time).second)
+        retention_timers_.Spawn(EndRetention(file_id));
+    }
   } else if (is_first) {
     state_->MarkChanged(file_id);
   }
@@ -36,6 +43,13 @@ std::shared_ptr<void> OpenFiles::Add(FileId file_id, ReportMode mode) {
             state->handle_counts.erase(file);
             state->MarkChanged(file_id);
           }};
+}
+
+Task<> OpenFiles::EndRetention(FileId file_id) {
+  while (session_.scheduler.GetTime() < retention_ends_.at(file_id))
+    co_await session_.scheduler.SleepUntil(retention_ends_.at(file_id));
+  retention_ends_.erase(file_id);
+  state_->MarkChanged(file_id);
 }
 
 size_t OpenFiles::GetSetIndex(FileId file_id) const {
@@ -73,7 +87,8 @@ Task<> OpenFiles::ReportDeferredChanges() {
     for (const FileId file_id : file_ids) {
       if (state_->handle_counts.contains(file_id)) {
         ReportIfOpen(file_id);
-      } else if (const auto reporter = reporters_.find(GetSetIndex(file_id)); reporter != reporters_.end()) {
+      } else if (const auto reporter = reporters_.find(GetSetIndex(file_id));
+                 reporter != reporters_.end() && !retention_ends_.contains(file_id)) {
         reporter->second.Erase(file_id);
       }
     }

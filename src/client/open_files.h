@@ -18,7 +18,10 @@ namespace mendfs {
 class Session;
 
 enum class ReportMode : uint8_t {
+  // The report stands for half of Timing::orphan_lifetime, so that the closes of a burst share their messages
+  // and a further open needs none. That delays no deletion of a file that had a link at its open.
   kImmediate,
+  kMarker,  // Immediate, for a use whose end other clients wait for.
   // After a twentieth to a tenth of Timing::orphan_lifetime, so that a short use costs no message.
   kDeferred,
 };
@@ -37,7 +40,7 @@ class OpenFiles {
   bool IsReported(FileId file_id) const;
   // See OpenFileReporter.
   Task<> WaitUntilReported(FileId file_id);
-  // Of a deferred report, which includes that of every close.
+  // Of a deferred report, which includes that of the close of a marker.
   Duration GetMaxReportDelay() const;
   // Never returns.
   Task<> ReportDeferredChanges();
@@ -56,9 +59,13 @@ class OpenFiles {
 
   size_t GetSetIndex(FileId file_id) const;
 
+  Task<> EndRetention(FileId file_id);
+
   Session& session_;
   std::shared_ptr<State> state_;
-  std::map<size_t, OpenFileReporter> reporters_;  // By set index.
+  std::map<size_t, OpenFileReporter> reporters_;           // By set index.
+  absl::flat_hash_map<FileId, TimePoint> retention_ends_;  // See ReportMode::kImmediate.
+  TaskScope retention_timers_;
 };
 
 }  // namespace mendfs

@@ -86,19 +86,37 @@ TEST_F(CreationHerdTest, MissesOfReadersSpreadOverAllReplicas) {
       EXPECT_TRUE(HasErrorCode(co_await LookUp(session, root_, location, LookupPurpose::kCreate), ENOENT));
     }
   };
-  const auto count_reads = [&](size_t replica_index) -> Task<uint64_t> {
-    uint64_t read_count = 0;
-    for (size_t index = 0; index < client_.GetSession().cluster.GetSetCount(); ++index) {
-      ReplicaSet& set = client_.GetSession().cluster.GetSet(index);
-      read_count += (co_await CallReplica(set, replica_index, StatusRequest{})).value().counters.read_count;
-    }
-    co_return read_count;
-  };
   const auto scenario = [&]() -> Task<> {
     AddClients(100);
     EXPECT_LT((co_await RunHerd("misses", miss_names)).request_count, 2.2 * kNameCount);
-    const uint64_t first_count = co_await count_reads(0);
-    EXPECT_GT(co_await count_reads(2), first_count * 2 / 3);
+    ReplicaSet& set = client_.GetSession().cluster.GetSetOfKey(MakeEntryKey(kRootId, "module50.py"));
+    std::array<uint64_t, kReplicaCount> read_counts{};
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      read_counts[index] = (co_await CallReplica(set, index, StatusRequest{})).value().counters.read_count;
+    EXPECT_GT(std::ranges::min(read_counts), std::ranges::max(read_counts) / 2);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(CreationHerdTest, ABurstOfSmallReadsReportsNoClose) {
+  constexpr int kFileCount = 20;
+  const auto read_files = [&](Session& session, size_t /*client_index*/) -> Task<> {
+    for (int index = 0; index < kFileCount; ++index) {
+      const Location location{kRootId, fmt::format("module{}.py", index)};
+      const FileId file_id =
+          (co_await LookUp(session, root_, location, LookupPurpose::kCreate)).value().file_id;
+      const std::shared_ptr<void> handle = session.KeepOpen(file_id);
+      EXPECT_EQ((co_await Read(session, file_id, 0, 100)).value().GetView(), location.name);
+    }
+    co_await Sleep(2s);
+  };
+  const auto scenario = [&]() -> Task<> {
+    for (int index = 0; index < kFileCount; ++index)
+      co_await MakeFile({kRootId, fmt::format("module{}.py", index)}, fmt::format("module{}.py", index));
+    co_await Sleep(5s);
+    AddClients(100);
+    // For each file, two reads each of its entry and its inode, three reports and one read of its blob.
+    EXPECT_LT((co_await RunHerd("files", read_files)).request_count, 8.4 * kFileCount);
   };
   RunScenario(scenario());
 }

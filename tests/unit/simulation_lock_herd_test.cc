@@ -76,6 +76,27 @@ TEST_F(LockHerdTest, AllTakeAndReleaseASharedLock) {
   RunScenario(scenario());
 }
 
+// On slow disks, all members find the renewal due before the first one has been stored.
+TEST_F(LockHerdTest, MembersRenewInOneBatch) {
+  const auto count_renewals = [&]() -> Task<uint32_t> {
+    const InodePointer inode = (co_await ReadInode(client_.GetSession(), caller_.file_id)).value();
+    uint32_t renewal_count = 0;
+    for (const LockHolder& holder : inode->lock_holders) renewal_count += holder.renewal_count;
+    co_return renewal_count;
+  };
+  const auto scenario = [&]() -> Task<> {
+    co_await StartClients();
+    co_await LockOnAllClients("lock", LockMode::kShared);
+    for (SimulatedServer& server : cluster_.servers) server.disk.SetMaxLatency(50ms);
+    const uint32_t initial_count = co_await count_renewals();
+    co_await Sleep(20s);
+    EXPECT_LT(co_await count_renewals() - initial_count, 100);
+    EXPECT_LT((co_await LockOnAllClients("unlock", LockMode::kUnlocked)).duration / 1ms, 1000);
+    EXPECT_EQ(co_await CountOwners(), 0);
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(LockHerdTest, OneGetsAnExclusiveLockWithoutWaiting) {
   size_t holder_count = 0;
   const auto try_lock = [&](Session& session, size_t /*client_index*/) -> Task<> {
