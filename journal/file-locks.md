@@ -83,6 +83,8 @@ and both marks are worth 1 s.
 
 ## Waiters poll
 
+[herds.md](herds.md) has since added a queue, in which only the first waiter polls.
+
 A waiter reads the inode at random intervals of up to a quarter of the time that it has waited, 1 to 100 ms. A queue
 in the inode would be fair, but would cost each waiter a round to disk and renewals of its own; it was not built.
 Three mounts in a tight lock, read, write, unlock loop, while each server was killed in turn, completed 565 / 546 / 494
@@ -136,7 +138,7 @@ one process and real servers, at a load average of 35 to 60, locking took 63 s. 
 Stopping after 0.2 s gave 9.0 s in one run, but would leave slow links less margin. 500 sessions shared each client thread.
 
 One quadratic cost remains: a pending lock request counts as the server's silence, so each waiter pings it once in each hedge delay. Probing less often
-made waiters take the server for silent, and failed the contention tests. A queued request would first have to stop counting as silence.
+made waiters take the server for silent, and failed the contention tests. A queued request would first have to stop counting as silence; [herds.md](herds.md) does that.
 
 ## Changes with an unknown outcome
 
@@ -149,7 +151,8 @@ during one, and a client that was never silent lost its shared lock. Joined hold
 | roll the change back (reasoned) | splitting merged ranges can exceed the limits |
 | **the next renewal adopts the inode's entry** | No extra round. Its write also keeps the change from taking effect later. |
 
-Both outcomes of a change that only adds contain the old locks, so I/O continues meanwhile. That is false for a partial unlock or a downgrade, which still lose the lock.
+Both outcomes of a change that only adds contain the old locks, so I/O continues meanwhile. That is false for a partial unlock or a downgrade, which lost the lock at first.
+They now succeed, and the renewals repeat them: the caller believes that it has given the range up, and the inode holds at least the rest. Only a downgrade that also adds bytes still loses the lock.
 A member whose new id is absent cannot tell "never left" from "left and was evicted", so it counts itself again. The surplus expires like a dead member.
 
 ## Simulation
