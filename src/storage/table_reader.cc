@@ -90,9 +90,11 @@ bool TableReader::TryLoadRow(TableId table, std::string_view key) {
   if (!HasRowsBelowActive(table) || !index_.MayContain(static_cast<char>(table), key) ||
       pinned_rows_->Find(table, key) != nullptr)
     return true;
-  if (state_.tables[table].Find(key) != nullptr) return true;
+  // An erasure removes the entry of a row that the layers below lack, so that absence needs a copy too.
+  const Overlay::Entry* entry = state_.tables[table].Find(key);
+  if (entry != nullptr && entry->exists_below) return true;
   std::optional<std::string> value;
-  if (!index_.TryGet(static_cast<char>(table), key, value)) return false;
+  if (entry == nullptr && !index_.TryGet(static_cast<char>(table), key, value)) return false;
   if (transient_pins_.IsEmpty()) transient_pin_added_.NotifyOne();
   transient_pins_.Add(table, std::string(key)).Load(std::move(value));
   return true;
