@@ -77,7 +77,7 @@ class PosixVolume final : public Volume {
         pools_{{{loop, 1},
                 {loop, kForegroundThreadCount},
                 {loop, kBackgroundThreadCount},
-                {loop, kRepairThreadCount}}} {}
+                {loop, kRepairThreadCount}, {loop, kForegroundThreadCount}}} {}
 
   Task<> Execute(WorkQueue queue, std::function<void()> job) override {
     return pools_.at(static_cast<size_t>(queue)).Execute(std::move(job));
@@ -212,7 +212,7 @@ class PosixVolume final : public Volume {
   std::mutex probe_mutex_;
   std::unique_ptr<Index> index_;
   std::unique_ptr<Index> replacement_index_;
-  std::array<WorkerPool, 4> pools_;  // By WorkQueue.
+  std::array<WorkerPool, 5> pools_;  // By WorkQueue.
 };
 
 }  // namespace

@@ -44,8 +44,8 @@ struct DiskSpace {
   uint64_t free_bytes = 0;
 };
 
-// Jobs of different queues never wait for each other.
-enum class WorkQueue : uint8_t { kLog, kForeground, kBackground, kRepair };
+// Jobs of different queues never wait for each other. kIndex has the index reads of requests.
+enum class WorkQueue : uint8_t { kLog, kForeground, kBackground, kRepair, kIndex };
 
 enum class CacheMode : uint8_t { kCached, kUncached };
 

@@ -120,7 +120,7 @@ class LogStore final : public Store {
         return is_first_read ? ReadBlobOnce(volume, key, location)
                              : ReadBlobRange(volume, key, location, offset, size);
       };
-      Result<BlobBytes> bytes = co_await core_.tables.RunRead(std::move(read));
+      Result<BlobBytes> bytes = co_await core_.tables.RunRead(WorkQueue::kForeground, std::move(read));
       if (bytes || !IsDamage(bytes.error())) co_return bytes;
       if (co_await core_.DiscardDamagedBlob(key, location)) {
         if (bytes.error().code == ENOENT) core_.damaged_segments.insert(location.segment);

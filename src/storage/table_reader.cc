@@ -143,7 +143,7 @@ Task<RowPins> TableReader::PinRows(std::vector<RowKey> rows) {
     for (const PinnedRows::Copy* copy : unloaded_copies) running_reads_.try_emplace(copy, &finished);
   }
   auto read = [&index = index_, rows = std::move(unloaded_rows)] { return ReadRows(index, rows); };
-  Result<std::vector<std::optional<std::string>>> values = co_await RunRead(std::move(read));
+  Result<std::vector<std::optional<std::string>>> values = co_await RunRead(WorkQueue::kIndex, std::move(read));
   failure_.Check(values);
   for (size_t index = 0; index < unloaded_copies.size(); ++index) {
     // A checkpoint may have loaded a newer value meanwhile.
@@ -218,7 +218,7 @@ Task<IndexPage> TableReader::ScanIndex(TableId table, const TableLayers& layers,
     auto scan = [&index = index_, table, range = std::move(range), row_limit, mode] {
       return index.Scan(static_cast<char>(table), range, row_limit, mode);
     };
-    page = co_await RunRead(std::move(scan));
+    page = co_await RunRead(WorkQueue::kIndex, std::move(scan));
   }
   if (!failure_.Check(page)) co_return IndexPage{.is_last = true};
   if (starts_at_floor && generation == index_generation_ && !page->rows.empty()) {

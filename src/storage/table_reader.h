@@ -33,12 +33,12 @@ class TableReader {
 
   // Runs `job`, which reads the disk. A background task never occupies the threads of foreground reads.
   template <typename Job>
-  Task<std::invoke_result_t<Job>> RunRead(Job job) {
+  Task<std::invoke_result_t<Job>> RunRead(WorkQueue foreground_queue, Job job) {
     if (scheduler_.GetPriority() != TaskPriority::kForeground)
       co_return co_await volume_.RunJob(WorkQueue::kRepair, std::move(job));
     read_progress_.BeginRead();
     const absl::Cleanup end_read = [this] { read_progress_.EndRead(); };
-    co_return co_await volume_.RunJob(WorkQueue::kForeground, std::move(job));
+    co_return co_await volume_.RunJob(foreground_queue, std::move(job));
   }
   Duration GetReadStall() const { return read_progress_.GetStall(); }
   Task<std::optional<IndexGeneration>> RunRepairJob(std::function<void(IndexReader)> job);
