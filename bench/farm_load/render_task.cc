@@ -138,13 +138,14 @@ std::vector<StepResult> RenderTask::RunSteps() {
     std::this_thread::sleep_until(start_time - kCounterMargin);
     Counts initial_counts = ReadRequestCounts(mount_point_);
     std::this_thread::sleep_until(start_time);
+    step_end_time_ = start_time + duration_cast<Clock::duration>(Seconds(step.duration_seconds));
     RunStep(step, start_time);
     std::this_thread::sleep_for(kCounterMargin);
     for (const auto& [operation, count] : ReadRequestCounts(mount_point_))
       result_.requests_by_operation[operation] = count - initial_counts[operation];
     FinishVerifications();
     results.push_back(std::exchange(result_, {}));
-    start_time += duration_cast<Clock::duration>(Seconds(step.duration_seconds) + kStepGap);
+    start_time = step_end_time_ + duration_cast<Clock::duration>(kStepGap);
   }
   return results;
 }
@@ -311,6 +312,7 @@ bool RenderTask::DrawVerification() {
 bool RenderTask::RecordOutcome(TimePoint scheduled_time, const std::string& error) {
   if (error.empty()) {
     result_.latencies.Record(Clock::now() - scheduled_time);
+    if (Clock::now() <= step_end_time_) ++result_.completed_in_time;
   } else {
     ++result_.errors[error];
   }

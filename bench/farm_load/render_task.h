@@ -56,6 +56,7 @@ class RenderTask {
   mendfs::bench::ZipfDistribution directory_distribution_;
   uint64_t frame_count_ = 0;
   StepResult result_;  // Of the running step.
+  TimePoint step_end_time_;
   std::vector<std::shared_future<std::string>> verifications_;
   boost::asio::thread_pool verifier_thread_{1};
 };

@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencyHistogram, count_by_bucket, total_coun
 
 namespace farm_load {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepResult, latencies, unstarted, verifications, errors,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepResult, latencies, completed_in_time, unstarted, verifications, errors,
                                    requests_by_operation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, workload, machine_count, machine_indexes, task_count, step_names,
                                    steps)
@@ -38,6 +38,7 @@ nlohmann::json SummarizeStep(const StepResult& step) {
 
 void StepResult::Merge(const StepResult& other) {
   latencies.Merge(other.latencies);
+  completed_in_time += other.completed_in_time;
   unstarted += other.unstarted;
   verifications += other.verifications;
   for (const auto& [reason, count] : other.errors) errors[reason] += count;

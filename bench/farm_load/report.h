@@ -16,6 +16,7 @@ struct StepResult {
   void Merge(const StepResult& other);
 
   mendfs::bench::LatencyHistogram latencies;  // Of the operations that succeeded.
+  uint64_t completed_in_time = 0;  // Within the seconds of the step. Under overload it gives the rate.
   uint64_t unstarted = 0;
   uint64_t verifications = 0;
   Counts errors;                 // Failed calls and wrong answers, by reason.

@@ -29,6 +29,7 @@ def test_two_machines_run_every_step_and_merge(start_cluster, work_directory):
     assert [step["verifications"] for step in steps[:3]] == [4, 200, 4]
     for step in steps:
         assert step["errors"] == {}
+        assert step["completed_in_time"] <= step["completed"]
     for step in steps[3:5]:
         assert step["verifications"] == 2 * step["completed"]
         # Each of the four pieces needs two servers.
