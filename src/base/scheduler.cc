@@ -30,7 +30,10 @@ void Scheduler::ResumeFirst(TaskPriority priority) {
   trace_id_ = GetQueue(priority).front().trace_id_;
   GetQueue(priority).pop_front();
   priority_ = priority;
+  recent_time_.reset();
+  is_resuming_ = true;
   handle.resume();
+  is_resuming_ = false;
   trace_id_ = kNoTrace;
   priority_ = TaskPriority::kForeground;
 }

@@ -84,6 +84,13 @@ class Scheduler {
 
   // Monotonic, and advancing while the process is paused. Leases rely on its rate.
   virtual TimePoint GetTime() const = 0;
+  // A reading of GetTime since the running task last resumed. For heuristics that run many times in a call,
+  // never for a lease.
+  TimePoint GetRecentTime() const {
+    if (!is_resuming_) return GetTime();
+    if (!recent_time_) recent_time_ = GetTime();
+    return *recent_time_;
+  }
   // May be skewed and may jump. It affects file times and progress, never safety.
   virtual WallTime GetWallTime() const = 0;
   virtual uint64_t DrawRandom() = 0;
@@ -131,6 +138,8 @@ class Scheduler {
   void ResumeFirst(TaskPriority priority);
   Duration ChooseStepLength(Duration foreground_time, Duration target_turn) const;
 
+  bool is_resuming_ = false;
+  mutable std::optional<TimePoint> recent_time_;
   TaskPriority priority_ = TaskPriority::kForeground;  // Of the running task.
   TraceId trace_id_ = kNoTrace;                        // Of the running task.
   StepLimits step_limits_;

@@ -254,7 +254,8 @@ bool Channel::HasQueueSpace() const {
 }
 
 Duration Channel::GetSilence() const {
-  return outstanding_count_ == 0 ? Duration::zero() : scheduler_.GetTime() - silence_start_;
+  if (outstanding_count_ == 0) return {};
+  return std::max(scheduler_.GetRecentTime(), silence_start_) - silence_start_;
 }
 
 void Channel::RecordStatus(Status status) {

@@ -78,7 +78,7 @@ class Channel final : public ConnectionHandler {
   bool IsFull() const { return !HasSpace(SpaceNeed::kData); }
   bool HasReportedCatchingUp() const { return is_catching_up_; }
   // The replica says so, or has only just answered again and may not know yet what it has missed.
-  bool IsCatchingUp() const { return is_catching_up_ || scheduler_.GetTime() < recovery_expiry_; }
+  bool IsCatchingUp() const { return is_catching_up_ || scheduler_.GetRecentTime() < recovery_expiry_; }
   bool IsConnected() const { return connection_ != nullptr; }
   const std::string& GetAddress() const { return address_; }
   const Error& GetLastError() const { return last_error_; }

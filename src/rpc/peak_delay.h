@@ -24,7 +24,9 @@ class PeakDelay {
     expiry_ = scheduler_.GetTime() + mendfs::ExtendTimeout(timing_.round_timeout, delay, timing_);
   }
 
-  Duration Get() const { return delay_ > Duration() && scheduler_.GetTime() < expiry_ ? delay_ : Duration(); }
+  Duration Get() const {
+    return delay_ > Duration() && scheduler_.GetRecentTime() < expiry_ ? delay_ : Duration();
+  }
   Duration ExtendTimeout(Duration timeout) const { return mendfs::ExtendTimeout(timeout, Get(), timing_); }
 
  private:

@@ -184,8 +184,9 @@ void ReplicaSet::UpdateDelays() {
 }
 
 Duration ReplicaSet::GetMedianLatency() const {
-  return median_latency_ > Duration() && cluster_.scheduler.GetTime() < latency_expiry_ ? median_latency_
-                                                                                        : Duration();
+  return median_latency_ > Duration() && cluster_.scheduler.GetRecentTime() < latency_expiry_
+             ? median_latency_
+             : Duration();
 }
 
 Duration ReplicaSet::GetHedgeDelay() const {

@@ -28,7 +28,7 @@ class SyncReports {
     // A replica that is asked last may not be asked at all, so its report has to expire.
     return get_latency(0) > std::max({hedge_delay, kMinOutlierFactor * get_latency(1),
                                       kMinOutlierFactor * get_latency(2)}) &&
-           reports_[replica_index].time > scheduler.GetTime() - timing.disk_stall_timeout / 2;
+           reports_[replica_index].time > scheduler.GetRecentTime() - timing.disk_stall_timeout / 2;
   }
 
  private:
