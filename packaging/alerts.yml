@@ -27,6 +27,20 @@ groups:
         for: 15m  # Longer than a reboot.
         labels: {severity: warning}
         annotations: {summary: "server {{ $labels.server }} does not vote"}
+      - alert: MendfsNoSpareLeft
+        expr: mendfs_free_spares == 0 and mendfs_spares > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "no spare is left, so the next dead disk needs an operator"}
+      - alert: MendfsSpareUnusable
+        expr: mendfs_spare_usable == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "server {{ $labels.server }} is in no set, and is down or has a dead disk"}
+      - alert: MendfsReplacementLimited
+        expr: mendfs_replacement_limited == 1
+        labels: {severity: warning}
+        annotations: {summary: "too many servers have been silent at once, so spares replace only dead disks"}
       - alert: MendfsClientsCannotReachServer
         expr: mendfs_failing_clients > 0 and mendfs_server_voting == 1
         for: 2m

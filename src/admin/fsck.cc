@@ -8,6 +8,7 @@
 #include "admin/fsck_findings.h"
 #include "admin/fsck_namespace.h"
 #include "admin/referenced_blobs.h"
+#include "admin/server_statuses.h"
 #include "base/task_group.h"
 #include "protocol/value_rules.h"
 
@@ -58,12 +59,12 @@ class Pass {
       if (IsValidKey(*lowest_key) && &session_.cluster.GetSetOfKey(*lowest_key) != &set) {
         ++findings_.report.misplaced_record_count;
       } else {
-        co_await CheckKey(*lowest_key, set_index * kReplicaCount, content);
+        co_await CheckKey(*lowest_key, set.GetMembership(), content);
       }
     }
   }
 
-  Task<> CheckKey(const Key& key, size_t first_server_index, const SetContent& content) {
+  Task<> CheckKey(const Key& key, const Membership& membership, const SetContent& content) {
     const auto get_version = [](const ReplicaContent& replica) { return replica.record.version; };
     const Record& newest = std::ranges::max_element(content, {}, get_version)->record;
     const auto report = [&](std::string description) {
@@ -84,7 +85,7 @@ class Pass {
     if (referenced_ids) findings_.report.blob_count += referenced_ids->size();
     for (size_t index = 0; index < kReplicaCount; ++index) {
       if (const char* difference = FindDifference(content[index], newest, *value, referenced_ids)) {
-        report(fmt::format("server {} {}", first_server_index + index, difference));
+        report(fmt::format("server {} {}", membership.members[index].server_index, difference));
       }
     }
   }
@@ -142,6 +143,7 @@ class Pass {
 
 Task<Result<FsckReport>> RunFsck(Session& session) {
   const Timing& timing = session.cluster.timing;
+  co_await GetClusterReports(session);  // The configuration may name replaced servers.
   FsckFindings findings;
   TimePoint confirmation_time = kNoDeadline;
   Duration pause = timing.digest_interval;

@@ -55,8 +55,7 @@ std::optional<ClientFailure> FindClientFailure(std::span<const ServerBacklog> me
 }
 
 bool HasUsableStore(const ServerBacklog& server) {
-  return server.status && server.status->state != ReplicaState::kRebuilding &&
-         server.status->state != ReplicaState::kDamaged;
+  return server.status && server.status->state <= ReplicaState::kVoting;
 }
 
 // Fills in the backlogs of one set's members.
@@ -121,14 +120,16 @@ std::optional<double> EstimateRemainingSeconds(const ServerBacklog& before, cons
 
 Task<Result<HealSummary>> FetchStatuses(Session& session) {
   const TimePoint time = session.scheduler.GetTime();
-  std::vector<ServerReport> reports = co_await GetServerStatuses(session);
+  auto [reports, spares] = co_await GetClusterReports(session);
   if (std::ranges::none_of(reports, &Result<ServerStatus>::has_value, &ServerReport::status)) {
     const auto refusal = std::ranges::find_if(reports, [](const ServerReport& report) {
       return HasErrorCode(report.status, EACCES) || HasErrorCode(report.status, EPROTO);
     });
     if (refusal != reports.end()) co_return tl::unexpected(refusal->status.error());
   }
-  co_return SummarizeReports(std::move(reports), time, session.cluster.timing);
+  HealSummary summary = SummarizeReports(std::move(reports), time, session.cluster.timing);
+  for (ServerReport& spare : spares) summary.spares.push_back({std::move(spare)});
+  co_return summary;
 }
 
 // A lost probe can block its connection, so the probes come last.
@@ -159,17 +160,23 @@ std::string_view ServerBacklog::GetStateName() const {
       return "voting";
     case ReplicaState::kRebuilding:
       return "rebuilding";
+    case ReplicaState::kSpare:
+      return "spare";
+    case ReplicaState::kRetired:
+      return "retired";
     default:
       return "damaged";
   }
 }
 
-std::string ServerBacklog::DescribeState(size_t server_index) const {
+std::string ServerBacklog::DescribeState() const {
   std::string cause;
   if (!status) {
     cause = ": " + FormatError(status.error());
   } else if (status->state == ReplicaState::kStalled) {
     cause = ": its disk hangs, and completes no write";
+  } else if (status->is_disk_dead) {
+    cause = ": its disk is dead";
   } else if (status->space.required_capacity_bytes > 0) {
     return fmt::format("server {} cannot join its set: its disk is too small, with {} of the needed {} bytes",
                        server_index, status->capacity_bytes, status->space.required_capacity_bytes);
@@ -177,7 +184,7 @@ std::string ServerBacklog::DescribeState(size_t server_index) const {
   return fmt::format("server {} is {}{}", server_index, GetStateName(), cause);
 }
 
-std::string ServerBacklog::DescribeLostKeys(size_t server_index) const {
+std::string ServerBacklog::DescribeLostKeys() const {
   MENDFS_CHECK(status);
   return fmt::format(
       "server {} has lost {} records of its damaged index; start both of its peers, or see `mendfs server "
@@ -185,15 +192,15 @@ std::string ServerBacklog::DescribeLostKeys(size_t server_index) const {
       server_index, status->lost_key_count);
 }
 
-std::string ServerBacklog::DescribeProbeError(size_t server_index) const {
+std::string ServerBacklog::DescribeProbeError() const {
   MENDFS_CHECK(probe_error);
   return fmt::format("this host cannot use server {}: {}", server_index, FormatError(*probe_error));
 }
 
-std::string ServerBacklog::DescribeClientFailure(size_t server_index) const {
+std::string ServerBacklog::DescribeClientFailure(size_t member_index) const {
   MENDFS_CHECK(client_failure);
   return fmt::format("{} cannot reach server {}: {}", DescribeClients(*client_failure), server_index,
-                     client_failure->errors[server_index % kReplicaCount]);
+                     client_failure->errors[member_index % kReplicaCount]);
 }
 
 std::string DescribeClients(const ClientFailure& failure) {
@@ -201,9 +208,26 @@ std::string DescribeClients(const ClientFailure& failure) {
                      failure.client_count > 1 ? fmt::format(" and {} more", failure.client_count - 1) : "");
 }
 
+std::optional<size_t> HealSummary::FindMemberIndex(size_t server_index) const {
+  const auto server = std::ranges::find(servers, server_index, &ServerBacklog::server_index);
+  return server == servers.end() ? std::nullopt : std::optional<size_t>(server - servers.begin());
+}
+
+size_t HealSummary::CountFreeSpares() const {
+  return std::ranges::count_if(spares, [](const ServerBacklog& spare) {
+    return spare.status && spare.status->state == ReplicaState::kSpare;
+  });
+}
+
+bool HealSummary::IsReplacementLimited() const {
+  return std::ranges::any_of(spares, [](const ServerBacklog& spare) {
+    return spare.status && spare.status->is_replacement_limited;
+  });
+}
+
 std::string HealSummary::DescribeFirstProblem() const {
   const auto server = std::ranges::find_if_not(servers, &ServerBacklog::IsVoting);
-  return server == servers.end() ? std::string() : server->DescribeState(server - servers.begin());
+  return server == servers.end() ? std::string() : server->DescribeState();
 }
 
 HealSummary SummarizeReports(std::vector<ServerReport> reports, TimePoint time, const Timing& timing) {
@@ -229,10 +253,11 @@ HealSummary SummarizeReports(std::vector<ServerReport> reports, TimePoint time, 
 
 std::optional<std::pair<const ServerStatus&, const ServerStatus&>> GetStatusPair(const HealSummary& earlier,
                                                                                  const HealSummary& later,
-                                                                                 size_t server_index) {
-  const Result<ServerStatus>& before = earlier.servers[server_index].status;
-  const Result<ServerStatus>& after = later.servers[server_index].status;
-  if (!before || !after || after->uptime_nanoseconds <= before->uptime_nanoseconds ||
+                                                                                 size_t member_index) {
+  const Result<ServerStatus>& before = earlier.servers[member_index].status;
+  const Result<ServerStatus>& after = later.servers[member_index].status;
+  if (!before || !after || before->member_id != after->member_id ||
+      after->uptime_nanoseconds <= before->uptime_nanoseconds ||
       after->counters.accept_count < before->counters.accept_count ||
       after->counters.learned_record_count < before->counters.learned_record_count ||
       after->counters.healed_bytes < before->counters.healed_bytes) {

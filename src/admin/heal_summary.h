@@ -41,11 +41,11 @@ struct ServerBacklog : ServerReport {
   uint32_t CountFailingClients() const { return client_failure ? client_failure->client_count : 0; }
   std::string_view GetStateName() const;
   // Such as "server 4 is unreachable: CAUSE".
-  std::string DescribeState(size_t server_index) const;
+  std::string DescribeState() const;
   // Each REQUIRES that its field is set.
-  std::string DescribeLostKeys(size_t server_index) const;
-  std::string DescribeProbeError(size_t server_index) const;
-  std::string DescribeClientFailure(size_t server_index) const;
+  std::string DescribeLostKeys() const;
+  std::string DescribeProbeError() const;
+  std::string DescribeClientFailure(size_t member_index) const;
 };
 
 // Such as "client node7" or "client node7 and 12 more".
@@ -59,7 +59,8 @@ struct SetBacklog {
 
 struct HealSummary {
   TimePoint time;
-  std::vector<ServerBacklog> servers;
+  std::vector<ServerBacklog> servers;  // The members, by member index.
+  std::vector<ServerBacklog> spares;   // See ClusterReports. They have no backlog.
   std::vector<SetBacklog> sets;
   size_t voting_count = 0;
   bool is_backlog_known = true;  // For every server. Otherwise the four sums below are too low.
@@ -70,6 +71,11 @@ struct HealSummary {
   std::optional<uint64_t> single_copy_bytes = 0;
 
   bool AreAllVoting() const { return voting_count == servers.size(); }
+  std::optional<size_t> FindMemberIndex(size_t server_index) const;
+  // Those that can replace a member of any set now.
+  size_t CountFreeSpares() const;
+  // So many members have been silent at once that some spare replaces only dead disks.
+  bool IsReplacementLimited() const;
   // Names the first server that does not vote and the cause. Empty if all vote.
   std::string DescribeFirstProblem() const;
 };
@@ -79,7 +85,7 @@ HealSummary SummarizeReports(std::vector<ServerReport> reports, TimePoint time, 
 // Returns both statuses of the server if it answered both times and has not restarted in between.
 std::optional<std::pair<const ServerStatus&, const ServerStatus&>> GetStatusPair(const HealSummary& earlier,
                                                                                  const HealSummary& later,
-                                                                                 size_t server_index);
+                                                                                 size_t member_index);
 void ComputeRates(const HealSummary& earlier, HealSummary& later);
 
 // Fails if no server accepts the key, which waiting does not fix.

@@ -13,31 +13,33 @@ namespace {
 
 constexpr uint64_t kMinAvailablePercent = 10;
 
-std::string DescribeBacklog(const ServerBacklog& server, size_t server_index) {
+std::string DescribeBacklog(const ServerBacklog& server) {
   const std::string age =
       server.backlog_age ? fmt::format("; it last held everything {} s ago", *server.backlog_age / 1s) : "";
-  return fmt::format("server {} is catching up on {} records and {} files{}", server_index,
+  return fmt::format("server {} is catching up on {} records and {} files{}", server.server_index,
                      server.record_count, server.file_count, age);
 }
 
-std::vector<std::string> FindServerProblems(const HealSummary& summary, size_t server_index) {
-  const ServerBacklog& server = summary.servers[server_index];
-  if (!server.IsVoting()) return {server.DescribeState(server_index)};
+std::vector<std::string> FindServerProblems(const HealSummary& summary, size_t member_index) {
+  const ServerBacklog& server = summary.servers[member_index];
+  const size_t server_index = server.server_index;
+  if (!server.IsVoting()) return {server.DescribeState()};
   std::vector<std::string> problems;
-  if (server.probe_error) problems.push_back(server.DescribeProbeError(server_index));
-  if (server.client_failure) problems.push_back(server.DescribeClientFailure(server_index));
-  if (server.is_behind) problems.push_back(DescribeBacklog(server, server_index));
+  if (server.probe_error) problems.push_back(server.DescribeProbeError());
+  if (server.client_failure) problems.push_back(server.DescribeClientFailure(member_index));
+  if (server.is_behind) problems.push_back(DescribeBacklog(server));
   const ServerStatus& status = *server.status;
-  if (status.lost_key_count > 0) problems.push_back(server.DescribeLostKeys(server_index));
+  if (status.lost_key_count > 0) problems.push_back(server.DescribeLostKeys());
   if (status.is_full) {
     problems.push_back(fmt::format("the disk of server {} is full, so it refuses new data", server_index));
   } else if (status.space.available_bytes < status.capacity_bytes / 100 * kMinAvailablePercent) {
     problems.push_back(
         fmt::format("server {} has less than {}% of its disk free", server_index, kMinAvailablePercent));
   }
-  for (const size_t index : GetPeerServerIndexes(server_index)) {
+  for (const size_t index : GetPeerServerIndexes(member_index)) {
     if (summary.servers[index].IsVoting() && !status.backlogs[index % kReplicaCount].is_reachable) {
-      problems.push_back(fmt::format("server {} cannot reach server {}", server_index, index));
+      problems.push_back(
+          fmt::format("server {} cannot reach server {}", server_index, summary.servers[index].server_index));
     }
   }
   return problems;
@@ -117,6 +119,23 @@ SetAssessment AssessSet(const HealSummary& summary, size_t set_index) {
   return set;
 }
 
+// A set with three members is healthy without a spare.
+std::vector<std::string> DescribeSpares(const HealSummary& summary) {
+  std::vector<std::string> notes;
+  if (summary.IsReplacementLimited())
+    notes.emplace_back("too many servers have been silent at once, so spares replace only dead disks");
+  if (!summary.spares.empty() && summary.CountFreeSpares() == 0) notes.emplace_back("no spare is left");
+  for (const ServerBacklog& spare : summary.spares) {
+    if (spare.status && spare.status->state == ReplicaState::kSpare) continue;
+    const std::optional<size_t> set_index = spare.status ? spare.status->GetSetIndex() : std::nullopt;
+    notes.push_back(fmt::format(
+        "{} ({}, {})", spare.DescribeState(),
+        set_index ? fmt::format("it keeps its data until set {} has three copies", *set_index) : "in no set",
+        spare.address));
+  }
+  return notes;
+}
+
 }  // namespace
 
 std::string_view GetHealthName(Health health) {
@@ -125,7 +144,7 @@ std::string_view GetHealthName(Health health) {
 }
 
 Assessment AssessHealth(const HealSummary& summary) {
-  Assessment assessment;
+  Assessment assessment{.notes = DescribeSpares(summary)};
   std::multimap<Health, std::string, std::greater<>> problems;
   for (size_t set_index = 0; set_index < summary.sets.size(); ++set_index) {
     SetAssessment set = AssessSet(summary, set_index);
@@ -143,11 +162,11 @@ Assessment AssessHealth(const HealSummary& summary) {
   for (auto& [health, problem] : problems) assessment.problems.push_back(std::move(problem));
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     const ServerBacklog& server = summary.servers[index];
-    if (server.status) AddIncidentNotes(*server.status, index, assessment.notes);
+    if (server.status) AddIncidentNotes(*server.status, server.server_index, assessment.notes);
     if (!server.status || server.status->damaged_blob_count == 0) continue;
-    assessment.notes.push_back(
-        fmt::format("server {} has found {} damaged blobs on its disk since it started (set {}, {})", index,
-                    server.status->damaged_blob_count, index / kReplicaCount, server.address));
+    assessment.notes.push_back(fmt::format(
+        "server {} has found {} damaged blobs on its disk since it started (set {}, {})", server.server_index,
+        server.status->damaged_blob_count, index / kReplicaCount, server.address));
   }
   return assessment;
 }

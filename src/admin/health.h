@@ -27,7 +27,7 @@ struct Assessment {
   std::vector<std::optional<SetCapacity>> set_capacities;
   std::optional<SetCapacity> capacity = SetCapacity{};  // Empty if that of some set is unknown.
   std::vector<std::string> problems;                    // Those of the worst sets come first.
-  std::vector<std::string> notes;                       // Past faults, which do not affect the verdict.
+  std::vector<std::string> notes;  // Past faults and missing spares. They do not affect the verdict.
 };
 
 Assessment AssessHealth(const HealSummary& summary);

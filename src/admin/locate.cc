@@ -33,15 +33,15 @@ Task<bool> ListBlobs(Session& session, FileId file_id, std::set<BlobId>& blob_id
   co_return result.has_value();
 }
 
-Task<> CountMissingBlobs(Session& session, Key key, const std::set<BlobId>& blob_ids, ReplicaCopy& copy) {
+Task<> CountMissingBlobs(Session& session, Key key, const std::set<BlobId>& blob_ids, size_t replica_index,
+                         ReplicaCopy& copy) {
   size_t missing_count = 0;
   for (auto next = blob_ids.begin(); next != blob_ids.end();) {
     ReadBlobsRequest request{.key = key, .is_repair = true};
     for (; next != blob_ids.end() && request.ranges.size() < kMaxBatchCount / 4; ++next)
       request.ranges.push_back({*next, 0, 1});
-    const auto reply =
-        co_await CallReplica(session.cluster.GetSetOfKey(key), copy.server_index % kReplicaCount,
-                             std::move(request), GetDeadline(session));
+    const auto reply = co_await CallReplica(session.cluster.GetSetOfKey(key), replica_index,
+                                            std::move(request), GetDeadline(session));
     if (!reply) co_return;
     missing_count += std::ranges::count(*reply, false, &std::optional<BlobBytes>::has_value);
   }
@@ -64,7 +64,7 @@ Task<Placement> LocateKey(Session& session, Key key) {
 
   Placement placement{session.cluster.map.GetSetIndex(GetSlot(key)), GetSlot(key)};
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    placement.copies[index] = {placement.set_index * kReplicaCount + index,
+    placement.copies[index] = {set.GetMembership().members[index].server_index,
                                set.GetChannel(index).GetAddress(),
                                DescribeCopy(replies[index], highest_version)};
   }
@@ -79,7 +79,8 @@ Task<Placement> LocateFile(Session& session, FileId file_id) {
   placement.checked_blob_count = blob_ids.size();
   if (blob_ids.empty()) co_return placement;
   TaskGroup checks(session.scheduler);
-  for (ReplicaCopy& copy : placement.copies) checks.Spawn(CountMissingBlobs(session, key, blob_ids, copy));
+  for (size_t index = 0; index < kReplicaCount; ++index)
+    checks.Spawn(CountMissingBlobs(session, key, blob_ids, index, placement.copies[index]));
   co_await checks.WaitForAll();
   co_return placement;
 }

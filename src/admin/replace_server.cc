@@ -1,46 +1,100 @@
 #include "admin/replace_server.h"
 
-#include "rpc/call.h"
+#include <algorithm>
+
+#include "client/heal_barrier.h"
+#include "register/membership_proposer.h"
+#include "rpc/server_connection.h"
 
 namespace mendfs {
+namespace {
 
-Result<> CheckPeersVote(const HealSummary& summary, size_t server_index) {
-  for (const size_t index : GetPeerServerIndexes(server_index)) {
+Result<> CheckPeersVote(const HealSummary& summary, size_t member_index) {
+  for (const size_t index : GetPeerServerIndexes(member_index)) {
     if (summary.servers[index].IsVoting()) continue;
-    return MakeError(EBUSY, "set {} needs server {}, because {}", server_index / kReplicaCount, server_index,
-                     summary.servers[index].DescribeState(index));
+    return MakeError(EBUSY, "set {} needs server {}, because {}", member_index / kReplicaCount,
+                     summary.servers[member_index].server_index, summary.servers[index].DescribeState());
   }
   return {};
 }
 
-Result<Membership> PlanReplacement(const HealSummary& summary, size_t server_index,
-                                   const std::string& address) {
-  RETURN_IF_ERROR(CheckPeersVote(summary, server_index));
-  Membership membership;
-  for (const size_t index : GetPeerServerIndexes(server_index))
-    membership.Merge(summary.servers[index].status->membership);
-  Member& member = membership.members[server_index % kReplicaCount];
-  if (member.address == address) return membership;
-  if (const ServerBacklog& server = summary.servers[server_index]; server.IsVoting()) {
-    return MakeError(EBUSY, "server {} still votes at {}; stop it first", server_index, server.address);
+// Returns the spare that has stored the claim.
+Task<Result<size_t>> RequestClaim(Session& session, const HealSummary& summary, ClaimMemberRequest request,
+                                  std::optional<size_t> spare_index) {
+  std::string refusals;
+  for (const ServerBacklog& spare : summary.spares) {
+    if (spare_index.value_or(spare.server_index) != spare.server_index) continue;
+    if (!spare.status) {
+      refusals += "; " + spare.DescribeState();
+      continue;
+    }
+    ServerConnection connection(session.cluster, spare.server_index, spare.address);
+    // After an error the spare may have the claim, so no other one is asked.
+    CO_ASSIGN_OR_RETURN(const std::string refusal,
+                        co_await connection.Call(request, session.cluster.timing.quorum_timeout));
+    if (refusal.empty()) co_return spare.server_index;
+    refusals += fmt::format("; server {} refuses, because {}", spare.server_index, refusal);
   }
-  // The old machine may be starting a rebuild, which takes the next generation.
-  member = {member.generation + 2, address};
-  return membership;
+  if (spare_index && refusals.empty()) co_return MakeError(EINVAL, "server {} is not a spare", *spare_index);
+  co_return MakeError(EBUSY, "no spare can replace the server{}",
+                      refusals.empty() ? ", because the configuration has none left" : refusals);
 }
 
-Task<Result<>> AnnounceReplacement(Session& session, size_t server_index, Membership membership) {
-  ReplicaSet& set = session.cluster.GetSet(server_index / kReplicaCount);
-  for (const size_t index : GetPeerServerIndexes(server_index)) {
-    const TimePoint deadline = session.scheduler.GetTime() + session.cluster.timing.quorum_timeout;
-    const Outcome<EmptyReply> outcome =
-        co_await CallReplica(set, index % kReplicaCount, MergeMembershipRequest{membership}, deadline);
-    if (outcome) continue;
-    if (outcome.error() == Status::kForbidden)
-      co_return MakeError(EACCES, "replacing a server needs the admin key");
-    co_return MakeError(EAGAIN, "server {} did not confirm the replacement; run the command again", index);
+}  // namespace
+
+Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::string& address) {
+  RETURN_IF_ERROR(CheckPeersVote(summary, member_index));
+  const ServerBacklog& server = summary.servers[member_index];
+  if (!server.IsVoting() ||
+      server.status->membership.members[member_index % kReplicaCount].address == address)
+    return {};
+  return MakeError(EBUSY, "server {} still votes at {}; stop it first", server.server_index, server.address);
+}
+
+Task<Result<>> MoveMember(Session& session, size_t member_index, std::string address) {
+  ReplicaSet& set = session.cluster.GetSet(member_index / kReplicaCount);
+  const Membership current = set.GetMembership();
+  const size_t replica_index = member_index % kReplicaCount;
+  if (current.members[replica_index].address == address) co_return {};
+  const Member member{DrawMemberId(session.scheduler), current.members[replica_index].server_index, address,
+                      JoinCause::kOperator};
+  const Result<Membership> chosen =
+      co_await ProposeMembership(set, current, current.MakeSuccessor(replica_index, member));
+  if (chosen && chosen->members[replica_index].address == address) co_return {};
+  if (HasErrorCode(chosen, EACCES)) co_return tl::unexpected(chosen.error());
+  co_return MakeError(EAGAIN, "set {} did not confirm the replacement; run the command again",
+                      member_index / kReplicaCount);
+}
+
+Task<Result<size_t>> ReplaceBySpare(Session& session, size_t server_index,
+                                    std::optional<size_t> spare_index) {
+  CO_ASSIGN_OR_RETURN(const HealSummary summary, co_await FetchHealSummary(session));
+  const std::optional<size_t> member_index = summary.FindMemberIndex(server_index);
+  if (!member_index) co_return MakeError(EINVAL, "server {} is no member of a set", server_index);
+  CO_RETURN_IF_ERROR(CheckPeersVote(summary, *member_index));
+  const size_t set_index = *member_index / kReplicaCount;
+  ReplicaSet& set = session.cluster.GetSet(set_index);
+  const Membership& membership = set.GetMembership();
+  const Member& member = membership.members[*member_index % kReplicaCount];
+  const ClaimMemberRequest request{static_cast<uint32_t>(*member_index), member.id};
+  const Epoch epoch = membership.epoch;
+  // Clients do not read from a retired server, so nothing may depend on it.
+  if (summary.servers[*member_index].IsVoting()) {
+    const auto is_behind = [&](size_t index) { return summary.servers[index].is_behind; };
+    if (std::ranges::any_of(GetPeerServerIndexes(*member_index), is_behind) &&
+        !co_await PassHealBarriers(set))
+      co_return MakeError(EBUSY, "set {} is being repaired; run `mendfs heal wait` first", set_index);
   }
-  co_return {};
+  CO_ASSIGN_OR_RETURN(const size_t claimant_index,
+                      co_await RequestClaim(session, summary, request, spare_index));
+  const TimePoint deadline = session.scheduler.GetTime() + session.cluster.timing.operation_timeout;
+  while (membership.epoch == epoch && session.scheduler.GetTime() < deadline) {
+    for (size_t index = 0; index < kReplicaCount; ++index) set.GetChannel(index).SendPing();
+    co_await session.scheduler.Sleep(session.cluster.timing.hedge_delay);
+  }
+  if (member.server_index == claimant_index) co_return claimant_index;
+  co_return MakeError(EAGAIN, "server {} has not joined set {}; see `mendfs status`", claimant_index,
+                      set_index);
 }
 
 }  // namespace mendfs

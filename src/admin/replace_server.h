@@ -1,21 +1,22 @@
-// Moves one member of a set to a new machine.
+// An operator's replacements of a member: by a new machine, or by a spare.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "admin/heal_summary.h"
 
 namespace mendfs {
 
-// Fails with EBUSY, and names the cause, unless both peers of the server vote.
-Result<> CheckPeersVote(const HealSummary& summary, size_t server_index);
+// Fails with EBUSY, and names the cause, if a peer of the member does not vote or its old machine still does.
+Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::string& address);
 
-// Returns the membership in which the server has `address`, and its earlier incarnation no vote. Fails with
-// EBUSY if a peer does not vote or the old machine still does. Idempotent.
-Result<Membership> PlanReplacement(const HealSummary& summary, size_t server_index,
-                                   const std::string& address);
+// Gives the member's server `address`, and voids the votes of its store. The new machine then joins as an
+// empty disk does. Idempotent. REQUIRES: CheckMove has just passed.
+Task<Result<>> MoveMember(Session& session, size_t member_index, std::string address);
 
-// Returns once both peers of the server durably hold `membership`. Clients learn it from their next reply.
-Task<Result<>> AnnounceReplacement(Session& session, size_t server_index, Membership membership);
+// Replaces a server, which may vote, by `spare_index` or else by the first spare that fits. Returns that
+// spare once it is a member. It then still has to copy the data, which the replaced server keeps meanwhile.
+Task<Result<size_t>> ReplaceBySpare(Session& session, size_t server_index, std::optional<size_t> spare_index);
 
 }  // namespace mendfs

@@ -1,19 +1,27 @@
 #include "admin/server_statuses.h"
 
+#include <algorithm>
+#include <map>
+#include <set>
+
 #include "base/task_group.h"
 #include "client/server_probe.h"
 #include "rpc/call.h"
 #include "rpc/retry.h"
+#include "rpc/server_connection.h"
 
 namespace mendfs {
 namespace {
 
-Task<> AskServer(Session& session, size_t server_index, ServerReport& report) {
-  ReplicaSet& set = session.cluster.GetSet(server_index / kReplicaCount);
-  const Channel& channel = set.GetChannel(server_index % kReplicaCount);
+// Each pass may reveal further members.
+constexpr int kMaxPassCount = 4;
+
+Task<Result<ServerStatus>> AskMember(Session& session, size_t member_index) {
+  ReplicaSet& set = session.cluster.GetSet(member_index / kReplicaCount);
+  const Channel& channel = set.GetChannel(member_index % kReplicaCount);
   const auto request_status = [&] {
     const TimePoint deadline = session.scheduler.GetTime() + session.cluster.timing.round_timeout / 2;
-    return CallReplica(set, server_index % kReplicaCount, StatusRequest{}, deadline);
+    return CallReplica(set, member_index % kReplicaCount, StatusRequest{}, deadline);
   };
   Outcome<ServerStatus> status = co_await request_status();
   // A pending DNS lookup says nothing about the server, and neither does a timeout while others report an
@@ -26,31 +34,79 @@ Task<> AskServer(Session& session, size_t server_index, ServerReport& report) {
     if (!co_await retry.BackOff()) break;
     status = co_await request_status();
   }
-  report.address = channel.GetAddress();
-  if (status) {
-    if (status->state == ReplicaState::kVoting) set.MergeMembership(status->membership);
-    report.status = std::move(*status);
-  } else {
-    report.status = tl::unexpected(GetUnreachableCause(channel));
-  }
+  if (status) co_return std::move(*status);
+  co_return tl::unexpected(GetUnreachableCause(channel));
 }
+
+class ReportCollector {
+ public:
+  explicit ReportCollector(Session& session) : session_(session) {
+    reports_.members.resize(session.cluster.map.GetMemberCount());
+  }
+
+  Task<ClusterReports> Collect() {
+    for (int pass_count = 0; pass_count < kMaxPassCount && StartPass(); ++pass_count)
+      co_await calls_.WaitForAll();
+    for (auto& [server_index, report] : spares_) {
+      if (std::ranges::count(reports_.members, server_index, &ServerReport::server_index) == 0)
+        reports_.spares.push_back(std::move(report));
+    }
+    co_return std::move(reports_);
+  }
+
+ private:
+  // Returns false if every server has been asked in its present role.
+  bool StartPass() {
+    ClusterClient& cluster = session_.cluster;
+    bool has_asked = false;
+    std::set<size_t> member_servers;
+    for (size_t index = 0; index < reports_.members.size(); ++index) {
+      ReplicaSet& set = cluster.GetSet(index / kReplicaCount);
+      const size_t server_index = set.GetMembership().members[index % kReplicaCount].server_index;
+      const std::string& address = set.GetChannel(index % kReplicaCount).GetAddress();
+      member_servers.insert(server_index);
+      ServerReport& report = reports_.members[index];
+      if (report.address == address) continue;
+      report = {.address = address, .server_index = server_index};
+      calls_.Spawn(StoreStatus(AskMember(session_, index), report));
+      has_asked = true;
+    }
+    for (size_t index = 0; index < cluster.map.GetServerCount(); ++index) {
+      if (member_servers.contains(index) || spares_.contains(index)) continue;
+      calls_.Spawn(
+          AskSpare(spares_[index] = {.address = cluster.map.GetServerAddress(index), .server_index = index}));
+      has_asked = true;
+    }
+    return has_asked;
+  }
+
+  Task<> AskSpare(ServerReport& report) {
+    ServerConnection connection(session_.cluster, report.server_index, report.address);
+    co_await StoreStatus(connection.Call(StatusRequest{}, session_.cluster.timing.round_timeout / 2), report);
+  }
+
+  Task<> StoreStatus(Task<Result<ServerStatus>> call, ServerReport& report) {
+    report.status = co_await std::move(call);
+    const std::optional<size_t> set_index = report.status ? report.status->GetSetIndex() : std::nullopt;
+    if (set_index && *set_index < session_.cluster.GetSetCount())
+      session_.cluster.GetSet(*set_index).MergeMembership(report.status->membership);
+  }
+
+  Session& session_;
+  ClusterReports reports_;
+  std::map<size_t, ServerReport> spares_;  // By server index.
+  TaskGroup calls_{session_.scheduler};
+};
 
 }  // namespace
 
+Task<ClusterReports> GetClusterReports(Session& session) {
+  ReportCollector collector(session);
+  co_return co_await collector.Collect();
+}
+
 Task<std::vector<ServerReport>> GetServerStatuses(Session& session) {
-  std::vector<ServerReport> reports(session.cluster.GetSetCount() * kReplicaCount);
-  TaskGroup calls(session.scheduler);
-  for (size_t index = 0; index < reports.size(); ++index)
-    calls.Spawn(AskServer(session, index, reports[index]));
-  co_await calls.WaitForAll();
-  // The replies may have revealed the address of a replaced server.
-  for (size_t index = 0; index < reports.size(); ++index) {
-    const Channel& channel = session.cluster.GetSet(index / kReplicaCount).GetChannel(index % kReplicaCount);
-    if (channel.GetAddress() != reports[index].address)
-      calls.Spawn(AskServer(session, index, reports[index]));
-  }
-  co_await calls.WaitForAll();
-  co_return reports;
+  co_return (co_await GetClusterReports(session)).members;
 }
 
 }  // namespace mendfs

@@ -11,9 +11,17 @@ namespace mendfs {
 struct ServerReport {
   std::string address;
   Result<ServerStatus> status;  // The error says why the server is unreachable.
+  size_t server_index = 0;
 };
 
-// Returns one report per server, by server index, within about a second.
+struct ClusterReports {
+  std::vector<ServerReport> members;  // By member index.
+  std::vector<ServerReport> spares;   // The other servers of the configuration, also replaced ones.
+};
+
+// Takes about a second at most, or a few if the memberships have changed.
+Task<ClusterReports> GetClusterReports(Session& session);
+// Only the members.
 Task<std::vector<ServerReport>> GetServerStatuses(Session& session);
 
 }  // namespace mendfs

@@ -19,7 +19,14 @@ Result<> CheckIdentity(const ServerIdentity& expected, const ServerIdentity& fou
   compare("set count", expected.placement.set_count, found.placement.set_count);
   compare("server", expected.server_index, found.server_index);
   compare("lease nanoseconds", expected.lease_nanoseconds, found.lease_nanoseconds);
-  if (differences.empty() || !IsEnabled(SafetyRule::kVerifyIdentity)) return {};
+  if (!IsEnabled(SafetyRule::kVerifyIdentity)) return {};
+  if (differences.empty()) {
+    if (!expected.member_index || !found.member_index || expected.member_index == found.member_index ||
+        !IsEnabled(SafetyRule::kConnectionNamesMember))
+      return {};
+    return MakeError(ESTALE, "server {} has been replaced, and has joined at another member index",
+                     found.server_index);
+  }
   return MakeError(kIdentityMismatchCode, "the server does not match the caller's configuration: {}",
                    fmt::join(differences, ", and "));
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -20,11 +21,15 @@ struct ServerIdentity {
   uint32_t server_index = 0;
   // A restarted server waits out the leases that others count on, so this must be equal everywhere.
   int64_t lease_nanoseconds = 0;
+  // Whose votes the connection carries. Empty, which matches any, at a server that is no member and at a
+  // caller that needs no votes.
+  std::optional<uint32_t> member_index;
 };
 
 inline constexpr int kIdentityMismatchCode = ENXIO;
 
-// Fails with kIdentityMismatchCode, and names each field that differs.
+// Fails with kIdentityMismatchCode, and names each field that differs. Fails with ESTALE if the server has
+// joined another set, which is no error of the configuration.
 Result<> CheckIdentity(const ServerIdentity& expected, const ServerIdentity& found);
 
 }  // namespace mendfs

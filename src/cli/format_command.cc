@@ -15,6 +15,7 @@ namespace {
 struct FormatClusterArguments {
   std::filesystem::path output_directory;
   std::vector<std::string> servers;
+  std::vector<std::string> spares;
   bool encryption = false;
 };
 
@@ -67,13 +68,21 @@ Result<> FormatCluster(const FormatClusterArguments& arguments) {
   const std::filesystem::path config_path = arguments.output_directory / "cluster.toml";
   if (exists(config_path)) return MakeError(EEXIST, "{} already describes a cluster", config_path.string());
   ASSIGN_OR_RETURN(Config config, AssignReplicaSets(arguments.servers));
+  ASSIGN_OR_RETURN(const std::vector<FailureDomain> spare_domains, GroupByFailureDomain(arguments.spares));
+  for (const FailureDomain& domain : spare_domains) {
+    for (const std::string& address : domain.addresses) {
+      config.cluster_map.spare_addresses.push_back(address);
+      config.servers.push_back({.failure_domain = domain.name});
+    }
+  }
   config.encryption = arguments.encryption;
   RETURN_IF_ERROR(CreateClusterConfig(config, config_path));
 
   fmt::print("{:>5} {:>4}  {:<28} {}\n", "INDEX", "SET", "ADDRESS", "FAILURE DOMAIN");
   for (size_t index = 0; index < config.servers.size(); ++index) {
-    fmt::print("{:>5} {:>4}  {:<28} {}\n", index, index / kReplicaCount, config.GetServerAddress(index),
-               config.servers[index].failure_domain);
+    fmt::print("{:>5} {:>4}  {:<28} {}\n", index,
+               index < config.cluster_map.GetMemberCount() ? std::to_string(index / kReplicaCount) : "-",
+               config.GetServerAddress(index), config.servers[index].failure_domain);
   }
   fmt::print(
       "\nCopy cluster.toml and client.key from {} to every machine, and admin.key to the servers only.\n"
@@ -102,6 +111,9 @@ void AddFormatCommand(CLI::App& app) {
       .add_option("SERVER", arguments->servers,
                   "HOST:PORT[=FAILURE_DOMAIN] of each server. The default failure domain is the host.")
       ->required();
+  cluster.add_option("--spare", arguments->spares, "A spare server; may be repeated")
+      ->type_name("HOST:PORT[=FAILURE_DOMAIN]")
+      ->allow_extra_args(false);
   cluster.add_flag("--encryption", arguments->encryption, "Encrypt all traffic, not only the handshake");
   SetAction(cluster, [arguments] { return FormatCluster(*arguments); });
 

@@ -31,16 +31,16 @@ std::string FormatTotals(const HealSummary& summary) {
 }
 
 // The records and bytes that each peer has marked for the server.
-std::string FormatPeerBacklogs(const HealSummary& summary, size_t server_index) {
+std::string FormatPeerBacklogs(const HealSummary& summary, size_t member_index) {
   std::vector<std::string> parts;
-  for (const size_t peer_index : GetPeerServerIndexes(server_index)) {
+  for (const size_t peer_index : GetPeerServerIndexes(member_index)) {
     const Result<ServerStatus>& peer = summary.servers[peer_index].status;
     std::string backlog_text = "?";
     if (peer) {
-      const auto& backlog = peer->backlogs[server_index % kReplicaCount];
+      const auto& backlog = peer->backlogs[member_index % kReplicaCount];
       backlog_text = fmt::format("{} ({})", backlog.key_count, FormatBytes(backlog.file_bytes));
     }
-    parts.push_back(fmt::format("{}: {}", peer_index, backlog_text));
+    parts.push_back(fmt::format("{}: {}", summary.servers[peer_index].server_index, backlog_text));
   }
   return fmt::to_string(fmt::join(parts, ", "));
 }
@@ -57,7 +57,7 @@ void PrintStatusAsText(const HealSummary& summary) {
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     const ServerBacklog& server = summary.servers[index];
     const HealRate& rate = server.rate;
-    fmt::print(kRow, index / kReplicaCount, index, server.GetStateName(),
+    fmt::print(kRow, index / kReplicaCount, server.server_index, server.GetStateName(),
                server.is_backlog_known ? std::to_string(server.record_count) : "unknown",
                server.status ? std::to_string(server.file_count) : "unknown",
                server.is_backlog_known ? FormatBytes(server.bytes) : "unknown",
@@ -134,7 +134,7 @@ Result<> RunHealWait(const HealArguments& arguments) {
   }
   RETURN_IF_ERROR(*result);
   fmt::print("All {} servers vote and hold everything acknowledged before this command.\n",
-             client->config.servers.size());
+             client->config.cluster_map.GetMemberCount());
   return {};
 }
 

@@ -52,17 +52,19 @@ struct LocalCluster::Service {
   bool was_started = false;
 };
 
-Result<> LocalCluster::Create(const std::filesystem::path& directory, size_t set_count) {
+Result<> LocalCluster::Create(const std::filesystem::path& directory, size_t set_count, size_t spare_count,
+                              Duration replace_after) {
   if (exists(directory / "servers")) {
     return MakeError(EEXIST,
                      "{} has server directories but no cluster.toml; restore it or delete the directory",
                      directory.string());
   }
-  ASSIGN_OR_RETURN(const auto addresses, AllocateLoopbackAddresses(set_count * kReplicaCount));
-  Config config;
+  ASSIGN_OR_RETURN(const auto addresses, AllocateLoopbackAddresses(set_count * kReplicaCount + spare_count));
+  Config config{.replace_after = replace_after};
   config.cluster_map.set_addresses.resize(set_count);
+  config.cluster_map.spare_addresses.resize(spare_count);
   for (size_t index = 0; index < addresses.size(); ++index) {
-    config.cluster_map.set_addresses[index / kReplicaCount][index % kReplicaCount] = addresses[index];
+    config.cluster_map.SetServerAddress(index, addresses[index]);
     config.servers.push_back({.directory = GetRelativeServerDirectory(index)});
   }
   const std::filesystem::path incomplete_path = directory / "cluster.toml.new";

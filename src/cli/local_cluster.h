@@ -17,7 +17,8 @@ class LocalCluster {
     return directory / "cluster.toml";
   }
   // Formats a new cluster. The configuration file appears last.
-  static Result<> Create(const std::filesystem::path& directory, size_t set_count);
+  static Result<> Create(const std::filesystem::path& directory, size_t set_count, size_t spare_count,
+                         Duration replace_after);
   static Result<LocalCluster> Open(const std::filesystem::path& directory);
 
   const Config& GetConfig() const { return config_; }
@@ -25,7 +26,7 @@ class LocalCluster {
   // The number of mount points that exist, mounted or not.
   size_t CountMountPoints() const;
 
-  // Starts or resumes what is not running. Returns once every server votes and every mount answers.
+  // Starts or resumes what is not running. Returns once every member votes and every mount answers.
   Result<> Start(size_t mount_count, const std::string& mount_options, Duration timeout) const;
   Result<> Stop() const;
 

@@ -7,6 +7,7 @@
 #include "cli/terminal.h"
 #include "disk/posix_disk.h"
 #include "replica/audit_table.h"
+#include "replica/identity.h"
 #include "replica/lost_keys.h"
 #include "replica/record_store.h"
 #include "server/offline_changes.h"
@@ -21,7 +22,8 @@ struct RecoverArguments {
 };
 
 // Opens the replica of a stopped server, applies `change`, and waits until that is durable.
-Result<> ChangeStore(const SelectedServer& server, const std::function<Result<>(Store&)>& change) {
+Result<> ChangeStore(const SelectedServer& server,
+                     const std::function<Result<>(Store&, Scheduler&)>& change) {
   const auto no_replica = MakeError(ENOENT, "{} holds no replica", server.directory.string());
   if (!exists(server.directory / kVolumeName)) return no_replica;
 
@@ -41,7 +43,7 @@ Result<> ChangeStore(const SelectedServer& server, const std::function<Result<>(
   ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(
                                          loop, disk, options, {[](std::string_view) {}, handle_failure})));
   if (store->GetRowCount(Table::kMetadata) == 0) return no_replica;
-  RETURN_IF_ERROR(change(*store));
+  RETURN_IF_ERROR(change(*store, loop));
   if (!loop.RunUntilStopped(store->WaitUntilDurable(store->GetPosition()))) return tl::unexpected(failure);
   return {};
 }
@@ -50,8 +52,8 @@ Result<> AdoptDirectory(const ServerSelection& selection) {
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(selection));
   server.config.store.adopts_copy = true;
   RETURN_IF_ERROR(server.config.MakeNetworkOptions(Role::kAdmin));
-  RETURN_IF_ERROR(
-      ChangeStore(server, [&](Store& store) { return ForgetStoredAddresses(store, server.node_options); }));
+  RETURN_IF_ERROR(ChangeStore(
+      server, [&](Store& store, Scheduler&) { return ForgetStoredAddresses(store, server.node_options); }));
   fmt::print("Adopted {} as server {}.\n", server.directory.string(), selection.server_index);
   return {};
 }
@@ -59,20 +61,29 @@ Result<> AdoptDirectory(const ServerSelection& selection) {
 Result<> CheckPeersAreLost(const ServerSelection& selection) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(selection.config_path));
   ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
-  for (const size_t index : GetPeerServerIndexes(selection.server_index)) {
+  // A stopped spare that has joined a set appears in no report if both of its peers are down.
+  const std::optional<size_t> member_index = summary.FindMemberIndex(selection.server_index);
+  if (!member_index) return {};
+  for (const size_t index : GetPeerServerIndexes(*member_index)) {
     const Result<ServerStatus>& status = summary.servers[index].status;
     if (!status || status->state > ReplicaState::kVoting) continue;
     return MakeError(EBUSY, "server {} has a usable replica, so the set needs no recovery; start server {}",
-                     index, selection.server_index);
+                     summary.servers[index].server_index, selection.server_index);
   }
-  if (summary.servers[selection.server_index].status) {
+  if (summary.servers[*member_index].status) {
     return MakeError(EBUSY, "server {} is running; stop it first", selection.server_index);
   }
   return {};
 }
 
-void DescribeLoss(Store& store, size_t server_index) {
-  const auto [first_peer, second_peer] = GetPeerServerIndexes(server_index);
+std::array<size_t, 2> GetPeerServers(const ReplicaMetadata& metadata) {
+  const auto [next_index, previous_index] = GetPeerServerIndexes(metadata.member_index % kReplicaCount);
+  return {metadata.membership.members[next_index].server_index,
+          metadata.membership.members[previous_index].server_index};
+}
+
+void DescribeLoss(Store& store, const ReplicaMetadata& metadata) {
+  const auto [first_peer, second_peer] = GetPeerServers(metadata);
   fmt::print(
       "Server {0} holds {3} records and {4} of file data.\n"
       "Recovery from it loses:\n"
@@ -81,14 +92,14 @@ void DescribeLoss(Store& store, size_t server_index) {
       "    these changes is left.\n"
       "  - data of at most {5} files ({6}) that it had not finished copying. Reads of that data fail\n"
       "    with EIO.\n",
-      server_index, first_peer, second_peer, CountRecords(store),
+      metadata.server_index, first_peer, second_peer, CountRecords(store),
       FormatBytes(store.GetStatistics().blob_bytes), AuditTable::GetTotals(store).file_count,
       FormatBytes(AuditTable::GetTotals(store).file_bytes));
 }
 
 Result<> RecoverKeys(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(arguments.selection));
-  return ChangeStore(server, [&](Store& store) -> Result<> {
+  return ChangeStore(server, [&](Store& store, Scheduler&) -> Result<> {
     LostKeys lost_keys(store);
     for (const LostKey& lost : lost_keys.List()) fmt::print("{}\n", FormatKey(lost.key));
     fmt::print("Server {} has {} lost keys.\n", arguments.selection.server_index, lost_keys.GetCount());
@@ -107,13 +118,15 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
   server.config.store.discards_corrupt_tail = arguments.accepts_data_loss;
   const size_t index = arguments.selection.server_index;
   RETURN_IF_ERROR(CheckPeersAreLost(arguments.selection));
-  RETURN_IF_ERROR(ChangeStore(server, [&](Store& store) -> Result<> {
-    DescribeLoss(store, index);
+  ReplicaMetadata metadata;
+  RETURN_IF_ERROR(ChangeStore(server, [&](Store& store, Scheduler& scheduler) -> Result<> {
+    ASSIGN_OR_RETURN(metadata, LoadMetadata(store, server.config.cluster_map, index));
+    DescribeLoss(store, metadata);
     if (!arguments.accepts_data_loss)
       return MakeError(ECANCELED, "nothing was changed; add --accept-data-loss to proceed");
-    return DeclareSoleSurvivor(store, server.node_options);
+    return DeclareSoleSurvivor(scheduler, store, server.node_options);
   }));
-  const auto [first_peer, second_peer] = GetPeerServerIndexes(index);
+  const auto [first_peer, second_peer] = GetPeerServers(metadata);
   fmt::print(
       "\nServer {0} is now the only replica of set {3}. Next:\n"
       "  1. Start server {0}.\n"
@@ -121,7 +134,7 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
       "  3. Start server {2} on an empty directory.\n"
       "  4. When all three vote, run `mendfs repair` and `mendfs fsck`, and remount the clients.\n"
       "Never start a server on an old directory of server {1} or {2}.\n",
-      index, first_peer, second_peer, index / kReplicaCount);
+      index, first_peer, second_peer, metadata.member_index / kReplicaCount);
   return {};
 }
 

@@ -15,7 +15,8 @@ namespace {
 struct ReplaceArguments {
   std::filesystem::path config_path;
   size_t server_index = 0;
-  std::string address;
+  std::optional<std::string> address;
+  std::optional<size_t> spare_index;
   std::optional<std::string> failure_domain;
 };
 
@@ -25,25 +26,46 @@ struct CheckStopArguments {
   uint32_t timeout_seconds = 10;
 };
 
-Result<> ReplaceServer(const ReplaceArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
+Result<> MoveServer(CommandClient& client, const ReplaceArguments& arguments, const std::string& address) {
   const size_t index = arguments.server_index;
-  RETURN_IF_ERROR(CheckServerIndex(client->config, index));
-  ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
-  ASSIGN_OR_RETURN(const Membership membership, PlanReplacement(summary, index, arguments.address));
+  ASSIGN_OR_RETURN(const HealSummary summary, client.FetchSummary());
+  const std::optional<size_t> member_index = summary.FindMemberIndex(index);
+  if (member_index) RETURN_IF_ERROR(CheckMove(summary, *member_index, address));
 
   // Saving validates the address and the failure domain, so it comes before the irreversible step.
-  Config config = client->config;
-  config.cluster_map.set_addresses[index / kReplicaCount][index % kReplicaCount] = arguments.address;
+  Config config = client.config;
+  config.cluster_map.SetServerAddress(index, address);
   if (arguments.failure_domain) config.servers[index].failure_domain = *arguments.failure_domain;
   RETURN_IF_ERROR(SaveConfig(config, arguments.config_path));
-  RETURN_IF_ERROR(client->loop.RunUntilComplete(AnnounceReplacement(client->session, index, membership)));
+  if (!member_index) {
+    fmt::print(
+        "Server {} is in no set, and is now at {}. Distribute {}, and start it there on an empty "
+        "directory.\n",
+        index, address, arguments.config_path.string());
+    return {};
+  }
+  RETURN_IF_ERROR(client.loop.RunUntilComplete(MoveMember(client.session, *member_index, address)));
   fmt::print(
       "Server {0} is now at {1}, and its old machine can no longer serve. Next:\n"
       "  1. Copy {2} and both keys to the new machine.\n"
       "  2. Start server {0} there on an empty directory, without formatting it.\n"
       "  3. Copy the configuration to the other machines. Running clients and servers need no restart.\n",
-      index, arguments.address, arguments.config_path.string());
+      index, address, arguments.config_path.string());
+  return {};
+}
+
+Result<> ReplaceServer(const ReplaceArguments& arguments) {
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
+  RETURN_IF_ERROR(CheckServerIndex(client->config, arguments.server_index));
+  if (arguments.address) return MoveServer(*client, arguments, *arguments.address);
+  ASSIGN_OR_RETURN(const size_t spare_index,
+                   client->loop.RunUntilComplete(
+                       ReplaceBySpare(client->session, arguments.server_index, arguments.spare_index)));
+  fmt::print(
+      "Server {0} has replaced server {1}, and is copying the data. Keep server {1} running until `mendfs "
+      "heal "
+      "wait`\nreturns. It then erases its store and becomes a spare.\n",
+      spare_index, arguments.server_index);
   return {};
 }
 
@@ -64,16 +86,25 @@ Result<> RunCheckStop(const CheckStopArguments& arguments) {
 
 void AddMembershipSubcommands(CLI::App& server) {
   const auto replacement = std::make_shared<ReplaceArguments>();
-  CLI::App& replace =
-      *server.add_subcommand("replace", "Move a dead server to a new machine while clients keep running");
-  replace.footer("Both other servers of the set must vote. Rewrites the configuration file. Safe to repeat.");
+  CLI::App& replace = *server.add_subcommand(
+      "replace", "Replace a server by a spare or a new machine while clients keep running");
+  replace.footer(
+      "Both other servers of the set must vote. Without --address, a spare takes over, also from a server "
+      "that\n"
+      "votes. With it, a dead server moves to a new machine; that rewrites the configuration file, and is "
+      "safe\n"
+      "to repeat.");
   AddConfigOption(replace, replacement->config_path);
-  replace.add_option("--index", replacement->server_index, "The index of the dead server")->required();
-  replace.add_option("--address", replacement->address, "The address of the new machine")
-      ->type_name("HOST:PORT")
-      ->required();
-  replace.add_option("--failure-domain", replacement->failure_domain,
-                     "Its failure domain; default: unchanged");
+  replace.add_option("--index", replacement->server_index, "The index of the server to replace")->required();
+  CLI::Option* address =
+      replace.add_option("--address", replacement->address, "The address of the new machine")
+          ->type_name("HOST:PORT");
+  replace
+      .add_option("--failure-domain", replacement->failure_domain, "Its failure domain; default: unchanged")
+      ->needs(address);
+  replace
+      .add_option("--spare", replacement->spare_index, "The index of the spare; default: the first that fits")
+      ->excludes(address);
   SetAction(replace, [replacement] { return ReplaceServer(*replacement); });
 
   const auto arguments = std::make_shared<CheckStopArguments>();

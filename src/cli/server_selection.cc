@@ -4,7 +4,7 @@ namespace mendfs {
 
 void AddServerSelectionOptions(CLI::App& command, ServerSelection& selection) {
   AddConfigOption(command, selection.config_path);
-  command.add_option("--index", selection.server_index, "The server's index; servers 3k..3k+2 form set k")
+  command.add_option("--index", selection.server_index, "The server's index; the spares follow the members")
       ->required();
   command.add_option("--directory", selection.directory, "The data directory; overrides the configuration")
       ->type_name("DIR");
@@ -20,7 +20,11 @@ Result<SelectedServer> LoadSelectedServer(const ServerSelection& selection) {
     return MakeError(EINVAL, "--directory is required, because {} sets no directory for server {}",
                      selection.config_path.string(), index);
   }
-  NodeOptions node_options{.cluster_map = config.cluster_map, .server_index = index, .store = config.store};
+  NodeOptions node_options{.cluster_map = config.cluster_map,
+                           .server_index = index,
+                           .timing = {.replace_after = config.replace_after},
+                           .store = config.store,
+                           .failure_domain = config.servers[index].failure_domain};
   return SelectedServer{std::move(config), std::move(node_options), std::move(directory)};
 }
 

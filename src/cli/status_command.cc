@@ -39,6 +39,7 @@ void PrintOverview(const HealSummary& summary, const Assessment& assessment) {
   fmt::print("Sets:      {} healthy, {} degraded, {} full, {} unavailable\n", count_sets(Health::kHealthy),
              count_sets(Health::kDegraded), count_sets(Health::kFull), count_sets(Health::kUnavailable));
   fmt::print("Servers:   {} of {} vote\n", summary.voting_count, summary.servers.size());
+  fmt::print("Spares:    {} of {} free\n", summary.CountFreeSpares(), summary.spares.size());
   const std::optional<SetCapacity>& capacity = assessment.capacity;
   fmt::print("Capacity:  {}\n",
              capacity ? fmt::format("{} free of {}, after replication", FormatBytes(capacity->free_bytes),
@@ -57,18 +58,22 @@ void PrintServers(const Config& config, const HealSummary& summary, const Assess
   fmt::print("\n");
   fmt::print(kRow, "SET", "SERVER", "STATE", "DATA", "FREE", "REPAIRS", "UPTIME", "ADDRESS",
              "FAILURE DOMAIN");
-  for (size_t index = 0; index < summary.servers.size(); ++index) {
-    if (!lists_all && assessment.set_healths[index / kReplicaCount] == Health::kHealthy) continue;
-    const ServerBacklog& server = summary.servers[index];
+  const auto print_row = [&](const std::string& set_name, const ServerBacklog& server) {
     const Result<ServerStatus>& status = server.status;
     const uint64_t repair_count = server.NeedsRepair() ? server.record_count + server.file_count : 0;
-    fmt::print(kRow, index / kReplicaCount, index, server.GetStateName(),
+    fmt::print(kRow, set_name, server.server_index, server.GetStateName(),
                status ? FormatBytes(status->blob_bytes) : "-",
                status ? FormatBytes(status->space.available_bytes) : "-",
                server.is_backlog_known ? std::to_string(repair_count) : "-",
                status ? FormatSeconds(static_cast<double>(status->uptime_nanoseconds) / 1e9) : "-",
-               EscapeName(server.address), EscapeName(FindFailureDomain(config, summary, index)));
+               EscapeName(server.address), EscapeName(FindFailureDomain(config, server)));
+  };
+  for (size_t index = 0; index < summary.servers.size(); ++index) {
+    if (lists_all || assessment.set_healths[index / kReplicaCount] != Health::kHealthy)
+      print_row(std::to_string(index / kReplicaCount), summary.servers[index]);
   }
+  if (!lists_all) return;
+  for (const ServerBacklog& spare : summary.spares) print_row("-", spare);
 }
 
 Result<> PrintStatus(const StatusArguments& arguments) {

@@ -1,6 +1,8 @@
 // statfs.
 #include "client/get_capacity.h"
 
+#include <algorithm>
+
 #include "base/task_group.h"
 #include "client/operations.h"
 #include "rpc/call.h"
@@ -16,6 +18,11 @@ Task<Result<SetCapacity>> GetSetCapacity(ReplicaSet& set) {
     co_await call.Gather({.order = set.OrderVoters(), .initial_count = kReplicaCount},
                          [&] { return call.CountStatus(Status::kOk) == kReplicaCount; });
     if (const std::optional<SetCapacity> capacity = ComputeSetCapacity(call.replies)) co_return *capacity;
+    // A replaced server answers too, so the set seems to have a quorum.
+    const auto is_outside_sets = [](const std::optional<ServerStatus>& status) {
+      return status && status->state >= ReplicaState::kSpare;
+    };
+    if (std::ranges::any_of(call.replies, is_outside_sets)) set.GetDiscovery().StartSearch();
   } while (co_await retry.BackOff());
   co_return set.MakeNoQuorumError();
 }

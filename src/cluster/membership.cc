@@ -1,21 +1,75 @@
 #include "cluster/membership.h"
 
-namespace mendfs {
+#include <fmt/ranges.h>
 
-Epoch Membership::GetEpoch() const {
-  Epoch epoch = 0;
-  for (const Member& member : members) epoch += member.generation;
-  return epoch;
+#include <vector>
+
+namespace mendfs {
+namespace {
+
+// Replica formats 1 and 2 counted ids up from 0.
+constexpr MemberId kMinDrawnId = MemberId{1} << 31U;
+
+std::string DescribeReplacement(const Member& previous, const Member& current) {
+  const std::string replacement =
+      fmt::format("server {} replaces server {}", current.server_index, previous.server_index);
+  switch (current.cause) {
+    case JoinCause::kDeadDisk:
+      return replacement + ", which reported a dead disk";
+    case JoinCause::kSilence:
+      return replacement + ", which was silent for replace_after_seconds";
+    case JoinCause::kReturn:
+      return replacement + ", because it has returned with more of the set's data";
+    case JoinCause::kOperator:
+      return previous.server_index == current.server_index
+                 ? fmt::format("an operator moves server {} to {}", current.server_index, current.address)
+                 : replacement + " at the request of an operator";
+    case JoinCause::kRecovery:
+      return fmt::format("`server recover` has declared server {} lost", current.server_index);
+    default:
+      return fmt::format("server {} joins with an empty store", current.server_index);
+  }
+}
+
+}  // namespace
+
+std::string Member::GetAddress(const ClusterMap& map) const {
+  return address.empty() && server_index < map.GetServerCount() ? map.GetServerAddress(server_index)
+                                                                : address;
 }
 
 bool Membership::Merge(const Membership& other) {
-  bool has_changed = false;
+  if (other.epoch <= epoch) return false;
+  *this = other;
+  return true;
+}
+
+Membership Membership::MakeSuccessor() const { return {epoch + 1, members}; }
+
+Membership Membership::MakeSuccessor(size_t replica_index, Member member) const {
+  Membership successor = MakeSuccessor();
+  successor.members[replica_index] = std::move(member);
+  return successor;
+}
+
+Membership MakeInitialMembership(size_t set_index) {
+  Membership membership;
+  for (size_t index = 0; index < kReplicaCount; ++index)
+    membership.members[index].server_index = static_cast<uint32_t>(set_index * kReplicaCount + index);
+  return membership;
+}
+
+MemberId DrawMemberId(Scheduler& scheduler) {
+  return static_cast<MemberId>(scheduler.DrawRandom()) | kMinDrawnId;
+}
+
+std::string DescribeChange(const Membership& previous, const Membership& current) {
+  std::vector<std::string> changes;
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    if (other.members[index] <= members[index]) continue;
-    members[index] = other.members[index];
-    has_changed = true;
+    if (previous.members[index].id != current.members[index].id)
+      changes.push_back(DescribeReplacement(previous.members[index], current.members[index]));
   }
-  return has_changed;
+  return changes.empty() ? "a replacement was cancelled" : fmt::to_string(fmt::join(changes, "; "));
 }
 
 }  // namespace mendfs

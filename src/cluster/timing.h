@@ -73,6 +73,10 @@ struct Timing {
   Duration silent_client_lifetime = 5min;
   // A server is reported as behind once it is not known to hold what its set stored this long ago.
   Duration max_backlog_age = 5s;
+  // A spare replaces a member that has been silent for this long. Exceeds a reboot. See journal/spares.md.
+  Duration replace_after = 15min;
+  // A server that is no member asks all others for their status at this interval.
+  Duration survey_interval = 1s;
   // A client probes the servers of each set at this interval, or less often in a large cluster.
   Duration reachability_interval = 5s;
   // A mount's kernel uses changed permissions this long after it was first sent them, at the latest.
@@ -113,6 +117,8 @@ struct Timing {
   Duration GetSummaryLag() const { return 2 * summary_interval + lease_duration; }
   // A client remembers its own changes of a directory for this long, in case an outage delays their summary.
   Duration GetShardCacheLifetime() const { return 600 * lease_duration; }
+  // A retired member offers its blobs after each survey, which a silent server prolongs.
+  Duration GetBlobOfferLifetime() const { return 2 * (survey_interval + round_timeout); }
   // A client with open files tells their set that it is alive at this interval.
   Duration GetHeartbeatInterval() const { return silent_client_lifetime / 10; }
   // Counted from the last heartbeat, which may precede the silence by an interval.

@@ -50,13 +50,15 @@ class ConfigParser {
 
  private:
   Result<> ParseRoot(const toml::table& root) {
-    ASSIGN_OR_RETURN(const auto table, TomlTable::Create(root, "the top level",
-                                                         {"cluster_id", "client_key_file", "admin_key_file",
-                                                          "encryption", "store", "sets"}));
+    ASSIGN_OR_RETURN(const auto table,
+                     TomlTable::Create(root, "the top level",
+                                       {"cluster_id", "client_key_file", "admin_key_file", "encryption",
+                                        "replace_after_seconds", "store", "sets", "spares"}));
     RETURN_IF_ERROR(ParseClusterId(table));
     RETURN_IF_ERROR(ParsePath(table, "client_key_file", config_.client_key_file));
     RETURN_IF_ERROR(ParsePath(table, "admin_key_file", config_.admin_key_file));
     RETURN_IF_ERROR(table.ReadBoolean("encryption", config_.encryption));
+    RETURN_IF_ERROR(ParseReplaceAfter(table));
     if (const toml::node* store = table.Find("store")) RETURN_IF_ERROR(ParseStore(*store));
     ASSIGN_OR_RETURN(const toml::array* sets, table.GetArray("sets"));
     if (sets->empty() || sets->size() > kSlotCount) {
@@ -64,6 +66,25 @@ class ConfigParser {
                                fmt::format("found {} sets; expected 1 to {}", sets->size(), kSlotCount));
     }
     for (const toml::node& set : *sets) RETURN_IF_ERROR(ParseSet(set));
+    if (table.Find("spares") == nullptr) return {};
+    ASSIGN_OR_RETURN(const toml::array* spares, table.GetArray("spares"));
+    for (const toml::node& spare : *spares) {
+      set_failure_domains_.clear();
+      RETURN_IF_ERROR(ParseServer(spare, config_.cluster_map.spare_addresses.emplace_back(),
+                                  config_.servers.emplace_back()));
+    }
+    return {};
+  }
+
+  Result<> ParseReplaceAfter(const TomlTable& table) {
+    uint64_t seconds = config_.replace_after / 1s;
+    RETURN_IF_ERROR(table.ReadInteger("replace_after_seconds", 1, seconds));
+    if (seconds > kMaxReplaceAfterSeconds) {
+      return table.MakeErrorAt(
+          "replace_after_seconds",
+          fmt::format("replace_after_seconds must be at most {}", kMaxReplaceAfterSeconds));
+    }
+    config_.replace_after = std::chrono::seconds(seconds);
     return {};
   }
 
@@ -153,28 +174,42 @@ std::string QuotePath(const fs::path& path, const fs::path& base_directory) {
   return QuoteString(relative_path.empty() || *relative_path.begin() == ".." ? path : relative_path);
 }
 
-std::string FormatServerLine(const Config& config, size_t index, const fs::path& base_directory) {
+std::string FormatServerFields(const Config& config, size_t index, const fs::path& base_directory,
+                               const std::string& separator) {
   const ServerConfig& server = config.servers[index];
   std::string text = "address = " + QuoteString(config.GetServerAddress(index));
-  if (!server.failure_domain.empty()) text += ", failure_domain = " + QuoteString(server.failure_domain);
-  if (!server.directory.empty()) text += ", directory = " + QuotePath(server.directory, base_directory);
-  return fmt::format("  {{ {} }},  # server {}\n", text, index);
+  if (!server.failure_domain.empty())
+    text += separator + "failure_domain = " + QuoteString(server.failure_domain);
+  if (!server.directory.empty())
+    text += separator + "directory = " + QuotePath(server.directory, base_directory);
+  return text;
 }
 
 // toml++ would sort the keys and cannot write the comments that number the servers.
 std::string FormatConfig(const Config& config, const fs::path& base_directory) {
+  // Releases without spares refuse the key.
+  const std::string replace_after =
+      config.cluster_map.spare_addresses.empty() && config.replace_after == Timing().replace_after
+          ? ""
+          : fmt::format("replace_after_seconds = {}\n", config.replace_after / 1s);
   std::string text = fmt::format(
-      "cluster_id = {}\nclient_key_file = {}\nadmin_key_file = {}\nencryption = {}\n\n"
+      "cluster_id = {}\nclient_key_file = {}\nadmin_key_file = {}\nencryption = {}\n{}\n"
       "[store]\nmemory_bytes = {}\ncapacity_bytes = {}\nscrub_bytes_per_second = {}\n",
       QuoteString(config.cluster_map.cluster_id), QuotePath(config.client_key_file, base_directory),
-      QuotePath(config.admin_key_file, base_directory), config.encryption, config.store.memory_bytes,
-      config.store.capacity_bytes, config.store.scrub_bytes_per_second);
+      QuotePath(config.admin_key_file, base_directory), config.encryption, replace_after,
+      config.store.memory_bytes, config.store.capacity_bytes, config.store.scrub_bytes_per_second);
   for (size_t set_index = 0; set_index < config.cluster_map.set_addresses.size(); ++set_index) {
     text += fmt::format("\n[[sets]]  # set {}\nservers = [\n", set_index);
     for (size_t index = 0; index < kReplicaCount; ++index) {
-      text += FormatServerLine(config, set_index * kReplicaCount + index, base_directory);
+      const size_t server_index = set_index * kReplicaCount + index;
+      text += fmt::format("  {{ {} }},  # server {}\n",
+                          FormatServerFields(config, server_index, base_directory, ", "), server_index);
     }
     text += "]\n";
+  }
+  for (size_t index = config.cluster_map.GetMemberCount(); index < config.servers.size(); ++index) {
+    text += fmt::format("\n[[spares]]  # server {}\n{}\n", index,
+                        FormatServerFields(config, index, base_directory, "\n"));
   }
   return text;
 }
@@ -187,7 +222,7 @@ Result<Config> LoadConfig(const fs::path& path) {
 }
 
 Result<> SaveConfig(const Config& config, const fs::path& path, RenameMode mode) {
-  MENDFS_CHECK(config.servers.size() == config.cluster_map.set_addresses.size() * kReplicaCount);
+  MENDFS_CHECK(config.servers.size() == config.cluster_map.GetServerCount());
   const std::string text = FormatConfig(config, GetBaseDirectory(path));
   RETURN_IF_ERROR(ConfigParser(path).Parse(text));
   return WriteFileAtomically(path, text, 0644, mode);

@@ -9,10 +9,13 @@
 #include "base/network.h"
 #include "base/result.h"
 #include "cluster/cluster_map.h"
+#include "cluster/timing.h"
 #include "runtime/network_options.h"
 #include "storage/store.h"
 
 namespace mendfs {
+
+inline constexpr uint32_t kMaxReplaceAfterSeconds = 1'000'000'000;
 
 struct ServerConfig {
   std::string failure_domain;       // Optional.
@@ -22,13 +25,14 @@ struct ServerConfig {
 // LoadConfig makes every path absolute. In the file, a relative path starts at the file's directory.
 struct Config {
   ClusterMap cluster_map;
-  // By server index. REQUIRES: kReplicaCount elements for each set of `cluster_map`.
+  // By server index. REQUIRES: an element for each server of `cluster_map`.
   std::vector<ServerConfig> servers;
   std::filesystem::path client_key_file = "client.key";
   std::filesystem::path admin_key_file = "admin.key";
   // Keeps all traffic in TLS. Off because that triples the CPU time of a 1 MiB message; turn it on unless the
   // network is trusted. See journal/transport-encryption.md.
   bool encryption = false;
+  Duration replace_after = Timing().replace_after;  // The file holds whole seconds.
   // The file holds memory_bytes, capacity_bytes and scrub_bytes_per_second.
   StoreOptions store;
 

@@ -6,10 +6,10 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "heal/handover.h"
 #include "heal/lost_key_repair.h"
 #include "heal/open_file_exchange.h"
 #include "heal/range_copy.h"
-#include "heal/space_exchange.h"
 #include "rpc/call.h"
 
 namespace mendfs {
@@ -26,20 +26,17 @@ Task<std::optional<size_t>> WaitForSources(const Identity& identity, PeerMonitor
   co_return std::nullopt;
 }
 
-Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
+Task<> CopyPeers(HealContext& context, PeerMonitor& monitor) {
   Replica& replica = context.replica;
   Identity& identity = replica.identity;
   spdlog::info("rebuilding from both peers; this server does not vote until it has their registers");
   const std::optional<size_t> survivor_index = co_await WaitForSources(identity, monitor);
-  if (!identity.GetMetadata().generation) co_await WaitUntilDataFits(context);
-  identity.ChooseGeneration();
   // In the new epoch the peers refuse old ballots, and drop no tombstone until this replica votes.
   Clock horizon = 0;
   co_await monitor.WaitForPeers(survivor_index ? 1 : 2, [&](const PeerHeader& header) {
-    if (survivor_index && header.server_index % kReplicaCount != survivor_index) return false;
+    if (survivor_index && header.member_index % kReplicaCount != survivor_index) return false;
     horizon = std::max(horizon, header.horizon);
-    return header.membership.members[identity.GetReplicaIndex()].generation ==
-           identity.GetMetadata().generation;
+    return header.membership.members[identity.GetReplicaIndex()].id == identity.GetMetadata().member_id;
   });
   identity.RaiseHorizon(horizon);
   for (const size_t peer_index : identity.GetPeerIndexes()) {
@@ -52,7 +49,33 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
       sources.push_back({&context.GetPeers(), peer_index});
   }
   co_await CopyRecords(context, std::move(sources), SlotRange{});
-  replica.records.RaiseFloorToClock();
+}
+
+// Without both peers, the set's only way back to a quorum may be the records of the predecessor.
+Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
+  const Identity& identity = context.replica.identity;
+  TaskScope peer_copy;
+  Signal copy_finished(context.scheduler);
+  const auto copy_peers = [&]() -> Task<> {
+    co_await CopyPeers(context, monitor);
+    copy_finished.NotifyAll();
+  };
+  const auto is_voting = [&](size_t peer_index) { return monitor.IsVoting(peer_index); };
+  peer_copy.Spawn(copy_peers());
+  while (!peer_copy.IsEmpty() &&
+         !co_await copy_finished.Wait(context.scheduler.GetTime() + context.replica.timing.round_timeout)) {
+    if (std::ranges::all_of(identity.GetPeerIndexes(), is_voting)) continue;
+    const std::optional<HandoverRequest> request = co_await PrepareHandover(context, monitor);
+    if (!request || peer_copy.IsEmpty()) continue;
+    peer_copy.CancelAll();
+    if (!co_await CopyPredecessor(context, monitor, *request)) peer_copy.Spawn(copy_peers());
+  }
+  // A key that a peer has lost may have had its only other copy on the predecessor.
+  if (!context.replica.lost_keys.IsEmpty()) {
+    if (const std::optional<HandoverRequest> request = co_await PrepareHandover(context, monitor))
+      co_await CopyPredecessor(context, monitor, *request);
+  }
+  context.replica.records.RaiseFloorToClock();
 }
 
 Task<> RequestBarrier(HealContext& context, size_t peer_index) {
@@ -86,7 +109,8 @@ Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor) {
   const bool is_learner = replica.identity.GetMetadata().is_learner;
   co_await (is_learner ? CopyRegisters(context, monitor) : ListAndRestoreLostKeys(context, monitor));
   // The leases that an earlier boot or incarnation granted must expire first.
-  co_await context.scheduler.Sleep(replica.timing.lease_duration);
+  if (!is_learner || IsEnabled(SafetyRule::kSuccessorWaitsForLeases))
+    co_await context.scheduler.Sleep(replica.timing.lease_duration);
   co_await monitor.WaitForPeers(replica.identity.IsSoleSurvivor() ? 0 : 1, [](const PeerHeader& header) {
     return header.state <= ReplicaState::kVoting;
   });

@@ -6,8 +6,8 @@
 
 namespace mendfs {
 
-// A replica with its disk intact votes once a peer has checked it. A learner first moves both peers to a new
-// epoch and copies their registers; its blobs follow in the background.
+// A replica with its disk intact votes once a peer has checked it. A learner first copies the registers of
+// both peers, or of its predecessor; its blobs follow in the background.
 Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor);
 
 }  // namespace mendfs

@@ -108,8 +108,13 @@ Task<Result<>> BlobCopier::CopyRange(const Key& key, Version referrer, std::span
   Replica& replica = context_.replica;
   if (replica.store.GetSpaceLevel() == SpaceLevel::kExhausted) co_return MakeError(ENOSPC);
   const BlobFetchOptions options{.is_repair = true, .excluded_replica = replica.identity.GetReplicaIndex()};
-  CO_ASSIGN_OR_RETURN(std::vector<BlobBytes> blobs,
-                      co_await FetchWholeBlobs(context_.GetPeers(), key, blob_ids, options));
+  Result<std::vector<BlobBytes>> fetched =
+      co_await FetchWholeBlobs(context_.GetPeers(), key, blob_ids, options);
+  if (!fetched) {
+    if (auto retired_blobs = co_await context_.GetRetiredMembers().FetchBlobs(key, blob_ids))
+      fetched = std::move(*retired_blobs);
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<BlobBytes> blobs, std::move(fetched));
   // The other ranges in flight can exceed the reserve of a small disk.
   if (replica.store.GetSpaceLevel() == SpaceLevel::kExhausted) co_return MakeError(ENOSPC);
   const KeyState& state = replica.records.LoadState(key);

@@ -59,7 +59,7 @@ Task<Outcome<CatchUpReply>> CatchUpReceiver::HandleCatchUp(const CatchUpRequest&
     co_return tl::unexpected(status);
   if (replica.identity.GetClock().GetAge(request.clock) > replica.timing.history_lifetime / 2)
     replica.drop_pause_expiry = context_.scheduler.GetTime() + replica.timing.round_timeout;
-  Page page{request.header.server_index % kReplicaCount,
+  Page page{request.header.member_index % kReplicaCount,
             request.clock,
             {replica.records, std::move(decoded->keys)},
             std::move(decoded->records)};

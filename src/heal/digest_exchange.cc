@@ -288,7 +288,7 @@ Task<Outcome<DigestReply>> DigestExchange::HandleDigest(const DigestRequest& req
   if (request.is_repair) co_await context_.scheduler.SwitchPriority(TaskPriority::kRepair);
   if (const Status status = CheckPeerHeader(replica, request.header); status != Status::kOk)
     co_return tl::unexpected(status);
-  const size_t peer_index = request.header.server_index % kReplicaCount;
+  const size_t peer_index = request.header.member_index % kReplicaCount;
   StateBatch batch(replica.records, GetKeys(request.items));
   std::vector<BatchItem> items = batch.ListItems();
   std::vector<BatchItem> missing;

@@ -6,6 +6,7 @@
 
 #include "client/session.h"
 #include "cluster/quorum_clock.h"
+#include "heal/retired_members.h"
 #include "replica/open_file_table.h"
 #include "replica/replica.h"
 #include "replica/state_batch.h"
@@ -32,6 +33,7 @@ class HealContext {
   }
   // Observes the clocks of all replies that have arrived from the peers.
   void ObservePeerClocks() { replica.identity.GetClock().Observe(peer_connections_.clock.Tick()); }
+  RetiredMembers& GetRetiredMembers() { return retired_members_; }
   const ClusterMap& GetMap() const { return peer_connections_.map; }
   // Earlier releases stored other sets' keys for a client with a wrong map. No client can read those, and
   // peers refuse them, so heal skips them.
@@ -92,6 +94,7 @@ class HealContext {
 
  private:
   ClusterClient peer_connections_;
+  RetiredMembers retired_members_{peer_connections_};
   Session session_;
 };
 

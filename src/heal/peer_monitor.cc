@@ -31,15 +31,21 @@ Task<> PeerMonitor::Run(size_t peer_index) {
         co_await CallReplica(context_.GetPeers(), peer_index, request,
                              context_.scheduler.GetTime() + replica.timing.round_timeout);
     headers_[peer_index].reset();
-    if (reply && reply->header.server_index == identity.GetSetIndex() * kReplicaCount + peer_index) {
+    if (reply && reply->header.member_index == identity.GetSetIndex() * kReplicaCount + peer_index) {
       const bool is_peer_current = identity.ObserveHeader(reply->header);
       if (reply->is_sender_rolled_back) {
         CountBranch("rollback detected");
-        identity.Stop({ESTALE, fmt::format("server {} has seen a later state of this directory",
-                                           reply->header.server_index)});
+        identity.Stop(
+            {ESTALE, fmt::format("server {} has seen a later state of this directory",
+                                 identity.GetMetadata().membership.members[peer_index].server_index)});
       }
       if (is_peer_current) headers_[peer_index] = reply->header;
+      known_positions_[peer_index] = reply->known_position;
       header_received_.NotifyAll();
+    } else if (std::ranges::none_of(headers_, &std::optional<PeerHeader>::has_value)) {
+      // Both peers may have been replaced while this server was away.
+      context_.GetPeers().GetDiscovery().StartSearch();
+      identity.MergeMembership(context_.GetPeers().GetMembership());
     }
     const bool is_steady = reply && identity.IsVoterInSameEpoch(reply->header);
     const Duration interval = replica.timing.digest_interval;
@@ -55,7 +61,8 @@ Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) 
   const bool is_sender_rolled_back = !identity.ObserveHeader(request.header);
   if (identity.GetEpoch() != epoch) wake_.NotifyAll();
   if (identity.IsStalled()) co_return tl::unexpected(Status::kStalled);
-  const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back};
+  const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back,
+                         identity.GetMetadata().peer_positions[request.header.member_index % kReplicaCount]};
   co_await context_.replica.WaitUntilDurable();
   co_return reply;
 }

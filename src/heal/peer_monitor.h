@@ -21,6 +21,8 @@ class PeerMonitor {
   bool IsVoting(size_t peer_index) const {
     return headers_[peer_index] && headers_[peer_index]->state == ReplicaState::kVoting;
   }
+  // From the peer's latest reply. See HelloReply.
+  const PeerPosition& GetKnownPosition(size_t peer_index) const { return known_positions_[peer_index]; }
   Waiter WaitForHeader() { return header_received_.Wait(); }
   // Waits until `is_ready` holds for the latest replies of at least `peer_count` peers.
   Task<> WaitForPeers(size_t peer_count, absl::FunctionRef<bool(const PeerHeader&)> is_ready);
@@ -28,6 +30,7 @@ class PeerMonitor {
  private:
   HealContext& context_;
   std::array<std::optional<PeerHeader>, kReplicaCount> headers_;
+  std::array<PeerPosition, kReplicaCount> known_positions_;
   bool has_announced_ = false;
   Signal header_received_;
   Signal wake_;

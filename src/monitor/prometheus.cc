@@ -93,6 +93,20 @@ void AddStatusMetrics(MetricList& metrics, const Labels& labels, const ServerSta
   metrics.AddLatency(labels, "write", counters.accept_latency);
 }
 
+void AddSpareMetrics(MetricList& metrics, const HealSummary& summary) {
+  metrics.Add("spares", "Servers of the configuration that are in no set.", {}, summary.spares.size());
+  metrics.Add("free_spares", "Spares that can replace a member now.", {}, summary.CountFreeSpares());
+  metrics.Add("replacement_limited",
+              "1 while spares replace only dead disks, because many members were silent.", {},
+              summary.IsReplacementLimited());
+  for (const ServerBacklog& spare : summary.spares) {
+    const bool is_usable = spare.status && spare.status->state != ReplicaState::kDamaged &&
+                           spare.status->state != ReplicaState::kStalled;
+    metrics.Add("spare_usable", "1 if the server, which is in no set, answers and has a working disk.",
+                {{"server", std::to_string(spare.server_index)}}, is_usable);
+  }
+}
+
 }  // namespace
 
 std::string FormatMetrics(const Config& config, const HealSummary& summary) {
@@ -116,10 +130,11 @@ std::string FormatMetrics(const Config& config, const HealSummary& summary) {
   }
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     const ServerBacklog& server = summary.servers[index];
-    const Labels labels = {{"set", std::to_string(index / kReplicaCount)}, {"server", std::to_string(index)}};
+    const Labels labels = {{"set", std::to_string(index / kReplicaCount)},
+                           {"server", std::to_string(server.server_index)}};
     Labels description = labels;
-    description.insert(description.end(), {{"address", server.address},
-                                           {"failure_domain", FindFailureDomain(config, summary, index)}});
+    description.insert(description.end(),
+                       {{"address", server.address}, {"failure_domain", FindFailureDomain(config, server)}});
     metrics.Add("server_info", "The address and failure domain of the server.", description, 1);
     metrics.Add("server_up", "1 if the server answers.", labels, server.status.has_value());
     metrics.Add("server_voting", "1 if the server votes.", labels, server.IsVoting());
@@ -138,6 +153,7 @@ std::string FormatMetrics(const Config& config, const HealSummary& summary) {
     }
     if (server.status) AddStatusMetrics(metrics, labels, *server.status);
   }
+  AddSpareMetrics(metrics, summary);
   return std::move(metrics).Serialize();
 }
 

@@ -18,23 +18,26 @@ Report MakeCapacityReport(const std::optional<SetCapacity>& capacity) {
   return {{"capacity_bytes", capacity->total_bytes}, {"free_bytes", capacity->free_bytes}};
 }
 
-Report ListPeerBacklogs(const HealSummary& summary, size_t server_index) {
+Report ListPeerBacklogs(const HealSummary& summary, size_t member_index) {
   Report peers = Report::array();
-  for (const size_t peer_index : GetPeerServerIndexes(server_index)) {
+  for (const size_t peer_index : GetPeerServerIndexes(member_index)) {
     const Result<ServerStatus>& peer = summary.servers[peer_index].status;
     if (!peer) continue;
-    const PeerBacklog& backlog = peer->backlogs[server_index % kReplicaCount];
-    peers.push_back({{"index", peer_index}, {"records", backlog.key_count}, {"bytes", backlog.file_bytes}});
+    const PeerBacklog& backlog = peer->backlogs[member_index % kReplicaCount];
+    peers.push_back({{"index", summary.servers[peer_index].server_index},
+                     {"records", backlog.key_count},
+                     {"bytes", backlog.file_bytes}});
   }
   return peers;
 }
 
 }  // namespace
 
-std::string FindFailureDomain(const Config& config, const HealSummary& summary, size_t server_index) {
-  const std::string& address =
-      config.cluster_map.set_addresses[server_index / kReplicaCount][server_index % kReplicaCount];
-  return summary.servers[server_index].address == address ? config.servers[server_index].failure_domain : "";
+std::string FindFailureDomain(const Config& config, const ServerReport& server) {
+  const size_t index = server.server_index;
+  if (index < config.servers.size() && server.address == config.GetServerAddress(index))
+    return config.servers[index].failure_domain;
+  return server.status ? server.status->failure_domain : "";
 }
 
 Report MakeHealReport(const HealSummary& summary) {
@@ -52,7 +55,7 @@ Report MakeHealReport(const HealSummary& summary) {
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     const ServerBacklog& server = summary.servers[index];
     report["servers"].push_back({
-        {"index", index},
+        {"index", server.server_index},
         {"set", index / kReplicaCount},
         {"address", server.address},
         {"state", server.GetStateName()},
@@ -81,13 +84,22 @@ Report MakeStatusReport(const Config& config, const HealSummary& summary) {
   report.update(MakeCapacityReport(assessment.capacity));
   report.update(MakeHealReport(summary));
   report.erase("healthy");
+  report["free_spare_count"] = summary.CountFreeSpares();
+  report["is_replacement_limited"] = summary.IsReplacementLimited();
+  report["spares"] = Report::array();
+  for (const ServerBacklog& spare : summary.spares) {
+    report["spares"].push_back({{"index", spare.server_index},
+                                {"address", spare.address},
+                                {"state", spare.GetStateName()},
+                                {"failure_domain", FindFailureDomain(config, spare)}});
+  }
   for (size_t index = 0; index < summary.sets.size(); ++index) {
     report["sets"][index]["health"] = GetHealthName(assessment.set_healths[index]);
     report["sets"][index].update(MakeCapacityReport(assessment.set_capacities[index]));
   }
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     Report& server = report["servers"][index];
-    server["failure_domain"] = FindFailureDomain(config, summary, index);
+    server["failure_domain"] = FindFailureDomain(config, summary.servers[index]);
     server["failing_client_count"] = summary.servers[index].CountFailingClients();
     const Result<ServerStatus>& status = summary.servers[index].status;
     if (!status) continue;

@@ -11,8 +11,8 @@ namespace mendfs {
 
 using Report = nlohmann::ordered_json;
 
-// Empty if the server has moved since `config` was loaded.
-std::string FindFailureDomain(const Config& config, const HealSummary& summary, size_t server_index);
+// Empty if the server does not answer, and has moved since `config` was loaded.
+std::string FindFailureDomain(const Config& config, const ServerReport& server);
 
 Report MakeHealReport(const HealSummary& summary);
 // A superset of the heal report.

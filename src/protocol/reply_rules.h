@@ -19,6 +19,9 @@ bool IsWellFormedReply(std::type_identity<ListAuditsRequest> type, const ListAud
 bool IsWellFormedReply(std::type_identity<ListClientsRequest> type, const ListClientsRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<FetchOpenFilesRequest> type,
                        const FetchOpenFilesRequest::Reply& reply);
+inline bool IsWellFormedReply(std::type_identity<HandoverRequest> /*type*/, const HandoverReply& reply) {
+  return IsWellFormedReply(std::type_identity<ScanRequest>(), reply.page);
+}
 bool IsWellFormedReply(const auto& /*request_type*/, const auto& /*reply*/) { return true; }
 
 }  // namespace mendfs

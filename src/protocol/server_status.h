@@ -19,6 +19,8 @@ enum class ReplicaState : uint8_t {
   kVoting,
   kRebuilding,
   kDamaged,  // The store is unusable, and is kept until both peers vote.
+  kSpare,    // The server is in no set, and may replace a member of any.
+  kRetired,  // It has been replaced, and keeps its data until its set has three copies again.
 };
 
 // What a replica holds and a peer is not known to hold.
@@ -60,7 +62,6 @@ struct ReplicaCounters {
 
 // All figures but the capacities exclude the reserve. See ComputeSetCapacity for those of a set.
 struct SpaceReport {
-  bool has_joined = false;       // False for a learner that has not begun its rebuild.
   uint64_t data_bytes = 0;       // The blobs and the index.
   uint64_t usable_bytes = 0;     // The most data that the disk can hold.
   uint64_t available_bytes = 0;  // For new data on this disk.
@@ -74,8 +75,14 @@ struct SpaceReport {
 
 struct ServerStatus {
   ReplicaState state = ReplicaState::kDamaged;
-  Membership membership;
-  bool is_sole_survivor = false;  // See Identity::IsSoleSurvivor.
+  // Empty unless the server has the store of a present or a retired member.
+  std::optional<MemberId> member_id;
+  uint32_t member_index = 0;  // With `member_id`.
+  Membership membership;      // With `member_id`: of that set.
+  std::string failure_domain;
+  bool is_disk_dead = false;            // The store fails again whenever the server opens it.
+  bool is_replacement_limited = false;  // See ReplacementPolicy::IsLimited.
+  bool is_sole_survivor = false;        // See Identity::IsSoleSurvivor.
   int64_t uptime_nanoseconds = 0;
   int64_t pending_sync_nanoseconds = 0;  // For how long the disk has owed the completion of a write.
   std::array<PeerBacklog, kReplicaCount> backlogs;  // By replica index; the server's own is empty.
@@ -105,6 +112,10 @@ struct ServerStatus {
   ReplicaCounters counters;
   uint32_t client_count = 0;  // The connected clients that send a ReachabilityReport.
   std::vector<ClientFailure> client_failures;
+
+  std::optional<size_t> GetSetIndex() const {
+    return member_id ? std::optional(member_index / kReplicaCount) : std::nullopt;
+  }
 };
 
 struct StatusRequest {

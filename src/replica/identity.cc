@@ -1,5 +1,7 @@
 #include "replica/identity.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/codec.h"
@@ -51,6 +53,12 @@ void UpgradeFormat(Store& store, const ReplicaMetadata& metadata) {
   if (row && DecodeTrusted<uint32_t>(*row) != kReplicaFormatVersion) SaveMetadata(store, metadata);
 }
 
+Result<> CheckAddress(const Member& member, const std::string& address) {
+  if (member.address.empty() || member.address == address) return {};
+  return MakeError(EIDRM, "server {} at {} has been replaced by the one at {}", member.server_index, address,
+                   member.address);
+}
+
 Identity::Identity(Scheduler& scheduler, Store& store, const Timing& timing, ReplicaMetadata metadata,
                    std::string address, std::function<void(Error)> handle_stop)
     : store_(store),
@@ -88,23 +96,38 @@ void Identity::RaiseHorizon(Clock horizon) {
 }
 
 void Identity::MergeMembership(const Membership& membership) {
-  if (metadata_.membership.Merge(membership)) {
+  if (membership.epoch > GetEpoch()) {
+    spdlog::info("set {} enters epoch {}: {}", GetSetIndex(), membership.epoch,
+                 DescribeChange(metadata_.membership, membership));
+    metadata_.membership = membership;
+    metadata_.vote = {};
     Save();
     epoch_position_ = store_.GetPosition();
   }
   const Member& member = metadata_.membership.members[GetReplicaIndex()];
-  if (!member.address.empty() && member.address != address_) {
-    Stop({EIDRM, fmt::format("server {} at {} has been replaced by the one at {}", metadata_.server_index,
-                             address_, member.address)});
-  } else if (member.generation > metadata_.generation.value_or(UINT32_MAX)) {
-    CountBranch("superseded generation detected");
+  if (member.server_index != metadata_.server_index) {
+    Stop({kRoleChangeCode});
+  } else if (Result<> result = CheckAddress(member, address_); !result) {
+    Stop(std::move(result.error()));
+  } else if (!metadata_.IsMember()) {
+    CountBranch("superseded store detected");
     Stop({ESTALE, "the replica has been rebuilt since this directory was written"});
   }
 }
 
-void Identity::ChooseGeneration() {
-  if (metadata_.generation) return;
-  metadata_.generation = ++metadata_.membership.members[GetReplicaIndex()].generation;
+ProposeMembershipReply Identity::VoteOnMembership(const ProposeMembershipRequest& request) {
+  MENDFS_CHECK(request.epoch == GetEpoch());
+  MembershipVote& vote = metadata_.vote;
+  if (request.number >= vote.promise) {
+    vote.promise = request.number;
+    if (request.successor) vote = {request.number, request.number, request.successor};
+    Save();
+  }
+  return {vote, IsSoleSurvivor()};
+}
+
+void Identity::MarkOldBlobsSwept() {
+  metadata_.has_old_blobs = false;
   Save();
 }
 
@@ -123,10 +146,10 @@ void Identity::Stop(Error reason) {
 }
 
 PeerHeader Identity::MakeHeader() {
-  return {.server_index = metadata_.server_index,
+  return {.member_index = metadata_.member_index,
           .state = GetState(),
           .membership = metadata_.membership,
-          .generation = metadata_.generation,
+          .member_id = metadata_.member_id.value_or(0),
           .boot_id = boot_id_,
           .boot_position = boot_position_,
           .position = metadata_.announced_position,
@@ -143,30 +166,33 @@ PeerHeader Identity::AnnouncePosition() {
 }
 
 bool Identity::IsFromPeer(const PeerHeader& header) const {
-  return header.server_index / kReplicaCount == GetSetIndex() &&
-         header.server_index != metadata_.server_index && header.clock <= kMaxClock &&
+  return header.member_index / kReplicaCount == GetSetIndex() &&
+         header.member_index != metadata_.member_index && header.clock <= kMaxClock &&
          header.horizon <= kMaxClock;
 }
 
 bool Identity::ObserveHeader(const PeerHeader& header) {
-  const size_t peer_index = header.server_index % kReplicaCount;
+  const size_t peer_index = header.member_index % kReplicaCount;
   clock_.Observe(header.clock);
   MergeMembership(header.membership);
-  if (header.generation != metadata_.membership.members[peer_index].generation) return true;
+  if (header.member_id != metadata_.membership.members[peer_index].id) return true;
   PeerPosition& known = metadata_.peer_positions[peer_index];
-  if (known.generation != header.generation)
-    known = {.generation = metadata_.membership.members[peer_index].generation};
+  if (known.member_id != header.member_id) {
+    // A learner may need the position of its predecessor.
+    if (header.state > ReplicaState::kVoting) return true;
+    known = {.member_id = header.member_id};
+  }
   if (known.boot_id != header.boot_id && header.boot_position < known.position) return false;
   if (header.state == ReplicaState::kVoting) {
     known.boot_id = header.boot_id;
     known.position = std::max(known.position, header.position);
-    voting_epochs_[peer_index] = header.membership.GetEpoch();
+    voting_epochs_[peer_index] = header.membership.epoch;
   }
   return true;
 }
 
 bool Identity::IsVoterInSameEpoch(const PeerHeader& header) const {
-  return IsVoting() && header.state == ReplicaState::kVoting && header.membership.GetEpoch() == GetEpoch();
+  return IsVoting() && header.state == ReplicaState::kVoting && header.membership.epoch == GetEpoch();
 }
 
 bool Identity::AreAllVoting() const {

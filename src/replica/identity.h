@@ -19,12 +19,19 @@ namespace mendfs {
 // Rises whenever earlier releases must refuse a key, a value or a row. A new tagged field may not need that.
 inline constexpr uint32_t kReplicaFormatVersion = 3;
 
-// How far a peer's log is known to have been synced.
-struct PeerPosition {
-  uint32_t generation = 0;
-  uint64_t boot_id = 0;
-  uint64_t position = 0;
+// A spare's durable promise to join if `successor` is chosen. It ends only with a later epoch than `base`.
+struct MemberClaim {
+  uint32_t member_index = 0;
+  Membership base;
+  Member successor;
 };
+
+// The membership of replica formats 1 and 2, whose epoch was the sum of the generations.
+struct MemberGeneration {
+  uint32_t generation = 0;
+  std::string address;
+};
+using Generations = std::array<MemberGeneration, kReplicaCount>;
 
 // The row of ReplicaMetadata in Table::kMetadata.
 inline constexpr std::string_view kMetadataKey = "replica";
@@ -36,33 +43,50 @@ struct ReplicaMetadata {
   uint32_t set_count = 0;
   uint32_t server_index = 0;
   bool is_learner = true;
-  std::optional<uint32_t> generation;
-  Membership membership;
-  Clock ceiling = 0;  // At or above every ballot that the replica has promised.
+  std::optional<MemberId> member_id;       // Empty until the store joins a set. A retired one keeps it.
+  std::optional<Generations> generations;  // DecodeMetadata moves them to `membership`.
+  Clock ceiling = 0;                       // At or above every ballot that the replica has promised.
   Clock horizon = 0;  // Above the history of every tombstone that the replica has dropped.
   std::array<PeerPosition, kReplicaCount> peer_positions;
-  // The generation that `server recover` gave to the peer that is rebuilt last.
-  std::optional<uint32_t> recovery_generation;
+  // The id that `server recover` gave to the peer that is rebuilt last. No store has it.
+  std::optional<MemberId> recovery_member_id;
   // The log position that headers report. It advances only while the replica votes, so the batches that
   // restarts append cannot hide the loss of a batch.
   LogPosition announced_position = 0;
+  uint32_t member_index = 0;
+  Membership membership;
+  MembershipVote vote;
+  std::optional<MemberClaim> claim;
+  std::optional<Member> predecessor;  // The member that this one replaced, if that was another server.
+  bool has_old_blobs = false;         // From an earlier membership. Some may belong to deleted files.
   UnknownFields unknown_fields;
+
+  // The store belongs to its set, as far as it knows.
+  bool IsMember() const { return member_id == membership.members[member_index % kReplicaCount].id; }
+  bool IsRetired() const { return member_id && !IsMember(); }
 };
 
-// Returns the metadata of a new learner if the store is empty. Fails if it belongs to another server.
+// Returns metadata without a member id if the store is empty. Fails if it belongs to another server.
 Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t server_index);
 void SaveMetadata(Store& store, const ReplicaMetadata& metadata);
 // Saves `metadata` if the store has an earlier format, so that earlier releases refuse the store from now on.
 void UpgradeFormat(Store& store, const ReplicaMetadata& metadata);
 
+// Fails with EIDRM if the server of `member` has moved away from `address`.
+Result<> CheckAddress(const Member& member, const std::string& address);
+
+// The server has retired from its set, or has joined one.
+inline constexpr int kRoleChangeCode = EREMCHG;
+
 class Identity {
  public:
-  // `handle_stop` receives ESTALE if the store must be rebuilt, and EIDRM if this machine was replaced.
+  // `handle_stop` receives ESTALE if the store must be rebuilt, EIDRM if this server has moved to another
+  // machine, and kRoleChangeCode if another server has replaced it.
   Identity(Scheduler& scheduler, Store& store, const Timing& timing, ReplicaMetadata metadata,
            std::string address, std::function<void(Error)> handle_stop);
 
-  size_t GetReplicaIndex() const { return metadata_.server_index % kReplicaCount; }
-  size_t GetSetIndex() const { return metadata_.server_index / kReplicaCount; }
+  size_t GetReplicaIndex() const { return metadata_.member_index % kReplicaCount; }
+  size_t GetSetIndex() const { return metadata_.member_index / kReplicaCount; }
   std::array<size_t, 2> GetPeerIndexes() const;
   ReplicaState GetState() const {
     return state_ == ReplicaState::kVoting && is_stalled_ ? ReplicaState::kStalled : state_;
@@ -73,7 +97,7 @@ class Identity {
   bool IsVoting() const {
     return GetState() == ReplicaState::kVoting && store_.GetDurablePosition() >= epoch_position_;
   }
-  Epoch GetEpoch() const { return metadata_.membership.GetEpoch(); }
+  Epoch GetEpoch() const { return metadata_.membership.epoch; }
   const ReplicaMetadata& GetMetadata() const { return metadata_; }
   LogicalClock& GetClock() { return clock_; }
   uint64_t GetBootId() const { return boot_id_; }
@@ -81,9 +105,11 @@ class Identity {
   // Raises the ceiling if needed. Returns the log position at which it covers `clock`.
   LogPosition CoverClock(Clock clock);
   void RaiseHorizon(Clock horizon);
+  // REQUIRES: `membership` is chosen.
   void MergeMembership(const Membership& membership);
-  // Voids the votes of every earlier incarnation of this replica. Keeps a generation chosen earlier.
-  void ChooseGeneration();
+  // The reply may be sent once the store's position is durable. REQUIRES: the request is for this epoch.
+  ProposeMembershipReply VoteOnMembership(const ProposeMembershipRequest& request);
+  void MarkOldBlobsSwept();
   void StartVoting();
   // See MonitorDisk.
   void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }
@@ -103,7 +129,7 @@ class Identity {
   // An operator declared both peers lost, and the second one has not begun its rebuild. Every quorum since
   // has included this replica, so the first one may copy it alone.
   bool IsSoleSurvivor() const {
-    return metadata_.recovery_generation == metadata_.membership.members[GetPeerIndexes()[1]].generation;
+    return metadata_.recovery_member_id == metadata_.membership.members[GetPeerIndexes()[1]].id;
   }
   // Makes the peer positions durable together with the changes that rely on them.
   void Save();

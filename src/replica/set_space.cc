@@ -22,7 +22,9 @@ SetSpace::SetSpace(Store& store) : store_(store) {
 
 void SetSpace::ObservePeer(size_t peer_index, const ServerStatus* status) {
   data_limits_[peer_index].reset();
-  if (status == nullptr || status->capacity_bytes == 0 || !status->space.has_joined) return;
+  if (status == nullptr || status->capacity_bytes == 0 || !status->member_id ||
+      status->state == ReplicaState::kRetired)
+    return;
   const SpaceReport& peer = status->space;
   // A peer that is behind needs a part of its space for what it has missed.
   data_limits_[peer_index] = std::min(peer.data_bytes, store_.GetSpace().data_bytes) + peer.growth_bytes;
@@ -59,8 +61,7 @@ SpaceReport SetSpace::MakeReport() const {
       .available_bytes = space.available_bytes,
       .growth_bytes = space.growth_bytes,
       .set_capacity_bytes = space.capacity_bytes,
-      .set_available_bytes = std::min(space.available_bytes, GetPeerAvailableBytes(space.data_bytes)),
-      .required_capacity_bytes = required_capacity_bytes};
+      .set_available_bytes = std::min(space.available_bytes, GetPeerAvailableBytes(space.data_bytes))};
   for (const PeerSize& size : sizes_) {
     if (size.capacity_bytes != 0)
       report.set_capacity_bytes = std::min(report.set_capacity_bytes, size.capacity_bytes);

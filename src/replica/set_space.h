@@ -23,9 +23,6 @@ class SetSpace {
   uint8_t GetFreeReservePercent() const;
   SpaceReport MakeReport() const;
 
-  // Set while this replica does not join the set, because its disk is smaller than this.
-  uint64_t required_capacity_bytes = 0;
-
  private:
   // Durable, so that a peer that is down still bounds the set after a restart. Zeros mean unknown.
   struct PeerSize {

@@ -66,7 +66,8 @@ void CallBase::HandleReply(size_t replica_index, const ReplyHeader& header, Deco
   deliveries_[replica_index].transfer.reset();
   if (statuses_[replica_index] != Status::kPending) return;
   Status status = header.status;
-  if (status == Status::kOk && required_epoch_.value_or(header.epoch) != header.epoch)
+  if (status == Status::kOk && required_epoch_.value_or(header.epoch) != header.epoch &&
+      IsEnabled(SafetyRule::kVotesShareEpoch))
     status = Status::kWrongEpoch;
   if (status == Status::kOk && !DecodeReply(replica_index, decoder)) status = Status::kMalformed;
   Finish(replica_index, status);

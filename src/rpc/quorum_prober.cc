@@ -115,6 +115,7 @@ Task<> QuorumProber::ProbeReplicas() {
     if (pings_healthy_replica) next_healthy_ping_time_ = start_time + kElapsedTimeDivisor * interval;
     for (size_t index = 0; index < kReplicaCount; ++index)
       set_.GetChannel(index).Probe(pings_healthy_replica);
+    set_.SearchMembersIfLost();
     if (WaitsForOutages()) outage_duration_ += interval;
     co_await quorum_returned_.Wait(start_time + interval);
     series_duration += interval;

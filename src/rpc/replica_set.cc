@@ -22,6 +22,7 @@ ReplicaSet::ReplicaSet(ClusterClient& cluster, size_t set_index)
     : cluster_(cluster),
       set_index_(set_index),
       silence_hedge_delay_(cluster.timing.hedge_delay),
+      membership_(MakeInitialMembership(set_index)),
       channels_{Channel(*this, 0, cluster.map.set_addresses[set_index][0]),
                 Channel(*this, 1, cluster.map.set_addresses[set_index][1]),
                 Channel(*this, 2, cluster.map.set_addresses[set_index][2])},
@@ -31,16 +32,21 @@ ReplicaSet::ReplicaSet(ClusterClient& cluster, size_t set_index)
 const Timing& ReplicaSet::GetTiming() const { return cluster_.timing; }
 
 ServerIdentity ReplicaSet::MakeIdentity(size_t replica_index) const {
-  return cluster_.map.MakeServerIdentity(set_index_ * kReplicaCount + replica_index,
-                                         GetTiming().lease_duration);
+  return cluster_.map.MakeServerIdentity(membership_.members[replica_index].server_index,
+                                         GetTiming().lease_duration,
+                                         set_index_ * kReplicaCount + replica_index);
 }
 
 void ReplicaSet::MergeMembership(const Membership& membership) {
   if (!membership_.Merge(membership)) return;
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    const std::string& address = membership_.members[index].address;
+    const std::string address = membership_.members[index].GetAddress(cluster_.map);
     if (!address.empty()) channels_[index].SetAddress(address);
   }
+}
+
+void ReplicaSet::SearchMembersIfLost() {
+  if (std::ranges::none_of(channels_, &Channel::IsAnswering)) discovery_.StartSearch();
 }
 
 ReplicaOrder ReplicaSet::OrderReplicas(uint64_t hash) {
@@ -142,7 +148,7 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   } else if (const auto call = calls_.find(header.id); call != calls_.end()) {
     call->second->HandleReply(replica_index, header, decoder);
   }
-  if (header.epoch > membership_.GetEpoch()) channels_[replica_index].SendPing();
+  if (header.epoch > membership_.epoch) channels_[replica_index].SendPing();
 }
 
 void ReplicaSet::StartLeaseRelease(size_t replica_index, Key key) {

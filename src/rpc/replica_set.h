@@ -10,6 +10,7 @@
 #include "cluster/membership.h"
 #include "cluster/timing.h"
 #include "rpc/channel.h"
+#include "rpc/member_discovery.h"
 #include "rpc/quorum_prober.h"
 #include "rpc/sync_reports.h"
 #include "rpc/upload_gate.h"
@@ -45,7 +46,12 @@ class ReplicaSet {
   ServerIdentity MakeIdentity(size_t replica_index) const;
   Epoch GetEpoch() const { return epoch_; }
   void ObserveEpoch(Epoch epoch) { epoch_ = std::max(epoch_, epoch); }
+  // The latest that any server has reported. Its epoch may be ahead of the voters'.
+  const Membership& GetMembership() const { return membership_; }
   void MergeMembership(const Membership& membership);
+  MemberDiscovery& GetDiscovery() { return discovery_; }
+  // Starts a search if no member answers. One that does reports the others.
+  void SearchMembersIfLost();
 
   // Rotates the replicas by `hash`, and moves back those that are catching up and then the unresponsive ones.
   ReplicaOrder OrderReplicas(uint64_t hash);
@@ -101,6 +107,7 @@ class ReplicaSet {
   SyncReports sync_reports_;
   QuorumProber prober_;
   UploadGate upload_gate_;
+  MemberDiscovery discovery_{*this, set_index_};
   TaskScope lease_releases_;
 };
 

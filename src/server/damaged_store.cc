@@ -10,13 +10,12 @@ namespace mendfs {
 namespace {
 
 // The records come first, because a peer misses only the blobs of the records that it holds.
-Task<bool> DoPeersHaveAllBlobs(Scheduler& scheduler, Network& network, const NodeOptions& options) {
+Task<bool> DoPeersHaveAllBlobs(Scheduler& scheduler, Network& network, const NodeOptions& options,
+                               const ServerStatus& status) {
   ClusterClient cluster(scheduler, network, options.cluster_map, options.timing);
-  ReplicaSet& set = cluster.GetSet(options.server_index / kReplicaCount);
-  const auto replica_index = static_cast<uint8_t>(options.server_index % kReplicaCount);
-  // The reply names the current addresses of the peers.
-  Call ping(set, PingRequest{});
-  co_await ping.GatherQuorum({.initial_count = kReplicaCount});
+  ReplicaSet& set = cluster.GetSet(status.member_index / kReplicaCount);
+  const auto replica_index = static_cast<uint8_t>(status.member_index % kReplicaCount);
+  set.MergeMembership(status.membership);
   for (const HealStage stage : {HealStage::kRecords, HealStage::kBlobs}) {
     for (const size_t peer_index : GetPeerServerIndexes(replica_index)) {
       if (!co_await CallReplica(set, peer_index, HealBarrierRequest{stage, replica_index})) co_return false;
@@ -43,7 +42,7 @@ Task<> DeleteOldStoresWhenRedundant(Scheduler& scheduler, Network& network, Disk
   while (true) {
     const ServerStatus status = server.GetStatus();
     if (status.state == ReplicaState::kVoting && status.audit_count == 0 && status.lost_key_count == 0) break;
-    if (status.is_full && co_await DoPeersHaveAllBlobs(scheduler, network, options)) break;
+    if (status.is_full && co_await DoPeersHaveAllBlobs(scheduler, network, options, status)) break;
     co_await scheduler.Sleep(options.timing.server_settle_delay);
   }
   if (const Result<> result = co_await DeleteSetAsideStores(disk); !result) {

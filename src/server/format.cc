@@ -18,12 +18,15 @@ Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options)
       co_await OpenStore(scheduler, disk, options.store, {[](std::string_view) {}, handle_failure}));
   CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
                       LoadMetadata(*store, options.cluster_map, options.server_index));
-  // A learner without a generation holds nothing: the server was started before it was formatted.
-  if (metadata.generation)
+  // A store without an id or a claim holds nothing: the server was started before it was formatted.
+  if (metadata.member_id || metadata.claim)
     co_return MakeError(EEXIST, "the directory already holds server {}", options.server_index);
   co_await SaveOwnerLabel(disk, options);
+  if (options.server_index >= options.cluster_map.GetMemberCount()) co_return result;
   metadata.is_learner = false;
-  metadata.generation = 0;
+  metadata.member_id = 0;
+  metadata.member_index = metadata.server_index;
+  metadata.membership = MakeInitialMembership(options.server_index / kReplicaCount);
   SaveMetadata(*store, metadata);
 
   // All replicas write the same records, so those are chosen from the start.

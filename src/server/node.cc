@@ -2,11 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/test_hooks.h"
+#include "client/cluster_survey.h"
 #include "heal/table_repair.h"
-#include "rpc/call.h"
 #include "server/damaged_store.h"
 #include "server/server.h"
+#include "server/standby.h"
 #include "server/store_owner.h"
 
 namespace mendfs {
@@ -15,9 +19,8 @@ namespace {
 // Damage that keeps appearing during one run of the server calls for a new store.
 constexpr int kMaxSalvageCount = 8;
 
-const std::string& GetListenAddress(const NodeOptions& options) {
-  return options.listen_address.empty() ? options.GetAdvertisedAddress() : options.listen_address;
-}
+// A disk counts as dead once its store has failed this often, each time within Timing::operation_timeout.
+constexpr int kDeadDiskFailureCount = 3;
 
 std::vector<RowKey> ListLostBlobRows(std::string_view blob_key) {
   std::vector<RowKey> rows;
@@ -30,83 +33,181 @@ struct Interruption {
   bool is_store_failure = false;
 };
 
-Task<Interruption> ServeStore(Scheduler& scheduler, Network& network, Disk& disk, const NodeOptions& options,
-                              Signal* shutdown) {
-  std::optional<Interruption> interruption;
-  Signal interrupted(scheduler);
-  const auto interrupt = [&](Error error, bool is_store_failure) {
-    if (!interruption) interruption = {std::move(error), is_store_failure};
-    interrupted.NotifyAll();
-  };
-  Store* open_store = nullptr;
-  Server* running_server = nullptr;
-  const auto handle_lost_blob = [&](std::string_view blob_key) {
+// Opens the store and serves it in one role, until something needs the store closed.
+class StoreService {
+ public:
+  StoreService(Scheduler& scheduler, Network& network, Disk& disk, const NodeOptions& options)
+      : scheduler_(scheduler), network_(network), disk_(disk), options_(options) {}
+
+  Task<Interruption> Run(Signal* shutdown) {
+    Result<ReplicaMetadata> metadata = co_await Open();
+    if (!metadata) co_return Interruption{metadata.error()};
+    if (interruption_) co_return *interruption_;
+    if (!metadata->IsMember()) {
+      tasks_.Spawn(ServeStandby(std::move(*metadata)));
+    } else if (const Result<> started = StartMember(std::move(*metadata)); !started) {
+      co_return Interruption{started.error()};
+    }
+    if (shutdown != nullptr) tasks_.Spawn(WaitForShutdown(*shutdown));
+    while (!interruption_) co_await interrupted_.Wait();
+    tasks_.CancelAll();
+    server_.reset();
+    if (interruption_->error.code == ECANCELED) co_await store_->SealLog();
+    co_return *interruption_;
+  }
+
+ private:
+  void Interrupt(Error error, bool is_store_failure) {
+    if (!interruption_) interruption_ = {std::move(error), is_store_failure};
+    interrupted_.NotifyAll();
+  }
+
+  Task<> WaitForShutdown(Signal& shutdown) {
+    co_await shutdown.Wait();
+    Interrupt({ECANCELED}, false);
+  }
+
+  void HandleLostBlob(std::string_view blob_key) {
     const Key key = GetInodeKeyOfBlob(blob_key);
     spdlog::warn("a blob of {} is damaged, and will be copied from a peer", FormatKey(key));
     // A running server's table also has state in memory, which the mark must update.
-    if (running_server != nullptr) {
-      running_server->MarkDamagedFile(key, GetBlobId(blob_key).size);
+    if (server_ != nullptr) {
+      server_->MarkDamagedFile(key, GetBlobId(blob_key).size);
     } else {
-      AuditTable(scheduler, *open_store).Mark(key, GetBlobId(blob_key).size, false);
+      AuditTable(scheduler_, *store_).Mark(key, GetBlobId(blob_key).size, false);
     }
-  };
-  const Result<std::unique_ptr<Store>> store = co_await OpenStore(
-      scheduler, disk, options.store,
-      {handle_lost_blob, [&](const Error& error) { interrupt(error, true); }, ListLostBlobRows});
-  if (!store) co_return Interruption{store.error()};
-  open_store = store->get();
-  Result<ReplicaMetadata> metadata = LoadMetadata(**store, options.cluster_map, options.server_index);
-  if (!metadata) co_return Interruption{metadata.error()};
-  UpgradeFormat(**store, *metadata);
-  co_await SaveOwnerLabel(disk, options);
-  if (const Result<> repaired =
-          co_await RepairTables(scheduler, **store, options.server_index % kReplicaCount);
-      !repaired)
-    co_return Interruption{repaired.error()};
-  if (interruption) co_return *interruption;
+  }
 
-  auto server = std::make_unique<Server>(scheduler, network, **store, options, std::move(*metadata),
-                                         [&](Error error) { interrupt(std::move(error), false); });
-  running_server = server.get();
-  if (const Result<> started = server->Start(network, GetListenAddress(options), options.MakeIdentity());
-      !started)
-    co_return Interruption{started.error()};
-  spdlog::info("server {} listens on {}", options.server_index, GetListenAddress(options));
-  const auto wait_for_shutdown = [&]() -> Task<> {
-    co_await shutdown->Wait();
-    interrupt({ECANCELED}, false);
-  };
-  TaskScope tasks;
-  tasks.Spawn(DeleteOldStoresWhenRedundant(scheduler, network, disk, options, *server));
-  if (shutdown != nullptr) tasks.Spawn(wait_for_shutdown());
-  while (!interruption) co_await interrupted.Wait();
-  tasks.CancelAll();
-  running_server = nullptr;
-  server.reset();
-  if (interruption->error.code == ECANCELED) co_await (*store)->SealLog();
-  co_return *interruption;
-}
+  Task<Result<ReplicaMetadata>> Open() {
+    const StoreCallbacks callbacks{[this](std::string_view blob_key) { HandleLostBlob(blob_key); },
+                                   [this](const Error& error) { Interrupt(error, true); }, ListLostBlobRows};
+    CO_ASSIGN_OR_RETURN(store_, co_await OpenStore(scheduler_, disk_, options_.store, callbacks));
+    CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
+                        LoadMetadata(*store_, options_.cluster_map, options_.server_index));
+    UpgradeFormat(*store_, metadata);
+    co_await SaveOwnerLabel(disk_, options_);
+    CO_RETURN_IF_ERROR(co_await RepairTables(scheduler_, *store_, metadata.member_index % kReplicaCount));
+    co_return metadata;
+  }
+
+  Task<> ServeStandby(ReplicaMetadata metadata) {
+    // A failed read looks like an empty store.
+    co_await store_->WaitUntilDurable(store_->GetPosition());
+    const Result<> result =
+        co_await RunStandby(scheduler_, network_, disk_, *store_, options_, std::move(metadata));
+    Interrupt(result ? Error{kRoleChangeCode} : result.error(), false);
+  }
+
+  Result<> StartMember(ReplicaMetadata metadata) {
+    const size_t member_index = metadata.member_index;
+    server_ = std::make_unique<Server>(scheduler_, network_, *store_, options_, std::move(metadata),
+                                       [this](Error reason) { tasks_.Spawn(StopMember(std::move(reason))); });
+    RETURN_IF_ERROR(
+        server_->Start(network_, options_.GetListenAddress(), options_.MakeIdentity(member_index)));
+    spdlog::info("server {} listens on {}, as a member of set {}", options_.server_index,
+                 options_.GetListenAddress(), member_index / kReplicaCount);
+    tasks_.Spawn(DeleteOldStoresWhenRedundant(scheduler_, network_, disk_, options_, *server_));
+    return {};
+  }
+
+  Task<> StopMember(Error reason) {
+    if (reason.code == kRoleChangeCode) co_await store_->WaitUntilDurable(store_->GetPosition());
+    Interrupt(std::move(reason), false);
+  }
+
+  Scheduler& scheduler_;
+  Network& network_;
+  Disk& disk_;
+  const NodeOptions& options_;
+  std::optional<Interruption> interruption_;
+  Signal interrupted_{scheduler_};
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Server> server_;
+  TaskScope tasks_;
+};
+
+// Answers for a server that has no usable store.
+class DamageReporter {
+ public:
+  DamageReporter(Scheduler& scheduler, const Error& cause, TimePoint failure_time, bool is_disk_dead)
+      : rpc_server_([=, this, &scheduler](const Caller& caller, const Request& request) {
+          const Incident incident{"its store", "is unusable: " + FormatError(cause),
+                                  (scheduler.GetTime() - failure_time).count()};
+          Outcome<ServerStatus> status = tl::unexpected(Status::kRebuilding);
+          if (std::holds_alternative<StatusRequest>(request))
+            status = ServerStatus{.is_disk_dead = is_disk_dead, .incidents = {incident}};
+          rpc_server_.SendReply(caller, {}, status);
+        }) {}
+
+  Result<> Listen(Network& network, const NodeOptions& options) {
+    return rpc_server_.Listen(network, options.GetListenAddress(), options.MakeIdentity());
+  }
+
+ private:
+  RpcServer rpc_server_;
+};
 
 // A rebuild needs both peers, or a sole survivor that precedes this server. Until then, the unusable store
 // may be the best copy left, as after a whole cluster was copied, so it stays in place and the server only
 // reports its state.
-Task<Result<>> WaitForVotingPeers(Scheduler& scheduler, Network& network, const NodeOptions& options) {
-  RpcServer rpc_server([&](const Caller& caller, const Request& request) {
-    const bool asks_status = std::holds_alternative<StatusRequest>(request);
-    rpc_server.SendReply(caller, {},
-                         asks_status ? Outcome<ServerStatus>() : tl::unexpected(Status::kRebuilding));
-  });
-  CO_RETURN_IF_ERROR(rpc_server.Listen(network, GetListenAddress(options), options.MakeIdentity()));
+Task<Result<>> WaitForVotingPeers(Scheduler& scheduler, Network& network, const NodeOptions& options,
+                                  const Error& cause) {
+  DamageReporter reporter(scheduler, cause, scheduler.GetTime(), /*is_disk_dead=*/false);
+  CO_RETURN_IF_ERROR(reporter.Listen(network, options));
   ClusterClient cluster(scheduler, network, options.cluster_map, options.timing);
-  ReplicaSet& set = cluster.GetSet(options.server_index / kReplicaCount);
+  ClusterSurvey survey(cluster);
+  const auto has_quorum = [&](size_t set_index) { return survey.CountVoters(set_index) >= kQuorumSize; };
   while (true) {
-    Call call(set, PingRequest{});
-    if (co_await call.GatherQuorum({.initial_count = kReplicaCount})) co_return {};
-    const size_t previous_index = GetPeerServerIndexes(options.server_index)[1] % kReplicaCount;
-    const Outcome<ServerStatus> status = co_await CallReplica(set, previous_index, StatusRequest{});
-    if (status && status->is_sole_survivor) co_return {};
+    co_await survey.RefreshForServer(options.server_index);
+    const std::optional<size_t> member_index = survey.FindMemberIndex(options.server_index);
+    if (member_index ? survey.HasSources(*member_index)
+                     : std::ranges::all_of(std::views::iota(size_t{0}, cluster.GetSetCount()), has_quorum))
+      co_return {};
     co_await scheduler.Sleep(options.timing.digest_interval);
   }
+}
+
+Task<Result<>> ReplaceUnusableStore(Scheduler& scheduler, Network& network, Disk& disk,
+                                    const NodeOptions& options, const Error& cause) {
+  CO_RETURN_IF_ERROR(co_await CheckOwnerOfUnusableStore(disk, options));
+  CountBranch("store replaced");
+  spdlog::error("the store is unusable, and will be rebuilt once both peers vote: {}", FormatError(cause));
+  CO_RETURN_IF_ERROR(co_await WaitForVotingPeers(scheduler, network, options, cause));
+  co_return co_await SetStoreAside(disk);
+}
+
+// Without spares, nobody would act on a report, and an exit tells the service manager.
+bool IsDeadDiskError(const Error& error, const NodeOptions& options) {
+  return !options.cluster_map.spare_addresses.empty() &&
+         (error.code == EIO || error.code == EROFS || error.code == ENXIO || error.code == ENODEV);
+}
+
+// The failures of a store that has not worked in between.
+struct FailureSeries {
+  int count = 0;
+  TimePoint start_time;
+  std::string logged_cause;
+};
+
+// Waits before the store is opened again. If the disk is dead, spares replace the server meanwhile. It keeps
+// trying that disk, which an operator may swap.
+Task<Result<>> PauseAfterFailure(Scheduler& scheduler, Network& network, const NodeOptions& options,
+                                 const Error& error, FailureSeries& failures) {
+  CountBranch(error.code == ENOSPC ? "store reopened on a full disk" : "store reopened after an I/O error");
+  if (failures.count++ == 0) failures.start_time = scheduler.GetTime();
+  if (const std::string cause = FormatError(error); std::exchange(failures.logged_cause, cause) != cause)
+    spdlog::error("the store has failed, and will be recovered from its log: {}", cause);
+  if (failures.count < kDeadDiskFailureCount || !IsDeadDiskError(error, options)) {
+    co_await scheduler.Sleep(options.timing.round_timeout);
+    co_return {};
+  }
+  CountBranch("dead disk reported");
+  if (failures.count == kDeadDiskFailureCount)
+    spdlog::error("the disk counts as dead, so a spare may replace this server");
+  DamageReporter reporter(scheduler, error, failures.start_time, /*is_disk_dead=*/true);
+  CO_RETURN_IF_ERROR(reporter.Listen(network, options));
+  co_await scheduler.Sleep(options.timing.operation_timeout);
+  co_return {};
 }
 
 }  // namespace
@@ -114,8 +215,13 @@ Task<Result<>> WaitForVotingPeers(Scheduler& scheduler, Network& network, const 
 Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options,
                     Signal* shutdown) {
   if (const Result<> owner = co_await CheckOwnerLabels(disk, options); !owner) co_return owner.error();
+  FailureSeries failures;
   for (int salvage_count = 0;;) {
-    auto [error, is_store_failure] = co_await ServeStore(scheduler, network, disk, options, shutdown);
+    const TimePoint start_time = scheduler.GetTime();
+    auto [error, is_store_failure] = co_await StoreService(scheduler, network, disk, options).Run(shutdown);
+    if (error.code == kRoleChangeCode) continue;
+    if (is_store_failure && scheduler.GetTime() - start_time > options.timing.operation_timeout)
+      failures = {};
     if (error.code == EUCLEAN && salvage_count++ < kMaxSalvageCount) {
       spdlog::error("the store is corrupt: {}", FormatError(error));
       const Result<> salvaged = co_await SalvageStore(disk, options);
@@ -123,24 +229,19 @@ Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOpti
       if (salvaged.error().code != EUCLEAN)
         std::tie(error, is_store_failure) = std::pair(salvaged.error(), true);
     }
-    if (error.code == EUCLEAN || error.code == ESTALE) {
-      if (const Result<> owner = co_await CheckOwnerOfUnusableStore(disk, options); !owner)
-        co_return owner.error();
-      CountBranch("store replaced");
+    Result<> result;
+    if (error.code == kReleaseCode) {
+      result = co_await SetStoreAside(disk);
+      if (result) std::ignore = co_await DeleteSetAsideStores(disk);  // A spare tries again.
+    } else if (error.code == EUCLEAN || error.code == ESTALE) {
       salvage_count = 0;
-      spdlog::error("the store is unusable, and will be rebuilt once both peers vote: {}",
-                    FormatError(error));
-      Result<> result = co_await WaitForVotingPeers(scheduler, network, options);
-      if (result) result = co_await SetStoreAside(disk);
-      if (!result) co_return result.error();
-    } else if (is_store_failure || error.code == ENOSPC) {
-      CountBranch(error.code == ENOSPC ? "store reopened on a full disk"
-                                       : "store reopened after an I/O error");
-      spdlog::error("the store has failed, and will be recovered from its log: {}", FormatError(error));
-      co_await scheduler.Sleep(options.timing.round_timeout);
+      result = co_await ReplaceUnusableStore(scheduler, network, disk, options, error);
+    } else if (is_store_failure || error.code == ENOSPC || IsDeadDiskError(error, options)) {
+      result = co_await PauseAfterFailure(scheduler, network, options, error, failures);
     } else {
       co_return error;
     }
+    if (!result) co_return result.error();
   }
 }
 

@@ -21,19 +21,24 @@ struct NodeOptions {
   std::string listen_address;
   Timing timing;
   StoreOptions store;
+  std::string failure_domain;  // Optional.
 
   const std::string& GetAdvertisedAddress() const { return cluster_map.GetServerAddress(server_index); }
-  ServerIdentity MakeIdentity() const {
-    return cluster_map.MakeServerIdentity(server_index, timing.lease_duration);
+  const std::string& GetListenAddress() const {
+    return listen_address.empty() ? GetAdvertisedAddress() : listen_address;
+  }
+  ServerIdentity MakeIdentity(std::optional<size_t> member_index = std::nullopt) const {
+    return cluster_map.MakeServerIdentity(server_index, timing.lease_duration, member_index);
   }
 };
 
-// Makes `disk` a voting member of a new cluster. Fails with EEXIST if it already holds a replica.
+// Makes `disk` a voting member or a spare of a new cluster. Fails with EEXIST if it already holds a replica.
 Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options);
 
 // Serves until cancelled, which is equivalent to a crash. An empty, corrupt or restored disk is rebuilt from
-// the peers. Returns only on an error that needs an operator. `network` must hold the admin key.
-// If `shutdown` is notified while the store is open, it stops serving, seals the log and returns ECANCELED.
+// the peers, or waits as a spare if no set names the server. Returns only on an error that needs an operator.
+// `network` must hold the admin key. If `shutdown` is notified while the store is open, it stops serving,
+// seals the log and returns ECANCELED.
 Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options,
                     Signal* shutdown = nullptr);
 

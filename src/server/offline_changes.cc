@@ -8,8 +8,8 @@
 namespace mendfs {
 namespace {
 
-// A generation rises only while both peers vote, so the lost replicas can be ahead by one or two.
-constexpr uint32_t kGenerationMargin = 1000;
+// The lost replicas may have chosen epochs that the survivor has not seen.
+constexpr Epoch kEpochMargin = 3000;
 // The lost replicas may have handed out numbers that the survivor has not seen. Each margin is far above the
 // use of a day at full load, and far below the counter's range.
 constexpr uint64_t kAllocatorMargin = uint64_t{1} << 16U;
@@ -23,21 +23,28 @@ void AdvanceCounter(Store& store, const Key& key, uint64_t margin, const Ballot&
   store.InsertOrReplace(Table::kRecords, key, new_row, row.has_value());
 }
 
+// The stored address stays if the configuration lacks the server.
+std::string GetConfiguredAddress(const Member& member, const ClusterMap& map) {
+  return member.server_index < map.GetServerCount() ? map.GetServerAddress(member.server_index)
+                                                    : member.address;
+}
+
 }  // namespace
 
 Result<> ForgetStoredAddresses(Store& store, const NodeOptions& options) {
   ASSIGN_OR_RETURN(ReplicaMetadata metadata, LoadMetadata(store, options.cluster_map, options.server_index));
-  const auto& addresses = options.cluster_map.set_addresses[options.server_index / kReplicaCount];
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    std::string& address = metadata.membership.members[index].address;
-    if (address != addresses[index]) address.clear();
+  for (Member& member : metadata.membership.members) {
+    if (member.address != GetConfiguredAddress(member, options.cluster_map)) member.address.clear();
   }
+  if (metadata.predecessor) metadata.predecessor->address.clear();
   SaveMetadata(store, metadata);
   return {};
 }
 
-Result<> DeclareSoleSurvivor(Store& store, const NodeOptions& options) {
+Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptions& options) {
   ASSIGN_OR_RETURN(ReplicaMetadata metadata, LoadMetadata(store, options.cluster_map, options.server_index));
+  if (metadata.IsRetired())
+    return MakeError(EINVAL, "server {} has been replaced, and is no member of a set", options.server_index);
   if (metadata.is_learner) {
     return MakeError(EINVAL, "server {} was being rebuilt and holds only a part of the set's records",
                      options.server_index);
@@ -47,17 +54,18 @@ Result<> DeclareSoleSurvivor(Store& store, const NodeOptions& options) {
                      "server {} has lost records to a damaged index, and needs a peer to restore them",
                      options.server_index);
   }
-  const size_t set_index = options.server_index / kReplicaCount;
-  const size_t replica_index = options.server_index % kReplicaCount;
+  const size_t set_index = metadata.member_index / kReplicaCount;
   auto& members = metadata.membership.members;
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    members[index] = {members[index].generation + kGenerationMargin,
-                      options.cluster_map.set_addresses[set_index][index]};
+  for (Member& member : members) member.address = GetConfiguredAddress(member, options.cluster_map);
+  for (const size_t index : GetPeerServerIndexes(metadata.member_index % kReplicaCount)) {
+    members[index].id = DrawMemberId(scheduler);
+    members[index].cause = JoinCause::kRecovery;
+    metadata.recovery_member_id = members[index].id;
   }
-  metadata.generation = members[replica_index].generation;
-  metadata.recovery_generation = members[(replica_index + 2) % kReplicaCount].generation;
+  metadata.membership.epoch += kEpochMargin;
+  metadata.vote = {};
 
-  const Ballot ballot{metadata.membership.GetEpoch(), ++metadata.ceiling};
+  const Ballot ballot{metadata.membership.epoch, ++metadata.ceiling};
   for (size_t slot = set_index; slot < kAllocatorCount; slot += options.cluster_map.set_addresses.size()) {
     AdvanceCounter(store, MakeAllocatorKey(static_cast<Slot>(slot)), kAllocatorMargin, ballot);
   }

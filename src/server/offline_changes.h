@@ -11,6 +11,6 @@ Result<> ForgetStoredAddresses(Store& store, const NodeOptions& options);
 // Declares this replica the only copy of its set, at the addresses in `options`. The set starts a new epoch,
 // in which the next member is rebuilt from this replica alone. Loses every change that this replica lacks.
 // Fails with EINVAL if the replica was itself being rebuilt. See journal/set-recovery.md.
-Result<> DeclareSoleSurvivor(Store& store, const NodeOptions& options);
+Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptions& options);
 
 }  // namespace mendfs

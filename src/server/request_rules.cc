@@ -73,6 +73,13 @@ bool HasValidFields(const ScanRequest& request) {
   return request.end.size() <= kMaxScanBoundBytes && (!request.guard_key || IsValidKey(*request.guard_key));
 }
 
+bool HasValidFields(const ProposeMembershipRequest& request) {
+  return !request.successor ||
+         (request.successor->epoch == request.epoch + 1 && IsValidMembership(*request.successor));
+}
+
+bool HasValidFields(const OfferBlobsRequest& request) { return request.address.size() <= kMaxAddressBytes; }
+
 bool HasValidFields(const HealBarrierRequest& request) {
   return request.stage <= HealStage::kBlobs && request.excluded_replica.value_or(0) < kReplicaCount;
 }
@@ -112,7 +119,8 @@ bool NeedsAdminKey(const Request& request) {
   return IsAnyOf<HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest, FetchRequest,
                  ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest,
                  SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest, FetchBlobsRequest,
-                 ReadRangeRequest>(request);
+                 ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest, HandoverRequest,
+                 OfferBlobsRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

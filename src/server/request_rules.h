@@ -17,8 +17,8 @@ inline constexpr bool kIsAnyOf = (std::is_same_v<RequestType, Types> || ...);
 template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
-              ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport, SurveyClientsRequest,
-              CancelRequest, AnnounceChannelRequest>;
+              OfferBlobsRequest, ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport,
+              SurveyClientsRequest, CancelRequest, AnnounceChannelRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>
@@ -30,7 +30,7 @@ template <typename RequestType>
 inline constexpr bool kMayWaitForBackground =
     kNeedsVotingReplica<RequestType> &&
     !kIsAnyOf<RequestType, PingRequest, LockRequest, KeepOpenRequest, ListClientsRequest,
-              FetchOpenFilesRequest, DigestRequest, ProbeRequest>;
+              FetchOpenFilesRequest, DigestRequest, ProbeRequest, ProposeMembershipRequest>;
 
 // Nearly all Paxos rounds of a healer delete orphans.
 TaskPriority GetBackgroundPriority(const auto& request) {

@@ -1,5 +1,6 @@
 # Input of `promtool test rules`. Set 0 has lost one server; set 1 has lost one, and a second one is stalled.
 # Set 2 is unavailable. Set 3 is full, with only its reserve left, and clients cannot reach one of its servers.
+# Of two servers outside the sets, one is down and one is retired.
 rule_files: [../../packaging/alerts.yml]
 tests:
   - interval: 1m
@@ -23,10 +24,18 @@ tests:
       - {series: 'mendfs_server_behind{set="1",server="4"}', values: 1x20}
       - {series: 'mendfs_healed_records_total{set="1",server="4"}', values: 7x20}
       - {series: 'mendfs_healed_bytes_total{set="1",server="4"}', values: 7x20}
+      - {series: 'mendfs_spares', values: 2x20}
+      - {series: 'mendfs_free_spares', values: 0x20}
+      - {series: 'mendfs_spare_usable{server="2"}', values: 0x20}
+      - {series: 'mendfs_spare_usable{server="13"}', values: 1x20}
+      - {series: 'mendfs_replacement_limited', values: 1x20}
     promql_expr_test:
       - expr: count by(alertname, set) (ALERTS{alertstate="firing"})
         eval_time: 18m
         exp_samples:
+          - {labels: '{alertname="MendfsNoSpareLeft"}', value: 1}
+          - {labels: '{alertname="MendfsSpareUnusable"}', value: 1}
+          - {labels: '{alertname="MendfsReplacementLimited"}', value: 1}
           - {labels: '{alertname="MendfsSetUnavailable",set="2"}', value: 1}
           - {labels: '{alertname="MendfsSetFull",set="3"}', value: 1}
           - {labels: '{alertname="MendfsDiskAlmostFull",set="3"}', value: 1}

@@ -98,7 +98,7 @@ std::vector<Request> MakeValidRequests() {
       KeepOpenRequest{1, 1, {{0, 1, {link.file_id}}}},
       FindSilentHoldersRequest{inode_key},
       CountOtherUsersRequest{1, link.file_id},
-      DigestRequest{{.server_index = 2, .state = ReplicaState::kVoting}, {{inode_key, blob.version, true}}},
+      DigestRequest{{.member_index = 2, .state = ReplicaState::kVoting}, {{inode_key, blob.version, true}}},
       FetchRequest{{inode_key, entry_key}}};
 }
 

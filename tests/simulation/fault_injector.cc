@@ -72,6 +72,8 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"zero the last batch", &FaultInjector::ZeroLastBatch, false, DiskDamage::kLatent},
       {"damage the index", &FaultInjector::DamageIndex, false, DiskDamage::kLatent},
       {"fail reads", &FaultInjector::FailReads, false},
+      {"kill a disk", &FaultInjector::KillDisk, true, DiskDamage::kEndsWithRebuild},
+      {"replace a live server", &FaultInjector::ReplaceLiveServer, false},
   };
   return kFaultTypes;
 }
@@ -81,7 +83,18 @@ bool FaultInjector::AreUnknownOutcomesAtLimit() const {
 }
 
 std::vector<uint32_t> FaultInjector::DrawFaultWeights() {
-  if (scenario_.workload.focus != Focus::kOneFile) return DrawWeights(random_, GetFaultTypes().size());
+  if (scenario_.workload.focus != Focus::kOneFile) {
+    std::vector<uint32_t> weights = DrawWeights(random_, GetFaultTypes().size());
+    const bool replaces_silence = scenario_.spare_use == SpareUse::kReplaceSilentServers;
+    for (size_t index = 0; scenario_.spare_use != SpareUse::kNone && index < weights.size(); ++index) {
+      const FaultType& type = GetFaultTypes()[index];
+      if (type.inject == &FaultInjector::ReplaceLiveServer ||
+          type.inject == (replaces_silence ? &FaultInjector::CrashServer : &FaultInjector::KillDisk))
+        weights[index] += 15;
+      if (replaces_silence && type.damage != DiskDamage::kNone) weights[index] = 0;
+    }
+    return weights;
+  }
   const auto fault =
       random_.DrawOneOf({&FaultInjector::PauseAllClients, &FaultInjector::PauseAllClients,
                          &FaultInjector::SeparatePeers, &FaultInjector::LimitAcceptsToOneReplica});
@@ -135,7 +148,7 @@ std::optional<Duration> FaultInjector::GetSilenceAfter(Fault fault) const {
 }
 
 Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
-  SetState& set = sets_[server_index / kReplicaCount];
+  SetState& set = sets_[scenario_.spare_use == SpareUse::kNone ? server_index / kReplicaCount : 0];
   const bool is_masked = scenario_.fault_level == FaultLevel::kMasked;
   if (is_masked && (!type.is_maskable || std::exchange(set.is_impaired, true))) co_return;
   if (type.damage != DiskDamage::kNone) {
@@ -259,8 +272,7 @@ Task<> FaultInjector::HangDisk(size_t server_index) {
   TaskGroup reboot(administrator_.host);
   // The set then has no quorum, although two of its servers answer.
   if (scenario_.fault_level == FaultLevel::kUnrestricted && random_.DrawChance(0.3)) {
-    reboot.Spawn(
-        CrashServer(server_index - server_index % kReplicaCount + (server_index + 1) % kReplicaCount));
+    reboot.Spawn(CrashServer(GetPeerServerIndexes(server_index)[0] % cluster_.servers.size()));
   }
   disk.SetHangMode(random_.DrawOneOf({kWrites, kWrites, kReads, kReadsAndWrites}));
   co_await WaitForFaultDuration();

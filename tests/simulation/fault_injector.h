@@ -13,7 +13,8 @@
 
 namespace mendfs {
 
-// Disk damage stays within what three replicas tolerate: one disk per set until the set has healed.
+// Disk damage stays within what three replicas tolerate: one disk per set until the set has healed. With
+// spares, which move between the sets, it is one disk of the cluster.
 class FaultInjector {
  public:
   // Runs on the host of `administrator`. Half of the faults are injected shortly after `trigger` is notified.
@@ -110,6 +111,8 @@ class FaultInjector {
   // Not one of GetFaultTypes.
   Task<> TakeQuorumAway(size_t server_index);
   Task<> ReplaceMachine(size_t server_index);
+  Task<> KillDisk(size_t server_index);
+  Task<> ReplaceLiveServer(size_t server_index);
   Task<Result<>> AnnounceNewAddress(size_t server_index, const std::string& address);
 
   Simulation& simulation_;
@@ -124,6 +127,7 @@ class FaultInjector {
   std::vector<SetState> sets_;
   std::vector<uint64_t> capacities_;  // By server, in bytes.
   bool has_damaged_disk_ = false;
+  bool is_replacing_ = false;
   bool has_isolated_all_servers_ = false;
   TaskGroup active_faults_;
 };

@@ -6,7 +6,8 @@ namespace mendfs {
 
 SimulatedServer& FaultInjector::GetSetMember(size_t server_index, size_t offset) {
   return cluster_
-      .servers[server_index - server_index % kReplicaCount + (server_index + offset) % kReplicaCount];
+      .servers[(server_index - server_index % kReplicaCount + (server_index + offset) % kReplicaCount) %
+               cluster_.servers.size()];
 }
 
 // Separates a client's prepare from its accept by the eviction of the promise, or by a restart.
@@ -85,13 +86,13 @@ Task<Result<>> FaultInjector::AnnounceNewAddress(size_t server_index, const std:
   Session& session = administrator_.GetSession();
   std::vector<ServerReport> reports = co_await GetServerStatuses(session);
   reports[server_index].status = MakeError(EHOSTUNREACH);
-  CO_ASSIGN_OR_RETURN(const Membership membership,
-                      PlanReplacement(SummarizeReports(std::move(reports), {}), server_index, address));
-  co_return co_await AnnounceReplacement(session, server_index, membership);
+  CO_RETURN_IF_ERROR(CheckMove(SummarizeReports(std::move(reports), {}), server_index, address));
+  co_return co_await MoveMember(session, server_index, address);
 }
 
 // The old machine keeps serving clients, cut off from its peers, while the new one rebuilds and votes.
 Task<> FaultInjector::ReplaceMachine(size_t server_index) {
+  if (scenario_.spare_use != SpareUse::kNone) co_return co_await WipeDisk(server_index);
   // Configuration files are not updated, so two addresses of the set must stay valid.
   std::optional<size_t>& replaced_index = sets_[server_index / kReplicaCount].replaced_server_index;
   if (replaced_index.value_or(server_index) != server_index) co_return co_await WipeDisk(server_index);

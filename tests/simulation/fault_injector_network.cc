@@ -37,7 +37,7 @@ Task<> FaultInjector::MisconfigureClient(size_t server_index) {
   Workload::Client& client = clients[random_.DrawBelow(clients.size())];
   ClusterMap map = administrator_.GetSession().cluster.map;
   auto& sets = map.set_addresses;
-  auto& addresses = sets[server_index / kReplicaCount];
+  auto& addresses = sets[server_index / kReplicaCount % sets.size()];
   std::string& address = addresses[server_index % kReplicaCount];
   std::string& next_address = addresses[(server_index + 1) % kReplicaCount];
   const uint64_t mistake = random_.DrawBelow(sets.size() > 1 ? 5 : 3);

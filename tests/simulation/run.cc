@@ -7,6 +7,7 @@
 #include "simulation/faulty_client.h"
 #include "simulation/final_check.h"
 #include "simulation/history_checker.h"
+#include "simulation/membership_check.h"
 #include "simulation/message_format.h"
 #include "simulation/redundancy_check.h"
 #include "simulation/workload.h"
@@ -28,6 +29,10 @@ class Run final : public TestHooks {
         takeover_(administrator_.host),
         recorder_(simulation_, simulation_.GetRandom().DrawBelow(2)) {
     cluster_.fabric.format_message = MessageFormatter();
+    if (scenario_.spare_use != SpareUse::kNone)
+      cluster_.fabric.observe_request = [this](const Buffer& message) {
+        memberships_.ObserveRequest(message);
+      };
     if (options.is_tracing) simulation_.Trace("{}", FormatScenario(scenario_));
     max_scan_row_count = scenario_.max_scan_row_count;
     max_missed_log_bytes = scenario_.max_missed_log_bytes;
@@ -68,6 +73,7 @@ class Run final : public TestHooks {
     if (HasStoreFilledItsDisk())
       verdict = MakeError(ENOSPC, "a store has failed on a disk that it filled itself");
     if (!validation_) verdict = validation_;
+    if (!memberships_.GetVerdict()) verdict = memberships_.GetVerdict();
     // A wrong answer is the more precise symptom.
     if (Result<> result = CheckHistory(recorder_.GetHistory(), kRootId); !result) verdict = std::move(result);
     for (const RecordedOperation& operation : recorder_.GetHistory()) {
@@ -112,7 +118,9 @@ class Run final : public TestHooks {
     TaskGroup online_check(administrator_.host);
     if (scenario_.fault_level == FaultLevel::kNone) online_check.Spawn(CheckConsistencyUnderLoad());
     TaskScope monitor;
-    if (scenario_.workload.focus == Focus::kOneFile || simulation_.GetRandom().DrawChance(0.5))
+    // The check does not count the copy of a retired member.
+    if (scenario_.spare_use == SpareUse::kNone &&
+        (scenario_.workload.focus == Focus::kOneFile || simulation_.GetRandom().DrawChance(0.5)))
       monitor.Spawn(MonitorRedundancy(injector));
     TaskScope faulty_client;
     if (Random& random = simulation_.GetRandom(); random.DrawChance(0.1)) {
@@ -129,6 +137,8 @@ class Run final : public TestHooks {
     if (verdict) verdict = co_await online_check.Join();
     if (verdict) verdict = redundancy_;
     if (verdict) verdict = CheckDirectoryTimes(recorder_.GetHistory(), workload.GetObservations());
+    if (verdict && scenario_.spare_use != SpareUse::kNone)
+      co_await WaitUntilSparesAreFree(administrator_.GetSession());
     if (verdict) verdict = co_await RunFinalCheck(administrator_.GetSession(), recorder_);
   }
 
@@ -141,6 +151,7 @@ class Run final : public TestHooks {
   Signal takeover_;
   Recorder recorder_;
   EventCounts event_counts_;
+  MembershipObserver memberships_;
   Result<> redundancy_;
   Result<> validation_;
   bool is_workload_finished_ = false;

@@ -34,6 +34,7 @@ Timing DrawTiming(Random& random, FaultLevel fault_level) {
   timing.summary_batch_delay = timing.summary_interval / 10;
   timing.orphan_lifetime = random.DrawDuration(has_tight_timeouts ? 10ms : 200ms, 400ms);
   timing.silent_client_lifetime = 2s;
+  timing.survey_interval = timing.round_timeout / 2;
   // Simulated time stands still within a step, so only a step of zero ends in the middle of a batch.
   if (timing.digest_interval.count() % 2 == 0) timing.repair_step = {};
   // Every request of a client then passes through the server's queue, where urgent ones overtake it.
@@ -116,6 +117,16 @@ void FocusOnDirectoryTimes(Random& random, Scenario& scenario) {
                        .max_pause = random.DrawOneOf<Duration>({1ms, scenario.cluster.timing.round_timeout})};
 }
 
+void AddSpares(Random& random, Scenario& scenario) {
+  SimulatedClusterOptions& cluster = scenario.cluster;
+  scenario.spare_use = random.DrawOneOf({SpareUse::kReplaceSilentServers, SpareUse::kReplaceDeadDisks});
+  cluster.set_count = std::min<size_t>(cluster.set_count, 2);
+  cluster.spare_count = random.DrawBetween(1, 3);
+  if (scenario.spare_use != SpareUse::kReplaceSilentServers) return;
+  cluster.timing.replace_after = random.DrawOneOf({1, 3}) * cluster.timing.round_timeout;
+  scenario.max_fault_duration = cluster.timing.history_lifetime * 2;
+}
+
 }  // namespace
 
 Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
@@ -142,6 +153,8 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
     FocusOnDirectoryLeases(random, scenario);
   } else if (random.DrawChance(0.06)) {
     FocusOnDirectoryTimes(random, scenario);
+  } else if (scenario.fault_level == FaultLevel::kUnrestricted && random.DrawChance(0.2)) {
+    AddSpares(random, scenario);
   }
   // A sixth of the seeds, without a draw that would change the others.
   scenario.workload.has_virtual_machine = scenario.max_scan_row_count == 2;
@@ -157,14 +170,15 @@ std::string FormatScenario(const Scenario& scenario) {
   const Timing& timing = scenario.cluster.timing;
   const auto to_ms = [](Duration duration) { return duration / 1us / 1000.0; };
   return fmt::format(
-      "fault_level {}, {} sets, {} clients with {} tasks; in ms: lease {}, round {}, operation {}, history "
-      "{}, "
+      "fault_level {}, {} sets, {} spares, {} clients with {} tasks; in ms: lease {}, round {}, operation "
+      "{}, history {}, "
       "lock {}, promise {}, client_settle {}, server_settle {}, digest {}, orphan {}, outage {}",
-      static_cast<int>(scenario.fault_level), scenario.cluster.set_count, scenario.workload.client_count,
-      scenario.workload.tasks_per_client, to_ms(timing.lease_duration), to_ms(timing.round_timeout),
-      to_ms(timing.operation_timeout), to_ms(timing.history_lifetime), to_ms(timing.lock_duration),
-      to_ms(timing.promise_lifetime), to_ms(timing.client_settle_delay), to_ms(timing.server_settle_delay),
-      to_ms(timing.digest_interval), to_ms(timing.orphan_lifetime), to_ms(timing.outage_timeout));
+      static_cast<int>(scenario.fault_level), scenario.cluster.set_count, scenario.cluster.spare_count,
+      scenario.workload.client_count, scenario.workload.tasks_per_client, to_ms(timing.lease_duration),
+      to_ms(timing.round_timeout), to_ms(timing.operation_timeout), to_ms(timing.history_lifetime),
+      to_ms(timing.lock_duration), to_ms(timing.promise_lifetime), to_ms(timing.client_settle_delay),
+      to_ms(timing.server_settle_delay), to_ms(timing.digest_interval), to_ms(timing.orphan_lifetime),
+      to_ms(timing.outage_timeout));
 }
 
 std::vector<uint32_t> DrawWeights(Random& random, size_t choice_count) {

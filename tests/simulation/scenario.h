@@ -49,7 +49,15 @@ struct WorkloadOptions {
   Duration max_pause{};
 };
 
+// The replacement of a learner and the loss of a disk would be two faults, so a run has only one of them.
+enum class SpareUse : uint8_t {
+  kNone,
+  kReplaceSilentServers,  // After a few round timeouts. No disk is damaged.
+  kReplaceDeadDisks,      // And whatever an operator requests.
+};
+
 struct Scenario {
+  SpareUse spare_use = SpareUse::kNone;
   SimulatedClusterOptions cluster;
   WorkloadOptions workload;
   FaultLevel fault_level = FaultLevel::kNone;

@@ -28,7 +28,7 @@ Task<Result<>> SimulatedServer::RecoverSet() {
   StoreOptions options = options_.store;
   options.discards_corrupt_tail = true;
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Store> store, co_await OpenStore(host, disk, options, {}));
-  CO_RETURN_IF_ERROR(DeclareSoleSurvivor(*store, options_));
+  CO_RETURN_IF_ERROR(DeclareSoleSurvivor(host, *store, options_));
   co_await store->WaitUntilDurable(store->GetPosition());
   co_return {};
 }
@@ -94,11 +94,11 @@ void SimulatedClient::Restart(CrashType type, const ClusterMap* cluster_map) {
 SimulatedCluster::SimulatedCluster(Simulation& simulation, const SimulatedClusterOptions& options)
     : fabric(simulation), simulation_(simulation), cluster_map_{"simulated"}, options_(options) {
   fabric.conditions = options.network;
-  const size_t server_count = options.set_count * kReplicaCount;
   cluster_map_.set_addresses.resize(options.set_count);
-  for (size_t index = 0; index < server_count; ++index) {
-    cluster_map_.set_addresses[index / kReplicaCount].at(index % kReplicaCount) = fmt::format("s{}:1", index);
-  }
+  cluster_map_.spare_addresses.resize(options.spare_count);
+  const size_t server_count = cluster_map_.GetServerCount();
+  for (size_t index = 0; index < server_count; ++index)
+    cluster_map_.SetServerAddress(index, fmt::format("s{}:1", index));
   for (size_t index = 0; index < server_count; ++index) {
     const NodeOptions node_options{
         .cluster_map = cluster_map_, .server_index = index, .timing = options.timing, .store = options.store};
@@ -118,7 +118,7 @@ SimulatedServer& SimulatedCluster::AddReplacement(size_t server_index, const std
                       .server_index = server_index,
                       .timing = options_.timing,
                       .store = options_.store};
-  options.cluster_map.set_addresses[server_index / kReplicaCount].at(server_index % kReplicaCount) = address;
+  options.cluster_map.SetServerAddress(server_index, address);
   SimulatedServer& server =
       replacements_.emplace_back(simulation_, fabric, std::move(options), options_.disk);
   server.Start();

@@ -16,6 +16,7 @@ namespace mendfs {
 
 struct SimulatedClusterOptions {
   size_t set_count = 1;
+  size_t spare_count = 0;
   Timing timing;
   StoreOptions store = MakeSimulatedStoreOptions();
   SimulatedDiskOptions disk;

@@ -23,7 +23,7 @@ std::vector<ServerReport> MakeReports(int64_t uptime_seconds, uint64_t accept_co
                       .blob_bytes = 10 * kGigabyte};
   status.counters.accept_count = accept_count;
   status.backlogs.fill({.is_reachable = true, .age_nanoseconds = 0, .was_recently_behind = false});
-  return std::vector<ServerReport>(kReplicaCount, {"address", status});
+  return {{"address", status, 0}, {"address", status, 1}, {"address", status, 2}};
 }
 
 HealSummary SummarizeSamples(std::vector<ServerReport> earlier, std::vector<ServerReport> later) {
@@ -89,6 +89,7 @@ TEST(HealthTest, ReportsAFullDiskAndAnUnreachablePeer) {
 TEST(HealthTest, TheProblemsOfAnOutageComeFirst) {
   auto reports = MakeReports(1);
   std::ranges::copy(MakeReports(1), std::back_inserter(reports));
+  for (const size_t index : {3, 4, 5}) reports[index].server_index = index;
   for (const size_t index : {0, 3, 4}) reports[index].status = MakeError(ECONNREFUSED);
   EXPECT_THAT(AssessHealth(SummarizeReports(reports, {})).problems,
               testing::ElementsAre(StartsWith("set 1 refuses"), StartsWith("server 3"),

@@ -24,9 +24,8 @@ class IdentityTest : public ::testing::Test, public SimulatedStore {
 };
 
 TEST_F(IdentityTest, RefusesAPeerThatRecoveredOnePositionLessThanItAnnounced) {
-  Identity identity = MakeIdentity({.is_learner = false});
-  PeerHeader header{
-      .server_index = 1, .state = ReplicaState::kVoting, .generation = 0, .boot_id = 1, .position = 7};
+  Identity identity = MakeIdentity({.is_learner = false, .member_id = 0});
+  PeerHeader header{.member_index = 1, .state = ReplicaState::kVoting, .boot_id = 1, .position = 7};
   ASSERT_TRUE(identity.ObserveHeader(header));
   header.boot_id = 2;
   header.boot_position = 6;

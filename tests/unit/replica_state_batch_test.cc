@@ -28,14 +28,13 @@ class StateBatchTest : public ::testing::Test, public SimulatedStore {
     return {host,
             *store,
             {.history_lifetime = 0s},
-            Identity(host, *store, {}, {.is_learner = false}, "s0:1", [](const Error&) {})};
+            Identity(host, *store, {}, {.is_learner = false, .member_id = 0}, "s0:1", [](const Error&) {})};
   }
 
   void SetUp() override {
     replica.identity.StartVoting();
     for (const uint32_t peer_index : {1, 2}) {
-      replica.identity.ObserveHeader(
-          {.server_index = peer_index, .state = ReplicaState::kVoting, .generation = 0});
+      replica.identity.ObserveHeader({.member_index = peer_index, .state = ReplicaState::kVoting});
     }
   }
 

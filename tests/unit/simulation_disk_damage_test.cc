@@ -182,7 +182,7 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
     GetServer(0).Crash(CrashType::kProcess);
     disk.GetImage().is_superblock_unreadable = true;
     GetServer(0).Start();
-    while (!disk.HasSetAsideVolume() || !(co_await GetStatus(0)).space.has_joined) co_await Sleep(100us);
+    while (!disk.HasSetAsideVolume() || !(co_await GetStatus(0)).member_id) co_await Sleep(100us);
     disk.SetCapacity(4U << 20U);
     while (!(co_await GetStatus(0)).is_full) co_await Sleep(100ms);
     co_await Sleep(10s);

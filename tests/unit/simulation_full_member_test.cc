@@ -417,7 +417,7 @@ TEST_F(FullMemberTest, ReplacementThatIsTooSmallDoesNotJoin) {
     const ServerStatus status = co_await GetStatus(1);
     EXPECT_NE(status.state, ReplicaState::kVoting);
     EXPECT_GT(status.space.required_capacity_bytes, kFileCount * kFrameBytes);
-    EXPECT_EQ((co_await GetStatus(0)).membership.GetEpoch(), 0);
+    EXPECT_EQ((co_await GetStatus(0)).membership.epoch, 0);
     EXPECT_EQ((co_await GetSize()).total_bytes, capacity.total_bytes);
     co_await PublishFrames(1);
     co_await RemoveFrames();

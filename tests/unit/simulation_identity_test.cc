@@ -139,7 +139,7 @@ TEST_F(SimulatedIdentityTest, SalvagesAnIndexThatIsDamagedAmongKeysOfAnotherSet)
     co_await Sleep(10s);
     const auto status = co_await CallReplica(client_.GetSession().cluster.GetSet(0), 0, StatusRequest{});
     EXPECT_EQ(status.value().state, ReplicaState::kVoting);
-    EXPECT_EQ(status.value().membership.GetEpoch(), 0);
+    EXPECT_EQ(status.value().membership.epoch, 0);
     EXPECT_EQ(status.value().lost_key_count, 0);
   };
   ExpectCorrectRun(scenario());

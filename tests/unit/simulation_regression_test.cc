@@ -344,7 +344,7 @@ TEST_F(SimulatedRegressionTest, IdleClientFindsAReplacedServerWhileAnotherOneIsD
     co_await Execute(other_, {.type = kPublish, .location = {kRootId, "file"}});
     co_await other_.GetSession().Drain();
     GetServer(0).Crash(CrashType::kProcess);
-    EXPECT_TRUE(co_await AnnounceReplacement(client_.GetSession(), 0, {{Member{1, "new:1"}}}));
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 0, "new:1"));
     GetServer(0).TakeOver(cluster_.AddReplacement(0, "new:1"));
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
     GetServer(1).Crash(CrashType::kProcess);

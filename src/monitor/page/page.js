@@ -147,6 +147,7 @@ function renderProblems() {
 function renderReport() {
   setText("cluster", `cluster ${report.cluster_id}`);
   setText("voting", `${report.voting_count} of ${report.servers.length}`);
+  setText("spares", `${report.free_spare_count} of ${report.spares.length}`);
   setText("capacity", formatIfKnown(report.capacity_bytes, (capacity) =>
     `${formatBytes(report.free_bytes)} of ${formatBytes(capacity)} (${Math.floor(100 * report.free_bytes / Math.max(capacity, 1))}%)`));
   setText("pending", formatIfKnown(report.repair_count, (count) => count.toLocaleString("en")));

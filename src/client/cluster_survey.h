@@ -1,0 +1,58 @@
+// The status of every server, whatever its role, and the latest membership of each set that they report.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rpc/cluster_client.h"
+#include "rpc/server_connection.h"
+
+namespace mendfs {
+
+class ClusterSurvey {
+ public:
+  explicit ClusterSurvey(ClusterClient& cluster) : cluster_(cluster) {}
+
+  // Asks all servers again, and merges their memberships into the sets of the ClusterClient. One caller at a
+  // time.
+  Task<> Refresh();
+  // The same, but in a cluster without spares it asks only the set that names the server, if one does. The
+  // other servers then count as unreachable.
+  Task<> RefreshForServer(size_t server_index);
+
+  size_t GetMemberCount() const { return cluster_.map.GetMemberCount(); }
+  const Membership& GetMembership(size_t set_index) const;
+  const Member& GetMember(size_t member_index) const;
+  // Returns the member index at which some set names the server.
+  std::optional<size_t> FindMemberIndex(size_t server_index) const;
+  // Returns null if the server has not answered.
+  const ServerStatus* FindServerStatus(size_t server_index) const;
+  // Returns null unless the member's server has answered with the member's store.
+  const ServerStatus* FindMemberStatus(size_t member_index) const;
+  // The member votes in the latest epoch of its set.
+  bool IsVoting(size_t member_index) const;
+  size_t CountVoters(size_t set_index) const;
+  // A learner at `member_index` would have its sources: both peers, or a sole survivor that precedes it.
+  bool HasSources(size_t member_index) const;
+  // All members vote, and have no old blobs left to copy.
+  bool IsSetComplete(size_t set_index) const;
+
+ private:
+  struct Server {
+    std::optional<ServerConnection> connection;
+    std::optional<ServerStatus> status;
+    bool was_asked = false;
+  };
+
+  Task<> AskServers(std::optional<size_t> set_index);
+  // By server index.
+  std::map<size_t, std::string> ListAddresses(std::optional<size_t> set_index) const;
+  Task<> AskServer(Server& server);
+
+  ClusterClient& cluster_;
+  std::map<size_t, Server> servers_;
+};
+
+}  // namespace mendfs

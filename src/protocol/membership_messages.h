@@ -1,0 +1,55 @@
+// The messages that change the members of a set. They need the admin key.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "cluster/membership.h"
+
+namespace mendfs {
+
+struct ProposalNumber {
+  uint64_t round = 0;
+  uint64_t proposer = 0;  // Random.
+
+  auto operator<=>(const ProposalNumber&) const = default;
+};
+
+// A member's state as a Paxos acceptor of the next epoch's membership. It is stored in this encoding.
+struct MembershipVote {
+  ProposalNumber promise;
+  ProposalNumber accepted_number;
+  std::optional<Membership> accepted;
+};
+
+struct ProposeMembershipReply {
+  MembershipVote vote;            // After the request. It was granted if the promise is its number.
+  bool is_sole_survivor = false;  // See Identity::IsSoleSurvivor.
+};
+
+// A prepare, or with `successor` an accept, for the membership that follows `epoch`.
+struct ProposeMembershipRequest {
+  using Reply = ProposeMembershipReply;
+  Epoch epoch = 0;
+  ProposalNumber number;
+  std::optional<Membership> successor;
+};
+
+// An operator asks a spare to replace a member. The reply is the reason for a refusal, or empty once the
+// claim is durable.
+struct ClaimMemberRequest {
+  using Reply = std::string;
+  uint32_t member_index = 0;
+  MemberId member_id = 0;
+};
+
+// How far a peer's log is known to have been synced. It is stored in this encoding.
+struct PeerPosition {
+  MemberId member_id = 0;
+  uint64_t boot_id = 0;
+  uint64_t position = 0;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,31 @@
+// What a retired member does with its store: it serves its successor, or empties it to rejoin.
+#pragma once
+
+#include "replica/acceptor.h"
+#include "replica/replica.h"
+#include "server/node.h"
+
+namespace mendfs {
+
+// Changes no record.
+class RetiredStore {
+ public:
+  // REQUIRES: `metadata` is that of a retired member that has voted.
+  RetiredStore(Scheduler& scheduler, Store& store, const NodeOptions& options, ReplicaMetadata metadata);
+
+  Task<Outcome<HandoverReply>> ReadHandoverPage(const HandoverRequest& request);
+
+ private:
+  // The records are exactly those with which the member cast its last vote.
+  bool CanHandOver(const HandoverRequest& request) const;
+
+  Replica replica_;
+  LeaseTable leases_;  // Stays empty.
+  Acceptor acceptor_{replica_, leases_};
+};
+
+Task<Outcome<ReadBlobsRequest::Reply>> ReadRetiredBlobs(Store& store, const ReadBlobsRequest& request);
+// Erases every row but the replica's metadata, and every counter. The blobs stay. May be repeated.
+Task<> DiscardRows(Store& store);
+
+}  // namespace mendfs

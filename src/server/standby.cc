@@ -1,0 +1,334 @@
+#include "server/standby.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/test_hooks.h"
+#include "client/heal_barrier.h"
+#include "register/membership_proposer.h"
+#include "replica/set_space.h"
+#include "rpc/call.h"
+#include "rpc/rpc_server.h"
+#include "server/replacement_policy.h"
+#include "server/request_rules.h"
+#include "server/retired_store.h"
+
+namespace mendfs {
+namespace {
+
+class Standby {
+ public:
+  Standby(Scheduler& scheduler, Network& network, Disk& disk, Store& store, const NodeOptions& options,
+          ReplicaMetadata metadata)
+      : scheduler_(scheduler),
+        disk_(disk),
+        store_(store),
+        options_(options),
+        metadata_(std::move(metadata)),
+        cluster_(scheduler, network, options.cluster_map, options.timing),
+        rpc_server_([this](const Caller& caller, Request request) {
+          tasks_.Spawn(Serve(caller, std::move(request)));
+        }) {
+    if (!IsEnabled(SafetyRule::kClaimIsDurable)) metadata_.claim.reset();
+    // The tables of a learner are incomplete.
+    if (metadata_.member_id && (!metadata_.is_learner || !IsEnabled(SafetyRule::kPredecessorWasVoter)))
+      retired_store_.emplace(scheduler, store, options, metadata_);
+    if (metadata_.member_id) GetSet(metadata_.member_index).MergeMembership(metadata_.membership);
+    if (metadata_.claim) GetSet(metadata_.claim->member_index).MergeMembership(metadata_.claim->base);
+  }
+
+  Task<Result<>> Run() {
+    CO_RETURN_IF_ERROR(
+        rpc_server_.Listen(cluster_.network, options_.GetListenAddress(), options_.MakeIdentity()));
+    spdlog::info("server {} listens on {}, {}", options_.server_index, options_.GetListenAddress(),
+                 metadata_.member_id ? "retired from its set" : "with an empty store");
+    while (true) {
+      co_await survey_.RefreshForServer(options_.server_index);
+      ObserveSurvey();
+      if (metadata_.member_id) OfferBlobs();
+      if (!metadata_.claim) CO_RETURN_IF_ERROR(co_await ChooseAction());
+      if (metadata_.claim) co_await AdvanceClaim(*metadata_.claim);
+      if (metadata_.IsMember()) co_return {};
+      if (store_.GetSpaceLevel() != SpaceLevel::kExhausted) store_.StartSync();  // Shows a disk that hangs.
+      const Timing& timing = options_.timing;
+      const Duration interval =
+          metadata_.claim || IsNamed() ? timing.digest_interval / 2 : timing.survey_interval;
+      co_await wake_.Wait(scheduler_.GetTime() + interval / 2 + scheduler_.DrawDuration(interval));
+    }
+  }
+
+ private:
+  ReplicaSet& GetSet(size_t member_index) { return cluster_.GetSet(member_index / kReplicaCount); }
+  bool IsNamed() const { return survey_.FindMemberIndex(options_.server_index).has_value(); }
+
+  Task<> SaveDurably() {
+    SaveMetadata(store_, metadata_);
+    co_await store_.WaitUntilDurable(store_.GetPosition());
+  }
+
+  void ObserveSurvey() {
+    const bool was_limited = policy_.IsLimited();
+    policy_.ObserveSurvey(scheduler_.GetTime());
+    if (policy_.IsLimited() && !was_limited) {
+      CountBranch("too many silent members");
+      spdlog::warn("too many members are silent at once; until that has ended, only dead disks are replaced");
+    }
+  }
+
+  void OfferBlobs() {
+    const OfferBlobsRequest offer{metadata_.server_index, options_.GetAdvertisedAddress()};
+    const TimePoint deadline = scheduler_.GetTime() + options_.timing.round_timeout;
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      tasks_.Spawn(CallReplica(GetSet(metadata_.member_index), index, offer, deadline));
+  }
+
+  Task<Result<>> ChooseAction() {
+    if (const std::optional<size_t> member_index = survey_.FindMemberIndex(options_.server_index)) {
+      CO_RETURN_IF_ERROR(CheckAddress(survey_.GetMember(*member_index), options_.GetAdvertisedAddress()));
+      if (!metadata_.member_id) {
+        co_await ClaimOwnIndex(*member_index);
+        co_return {};
+      }
+      // Otherwise the survey may only assume the initial membership.
+      if (survey_.HasSources(*member_index))
+        co_return MakeError(ESTALE, "the server has joined a set since this directory was written");
+    }
+    required_capacity_bytes_ = 0;
+    for (const Replacement& replacement : ListCandidates()) {
+      if (!metadata_.claim && CheckCandidate(survey_, replacement.member_index))
+        co_await StoreClaim(replacement);
+    }
+    if (metadata_.claim) co_return {};
+    if (metadata_.member_id) co_return CheckRelease();
+    co_await DeleteOldStoresIfRedundant();
+    co_return {};
+  }
+
+  Task<> ClaimOwnIndex(size_t member_index) {
+    const StoreSpace space = store_.GetSpace();
+    const uint64_t required_bytes = ComputeRequiredBytes(survey_, member_index, space);
+    if (!survey_.HasSources(member_index)) co_return;
+    if (required_bytes <= space.capacity_bytes) {
+      required_capacity_bytes_ = 0;
+      co_await StoreClaim({member_index, JoinCause::kEmptyDisk});
+    } else if (std::exchange(required_capacity_bytes_, required_bytes) == 0) {
+      CountBranch("replacement disk is too small");
+      spdlog::error(
+          "this server does not join its set: its disk has {} bytes, and the data of the set needs {} bytes",
+          space.capacity_bytes, required_bytes);
+    }
+  }
+
+  std::vector<Replacement> ListCandidates() const {
+    std::vector<Replacement> replacements = policy_.ListDueReplacements();
+    if (HasMoreThanSuccessor()) replacements.push_back({metadata_.member_index, JoinCause::kReturn});
+    return replacements;
+  }
+
+  // A spare has taken over while this server was silent, and has copied less than this store holds. Until the
+  // spare votes, it may need the records of this store.
+  bool HasMoreThanSuccessor() const {
+    if (!metadata_.member_id || !survey_.IsVoting(metadata_.member_index) ||
+        survey_.GetMember(metadata_.member_index).cause != JoinCause::kSilence)
+      return false;
+    const ServerStatus& successor = *survey_.FindMemberStatus(metadata_.member_index);
+    return successor.missing_blob_age_nanoseconds.value_or(INT64_MAX) >
+               options_.timing.max_backlog_age.count() &&
+           successor.blob_bytes < store_.GetStatistics().blob_bytes;
+  }
+
+  Result<> CheckCandidate(const ClusterSurvey& survey, size_t member_index) const {
+    const size_t own_set_index = metadata_.member_index / kReplicaCount;
+    if (metadata_.member_id && member_index / kReplicaCount != own_set_index)
+      return MakeError(EBUSY, "it keeps its data until set {} has three copies again", own_set_index);
+    return CheckReplacement(survey, member_index, store_.GetSpace(), options_.failure_domain);
+  }
+
+  Task<> StoreClaim(Replacement replacement) {
+    CountBranch("member claimed");
+    barrier_.CancelAll();
+    has_passed_barriers_ = false;
+    const Member& member = survey_.GetMember(replacement.member_index);
+    const bool is_own_index = member.server_index == options_.server_index;
+    const bool keeps_id = is_own_index && !IsEnabled(SafetyRule::kNewStoreGetsNewId);
+    metadata_.claim = {static_cast<uint32_t>(replacement.member_index),
+                       survey_.GetMembership(replacement.member_index / kReplicaCount),
+                       {keeps_id ? member.id : DrawMemberId(scheduler_), metadata_.server_index,
+                        is_own_index ? member.address : options_.GetAdvertisedAddress(), replacement.cause}};
+    co_await SaveDurably();
+  }
+
+  // Proposes the claim while it is still needed, and otherwise the same members, which ends it too.
+  Task<> AdvanceClaim(MemberClaim claim) {
+    const size_t replica_index = claim.member_index % kReplicaCount;
+    ReplicaSet& set = GetSet(claim.member_index);
+    const Membership& latest = set.GetMembership();
+    const bool has_sources = survey_.HasSources(claim.member_index);
+    if (latest.epoch == claim.base.epoch &&
+        (has_sources || survey_.CountVoters(claim.member_index / kReplicaCount) >= kQuorumSize)) {
+      const JoinCause cause = claim.successor.cause;
+      const bool needs_absence = cause == JoinCause::kSilence || cause == JoinCause::kDeadDisk;
+      const bool is_needed = has_sources && (!needs_absence || IsAbsent(survey_, claim.member_index));
+      co_await store_.WaitUntilDurable(store_.GetPosition());  // An operator's claim may be new.
+      std::ignore = co_await ProposeMembership(
+          set, claim.base,
+          is_needed ? claim.base.MakeSuccessor(replica_index, claim.successor) : claim.base.MakeSuccessor());
+    }
+    if (latest.members[replica_index].id == claim.successor.id) {
+      co_await JoinSet(claim, latest);
+    } else if (latest.epoch > claim.base.epoch) {
+      CountBranch("claim ended without a replacement");
+      metadata_.claim.reset();
+      co_await SaveDurably();
+    }
+  }
+
+  Task<> JoinSet(const MemberClaim& claim, Membership membership) {
+    CountBranch("standby joins a set");
+    spdlog::info("set {} enters epoch {}: {}", claim.member_index / kReplicaCount, membership.epoch,
+                 DescribeChange(claim.base, membership));
+    if (metadata_.member_id) {
+      CountBranch("retired member rejoins");
+      tasks_.CancelAll();
+      retired_store_.reset();
+      metadata_.is_learner = true;  // The records are about to be incomplete.
+      co_await SaveDurably();
+      if (IsEnabled(SafetyRule::kRejoinDiscardsRecords)) co_await DiscardRows(store_);
+    }
+    const Member& predecessor = claim.base.members[claim.member_index % kReplicaCount];
+    metadata_ = {.cluster_id = metadata_.cluster_id,
+                 .set_count = metadata_.set_count,
+                 .server_index = metadata_.server_index,
+                 .member_id = claim.successor.id,
+                 .member_index = claim.member_index,
+                 .membership = std::move(membership),
+                 .has_old_blobs = store_.GetStatistics().blob_count > 0};
+    if (predecessor.server_index != metadata_.server_index) metadata_.predecessor = predecessor;
+    co_await SaveDurably();
+  }
+
+  Result<> CheckRelease() {
+    const size_t set_index = metadata_.member_index / kReplicaCount;
+    if (has_passed_barriers_ || !IsEnabled(SafetyRule::kReleaseNeedsBarriers)) {
+      CountBranch("retired member released");
+      spdlog::info("set {} has three copies without this server, which erases its store and becomes a spare",
+                   set_index);
+      return MakeError(kReleaseCode);
+    }
+    if (barrier_.IsEmpty() && survey_.IsSetComplete(set_index)) barrier_.Spawn(PassReleaseBarriers());
+    return {};
+  }
+
+  Task<> PassReleaseBarriers() {
+    has_passed_barriers_ = (co_await PassHealBarriers(GetSet(metadata_.member_index))).has_value();
+    if (has_passed_barriers_) wake_.NotifyAll();
+  }
+
+  // An unusable store may have belonged to any set.
+  Task<> DeleteOldStoresIfRedundant() {
+    const auto is_complete = [this](size_t set_index) { return survey_.IsSetComplete(set_index); };
+    if (has_deleted_old_stores_ ||
+        !std::ranges::all_of(std::views::iota(size_t{0}, cluster_.GetSetCount()), is_complete))
+      co_return;
+    has_deleted_old_stores_ = true;
+    if (const Result<> result = co_await DeleteSetAsideStores(disk_); !result)
+      spdlog::warn("cannot delete the store that was set aside: {}", FormatError(result.error()));
+  }
+
+  Task<Result<>> HandleClaim(const ClaimMemberRequest& request) {
+    const size_t index = request.member_index;
+    ClusterSurvey survey(cluster_);
+    co_await survey.Refresh();
+    if (metadata_.claim || metadata_.IsMember() || IsNamed())
+      co_return MakeError(EBUSY, "it is joining a set");
+    if (index >= survey_.GetMemberCount() || survey_.GetMember(index).id != request.member_id)
+      co_return MakeError(EAGAIN, "the members of the set have changed");
+    CO_RETURN_IF_ERROR(CheckCandidate(survey, index));
+    co_await StoreClaim({index, JoinCause::kOperator});
+    wake_.NotifyAll();
+    co_return {};
+  }
+
+  ReplicaState GetState() const {
+    if (store_.GetSyncLatency().pending >= options_.timing.disk_stall_timeout) return ReplicaState::kStalled;
+    if (metadata_.IsRetired()) return ReplicaState::kRetired;
+    return metadata_.claim || metadata_.member_id || IsNamed() ? ReplicaState::kRebuilding
+                                                               : ReplicaState::kSpare;
+  }
+
+  ServerStatus GetStatus() {
+    const StoreStatistics statistics = store_.GetStatistics();
+    ServerStatus status{.state = GetState(),
+                        .member_id = metadata_.member_id,
+                        .member_index = metadata_.member_index,
+                        .membership = metadata_.membership,
+                        .failure_domain = options_.failure_domain,
+                        .is_replacement_limited = policy_.IsLimited(),
+                        .uptime_nanoseconds = (scheduler_.GetTime() - start_time_).count(),
+                        .capacity_bytes = statistics.capacity_bytes,
+                        .free_bytes = statistics.free_bytes,
+                        .space = SetSpace(store_).MakeReport(),
+                        .blob_count = statistics.blob_count,
+                        .blob_bytes = statistics.blob_bytes};
+    status.space.required_capacity_bytes = required_capacity_bytes_;
+    if (metadata_.member_id) status.membership = GetSet(metadata_.member_index).GetMembership();
+    return status;
+  }
+
+  Task<> Serve(Caller caller, Request request) {
+    const auto reply = [&]<typename Reply>(const Outcome<Reply>& outcome) {
+      rpc_server_.SendReply(caller, {}, outcome);
+    };
+    const auto refuse = [&](Status status) { reply(Outcome<EmptyReply>(tl::unexpected(status))); };
+    const auto* read = std::get_if<ReadBlobsRequest>(&request);
+    if (!IsWellFormed(request)) {
+      refuse(Status::kMalformed);
+    } else if (NeedsAdminKey(request) && caller.role != Role::kAdmin) {
+      refuse(Status::kForbidden);
+    } else if (!rpc_server_.HasCapacity(caller)) {
+      refuse(Status::kBusy);
+    } else if (std::holds_alternative<StatusRequest>(request)) {
+      reply(Outcome<ServerStatus>(GetStatus()));
+    } else if (const auto* claim = std::get_if<ClaimMemberRequest>(&request)) {
+      const Result<> result = co_await HandleClaim(*claim);
+      reply(Outcome<std::string>(result ? "" : result.error().message));
+    } else if (const auto* handover = std::get_if<HandoverRequest>(&request);
+               handover != nullptr && retired_store_) {
+      reply(co_await retired_store_->ReadHandoverPage(*handover));
+    } else if (read != nullptr && metadata_.member_id) {
+      reply(co_await ReadRetiredBlobs(store_, *read));
+    } else {
+      refuse(Status::kRebuilding);
+    }
+  }
+
+  Scheduler& scheduler_;
+  Disk& disk_;
+  Store& store_;
+  const NodeOptions& options_;
+  ReplicaMetadata metadata_;
+  const TimePoint start_time_ = scheduler_.GetTime();
+  ClusterClient cluster_;
+  ClusterSurvey survey_{cluster_};
+  ReplacementPolicy policy_{survey_, options_.timing.replace_after};
+  uint64_t required_capacity_bytes_ = 0;
+  bool has_passed_barriers_ = false;
+  bool has_deleted_old_stores_ = false;
+  Signal wake_{scheduler_};
+  std::optional<RetiredStore> retired_store_;
+  RpcServer rpc_server_;
+  TaskScope barrier_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Result<>> RunStandby(Scheduler& scheduler, Network& network, Disk& disk, Store& store,
+                          const NodeOptions& options, ReplicaMetadata metadata) {
+  Standby standby(scheduler, network, disk, store, options, std::move(metadata));
+  co_return co_await standby.Run();
+}
+
+}  // namespace mendfs
