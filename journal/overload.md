@@ -59,6 +59,8 @@ On a real farm, 4,195 idle mounts still reported a restarted server as unreachab
 
 ## Not done
 
+- **The test of a saturated server CPU fails at `86f7d87`:** it keeps 86% of the peak rate, against the 90% that it demands. It kept 97% before directory summaries moved into the inode. A run of 20 s
+  showed these further requests for a publish: 3 pings, 2 to 3 reads of the directory, 2 reports of open files, and 1 to 3 shard reads for overtaken changes.
 - **A saturated client machine keeps 56% of its peak rate** when a round takes about a second, without errors. The servers cannot see that delay, and settle its changes. The next step is a ping that
   states the client's delay, with a limit, so that one slow client cannot defer the settling of dead ones for long.
 - **A client whose own machine is saturated may report a large probe as lost.**
