@@ -148,6 +148,7 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   } else if (const auto call = calls_.find(header.id); call != calls_.end()) {
     call->second->HandleReply(replica_index, header, decoder);
   }
+  if (header.status == Status::kRebuilding) SearchMembersIfLost();
   if (header.epoch > membership_.epoch) channels_[replica_index].SendPing();
 }
 
@@ -216,6 +217,7 @@ Duration ReplicaSet::ScaleSilence(Duration limit) const {
 void ReplicaSet::HandleDisconnect(size_t replica_index, DisconnectType type) {
   for (const auto& [id, call] : std::map(calls_.begin(), calls_.end()))
     call->HandleDisconnect(replica_index, type);
+  SearchMembersIfLost();
 }
 
 }  // namespace mendfs

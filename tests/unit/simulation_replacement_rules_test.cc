@@ -67,9 +67,10 @@ class RuleRun : public SparesRun {
   // Server 1 accepts a write and loses its disk. The accept reaches server 0 after the rebuild.
   Task<bool> DeliverAnAcceptAfterARebuild() {
     const FileId file_id = co_await Execute(writer_, {.type = kPublish, .location = {kRootId, "file"}});
+    co_await Sleep(2s);  // No background change of the file may be in flight.
     co_await Execute(writer_, {.type = kAppend, .file_id = file_id, .bytes = "a"});
     co_await Sleep(20ms);
-    cluster_.fabric.conditions.keepalive_timeout = 1h;
+    cluster_.fabric.conditions.keepalive_timeout = 5s;
     Block(writer_.host, {0, 2});
     bool is_acknowledged = false;
     const auto append = [&]() -> Task<> {
@@ -79,6 +80,7 @@ class RuleRun : public SparesRun {
     writer_.tasks.Spawn(append());
     co_await Sleep(20ms);
     Block(writer_.host, {1});
+    writer_.host.MakeVirtual();
     writer_.host.SetFrozen(true);
     LoseDisk(1);
     GetServer(1).Start();
@@ -88,7 +90,7 @@ class RuleRun : public SparesRun {
     }
     Block(GetServer(0).host, {1, 2});
     Unblock(writer_.host, {0});
-    co_await Sleep(10ms);
+    co_await Sleep(600ms);  // Until the retransmission.
     writer_.host.SetFrozen(false);
     while (!writer_.tasks.IsEmpty()) co_await Sleep(100us);
     GetServer(0).Crash(CrashType::kProcess);
@@ -235,6 +237,7 @@ INSTANTIATE_TEST_SUITE_P(
         RuleCase{"MembershipAdoptsAccepted", kMembershipAdoptsAccepted, &RuleRun::ProposeAfterASilentChoice},
         RuleCase{"ClaimIsDurable", kClaimIsDurable, &RuleRun::LoseAPeerRightAfterAReplacement},
         RuleCase{"NewStoreGetsNewId", kNewStoreGetsNewId, &RuleRun::DeliverAnAcceptAfterARebuild},
+        RuleCase{"VotesShareEpoch", kVotesShareEpoch, &RuleRun::DeliverAnAcceptAfterARebuild},
         RuleCase{"PredecessorWasVoter", kPredecessorWasVoter, &RuleRun::OfferTheStoreOfALearner},
         RuleCase{"PredecessorIsDirect", kPredecessorIsDirect, &RuleRun::OfferTheStoreOfAnEarlierMember},
         RuleCase{"PredecessorLogIsChecked", kPredecessorLogIsChecked, &RuleRun::OfferABackup},

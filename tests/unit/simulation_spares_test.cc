@@ -264,6 +264,11 @@ TEST_F(ThreeSparesTest, OldConfigurationsWorkAfterAllMembersAreReplaced) {
     EXPECT_TRUE(co_await WaitForState(0, ReplicaState::kSpare));
     for (const size_t index : {1, 2}) GetServer(index).Start();
     co_await Sleep(20s);
+    // A caller that asks single replicas never waits for a quorum.
+    ReplicaSet& set = cluster_.AddClient("single calls").GetSession().cluster.GetSet(0);
+    for (const size_t index : {0, 1, 2}) std::ignore = co_await CallReplica(set, index, PingRequest{});
+    co_await Sleep(100ms);
+    EXPECT_TRUE(co_await CallReplica(set, 0, PingRequest{}));
     EXPECT_TRUE(co_await GetCapacity(cluster_.AddClient("df").GetSession()));
     EXPECT_TRUE(co_await CheckConsistency(cluster_.AddClient("fsck", Role::kAdmin).GetSession()));
   };
