@@ -12,7 +12,7 @@ from tree_layout import TOGGLE_SUFFIX
 from verdict import Verdict, group_by
 
 CHANGE_OPERATIONS = {"create", "write_frame", "write_cells", "truncate", "append", "rename", "unlink",
-                     "mkdir", "rmdir", "chmod"}
+                     "mkdir", "rmdir", "chmod", "link"}
 # All others must work on a full disk, and so must a rename over an existing name.
 ALLOCATING_OPERATIONS = CHANGE_OPERATIONS - {"unlink", "rmdir"} | {"open_shared", "lock"}
 # Well below the documented "about 48 KiB" that pass a path that drops large packets.
@@ -27,6 +27,8 @@ PROGRESS_INTERVAL_SECONDS = 5
 LATENCY_LIMIT_SECONDS = 0.2
 # By kind, how long a fault must last to explain an unavailability error.
 MINIMUM_FAULT_SECONDS = {"quorum": 0, "outage": 0, "partition": 0, "client": 0, "freeze": 30}
+# Even with `outage_timeout`, a change in flight can end with EIO after this much silence.
+SILENT_CHANGE_SECONDS = 30
 # The documented bound for any call, including one that is in progress when the quorum is lost.
 FIRST_REFUSAL_LIMIT_SECONDS = 8
 # For a call that starts inside an outage.
@@ -56,8 +58,14 @@ def may_be_large_transfer(call: Call) -> bool:
             or call.operation in ("read_cells", "write_cells") and call.path.endswith(".large.cells"))
 
 
-def is_unavailability_excused(call: Call, faults: list[Fault]) -> bool:
-    minimum_durations = {"client": 0} if call.error in DISCONNECTION_ERRORS else MINIMUM_FAULT_SECONDS
+def is_unavailability_excused(call: Call, faults: list[Fault], outage_timeout: float) -> bool:
+    minimum_durations: dict[str, float] = dict(MINIMUM_FAULT_SECONDS)
+    if call.error in DISCONNECTION_ERRORS:
+        minimum_durations = {"client": 0}
+    elif call.end - call.start < outage_timeout:
+        minimum_durations = {"client": 0}
+        if call.error == "EIO":
+            minimum_durations |= {"partition": SILENT_CHANGE_SECONDS, "freeze": SILENT_CHANGE_SECONDS}
     if call.error == "EIO" and may_be_large_transfer(call):
         minimum_durations = minimum_durations | {"mtu": 0}
     return any(fault.end - fault.start >= minimum_durations.get(fault.kind, math.inf)
@@ -111,7 +119,7 @@ def could_be_unlinked(call: Call, removals: dict[str, list[Call]]) -> bool:
 
 
 def check_errors(calls: list[Call], faults: list[Fault] | None, holds: dict[Call, Hold],
-                 verdict: Verdict) -> None:
+                 outage_timeout: float, verdict: Verdict) -> None:
     """Without `faults`, any error that some fault could explain is accepted."""
     removals = index_removals(calls)
     for call in calls:
@@ -120,15 +128,16 @@ def check_errors(calls: list[Call], faults: list[Fault] | None, holds: dict[Call
             verdict.require(faults is None or could_expire(call, faults), "open_files",
                             "an open file was lost although its mount could renew it", call)
         elif call in holds and call.error in ("", "EIO"):
-            verdict.require(not call.error or faults is None or is_unavailability_excused(call, faults)
+            verdict.require(not call.error or faults is None
+                            or is_unavailability_excused(call, faults, outage_timeout)
                             or holds[call].could_be_evicted(call.end, faults), "held_locks",
                             "no fault explains the error under a lock", holds[call].lock, call)
         elif call.error == "ENOSPC" or is_lack_of_space(call, faults):
             verdict.require(is_lack_of_space(call, faults) and not replaces_name(call, removals),
                             "full_disks", "no disk was full, or the call must work on a full disk", call)
         elif call.error in UNAVAILABILITY_ERRORS:
-            verdict.require(faults is None or is_unavailability_excused(call, faults), "availability",
-                            "no fault explains the error", call)
+            verdict.require(faults is None or is_unavailability_excused(call, faults, outage_timeout),
+                            "availability", "no fault explains the error", call)
         elif call.error:
             verdict.require(is_posix_outcome(call), "error_codes", "the call cannot have this error", call)
         else:

@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 
 from bulk_workload import run_bulk_clients
-from call_log import HOLDER_SUFFIX, load_calls
+from call_log import HOLDER_SUFFIX, SUMMARY_SUFFIX, load_calls
 from client_workload import read_back_tree, run_client
 from fault_log import load_faults
 from record_check import check_record, report_verdict
@@ -27,13 +27,18 @@ def parse_arguments() -> argparse.Namespace:
     commands = parser.add_subparsers(required=True)
 
     run = commands.add_parser("run", help="check a local cluster whose processes fail; needs root")
-    run.set_defaults(function=run_local_check, is_partial=False)
+    run.set_defaults(function=run_local_check, profile="process")
     partial = commands.add_parser("run-partial", help="check one whose disks and links fail; needs root")
-    partial.set_defaults(function=run_local_check, is_partial=True)
-    partial.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="default: every fault")
+    partial.set_defaults(function=run_local_check, profile="partial")
+    month = commands.add_parser("run-month", help="check one with spares through a month; needs root")
+    month.set_defaults(function=run_local_check, profile="month")
+    for command in (partial, month):
+        command.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="default: every fault")
     for command in (run, partial):
-        command.add_argument("size", choices=["small", "full"], help="full is longer and asserts latencies")
         command.add_argument("--duration", type=float, help="seconds; every fault occurs at least once")
+    month.set_defaults(duration=None)
+    for command in (run, partial, month):
+        command.add_argument("size", choices=["small", "full"], help="full is longer and asserts latencies")
         command.add_argument("--directory", type=Path, help="a new directory for the records and the logs")
 
     record = commands.add_parser("record", help="run clients on one mount")
@@ -53,12 +58,12 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("id", type=parse_recorder_id, help="unique among the mounts of a run")
     for command in (record, status):
         command.add_argument("duration", type=float, help="seconds; a file RECORDS/stop ends it earlier")
-    record.add_argument("--clients", type=int, default=4, help="the number of processes, besides one holder")
+    record.add_argument("--clients", type=int, default=4, help="processes, besides two for locks and links")
     bulk.add_argument("duration", type=float, help="seconds")
     bulk.add_argument("--threads", type=int, default=64)
     status.add_argument("config", help="the cluster's configuration file")
     status.add_argument("--mendfs", default="mendfs", help="the executable")
-    for command in (run, partial, record):
+    for command in (run, partial, month, record):
         command.add_argument("--seed", type=int, default=1)
 
     check = commands.add_parser("check", help="check the merged records")
@@ -68,6 +73,7 @@ def parse_arguments() -> argparse.Namespace:
                        help="a bound in seconds on the difference between any two recorders' clocks")
     check.add_argument("--faults", type=Path, help="fault intervals, needed to check availability")
     check.add_argument("--assert-latency", action="store_true")
+    check.add_argument("--outage-timeout", type=float, default=0, help="the option of all mounts")
     return parser.parse_args()
 
 
@@ -75,17 +81,22 @@ def run_local_check(arguments: argparse.Namespace) -> int:
     sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
     from local_run import LocalRun, RunSize
 
+    # The arguments are the counts of sets, mounts and clients per mount, the duration and a long fault's.
     size = {
-        (False, "small"): RunSize(2, 3, 3, duration_seconds=0, long_fault_seconds=2, asserts_latency=False),
-        (False, "full"): RunSize(3, 4, 5, duration_seconds=300, long_fault_seconds=13, asserts_latency=True),
-        (True, "small"): RunSize(2, 3, 2, duration_seconds=0, long_fault_seconds=6, asserts_latency=False),
-        (True, "full"): RunSize(2, 4, 4, duration_seconds=0, long_fault_seconds=20, asserts_latency=True),
-    }[arguments.is_partial, arguments.size]
+        ("process", "small"): RunSize(2, 3, 3, 0, 2, asserts_latency=False),
+        ("process", "full"): RunSize(3, 4, 5, 300, 13, asserts_latency=True),
+        ("partial", "small"): RunSize(2, 3, 2, 0, 6, asserts_latency=False),
+        ("partial", "full"): RunSize(2, 4, 4, 0, 20, asserts_latency=True),
+        ("month", "small"): RunSize(1, 2, 2, 0, 13, asserts_latency=False),
+        ("month", "full"): RunSize(2, 4, 4, 0, 60, asserts_latency=True, day_count=30),
+    }[arguments.profile, arguments.size]
     size.duration_seconds = arguments.duration or size.duration_seconds
     with tempfile.TemporaryDirectory(prefix="mendfs-promises-") as directory:
         run = LocalRun((arguments.directory or Path(directory)).resolve(), size, arguments.seed)
-        return report_verdict(run.run_partial_faults(arguments.only) if arguments.is_partial
-                              else run.run_process_faults())
+        if arguments.profile == "process":
+            return report_verdict(run.run_process_faults())
+        run_faults = run.run_month if arguments.profile == "month" else run.run_partial_faults
+        return report_verdict(run_faults(arguments.only))
 
 
 def record_clients(arguments: argparse.Namespace) -> int:
@@ -97,7 +108,7 @@ def record_clients(arguments: argparse.Namespace) -> int:
     arguments.records.mkdir(parents=True, exist_ok=True)
     processes = [multiprocessing.Process(target=run_client, args=(
         tree, arguments.records, arguments.id + suffix, arguments.duration, arguments.seed))
-        for suffix in [*(f"-{index}" for index in range(arguments.clients)), HOLDER_SUFFIX]]
+        for suffix in [*(f"-{index}" for index in range(arguments.clients)), HOLDER_SUFFIX, SUMMARY_SUFFIX]]
     for process in processes:
         process.start()
     for process in processes:
@@ -126,7 +137,7 @@ def record_read_back(arguments: argparse.Namespace) -> int:
 def check_directory(arguments: argparse.Namespace) -> int:
     calls = load_calls(arguments.records.rglob("*.calls"), arguments.clock_offset)
     faults = load_faults(arguments.faults) if arguments.faults else None
-    verdict = check_record(calls, faults, arguments.assert_latency)
+    verdict = check_record(calls, faults, arguments.assert_latency, outage_timeout=arguments.outage_timeout)
     verdict.figures["clock_offset"] = arguments.clock_offset
     return report_verdict(verdict)
 

@@ -10,25 +10,19 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from call_log import DISCONNECTION_ERRORS, HOLDER_SUFFIX, READ_BACK_CLIENT, CallLog, get_time
+from call_log import DISCONNECTION_ERRORS, HOLDER_SUFFIX, READ_BACK_CLIENT, SUMMARY_SUFFIX, CallLog, get_time
 from holder_workload import HolderWorkload
 from payload import INVALID_PREFIX
 from recorded_mount import CELL_COUNT, LOG_RECORD_SIZE, OpenFile, RecordedMount, open_tree
-from tree_layout import INDEXES, MODE_DIRECTORIES, MOVED_DIRECTORIES, SHARED_FRAME_SUFFIX, TOGGLE_SUFFIX
+from summary_workload import SummaryWorkload
+from tree_layout import (INDEXES, MODE_DIRECTORIES, MOVED_DIRECTORIES, SHARED_FRAME_SUFFIX, TOGGLE_SUFFIX,
+                         is_change_window)
 
 # All clients move to new directories at this interval, which bounds the size of listings and logs.
 GENERATION_SECONDS = 15
-# Idle objects are read all the time but changed only in a window, so that leases and kernel caches form.
-IDLE_PERIOD_SECONDS = 4.5
-CHANGE_WINDOW_SECONDS = 0.3
 RECONNECTION_TIMEOUT_SECONDS = 120
 MEAN_PAUSE_SECONDS = 0.003
 HELD_FILE_LIMIT = 8
-
-
-def is_change_window(index: int) -> bool:
-    return (get_time() + index * IDLE_PERIOD_SECONDS / len(INDEXES)) % IDLE_PERIOD_SECONDS \
-        < CHANGE_WINDOW_SECONDS
 
 
 class Workload:
@@ -230,8 +224,9 @@ def run_client(tree: Path, record_directory: Path, client: str, duration_seconds
     log = CallLog(record_directory, client)
     generator = random.Random(f"{seed} {client}")
     tokens = (f"{client}.{number}" for number in itertools.count())
-    workload_class: type[Workload | HolderWorkload] = (
-        HolderWorkload if client.endswith(HOLDER_SUFFIX) else Workload)
+    workload_class: type[Workload | HolderWorkload | SummaryWorkload] = (
+        HolderWorkload if client.endswith(HOLDER_SUFFIX)
+        else SummaryWorkload if client.endswith(SUMMARY_SUFFIX) else Workload)
     deadline = time.monotonic() + duration_seconds
     while time.monotonic() < deadline:
         root_descriptor = open_tree(tree, RECONNECTION_TIMEOUT_SECONDS)

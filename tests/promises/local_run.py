@@ -3,6 +3,7 @@
 import os
 import subprocess
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,6 +13,8 @@ from disk_cluster import DiskCluster
 from fault_driver import FaultDriver, get_recorder_id
 from fault_log import FaultLog, load_faults
 from local_cluster import MENDFS_BINARY, Cluster, run_mendfs
+from month_cluster import OUTAGE_TIMEOUT_SECONDS, MonthCluster
+from month_driver import EVENTS, MONTH_EVENTS, MonthDriver
 from partial_fault_driver import FAULTS, PartialFaultDriver
 from record_check import check_record
 from recorder_commands import make_recorder_command, run_recorders
@@ -19,6 +22,7 @@ from tree_layout import TREE_NAME, create_tree
 from verdict import Verdict
 
 LAST_FAULTS_TIMEOUT_SECONDS = 1800
+MONTH_SPARE_COUNT = 3
 
 
 @dataclass
@@ -29,6 +33,7 @@ class RunSize:
     duration_seconds: float
     long_fault_seconds: float
     asserts_latency: bool
+    day_count: int = 0
 
 
 class LocalRun:
@@ -49,17 +54,11 @@ class LocalRun:
         with Cluster(self._cluster_directory, size.set_count, size.mount_count) as cluster:
             driver = FaultDriver(cluster, FaultLog(self._fault_path), self._seed, size.long_fault_seconds)
             create_tree(cluster.mounts[0] / TREE_NAME, "driver")
-            status_command = make_recorder_command(
-                "record-status", self._record_directory, self._maximum_duration_seconds, cluster.config,
-                f"--mendfs={MENDFS_BINARY}")
-            commands = [*self._make_commands(cluster.mounts), status_command]
-            with run_recorders(commands, self._record_directory):
+            with self._record_with_status(cluster):
                 driver.run_faults(size.duration_seconds)
             self._verdict.figures["load_average"] = round(os.getloadavg()[0])
             driver.kill_everything()
-            read_back_tree(cluster.mounts[-1] / TREE_NAME, self._record_directory)
-            cluster.wait_for_heal()
-            self._check_fsck(run_mendfs("fsck", "--config", cluster.config, check=False, timeout_seconds=300))
+            self._check_final_state(cluster)
         return self._check_record(cluster.find_crashes())
 
     def run_partial_faults(self, names: Sequence[str]) -> Verdict:
@@ -84,6 +83,37 @@ class LocalRun:
                 self._verdict.require(False, "recovery", f"the run ended early: {error!r}")
         return self._check_record(cluster.find_crashes())
 
+    def run_month(self, names: Sequence[str]) -> Verdict:
+        """Without `names`, it runs every event of the month."""
+        size = self._size
+        if unknown_names := set(names) - set(EVENTS):
+            raise ValueError(f"the events {sorted(unknown_names)} are not among {list(EVENTS)}")
+        cluster = MonthCluster(self._cluster_directory, size.set_count, size.mount_count, MONTH_SPARE_COUNT)
+        with cluster.run_on_loop_disks():
+            driver = MonthDriver(cluster, FaultLog(self._fault_path), self._seed, size.long_fault_seconds,
+                                 self._verdict)
+            create_tree(cluster.mounts[0] / TREE_NAME, "driver")
+            try:
+                with self._record_with_status(cluster):
+                    driver.run_month(names or MONTH_EVENTS, size.day_count)
+                self._verdict.figures["load_average"] = round(os.getloadavg()[0])
+                driver.kill_everything()
+                self._check_final_state(cluster)
+            except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
+                self._verdict.require(False, "recovery", f"the run ended early: {error!r}")
+        return self._check_record(cluster.find_crashes(), OUTAGE_TIMEOUT_SECONDS)
+
+    def _record_with_status(self, cluster: Cluster) -> AbstractContextManager[None]:
+        status_command = make_recorder_command(
+            "record-status", self._record_directory, self._maximum_duration_seconds, cluster.config,
+            f"--mendfs={MENDFS_BINARY}")
+        return run_recorders([*self._make_commands(cluster.mounts), status_command], self._record_directory)
+
+    def _check_final_state(self, cluster: Cluster) -> None:
+        read_back_tree(cluster.mounts[-1] / TREE_NAME, self._record_directory)
+        cluster.wait_for_heal()
+        self._check_fsck(run_mendfs("fsck", "--config", cluster.config, check=False, timeout_seconds=300))
+
     def _make_commands(self, mounts: Sequence[Path]) -> list[list[str]]:
         return [make_recorder_command(
             "record", self._record_directory, f"--clients={self._size.clients_per_mount}",
@@ -93,8 +123,9 @@ class LocalRun:
     def _check_fsck(self, fsck: subprocess.CompletedProcess[str]) -> None:
         self._verdict.require(fsck.returncode == 0, "fsck", fsck.stdout[-2000:] + fsck.stderr[-500:])
 
-    def _check_record(self, crashes: list[str]) -> Verdict:
+    def _check_record(self, crashes: list[str], outage_timeout: float = 0) -> Verdict:
         self._verdict.require(not crashes, "no_crash", f"see the logs {crashes}")
         self._verdict.figures["seed"] = self._seed
         calls = load_calls(self._record_directory.glob("*.calls"), clock_offset=0)
-        return check_record(calls, load_faults(self._fault_path), self._size.asserts_latency, self._verdict)
+        return check_record(calls, load_faults(self._fault_path), self._size.asserts_latency, self._verdict,
+                            outage_timeout)

@@ -124,6 +124,21 @@ class RecordedMount:
     def get_mode(self, path: str) -> int:
         return self._record("get_mode", path, lambda: stat.S_IMODE(os.stat(path, dir_fd=self._root).st_mode))
 
+    def get_summary(self, path: str, opens: bool) -> None:
+        """Records the link count and the modification time. `opens` requires a directory."""
+        def read_attributes() -> list[int]:
+            if opens:
+                descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY, dir_fd=self._root)
+                try:
+                    attributes = os.fstat(descriptor)
+                finally:
+                    os.close(descriptor)
+            else:
+                attributes = os.stat(path, dir_fd=self._root)
+            return [attributes.st_nlink, attributes.st_mtime_ns]
+
+        self._record("get_summary", path, read_attributes, opens=opens)
+
     def set_mode(self, path: str, mode: int) -> None:
         self._record("chmod", path, lambda: os.chmod(path, mode, dir_fd=self._root), mode=mode)
 
@@ -142,6 +157,10 @@ class RecordedMount:
         self._record("rename", source,
                      lambda: os.rename(source, destination, src_dir_fd=self._root, dst_dir_fd=self._root),
                      destination=destination, **arguments)
+
+    def link_file(self, target: str, path: str) -> None:
+        self._record("link", path,
+                     lambda: os.link(target, path, src_dir_fd=self._root, dst_dir_fd=self._root))
 
     def unlink_file(self, path: str) -> None:
         self._record("unlink", path, lambda: os.unlink(path, dir_fd=self._root))

@@ -32,6 +32,15 @@ def poll_status(record_directory: Path, command: Sequence[str], duration_seconds
         time.sleep(POLL_PAUSE_SECONDS)
 
 
+def measure_health(calls: list[Call]) -> dict[str, float]:
+    """Returns the seconds in each health. A verdict counts from the start of its call to that of the next."""
+    seconds = dict.fromkeys(HEALTH_ORDER, 0.0)
+    for call, next_call in zip(calls, calls[1:]):
+        if call.result in seconds:
+            seconds[call.result] += next_call.start - call.start
+    return {health: round(duration, 1) for health, duration in seconds.items()}
+
+
 def check_status(calls: list[Call], faults: list[Fault], asserts_latency: bool, verdict: Verdict) -> None:
     """A slow machine can cause a false alarm, so those are checked only with the time limits."""
     for call in (call for call in calls if not call.error):

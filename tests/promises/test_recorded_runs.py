@@ -19,6 +19,12 @@ PARTIAL_FAULT_GROUPS = {
     "flapping_links": ["flap_client_link", "move_drop_between_servers"],
     "wrong_peers": ["redirect_address", "use_wrong_configuration", "send_malformed_bytes"],
 }
+MONTH_EVENT_GROUPS = {
+    "dead_disk": ["fail_disk", "rot_bytes"],
+    "hung_disk": ["hang_disk"],
+    "returning_servers": ["return_early", "replace_live_server"],
+    "interrupted_repairs": ["interrupt_catch_up", "interrupt_rebuild", "cut_power"],
+}
 
 
 @pytest.mark.timeout(600)
@@ -31,6 +37,12 @@ def test_promises_hold_under_every_fault():
 @pytest.mark.parametrize("fault_names", PARTIAL_FAULT_GROUPS.values(), ids=PARTIAL_FAULT_GROUPS)
 def test_promises_hold_under_partial_faults(fault_names):
     run_command(*COMMAND, "run-partial", "small", "--only", *fault_names, timeout_seconds=590)
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("event_names", MONTH_EVENT_GROUPS.values(), ids=MONTH_EVENT_GROUPS)
+def test_no_call_fails_in_the_events_of_a_month(event_names):
+    run_command(*COMMAND, "run-month", "small", "--only", *event_names, timeout_seconds=590)
 
 
 def test_separate_recorders_are_merged_and_a_lost_frame_is_found(tmp_path):

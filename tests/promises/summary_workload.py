@@ -1,0 +1,48 @@
+"""A client that changes and reads the attributes that may lag: link counts and a directory's times."""
+
+import random
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable
+
+from recorded_mount import RecordedMount
+from tree_layout import INDEXES, LINKED_FILE, SUMMARY_DIRECTORIES, is_change_window
+
+OWN_NAME_LIMIT = 2
+PAUSE_SECONDS = 0.02
+# Opening a directory refreshes the mount's attributes, which would hide a lag if it were frequent.
+OPEN_PROBABILITY = 0.01
+
+
+class SummaryWorkload:
+    def __init__(self, mount: RecordedMount, create_token: Callable[[], str], generator: random.Random):
+        self._mount = mount
+        self._create_token = create_token
+        self._random = generator
+        # By the path whose link count they raise.
+        self._own_names: dict[str, deque[str]] = defaultdict(deque)
+
+    def run_step(self) -> None:
+        """Raises the OSError of the first call that fails."""
+        time.sleep(PAUSE_SECONDS)
+        index = self._random.choice(INDEXES)
+        path = LINKED_FILE if self._random.random() < 0.2 else SUMMARY_DIRECTORIES[index]
+        if is_change_window(0 if path == LINKED_FILE else index):
+            self._change_link_count(path)
+        self._mount.get_summary(path, opens=path != LINKED_FILE and self._random.random() < OPEN_PROBABILITY)
+
+    def close_files(self) -> None:
+        """It keeps no file open."""
+
+    def _change_link_count(self, path: str) -> None:
+        names = self._own_names[path]
+        if len(names) > self._random.randrange(OWN_NAME_LIMIT):
+            remove_name = self._mount.unlink_file if path == LINKED_FILE else self._mount.remove_directory
+            remove_name(names.popleft())
+            return
+        name = f"{path}{'.' if path == LINKED_FILE else '/'}{self._create_token()}"
+        if path == LINKED_FILE:
+            self._mount.link_file(path, name)
+        else:
+            self._mount.make_directory(name)
+        names.append(name)
