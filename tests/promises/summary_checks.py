@@ -76,7 +76,7 @@ def check_link_counts(observations: list[Call], changes: list[Change], verdict: 
 def check_directory_times(observations: list[Call], changes: list[Change], verdict: Verdict) -> None:
     """A time that anyone saw before a change began is outdated by it. This needs no correct wall clock."""
     start_times = [change.call.start for change in changes]
-    for calls in group_by(observations, lambda call: call.result[1]).values():
+    for calls in group_by(observations, lambda call: int(call.result[1])).values():
         first_index = bisect_right(start_times, min(call.deadline for call in calls))
         for call in calls:
             later_changes = changes[first_index:bisect_right(start_times, call.start)]
