@@ -4,6 +4,7 @@ import random
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from recorded_mount import RecordedMount
 from tree_layout import INDEXES, LINKED_FILE, SUMMARY_DIRECTORIES, is_change_window
@@ -14,13 +15,13 @@ PAUSE_SECONDS = 0.02
 OPEN_PROBABILITY = 0.01
 
 
+@dataclass
 class SummaryWorkload:
-    def __init__(self, mount: RecordedMount, create_token: Callable[[], str], generator: random.Random):
-        self._mount = mount
-        self._create_token = create_token
-        self._random = generator
-        # By the path whose link count they raise.
-        self._own_names: dict[str, deque[str]] = defaultdict(deque)
+    _mount: RecordedMount
+    _create_token: Callable[[], str]
+    _random: random.Random
+    # By the path whose link count they raise.
+    _own_names: dict[str, deque[str]] = field(default_factory=lambda: defaultdict(deque))
 
     def run_step(self) -> None:
         """Raises the OSError of the first call that fails."""
