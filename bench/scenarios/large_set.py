@@ -13,7 +13,7 @@ MIN_RATE_RATIO = 0.75
 MAX_IDLE_MEMORY_MIB = 50
 MAX_MEMORY_MIB = 1024
 MAX_RESTART_SECONDS = 10
-MAX_REBUILD_SECONDS = 300
+MAX_REBUILD_SECONDS = 30
 # The measured runs are long enough to include the dropping of tombstones, which starts after 30 s.
 MEASURED_SECONDS = 60
 

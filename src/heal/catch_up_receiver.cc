@@ -1,7 +1,11 @@
 #include "heal/catch_up_receiver.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/test_hooks.h"
 #include "heal/peer_header_check.h"
@@ -14,31 +18,37 @@ namespace {
 
 constexpr uint64_t kMaxFetchedBlobBytes = uint64_t{1} << 20U;
 
-// Only the first record of each key, which is the latest.
+// A few seconds of a log that was written at full load.
+constexpr size_t kInstalledVersionCount = size_t{1} << 20U;
+constexpr size_t kLongLogRequestBytes = size_t{32} << 10U;
+
+// Only the first record of each key, which is the latest, and none that is known to be installed.
 struct DecodedRecords {
-  std::vector<uint32_t> request_indexes;
   std::vector<Key> keys;
   std::vector<ReceivedRecord> records;
+  std::vector<uint32_t> request_indexes;
+  std::vector<uint64_t> hashes;
   std::vector<Key> guard_keys;  // Of the entries, without duplicates.
 };
 
-std::optional<DecodedRecords> DecodeRecords(std::string_view packed_records) {
+std::optional<DecodedRecords> DecodeRecords(std::string_view packed_records,
+                                            const InstalledVersions* installed) {
   const Result<std::vector<RowView>> rows = UnpackRows(packed_records);
   if (!rows || rows->size() > kMaxBatchCount) return std::nullopt;
   DecodedRecords decoded;
-  decoded.keys.reserve(rows->size());
-  decoded.records.reserve(rows->size());
   absl::flat_hash_set<std::string_view> keys(rows->size());
   for (uint32_t index = 0; index < rows->size(); ++index) {
     const RowView& row = (*rows)[index];
-    if (!keys.insert(row.key).second) continue;
-    decoded.request_indexes.push_back(index);
+    const uint64_t hash = ComputeChecksum(row.value, ComputeChecksum(row.key, 0));
+    if (!keys.insert(row.key).second || (installed != nullptr && installed->Contains(hash))) continue;
     const Result<Record> record = Decode<Record>(row.value);
     std::optional<ReceivedRecord> received = record ? DecodeReceivedRecord(row.key, *record) : std::nullopt;
     if (!received) return std::nullopt;
     received->holders.set();
     decoded.keys.emplace_back(row.key);
     decoded.records.push_back(std::move(*received));
+    decoded.request_indexes.push_back(index);
+    decoded.hashes.push_back(hash);
     if (GetKind(row.key) == KeyKind::kEntry) decoded.guard_keys.push_back(GetGuardKey(row.key));
   }
   std::ranges::sort(decoded.guard_keys);
@@ -48,29 +58,52 @@ std::optional<DecodedRecords> DecodeRecords(std::string_view packed_records) {
 
 }  // namespace
 
+struct CatchUpReceiver::Page {
+  size_t peer_index = 0;
+  Clock clock = 0;
+  StateBatch batch;
+  DecodedRecords decoded;
+  std::vector<uint32_t> refused_indexes;
+};
+
 Task<Outcome<CatchUpReply>> CatchUpReceiver::HandleCatchUp(const CatchUpRequest& request) {
   Replica& replica = context_.replica;
-  std::optional<DecodedRecords> decoded = co_await ComputeOnRepairThread(
-      replica.store, [packed_records = request.packed_records] { return DecodeRecords(packed_records); });
-  if (!decoded) co_return tl::unexpected(Status::kMalformed);
-  if (!std::ranges::all_of(decoded->keys, [&](const Key& key) { return context_.IsInOwnSet(key); }))
-    co_return tl::unexpected(Status::kWrongSet);
   if (const Status status = CheckPeerHeader(replica, request.header); status != Status::kOk)
     co_return tl::unexpected(status);
   if (replica.identity.GetClock().GetAge(request.clock) > replica.timing.history_lifetime / 2)
     replica.drop_pause_expiry = context_.scheduler.GetTime() + replica.timing.round_timeout;
-  Page page{request.header.member_index % kReplicaCount,
-            request.clock,
-            {replica.records, std::move(decoded->keys)},
-            std::move(decoded->records)};
-  if (!co_await FetchMissingGuards(page.peer_index, std::move(decoded->guard_keys)))
+  if (!installed_versions_ && request.packed_records.size() >= LimitScanRowCount(kLongLogRequestBytes))
+    installed_versions_ = std::make_shared<InstalledVersions>(LimitScanRowCount(kInstalledVersionCount));
+  const size_t peer_index = request.header.member_index % kReplicaCount;
+  if (peer_index == replica.identity.GetPeerIndexes()[0]) {
+    const absl::Cleanup finish_page = [this, leading_clock = leading_clocks_.insert(request.clock)] {
+      leading_clocks_.erase(leading_clock);
+      leading_page_finished_.NotifyAll();
+    };
+    co_return co_await InstallPage(request, peer_index);
+  }
+  // The two peers log a record up to this much apart.
+  const auto max_skew = static_cast<Clock>((3 * replica.timing.digest_interval).count());
+  while (!leading_clocks_.empty() && *leading_clocks_.rbegin() + max_skew >= request.clock)
+    co_await leading_page_finished_.Wait();
+  co_return co_await InstallPage(request, peer_index);
+}
+
+Task<Outcome<CatchUpReply>> CatchUpReceiver::InstallPage(const CatchUpRequest& request, size_t peer_index) {
+  Replica& replica = context_.replica;
+  auto decode = [packed_records = request.packed_records, installed = installed_versions_] {
+    return DecodeRecords(packed_records, installed.get());
+  };
+  std::optional<DecodedRecords> decoded = co_await ComputeOnRepairThread(replica.store, std::move(decode));
+  if (!decoded) co_return tl::unexpected(Status::kMalformed);
+  if (!std::ranges::all_of(decoded->keys, [&](const Key& key) { return context_.IsInOwnSet(key); }))
+    co_return tl::unexpected(Status::kWrongSet);
+  if (!co_await FetchMissingGuards(peer_index, std::move(decoded->guard_keys)))
     co_return tl::unexpected(Status::kBusy);
+  Page page{peer_index, request.clock, {replica.records, std::move(decoded->keys)}, std::move(*decoded)};
   for (std::vector<BatchItem> items = page.batch.ListItems(); !items.empty();) {
     if (!co_await InstallSomeRecords(page, items)) co_return tl::unexpected(Status::kBusy);
-    while (!items.empty() && fetched_keys_.contains(page.batch.GetKey(items.front().index)))
-      co_await keys_released_.Wait();
   }
-  for (uint32_t& index : page.refused_indexes) index = decoded->request_indexes[index];
   if (!replica.identity.IsVoterInSameEpoch(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
   const CatchUpReply reply{replica.identity.AnnouncePosition(), std::move(page.refused_indexes),
                            GetCopyClock(replica.store)};
@@ -97,33 +130,28 @@ Task<bool> CatchUpReceiver::InstallSomeRecords(Page& page, std::vector<BatchItem
   std::vector<BatchItem> small_files;
   std::vector<BatchItem> ready;
   for (const BatchItem& item : std::exchange(items, {}))
-    (page.records[item.index].blob_keys.empty() ? ready : small_files).push_back(item);
+    (page.decoded.records[item.index].blob_keys.empty() ? ready : small_files).push_back(item);
   std::vector<BatchItem> files;
   FetchBlobsRequest request;
   uint64_t byte_count = 0;
   const auto add_if_missing = [&](const BatchItem& item) {
-    const ReceivedRecord& received = page.records[item.index];
+    const ReceivedRecord& received = page.decoded.records[item.index];
     if (page.batch.GetState(item.index).version >= received.record.version) return;
-    if (byte_count >= kMaxFetchedBlobBytes || !fetched_keys_.insert(page.batch.GetKey(item.index)).second)
-      return items.push_back(item);
+    if (byte_count >= kMaxFetchedBlobBytes) return items.push_back(item);
     files.push_back(item);
     for (const std::string& blob_key : received.blob_keys)
       byte_count += GetBlobId(request.blob_keys.emplace_back(blob_key)).size;
   };
-  bool is_installed = co_await context_.VisitStates(page.batch, small_files, add_if_missing);
+  if (!co_await context_.VisitStates(page.batch, small_files, add_if_missing)) co_return false;
   std::vector<std::string> unloaded_blob_keys;
   std::ranges::copy_if(
       request.blob_keys, std::back_inserter(unloaded_blob_keys),
       [&](const std::string& blob_key) { return !store.TryLoadRow(Table::kBlobs, blob_key); });
-  is_installed = is_installed && co_await FetchBlobs(page, files, std::move(request));
+  if (!co_await FetchBlobs(page, files, std::move(request))) co_return false;
   const RowPins pins = co_await store.PinRows(Table::kBlobs, std::move(unloaded_blob_keys));
   ready.insert(ready.end(), files.begin(), files.end());
   const auto install_record = [&](BatchItem& item) { InstallOrRefuse(page, item); };
-  is_installed =
-      is_installed && co_await context_.VisitStates(page.batch, ready, install_record, KeyAccess::kChange);
-  for (const BatchItem& file : files) fetched_keys_.erase(page.batch.GetKey(file.index));
-  keys_released_.NotifyAll();
-  co_return is_installed;
+  co_return co_await context_.VisitStates(page.batch, ready, install_record, KeyAccess::kChange);
 }
 
 Task<bool> CatchUpReceiver::FetchBlobs(Page& page, std::span<const BatchItem> files,
@@ -134,7 +162,7 @@ Task<bool> CatchUpReceiver::FetchBlobs(Page& page, std::span<const BatchItem> fi
   if (!reply || reply->size() != blob_count) co_return false;
   auto blob = reply->begin();
   for (const BatchItem& file : files) {
-    ReceivedRecord& received = page.records[file.index];
+    ReceivedRecord& received = page.decoded.records[file.index];
     std::vector<BlobBytes> blobs(received.blob_keys.size());
     for (BlobBytes& bytes : blobs) bytes = std::move(*blob++).value_or(BlobBytes());
     received.SetBlobs(std::move(blobs));
@@ -144,7 +172,7 @@ Task<bool> CatchUpReceiver::FetchBlobs(Page& page, std::span<const BatchItem> fi
 
 void CatchUpReceiver::InstallOrRefuse(Page& page, BatchItem& item) {
   Replica& replica = context_.replica;
-  ReceivedRecord& received = page.records[item.index];
+  ReceivedRecord& received = page.decoded.records[item.index];
   item.version = page.batch.GetState(item.index).version;
   if (item.version >= received.record.version) return;
   // A tombstone above the record was queued after the sender had it, and so with a clock above that of the
@@ -153,12 +181,13 @@ void CatchUpReceiver::InstallOrRefuse(Page& page, BatchItem& item) {
                                   replica.lost_keys.Contains(page.batch.GetKey(item.index));
   if (!item.version.HasRecord() && may_lack_tombstone && IsEnabled(SafetyRule::kOldRecordsCheckHorizon)) {
     CountBranch("logged record is older than the horizon");
-    page.refused_indexes.push_back(item.index);
+    page.refused_indexes.push_back(page.decoded.request_indexes[item.index]);
     return;
   }
   CountBranch("logged record installed");
   replica.MarkCatchingUp();
   InstallRecord(replica, page.batch, item, received);
+  if (installed_versions_) installed_versions_->Add(page.decoded.hashes[item.index]);
 }
 
 }  // namespace mendfs

@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kRowsPerScan = 32;
 // Covers the index lookups, blob reads and syncs that a request waits for.
-constexpr size_t kMaxConcurrentRequests = 6;
+constexpr size_t kMaxConcurrentRequests = 12;
 
 // Consecutive rows of the log, which travel in one request.
 struct Page {

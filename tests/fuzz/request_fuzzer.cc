@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/checksum.h"
+#include "protocol/packed_rows.h"
 #include "protocol/value_rules.h"
 #include "rpc/call.h"
 #include "support/simulated_cluster.h"
@@ -85,6 +86,8 @@ std::vector<Request> MakeValidRequests() {
   const Inode inode{.mode = S_IFREG, .size = 8, .extent_map = {{{.blob = blob}}, {{{0, 8}, blob}}}};
   const Entry entry{
       link, Creation{{.mode = S_IFREG}}, {{.intent_keys = {inode_key}, .displaced_link = link}}};
+  std::string packed_records;
+  AppendPackedRow({inode_key, Encode(Record{blob.version, Encode(Value{.content = inode})})}, packed_records);
   return {
       ReadRequest{inode_key, LeaseCondition::kIfStable, Ballot{}, false, {{entry_key, blob.version}}},
       ReadShardsRequest{{GetGuardKey(entry_key)}},
@@ -99,6 +102,9 @@ std::vector<Request> MakeValidRequests() {
       FindSilentHoldersRequest{inode_key},
       CountOtherUsersRequest{1, link.file_id},
       DigestRequest{{.member_index = 2, .state = ReplicaState::kVoting}, {{inode_key, blob.version, true}}},
+      CatchUpRequest{{.member_index = 2, .state = ReplicaState::kVoting}, 1, packed_records},
+      FetchBlobsRequest{{MakeBlobKey(inode_key, blob)}},
+      ReadRangeRequest{{}, entry_key, 1, {{inode_key, 1}, {entry_key, 2}}},
       FetchRequest{{inode_key, entry_key}}};
 }
 
