@@ -67,6 +67,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"pause all clients", &FaultInjector::PauseAllClients, false},
       {"limit accepts to one replica", &FaultInjector::LimitAcceptsToOneReplica, false},
       {"stop beyond the history lifetime", &FaultInjector::StopBeyondHistoryLifetime, true},
+      {"interrupt a catch-up", &FaultInjector::InterruptCatchUp, false},
       {"isolate all servers beyond all timers", &FaultInjector::IsolateServersBeyondAllTimers, false},
       {"replace a machine", &FaultInjector::ReplaceMachine, true, DiskDamage::kEndsWithRebuild},
       {"zero the last batch", &FaultInjector::ZeroLastBatch, false, DiskDamage::kLatent},
@@ -83,7 +84,9 @@ bool FaultInjector::AreUnknownOutcomesAtLimit() const {
 }
 
 std::vector<uint32_t> FaultInjector::DrawFaultWeights() {
-  if (scenario_.workload.focus != Focus::kOneFile) {
+  const bool is_focused = scenario_.workload.focus == Focus::kOneFile;
+  if (!is_focused && (scenario_.spare_use != SpareUse::kNone ||
+                      scenario_.fault_level != FaultLevel::kUnrestricted || !random_.DrawChance(0.08))) {
     std::vector<uint32_t> weights = DrawWeights(random_, GetFaultTypes().size());
     const bool replaces_silence = scenario_.spare_use == SpareUse::kReplaceSilentServers;
     for (size_t index = 0; scenario_.spare_use != SpareUse::kNone && index < weights.size(); ++index) {
@@ -96,8 +99,10 @@ std::vector<uint32_t> FaultInjector::DrawFaultWeights() {
     return weights;
   }
   const auto fault =
-      random_.DrawOneOf({&FaultInjector::PauseAllClients, &FaultInjector::PauseAllClients,
-                         &FaultInjector::SeparatePeers, &FaultInjector::LimitAcceptsToOneReplica});
+      !is_focused
+          ? &FaultInjector::InterruptCatchUp
+          : random_.DrawOneOf({&FaultInjector::PauseAllClients, &FaultInjector::PauseAllClients,
+                               &FaultInjector::SeparatePeers, &FaultInjector::LimitAcceptsToOneReplica});
   std::vector<uint32_t> weights;
   for (const FaultType& type : GetFaultTypes()) weights.push_back(type.inject == fault ? 1 : 0);
   return weights;

@@ -106,6 +106,8 @@ class FaultInjector {
   Task<> RollBackDisk(size_t server_index);
   Task<> PauseAllClients(size_t server_index);
   Task<> LimitAcceptsToOneReplica(size_t server_index);
+  Task<> InterruptCatchUp(size_t server_index);
+  Task<> WaitForCatchUpProgress(size_t source_index, size_t server_index);
   Task<> StopBeyondHistoryLifetime(size_t server_index);
   Task<> IsolateServersBeyondAllTimers(size_t server_index);
   // Not one of GetFaultTypes.
@@ -128,6 +130,7 @@ class FaultInjector {
   std::vector<uint64_t> capacities_;  // By server, in bytes.
   bool has_damaged_disk_ = false;
   bool is_replacing_ = false;
+  bool is_catch_up_interrupted_ = false;
   bool has_isolated_all_servers_ = false;
   TaskGroup active_faults_;
 };
