@@ -1,5 +1,7 @@
 # Repairing millions of small files
 
+The missed log has since replaced most of this path; see [repair-streams.md](repair-streams.md).
+
 **Problem.** The target is 50,000 files/s under load. The first healer sent one digest of 256 keys at a time, both peers
 pushed the same keys, each blob was a request of its own, and every cold key was a RocksDB lookup on the event loop.
 A published file is three records (inode, name, tombstone of the temporary name) and one blob.
