@@ -137,7 +137,10 @@ Task<bool> CatchUpReceiver::InstallSomeRecords(Page& page, std::vector<BatchItem
   const auto add_if_missing = [&](const BatchItem& item) {
     const ReceivedRecord& received = page.decoded.records[item.index];
     if (page.batch.GetState(item.index).version >= received.record.version) return;
-    if (byte_count >= kMaxFetchedBlobBytes) return items.push_back(item);
+    if (byte_count >= kMaxFetchedBlobBytes) {
+      items.push_back(item);
+      return;
+    }
     files.push_back(item);
     for (const std::string& blob_key : received.blob_keys)
       byte_count += GetBlobId(request.blob_keys.emplace_back(blob_key)).size;

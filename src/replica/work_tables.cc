@@ -109,7 +109,10 @@ void WorkTables::EndDeferral(const Key& key, KeyState& state) {
 void WorkTables::EndDeferralWithLog(const Key& key, KeyState& state, std::string_view row) {
   MENDFS_CHECK(state.pending_peers.count() == 1);
   const auto peer_index = static_cast<size_t>(std::countr_zero(state.pending_peers.to_ulong()));
-  if (!missed_log_.TryAdd(peer_index, {key, row}, state.traits.file_bytes)) return EndDeferral(key, state);
+  if (!missed_log_.TryAdd(peer_index, {key, row}, state.traits.file_bytes)) {
+    EndDeferral(key, state);
+    return;
+  }
   CountIfDeferred(state, -1);
   state.is_deferred = false;
   state.pending_peers.reset();
