@@ -61,6 +61,7 @@ enum class SafetyRule : uint8_t {
   kAuthorsOutlastOutages,
   kSummaryIsRepublished,
   kOvertakenChangeIsRestamped,
+  kStreamedGarbageIsFreed,
 };
 
 // A fault of the simulator waits for this branch.

@@ -64,6 +64,8 @@ struct Timing {
   Duration request_step = 2ms;
   // Background work yields to requests after this long. See journal/heal-pacing.md.
   Duration repair_step = 400us;
+  // A bulk copy sizes its transfers to take this long, which bounds its queue on a slow link.
+  Duration blob_transfer_duration = 20ms;
   // The next three are measured on a QuorumClock.
   // A file without links that no client has reported as open stays for this long after its last change.
   Duration orphan_lifetime = 10s;

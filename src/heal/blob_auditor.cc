@@ -21,22 +21,25 @@ constexpr size_t kMaxConcurrentPages = 4;
 // The search for single copies pauses for this multiple of its own duration.
 constexpr int kPriorityPauseFactor = 4;
 constexpr int kMaxAttemptCount = 8;
-// A large file that keeps changing is audited again only after this many digest intervals per page.
-constexpr double kPauseIntervalsPerPage = 0.1;
-// A file that is unchanged for this many digest intervals waits only for a multiple of its audit's duration.
-constexpr int kQuietIntervalCount = 5;
-constexpr int kQuietPauseFactor = 2;
+// A file that keeps changing is audited again after one digest interval for this many of its pages.
+constexpr size_t kPagesPerPauseInterval = 10;
 // The pause after an audit that found a blob lost doubles from one digest interval up to this many.
 constexpr int kMaxBackoffIntervalCount = 256;
 constexpr size_t kMaxBackoffCount = 262144;
 
 }  // namespace
 
+BlobAuditor::BlobAuditor(HealContext& context, BlobCopier& copier, BlobStream& stream)
+    : context_(context), copier_(copier), stream_(stream) {
+  stream_.audit_copied_file = [this](Key key) { return AuditCopiedFile(std::move(key)); };
+}
+
 Task<> BlobAuditor::Run() {
   TaskGroup audits(context_.scheduler);
   while (true) {
     co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval);
     co_await SweepTable(audits, SweepMode::kBackground);
+    stream_.GetCopiedPages().EvictExpired();
   }
 }
 
@@ -44,7 +47,7 @@ Task<> BlobAuditor::SweepTable(TaskGroup& audits, SweepMode mode) {
   co_await QueueRebuiltFiles(context_.replica);
   TaskGroup batches(context_.scheduler);
   for (TableCursor cursor(context_.replica.store, Table::kAudits, kBatchSize); !cursor.IsAtEnd();) {
-    while (priority_audit_count_ > 0) co_await priority_ended_.Wait();
+    co_await copier_.WaitForPriorityCopies();
     co_await context_.scheduler.YieldIfStepOver();
     batches.Spawn(AuditBatch(co_await cursor.ReadBatch(), audits, mode));
     co_await batches.WaitUntilBelow(kMaxConcurrentBatches);
@@ -54,17 +57,17 @@ Task<> BlobAuditor::SweepTable(TaskGroup& audits, SweepMode mode) {
 
 Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, SweepMode mode) {
   Replica& replica = context_.replica;
-  const RowPins pins_rows = co_await replica.store.PinRows(Table::kAudits, GetKeys(rows));
-  const RowPins pins_records = co_await replica.records.PinRows(GetKeys(rows), KeyAccess::kRead);
+  const RowPins pins = co_await replica.records.PinRows(GetKeys(rows), KeyAccess::kChange);
   if (mode == SweepMode::kBackground) co_await FreeDeletedFiles(rows);
-  const bool has_space = replica.store.GetSpaceLevel() != SpaceLevel::kExhausted;
+  const bool fetches_small_files =
+      replica.store.GetSpaceLevel() != SpaceLevel::kExhausted && !stream_.IsInUse();
   StateBatch batch(replica.records, GetKeys(rows));
   std::vector<BatchItem> small_files;
   for (size_t index = 0; index < rows.size(); ++index) {
     const Row& row = rows[index];
     const auto audit_row = DecodeTrusted<AuditRow>(row.value);
     const bool is_small = !audit_row.may_have_garbage && audit_row.file_bytes <= kMaxSmallFileBytes;
-    if (has_space && is_small && replica.records.GetAudits().Find(row.key) &&
+    if (fetches_small_files && is_small && replica.records.GetAudits().Find(row.key) &&
         !IsBackingOff(row.key, batch.GetState(index).version) && locked_small_files_.insert(row.key).second)
       small_files.push_back({index, batch.GetState(index).version});
   }
@@ -81,7 +84,7 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, SweepMo
       replica.records.GetAudits().Clear(row.key, DecodeTrusted<AuditRow>(row.value));
     if (!replica.records.GetAudits().Find(row.key)) continue;
     co_await audits.WaitUntilBelow(kMaxConcurrentAudits);
-    audits.Spawn(mode == SweepMode::kBackground ? AuditInBackground(std::move(row.key))
+    audits.Spawn(mode == SweepMode::kBackground ? AuditInBackground(std::move(row.key), CopyMode::kStream)
                                                 : CopyUntilComplete(std::move(row.key)));
   }
 }
@@ -124,13 +127,27 @@ Task<> BlobAuditor::PrioritizeSingleCopies() {
   }
 }
 
+Task<std::vector<Key>> BlobAuditor::ListIncompleteFiles(Key begin) {
+  Replica& replica = context_.replica;
+  std::vector<Key> keys;
+  for (TableCursor cursor(replica.store, Table::kAudits, kMaxBatchCount, {std::move(begin)});
+       keys.empty() && !cursor.IsAtEnd();) {
+    keys = GetKeys(co_await cursor.ReadBatch());
+    std::erase_if(keys, [&](const Key& key) { return replica.records.GetAudits().IsKnownComplete(key); });
+    co_await context_.scheduler.YieldIfStepOver();
+  }
+  co_return keys;
+}
+
 Task<> BlobAuditor::AuditFilesQueuedByPeer(size_t peer_index) {
   Replica& replica = context_.replica;
   TaskGroup audits(context_.scheduler);
   for (ListAuditsRequest request;;) {
     const Outcome<std::vector<Key>> keys = co_await CallReplica(context_.GetPeers(), peer_index, request);
     if (!keys || keys->empty() || keys->back() < request.begin) break;
-    request.begin = GetSuccessorKey(keys->back());
+    const KeyRange range{request.begin, GetSuccessorKey(keys->back())};
+    request.begin = range.end;
+    if (stream_.IsInUse() && co_await AreMostFilesListed(range, *keys)) continue;
     const RowPins pins = co_await replica.store.PinRows(Table::kAudits, *keys);
     for (const Key& key : *keys) {
       co_await context_.scheduler.YieldIfStepOver();
@@ -138,37 +155,54 @@ Task<> BlobAuditor::AuditFilesQueuedByPeer(size_t peer_index) {
       if (!row || row->file_bytes == 0) continue;
       CountBranch("file with one copy is audited first");
       co_await audits.WaitUntilBelow(kMaxConcurrentAudits);
-      audits.Spawn(AuditWithPriority(key));
+      audits.Spawn(copier_.RunWithPriority(CopyByKey(key)));
     }
   }
   co_await audits.WaitForAll();
 }
 
-Task<> BlobAuditor::AuditWithPriority(Key key) {
-  ++priority_audit_count_;
-  co_await CopyReferencedBlobs(std::move(key));
-  if (--priority_audit_count_ == 0) priority_ended_.NotifyAll();
+Task<bool> BlobAuditor::AreMostFilesListed(KeyRange range, std::span<const Key> sorted_keys) {
+  const std::vector<Row> rows =
+      co_await context_.replica.store.Scan(Table::kAudits, std::move(range), 2 * sorted_keys.size());
+  const size_t listed_count = std::ranges::count_if(
+      rows, [&](const Row& row) { return std::ranges::binary_search(sorted_keys, row.key); });
+  co_return listed_count >= kBatchSize / 2 && 4 * listed_count >= 3 * rows.size();
 }
 
-// Ends early if the file has become empty, or if it has stopped changing and the audit's cost is covered.
-Task<> BlobAuditor::PauseAfterAudit(const Audit& audit, Duration audit_duration) {
-  const Duration interval = context_.replica.timing.digest_interval;
-  const TimePoint start_time = context_.scheduler.GetTime();
-  const auto pause = interval * (kPauseIntervalsPerPage * static_cast<double>(audit.page_count));
-  const TimePoint end_time = start_time + std::chrono::duration_cast<Duration>(pause);
-  for (TimePoint now = start_time; now < end_time;) {
-    co_await context_.scheduler.Sleep(std::min(end_time - now, interval));
-    const KeyState& state = context_.replica.records.LoadState(audit.key);
-    now = context_.scheduler.GetTime();
-    if (state.traits.file_bytes == 0) co_return;
-    if (state.change_time < now - kQuietIntervalCount * interval &&
-        now - start_time >= kQuietPauseFactor * audit_duration)
-      co_return;
+Task<RowPins> BlobAuditor::PinFile(const Key& key) {
+  return context_.replica.records.PinRows({&key, 1}, KeyAccess::kChange);
+}
+
+Task<> BlobAuditor::EraseBlobs(std::vector<std::string> blob_keys) {
+  const RowPins pins = co_await context_.replica.store.PinRows(Table::kBlobs, blob_keys);
+  for (const std::string& blob_key : blob_keys) context_.replica.store.EraseBlob(blob_key);
+}
+
+Task<> BlobAuditor::CopyByKey(Key key) {
+  const RowPins pins = co_await PinFile(key);
+  co_await CopyReferencedBlobs(std::move(key), CopyMode::kByKey);
+}
+
+Task<> BlobAuditor::AuditCopiedFile(Key key) {
+  CountBranch("stream hands a file to an audit");
+  co_await copied_file_audits_.WaitUntilBelow(kMaxConcurrentAudits);
+  copied_file_audits_.Spawn(AuditInBackground(std::move(key), CopyMode::kNone));
+}
+
+// Each audit of a file under overwrites would otherwise be followed at once by the next.
+Task<> BlobAuditor::WaitWhileFileChanges(const Audit& audit) {
+  Version version = audit.version;
+  for (size_t count = audit.page_count / kPagesPerPauseInterval; count > 0; --count) {
+    const Version previous_version =
+        std::exchange(version, context_.replica.records.LoadState(audit.key).version);
+    if (version == previous_version) co_return;
+    co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval);
   }
 }
 
-Task<Result<>> BlobAuditor::AuditInBackground(Key key) {
+Task<Result<>> BlobAuditor::AuditInBackground(Key key, CopyMode mode) {
   if (locked_small_files_.contains(key) || !background_keys_.insert(key).second) co_return {};
+  const RowPins pins = co_await PinFile(key);
   AuditTable& table = context_.replica.records.GetAudits();
   const std::optional<AuditRow> row = table.Find(key);
   if (const std::optional<ReplacedPages> pages = table.FindReplacedPages(key); row && pages) {
@@ -176,16 +210,15 @@ Task<Result<>> BlobAuditor::AuditInBackground(Key key) {
     if (context_.replica.records.LoadState(key).version > pages->version ||
         co_await WaitUntilChosen(key, pages->version)) {
       CountBranch("replaced pages freed without a full audit");
-      for (const BlobId& id : pages->blob_ids) context_.replica.store.EraseBlob(MakeBlobKey(key, id));
+      co_await EraseBlobs(MakeBlobKeys(key, pages->blob_ids));
       table.Clear(key, *row);
     }
   } else if (row) {
-    const TimePoint start_time = context_.scheduler.GetTime();
-    Audit audit = co_await CopyReferencedBlobs(key);
+    Audit audit = co_await CopyReferencedBlobs(key, mode);
     const bool has_no_garbage =
         !row->may_have_garbage || (audit.has_all_pages && co_await FreeUnreferencedBlobs(audit));
     if (has_no_garbage && audit.has_all_blobs) table.Clear(key, *row);
-    co_await PauseAfterAudit(audit, context_.scheduler.GetTime() - start_time);
+    co_await WaitWhileFileChanges(audit);
   }
   background_keys_.erase(key);
   co_return {};
@@ -218,11 +251,12 @@ Task<> BlobAuditor::RunBarrierSweep() {
 }
 
 Task<Result<>> BlobAuditor::CopyUntilComplete(Key key) {
+  const RowPins pins = co_await PinFile(key);
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     const std::optional<AuditRow> row = context_.replica.records.GetAudits().Find(key);
     if (!row) co_return {};
     if (!locked_small_files_.contains(key)) {
-      const Audit audit = co_await CopyReferencedBlobs(key);
+      const Audit audit = co_await CopyReferencedBlobs(key, CopyMode::kStream);
       // An overwrite that is never chosen would hide an acknowledged blob from the audit.
       if (audit.has_all_blobs && (!row->may_have_garbage || co_await ConfirmChosen(audit))) co_return {};
     }
@@ -240,16 +274,17 @@ Task<bool> BlobAuditor::ConfirmChosen(const Audit& audit) {
 }
 
 Task<Result<Extents>> BlobAuditor::LoadPage(const Audit& audit, const BlobId& page_id) {
-  CO_ASSIGN_OR_RETURN(const BlobBytes bytes, co_await context_.replica.store.ReadBlob(
-                                                 MakeBlobKey(audit.key, page_id), 0, page_id.size));
   co_await context_.scheduler.YieldIfStepOver();
-  co_return DecodePage(bytes.GetView());
+  std::vector<std::string> blob_keys{MakeBlobKey(audit.key, page_id)};
+  if (const std::string* bytes = stream_.GetCopiedPages().Find(blob_keys[0])) co_return DecodePage(*bytes);
+  const auto pages = co_await context_.replica.store.ReadBlobsForRepair(std::move(blob_keys));
+  co_return pages[0] ? DecodePage(pages[0]->GetView()) : MakeError(ENOENT);
 }
 
-Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
+Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key, CopyMode mode) {
   const TimePoint start_time = context_.scheduler.GetTime();
   const Record record = context_.replica.records.LoadRecord(key);
-  Audit audit{std::move(key), record.version};
+  Audit audit{std::move(key), mode, record.version};
   if (IsBackingOff(audit.key, audit.version)) {
     audit.has_all_pages = audit.has_all_blobs = false;
     co_return audit;
@@ -262,7 +297,7 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
   audit.page_count = map.pages.size();
   // Pages come first: a writer soon replaces them, and the peers then free them.
   for (const Page& page : map.pages) audit.referenced_ids.push_back(page.blob);
-  co_await CopyBlobs(audit, audit.referenced_ids);
+  audit.has_all_blobs = co_await CopyBlobs(audit, audit.referenced_ids);
   TaskGroup pages(context_.scheduler);
   for (size_t index = 0; index < map.GetPageCount(); ++index) {
     co_await pages.WaitUntilBelow(kMaxConcurrentPages);
@@ -275,9 +310,19 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key) {
 }
 
 Task<bool> BlobAuditor::CopyBlobs(Audit& audit, std::span<const BlobId> blob_ids) {
+  Store& store = context_.replica.store;
+  const std::vector<std::string> blob_keys = MakeBlobKeys(audit.key, blob_ids);
+  const RowPins pins = co_await store.PinRows(Table::kBlobs, blob_keys);
+  const auto has_all_blobs = [&] {
+    return std::ranges::all_of(blob_keys,
+                               [&](const std::string& blob_key) { return store.HasBlob(blob_key); });
+  };
+  if (has_all_blobs()) co_return true;
+  if (audit.mode == CopyMode::kNone) co_return false;
+  if (audit.mode == CopyMode::kStream) co_await stream_.WaitForBlobs(blob_keys);
   const Result<> result = co_await copier_.CopyMissingBlobs(audit.key, audit.version, blob_ids);
-  audit.has_lost_blob |= HasErrorCode(result, ENOENT);
-  co_return result.has_value();
+  audit.has_lost_blob |= !result;
+  co_return has_all_blobs();
 }
 
 bool BlobAuditor::IsBackingOff(const Key& key, Version version) {
@@ -322,11 +367,12 @@ Task<bool> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
   std::ranges::sort(audit.referenced_ids);
   for (KeyRange range{audit.key, GetPrefixEnd(audit.key)};;) {
     const std::vector<std::string> blob_keys = co_await replica.store.ListBlobs(range, kBatchSize);
-    for (const std::string& blob_key : blob_keys) {
+    std::vector<std::string> garbage_keys;
+    std::ranges::copy_if(blob_keys, std::back_inserter(garbage_keys), [&](const std::string& blob_key) {
       const BlobId id = GetBlobId(blob_key);
-      if (id.version <= audit.version && !std::ranges::binary_search(audit.referenced_ids, id))
-        replica.store.EraseBlob(blob_key);
-    }
+      return id.version <= audit.version && !std::ranges::binary_search(audit.referenced_ids, id);
+    });
+    co_await EraseBlobs(std::move(garbage_keys));
     if (blob_keys.size() < kBatchSize) co_return true;
     range.begin = GetSuccessorKey(blob_keys.back());
     co_await context_.scheduler.YieldIfStepOver();

@@ -8,25 +8,33 @@
 
 #include "base/expiring_map.h"
 #include "base/task_group.h"
-#include "heal/blob_copier.h"
+#include "heal/blob_stream.h"
 #include "heal/heal_context.h"
 
 namespace mendfs {
 
 class BlobAuditor {
  public:
-  BlobAuditor(HealContext& context, BlobCopier& copier)
-      : context_(context), copier_(copier), priority_ended_(context.scheduler) {}
+  BlobAuditor(HealContext& context, BlobCopier& copier, BlobStream& stream);
 
   Task<> Run();
   // A file that a peer has queued too may have one copy left. Run pauses while such files are audited.
   Task<> PrioritizeSingleCopies();
+  // The peer's side of PrioritizeSingleCopies.
+  Task<std::vector<Key>> ListIncompleteFiles(Key begin);
   // See HealStage::kBlobs. Runs as a second healer. Returns false if some blob could not be copied.
   Task<bool> CopyAllMissingBlobs();
 
  private:
+  enum class CopyMode : uint8_t {
+    kStream,  // Waits for the stream, and copies by key what that leaves.
+    kByKey,
+    kNone,  // Only checks that the blobs are present.
+  };
+
   struct Audit {
     Key key;
+    CopyMode mode = CopyMode::kStream;
     Version version;
     std::vector<BlobId> referenced_ids;
     bool has_all_pages = true;
@@ -53,12 +61,19 @@ class BlobAuditor {
   Task<> FreeDeletedFiles(std::vector<Row>& rows);
   Task<> SweepTable(TaskGroup& audits, SweepMode mode);
   Task<> AuditFilesQueuedByPeer(size_t peer_index);
-  Task<> AuditWithPriority(Key key);
+  // True if so many of the queued files in `range` have one copy that the disk's order is the fastest for
+  // them.
+  Task<bool> AreMostFilesListed(KeyRange range, std::span<const Key> sorted_keys);
+  Task<> CopyByKey(Key key);
+  // Each audit holds these pins throughout.
+  Task<RowPins> PinFile(const Key& key);
+  Task<> EraseBlobs(std::vector<std::string> blob_keys);
+  Task<> AuditCopiedFile(Key key);
   Task<> RunBarrierSweep();
-  Task<Result<>> AuditInBackground(Key key);
-  Task<> PauseAfterAudit(const Audit& audit, Duration audit_duration);
+  Task<Result<>> AuditInBackground(Key key, CopyMode mode);
+  Task<> WaitWhileFileChanges(const Audit& audit);
   Task<Result<>> CopyUntilComplete(Key key);
-  Task<Audit> CopyReferencedBlobs(Key key);
+  Task<Audit> CopyReferencedBlobs(Key key, CopyMode mode);
   // Returns true if the replica then has all of `blob_ids`.
   Task<bool> CopyBlobs(Audit& audit, std::span<const BlobId> blob_ids);
   bool IsBackingOff(const Key& key, Version version);
@@ -74,16 +89,16 @@ class BlobAuditor {
 
   HealContext& context_;
   BlobCopier& copier_;
+  BlobStream& stream_;
   std::set<Key> background_keys_;
   std::set<Key> locked_small_files_;  // Their lock in the heal domain covers the whole file.
   ExpiringMap<Backoff> backoffs_;
-  size_t priority_audit_count_ = 0;
-  Signal priority_ended_;
   uint64_t started_barrier_count_ = 0;
   uint64_t finished_barrier_count_ = 0;
   bool is_last_barrier_complete_ = false;
   Signal barrier_finished_{context_.scheduler};
   TaskScope barriers_;
+  TaskGroup copied_file_audits_{context_.scheduler};
 };
 
 }  // namespace mendfs

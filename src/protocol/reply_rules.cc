@@ -67,6 +67,13 @@ bool IsWellFormedReply(std::type_identity<ListBlobsRequest> /*type*/, const List
   return IsSortedBatch(reply, std::identity()) && std::ranges::all_of(reply, IsValidBlobKey);
 }
 
+bool IsWellFormedReply(std::type_identity<ListBlobWindowRequest> /*type*/, const BlobWindowListing& reply) {
+  const auto is_valid = [](const std::string& key) {
+    return IsValidBlobKey(key) && GetBlobId(key).size > 0 && GetBlobId(key).size <= kMaxAtomicBytes;
+  };
+  return reply.read_bytes <= UINT32_MAX && std::ranges::all_of(reply.blob_keys, is_valid);
+}
+
 bool IsWellFormedReply(std::type_identity<ListAuditsRequest> /*type*/,
                        const ListAuditsRequest::Reply& reply) {
   return IsSortedBatch(reply, std::identity()) && std::ranges::all_of(reply, IsValidKey);

@@ -15,6 +15,7 @@ bool IsWellFormedReply(std::type_identity<ReadShardsRequest> type, const ReadSha
 bool IsWellFormedReply(std::type_identity<ReadRangeRequest> type, const ReadRangeReply& reply);
 bool IsWellFormedReply(std::type_identity<FetchRequest> type, const FetchRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<ListBlobsRequest> type, const ListBlobsRequest::Reply& reply);
+bool IsWellFormedReply(std::type_identity<ListBlobWindowRequest> type, const BlobWindowListing& reply);
 bool IsWellFormedReply(std::type_identity<ListAuditsRequest> type, const ListAuditsRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<ListClientsRequest> type, const ListClientsRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<FetchOpenFilesRequest> type,

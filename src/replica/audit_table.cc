@@ -21,7 +21,7 @@ FileTotals AuditTable::GetTotals(const Store& store) {
 }
 
 bool AuditTable::MayLackBlobs(const Key& key) {
-  return !UnqueuedFiles::IsEmpty(store_) || (!incomplete_files_.IsComplete(key) && Find(key));
+  return !UnqueuedFiles::IsEmpty(store_) || (!IsKnownComplete(key) && Find(key));
 }
 
 std::optional<AuditRow> AuditTable::Find(const Key& key) {

@@ -51,6 +51,8 @@ class AuditTable {
   UnqueuedFiles& GetUnqueuedFiles() { return unqueued_files_; }
   // False if the file is known to have all its blobs. It may still have garbage.
   bool MayLackBlobs(const Key& key);
+  // True if the file has a row only for its garbage.
+  bool IsKnownComplete(const Key& key) const { return incomplete_files_.IsComplete(key); }
   // `deleted_blobs` are those that the file referenced before its deletion. Without `may_lack_blobs`, the
   // mark adds only garbage.
   void Mark(const Key& key, uint64_t file_bytes, bool may_have_garbage,

@@ -56,6 +56,14 @@ TrafficClass Classify(const FetchBlobsRequest& request, size_t message_bytes) {
   return {.cost_bytes = message_bytes + request.CountReplyBytes()};
 }
 
+// A BlobStream bounds its own bytes in flight.
+template <typename RequestType>
+  requires std::same_as<RequestType, ListBlobWindowRequest> ||
+           std::same_as<RequestType, ReadBlobWindowRequest>
+TrafficClass Classify(const RequestType& /*request*/, size_t /*message_bytes*/) {
+  return {.cost_bytes = kRecordBatchCostBytes, .holds_window = false};
+}
+
 template <typename RequestType>
   requires std::same_as<RequestType, FetchRequest> || std::same_as<RequestType, ReadRangeRequest> ||
            std::same_as<RequestType, ListBlobsRequest> || std::same_as<RequestType, ListAuditsRequest>

@@ -108,6 +108,14 @@ bool HasValidFields(const ReadBlobsRequest& request) {
          request.CountReplyBytes() <= kMaxBatchBytes;
 }
 
+bool HasValidFields(const ListBlobWindowRequest& request) {
+  return request.first_blob_key.empty() || IsValidBlobKey(request.first_blob_key);
+}
+
+bool HasValidFields(const ReadBlobWindowRequest& request) {
+  return request.blob_indexes.size() <= kMaxBatchCount;
+}
+
 }  // namespace
 
 bool IsWellFormed(const Request& request) {
@@ -120,7 +128,7 @@ bool NeedsAdminKey(const Request& request) {
                  ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest,
                  SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest, FetchBlobsRequest,
                  ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest, HandoverRequest,
-                 OfferBlobsRequest>(request);
+                 OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

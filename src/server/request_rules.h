@@ -18,7 +18,8 @@ template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
               OfferBlobsRequest, ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport,
-              SurveyClientsRequest, CancelRequest, AnnounceChannelRequest>;
+              SurveyClientsRequest, CancelRequest, AnnounceChannelRequest, ListBlobWindowRequest,
+              ReadBlobWindowRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>
@@ -28,7 +29,8 @@ inline constexpr bool kCountsAsLoad =
 // A digest chooses its own priority.
 template <typename RequestType>
 inline constexpr bool kMayWaitForBackground =
-    kNeedsVotingReplica<RequestType> &&
+    (kNeedsVotingReplica<RequestType> ||
+     kIsAnyOf<RequestType, ListBlobWindowRequest, ReadBlobWindowRequest>) &&
     !kIsAnyOf<RequestType, PingRequest, LockRequest, KeepOpenRequest, ListClientsRequest,
               FetchOpenFilesRequest, DigestRequest, ProbeRequest, ProposeMembershipRequest>;
 

@@ -38,6 +38,7 @@ Task<DiskPermit> BackgroundBudget::AcquireDisk(uint64_t byte_count) {
   const TimePoint deadline = scheduler_.GetTime() + kMaxWait;
   while (!HasRoom(byte_count) && scheduler_.GetTime() < deadline) co_await entry.signal.Wait(deadline);
   in_flight_bytes_ += byte_count;
+  ++permit_count_;
   DiskPermit permit;
   permit.budget_ = this;
   permit.byte_count_ = byte_count;

@@ -55,6 +55,7 @@ class BackgroundBudget {
   // the permit until the read has returned or the write is durable, and not while waiting for the network.
   // The first waiter gets its permit after a second in any case, so a holder may wait for a waiter.
   Task<DiskPermit> AcquireDisk(uint64_t byte_count);
+  uint64_t GetPermitCount() const { return permit_count_; }
 
   // The overlays are full again before the running checkpoint has ended. Further rows would delay the log.
   void SetCheckpointLate(bool is_late) {
@@ -94,6 +95,7 @@ class BackgroundBudget {
   std::array<TimePoint, 2> sample_times_{TimePoint::min(), TimePoint::min()};  // The older one first.
   uint64_t idle_window_bytes_ = 2 * kBusyWindowBytes;
   uint64_t in_flight_bytes_ = 0;
+  uint64_t permit_count_ = 0;
   IntrusiveList<QueueEntry> queue_;
   bool is_checkpoint_late_ = false;
   Signal checkpoint_ended_{scheduler_};

@@ -48,6 +48,7 @@ class AlignedBuffer {
     }
     return {bytes_.get(), size};
   }
+  size_t GetCapacity() const { return capacity_; }
 
  private:
   // Direct I/O pins and maps each page, so huge pages save CPU and disk requests. See

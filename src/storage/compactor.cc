@@ -19,21 +19,6 @@ constexpr size_t kStepBlobCount = 1024;
 constexpr uint64_t kStepBytes = uint64_t{4} << 20U;
 constexpr size_t kStepDeletionCount = 64;
 
-struct IndexedPage {
-  SegmentReader::BlobPage page;
-  std::vector<bool> is_live_in_index;
-};
-
-Result<IndexedPage> ListIndexedBlobs(SegmentReader& reader, Index& index, uint64_t offset, uint64_t end) {
-  IndexedPage result;
-  ASSIGN_OR_RETURN(result.page, reader.ListBlobs(offset, end));
-  for (const StoredBlob& blob : result.page.blobs) {
-    ASSIGN_OR_RETURN(const std::optional<std::string> row, index.Get(kBlobTable, blob.key));
-    result.is_live_in_index.push_back(row == AsBytes(blob.location));
-  }
-  return result;
-}
-
 struct CopiedBlobs {
   std::vector<BlobLocation> locations;  // Of size 0 for a damaged blob.
   uint64_t batch_size = 0;
@@ -179,22 +164,14 @@ Task<Result<>> Compactor::EvacuateByRecords(std::shared_ptr<SegmentReader> reade
   const auto& segments = core_.state.segments.GetSegments();
   const uint64_t end = segments.at(reader->GetNumber()).size;
   for (uint64_t offset = 0; offset < end && segments.at(reader->GetNumber()).live_bytes != 0;) {
-    const TimePoint step_start = core_.scheduler.GetTime();
-    const uint64_t generation = core_.tables.GetIndexGeneration();
-    auto list = [reader, &index = core_.index, offset, end] {
-      return ListIndexedBlobs(*reader, index, offset, end);
-    };
-    Result<IndexedPage> listed = co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(list));
-    if (!listed) break;  // EvacuateByBlobTable does without the records, and meets any other error again.
-    std::vector<StoredBlob> live_blobs;
-    for (size_t index = 0; index < listed->page.blobs.size(); ++index) {
-      StoredBlob& blob = listed->page.blobs[index];
-      if (IsLive(blob, listed->is_live_in_index[index], generation)) live_blobs.push_back(std::move(blob));
-      if ((index + 1) % kStepBlobCount == 0) co_await core_.scheduler.Yield();
-    }
-    CO_RETURN_IF_ERROR(co_await MoveBlobs(reader, std::move(live_blobs), generation));
-    offset = listed->page.next_offset;
-    co_await Pace(step_start);
+    co_await core_.bulk_io.LoadBatches(WorkQueue::kBackground, reader, offset,
+                                       std::min(end, offset + reader->GetWindowBytes()));
+    auto list = [reader, offset, end] { return reader->ListBlobs(offset, end); };
+    Result<SegmentReader::BlobPage> page =
+        co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(list));
+    if (!page) break;  // EvacuateByBlobTable does without the records, and meets any other error again.
+    CO_RETURN_IF_ERROR(co_await MoveLiveBlobs(reader, std::move(page->blobs)));
+    offset = page->next_offset;
   }
   co_return {};
 }
@@ -202,8 +179,6 @@ Task<Result<>> Compactor::EvacuateByRecords(std::shared_ptr<SegmentReader> reade
 Task<Result<>> Compactor::EvacuateByBlobTable(std::shared_ptr<SegmentReader> reader) {
   CountBranch("store evacuates a damaged segment");
   for (KeyRange range;;) {
-    const TimePoint step_start = core_.scheduler.GetTime();
-    const uint64_t generation = core_.tables.GetIndexGeneration();
     std::vector<Row> rows = co_await core_.tables.Scan(kBlobTable, range, kStepBlobCount);
     if (rows.empty()) co_return {};
     range.begin = GetSuccessorKey(rows.back().key);
@@ -212,13 +187,26 @@ Task<Result<>> Compactor::EvacuateByBlobTable(std::shared_ptr<SegmentReader> rea
       const auto location = FromBytes<BlobLocation>(row.value);
       if (location.segment == reader->GetNumber()) blobs.push_back({std::move(row.key), location});
     }
-    CO_RETURN_IF_ERROR(co_await MoveBlobs(reader, std::move(blobs), generation));
-    co_await Pace(step_start);
+    CO_RETURN_IF_ERROR(co_await MoveLiveBlobs(reader, std::move(blobs)));
+    co_await core_.scheduler.Yield();
   }
 }
 
-Task<Result<>> Compactor::MoveBlobs(std::shared_ptr<SegmentReader> reader, std::vector<StoredBlob> blobs,
-                                    uint64_t generation) {
+Task<Result<>> Compactor::MoveLiveBlobs(std::shared_ptr<SegmentReader> reader,
+                                        std::vector<StoredBlob> candidates) {
+  std::vector<RowPins> pins;
+  std::vector<StoredBlob> blobs;
+  for (size_t begin = 0; begin < candidates.size(); begin += kStepBlobCount) {
+    const auto step =
+        std::span(candidates).subspan(begin, std::min(kStepBlobCount, candidates.size() - begin));
+    std::vector<RowKey> rows;
+    for (const StoredBlob& blob : step) rows.push_back({Table::kBlobs, blob.key});
+    pins.push_back(co_await core_.tables.PinRows(std::move(rows)));
+    for (StoredBlob& blob : step) {
+      if (IsLive(blob)) blobs.push_back(std::move(blob));
+    }
+    co_await core_.scheduler.YieldIfStepOver();
+  }
   std::ranges::sort(blobs, std::greater(), [](const StoredBlob& blob) { return blob.location.offset; });
   while (!blobs.empty()) {
     if (!cold_file_) CO_RETURN_IF_ERROR(co_await OpenColdSegment());
@@ -227,27 +215,21 @@ Task<Result<>> Compactor::MoveBlobs(std::shared_ptr<SegmentReader> reader, std::
                  store_id = core_.superblock.store_id] {
       return CopyBlobs(*reader, step, *file, target, store_id);
     };
-    CO_ASSIGN_OR_RETURN(const CopiedBlobs copied,
-                        co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(copy)));
+    CO_ASSIGN_OR_RETURN(const CopiedBlobs copied, co_await core_.bulk_io.RunTransfer(
+                                                      WorkQueue::kBackground, kStepBytes, std::move(copy)));
     cold_segment_.size += copied.batch_size;
     core_.Mutate({.type = RecordType::kExtendSegment, .value = AsBytes(cold_segment_)});
     for (size_t index = 0; index < step.size(); ++index) {
       const StoredBlob& blob = step[index];
       if (copied.locations[index].size == 0) {
         co_await core_.DiscardDamagedBlob(blob.key, blob.location);
-      } else if (IsLive(blob, /*is_live_in_index=*/true, generation)) {
+      } else if (IsLive(blob)) {
         core_.ChangeBlob(blob.key, {.current = copied.locations[index], .previous = blob.location});
       }
     }
     if (cold_segment_.size >= core_.superblock.segment_bytes) cold_file_.reset();
   }
   co_return {};
-}
-
-bool Compactor::IsLive(const StoredBlob& blob, bool is_live_in_index, uint64_t generation) {
-  const bool is_index_current = generation == core_.tables.GetIndexGeneration() &&
-                                core_.state.tables[kBlobTable].Find(blob.key) == nullptr;
-  return is_index_current ? is_live_in_index : core_.FindBlob(blob.key) == blob.location;
 }
 
 Task<Result<>> Compactor::OpenColdSegment() {
@@ -261,11 +243,6 @@ Task<Result<>> Compactor::OpenColdSegment() {
 
 void Compactor::CloseColdSegment(SegmentNumber number) {
   if (number == cold_segment_.number) cold_file_.reset();
-}
-
-Waiter Compactor::Pace(TimePoint step_start) {
-  const bool is_urgent = space_.IsTight() || !core_.budget.IsBusy();
-  return core_.scheduler.Sleep(is_urgent ? Duration::zero() : (core_.scheduler.GetTime() - step_start) / 4);
 }
 
 }  // namespace mendfs

@@ -32,13 +32,11 @@ class Compactor {
   Task<Result<>> Evacuate(SegmentNumber number);
   Task<Result<>> EvacuateByRecords(std::shared_ptr<SegmentReader> reader);
   Task<Result<>> EvacuateByBlobTable(std::shared_ptr<SegmentReader> reader);
-  // `generation` is the index generation at which the blobs were known to be live.
-  Task<Result<>> MoveBlobs(std::shared_ptr<SegmentReader> reader, std::vector<StoredBlob> blobs,
-                           uint64_t generation);
-  bool IsLive(const StoredBlob& blob, bool is_live_in_index, uint64_t generation);
+  Task<Result<>> MoveLiveBlobs(std::shared_ptr<SegmentReader> reader, std::vector<StoredBlob> candidates);
+  // REQUIRES: the blob's row is pinned.
+  bool IsLive(const StoredBlob& blob) { return core_.FindBlob(blob.key) == blob.location; }
   Task<Result<>> OpenColdSegment();
   void CloseColdSegment(SegmentNumber number);
-  Waiter Pace(TimePoint step_start);
 
   StoreCore& core_;
   SpaceMonitor& space_;

@@ -16,8 +16,8 @@ namespace {
 constexpr int kPauseFactor = 10;
 constexpr Duration kMinPause = 10s;
 constexpr Duration kMaxPause = 24h;
-// The rate is divided by this while the server is busy.
-constexpr int kBusySlowdown = 4;
+// The rate is divided by this while the server is busy, and again while repair or compaction uses the disk.
+constexpr int kSlowdown = 4;
 // The pause between two listings of the segment files grows by this much for each file.
 constexpr Duration kListingPausePerFile = 1ms;
 constexpr Duration kIndexPollInterval = 1s;
@@ -109,6 +109,10 @@ Task<> Scrubber::ScrubSegment(SegmentNumber number, uint64_t end) {
   co_await core_.log.WaitUntilDurable(core_.log.GetPosition());
   const auto reader = std::make_shared<SegmentReader>(core_.volume, core_.superblock, number);
   for (uint64_t offset = 0; offset < end;) {
+    has_shared_disk_ |= core_.budget.GetPermitCount() != permit_count_;
+    co_await core_.bulk_io.LoadBatches(WorkQueue::kBackground, reader, offset,
+                                       std::min(end, offset + reader->GetWindowBytes()));
+    permit_count_ = core_.budget.GetPermitCount();
     auto verify = [reader, offset, end] { return FindDamagedBlobs(*reader, offset, end); };
     const auto page = co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(verify));
     if (!core_.state.segments.GetSegments().contains(number)) co_return;
@@ -166,8 +170,9 @@ Waiter Scrubber::Pace(uint64_t bytes) {
   const std::chrono::duration<double> delay(static_cast<double>(bytes) /
                                             core_.options.scrub_bytes_per_second);
   const TimePoint now = core_.scheduler.GetTime();
-  next_read_time_ = std::max(next_read_time_, now) +
-                    std::chrono::duration_cast<Duration>(delay * (core_.budget.IsBusy() ? kBusySlowdown : 1));
+  const bool shares_disk = std::exchange(has_shared_disk_, false);
+  const int slowdown = (core_.budget.IsBusy() ? kSlowdown : 1) * (shares_disk ? kSlowdown : 1);
+  next_read_time_ = std::max(next_read_time_, now) + std::chrono::duration_cast<Duration>(delay * slowdown);
   return core_.scheduler.Sleep(next_read_time_ - now);
 }
 

@@ -34,6 +34,8 @@ class Scrubber {
   StoreCore& core_;
   const SpaceMonitor& space_;
   uint64_t scrubbed_bytes_ = 0;
+  uint64_t permit_count_ = 0;  // Of the budget, after the latest read of a segment.
+  bool has_shared_disk_ = false;
   TimePoint next_read_time_ = TimePoint::min();
   TaskScope tasks_;
 };

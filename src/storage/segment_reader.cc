@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/saturating.h"
+
 namespace mendfs {
 namespace {
 
@@ -69,16 +71,53 @@ bool SegmentReader::IsInWindow(uint64_t offset, uint64_t length) const {
   return offset >= window_offset_ && offset + length <= window_offset_ + window_.size();
 }
 
+// Keeps the bytes that both windows have, because a hard disk would seek back to read them again.
+Result<> SegmentReader::MoveWindow(uint64_t begin, uint64_t end) {
+  begin = RoundDownToBlock(begin);
+  end = RoundUpToBlock(end);
+  if (IsInWindow(begin, end - begin)) return {};
+  std::string_view kept = IsInWindow(begin, 0) ? window_.substr(begin - window_offset_) : std::string_view();
+  kept = kept.substr(0, RoundDownToBlock(kept.size()));
+  const AlignedBuffer previous_buffer =
+      end - begin > buffer_.GetCapacity() ? std::exchange(buffer_, {}) : AlignedBuffer();
+  const std::span<char> bytes = buffer_.Allocate(end - begin);
+  if (!kept.empty()) std::memmove(bytes.data(), kept.data(), kept.size());
+  window_ = {};
+  window_offset_ = begin;
+  ASSIGN_OR_RETURN(const size_t size, ReadSegmentAroundDamage(volume_, number_, begin + kept.size(),
+                                                              bytes.subspan(kept.size())));
+  window_ = {bytes.data(), kept.size() + size};
+  return {};
+}
+
 Result<std::string_view> SegmentReader::ReadBytes(uint64_t offset, uint64_t length) {
-  if (!IsInWindow(offset, length)) {
-    window_ = {};
-    window_offset_ = RoundDownToBlock(offset);
-    const uint64_t needed_bytes = RoundUpToBlock(offset + length) - window_offset_;
-    const std::span<char> bytes = buffer_.Allocate(std::max(needed_bytes, GetWindowBytes()));
-    ASSIGN_OR_RETURN(const size_t size, ReadSegmentAroundDamage(volume_, number_, window_offset_, bytes));
-    window_ = {bytes.data(), size};
-  }
+  if (!IsInWindow(offset, length))
+    RETURN_IF_ERROR(
+        MoveWindow(offset, std::max(offset + length, RoundDownToBlock(offset) + GetWindowBytes())));
   return window_.substr(std::min(offset - window_offset_, window_.size()), length);
+}
+
+// Skips the blocks of a batch whose header is damaged.
+uint64_t SegmentReader::FindEndOfBatches(uint64_t begin, uint64_t end) const {
+  while (begin < end && IsInWindow(begin, kBlockBytes)) {
+    const auto header =
+        ParseBatchHeader(window_.substr(begin - window_offset_), superblock_.store_id, number_, begin);
+    begin += header ? header->GetBatchSize() : kBlockBytes;
+  }
+  return std::max(begin, end);
+}
+
+Result<uint64_t> SegmentReader::LoadBatches(uint64_t begin, uint64_t end, uint64_t byte_count) {
+  const auto get_loaded_end = [&] { return IsInWindow(begin, 0) ? window_offset_ + window_.size() : begin; };
+  const uint64_t read_limit = get_loaded_end() + byte_count;
+  // The last batch usually extends a little beyond `end`, which is not worth another call.
+  for (const uint64_t limit : {read_limit, read_limit + (byte_count / 4)}) {
+    const uint64_t read_end = std::min(FindEndOfBatches(begin, end), limit);
+    if (read_end == limit && limit != read_limit) break;
+    RETURN_IF_ERROR(MoveWindow(begin, read_end));
+    if (get_loaded_end() < read_end) return 0;
+  }
+  return SubtractSaturating(FindEndOfBatches(begin, end), get_loaded_end());
 }
 
 Result<BatchHeader> SegmentReader::ReadHeader(uint64_t offset) {
@@ -126,7 +165,7 @@ Result<SegmentReader::BlobPage> SegmentReader::ListBlobs(uint64_t offset, uint64
     ASSIGN_OR_RETURN(const BatchHeader header, ReadHeader(page.next_offset));
     if (!IsInWindow(page.next_offset, header.GetBatchSize())) {
       if (page.next_offset != offset) break;
-      RETURN_IF_ERROR(ReadBytes(offset, std::min(header.GetBatchSize(), GetWindowBytes())));
+      RETURN_IF_ERROR(ReadBytes(offset, header.GetBatchSize()));
     }
     ASSIGN_OR_RETURN(const std::string_view bytes, ReadRecords(page.next_offset, header));
     ASSIGN_OR_RETURN(const std::vector<LogRecord> records, ParseRecords(bytes));

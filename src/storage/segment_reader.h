@@ -35,10 +35,23 @@ class SegmentReader {
     uint64_t next_offset = 0;
   };
 
-  SegmentReader(Volume& volume, const Superblock& superblock, SegmentNumber number)
-      : volume_(volume), superblock_(superblock), number_(number) {}
+  SegmentReader(Volume& volume, const Superblock& superblock, SegmentNumber number, AlignedBuffer buffer = {})
+      : volume_(volume), superblock_(superblock), number_(number), buffer_(std::move(buffer)) {}
+
+  // For the next reader, which then takes no page faults.
+  AlignedBuffer TakeBuffer() {
+    window_ = {};
+    return std::exchange(buffer_, {});
+  }
 
   SegmentNumber GetNumber() const { return number_; }
+
+  uint64_t GetWindowBytes() const;
+  // Makes the window cover at least this range, and reads nothing beyond it.
+  Result<> MoveWindow(uint64_t begin, uint64_t end);
+  // Reads about `byte_count` more bytes of the batches that start in [begin, end). Returns how many are known
+  // to be missing then, which is 0 at the end of the file.
+  Result<uint64_t> LoadBatches(uint64_t begin, uint64_t end, uint64_t byte_count);
 
   // The result is short only at the end of the file.
   Result<std::string_view> ReadBytes(uint64_t offset, uint64_t length);
@@ -51,7 +64,7 @@ class SegmentReader {
 
  private:
   Result<std::string_view> ReadStoredChunks(const BlobLocation& location);
-  uint64_t GetWindowBytes() const;
+  uint64_t FindEndOfBatches(uint64_t begin, uint64_t end) const;
   bool IsInWindow(uint64_t offset, uint64_t length) const;
 
   Volume& volume_;

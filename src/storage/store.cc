@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "base/task_group.h"
 #include "storage/checkpointer.h"
 #include "storage/compactor.h"
+#include "storage/repair_reader.h"
 #include "storage/scrubber.h"
 #include "storage/segment_reader.h"
 #include "storage/space_monitor.h"
@@ -12,14 +12,6 @@
 
 namespace mendfs {
 namespace {
-
-constexpr size_t kBlobsPerJob = 32;
-
-// Takes a failed lookup for an absent blob.
-BlobLocation LookUpBlob(Index& index, std::string_view key) {
-  const std::optional<std::string> row = index.Get(static_cast<char>(kBlobTable), key).value_or(std::nullopt);
-  return row ? FromBytes<BlobLocation>(*row) : BlobLocation();
-}
 
 class LogStore final : public Store {
  public:
@@ -130,15 +122,9 @@ class LogStore final : public Store {
   }
 
   Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys) override {
-    std::vector<std::optional<BlobBytes>> blobs(keys.size());
-    TaskGroup reads(core_.scheduler);
-    for (size_t index = 0; index < keys.size(); index += kBlobsPerJob) {
-      const size_t count = std::min(kBlobsPerJob, keys.size() - index);
-      reads.Spawn(ReadInOneJob({&keys[index], count}, {&blobs[index], count}));
-    }
-    co_await reads.WaitForAll();
-    co_return blobs;
+    return repair_reader_.ReadBlobs(std::move(keys));
   }
+  RepairReader& GetRepairReader() override { return repair_reader_; }
 
   Task<std::vector<std::string>> ListBlobs(KeyRange range, size_t key_limit) override {
     std::vector<Row> rows = co_await core_.tables.Scan(kBlobTable, std::move(range), key_limit);
@@ -193,33 +179,6 @@ class LogStore final : public Store {
     return std::exchange(recent_read_hashes_[hash % recent_read_hashes_.size()], hash) != hash;
   }
 
-  Task<> ReadInOneJob(std::span<const std::string> keys, std::span<std::optional<BlobBytes>> output) {
-    // The job looks up the locations that no overlay has. An outdated one fails the checksum or the read.
-    std::vector<std::pair<std::string, std::optional<BlobLocation>>> blobs;
-    for (const std::string& key : keys) {
-      std::optional<BlobLocation> location;
-      if (core_.state.tables[kBlobTable].Find(key) != nullptr) location = core_.FindBlob(key);
-      if (location && core_.log.FindUnwrittenBlob(*location) != nullptr) location = BlobLocation();
-      blobs.emplace_back(key, location);
-    }
-    auto read = [&volume = *volume_, &index = core_.index, blobs = std::move(blobs)] {
-      std::vector<BlobBytes> buffers;
-      for (const auto& [key, known_location] : blobs) {
-        const BlobLocation location = known_location ? *known_location : LookUpBlob(index, key);
-        buffers.push_back(location.size == 0 ? BlobBytes()
-                                             : ReadBlobOnce(volume, key, location).value_or(BlobBytes()));
-      }
-      return buffers;
-    };
-    std::vector<BlobBytes> buffers = co_await volume_->RunJob(WorkQueue::kRepair, std::move(read));
-    for (size_t index = 0; index < keys.size(); ++index) {
-      // ReadBlob handles a blob that is unwritten, moved or damaged.
-      if (buffers[index].GetSize() == 0)
-        buffers[index] = (co_await ReadBlob(keys[index], 0, UINT32_MAX)).value_or(BlobBytes());
-      if (buffers[index].GetSize() != 0) output[index] = std::move(buffers[index]);
-    }
-  }
-
   void Mutate(const LogRecord& record) {
     core_.has_new_user_mutation = true;
     core_.Mutate(record);
@@ -232,6 +191,7 @@ class LogStore final : public Store {
   std::unique_ptr<Volume> volume_;
   StoreCore core_;
   std::array<uint64_t, 4096> recent_read_hashes_{};
+  RepairReader repair_reader_{core_, *this};
   SpaceMonitor space_{core_};
   Checkpointer checkpointer_{core_, space_};
   Compactor compactor_{core_, space_};

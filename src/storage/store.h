@@ -24,6 +24,7 @@
 namespace mendfs {
 
 class Disk;
+class RepairReader;
 
 // The ids are part of the disk format. The store keeps a table under any id below kTableIdLimit but 10 to 12,
 // which are its own, whether or not this release names it. A new table takes the next unused id.
@@ -206,6 +207,7 @@ class Store {
   virtual Task<Result<BlobBytes>> ReadBlob(std::string key, uint32_t offset, uint32_t length) = 0;
   // Like ReadBlob for whole blobs, in batches that never occupy the threads of foreground reads.
   virtual Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys) = 0;
+  virtual RepairReader& GetRepairReader() = 0;
   // Like Scan, for blob keys.
   virtual Task<std::vector<std::string>> ListBlobs(KeyRange range, size_t key_limit) = 0;
 

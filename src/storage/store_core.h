@@ -6,6 +6,7 @@
 #include <functional>
 #include <string_view>
 
+#include "storage/bulk_io.h"
 #include "storage/failure_latch.h"
 #include "storage/log_writer.h"
 #include "storage/recovery.h"
@@ -40,6 +41,7 @@ struct StoreCore {
   Index& index = *recovered.index;
   StoreState& state = recovered.state;
   BackgroundBudget budget{scheduler};
+  BulkIo bulk_io{scheduler, volume, budget};
   FailureLatch failure;
   TableReader tables;
   LogWriter log;

@@ -42,6 +42,7 @@ class Run final : public TestHooks {
     for (SimulatedServer& server : cluster_.servers) {
       if (scenario_.cluster.timing.request_step == Duration()) server.host.cpu_costs.request = 20us;
     }
+    min_stream_bytes = scenario_.min_stream_bytes;
     test_hooks = this;
   }
 

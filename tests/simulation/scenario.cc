@@ -163,6 +163,11 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
     scenario.cluster.timing.outage_timeout =
         scenario.fault_level == FaultLevel::kUnrestricted ? timing.history_lifetime : kMaxInjectionTime;
   }
+  // Two thirds of the seeds stream every missing blob, and a third have disks that seek.
+  const auto latency_remainder = scenario.cluster.disk.max_latency.count() % 3;
+  if (latency_remainder != 0) scenario.min_stream_bytes = 0;
+  if (latency_remainder == 1)
+    scenario.cluster.disk.speed = {1'000'000'000, scenario.cluster.disk.max_latency / 8};
   return scenario;
 }
 

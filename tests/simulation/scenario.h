@@ -68,6 +68,7 @@ struct Scenario {
   size_t max_unsynced_bytes = SIZE_MAX;
   size_t max_control_bytes = SIZE_MAX;
   size_t max_window_bytes = SIZE_MAX;
+  size_t min_stream_bytes = SIZE_MAX;
 };
 
 Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level);

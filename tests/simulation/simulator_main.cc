@@ -59,6 +59,7 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"AuthorsOutlastOutages", kAuthorsOutlastOutages},
     {"SummaryIsRepublished", kSummaryIsRepublished},
     {"OvertakenChangeIsRestamped", kOvertakenChangeIsRestamped},
+    {"StreamedGarbageIsFreed", kStreamedGarbageIsFreed},
 };
 
 const std::map<std::string, FaultLevel> kFaultLevelsByName = {{"none", FaultLevel::kNone},

@@ -57,7 +57,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
     RETURN_IF_ERROR(CheckRange(index_key, GetSuccessorKey(index_key)));
     const auto row = image_.index->find(index_key);
     if (row == image_.index->end()) return std::nullopt;
-    if (cached_keys_.insert(index_key).second) {
+    if (cached_keys_.insert(index_key).second && !disk_.is_index_in_page_cache_) {
       disk_.job_accesses_.push_back({DeviceAccess::Type::kRead, kIndexFileNumber,
                                      ComputeChecksum(key, table) % (uint64_t{1} << 40U), kBlockBytes});
     }
@@ -214,6 +214,7 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
  public:
   explicit SimulatedVolume(SimulatedDisk& disk) : disk_(disk), image_(disk.image_) {
     MENDFS_CHECK(!std::exchange(disk_.is_open_, true));
+    disk_.device_.ClearQueue();
   }
   ~SimulatedVolume() override { disk_.is_open_ = false; }
 

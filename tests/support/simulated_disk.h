@@ -84,7 +84,6 @@ class SimulatedDisk final : public Disk {
   void Attach(Scheduler& scheduler) {
     scheduler_ = &scheduler;
     hang_mode_changed_.emplace(scheduler);
-    device_.ClearQueue();
   }
 
   // REQUIRES for these five: the store is destroyed.
@@ -129,6 +128,8 @@ class SimulatedDisk final : public Disk {
   void SetIndexBacklogged(bool is_backlogged) { is_index_backlogged_ = is_backlogged; }
   void SetMaxLatency(Duration max_latency) { options_.max_latency = max_latency; }
   void SetSpeed(DeviceSpeed speed) { options_.speed = speed; }
+  // Otherwise the first lookup of each row is a read of the device.
+  void SetIndexInPageCache(bool is_cached) { is_index_in_page_cache_ = is_cached; }
   const DeviceStatistics& GetDeviceStatistics() const { return device_.GetStatistics(); }
   // Each job of the log takes this much longer.
   void SetSyncDelay(Duration delay) { sync_delay_ = delay; }
@@ -180,6 +181,7 @@ class SimulatedDisk final : public Disk {
   int read_error_code_ = EIO;
   size_t failing_read_count_ = 0;
   bool is_filled_by_other_program_ = false;
+  bool is_index_in_page_cache_ = false;
   bool is_index_backlogged_ = false;
   bool fails_next_sync_ = false;
 };
