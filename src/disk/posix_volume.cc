@@ -77,7 +77,8 @@ class PosixVolume final : public Volume {
         pools_{{{loop, 1},
                 {loop, kForegroundThreadCount},
                 {loop, kBackgroundThreadCount},
-                {loop, kRepairThreadCount}, {loop, kForegroundThreadCount}}} {}
+                {loop, kRepairThreadCount},
+                {loop, kForegroundThreadCount}}} {}
 
   Task<> Execute(WorkQueue queue, std::function<void()> job) override {
     return pools_.at(static_cast<size_t>(queue)).Execute(std::move(job));

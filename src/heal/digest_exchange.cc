@@ -268,7 +268,8 @@ Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
   TaskGroup repairs(context_.scheduler);
   const Duration min_age = ExtendTimeout({}, context_.GetClientDelay(), context_.replica.timing);
   for (const BatchItem& target : targets) {
-    const RowPins pins = co_await context_.replica.records.LoadRows(batch.GetKey(target.index), KeyAccess::kState);
+    const RowPins pins =
+        co_await context_.replica.records.LoadRows(batch.GetKey(target.index), KeyAccess::kState);
     // The accept may still wait in the queue of the peer, and a repair would preempt its client.
     if (min_age > Duration() && context_.replica.records.LoadState(batch.GetKey(target.index)).change_time >
                                     context_.scheduler.GetTime() - min_age)

@@ -143,7 +143,8 @@ Task<RowPins> TableReader::PinRows(std::vector<RowKey> rows) {
     for (const PinnedRows::Copy* copy : unloaded_copies) running_reads_.try_emplace(copy, &finished);
   }
   auto read = [&index = index_, rows = std::move(unloaded_rows)] { return ReadRows(index, rows); };
-  Result<std::vector<std::optional<std::string>>> values = co_await RunRead(WorkQueue::kIndex, std::move(read));
+  Result<std::vector<std::optional<std::string>>> values =
+      co_await RunRead(WorkQueue::kIndex, std::move(read));
   failure_.Check(values);
   for (size_t index = 0; index < unloaded_copies.size(); ++index) {
     // A checkpoint may have loaded a newer value meanwhile.
