@@ -11,6 +11,8 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kBatchSize = 256;
+// A row lists hundreds of tombstones.
+constexpr size_t kTombstoneRowsPerScan = 32;
 constexpr int kSweepsPerDelay = 4;
 
 // A client has that long to report a file that it has open.
@@ -50,9 +52,9 @@ Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
   Replica& replica = context.replica;
   const size_t young_count =
       std::erase_if(rows, [&](const Row& row) { return !IsHistoryExpired(context, row); });
-  const RowPins pins = co_await replica.records.PinTombstoneRows(rows);
   for (const Row& row : rows) {
     co_await context.scheduler.YieldIfStepOver();
+    const RowPins pins = co_await replica.records.PinTombstoneRows(row);
     if (!replica.identity.AreAllVoting() || context.scheduler.GetTime() < replica.drop_pause_expiry)
       co_return false;
     replica.records.DropTombstones(row);
@@ -76,6 +78,7 @@ Task<> DeleteUnusedOrphans(HealContext& context, ParkedOrphans& parked_orphans) 
       for (const Row& row : rows) {
         if (!IsDue(context, row.key, DecodeTrusted<UnsettledRow>(row.value))) continue;
         co_await pool.StartTask(row.key, DeleteOrPark(context, row.key, parked_orphans));
+        co_await context.scheduler.YieldIfStepOver();
       }
     }
   }
@@ -85,7 +88,7 @@ Task<> DropOldTombstones(HealContext& context) {
   Replica& replica = context.replica;
   while (true) {
     co_await context.scheduler.Sleep(replica.timing.server_settle_delay / kSweepsPerDelay);
-    for (TableCursor cursor(replica.store, Table::kTombstones, kBatchSize, TombstoneQueue::GetKeyRange());
+    for (TableCursor cursor(replica.store, Table::kTombstones, kTombstoneRowsPerScan, TombstoneQueue::GetKeyRange());
          !cursor.IsAtEnd();) {
       if (!co_await DropBatch(context, co_await cursor.ReadBatch())) break;
     }

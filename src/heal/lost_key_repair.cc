@@ -110,6 +110,7 @@ Task<bool> AcceptRewrite(HealContext& context, const Key& key, const Record& rec
   Result<std::vector<BlobBytes>> blobs =
       co_await FetchWholeBlobs(context.GetPeers(), key, value.new_blobs, options);
   std::vector<RowKey> blob_rows;
+  blob_rows.reserve(value.new_blobs.size());
   for (const BlobId& id : value.new_blobs) blob_rows.push_back({Table::kBlobs, MakeBlobKey(key, id)});
   const RowPins pins = co_await replica.store.PinRows(std::move(blob_rows));
   if (!blobs || !replica.identity.IsVoting() || ballot.epoch != replica.identity.GetEpoch()) co_return false;

@@ -10,8 +10,8 @@ absl::string_view ConvertKey(std::string_view key) { return {key.data(), key.siz
 
 }  // namespace
 
-PinnedRows::Copy& PinnedRows::PinList::Add(TableId table, std::string key) {
-  CopyMap::value_type& node = *rows_->copies_[table].try_emplace(std::move(key)).first;
+PinnedRows::Copy& PinnedRows::PinList::Add(TableId table, const std::string& key) {
+  CopyMap::value_type& node = *rows_->copies_[table].try_emplace(key).first;
   ++node.second.pin_count;
   pins_.emplace_back(table, &node);
   return node.second;

@@ -36,7 +36,7 @@ class PinnedRows {
     PinList& operator=(const PinList&) = delete;
     ~PinList() { Clear(); }
 
-    Copy& Add(TableId table, std::string key);
+    Copy& Add(TableId table, const std::string& key);
     void Clear();
     bool IsEmpty() const { return pins_.empty(); }
 
