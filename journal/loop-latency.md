@@ -48,3 +48,22 @@ A late checkpoint delays the log, and so every request, once the overlays reach 
 client requests a second (`storage/background_budget`). One window of bytes in flight covers all background I/O. An idle server's window is 50 ms of the disk's measured
 rate, because the former 32 MiB are 200 ms on a hard disk. The store still asks whether its *rows* have stopped changing, to decide if compaction is worthwhile, and the
 scheduler still shortens its step by the length of a turn.
+
+## The first traced scenarios
+
+Release build of `86f7d87`, one run each, on an otherwise idle virtual machine with 32 AMD EPYC cores. The probe saw at most 21 ms of scheduling delay and 23 ms for a sync. The host
+counted 60 to 107 s of waiting for its processors in runs of 78 to 150 s, so shorter delays were frequent.
+
+| scenario | offered/s | slowest publish, ms: healthy; each fault | slowest call | limit |
+|---|---|---|---|---|
+| `corruption --fixed-rate` | 1,250 | 41; 28, 46, 44, 37, 35, 37, 36 | 35 | 50: met |
+| `server-fault --fixed-rate` | 1,250 | 60; 39, 23, 73, 142, 67 | 125 | 50: **missed**, also when healthy |
+| `server-fault` | 4,842 | 288; 114, 229, 235, 201, 234 | 199 | 200: **missed**, also when healthy. Cut off at 150 s, before its `fsck`. |
+
+- The call of 125 ms had two rounds of 65 and 54 ms. The two longest background turns of that run took 63 and 54 ms, all of it processor time. At the higher load such turns reached 141 ms.
+  Reading the code gave one step of that size: the sweep of tombstones listed the rows of 256 queue rows at once, each with hundreds of tombstones. It now takes one row at a time.
+  **That cause is inferred, and the runs were not repeated.**
+- The calls of 194 to 199 ms are long chains of reads of 1 to 5 ms each, which suggests contention for a raced name, not a stall. They are not fixed.
+- A server that starts or replaces its store has turns of 60 to 86 ms without processor time. They delayed no publish beyond 46 ms. I did not find what they wait for.
+
+The step controller and the thread that writes replies remain. Removing either needs alternating runs on a quiet machine.

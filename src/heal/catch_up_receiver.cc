@@ -146,12 +146,8 @@ Task<bool> CatchUpReceiver::InstallSomeRecords(Page& page, std::vector<BatchItem
       byte_count += GetBlobId(request.blob_keys.emplace_back(blob_key)).size;
   };
   if (!co_await context_.VisitStates(page.batch, small_files, add_if_missing)) co_return false;
-  std::vector<std::string> unloaded_blob_keys;
-  std::ranges::copy_if(
-      request.blob_keys, std::back_inserter(unloaded_blob_keys),
-      [&](const std::string& blob_key) { return !store.TryLoadRow(Table::kBlobs, blob_key); });
+  const RowPins pins = co_await store.PinRows(Table::kBlobs, request.blob_keys);
   if (!co_await FetchBlobs(page, files, std::move(request))) co_return false;
-  const RowPins pins = co_await store.PinRows(Table::kBlobs, std::move(unloaded_blob_keys));
   ready.insert(ready.end(), files.begin(), files.end());
   const auto install_record = [&](BatchItem& item) { InstallOrRefuse(page, item); };
   co_return co_await context_.VisitStates(page.batch, ready, install_record, KeyAccess::kChange);

@@ -88,7 +88,8 @@ Task<> DropOldTombstones(HealContext& context) {
   Replica& replica = context.replica;
   while (true) {
     co_await context.scheduler.Sleep(replica.timing.server_settle_delay / kSweepsPerDelay);
-    for (TableCursor cursor(replica.store, Table::kTombstones, kTombstoneRowsPerScan, TombstoneQueue::GetKeyRange());
+    for (TableCursor cursor(replica.store, Table::kTombstones, kTombstoneRowsPerScan,
+                            TombstoneQueue::GetKeyRange());
          !cursor.IsAtEnd();) {
       if (!co_await DropBatch(context, co_await cursor.ReadBatch())) break;
     }

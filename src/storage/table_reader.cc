@@ -77,9 +77,7 @@ std::optional<std::string> TableReader::Get(TableId table, std::string_view key)
   if (const Overlay::Entry* entry = state_.tables[table].Find(key)) return entry->CopyRow();
   if (!HasRowsBelowActive(table) || !index_.MayContain(static_cast<char>(table), key)) return std::nullopt;
   if (const std::optional<std::string>* copy = pinned_rows_->Find(table, key)) return *copy;
-  const bool is_forbidden =
-      are_blocking_reads_forbidden_ && scheduler_.GetPriority() == TaskPriority::kForeground;
-  MENDFS_SLOW_CHECK(!is_forbidden);
+  MENDFS_SLOW_CHECK(!are_blocking_reads_forbidden_);
   if (std::optional<std::string> value; index_.TryGet(static_cast<char>(table), key, value)) return value;
   if (are_blocking_reads_forbidden_) ++blocking_read_count_;
   Result<std::optional<std::string>> value = index_.Get(static_cast<char>(table), key);
