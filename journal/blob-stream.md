@@ -15,6 +15,16 @@ All figures are from `BlobStreamTest`, on simulated disks of 160 MB/s and 8 ms, 
 
 A window is listed first and fetched second. Sending it at once would waste a window at the end of each run, which a slow link cannot afford, and would send a rejoining server blobs that it has.
 
+| MB/s on hard disks | runs disabled, reads by key sorted and merged | with runs |
+|---|---|---|
+| 2 MiB frames: idle; under load | 85; 63 | 130; 82 |
+| frames in 4 KiB pieces: idle; under load | below 1; below 1 | 121; 72 |
+| files of 32 KiB, idle | 2 | 124 |
+
+Real servers on tmpfs, one run each on a machine with a load average of 50 to 70: with the `seek_latency` shim on both sources, 128 MiB in 4 KiB pieces took 12.6 s from the
+target's start before, and 2.1 s after. Without seeks the runs were slower than the old 32 MiB of concurrent reads: 696 against 793 MB/s for 1 MiB blobs, and 261 against 478 for 4 KiB pieces.
+A source verifies one window at a time on one thread, and the receiver's loop selects each blob. Reading the next window ahead on the source is the next thing to try.
+
 ## What went wrong on the way
 
 - **Lookups on the source.** It first looked up each blob, to leave out garbage. With a cold index that is a seek for each, and the copy fell below 1 MB/s. It now compares the window's share of blobs with the segment's
