@@ -21,9 +21,10 @@ Result<> CheckPeersServe(const HealSummary& summary, size_t member_index) {
     if (!peer.IsVoting()) return MakeRefusal(summary, member_index, peer.DescribeState());
     if (peer.probe_error) return MakeRefusal(summary, member_index, peer.DescribeProbeError());
     if (peer.status->lost_key_count > 0) return MakeRefusal(summary, member_index, peer.DescribeLostKeys());
-    if (peer.status->is_full)
+    if (peer.status->is_full) {
       return MakeRefusal(summary, member_index,
                          fmt::format("the disk of server {} is full", peer.server_index));
+    }
   }
   return {};
 }
@@ -34,9 +35,10 @@ Result<> CheckFinalState(const HealSummary& earlier, const HealSummary& later, s
   for (const size_t index : GetPeerServerIndexes(member_index)) {
     const ServerBacklog& peer = later.servers[index];
     if (peer.client_failure) return MakeRefusal(later, member_index, peer.DescribeClientFailure(index));
-    if (!GetStatusPair(earlier, later, index))
+    if (!GetStatusPair(earlier, later, index)) {
       return MakeRefusal(later, member_index,
                          fmt::format("server {} has restarted during the check", peer.server_index));
+    }
   }
   return {};
 }
@@ -80,10 +82,11 @@ class StopCheck {
     const TimePoint deadline = scheduler_.GetTime() + timing.disk_stall_timeout + timing.round_timeout;
     const Outcome<ServerStatus> status =
         co_await CallReplica(set_, index % kReplicaCount, ProbeDiskRequest{}, deadline);
-    if (!status)
+    if (!status) {
       co_return MakeRefusal(
           summary_, member_index_,
           fmt::format("server {} has not confirmed a disk write", summary_.servers[index].server_index));
+    }
     const ServerBacklog peer{{.status = *status, .server_index = summary_.servers[index].server_index}};
     if (!peer.IsVoting()) co_return MakeRefusal(summary_, member_index_, peer.DescribeState());
     co_return {};

@@ -155,6 +155,9 @@ def test_metrics(start_cluster, work_directory):
         return float(re.search(f"^{re.escape(series)} (.*)$", fetch_url(url + "metrics"), re.MULTILINE)[1])
 
     cluster = start_cluster(1, 1)
+    host, port = cluster.get_server_address(2)
+    with cluster.config.open("a") as config:
+        config.write(f'\n[[spares]]\naddress = "{host}:{port + 1000}"\ndirectory = "servers/3"\n')
     with run_monitor(cluster.config, work_directory / "monitor.log") as url:
         cluster.control_server("kill", 2)
         publish_frames(cluster.mounts[0], "frame", 20)
@@ -165,7 +168,7 @@ def test_metrics(start_cluster, work_directory):
         metrics = fetch_url(url + "metrics")
         subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
         for name in re.findall(r"mendfs_\w+", ALERT_RULES.read_text()):
-            assert f"\n{name}{{" in metrics
+            assert re.search(f"^{name}[{{ ]", metrics, re.MULTILINE)
         for name in re.findall(r"# TYPE (\w+)", metrics):
             assert f"`{name}`" in (REPOSITORY / "docs/monitoring.md").read_text()
         for path, body, expected_status in [("../cluster.toml", None, "404"), ("", b"", "405")]:
