@@ -29,7 +29,7 @@ A spare needs days for 25 TB, so the returning server almost always has more. It
 | Let the spare copy from it | Still 25 TB. |
 | **Discard the records, keep the blobs, rebuild as a learner** | Chosen. The cost is one copy of the index, the missed blobs, and a local sweep. |
 
-In the simulator it held 400 files of 64 KiB (26 MB), missed 15 (983 kB), and received 1.3 MB in all. The model's `rejoin` scenario visits 645,838 states, and
+In the simulator it held 400 files of 64 KiB (26 MB), missed 15 (983 kB), and received 1.2 MB in all. The model's `rejoin` scenario visits 645,838 states, and
 checks that it copies no blob that it had. A sweep before the copy of the records loses a blob.
 
 It waits until the spare votes, because until then the spare may need its records.

@@ -162,3 +162,19 @@ def test_deploy_with_a_spare(start_cluster, work_directory):
         wait_for_free_spares(cluster, 1)
         expect_failure(cluster, 'same failure domain "rack0"', "server", "replace", "--index", 1)
         run_on_cluster(cluster, "server", "replace", "--index", 0)
+
+
+def test_invalid_settings_are_refused(start_with_spares):
+    cluster = start_with_spares(1, 7, mount_count=0)
+    for option, value in [("--spares", 2), ("--replace-after", 8)]:
+        result = run_mendfs("cluster", "up", cluster.directory, option, value, check=False)
+        assert result.returncode == 1 and f"{option} {value} differs" in result.stderr
+    text = cluster.config.read_text()
+    spare_address, member_address = ("%s:%d" % cluster.get_server_address(index) for index in (3, 0))
+    edited = Cluster(cluster.directory)
+    edited.config = cluster.directory / "edited.toml"
+    for old_text, new_text, expected_error in [("seconds = 7", "seconds = 0", "replace_after_seconds"),
+                                               ("seconds = 7", f"seconds = {1 << 62}", "must be at most"),
+                                               (spare_address, member_address, "servers 0 and 3")]:
+        edited.config.write_text(text.replace(old_text, new_text))
+        expect_failure(edited, expected_error, "status")

@@ -1,6 +1,7 @@
 // When spares take over, what that costs, and what operators and clients see.
 #include "admin/check_stop.h"
 #include "admin/replace_server.h"
+#include "client/reachability_reporter.h"
 #include "rpc/call.h"
 #include "unit/spares_fixture.h"
 
@@ -74,6 +75,23 @@ TEST_F(SparesTest, OneSpareReplacesASilentMemberAndTheOtherStaysFree) {
     GetServer(0).Crash(CrashType::kProcess);
     EXPECT_EQ(co_await ReadFile("3"), 0);
     GetServer(0).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SparesTest, AnIdleClientReportsNoFailureOfAReplacedServer) {
+  const auto scenario = [&]() -> Task<> {
+    ClusterClient& cluster = writer_.GetSession().cluster;
+    writer_.tasks.Spawn(ReportReachability(cluster, "idle"));
+    co_await Sleep(1s);
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Sleep(2s);
+    EXPECT_TRUE(co_await ReplaceBySpare(client_.GetSession(), 1, 3));
+    co_await Sleep(500ms);
+    EXPECT_EQ(cluster.GetSet(0).GetMembership().members[1].server_index, 3);
+    co_await WaitForHealing();
+    co_await Sleep(600ms);
+    EXPECT_EQ((co_await FetchSummary()).servers[1].CountFailingClients(), 0);
   };
   ExpectCorrectRun(scenario());
 }
