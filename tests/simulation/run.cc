@@ -29,10 +29,11 @@ class Run final : public TestHooks {
         takeover_(administrator_.host),
         recorder_(simulation_, simulation_.GetRandom().DrawBelow(2)) {
     cluster_.fabric.format_message = MessageFormatter();
-    if (scenario_.spare_use != SpareUse::kNone)
+    if (scenario_.spare_use != SpareUse::kNone) {
       cluster_.fabric.observe_request = [this](const Buffer& message) {
         memberships_.ObserveRequest(message);
       };
+    }
     if (options.is_tracing) simulation_.Trace("{}", FormatScenario(scenario_));
     max_scan_row_count = scenario_.max_scan_row_count;
     max_missed_log_bytes = scenario_.max_missed_log_bytes;
