@@ -115,6 +115,16 @@ struct Timing {
   Duration GetContentionWindow() const { return 2 * lock_duration; }
   // A client stores the inode of its new file, and withdraws the predicted rename, after this long.
   Duration GetCreationSettleDelay() const { return ownership_lifetime / 2; }
+  // A use of a directory this close to the end of its lease renews the lease in the background.
+  Duration GetEarlyRenewalWindow() const { return lease_duration / 10; }
+  // An unused directory is still renewed, and any other value still remembered, for this long.
+  Duration GetLeaseRetention() const { return 4 * lease_duration; }
+  // A client remembers a path for this long, to renew its leases together. A frame may take minutes.
+  Duration GetPathRetention() const { return 3600 * lease_duration; }
+  // The next three are those of LeaseExport.
+  Duration GetKernelAttributeTimeout() const { return lease_duration / 10; }
+  Duration GetKernelEntryTimeout() const { return lease_duration / 20; }
+  Duration GetKernelTimeoutMargin() const { return lease_duration / 4; }
   // Other clients see a change of a directory's names in its attributes after at most this long.
   Duration GetSummaryLag() const { return 2 * summary_interval + lease_duration; }
   // A client remembers its own changes of a directory for this long, in case an outage delays their summary.

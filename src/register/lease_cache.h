@@ -43,6 +43,12 @@ class LeaseCache {
     std::weak_ptr<Renewal> renewal;
     TimePoint use_time;
     bool is_directory = false;
+    // For a directory's inode: the entry of the subdirectory that was used last, and when that replaced
+    // another.
+    Key child_key;
+    TimePoint child_switch_time = TimePoint::min();
+    bool is_child_repeated =
+        false;  // It is the only one so far, or has lasted for more than one burst of walks.
   };
 
   explicit LeaseCache(ClusterClient& cluster) : cluster_(cluster) {}
@@ -53,24 +59,29 @@ class LeaseCache {
   // Returns null unless the key's lease covers `time` and has not been recalled.
   SnapshotPointer FindValueAt(const Key& key, TimePoint time);
   void Erase(const Key& key) { items_.Erase(key); }
-  // Empties the cache.
+  // Empties the cache. Returns the keys that a replica may still have a lease on.
   std::vector<Key> TakeKeys();
 
   // Sets the lease expiry and caches the snapshot, if two replies to a request from `start_time` grant a
   // lease.
   void Add(const Key& key, const std::shared_ptr<Snapshot>& snapshot, const ReadReplies& replies,
            TimePoint start_time);
-  // Extends those of `leases` that two replies renew and that have not been recalled meanwhile.
+  // Extends those of `leases` that two replies renew at one version and that have not been recalled
+  // meanwhile.
   void Extend(std::span<const Lease> leases, const ReadReplies& replies, TimePoint start_time);
 
   // True if the item is a directory's, its lease is about to end, and no renewal is in flight.
   bool IsRenewalDue(const Item& item, TimePoint now) const;
+  // Returns the keys of the path that walks have taken below a directory's key, and counts them as used.
+  std::vector<Key> UsePath(const Key& key, TimePoint now);
   // Returns the key's renewal in flight, if the lease that it asks for would cover `now`.
   Renewal* FindRenewal(const Key& key, TimePoint now);
   // The renewal of a directory's key includes the recently used directories of its set.
   std::shared_ptr<Renewal> StartRenewal(const Key& key, TimePoint now);
 
  private:
+  void RecordChild(const Key& entry_key, TimePoint now);
+
   ClusterClient& cluster_;
   ExpiringMap<Item> items_;
   // By set index: the latest kMaxRenewalCount keys of directories. Some may have left items_.

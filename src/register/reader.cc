@@ -109,7 +109,15 @@ Task<Result<SnapshotPointer>> Reader::RenewLease(const Key& key, ReadOptions opt
     if (SnapshotPointer snapshot = leases_.FindValueAt(key, start_time)) co_return snapshot;
     co_return co_await ReadReplicas(key, options);
   }
+  // The keys of a path are in different sets. A walk would otherwise wait for a round trip for each of them.
+  std::vector<Key> path_keys;
+  if (!options.is_optional && !options.renews_lease) path_keys = leases_.UsePath(key, start_time);
   const std::shared_ptr<LeaseCache::Renewal> renewal = leases_.StartRenewal(key, start_time);
+  for (Key& path_key : path_keys) {
+    const LeaseCache::Item* item = leases_.Find(path_key);
+    if (item != nullptr && leases_.IsRenewalDue(*item, start_time))
+      background_renewals_.Spawn(RenewInBackground(std::move(path_key)));
+  }
   Result<SnapshotPointer> snapshot = co_await ReadReplicas(key, options, renewal->other_leases);
   const bool is_lease_refused = snapshot && (*snapshot)->lease_expiry == TimePoint::min();
   if (is_lease_refused && FindLeasedValue(key) == nullptr) leases_.Erase(key);

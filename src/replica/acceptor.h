@@ -33,7 +33,8 @@ class Acceptor {
 
   Result<Value> DecodeAcceptedValue(const AcceptRequest& request, Role role);
   Status CheckBallot(const KeyState& state, const Ballot& ballot);
-  Duration RenewLease(const LeaseRenewal& renewal, LeaseTable::HolderId holder);
+  // Returns the position at which the records that it adds to `reply` are durable.
+  LogPosition RenewLeases(const ReadRequest& request, LeaseTable::HolderId holder, ReadReply& reply);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
   bool ConflictsWithLeases(const AcceptRequest& request, const Value& value, const KeyState& state);
   // Returns kPending, and stores nothing, if a blob's row is not loaded or the key's leases must be recalled.

@@ -38,7 +38,12 @@ inline constexpr bool kMayWaitForBackground =
 TaskPriority GetBackgroundPriority(const auto& request) {
   if constexpr (requires { request.ballot; })
     return request.ballot ? TaskPriority::kCleanup : TaskPriority::kRepair;
-  return requires { request.record; } ? TaskPriority::kCleanup : TaskPriority::kRepair;
+  // The exception writes a directory's summary. Until that is chosen, every reader of the inode asks a third
+  // replica.
+  if constexpr (requires { request.space_need; })
+    return request.space_need == SpaceNeed::kInPlaceChange ? TaskPriority::kForeground
+                                                           : TaskPriority::kCleanup;
+  return TaskPriority::kRepair;
 }
 
 }  // namespace mendfs

@@ -1,4 +1,4 @@
-// A directory's attributes while the set of some of its shards has no quorum.
+// A directory's attributes while the set of its inode, or of some of its shards, has no quorum.
 #include <gtest/gtest.h>
 
 #include <string>
@@ -15,11 +15,15 @@ class DirectorySummaryTest : public testing::Test, public DirectedRun {
 
   DirectorySummaryTest() : DirectedRun({.set_count = 2}) {}
 
-  // Stops two servers of the set that does not hold the directory's inode.
-  Task<> StartOutage() {
+  Task<> MakeSubdirectories() {
     directory_id_ = co_await MakeDirectory({kRootId, "shot"});
     for (uint32_t index = 0; index < kSubdirectoryCount; ++index)
       co_await MakeDirectory({directory_id_, std::to_string(index)});
+  }
+
+  // Stops two servers of the set that does not hold the directory's inode.
+  Task<> StartOutage() {
+    if (directory_id_ == 0) co_await MakeSubdirectories();
     co_await Sleep(5s);
     first_server_index_ =
         kReplicaCount * (1 - session_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(directory_id_))));
@@ -46,6 +50,42 @@ TEST_F(DirectorySummaryTest, LinkCountNeedsNoShard) {
     co_await StartOutage();
     EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
     co_await EndOutage();
+    EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(DirectorySummaryTest, InodeOfAnEarlierReleaseGetsItsSummaryAtTheFirstCompleteStat) {
+  const auto remove_summary = [](Proposal& proposal) -> Result<> {
+    proposal.Modify().GetOrCreate<Inode>().summary.reset();
+    return {};
+  };
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeSubdirectories();
+    co_await Sleep(5s);
+    EXPECT_TRUE(co_await session_.proposer.Update(MakeInodeKey(directory_id_), remove_summary));
+    // The inode gets one shard, which must not pass for all.
+    co_await MakeFile({directory_id_, "file"}, "bytes");
+    co_await StartOutage();
+    EXPECT_EQ(co_await GetLinkCount(), 1);
+    co_await EndOutage();
+    EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
+    co_await StartOutage();
+    Session& new_session = cluster_.AddClient("new").GetSession();
+    EXPECT_EQ((co_await GetAttributes(new_session, directory_id_)).value_or(Attributes{}).link_count,
+              2 + kSubdirectoryCount);
+    co_await EndOutage();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(DirectorySummaryTest, UnpublishedChangesSurviveAPowerLossOfAllAndALostDisk) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeSubdirectories();
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    for (const size_t index : {0, 4}) GetServer(index).disk.Wipe();
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    co_await Sleep(30s);
     EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
   };
   ExpectCorrectRun(scenario());

@@ -284,6 +284,68 @@ TEST_P(SimulatedDirectoryTimesTest, DelayedChangeSetsTheTimesAfterManyLaterOnes)
   ExpectCorrectRun(scenario());
 }
 
+// The client's accept is under way for far less than a lease, and the client may die before the replies.
+TEST_P(SimulatedDirectoryTimesTest, OvertakenChangeSetsTheTimesAlthoughItsClientDies) {
+  const auto scenario = [&]() -> Task<> {
+    directory_id_ = co_await MakeDirectory({kRootId, "shot"}, 1);
+    for (const bool is_killed : {false, true}) {
+      const Location file{directory_id_, is_killed ? "killed" : "alive"};
+      co_await MakeFile(file, "bytes");
+      co_await Sleep(5s);
+      SimulatedClient& holder = cluster_.AddClient(file.name);
+      for (int index = 0; index < 3; ++index) co_await Execute(holder, {.type = kLookUp, .location = file});
+      holder.host.SetFrozen(true);
+      const auto unlink = [&]() -> Task<> { co_await Record(other_, {.type = kUnlink, .location = file}); };
+      other_.tasks.Spawn(unlink());
+      co_await Sleep(5ms);
+      for (size_t index = 0; index < RecentChanges::kMaxCount; ++index)
+        co_await Execute({.type = kCreate, .location = {directory_id_, file.name + std::to_string(index)}});
+      const DirectoryState previous = co_await OpenAndStat();
+      EXPECT_FALSE(other_.tasks.IsEmpty());
+      if (is_killed) other_.Restart(CrashType::kPowerLoss);
+      holder.host.SetFrozen(false);
+      while (!other_.tasks.IsEmpty()) co_await Sleep(1ms);
+      if (is_killed) co_await Sleep(10s);
+      EXPECT_EQ((co_await Record(client_, {.type = kLookUp, .location = file}))->error_code, ENOENT);
+      EXPECT_GT((co_await OpenAndStat()).modification_time, previous.modification_time) << file.name;
+    }
+  };
+  ExpectCorrectRun(scenario());
+}
+
+// The shards are too many for the latest changes of the whole directory to include this one.
+TEST_P(SimulatedDirectoryTimesTest, ChangeThatOtherShardsOvertakeSetsTheTimes) {
+  const auto scenario = [&]() -> Task<> {
+    directory_id_ = co_await MakeDirectory({kRootId, "shot"}, 64);
+    const Location file{directory_id_, "file"};
+    co_await MakeFile(file, "bytes");
+    co_await Sleep(5s);
+    SimulatedClient& holder = cluster_.AddClient("holder");
+    for (int index = 0; index < 3; ++index) co_await Execute(holder, {.type = kLookUp, .location = file});
+    holder.host.SetFrozen(true);
+    const auto change = [&](SimulatedClient& client, RecordedOperation request) -> Task<> {
+      co_await Execute(client, std::move(request));
+    };
+    other_.tasks.Spawn(change(other_, {.type = kUnlink, .location = file}));
+    co_await Sleep(5ms);
+    TaskGroup creations(client_.host);
+    for (int index = 0; index < 150; ++index) {
+      co_await creations.WaitUntilBelow(8);
+      creations.Spawn(change(client_, {.type = kCreate, .location = {directory_id_, std::to_string(index)}}));
+    }
+    co_await creations.WaitForAll();
+    const DirectoryState previous = co_await OpenAndStat();
+    EXPECT_FALSE(other_.tasks.IsEmpty());
+    holder.host.SetFrozen(false);
+    while (!other_.tasks.IsEmpty()) co_await Sleep(1ms);
+    const DirectoryState current = co_await OpenAndStat();
+    EXPECT_NE(current.modification_time, previous.modification_time);
+    co_await Sleep(Timing().GetSummaryLag());
+    EXPECT_EQ(co_await Stat(holder), current);
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_P(SimulatedDirectoryTimesTest, FileTimesIncreaseUnderSmallSkewAndRecoverFromLargeSkew) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id =
