@@ -23,7 +23,7 @@ None of the rejected options was built; each fell to a counterexample.
 | A sum of hashes of the present names | Two replicas' sums cannot be merged. The source of a rename leaves when it is settled, so the mtime changes again 20 ms after each publish. |
 | **The latest 8 changes** | A change that 8 later ones overtake is lost; see below. |
 
-## Choice
+## First choice: every reader merges the shards
 
 An entry stores the logical clock and the wall time of its latest change. A shard keeps the 8 highest such stamps, one for each
 name, and a directory the 128 highest of its shards (`RecentChanges`). The mtime is the wall time of the highest stamp, plus a hash
@@ -51,11 +51,55 @@ A shard's row grew from 16 to at most 204 bytes. In nine alternating pairs of 5 
 of the previous one, with a median of 0.96, and the servers' CPU time for a publish had a median of 1.02. Other load on the machine moved the rate itself
 between 1,800 and 9,400 a second, so the cost is not resolved.
 
-## Pushing the summary to the inode
+## Second choice: the summary is in the inode
 
-`RecentChanges::Merge` is commutative, associative and idempotent, for shards as for whole directories, and no replica adds anything of its own.
-Each replica of a shard can therefore send its list as often and in any order, and the inode's replicas keep one merged list of at most 2.8 KB. A
-lost list is restored by sending all again. `ApplyDirectorySummary` needs no change. Two things do not carry over:
+Reading 64 shards for each directory of a path, once a second on each mount, collapsed a farm of 4,020 mounts (`farm-load.md`). The limit of 128 changes and the
+second stamp after 100 ms are gone; the rest of the first choice stands.
 
-- The subdirectory count is not a maximum. Keep it for each shard, from the sender whose `ShardSummary` compares highest, as `MergeShardSummaries` does.
-- Push only the stamps of chosen records, since a merge never removes one.
+| where the merged summary lives | verdict, by reasoning; only the last was built |
+|---|---|
+| In a server's memory | A cold walk still waits for every shard. |
+| In a row beside the inode; replica *i* sends to replica *i* | It needs its own heal, rebuild, salvage and deletion, and one broken link stalls a chain. |
+| Clients send their changes while they settle them | The inode's set gets a request for each publish. |
+| **In the inode's value, written by one server with Paxos** | All of that comes with the register. An accept that changes only the summary recalls no lease. |
+
+- **A weight, not a list.** The sum of a shard's 8 clocks rises whenever its list changes, so the inode needs 24 bytes a shard, and no change can be overtaken by other shards.
+- **The latest quorum read wins, not the maximum.** A maximum would keep an unchosen mkdir for ever. Each publisher compares with its peers and passes them its clock.
+- **Undecided states are lower by one.** If no two replicas agree, or a rename out of a full list is open, the weight is reduced, so its decision changes the time.
+- **Own changes** come with the accept's reply, so a `stat` right after a change equals the later ones.
+- **Earlier releases** have no summary. The first complete `stat` writes it, so no server scans its directories.
+- **All servers publish at the same logical clock**, so an inode gets one accept in 0.5 s.
+
+The random simulator found three wrong guesses. "Whoever changes later publishes again" is false for a learner, so a publisher that finds a disagreement keeps its mark, and a
+peer that differs sets one. That looped for ever on an unchosen stamp that a learner had merged, so a replica now adopts the list on which two agree. And two replicas
+with one list can differ in their counts; the link count after `opendir` may then lag like that of a `stat`.
+
+### Overtaken changes
+
+| option | fault |
+|---|---|
+| A replica stamps an overtaken change itself | It cannot know whether it is in the quorum. The third replica would undo a `utimens` 10 ms later. |
+| A sum over all changes | Dropped tombstones make the replicas drift apart. |
+| A second stamp whenever one replica was overtaken | A busy shard would pay it for most changes. |
+| **A second stamp if the merged replies are overtaken, and no later change followed during the sync** | See below. |
+
+A client also reads the shard if a later round decided its accept, or if the two replicas stored it more than half a hedge delay apart. A server does so for each abandoned change.
+
+### What remains
+
+The two replies describe different moments. Replica A stores a change and replies; A and B store eight later ones; a program reads the times and lists; C, which lacks the eight,
+stores the first. A directed test found this with a gap of 9 ms, hence the rule above. Below half a hedge delay it is open. The next step is a fingerprint of the linked
+names in the shard's row, used only for agreement: A and B would then disagree, and the reader's weight would be undecided. Rows of earlier releases need a recount for that.
+
+### Requests
+
+As in `farm-load.md`, one run each, with a load average of 30 to 40. They omit the servers' own messages: for each server and interval, two to its peers and one to each set with a changed directory.
+
+| frames a second on each mount | before, 4 and 80 sets | summary in the inode | and the lease changes below |
+|---|---|---|---|
+| 12 | 46, 127 | 39.0, 39.3 | R12 |
+| 1 | 148, 874 | 63.1, 64.6 | R1 |
+| 12, each in another directory | 101, 1,329 | 54.7, 53.9 | RS |
+
+A renewal's reply carries a changed record, since a busy inode has a new version each time. An expired lease renews the rest of its usual path at once, so a walk of depth 8 waits for one
+round trip instead of nine. A mount renews early only for keys that it uses without a pause of 0.2 s.

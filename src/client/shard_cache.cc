@@ -48,17 +48,24 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
   }
   ShardReplies shards{};
   size_t later_change_count = 0;
+  Clock first_store_clock = UINT64_MAX;
+  Clock last_store_clock = 0;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const std::optional<AcceptReply>& reply = replies[index];
     if (!reply || !reply->shard) continue;
     shards[index] = &*reply->shard;
     later_change_count += reply->has_later_change ? 1 : 0;
+    first_store_clock = std::min(first_store_clock, reply->store_clock);
+    last_store_clock = std::max(last_store_clock, reply->store_clock);
   }
   std::optional<QuorumShard> merged = MergeShardReplies(shards);
   if (!merged) return;
   Shard& shard = TouchShard(entry_key);
   const Clock clock = GetStampClock(entry_key, value);
-  if (merged->summary.recent.Overtakes(clock) && later_change_count < kQuorumSize)
+  // After the first replica has replied, changes that the second one lacks may overtake this one.
+  const auto max_gap = static_cast<Clock>((cluster_.GetSetOfKey(entry_key).GetHedgeDelay() / 2).count());
+  if ((merged->summary.recent.Overtakes(clock) && later_change_count < kQuorumSize) ||
+      last_store_clock - first_store_clock > max_gap)
     shard.overtaken_clock = std::max(shard.overtaken_clock, clock);
   UpdateShard(shard, std::move(*merged));
 }

@@ -33,7 +33,7 @@ class ShardCache {
   // unless the change is known to show in the shard's weight.
   bool RecordSourceChange(const Key& source_key, const NameChange& change);
 
-  // False if the replies to its accept prove that the session's change with `clock` shows in the shard's
+  // False if the replies to its accept show that the session's change with `clock` shows in the shard's
   // weight.
   bool MayBeOvertaken(const Key& entry_key, Clock clock);
   // Whether the cached shard has a change of the name at or above `clock`.
