@@ -97,9 +97,9 @@ As in `farm-load.md`, one run each, with a load average of 30 to 40. They omit t
 
 | frames a second on each mount | before, 4 and 80 sets | summary in the inode | and the lease changes below |
 |---|---|---|---|
-| 12 | 46, 127 | 39.0, 39.3 | R12 |
-| 1 | 148, 874 | 63.1, 64.6 | R1 |
-| 12, each in another directory | 101, 1,329 | 54.7, 53.9 | RS |
+| 12 | 46, 127 | 39.0, 39.3 | 38.6, 39.1 |
+| 1 | 148, 874 | 63.1, 64.6 | 60.4, 64.1 |
+| 12, each in another directory | 101, 1,329 | 54.7, 53.9 | 54.2, 52.6 |
 
 A renewal's reply carries a changed record, since a busy inode has a new version each time. An expired lease renews the rest of its usual path at once, so a walk of depth 8 waits for one
 round trip instead of nine. A mount renews early only for keys that it uses without a pause of 0.2 s.

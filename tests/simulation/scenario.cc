@@ -110,7 +110,7 @@ void FocusOnDirectoryLeases(Random& random, Scenario& scenario) {
 // Enough concurrent changes for some to overtake others.
 void FocusOnDirectoryTimes(Random& random, Scenario& scenario) {
   scenario.workload = {.focus = Focus::kDirectoryTimes,
-                       .client_count = random.DrawBetween(2, 3),
+                       .client_count = random.DrawBetween(1, 3),
                        .tasks_per_client = random.DrawBetween(1, 2),
                        .operation_count = 200,
                        .pause_probability = 0.3,

@@ -44,6 +44,7 @@ Workload::Workload(Simulation& simulation, SimulatedCluster& cluster, const Scen
   for (size_t index = 0; index < options_.client_count; ++index) {
     clients_.push_back({cluster.AddClient(fmt::format("c{}", index))});
   }
+  if (options_.focus == Focus::kDirectoryTimes) lease_holder_ = &cluster.AddClient("holder");
   if (options_.has_virtual_machine) {
     clients_.front().process.host.MakeVirtual();
     clients_.front().process.GetSession().reader.DisableLeases();
@@ -64,8 +65,8 @@ void Workload::DrawActions() {
     return;
   }
   if (options_.focus == Focus::kDirectoryTimes) {
-    actions_ = {&Workload::RunNameChanges, &Workload::RunTimesObservation};
-    action_weights_ = {1, random_.DrawOneOf<uint32_t>({1, 4})};
+    actions_ = {&Workload::RunNameChanges, &Workload::RunTimesObservation, &Workload::RunOvertakenRemoval};
+    action_weights_ = {1, random_.DrawOneOf<uint32_t>({1, 4}), 1};
     return;
   }
   if (options_.focus == Focus::kDirectoryLeases) {

@@ -79,6 +79,7 @@ class Workload {
   Task<> RunOverwrite(Client& client);
   Task<> RunNameChanges(Client& client);
   Task<> RunTimesObservation(Client& client);
+  Task<> RunOvertakenRemoval(Client& client);
   Task<bool> FindWatchedDirectory(Client& client);
 
   RecordedOperation DrawOperation(OperationType type);
@@ -113,6 +114,7 @@ class Workload {
   // Files whose ids only the creating session may use yet: any other must look the name up first.
   std::map<FileId, NewFile> new_files_;
   FileId watched_directory_id_ = 0;
+  SimulatedClient* lease_holder_ = nullptr;  // No fault reaches it. Null while it is in use.
   std::vector<RecordedOperation> removals_;  // Each would remove one name of that directory.
   std::vector<TimesObservation> observations_;
   Result<> availability_;

@@ -1,4 +1,5 @@
 // The actions of Workload for Focus::kDirectoryTimes.
+#include "base/task_group.h"
 #include "client/read_shards.h"
 #include "simulation/workload.h"
 
@@ -50,6 +51,39 @@ Task<> Workload::RunNameChanges(Client& client) {
       removal = {.type = kRename, .location = added, .destination = make_location(destination_id)};
     removals_.push_back(std::move(removal));
   }
+}
+
+// A frozen holder of a lease delays a stamped change until a full list of later ones has been observed.
+Task<> Workload::RunOvertakenRemoval(Client& client) {
+  if (!co_await FindWatchedDirectory(client) || lease_holder_ == nullptr) co_return;
+  SimulatedClient& holder = *std::exchange(lease_holder_, nullptr);
+  const auto make_location = [&] {
+    return Location{watched_directory_id_, fmt::format("n{}", ++source_name_count_)};
+  };
+  const Location location = make_location();
+  co_await Execute(client,
+                   {.type = kMakeDirectory, .location = location, .length = 1, .permissions = ACCESSPERMS});
+  co_await Execute(client, {.type = kLookUp, .location = location});
+  co_await client.process.host.Sleep(2 * timing_.client_settle_delay);
+  const auto look_up = [](Session& session, Location location) -> Task<> {
+    std::ignore = co_await LookUpEntry(session, {}, location);
+  };
+  holder.tasks.Spawn(look_up(holder.GetSession(), location));
+  co_await client.process.host.Sleep(2ms);
+  holder.host.SetFrozen(true);
+  TaskGroup removal(client.process.host);
+  const auto remove = [&]() -> Task<> {
+    co_await Execute(client, {.type = kRemoveDirectory, .location = location});
+  };
+  removal.Spawn(remove());
+  co_await client.process.host.Sleep(random_.DrawDuration(2ms, 6ms));
+  for (size_t index = 0; index < RecentChanges::kMaxCount; ++index)
+    co_await Execute(client, {.type = kCreate, .location = make_location()});
+  co_await RunTimesObservation(client);
+  holder.host.SetFrozen(false);
+  co_await removal.WaitForAll();
+  co_await RunTimesObservation(client);
+  lease_holder_ = &holder;
 }
 
 Task<> Workload::RunTimesObservation(Client& client) {
