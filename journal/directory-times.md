@@ -70,6 +70,9 @@ second stamp after 100 ms are gone; the rest of the first choice stands.
 - **Earlier releases** have no summary. The first complete `stat` writes it, so no server scans its directories.
 - **All servers publish at the same logical clock**, so an inode gets one accept in 0.5 s.
 
+The price is lag. Another client's `stat` was at most 1 s behind, and is now up to 1.55 s (`simulation_directory_lag`), plus 0.1 s in a mount's kernel: the interval, the batch delay and a
+lease. The lease alone takes 0.95 s, so 1 s would need an interval below 50 ms, with ten times the accepts of a busy inode, or a recall from every mount.
+
 The random simulator found three wrong guesses. "Whoever changes later publishes again" is false for a learner, so a publisher that finds a disagreement keeps its mark, and a
 peer that differs sets one. That looped for ever on an unchosen stamp that a learner had merged, so a replica now adopts the list on which two agree. And two replicas
 with one list can differ in their counts; the link count after `opendir` may then lag like that of a `stat`.

@@ -91,6 +91,16 @@ class SimulatedDirectoryTimesTest : public testing::TestWithParam<int>, public D
     }
   }
 
+  // Returns the frozen client that holds a lease on the name.
+  Task<SimulatedClient*> MakeFileWithFrozenLease(Location file) {
+    co_await MakeFile(file, "bytes");
+    co_await Sleep(5s);
+    SimulatedClient& holder = cluster_.AddClient("holder of " + file.name);
+    for (int index = 0; index < 3; ++index) co_await Execute(holder, {.type = kLookUp, .location = file});
+    holder.host.SetFrozen(true);
+    co_return &holder;
+  }
+
   Task<> ExpectStateFor(Duration duration, DirectoryState expected) {
     for (Duration waited{}; waited < duration && !HasFailure(); waited += 500ms) {
       EXPECT_EQ(co_await OpenAndStat(), expected);
@@ -260,11 +270,7 @@ TEST_P(SimulatedDirectoryTimesTest, DelayedChangeSetsTheTimesAfterManyLaterOnes)
   const auto scenario = [&]() -> Task<> {
     directory_id_ = co_await MakeDirectory({kRootId, "shot"}, 1);
     const Location file{directory_id_, "file"};
-    co_await MakeFile(file, "bytes");
-    co_await Sleep(5s);
-    SimulatedClient& holder = cluster_.AddClient("holder");
-    for (int index = 0; index < 3; ++index) co_await Execute(holder, {.type = kLookUp, .location = file});
-    holder.host.SetFrozen(true);
+    SimulatedClient& holder = *co_await MakeFileWithFrozenLease(file);
     bool is_unlinked = false;
     const auto unlink = [&]() -> Task<> {
       co_await Execute(other_, {.type = kUnlink, .location = file});
@@ -290,11 +296,7 @@ TEST_P(SimulatedDirectoryTimesTest, OvertakenChangeSetsTheTimesAlthoughItsClient
     directory_id_ = co_await MakeDirectory({kRootId, "shot"}, 1);
     for (const bool is_killed : {false, true}) {
       const Location file{directory_id_, is_killed ? "killed" : "alive"};
-      co_await MakeFile(file, "bytes");
-      co_await Sleep(5s);
-      SimulatedClient& holder = cluster_.AddClient(file.name);
-      for (int index = 0; index < 3; ++index) co_await Execute(holder, {.type = kLookUp, .location = file});
-      holder.host.SetFrozen(true);
+      SimulatedClient& holder = *co_await MakeFileWithFrozenLease(file);
       const auto unlink = [&]() -> Task<> { co_await Record(other_, {.type = kUnlink, .location = file}); };
       other_.tasks.Spawn(unlink());
       co_await Sleep(5ms);
@@ -318,11 +320,7 @@ TEST_P(SimulatedDirectoryTimesTest, ChangeThatOtherShardsOvertakeSetsTheTimes) {
   const auto scenario = [&]() -> Task<> {
     directory_id_ = co_await MakeDirectory({kRootId, "shot"}, 64);
     const Location file{directory_id_, "file"};
-    co_await MakeFile(file, "bytes");
-    co_await Sleep(5s);
-    SimulatedClient& holder = cluster_.AddClient("holder");
-    for (int index = 0; index < 3; ++index) co_await Execute(holder, {.type = kLookUp, .location = file});
-    holder.host.SetFrozen(true);
+    SimulatedClient& holder = *co_await MakeFileWithFrozenLease(file);
     const auto change = [&](SimulatedClient& client, RecordedOperation request) -> Task<> {
       co_await Execute(client, std::move(request));
     };
