@@ -40,9 +40,10 @@ TaskPriority GetBackgroundPriority(const auto& request) {
     return request.ballot ? TaskPriority::kCleanup : TaskPriority::kRepair;
   // The exception writes a directory's summary. Until that is chosen, every reader of the inode asks a third
   // replica.
-  if constexpr (requires { request.space_need; })
+  if constexpr (requires { request.space_need; }) {
     return request.space_need == SpaceNeed::kInPlaceChange ? TaskPriority::kForeground
                                                            : TaskPriority::kCleanup;
+  }
   return TaskPriority::kRepair;
 }
 

@@ -29,7 +29,7 @@ Task<> Workload::RunNameChanges(Client& client) {
   const auto make_location = [&](FileId directory_id) {
     return Location{directory_id, fmt::format("n{}", ++source_name_count_)};
   };
-  for (size_t count = random_.DrawOneOf<size_t>({1, 1, 10}); count > 0; --count) {
+  for (auto count = random_.DrawOneOf<size_t>({1, 1, 10}); count > 0; --count) {
     RecordedOperation request{.type = random_.DrawOneOf({kCreate, kCreate, kMakeDirectory}),
                               .location = make_location(watched_directory_id_),
                               .permissions = ACCESSPERMS};
