@@ -63,7 +63,8 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
   Shard& shard = TouchShard(entry_key);
   const Clock clock = GetStampClock(entry_key, value);
   // After the first replica has replied, changes that the second one lacks may overtake this one.
-  const auto max_gap = static_cast<Clock>((cluster_.GetSetOfKey(entry_key).GetHedgeDelay() / 2).count());
+  const ReplicaSet& set = cluster_.GetSetOfKey(entry_key);
+  const auto max_gap = static_cast<Clock>(set.ExtendTimeout(set.GetHedgeDelay() / 2).count());
   if ((merged->summary.recent.Overtakes(clock) && later_change_count < kQuorumSize) ||
       last_store_clock - first_store_clock > max_gap)
     shard.overtaken_clock = std::max(shard.overtaken_clock, clock);
