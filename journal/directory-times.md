@@ -77,6 +77,9 @@ The random simulator found three wrong guesses. "Whoever changes later publishes
 peer that differs sets one. That looped for ever on an unchosen stamp that a learner had merged, so a replica now adopts the list on which two agree. And two replicas
 with one list can differ in their counts; the link count after `opendir` may then lag like that of a `stat`.
 
+A run of 96,000 seeds found three more. Two rebuilds in a row lost the last mark of an unpublished shard, so a learner now copies the marks. Two undecided states can be equal although
+a change was chosen in between, so a client hashes a fresh clock into each. And a client dropped an undecided state after a fixed time, although an outage kept it from the inode.
+
 ### Overtaken changes
 
 | option | fault |

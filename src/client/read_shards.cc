@@ -55,11 +55,12 @@ class OutgoingRenames {
                           co_await ScanQuorum(session_.cluster.GetSetOfKey(prefix), request));
       const MergedScan merged = MergeScans(replies[0], replies[1]);
       for (const ScanRowPair& pair : merged.pairs) {
-        for (const ScanRow* row : {pair.first, pair.IsAgreed() ? nullptr : pair.second}) {
-          if (row == nullptr) continue;
-          CO_ASSIGN_OR_RETURN(const Value value, DecodeValue(row->key, row->record.value));
-          if (value.intent && IsOutgoing(row->key, value))
-            reads.Spawn(ReadOutcome(row->key, value.GetEntry().change_clock, *value.intent));
+        const ScanRow& row = pair.first != nullptr ? *pair.first : *pair.second;
+        CO_ASSIGN_OR_RETURN(const Value value, DecodeValue(row.key, row.record.value));
+        if (!pair.IsAgreed()) {
+          reads.Spawn(ReadEntry(row.key));
+        } else if (value.intent && IsOutgoing(row.key, value)) {
+          reads.Spawn(ReadOutcome(row.key, value.GetEntry().change_clock, *value.intent));
         }
       }
       begin = merged.next_key;
@@ -73,6 +74,15 @@ class OutgoingRenames {
   }
 
  private:
+  // Neither row need have the intent, if one replica has missed it and the other is settling it.
+  Task<Result<>> ReadEntry(Key key) {
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                        co_await session_.reader.Read(key, {.is_optional = true}));
+    const Value& value = snapshot->value;
+    if (!value.intent || !IsOutgoing(key, value)) co_return {};
+    co_return co_await ReadOutcome(key, value.GetEntry().change_clock, *value.intent);
+  }
+
   Task<Result<>> ReadOutcome(Key key, Clock change_clock, Intent intent) {
     CO_ASSIGN_OR_RETURN(const SnapshotPointer commit,
                         co_await session_.reader.Read(intent.commit_key, {.is_optional = true}));

@@ -21,24 +21,29 @@ ShardCache::Directory& ShardCache::TouchDirectory(FileId directory_id) {
   return directory;
 }
 
-// An unchosen change never reaches the inode. The others do, but only after an outage has ended.
-bool ShardCache::IsExpired(const Shard& shard) const {
+// An unchosen change never reaches the inode, so a later state replaces it although its weight is lower. The
+// others do, but only after an outage has ended.
+bool ShardCache::IsExpired(const Shard& shard, bool is_superseded) const {
   const Timing& timing = cluster_.timing;
   const Duration lifetime =
-      shard.latest.is_agreed ? timing.GetShardCacheLifetime() : 2 * timing.GetSummaryLag();
+      is_superseded && !shard.latest.is_agreed ? 2 * timing.GetSummaryLag() : timing.GetShardCacheLifetime();
   return shard.update_time < cluster_.scheduler.GetTime() - lifetime;
 }
 
 // The replies to concurrent requests arrive in any order.
 void ShardCache::UpdateShard(Shard& shard, QuorumShard update) {
   RecentChanges& cached = shard.latest.summary.recent;
-  if (!IsExpired(shard) && !update.summary.recent.Includes(cached)) {
-    if (cached.Includes(update.summary.recent)) return;
+  if (!IsExpired(shard, /*is_superseded=*/true) && !update.summary.recent.Includes(cached)) {
+    if (cached.Includes(update.summary.recent)) {
+      shard.update_clock = cluster_.clock.Tick();
+      return;
+    }
     update.summary.recent.Merge(cached);
     update.is_agreed = false;
   }
   shard.latest = std::move(update);
   shard.update_time = cluster_.scheduler.GetTime();
+  shard.update_clock = cluster_.clock.Tick();
 }
 
 void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const AcceptReplies& replies) {
@@ -108,21 +113,25 @@ ShardCache::DirectoryRead ShardCache::GetDirectoryRead(FileId directory_id) {
   return directory != nullptr ? directory->read : DirectoryRead{};
 }
 
-void ShardCache::MergeInto(FileId directory_id, DirectorySummary& summary, WeightType type) {
+Clock ShardCache::MergeInto(FileId directory_id, DirectorySummary& summary, WeightType type) {
   const Directory* directory = directories_.Find(MakeInodeKey(directory_id));
-  if (directory == nullptr) return;
+  if (directory == nullptr) return 0;
+  Clock salt = 0;
   for (const auto& [slot, shard] : directory->shards) {
-    if (IsExpired(shard)) continue;
-    if (shard.source_changes.changes.empty() && type == WeightType::kCurrent) {
-      MergeSummary(summary, SummarizeShard(slot, shard.latest), ShardOrder::kByWeight);
-      continue;
-    }
+    const auto position = std::ranges::lower_bound(summary.shards, slot, {}, &ShardState::slot);
+    const ShardState stored =
+        position != summary.shards.end() && position->slot == slot ? *position : ShardState{};
+    if (IsExpired(shard, stored.read_clock > shard.update_clock)) continue;
     QuorumShard merged = shard.latest;
     merged.summary.recent.Merge(shard.source_changes);
     if (type == WeightType::kDecided)
       merged = {{merged.summary.recent, merged.summary.subdirectory_count}, true};
+    const uint64_t decided_weight = merged.summary.recent.ComputeWeight();
+    if (merged.ComputeWeight() != decided_weight && decided_weight > stored.weight)
+      salt += shard.update_clock;
     MergeSummary(summary, SummarizeShard(slot, merged), ShardOrder::kByWeight);
   }
+  return salt;
 }
 
 }  // namespace mendfs

@@ -39,13 +39,16 @@ class ShardCache {
   // Whether the cached shard has a change of the name at or above `clock`.
   bool ListsChange(const Key& entry_key, Clock clock);
   DirectoryRead GetDirectoryRead(FileId directory_id);
-  // Replaces the states of `summary` that are behind the cached ones.
-  void MergeInto(FileId directory_id, DirectorySummary& summary, WeightType type = WeightType::kCurrent);
+  // Replaces the states of `summary` that are behind the cached ones. Returns 0 unless some of those are
+  // undecided, and otherwise a value that differs after each of their updates: two undecided states can be
+  // equal although a change was chosen in between.
+  Clock MergeInto(FileId directory_id, DirectorySummary& summary, WeightType type = WeightType::kCurrent);
 
  private:
   struct Shard {
     QuorumShard latest;
     TimePoint update_time = TimePoint::min();
+    Clock update_clock = 0;
     RecentChanges source_changes;  // Of RecordSourceChange.
     Clock overtaken_clock = 0;     // The session's changes above it are not overtaken.
   };
@@ -58,7 +61,7 @@ class ShardCache {
 
   Directory& TouchDirectory(FileId directory_id);
   Shard& TouchShard(const Key& key) { return TouchDirectory(GetFileId(key)).shards[GetSlot(key)]; }
-  bool IsExpired(const Shard& shard) const;
+  bool IsExpired(const Shard& shard, bool is_superseded) const;
   void UpdateShard(Shard& shard, QuorumShard update);
 
   ClusterClient& cluster_;

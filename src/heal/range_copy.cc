@@ -152,6 +152,9 @@ class RangeCopy {
         ReadRangeRequest{range.begin, range.end, progress_.start_clock, std::move(known_chunks)});
     if (!reply || reply->end <= range.begin || reply->end > range.end) co_return std::nullopt;
     context_.ObservePeerClocks();
+    for (const Key& key : reply->unpublished_guard_keys) {
+      if (IsValidKey(key) && GetKind(key) == KeyKind::kGuard) replica_.records.GetChangedShards().Mark(key);
+    }
     InheritLostKeys(replica_, source.replica_index, reply->lost_keys,
                     /*is_sole_source=*/sources_.size() == 1);
     co_return std::move(*reply);

@@ -93,6 +93,8 @@ Task<Outcome<ReadRangeReply>> HandleReadRange(Replica& replica, const ReadRangeR
     co_await replica.scheduler.YieldIfStepOver();
     reply.shards.push_back({std::move(row.key), DecodeShardRow(row.value).recent});
   }
+  for (Row& row : co_await replica.store.Scan(Table::kChangedShards, {request.begin, reply.end}, SIZE_MAX))
+    reply.unpublished_guard_keys.push_back(std::move(row.key));
   co_await replica.WaitUntilDurable();
   co_return reply;
 }
