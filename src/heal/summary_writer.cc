@@ -1,5 +1,7 @@
 #include "heal/summary_writer.h"
 
+#include <algorithm>
+
 #include "client/directory_summary.h"
 
 namespace mendfs {
@@ -26,10 +28,11 @@ Task<Outcome<EmptyReply>> SummaryWriter::WriteSummaries(const PublishSummariesRe
 }
 
 Task<> SummaryWriter::WriteBatch(FileId directory_id, std::shared_ptr<Batch> batch) {
-  // Each write ends the leases on the directory, and a slow call would then have to read it for itself.
+  // The shards of an overloaded set arrive further apart. One pause of this server must not exceed the lag.
   const Timing& timing = context_.replica.timing;
   co_await context_.scheduler.Sleep(
-      ExtendTimeout(timing.summary_batch_delay, context_.GetClientDelay(), timing));
+      std::min(ExtendTimeout(timing.summary_batch_delay, context_.GetClientDelay(), timing),
+               timing.summary_interval / 2));
   open_batches_.erase(directory_id);
   batch->is_stored = (co_await StoreSummary(context_.GetSession(), directory_id, batch->summary)).has_value();
   batch->finished.NotifyAll();
