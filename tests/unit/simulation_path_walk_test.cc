@@ -72,8 +72,8 @@ class SimulatedPathWalkTest : public testing::TestWithParam<size_t>, public Dire
     std::array<uint64_t, 2> counts{};
     for (uint64_t& count : counts) {
       if (&count == &counts.back()) co_await Sleep(duration);
-      for (const auto& [address, status] : co_await GetServerStatuses(client_.GetSession()))
-        count += status.value().counters.read_count;
+      for (const ServerReport& report : co_await GetServerStatuses(client_.GetSession()))
+        count += report.status.value().counters.read_count;
     }
     co_return counts.back() - counts.front();
   }
