@@ -1,7 +1,5 @@
 #include "heal/summary_writer.h"
 
-#include <algorithm>
-
 #include "client/directory_summary.h"
 
 namespace mendfs {
@@ -28,11 +26,15 @@ Task<Outcome<EmptyReply>> SummaryWriter::WriteSummaries(const PublishSummariesRe
 }
 
 Task<> SummaryWriter::WriteBatch(FileId directory_id, std::shared_ptr<Batch> batch) {
-  // The shards of an overloaded set arrive further apart. One pause of this server must not exceed the lag.
-  const Timing& timing = context_.replica.timing;
-  co_await context_.scheduler.Sleep(
-      std::min(ExtendTimeout(timing.summary_batch_delay, context_.GetClientDelay(), timing),
-               timing.summary_interval / 2));
+  // While requests queue here, the replicas store an accept far apart, and no reader gets a lease in between.
+  const Replica& replica = context_.replica;
+  Scheduler& scheduler = context_.scheduler;
+  const Duration delay = replica.timing.summary_batch_delay;
+  const TimePoint deadline = scheduler.GetTime() + replica.queue_delay.ExtendTimeout(delay);
+  do {
+    co_await scheduler.Sleep(delay);
+  } while (scheduler.GetTime() < deadline &&
+           replica.queue_delay.GetRecordTime() > scheduler.GetTime() - replica.timing.summary_interval / 2);
   open_batches_.erase(directory_id);
   batch->is_stored = (co_await StoreSummary(context_.GetSession(), directory_id, batch->summary)).has_value();
   batch->finished.NotifyAll();

@@ -19,7 +19,9 @@ class PeakDelay {
   PeakDelay(const Scheduler& scheduler, const Timing& timing) : scheduler_(scheduler), timing_(timing) {}
 
   void Record(Duration delay) {
-    if (delay <= timing_.hedge_delay || delay < Get()) return;
+    if (delay <= timing_.hedge_delay) return;
+    record_time_ = scheduler_.GetRecentTime();
+    if (delay < Get()) return;
     delay_ = delay;
     expiry_ = scheduler_.GetTime() + mendfs::ExtendTimeout(timing_.round_timeout, delay, timing_);
   }
@@ -27,6 +29,8 @@ class PeakDelay {
   Duration Get() const {
     return delay_ > Duration() && scheduler_.GetRecentTime() < expiry_ ? delay_ : Duration();
   }
+  // Of the latest delay above the hedge delay.
+  TimePoint GetRecordTime() const { return record_time_; }
   Duration ExtendTimeout(Duration timeout) const { return mendfs::ExtendTimeout(timeout, Get(), timing_); }
 
  private:
@@ -34,6 +38,7 @@ class PeakDelay {
   const Timing& timing_;
   Duration delay_{};
   TimePoint expiry_;
+  TimePoint record_time_ = TimePoint::min();
 };
 
 }  // namespace mendfs
