@@ -74,7 +74,7 @@ class SummaryPublisher {
     Call call(context_.GetPeers(), std::move(request));
     co_await call.GatherQuorum({.order = {first_peer, second_peer, own_index}, .total_count = kQuorumSize});
     if (!replica_.identity.IsVoting()) co_return false;
-    call.replies[own_index] = std::move(own_shards);
+    call.replies[own_index] = own_shards;
     std::map<size_t, Publication> publications;
     for (size_t index = 0; index < keys.size(); ++index) {
       const std::optional<QuorumShard> shard = MergeShardReplies(SelectShard(call.replies, index));
@@ -83,9 +83,10 @@ class SummaryPublisher {
         // This replica's list can lack changes whose entries it learned before their guard, and can have
         // unchosen ones that it merged in a rebuild.
         replica_.records.AdoptShardChanges(keys[index], shard->summary.recent);
-      } else {
-        marks_.Mark(keys[index]);
       }
+      // A change that only this replica lists may still reach a quorum without an accept, through a rebuild.
+      if (!shard->is_agreed || !shard->summary.recent.Includes(own_shards[index].recent))
+        marks_.Mark(keys[index]);
       const DirectorySummary summary = SummarizeShard(GetSlot(keys[index]), *shard, read_clock);
       Publication& publication = publications[GetDestination(keys[index])];
       publication.request.updates.push_back(

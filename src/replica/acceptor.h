@@ -43,7 +43,7 @@ class Acceptor {
   Status TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases, StoredStamp& stamp);
   Task<Status> AcceptAfterWaiting(const AcceptRequest& request, Role role, StoredStamp& stamp);
   // Replies with the later state of a shard that has overtaken the stored change.
-  Task<AcceptReply> ReloadShard(const Key& entry_key, uint64_t previous_weight, Clock store_clock);
+  Task<AcceptReply> ReloadShard(const Key& entry_key, const ShardSummary& stored, Clock store_clock);
   bool HasSpaceForBlobs(const AcceptRequest& request) const;
   bool HasSpace(const AcceptRequest& request, const Value& value);
   Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);

@@ -101,6 +101,8 @@ Task<> Workload::RunTimesObservation(Client& client) {
     observation.is_agreed = current.shards == decided.shards;
   }
   observation.status = co_await Execute(client, {.type = kGetAttributes, .file_id = directory_id});
+  // Otherwise the replies to the client's other tasks may have replaced what it has read.
+  observation.is_agreed &= observation.status->return_index == observation.status->call_index + 1;
   observation.listing = co_await Execute(client, {.type = kList, .location = {directory_id}});
   if (observation.status->attributes && observation.status->type == kGetAttributes &&
       observation.listing->error_code == 0)
