@@ -279,6 +279,7 @@ void Channel::HandleMessage(Buffer message) {
     HandleClose(header.error());
     return;
   }
+  set_.RecordSilence(replica_index_);
   // The bound keeps one stall, such as a pause of this process, from dominating the average.
   const Duration silence = std::min(GetSilence(), 2 * set_.GetHedgeDelay());
   average_silence_ += (silence - average_silence_) / kAveragedReplyCount;
@@ -341,6 +342,7 @@ void Channel::DropConnection() {
 // sender would take that for proof that it was not applied.
 void Channel::ReplaceConnection(std::unique_ptr<Connection> connection, Buffer reply) {
   CountBranch("silent connection replaced");
+  set_.RecordSilence(replica_index_);
   failure_time_ = GetFailureTime();
   DropConnection();
   bulk_lane_.CloseIfStalled();

@@ -13,6 +13,7 @@
 #include "cluster/timing.h"
 #include "rpc/call_tracer.h"
 #include "rpc/corruption_log.h"
+#include "rpc/path_delay.h"
 #include "rpc/peak_delay.h"
 #include "rpc/replica_set.h"
 
@@ -60,6 +61,7 @@ class ClusterClient {
   const Timing timing;
   LogicalClock clock;
   PeakDelay peak_delay{scheduler, timing};  // Of the requests to any set.
+  PathDelay path_delay{scheduler, timing};
   CorruptionLog corruptions;
   CallTracer tracer{scheduler, timing};
   // Invalidates whatever is cached under the key's lease. If some of it stays in use, returns until when, and

@@ -15,6 +15,8 @@ constexpr int kHedgeFactor = 3;
 constexpr int kUnscaledHedgeDivisor = 16;
 // The scaled Timing::failure_silence must stay below Timing::quorum_timeout.
 constexpr int kMaxSilenceScale = 4;
+// In hedge delays.
+constexpr int kMinLateReplyFactor = 10;
 
 }  // namespace
 
@@ -190,10 +192,21 @@ void ReplicaSet::UpdateDelays() {
   cluster_.peak_delay.Record(median_latency_);
 }
 
+void ReplicaSet::RecordSilence(size_t replica_index) {
+  const Duration silence = channels_[replica_index].GetSilence();
+  if (silence < kMinLateReplyFactor * GetTiming().hedge_delay) return;
+  const auto is_late = [&](const Channel& channel) { return channel.GetSilence() >= silence / 2; };
+  const auto has_replied = [&](const Channel& channel) {
+    return channel.GetLastReplyTime() > cluster_.scheduler.GetTime() - silence;
+  };
+  if (std::ranges::count_if(channels_, is_late) >= 2 && std::ranges::none_of(channels_, has_replied))
+    cluster_.path_delay.RecordLateReply(set_index_, silence);
+}
+
 Duration ReplicaSet::GetMedianLatency() const {
-  return median_latency_ > Duration() && cluster_.scheduler.GetRecentTime() < latency_expiry_
-             ? median_latency_
-             : Duration();
+  const bool is_current =
+      median_latency_ > Duration() && cluster_.scheduler.GetRecentTime() < latency_expiry_;
+  return std::max(is_current ? median_latency_ : Duration(), cluster_.path_delay.Get());
 }
 
 Duration ReplicaSet::GetHedgeDelay() const {
@@ -208,10 +221,11 @@ Duration ReplicaSet::ExtendTimeout(Duration timeout) const {
 }
 
 Duration ReplicaSet::ScaleSilence(Duration limit) const {
-  if (median_latency_ == Duration()) return limit;
+  const Duration path_delay = cluster_.path_delay.Get();
+  if (median_latency_ == Duration() && path_delay == Duration()) return limit;
   const Duration unscaled_delay = GetTiming().round_timeout / kUnscaledHedgeDivisor;
   const int64_t scale = (kHedgeFactor * GetMedianLatency() + unscaled_delay - 1ns) / unscaled_delay;
-  return std::clamp<int64_t>(scale, 1, kMaxSilenceScale) * limit;
+  return std::clamp<int64_t>(scale, 1, kMaxSilenceScale) * limit + kHedgeFactor * path_delay;
 }
 
 void ReplicaSet::HandleDisconnect(size_t replica_index, DisconnectType type) {

@@ -41,6 +41,8 @@ class ReplicaSet {
   Duration GetMaxSyncLatency() const { return sync_reports_.GetMaxLatency(); }
   // After this long, callers avoid a silent replica.
   Duration GetUnresponsiveSilence() const { return 3 * GetHedgeDelay(); }
+  // Must precede the bookkeeping of each reply. See PathDelay.
+  void RecordSilence(size_t replica_index);
   UploadGate& GetUploadGate() { return upload_gate_; }
   Channel& GetChannel(size_t replica_index) { return channels_[replica_index]; }
   ServerIdentity MakeIdentity(size_t replica_index) const;
