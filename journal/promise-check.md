@@ -408,3 +408,29 @@ recorder's writes before they began. A UDP echo then measured that recorder's cl
 the check less exact. Measure the offset in each run; the recorders could do so themselves.
 
 Three runs of `run full` found one wrong answer, which `da8983d` also gives: see the end of `kernel-contract.md`.
+
+## Spares, waiting mounts and summaries
+
+| Question | Options | Choice |
+|---|---|---|
+| Who changes link counts? | The existing clients; or one more client for each mount | One more, so that the mix of the others stays. It changes a directory in bursts, 4.5 s apart, because steady changes would hide a lag. |
+| How is a directory's time judged? | Against the changer's wall clock; or by whether it changes | By change: a time that anyone saw before a change began must be gone after the lag. That holds with wrong clocks too. |
+| Does a reboot wait for a repair? | `check-stop` first; or by the calendar | By the calendar. A reboot beside a dead disk is the outage that `outage_timeout` is for. |
+
+All runs shared 32 cores with other work, so their times say little.
+
+| run | build | load average | calls | failed checks |
+|---|---|---|---|---|
+| `run full`, seed 21, without the new checks | `e050b8f` | 50 to 140 | 601,015 | `latency`: 7, up to 232 ms |
+| `run-partial full`, seed 22, likewise | `e050b8f` | 50 to 140 | 438,374 | none |
+| `run-month full`, seed 1 | spares, before they landed | 70 to 140 | 1,169,606 | `latency`: 1,155, up to 691 ms; `directory_delay`: 3 |
+| `run full`, seed 23 | `8957dec` | about 58 | 1,068,950 | `link_counts`: 194; `directory_times`: 104; `latency`: 2, up to 204 ms |
+| `run-partial full`, seed 24 | with the bound on a summary's delay | 45 to 120 | 686,911 | `availability`: 1; `stalls`: 2, up to 1,079 ms; `directory_delay`: 2 |
+
+**The lag of seed 23** was 2 to 4 s, only while a server was killed or frozen. The summary's writer extended its batch delay by the clients' queueing delay, without a
+bound. Eight such faults exceeded 2 s on that build, and never 1.5 s on one with the bound. The two builds had other differences too.
+
+**The error of seed 24** matches the last case of "A value on one replica" in `full-disks.md`. The mount retried the rewrite about 350 times a second for 20 s.
+It is not new: with the kill at most 0.4 s after the disk had filled, some call waited over 2 s in 4 of 10 faults on `ec35eaa`, and in 1 of 10 on the new build. It is not fixed.
+
+The month's slow calls were spread over 85 faults and over the whole of each, and not only its start. No run on a quiet machine separates the load from the repair.
