@@ -43,14 +43,17 @@ class EntryUpdate {
 
  private:
   Task<Result<>> Attempt() {
+    std::optional<StampedChange> change(std::in_place, session_.concurrent_stamps, key_);
     const Result<> result = co_await session_.proposer.Update(
-        key_, [this](Proposal& proposal) { return Mutate(proposal); },
+        key_, [&](Proposal& proposal) { return Mutate(proposal, *change); },
         std::exchange(options_.mode, UpdateMode::kCombined));
     if (result) {
       session_.local_creations.erase(created_file_id_);
+      if (change_clock_ != 0) change->RecordChosen();
       if (session_.shard_cache.MayBeOvertaken(key_, change_clock_))
-        CO_RETURN_IF_ERROR(co_await RestampIfOvertaken(session_, key_, change_clock_));
+        CO_RETURN_IF_ERROR(co_await CoverOvertakenChange(session_, key_, change_clock_, *change));
     }
+    change.reset();
     if (!HasErrorCode(result, kIsBlocked)) co_return result;
     if (options_.condition == NameCondition::kAbsent)
       CO_RETURN_IF_ERROR(co_await RequireAbsence(blocking_snapshot_));
@@ -63,7 +66,7 @@ class EntryUpdate {
            !IsKnownMaterialized(session_, entry.link->file_id);
   }
 
-  Result<> Mutate(Proposal& proposal) {
+  Result<> Mutate(Proposal& proposal, StampedChange& change) {
     const Value& value = proposal.GetValue();
     // Sharing the accept leaves no gap in which another client could take the name.
     if (value.intent && value.intent->id == decided_id_)
@@ -81,6 +84,7 @@ class EntryUpdate {
     const Clock previous_clock = entry.change_clock;
     RETURN_IF_ERROR(mutator_(proposal, entry));
     change_clock_ = value.GetEntry().change_clock != previous_clock ? value.GetEntry().change_clock : 0;
+    change.RecordStamp();
     return {};
   }
 

@@ -15,11 +15,12 @@ Result<> MarkCommitted(const Key& entry_key, const Result<>& result) {
 }
 
 // The new clock is above those of all changes that were chosen before, so whatever overtakes it is later too.
-Task<Result<>> Restamp(Session& session, const Key& entry_key) {
+Task<Result<>> Restamp(Session& session, const Key& entry_key, StampedChange* change = nullptr) {
   CountBranch("overtaken change restamped");
   co_return co_await session.proposer.Update(entry_key, [&](Proposal& proposal) -> Result<> {
     if (!proposal.IsDirectoryRemoved() && IsEnabled(SafetyRule::kOvertakenChangeIsRestamped))
       StampEntry(session, proposal.Modify().GetOrCreate<Entry>());
+    if (change != nullptr) change->RecordStamp();
     return {};
   });
 }
@@ -47,6 +48,17 @@ Task<Result<>> RestampIfOvertaken(Session& session, const Key& entry_key, Clock 
   if (!is_overtaken) co_return MarkCommitted(entry_key, tl::unexpected(is_overtaken.error()));
   if (!*is_overtaken) co_return {};
   co_return MarkCommitted(entry_key, co_await Restamp(session, entry_key));
+}
+
+Task<Result<>> CoverOvertakenChange(Session& session, const Key& entry_key, Clock clock,
+                                    StampedChange& change) {
+  if (co_await change.WaitForLaterStamp()) co_return {};
+  // A read of the shard would only confirm the first, and would be of no use to the waiters.
+  if (!session.shard_cache.IsOvertaken(entry_key, clock) && !change.HasWaiters())
+    co_return co_await RestampIfOvertaken(session, entry_key, clock);
+  CO_RETURN_IF_ERROR(MarkCommitted(entry_key, co_await Restamp(session, entry_key, &change)));
+  change.RecordChosen();
+  co_return {};
 }
 
 Task<Result<>> RecordSourceRemoval(Session& session, const Key& source_key, const Key& commit_key,

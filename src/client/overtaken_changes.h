@@ -9,6 +9,9 @@ namespace mendfs {
 
 // Reads the entry's shard, and stamps the entry again if that overtakes the change with `clock`.
 Task<Result<>> RestampIfOvertaken(Session& session, const Key& entry_key, Clock clock);
+// The same for a change that is just chosen. It needs no request if the session soon makes another change.
+Task<Result<>> CoverOvertakenChange(Session& session, const Key& entry_key, Clock clock,
+                                    StampedChange& change);
 // Makes the session's committed rename of a file show in the times of the directory that it has left.
 Task<Result<>> RecordSourceRemoval(Session& session, const Key& source_key, const Key& commit_key,
                                    const Receipt& receipt);

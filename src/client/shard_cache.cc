@@ -101,6 +101,10 @@ bool ShardCache::MayBeOvertaken(const Key& entry_key, Clock clock) {
   return clock != 0 && clock <= TouchShard(entry_key).overtaken_clock;
 }
 
+bool ShardCache::IsOvertaken(const Key& entry_key, Clock clock) {
+  return TouchShard(entry_key).latest.summary.recent.Overtakes(clock);
+}
+
 bool ShardCache::ListsChange(const Key& entry_key, Clock clock) {
   const uint32_t name_hash = MakeNameChange(entry_key, clock, 0).name_hash;
   return std::ranges::any_of(

@@ -36,6 +36,8 @@ class ShardCache {
   // False if the replies to its accept show that the session's change with `clock` shows in the shard's
   // weight.
   bool MayBeOvertaken(const Key& entry_key, Clock clock);
+  // Whether the cached shard has RecentChanges::kMaxCount changes above `clock`.
+  bool IsOvertaken(const Key& entry_key, Clock clock);
   // Whether the cached shard has a change of the name at or above `clock`.
   bool ListsChange(const Key& entry_key, Clock clock);
   DirectoryRead GetDirectoryRead(FileId directory_id);

@@ -16,5 +16,11 @@ foreach(build_file ${build_files})
   target_link_libraries(unit_tests PRIVATE $<TARGET_NAME_IF_EXISTS:mendfs_${module}>)
 endforeach()
 # A DISABLED_ test is the body of a child process that another test starts.
-gtest_discover_tests(unit_tests TEST_FILTER "-*.DISABLED_*"
+set(excluded_tests "*.DISABLED_*")
+# These simulate minutes of a farm, and take up to 140 s without a sanitizer on a busy machine. The case
+# DeepClients and the fault tests of server 0 reach the same code.
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  string(APPEND excluded_tests ":*KeepsThePeakRate/ServerCpu:*SimulatedOverloadFaultTest.*/1")
+endif()
+gtest_discover_tests(unit_tests TEST_FILTER "-${excluded_tests}"
                      DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
