@@ -23,7 +23,7 @@ bool OutageWait::IsInOutage() {
     initial_probed_duration_.reset();
     return false;
   }
-  if (!initial_probed_duration_) initial_probed_duration_ = prober_.probed_duration_;
+  if (!initial_probed_duration_) initial_probed_duration_ = prober_.GetCurrentProbedDuration();
   prober_.ExtendSeries();
   return true;
 }
@@ -54,6 +54,10 @@ Result<> OutageWait::CheckRefusal() {
 }
 
 bool QuorumProber::WaitsForOutages() const { return set_.GetTiming().WaitsForOutages(); }
+
+Duration QuorumProber::GetCurrentProbedDuration() const {
+  return probed_duration_ + std::min(scheduler_.GetTime() - interval_start_, running_interval_);
+}
 
 bool QuorumProber::HasSeriesLasted() const {
   return scheduler_.GetTime() - series_start_ >= set_.GetTiming().GetRefusalProbeTime();
@@ -117,7 +121,10 @@ Task<> QuorumProber::ProbeReplicas() {
       set_.GetChannel(index).Probe(pings_healthy_replica);
     set_.SearchMembersIfLost();
     if (WaitsForOutages()) outage_duration_ += interval;
+    interval_start_ = start_time;
+    running_interval_ = interval;
     co_await quorum_returned_.Wait(start_time + interval);
+    running_interval_ = {};
     series_duration += interval;
     probed_duration_ += interval;
     if (WaitsForOutages()) set_.GetCluster().tracer.calls.outage_time = scheduler_.GetTime();

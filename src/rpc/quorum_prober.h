@@ -65,6 +65,9 @@ class QuorumProber {
   void EndOutageIfOver();
   void NotifyWaiters();
   bool WaitsForOutages() const;
+  // Includes the elapsed part of the running interval, which a wait that starts now must not count as its
+  // own.
+  Duration GetCurrentProbedDuration() const;
   bool HasSeriesLasted() const;
   // `waited_duration` is the caller's share of probed_duration_.
   bool IsOutageConfirmed(Duration waited_duration) const;
@@ -75,6 +78,8 @@ class QuorumProber {
   Duration probed_duration_{};
   // The part of it since the set last had a quorum.
   Duration outage_duration_{};
+  TimePoint interval_start_;
+  Duration running_interval_{};  // Zero between series.
   // A series of probes ends once no caller has waited until this time, also because the process was paused.
   TimePoint idle_deadline_ = TimePoint::min();
   TimePoint series_start_;
