@@ -48,7 +48,9 @@ void ReplicaSet::MergeMembership(const Membership& membership) {
 }
 
 void ReplicaSet::SearchMembersIfLost() {
-  if (std::ranges::none_of(channels_, &Channel::IsAnswering)) discovery_.StartSearch();
+  // Not IsAnswering, which is false for all three in a slow set.
+  const auto is_failing = [](const Channel& channel) { return channel.GetFailureTime().has_value(); };
+  if (std::ranges::all_of(channels_, is_failing)) discovery_.StartSearch();
 }
 
 ReplicaOrder ReplicaSet::OrderReplicas(uint64_t hash) {

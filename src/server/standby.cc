@@ -86,7 +86,12 @@ class Standby {
 
   Task<Result<>> ChooseAction() {
     if (const std::optional<size_t> member_index = survey_.FindMemberIndex(options_.server_index)) {
-      CO_RETURN_IF_ERROR(CheckAddress(survey_.GetMember(*member_index), options_.GetAdvertisedAddress()));
+      // The survey may be outdated, or `server replace` may not have been run yet, so the server waits.
+      const Result<> at_address =
+          CheckAddress(survey_.GetMember(*member_index), options_.GetAdvertisedAddress());
+      if (!at_address && !std::exchange(has_logged_address_, true))
+        spdlog::warn("waiting until the set names this address: {}", at_address.error().message);
+      if (!at_address) co_return {};
       if (!metadata_.member_id) {
         co_await ClaimOwnIndex(*member_index);
         co_return {};
@@ -315,6 +320,7 @@ class Standby {
   ReplacementPolicy policy_{survey_, options_.timing.replace_after};
   uint64_t required_capacity_bytes_ = 0;
   bool has_passed_barriers_ = false;
+  bool has_logged_address_ = false;
   bool has_deleted_old_stores_ = false;
   Signal wake_{scheduler_};
   std::optional<RetiredStore> retired_store_;

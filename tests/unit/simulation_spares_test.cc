@@ -293,10 +293,61 @@ TEST_F(ThreeSparesTest, OldConfigurationsWorkAfterAllMembersAreReplaced) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(SparesTest, ANewMachineWaitsUntilItsSetNamesItsAddress) {
+  const auto scenario = [&]() -> Task<> {
+    GetServer(0).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 0, "first:1"));
+    SimulatedServer& machine = cluster_.AddReplacement(0, "second:1");
+    co_await Sleep(3s);
+    EXPECT_TRUE(machine.IsRunning());
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 0, "second:1"));
+    co_await WaitForHealing();
+    EXPECT_THAT(co_await ListMembers(), ElementsAre(0, 1, 2));
+  };
+  ExpectCorrectRun(scenario());
+}
+
 class FiveSetsTest : public SparesTest {
  protected:
   FiveSetsTest() : SparesTest(5, 3) {}
 };
+
+TEST_F(FiveSetsTest, AClientFindsASetOfFormerMembersOfOtherSets) {
+  const auto scenario = [&]() -> Task<> {
+    co_await Publish(writer_, "file");
+    for (const size_t index : {0, 1, 2}) {
+      const size_t reused_index = 3 * (index + 1);
+      co_await Replace(reused_index, 15 + index);
+      EXPECT_TRUE(co_await WaitForState(reused_index, ReplicaState::kSpare));
+      co_await Replace(index, reused_index);
+      co_await WaitForHealing();
+      GetServer(index).Crash(CrashType::kProcess);
+    }
+    EXPECT_TRUE(co_await cluster_.AddClient("new").GetSession().reader.Read(MakeInodeKey(kRootId)));
+    EXPECT_EQ(co_await ReadFile("file"), 0);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(FiveSetsTest, ASlowSetCausesNoSearchAndAShortOutageAsksOnlyTheSpares) {
+  const auto scenario = [&]() -> Task<> {
+    const auto read_root = [&]() -> Task<> {
+      EXPECT_TRUE(co_await writer_.GetSession().reader.Read(MakeInodeKey(kRootId)));
+    };
+    const HostTraffic& traffic = cluster_.fabric.GetTraffic(writer_.host);
+    for (const Duration duration : {400ms, 2000ms}) {
+      for (const size_t index : {0, 1, 2}) GetServer(index).host.SetFrozen(true);
+      const uint64_t connection_count = traffic.opened_connection_count;
+      writer_.tasks.Spawn(read_root());
+      co_await Sleep(duration);
+      // Each member gets a connection and one reconnection attempt, and each spare up to two.
+      EXPECT_LE(traffic.opened_connection_count - connection_count, duration < 1s ? 3 : 6 + 2 * 3);
+      for (const size_t index : {0, 1, 2}) GetServer(index).host.SetFrozen(false);
+      co_await Sleep(5s);
+    }
+  };
+  ExpectCorrectRun(scenario());
+}
 
 TEST_F(FiveSetsTest, ASilentRackUsesNoSpareButADeadDiskDoes) {
   const auto scenario = [&]() -> Task<> {
