@@ -53,14 +53,26 @@ void RequestQueue::Add(const Caller& caller, Request& request) {
   CountBranch("request queued");
   const auto [item, is_new] = requests_by_connection_.try_emplace(caller.connection_id);
   if (is_new) connection_order_.push_back(caller.connection_id);
-  item->second.emplace_back(caller, std::move(request), now);
+  item->second.emplace_back(caller, std::move(request), AdvanceRunningTime(now));
 }
 
 Duration RequestQueue::GetDelay(const Caller& caller) const {
   if (connection_order_.empty()) return caller.queue_delay;
   const auto item = requests_by_connection_.find(caller.connection_id);
   if (item == requests_by_connection_.end()) return caller.queue_delay;
-  return std::max(caller.queue_delay, scheduler_.GetTime() - item->second.front().arrival_time);
+  return std::max(caller.queue_delay,
+                  GetRunningTime(scheduler_.GetTime()) - item->second.front().arrival_time);
+}
+
+// While requests wait, each turn of the event loop advances the running time, so a longer gap is a pause.
+Duration RequestQueue::GetRunningTime(TimePoint now) const {
+  return running_time_ + std::min(now - advance_time_, timing_.failure_silence);
+}
+
+Duration RequestQueue::AdvanceRunningTime(TimePoint now) {
+  running_time_ = GetRunningTime(now);
+  advance_time_ = now;
+  return running_time_;
 }
 
 void RequestQueue::Dispatch(const Caller& caller, Request& request) {
@@ -100,9 +112,10 @@ void RequestQueue::ServeFirstConnection(TimePoint now) {
   } else {
     connection_order_.push_back(connection_id);
   }
-  peak_delay_.Record(now - visited.front().arrival_time);
+  const Duration running_time = AdvanceRunningTime(now);
+  peak_delay_.Record(running_time - visited.front().arrival_time);
   for (WaitingRequest& each : visited) {
-    each.caller.queue_delay = now - each.arrival_time;
+    each.caller.queue_delay = running_time - each.arrival_time;
     Dispatch(each.caller, each.request);
   }
 }

@@ -35,9 +35,12 @@ class RequestQueue {
   struct WaitingRequest {
     Caller caller;
     Request request;
-    TimePoint arrival_time;
+    Duration arrival_time;  // See GetRunningTime.
   };
 
+  // Excludes the pauses of this process, which are no sign of load and would extend timeouts for hours.
+  Duration GetRunningTime(TimePoint now) const;
+  Duration AdvanceRunningTime(TimePoint now);
   void Dispatch(const Caller& caller, Request& request);
   Task<> RunTurns();
   void ServeFirstConnection(TimePoint now);
@@ -46,6 +49,8 @@ class RequestQueue {
   const Timing& timing_;
   PeakDelay& peak_delay_;
   Dispatcher dispatch_;
+  TimePoint advance_time_ = scheduler_.GetTime();
+  Duration running_time_{};            // At `advance_time_`.
   std::optional<TimePoint> step_end_;  // Set by the first request of a turn.
   absl::flat_hash_map<ConnectionId, std::list<WaitingRequest>> requests_by_connection_;
   std::deque<ConnectionId> connection_order_;  // The keys of requests_by_connection_.

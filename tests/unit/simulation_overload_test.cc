@@ -128,6 +128,29 @@ TEST_P(SimulatedOverloadFaultTest, LossOfOneServerDuringAnOverloadCausesNoError)
 
 INSTANTIATE_TEST_SUITE_P(Servers, SimulatedOverloadFaultTest, testing::Values(0, 2));
 
+TEST_F(SimulatedOverloadTest, PauseOfASaturatedServerDoesNotDeferSettling) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.server_costs = kServerCosts});
+    TaskGroup load(client_.host);
+    load.Spawn(OfferLoad(3 * kServerCapacity, 5s));
+    co_await Sleep(3s);
+    GetServer(0).host.SetFrozen(true);
+    co_await load.WaitForAll();
+    co_await Sleep(10min);
+    GetServer(0).host.SetFrozen(false);
+
+    // The creation places the intent of a rename, which the client abandons.
+    SimulatedClient& client = *clients_.front();
+    EXPECT_TRUE(co_await Create(client.GetSession(), {}, {kRootId, "abandoned.tmp"}, {S_IFREG | 0644}));
+    client.Restart(CrashType::kProcess);
+    // The overload itself defers settling by about a minute.
+    co_await Sleep(3min);
+    for (const ServerReport& report : co_await GetServerStatuses(client_.GetSession()))
+      EXPECT_EQ(report.status.value().unsettled_count, 0);
+  };
+  RunScenario(scenario());
+}
+
 class SimulatedIdleFarmTest : public SimulatedOverloadTest {
  protected:
   SimulatedIdleFarmTest() : SimulatedOverloadTest(/*set_count=*/20) {}
