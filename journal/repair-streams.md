@@ -41,6 +41,9 @@ Two rules keep a record of hours ago from reviving a name.
   That fails for a learner, which inherits a horizon without the tombstones, and after a salvage. So the receiver refuses a record that was logged before its horizon if it has none of the key,
   and the source falls back to a pending mark. Pausing the drops while old rows arrive only keeps that path rare.
 
+A review found a third path. A learner skipped a tombstone that only one source held, if it was below the horizon. The other source then got the older record from the log, and it
+and the learner were a quorum for a name whose inode was gone (EIO). The learner now skips such tombstones only after both sources have reported an empty log for each other.
+
 The random seeds found either removal only once in about 3,000 runs, because the newest row comes first and hides the older ones. The fault "interrupt a catch-up" cuts the link after the first row.
 
 "No pending mark" used to prove that a peer holds a key. A fetch now names no holder whose log has rows, and a salvage reads the logs. If a log is damaged together with records, that peer restores

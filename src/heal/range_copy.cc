@@ -155,6 +155,8 @@ class RangeCopy {
     for (const Key& key : reply->unpublished_guard_keys) {
       if (IsValidKey(key) && GetKind(key) == KeyKind::kGuard) replica_.records.GetChangedShards().Mark(key);
     }
+    if (sources_.size() > 1 && !reply->has_missed_log[sources_[1 - rank].replica_index])
+      had_empty_log_.set(rank);
     InheritLostKeys(replica_, source.replica_index, reply->lost_keys,
                     /*is_sole_source=*/sources_.size() == 1);
     co_return std::move(*reply);
@@ -162,6 +164,9 @@ class RangeCopy {
 
   // Returns null if a source does not answer.
   Task<std::shared_ptr<RangePage>> ReadPage(KeyRange range, size_t first_rank) {
+    // A lone tombstone may otherwise hide an older record that the other source has yet to get from a missed
+    // log. This must be known before either source scans the range.
+    const bool may_skip_tombstones = had_empty_log_.all();
     std::optional<ReadRangeReply> first = co_await ReadSource(first_rank, range, {});
     if (!first || first->chunks.empty() || first->chunks.back().end != first->end) co_return nullptr;
     auto page = std::make_shared<RangePage>(RangePage{.first = std::move(*first), .own_slots = own_slots_});
@@ -173,7 +178,7 @@ class RangeCopy {
     if (has_earlier_records_)
       page->local_rows = co_await replica_.records.GetRecordStore().Scan(range, SIZE_MAX, SIZE_MAX);
     page->lost_keys = replica_.lost_keys.List(range);
-    page->horizon = replica_.identity.GetMetadata().horizon;
+    if (may_skip_tombstones) page->horizon = replica_.identity.GetMetadata().horizon;
     co_return page;
   }
 
@@ -213,6 +218,7 @@ class RangeCopy {
   std::vector<CopySource> sources_;
   CopyProgress progress_;  // Includes `runs_`.
   std::bitset<kSlotCount> own_slots_;
+  std::bitset<2> had_empty_log_;  // By rank: the source's missed log for the other source has been empty.
   bool has_earlier_records_ = CountRecords(replica_.store) > 0;
   std::vector<RowRun> runs_;
   size_t run_bytes_ = 0;

@@ -95,6 +95,8 @@ Task<Outcome<ReadRangeReply>> HandleReadRange(Replica& replica, const ReadRangeR
   }
   for (Row& row : co_await replica.store.Scan(Table::kChangedShards, {request.begin, reply.end}, SIZE_MAX))
     reply.unpublished_guard_keys.push_back(std::move(row.key));
+  for (const size_t index : replica.identity.GetPeerIndexes())
+    reply.has_missed_log[index] = !replica.records.GetWorkTables().GetMissedLog().IsEmpty(index);
   co_await replica.WaitUntilDurable();
   co_return reply;
 }

@@ -57,6 +57,21 @@ class RepairStreamTest : public testing::Test, public DirectedRun, public TestHo
     co_await Sleep(1min);
   }
 
+  // Each file gets its own rows of the missed log.
+  Task<> CreateFilesSlowly(int file_count, std::string prefix) {
+    for (int index = 0; index < file_count; ++index) {
+      EXPECT_TRUE(
+          co_await Create(session_, {}, {directory_id_, prefix + std::to_string(index)}, {S_IFREG | 0644}));
+      co_await Sleep(300ms);
+    }
+  }
+
+  Task<bool> HasRecord(size_t server_index, const Location& location) {
+    const ReadRequest request{.key = MakeEntryKey(location.directory_id, location.name)};
+    const Outcome<ReadReply> reply = co_await CallReplica(session_.cluster.GetSet(0), server_index, request);
+    co_return reply && reply->record.version.HasRecord();
+  }
+
   Task<> ExpectFramesWithoutServer0() {
     EXPECT_TRUE(co_await WaitForHeal(session_));
     GetServer(0).Crash(CrashType::kProcess);
@@ -178,6 +193,53 @@ TEST_F(RepairStreamTest, RebuildSkipsTheLogOfTheDeadDisk) {
     co_await ExpectFramesWithoutServer0();
     EXPECT_GT(branch_counts_["missed log is skipped after a rebuild"], 0);
     EXPECT_EQ(branch_counts_["learner reads a disputed key"], 0);
+  };
+  ExpectConsistentRun(scenario());
+}
+
+// Server 0 has the creation of a name in its log for server 1, and a pending mark for the unlink.
+TEST_F(RepairStreamTest, RebuildDuringACatchUpKeepsTheTombstoneOfALoggedRecord) {
+  SimulatedHost& source = GetServer(0).host;
+  SimulatedHost& lagging = GetServer(1).host;
+  const auto scenario = [&]() -> Task<> {
+    const Location location{directory_id_, "removed0"};
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await CreateFilesSlowly(200, "older");
+    co_await PublishFrames(1, "removed");
+    co_await CreateFilesSlowly(1500, "newer");
+    max_missed_log_bytes = 0;
+    EXPECT_TRUE(co_await Unlink(session_, {}, location));
+    co_await Sleep(5s);
+
+    // During a slow catch-up, all three get a later tombstone. Its drop raises the horizon of server 0.
+    max_scan_row_count = 1;
+    cluster_.fabric.GetLink(lagging).send_delay = 20ms;
+    GetServer(1).Start();
+    while ((co_await GetStatus(1)).state != ReplicaState::kVoting) co_await Sleep(100ms);
+    co_await Sleep(500ms);
+    EXPECT_TRUE(co_await Create(session_, {}, {directory_id_, "later"}, {S_IFREG | 0644}));
+    EXPECT_TRUE(co_await Unlink(session_, {}, {directory_id_, "later"}));
+    co_await Sleep(1s);
+    cluster_.fabric.Block(source, lagging);
+    cluster_.fabric.Block(GetServer(kVictim).host, lagging);
+    co_await Sleep(1min);
+
+    WipeVictim();
+    max_scan_row_count = SIZE_MAX;
+    cluster_.fabric.Unblock(GetServer(kVictim).host, lagging);
+    EXPECT_FALSE(co_await HasRecord(1, location));
+    GetServer(kVictim).Start();
+    while ((co_await GetStatus(kVictim)).state != ReplicaState::kVoting) co_await Sleep(100ms);
+
+    max_scan_row_count = 1;
+    cluster_.fabric.Unblock(source, lagging);
+    while (!co_await HasRecord(1, location)) co_await Sleep(10ms);
+    GetServer(0).Crash(CrashType::kProcess);
+    const Result<Attributes> file = co_await LookUp(session_, {}, location);
+    EXPECT_EQ(file ? 0 : file.error().code, ENOENT);
+    cluster_.fabric.GetLink(lagging).send_delay = {};
+    max_scan_row_count = SIZE_MAX;
+    GetServer(0).Start();
   };
   ExpectConsistentRun(scenario());
 }
