@@ -60,6 +60,7 @@ std::optional<DecodedRecords> DecodeRecords(std::string_view packed_records,
 
 struct CatchUpReceiver::Page {
   size_t peer_index = 0;
+  Epoch epoch = 0;
   Clock clock = 0;
   StateBatch batch;
   DecodedRecords decoded;
@@ -100,7 +101,11 @@ Task<Outcome<CatchUpReply>> CatchUpReceiver::InstallPage(const CatchUpRequest& r
     co_return tl::unexpected(Status::kWrongSet);
   if (!co_await FetchMissingGuards(peer_index, std::move(decoded->guard_keys)))
     co_return tl::unexpected(Status::kBusy);
-  Page page{peer_index, request.clock, {replica.records, std::move(decoded->keys)}, std::move(*decoded)};
+  Page page{peer_index,
+            request.header.membership.epoch,
+            request.clock,
+            {replica.records, std::move(decoded->keys)},
+            std::move(*decoded)};
   for (std::vector<BatchItem> items = page.batch.ListItems(); !items.empty();) {
     if (!co_await InstallSomeRecords(page, items)) co_return tl::unexpected(Status::kBusy);
   }
@@ -173,7 +178,8 @@ void CatchUpReceiver::InstallOrRefuse(Page& page, BatchItem& item) {
   Replica& replica = context_.replica;
   ReceivedRecord& received = page.decoded.records[item.index];
   item.version = page.batch.GetState(item.index).version;
-  if (item.version >= received.record.version) return;
+  // The learner of a later epoch knows nothing of this log, and may have skipped the key's tombstone.
+  if (item.version >= received.record.version || replica.identity.GetEpoch() != page.epoch) return;
   // A tombstone above the record was queued after the sender had it, and so with a clock above that of the
   // page. The horizon covers each tombstone that this replica has dropped, but not one that it has lost.
   const bool may_lack_tombstone = replica.identity.GetMetadata().horizon >= page.clock ||
