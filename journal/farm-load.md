@@ -34,3 +34,29 @@ The short steps also include each mount's first walks, and unlink their last fou
 At 12 frames a second, create, write, rename and unlink send 3 requests each, lookups 13 to 14, and background work 12 to 13, whatever the number of sets. **Even with a free `getattr`, 38 remain of the 50.**
 
 The start of a job on 4 sets cost 107, 195 and 262 requests a task, and 115 to 123 once the directory existed, most of them for `getattr`. Reading the 50 small files cost about 690.
+
+## 4,020 mounts on real machines
+
+The shape and the last run are in [scale.md](../docs/scale.md#a-farm-of-4020-mounts). Each column is another cluster, on hosts of unknown speed, so only large differences count. Cells are p50 and p99 in ms.
+
+| step | `da8983d` | first summaries, batches and queue | with spares and streams | `4b96593` | goal |
+|---|---|---|---|---|---|
+| about 2,000 publishes a second | 3,100, 27,000 | 73, 246 | 43, 150 | 73, 192 | |
+| 6,400 to 8,000 a second | | 126, 864 | 93, 299 | 90, 372 | p99 within 3x of the row above's p50: **missed**, 5.1x |
+| the same beside a killed machine | | | 120, 648 | 167, 4,468 | p99 within 2x: **missed** |
+| new directory; existing one | 88,000; | 1,851; 532 | overlapped the listing | 730; 372 | 2x and 80 requests: met |
+| 50 small files | 9,500 | 10,575, 21,574 | 7,478, 9,298 | 4,885, 6,840 | half: **missed**, 51% |
+| listing | 3,300 | 5,667, 8,256 | 4,424, 11,334; **186 EIO** | 2,724, 4,253 | |
+| library, a second | 17,500 | 13,000 | 4,700; **454 errors** | 10,200 falling to 1,600, **4,262 errors**; again: 14,500 falling to 11,800, **16 errors** | |
+
+A quarter of the farm (1,005 mounts, 60 servers, the second column's build) kept its p99 of 145 ms beside a killed machine, and its library reached 9,000 a second. So the full farm's limit is not the sum of its machines.
+
+- **The listing's errors came from the clients' machines.** Each mount opened about 190 connections at once, and sets that had not answered within 5 s counted as dead. The first guess, the search for a set's
+  members, was wrong: it does not run without spares. `rpc/path_delay` now takes late replies of eight sets as the client's own delay, and extends every limit on silence by it.
+- **Open: the machines of the root's set.** The library's errors name mostly the four sets on those three machines. Their servers used 0.3 cores each, and the tunnels 1.4, at 100,000 packets a second each way.
+  One of them had six times the retransmissions of another machine, 12,962 failed connection attempts against 647, and 1,584 resets against 64. Its server of the root's set answered five times the reads
+  of another set's. Lost packets start new connections, which add handshakes: slowness is still answered with more work there. The library ran right after the kill in both bad runs.
+- **Open: the killed server stayed out.** Two minutes after its restart, under the library's load, it answered 9 reads and 299 accepts in 5 s, beside 16,600 and 3,200 on each peer, and was still catching up.
+  `status` listed "Connection refused" from nearly all clients 11 s after the restart.
+- **Open: the shared lock** takes 3 s, and 24 ms for 2,000 simulated clients.
+- The overload row ran for 15 s, not a minute, with 5% verified.
