@@ -35,6 +35,27 @@ The queue and the timeouts were not measured apart. All figures are single runs.
 An extension is eight times the delay, and applies only above 10 ms (`rpc/peak_delay.h`). The client measures the latency of one read or ping at a time, because the server
 cannot see a delay in a link or in the client, and takes the server's figure if that is higher, because it rises at once.
 
+## Overtaken changes
+
+The fair queue reorders the changes of a busy directory, so many missed their shard's list of eight (`directory-times.md`). Each then cost a read of the shard on all three replicas, which
+always confirmed it, and a second accept. The second stamp need not be on the same name, though: any change that the session stamps later in that directory and set will do. In a slow
+set an overtaken change now waits for one, for at most three times the latency. If none is running, one second stamp serves all waiters.
+
+Requests for a publish in `SimulatedBottleneckTest`, seed 1; the peak rate is 142 to 144 a second:
+
+| load | accepts of entries | shard reads | directory reads | open files | pings | rate |
+|---|---|---|---|---|---|---|
+| peak | 16.3 | 0.2 | 0.2 | 0 | 1.1 | |
+| 200 clients, with a limit on the gap between two copies that ignores the delay | 22.4 | 4.2 | 2.3 | 1.6 | 1.4 | 112 |
+| that limit extended | 19.2 | 1.0 | 2.4 | 2.2 | 1.5 | 128 |
+| and shared stamps | 18.6 | under 0.1 | 1.9 | 1.6 | 1.2 | 137 |
+| 10 clients of 200 tasks, in the same three steps | 24.7, 21.1, 18.1 | 6.6, 3.0, under 0.1 | 0.4, 0.5, 0.3 | 0.4, 0.4, 0.3 | 0.1 or less | 108, 129, 155 |
+
+Seeds 2 and 3 gave 136 and 137 with 200 clients, and 154 and 155 with 10. The second rate exceeds the peak because the servers delete some orphans later.
+
+Settling receipts less often, by two or three times the delay, gave 143 and 148 with 200 clients. With 10 clients the median latency 5 s after the overload was then over twice the normal one,
+so I dropped it. Not built: a replica that holds its reply until a later change arrives, which cannot know when the other copy is stored.
+
 ## Real processes
 
 Three servers shared one core of a busy machine, on tmpfs, under `bench publish --sessions 1000 --clients 16000`. Two runs each, of 10 and 25 s, which include 3,000 handshakes:
@@ -59,13 +80,13 @@ On a real farm, 4,195 idle mounts still reported a restarted server as unreachab
 
 ## Not done
 
-- **The test of a saturated server CPU fails at `86f7d87`:** it keeps 86% of the peak rate, against the 90% that it demands. It kept 97% before directory summaries moved into the inode. A run of 20 s
-  showed these further requests for a publish: 3 pings, 2 to 3 reads of the directory, 2 reports of open files, and 1 to 3 shard reads for overtaken changes.
+- **A sudden burst on a slow link causes EROFS and EIO:** 100 idle clients each started 4 frames of 32 KiB at once, on links of 1 MB/s. The limits on silence had not grown yet, by my guess.
+- **Deeply saturated client machines get EIO and EBUSY:** 50 clients with 4 tasks on each machine, at 3 ms a message, lost the history of their entries. At 1 ms there is no error.
 - **A saturated client machine keeps 56% of its peak rate** when a round takes about a second, without errors. The servers cannot see that delay, and settle its changes. The next step is a ping that
   states the client's delay, with a limit, so that one slow client cannot defer the settling of dead ones for long.
-- **A client whose own machine is saturated may report a large probe as lost.**
-- **A change that eight others of its shard overtake is stamped again**, which under overload is up to once for each publish into one directory.
-- **`status` waits one second** unless a server reports a queue, and reported servers as silent when 100 connections kept a link's queue at over a second.
+- **A client whose own machine is saturated may report a large probe as lost.** Five simulated loads of 1 to 4 ms a message did not reproduce that.
+- **A client with one task still stamps an overtaken change again.**
+- **`status` waits one second** for a server behind a saturated link if another member of its set answers within 250 ms, and always for a spare.
 - **The p99 at half the capacity** rose from 45 to 65 ms when a first voter restarted, and to 133 ms when the third replica did. The simulator does not throttle handshakes.
 - **The deletion of orphans is paced by CPU only.** After an overload of small requests on a slow link, its backlog kept that link full for over 10 s.
 - Above 256 MiB of unsynced blobs a replica still answers `kBusy`, and a writer repeats its accept for at most 20 s. That case was not measured.

@@ -16,6 +16,15 @@ namespace {
 // Each pass may reveal further members.
 constexpr int kMaxPassCount = 4;
 
+// Behind a saturated link a handshake and a request take seconds, and a new client has no estimate of that.
+bool HasPromptMember(ReplicaSet& set) {
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const Duration round_trip = set.GetChannel(index).GetMinRoundTrip();
+    if (round_trip > Duration() && round_trip < set.GetTiming().reconnect_interval) return true;
+  }
+  return false;
+}
+
 Task<Result<ServerStatus>> AskMember(Session& session, size_t member_index) {
   ReplicaSet& set = session.cluster.GetSet(member_index / kReplicaCount);
   const Channel& channel = set.GetChannel(member_index % kReplicaCount);
@@ -25,10 +34,11 @@ Task<Result<ServerStatus>> AskMember(Session& session, size_t member_index) {
   };
   Outcome<ServerStatus> status = co_await request_status();
   // A pending DNS lookup says nothing about the server, and neither does a timeout while others report an
-  // overload.
+  // overload or the whole set is slow.
   const auto may_answer_later = [&] {
     const int code = channel.GetLastError().code;
-    return code == EINPROGRESS || (code == 0 && session.cluster.peak_delay.Get() > Duration());
+    return code == EINPROGRESS ||
+           (code == 0 && (session.cluster.peak_delay.Get() > Duration() || !HasPromptMember(set)));
   };
   for (Retry retry(session.cluster, session.cluster.timing.quorum_timeout); !status && may_answer_later();) {
     if (!co_await retry.BackOff()) break;
