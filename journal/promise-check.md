@@ -426,6 +426,7 @@ All runs shared 32 cores with other work, so their times say little.
 | `run-month full`, seed 1 | spares, before they landed | 70 to 140 | 1,169,606 | `latency`: 1,155, up to 691 ms; `directory_delay`: 3 |
 | `run full`, seed 23 | `8957dec` | about 58 | 1,068,950 | `link_counts`: 194; `directory_times`: 104; `latency`: 2, up to 204 ms |
 | `run-partial full`, seed 24 | with the bound on a summary's delay | 45 to 120 | 686,911 | `availability`: 1; `stalls`: 2, up to 1,079 ms; `directory_delay`: 2 |
+| `run full`, seed 25 | `4b96593`, which has that bound | about 80 | 717,318 | `latency`: 9, up to 266 ms |
 
 **The lag of seed 23** was 2 to 4 s, only while a server was killed or frozen. The summary's writer extended its batch delay by the clients' queueing delay, without a
 bound. Eight such faults exceeded 2 s on that build, and never 1.5 s on one with the bound. The two builds had other differences too.
