@@ -39,7 +39,7 @@ The start of a job on 4 sets cost 107, 195 and 262 requests a task, and 115 to 1
 
 The shape and the last run are in [scale.md](../docs/scale.md#a-farm-of-4020-mounts). Each column is another cluster, on hosts of unknown speed, so only large differences count. Cells are p50 and p99 in ms.
 
-| step | `da8983d` | first summaries, batches and queue | with spares and streams | `4b96593` | goal |
+| step | `da8983d` | first summaries, batches and queue | with spares and streams | `56cbbff` plus `4b96593` | goal |
 |---|---|---|---|---|---|
 | about 2,000 publishes a second | 3,100, 27,000 | 73, 246 | 43, 150 | 73, 192 | |
 | 6,400 to 8,000 a second | | 126, 864 | 93, 299 | 90, 372 | p99 within 3x of the row above's p50: **missed**, 5.1x |
@@ -48,6 +48,8 @@ The shape and the last run are in [scale.md](../docs/scale.md#a-farm-of-4020-mou
 | 50 small files | 9,500 | 10,575, 21,574 | 7,478, 9,298 | 4,885, 6,840 | half: **missed**, 51% |
 | listing | 3,300 | 5,667, 8,256 | 4,424, 11,334; **186 EIO** | 2,724, 4,253 | |
 | library, a second | 17,500 | 13,000 | 4,700; **454 errors** | 10,200 falling to 1,600, **4,262 errors**; again: 14,500 falling to 11,800, **16 errors** | |
+
+The last build lacks the commits `0ca84db` to `b2848ea`, which renew a path's leases in one round trip and bound the delay of summaries; the third had most of them.
 
 A quarter of the farm (1,005 mounts, 60 servers, the second column's build) kept its p99 of 145 ms beside a killed machine, and its library reached 9,000 a second. So the full farm's limit is not the sum of its machines.
 

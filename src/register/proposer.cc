@@ -92,9 +92,10 @@ Task<> Proposer::RunRounds(Key key, ProposerKeyState& state, bool prepares_first
     cluster_.scheduler.SetTraceId(state.queue.front().trace_id);
     co_await Round(*this, cluster_, key, state).Run();
     // Holds no reference while it waits, because the destruction ends the wait.
-    if (CompletionSignal* reservation = std::exchange(state.reservation, {}).lock().get())
+    if (CompletionSignal* reservation = std::exchange(state.reservation, {}).lock().get()) {
       co_await reservation->Wait(cluster_.scheduler.GetTime() +
                                  cluster_.peak_delay.ExtendTimeout(cluster_.timing.round_timeout));
+    }
   }
   state.retained_lock.reset();
   state.ownership_expiry = cluster_.scheduler.GetTime() + GetOwnershipLifetime();

@@ -36,9 +36,10 @@ Task<> FaultSchedule::Run(Duration duration) {
   // Each failure domain has an equal share of the interval. Between two reboots lies at least the margin.
   const Duration window = intervals_.reboot / CountDomains();
   MENDFS_CHECK(window > kMaxRebootDuration + kFaultMargin);
-  for (Duration time = start_time; time + window <= start_time + duration; time += window)
+  for (Duration time = start_time; time + window <= start_time + duration; time += window) {
     reboot_times_.push_back(
         DrawUniformDuration(random_, time + kFaultMargin, time + window - kMaxRebootDuration));
+  }
   TaskGroup tasks(host_);
   tasks.Spawn(RunReboots());
   tasks.Spawn(RunDiskFailures(start_time + duration));
@@ -88,9 +89,10 @@ Task<> FaultSchedule::RunDiskFailures(Duration end_time) {
     Duration failure_time = DrawUniformDuration(random_, time, time + intervals_.disk_failure / 2);
     // Half of the failures coincide with a reboot, which few would by chance.
     const auto reboot_time = std::ranges::lower_bound(reboot_times_, failure_time + kMaxRebootDuration);
-    if (reboot_time != reboot_times_.end() && random_.DrawChance(0.5))
+    if (reboot_time != reboot_times_.end() && random_.DrawChance(0.5)) {
       failure_time =
           *reboot_time + DrawUniformDuration(random_, {}, 2 * kMaxRebootDuration) - kMaxRebootDuration;
+    }
     fault_times_.insert(failure_time);
     co_await SleepUntil(failure_time);
     size_t server_index = random_.DrawBelow(member_count_);

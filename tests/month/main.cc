@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <array>
 #include <deque>
 
 #include "admin/wait_for_heal.h"
@@ -75,9 +76,9 @@ class Month {
  private:
   Task<Result<>> PublishThroughFaults() {
     CO_RETURN_IF_ERROR(co_await WaitForHeal(administrator_));
-    std::vector<Session*> sessions;
+    std::array<Session*, kPublisherCount> sessions{};
     for (size_t index = 0; index < kPublisherCount; ++index)
-      sessions.push_back(&cluster_.AddClient(fmt::format("c{}", index)).GetSession());
+      sessions[index] = &cluster_.AddClient(fmt::format("c{}", index)).GetSession();
     TaskScope monitor;
     monitor.Spawn(MonitorRedundancy(administrator_, redundancy_times_));
     TaskGroup tasks(administrator_.scheduler);
