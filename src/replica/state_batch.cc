@@ -26,6 +26,18 @@ KeyState ReadState(IndexReader get_row, const PendingTables& pending_tables, con
   return state;
 }
 
+// A key that changed just before its deferral ended has pending marks, and never passes through the missed
+// log. Its tombstone would otherwise slow every listing until the absent peer returns.
+void ArchiveIfMissed(Store& store, RecordStore& records, const Key& key, KeyState& state) {
+  if (state.is_deferred || state.is_archived || state.pending_peers.count() != 1 ||
+      !IsArchivable(key, state.traits) || store.GetSpaceLevel() != SpaceLevel::kAvailable ||
+      !records.TryLoadRow(key))
+    return;
+  CountBranch("marked tombstone archived");
+  if (const std::optional<RecordRow> row = FindRecordRow(store, key))
+    records.Put(key, state, row->value, /*is_archived=*/true);
+}
+
 }  // namespace
 
 StateBatch::StateBatch(RecordTable& records, std::vector<Key> keys)
@@ -108,6 +120,7 @@ Version StateBatch::ClearPendingMark(size_t index, const Version& version, size_
     needs_map_[index] = true;
     records_.work_tables_.SetPendingPeers(GetKey(index), state,
                                           ReplicaMask(state.pending_peers).reset(peer_index));
+    ArchiveIfMissed(records_.store_, records_.GetRecordStore(), GetKey(index), state);
   }
   return state.version;
 }
