@@ -5,7 +5,7 @@ import signal
 import struct
 import time
 
-from local_cluster import MENDFS_BINARY, kill_processes, run_command
+from local_cluster import MENDFS_BINARY, kill_processes, run_command, wait_until
 
 
 def observe_tree(mount):
@@ -14,8 +14,8 @@ def observe_tree(mount):
 
 
 def test_mount_without_leases_is_current_after_a_pause(start_cluster, work_directory):
-    cluster = start_cluster(1, 2, mount_options="no_leases")
-    guest, other = cluster.mounts
+    cluster = start_cluster(1, 3, mount_options="no_leases")
+    guest, other, observer = cluster.mounts
     skew_path = work_directory / "skew"
     skew_path.write_bytes(struct.pack("qq", 0, 0))
     kill_processes([cluster.get_process_id("mount", 0)])
@@ -38,6 +38,8 @@ def test_mount_without_leases_is_current_after_a_pause(start_cluster, work_direc
     (other / "shot/frame").write_text("newer")
     (other / "shot/absent").mkdir()
     cluster.wait_for_heal()
+    # A directory's link count lags for every mount except the one that has changed it.
+    wait_until(lambda: (observer / "shot").stat().st_nlink == 3, "the link count is published")
     with skew_path.open("r+b") as file:
         file.write(struct.pack("qq", 0, time.monotonic_ns() - pause_time))
     os.kill(process_id, signal.SIGCONT)
