@@ -1,5 +1,6 @@
 #include "heal/summary_publisher.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -16,14 +17,19 @@ constexpr size_t kMaxPendingKeyCount = 16 * kBatchSize;
 
 class SummaryPublisher {
  public:
-  explicit SummaryPublisher(HealContext& context)
-      : context_(context), replica_(context.replica), marks_(replica_.records.GetChangedShards()) {}
+  SummaryPublisher(HealContext& context, const PeerMonitor& monitor)
+      : context_(context),
+        monitor_(monitor),
+        replica_(context.replica),
+        marks_(replica_.records.GetChangedShards()) {}
 
   Task<> Run() {
     const Duration interval = replica_.timing.summary_interval;
     while (true) {
       // All servers publish at the same clock, so that one accept of an inode carries all of its shards.
       co_await context_.scheduler.Sleep(interval - Duration(replica_.identity.GetClock().Tick()) % interval);
+      // Each attempt raises the durable clock ceiling, which would keep the store busy throughout an outage.
+      if (!HasVotingPeer()) continue;
       for (TableCursor cursor(replica_.store, Table::kChangedShards, kBatchSize); !cursor.IsAtEnd();) {
         std::vector<Key> keys = GetKeys(co_await cursor.ReadBatch());
         std::erase_if(keys, [this](const Key& key) { return !CanPublish(key); });
@@ -37,6 +43,11 @@ class SummaryPublisher {
     std::vector<Key> keys;
     PublishSummariesRequest request;
   };
+
+  bool HasVotingPeer() const {
+    return std::ranges::any_of(replica_.identity.GetPeerIndexes(),
+                               [this](size_t index) { return monitor_.IsVoting(index); });
+  }
 
   size_t GetDestination(const Key& guard_key) const {
     return context_.GetMap().GetSetIndex(GetSlot(MakeInodeKey(GetFileId(guard_key))));
@@ -118,6 +129,7 @@ class SummaryPublisher {
   }
 
   HealContext& context_;
+  const PeerMonitor& monitor_;
   Replica& replica_;
   ChangedShards& marks_;
   std::map<size_t, std::set<Key>> pending_keys_;  // By destination set.
@@ -126,6 +138,8 @@ class SummaryPublisher {
 
 }  // namespace
 
-Task<> PublishSummaries(HealContext& context) { co_await SummaryPublisher(context).Run(); }
+Task<> PublishSummaries(HealContext& context, const PeerMonitor& monitor) {
+  co_await SummaryPublisher(context, monitor).Run();
+}
 
 }  // namespace mendfs

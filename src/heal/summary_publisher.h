@@ -2,10 +2,11 @@
 #pragma once
 
 #include "heal/heal_context.h"
+#include "heal/peer_monitor.h"
 
 namespace mendfs {
 
 // Never returns. Each replica that stored a change publishes it, so the loss of one delays nothing.
-Task<> PublishSummaries(HealContext& context);
+Task<> PublishSummaries(HealContext& context, const PeerMonitor& monitor);
 
 }  // namespace mendfs
