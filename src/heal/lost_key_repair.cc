@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/codec.h"
 #include "base/key_order.h"
@@ -175,6 +176,16 @@ Task<> RestoreKey(HealContext& context, const LostKey& lost, std::vector<Key>& r
   restored_keys.push_back(key);
 }
 
+// After LostKeys::AcceptLoss every peer counts as a holder, although this replica's missed log may still
+// bring it the lost record. Restoring the older one first would erase the blobs that the logged one
+// references.
+bool MayBeInMissedLog(Replica& replica, ReplicaMask peers, const LostKey& lost) {
+  if (!std::ranges::all_of(lost.holders, std::identity())) return false;
+  const MissedLog& log = replica.records.GetWorkTables().GetMissedLog();
+  return std::ranges::any_of(replica.identity.GetPeerIndexes(),
+                             [&](size_t index) { return peers[index] && !log.IsEmpty(index); });
+}
+
 // Returns whether it has restored a key.
 Task<bool> RestoreKeys(HealContext& context, const PeerMonitor& monitor) {
   Replica& replica = context.replica;
@@ -185,7 +196,7 @@ Task<bool> RestoreKeys(HealContext& context, const PeerMonitor& monitor) {
     ReplicaMask voting_peers;
     for (const size_t index : replica.identity.GetPeerIndexes())
       voting_peers[index] = monitor.IsVoting(index);
-    if (!AreSufficient(voting_peers, lost)) continue;
+    if (!AreSufficient(voting_peers, lost) || MayBeInMissedLog(replica, voting_peers, lost)) continue;
     co_await restores.WaitUntilBelow(kMaxConcurrentRestores);
     restores.Spawn(RestoreKey(context, lost, restored_keys));
   }

@@ -118,7 +118,9 @@ def test_operator_accepts_the_loss_of_keys_that_the_peer_missed(start_cluster):
     cluster.control_server("start", 0, 2)
     cluster.wait_for_heal()
     lost_names = set(names) - set(os.listdir(cluster.mounts[1]))
-    assert lost_names and all(name in report.stdout for name in lost_names)
+    reported_names = {name for name in names if f'"{name}"' in report.stdout}
+    # The missed log returns some of the reported names.
+    assert reported_names and lost_names <= reported_names
 
 
 def test_disk_that_cannot_read_anything_loses_nothing(cluster):
