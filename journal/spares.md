@@ -43,6 +43,8 @@ chance of 2%, and then stops the set for its length. A needless replacement is c
 
 - The replacement of a learner is a fault of its own: its successor has no predecessor to take over from. The loss of a peer's disk at that time needs `server recover`.
   Random seeds therefore have either a short `replace_after` or damaged disks, and scripted runs combine the two.
+- A key that one peer has lost to a damaged index, and the other one missed, needs the handover. One seed in 160,000 showed that a single attempt is not enough, so after an
+  operator's replacement the learner tries for `replace_after`. A predecessor that returns once its successor votes cannot restore such a key.
 - Clients do not read from a retired server. A blob that only it has gives EIO until a member has copied it.
 - A spare measures silence from its own start, so its reboot delays its decision.
 - Growth needs the split of a set, and several sets on one server. Neither is modelled.

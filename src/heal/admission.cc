@@ -51,6 +51,26 @@ Task<> CopyPeers(HealContext& context, PeerMonitor& monitor) {
   co_await CopyRecords(context, std::move(sources), SlotRange{});
 }
 
+// A key that a peer has lost may have had its only other copy on the predecessor, and a handover is possible
+// only before this replica votes. A server that an operator has replaced counts as lost only after
+// replace_after.
+Task<> TakeOverLostKeys(HealContext& context, const PeerMonitor& monitor) {
+  const Replica& replica = context.replica;
+  const ReplicaMetadata& metadata = replica.identity.GetMetadata();
+  const bool may_be_live =
+      metadata.membership.members[replica.identity.GetReplicaIndex()].cause == JoinCause::kOperator;
+  const TimePoint deadline =
+      context.scheduler.GetTime() + (may_be_live ? replica.timing.replace_after : Duration());
+  while (metadata.predecessor && !replica.lost_keys.IsEmpty()) {
+    const std::optional<HandoverRequest> request = co_await PrepareHandover(context, monitor);
+    if ((request && co_await CopyPredecessor(context, monitor, *request)) ||
+        context.scheduler.GetTime() >= deadline)
+      break;
+    CountBranch("learner waits for its predecessor");
+    co_await context.scheduler.Sleep(replica.timing.survey_interval);
+  }
+}
+
 // Without both peers, the set's only way back to a quorum may be the records of the predecessor.
 Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
   const Identity& identity = context.replica.identity;
@@ -70,11 +90,7 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
     peer_copy.CancelAll();
     if (!co_await CopyPredecessor(context, monitor, *request)) peer_copy.Spawn(copy_peers());
   }
-  // A key that a peer has lost may have had its only other copy on the predecessor.
-  if (!context.replica.lost_keys.IsEmpty()) {
-    if (const std::optional<HandoverRequest> request = co_await PrepareHandover(context, monitor))
-      co_await CopyPredecessor(context, monitor, *request);
-  }
+  co_await TakeOverLostKeys(context, monitor);
   context.replica.records.RaiseFloorToClock();
 }
 

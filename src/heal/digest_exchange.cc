@@ -252,12 +252,18 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, StateBatch& batch, std:
 }
 
 Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
-  const std::span<const LaggingKey> keys =
-      std::span(sweep.lagging).last(std::min(kDigestSize, sweep.lagging.size()));
+  const auto first_key = sweep.lagging.end() - std::min<ptrdiff_t>(kDigestSize, std::ssize(sweep.lagging));
+  std::vector<LaggingKey> keys(std::make_move_iterator(first_key),
+                               std::make_move_iterator(sweep.lagging.end()));
+  sweep.lagging.erase(first_key, sweep.lagging.end());
+  // A key that an earlier sweep skipped may be listed twice. The visit of one item would outdate the loaded
+  // state of the other.
+  std::ranges::sort(keys, std::greater(),
+                    [](const LaggingKey& each) { return std::tie(each.key, each.version); });
+  keys.erase(std::ranges::unique(keys, {}, &LaggingKey::key).begin(), keys.end());
   StateBatch batch(context_.replica.records, GetKeys(keys));
   std::vector<BatchItem> targets = batch.ListItems();
   for (BatchItem& target : targets) target.version = keys[target.index].version;
-  sweep.lagging.resize(sweep.lagging.size() - keys.size());
   for (int digest_count = 0; digest_count < kDigestCountBeforeRepair && !targets.empty(); ++digest_count) {
     co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval / 2);
     if (!co_await SendDigest(sweep.peer_index, batch, targets)) {

@@ -240,6 +240,30 @@ TEST_F(SparesTest, AnUnchosenRecordIsHandedOverWithItsBlob) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(SparesTest, ALiveReplacementKeepsAKeyThatOnlyTheReplacedServerHas) {
+  const auto scenario = [&]() -> Task<> {
+    Block(writer_.host, {1});
+    Block(GetServer(1).host, {0, 2});
+    const FileId file_id = co_await Publish(writer_, "file");
+    const std::string index_key = static_cast<char>(Table::kRecords) + MakeInodeKey(file_id);
+    while (!GetServer(0).disk.GetImage().index->contains(index_key)) co_await Sleep(1s);
+    co_await Replace(2, 3, [this] { GetServer(3).host.SetFrozen(true); });
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await GetServer(0).ShutDown();
+    GetServer(0).disk.GetImage().index_damage.push_back({index_key, index_key});
+    Unblock(GetServer(1).host, {0, 2});
+    GetServer(0).Start();
+    co_await Sleep(5s);
+    GetServer(3).host.SetFrozen(false);
+    co_await Sleep(kReplaceAfter / 2);
+    EXPECT_GT(branch_counts_["learner inherits a lost key"], 0);
+    GetServer(2).Start();
+    co_await Sleep(10s);
+    EXPECT_EQ(co_await ReadFile("file"), 0);
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(SparesTest, CheckStopKnowsTheCurrentMembers) {
   const auto scenario = [&]() -> Task<> {
     const auto check_stop = [&](std::set<size_t> server_indexes) -> Task<std::string> {
