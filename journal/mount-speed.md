@@ -87,3 +87,10 @@ three alternating runs on an idle 32-core machine:
 | 10 ms, 10 ms | 545 | 7,541 | 1,184 | 44,445 |
 
 The second row is kept. A longer hedge loses at saturation, where the fastest two of three replicas matter.
+
+## After the kernel contract, summaries and the request queue
+
+Six alternating runs on an idle machine (12 servers, 4 mounts, 64 threads, 4 KiB): `da8983d` published 8,714 frames a second (8,264 to 9,746), and `725892e` 7,501 (6,833 to 8,341), which is 13.9% less.
+It was 10.3% before summaries moved into the inode. A mount's profile is flat, with 61% in the kernel; each frame has one more request, FLUSH.
+Through the library, with batches and on a loaded machine, the servers' user time rose by about 22% and the client's time by about 30%. The largest single item was 650 clock readings for each publish in the
+transport's heuristics, 9% of the client; `Scheduler::GetRecentTime` removes most, and its gain was not measured by itself. Next are the shard row, decoded and encoded for each accept, and an `epoll_ctl` for each message.

@@ -435,3 +435,7 @@ bound. Eight such faults exceeded 2 s on that build, and never 1.5 s on one with
 It is not new: with the kill at most 0.4 s after the disk had filled, some call waited over 2 s in 4 of 10 faults on `ec35eaa`, and in 1 of 10 on the new build. It is not fixed.
 
 The month's slow calls were spread over 85 faults and over the whole of each, and not only its start. No run on a quiet machine separates the load from the repair.
+
+## `run full` on idle machines
+
+At `e1af6e9`, seed 7 passed, seed 8 returned one old size ([since fixed](kernel-contract.md#a-stat-beside-a-truncate-of-the-same-mount)), and seed 9 failed `latency` with 228 ms. At `50725bd`, seeds 37 and 38 passed every check.
