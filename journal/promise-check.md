@@ -439,3 +439,6 @@ The month's slow calls were spread over 85 faults and over the whole of each, an
 ## `run full` on idle machines
 
 At `e1af6e9`, seed 7 passed, seed 8 returned one old size ([since fixed](kernel-contract.md#a-stat-beside-a-truncate-of-the-same-mount)), and seed 9 failed `latency` with 228 ms. At `50725bd`, seeds 37 and 38 passed every check.
+
+`run-month full --seed 39` failed `recovery` there. A repetition with `status` sampled every 2 s showed no stuck rebuild: the members had 30 to 250 pending records, as in flight, but counted as behind for over 3 s
+after each reboot, also those that had not rebooted. Why the digests confirm so late at a load average of 25 is open. The farm's restarted server was also still behind after two minutes.
