@@ -97,6 +97,18 @@ The two replies describe different moments. Replica A stores a change and replie
 stores the first. A directed test found this with a gap of 9 ms, hence the rule above. Below half a hedge delay it is open. The next step is a fingerprint of the linked
 names in the shard's row, used only for agreement: A and B would then disagree, and the reader's weight would be undecided. Rows of earlier releases need a recount for that.
 
+### Five failures in 194,000 seeds
+
+The seeds are those of commit 50725bd. Later commits change their schedules, so unit tests cover the two fixes, with which the first four seeds pass on that commit.
+
+| seeds | cause | state |
+|---|---|---|
+| 103702149, 104001658 | A publisher adopted the agreed list, and erased an old stamp that its replica had stored during the read. A learner later derived the stamp from the entry, so its list differed from the inode's for ever. | Fixed: adoption erases only stamps that the replica had before the read. |
+| 103500064, 105304904 | A client could not read the outcome of an outgoing rename, and left it out of the undecided count. The rename was overtaken, so its commit changed no time. | Fixed: only a complete scan lowers the count. |
+| 104503806 | Each of two replicas had missed a different `rmdir`, and later changes had overtaken both. Their lists and counts were equal, so the link count was one too high until repair. | Open. It needs the fingerprint of the linked names. |
+
+By reasoning, a replica can still erase a stamp that is older than `history_lifetime` while only it has stored the accept. If each replica does so in turn, the lists lose a chosen change.
+
 ### Requests
 
 As in `farm-load.md`, one run each, with a load average of 30 to 40. They omit the servers' own messages: for each server and interval, two to its peers and one to each set with a changed directory.

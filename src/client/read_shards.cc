@@ -65,12 +65,15 @@ class OutgoingRenames {
       }
       begin = merged.next_key;
     }
-    co_return co_await reads.Join();
+    CO_RETURN_IF_ERROR(co_await reads.Join());
+    is_complete_ = true;
+    co_return {};
   }
 
   void ApplyTo(ShardSummary& summary) const {
     summary.recent.Merge(committed_);
-    summary.outgoing_count = std::min(summary.outgoing_count, undecided_count_);
+    // A rename whose outcome could not be read is undecided too, but is not in undecided_count_.
+    if (is_complete_) summary.outgoing_count = std::min(summary.outgoing_count, undecided_count_);
   }
 
  private:
@@ -98,6 +101,7 @@ class OutgoingRenames {
   Session& session_;
   RecentChanges committed_;
   int64_t undecided_count_ = 0;
+  bool is_complete_ = false;
 };
 
 Task<Result<>> ReadWithOutgoingRenames(Session& session, Key guard_key) {

@@ -93,7 +93,7 @@ class SummaryPublisher {
       if (shard->is_agreed) {
         // This replica's list can lack changes whose entries it learned before their guard, and can have
         // unchosen ones that it merged in a rebuild.
-        replica_.records.AdoptShardChanges(keys[index], shard->summary.recent);
+        replica_.records.AdoptShardChanges(keys[index], shard->summary.recent, own_shards[index].recent);
       }
       // A change that only this replica lists may still reach a quorum without an accept, through a rebuild.
       if (!shard->is_agreed || !shard->summary.recent.Includes(own_shards[index].recent))
