@@ -17,10 +17,13 @@ foreach(build_file ${build_files})
 endforeach()
 # A DISABLED_ test is the body of a child process that another test starts.
 set(excluded_tests "*.DISABLED_*")
+set(timeout_seconds 600)
 # These simulate minutes of a farm, and take up to 140 s without a sanitizer on a busy machine. The case
 # DeepClients and the fault tests of server 0 reach the same code.
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   string(APPEND excluded_tests ":*KeepsThePeakRate/ServerCpu:*SimulatedOverloadFaultTest.*/1")
+  # Some simulated tests take 460 s of real time under AddressSanitizer on a busy machine.
+  set(timeout_seconds 1200)
 endif()
 gtest_discover_tests(unit_tests TEST_FILTER "-${excluded_tests}"
-                     DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
+                     DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT ${timeout_seconds})
