@@ -2,21 +2,25 @@
 
 After a change of the disk or replica format, add a fixture and keep the old ones:
 
-    python3 tests/cluster/released_format.py tests/cluster/fixtures/format-N-interrupted.tar.xz
+    python3 tests/cluster/released_format.py tests/cluster/fixtures/format-N-spare-interrupted.tar.xz
 """
 
 import os
 import stat
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from interrupted_changes import start_interrupted_changes
-from local_cluster import Cluster, kill_processes, run_command
+from local_cluster import Cluster, kill_processes, run_command, run_mendfs
 
 FRAME_COUNT = 300
 PIECE_COUNT = 100
 PIECE_STRIDE = 1 << 30
+REPLACED_SERVER_INDEX = 4
+SPARE_INDEX = 9
+MISSED_FILE_COUNT = 40
 MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
 
 
@@ -48,7 +52,7 @@ def write_owed_changes(root: Path) -> None:
 
 
 def check_tree(root: Path) -> None:
-    assert sorted(name for name in os.listdir(root) if name != "interrupted") == [
+    assert sorted(name for name in os.listdir(root) if name not in ("interrupted", "missed")) == [
         "fifo", "hard link", "large", "moved", "shot", "sparse", "symbolic link"]
     assert {path.name: path.read_bytes() for path in (root / "shot").iterdir()} == {
         f"{index}.exr": make_content(f"frame {index}", 100 + index)
@@ -68,18 +72,34 @@ def check_tree(root: Path) -> None:
     assert os.listdir(root / "moved") == []
 
 
+def write_missed_files(directory: Path) -> None:
+    for index in range(MISSED_FILE_COUNT):
+        (directory / str(index)).mkdir(parents=True)
+        (directory / str(index) / "frame").write_bytes(make_content(f"missed {index}", 200))
+
+
+def check_missed_files(directory: Path) -> None:
+    assert directory.stat().st_nlink == 2 + MISSED_FILE_COUNT
+    assert {path.name: (path / "frame").read_bytes() for path in directory.iterdir()} == {
+        str(index): make_content(f"missed {index}", 200) for index in range(MISSED_FILE_COUNT)}
+
+
 def write_fixture(archive: Path) -> None:
-    """Leaves rows in the index and in the log, changes that server 2 has missed, and an unclean shutdown."""
+    """Leaves rows in the index and in the log, a spare as a member, missed logs, and an unclean shutdown."""
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(Path(directory) / "cluster", set_count=3, mount_count=2)
-        with cluster:
-            cluster.set_store_option("memory_bytes", 1 << 20)
+        run_mendfs("cluster", "up", cluster.directory, "--sets", 3, "--spares", 1, "--mounts", 0)
+        cluster.stop()
+        cluster.set_store_option("memory_bytes", 1 << 20)
         with cluster:
             write_tree(cluster.mounts[0])
+            run_mendfs("server", "replace", "--config", cluster.config, "--index", REPLACED_SERVER_INDEX)
             cluster.wait_for_heal()
-            process_ids = cluster.list_process_ids()
-            kill_processes([process_ids.pop(2)])
+            process_ids = cluster.list_process_ids() + [cluster.get_process_id("server", SPARE_INDEX)]
+            kill_processes([process_ids.pop(index) for index in (8, 5, 2)])
             write_owed_changes(cluster.mounts[0])
+            write_missed_files(cluster.mounts[0] / "missed")
+            time.sleep(5)  # The digests move these records to the missed logs.
             with start_interrupted_changes([mount / "interrupted" for mount in cluster.mounts]):
                 kill_processes(process_ids)
         run_command("tar", "--create", "--xz", "--sparse", "--exclude=LOG*", "--file", archive.resolve(),

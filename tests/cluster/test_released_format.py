@@ -10,11 +10,13 @@ import pytest
 
 from interrupted_changes import check_interrupted_changes
 from local_cluster import Cluster, run_command, run_mendfs
-from released_format import (FRAME_COUNT, PIECE_STRIDE, check_tree, make_content, write_owed_changes,
-                             write_tree)
+from operator_support import get_status
+from released_format import (FRAME_COUNT, PIECE_STRIDE, REPLACED_SERVER_INDEX, SPARE_INDEX,
+                             check_missed_files, check_tree, make_content, write_owed_changes, write_tree)
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-SET_COUNTS = {"format-1": 1, "format-2": 1, "format-2-interrupted": 3, "format-3-interrupted": 3}
+SET_COUNTS = {"format-1": 1, "format-2": 1, "format-2-interrupted": 3, "format-3-interrupted": 3,
+              "format-3-spare-interrupted": 3}
 
 
 def change_stored_files(root):
@@ -51,7 +53,8 @@ def test_released_format_opens(work_directory, fixture_name):
         (work_directory / key_name).write_text(secrets.token_hex(32))
     cluster = Cluster(work_directory, SET_COUNTS[fixture_name])
     root = cluster.mounts[0]
-    for server_index in range(cluster.server_count):
+    has_spare = "spare" in fixture_name
+    for server_index in range(cluster.server_count + has_spare):
         run_mendfs("server", "adopt", "--config", cluster.config, "--index", server_index)
     with cluster:
         check_tree(root)
@@ -60,6 +63,12 @@ def test_released_format_opens(work_directory, fixture_name):
         cluster.check_consistency()
         with cluster.kill_temporarily(0):
             check_tree(root)
+        if has_spare:
+            assert get_status(cluster)["servers"][REPLACED_SERVER_INDEX]["index"] == SPARE_INDEX
+            cluster.wait_for_heal()
+            # Each quorum then needs the member that had missed the files, and one needs the spare.
+            with cluster.kill_temporarily(0, 3, 6):
+                check_missed_files(root / "missed")
         change_stored_files(root)
         write_tree(root)
         write_owed_changes(root)
