@@ -8,6 +8,7 @@
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <shared_mutex>
@@ -15,6 +16,7 @@
 #include "base/key_order.h"
 #include "disk/file.h"
 #include "disk/key_filter.h"
+#include "disk/rocksdb_environment.h"
 
 namespace mendfs {
 namespace {
@@ -26,27 +28,9 @@ constexpr size_t kPrefixBytes = 12;
 constexpr uint64_t kMaxBoundedSkipCount = 256;
 constexpr int kCompactionTriggerFileCount = 6;
 constexpr uint64_t kBacklogFileCount = 24;
+constexpr uint64_t kMinTableFileBytes = uint64_t{32} << 10U;
+constexpr uint64_t kMaxTableFileBytes = uint64_t{64} << 20U;
 constexpr std::string_view kCommitFileName = "commit.tmp";
-
-// RocksDB keeps only the text of an errno. A shortage of descriptors must not count as a device error.
-int ParseErrorCode(std::string_view message) {
-  for (int code = 1; code <= EHWPOISON; ++code) {
-    if (message.ends_with(": " + std::generic_category().message(code))) return code;
-  }
-  return EIO;
-}
-
-Result<> ConvertStatus(const rocksdb::Status& status) {
-  if (status.ok()) return {};
-  int code = ParseErrorCode(status.ToString());
-  // Damaged or missing files also surface as an invalid argument or an unsupported format.
-  if (status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound() || status.IsInvalidArgument() ||
-      status.IsNotSupported()) {
-    code = EUCLEAN;
-  }
-  if (status.IsNoSpace()) code = ENOSPC;
-  return MakeError(code, "the index failed: {}", status.ToString());
-}
 
 class ErrorListener final : public rocksdb::EventListener {
  public:
@@ -99,6 +83,8 @@ rocksdb::Options MakeOptions(uint64_t cache_bytes) {
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;
   options.level0_file_num_compaction_trigger = kCompactionTriggerFileCount;
+  // The index of a store with little memory has several files in a level early, like that of a large one.
+  options.target_file_size_base = std::clamp(cache_bytes / 4, kMinTableFileBytes, kMaxTableFileBytes);
   options.max_bytes_for_level_base = 512U << 20U;
   options.max_bytes_for_level_multiplier = 6;
   options.max_background_jobs = 3;
@@ -115,9 +101,18 @@ rocksdb::Options MakeOptions(uint64_t cache_bytes) {
   return options;
 }
 
+// Every read starts from these.
+rocksdb::ReadOptions MakeReadOptions() {
+  rocksdb::ReadOptions options;
+  // The index has no range deletions. While RocksDB before 8.7 tracks them, an iterator whose first read of
+  // a level's next file fails skips the rest of that level, and reports no error.
+  options.ignore_range_deletions = true;
+  return options;
+}
+
 // A read with these options ends as incomplete if it misses the block cache.
 rocksdb::ReadOptions MakeCacheReadOptions() {
-  rocksdb::ReadOptions options;
+  rocksdb::ReadOptions options = MakeReadOptions();
   options.read_tier = rocksdb::kBlockCacheTier;
   return options;
 }
@@ -130,7 +125,8 @@ std::string MakeIndexKey(char table, std::string_view key) {
 }
 
 // Each start creates a write-ahead log, which stays empty. RocksDB deletes old ones only after a flush.
-Result<> DeleteEmptyLogFiles(const std::filesystem::path& directory) {
+Result<> DeleteTemporaryFiles(const std::filesystem::path& directory) {
+  RETURN_IF_ERROR(DeleteTree(directory / kCommitFileName));
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
        entry.increment(error)) {
@@ -145,8 +141,9 @@ class RocksDbIndex final : public Index {
   explicit RocksDbIndex(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   Result<> Open(bool is_new, uint64_t cache_bytes) {
-    RETURN_IF_ERROR(DeleteEmptyLogFiles(directory_));
+    RETURN_IF_ERROR(DeleteTemporaryFiles(directory_));
     file_options_ = MakeOptions(cache_bytes);
+    file_options_.env = environment_.get();
     Result<> result = OpenDatabase(is_new ? OpenMode::kCreate : OpenMode::kReadWrite);
     if (!is_new && HasErrorCode(result, ENOSPC)) result = OpenDatabase(OpenMode::kReadOnly);
     RETURN_IF_ERROR(result);
@@ -200,7 +197,7 @@ class RocksDbIndex final : public Index {
     if (HasRunOutOfSpace()) RETURN_IF_ERROR(ReopenForWriting());
     RETURN_IF_ERROR(listener_->GetResult());
     const std::filesystem::path path = directory_ / kCommitFileName;
-    // After a crash the name may still be a hard link to a live table file.
+    // After a failure the name may still be a hard link to a live table file.
     RETURN_IF_ERROR(DeleteTree(path));
     rocksdb::SstFileWriter writer(rocksdb::EnvOptions(file_options_), file_options_, nullptr,
                                   /*invalidate_page_cache=*/false);
@@ -291,7 +288,7 @@ class RocksDbIndex final : public Index {
       RETURN_IF_ERROR(OpenDatabase(OpenMode::kReadOnly));
     }
     listener_->ClearResult();
-    RETURN_IF_ERROR(DeleteEmptyLogFiles(directory_));
+    RETURN_IF_ERROR(DeleteTemporaryFiles(directory_));
     return OpenDatabase(OpenMode::kReadWrite);
   }
 
@@ -302,7 +299,7 @@ class RocksDbIndex final : public Index {
   }
 
   bool VisitKeys(const std::function<bool(char table, std::string_view key)>& visit) {
-    rocksdb::ReadOptions options;
+    rocksdb::ReadOptions options = read_options_;
     options.total_order_seek = true;
     options.fill_cache = false;
     const std::shared_lock lock(database_mutex_);
@@ -328,8 +325,9 @@ class RocksDbIndex final : public Index {
   }
 
   std::filesystem::path directory_;
+  std::unique_ptr<rocksdb::Env> environment_ = MakeRocksDbEnvironment(directory_ / kCommitFileName);
   rocksdb::Options file_options_;
-  const rocksdb::ReadOptions read_options_;
+  const rocksdb::ReadOptions read_options_ = MakeReadOptions();
   const rocksdb::ReadOptions cache_read_options_ = MakeCacheReadOptions();
   // An ingestion reads the disk under RocksDB's mutex, which a read takes after each change of the file set.
   std::atomic<bool> is_ingesting_ = false;

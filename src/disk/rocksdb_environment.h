@@ -1,0 +1,20 @@
+// RocksDB's access to the files of the index, and the translation of its errors.
+#pragma once
+
+#include <rocksdb/env.h>
+#include <rocksdb/status.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "base/result.h"
+
+namespace mendfs {
+
+// Fails with EUCLEAN only for wrong bytes or a missing file.
+Result<> ConvertStatus(const rocksdb::Status& status);
+
+// `commit_path` is the table file that the index ingests. The caller deletes it before it opens the database.
+std::unique_ptr<rocksdb::Env> MakeRocksDbEnvironment(const std::filesystem::path& commit_path);
+
+}  // namespace mendfs

@@ -1,0 +1,94 @@
+// The index on RocksDB, with several table files in one level.
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+
+#include "disk/rocksdb_index.h"
+
+namespace mendfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kTable = 1;
+
+class RocksDbIndexTest : public ::testing::Test {
+ public:
+  RocksDbIndexTest() {
+    fs::create_directories(directory);
+    index = OpenRocksDbIndex(directory, /*is_new=*/true, cache_bytes).value();
+  }
+
+  ~RocksDbIndexTest() override {
+    index.reset();
+    fs::remove_all(directory);
+  }
+
+  Result<> Reopen() {
+    index.reset();
+    ASSIGN_OR_RETURN(index, OpenRocksDbIndex(directory, /*is_new=*/false, cache_bytes));
+    return {};
+  }
+
+  // Commits whose key ranges do not overlap become table files of the last level.
+  void CommitRows(const std::vector<std::string>& keys, std::string_view value = "value") const {
+    std::vector<IndexChange> changes;
+    changes.reserve(keys.size());
+    for (const std::string& key : keys) changes.push_back({kTable, key, value});
+    ASSERT_TRUE(index->Commit(changes));
+  }
+
+  // The oldest first.
+  std::vector<fs::path> ListTableFiles() const {
+    std::vector<fs::path> paths;
+    for (const auto& entry : fs::directory_iterator(directory)) {
+      if (entry.path().extension() == ".sst") paths.push_back(entry.path());
+    }
+    std::ranges::sort(paths);
+    return paths;
+  }
+
+  const fs::path directory = fs::path(::testing::TempDir()) / fmt::format("mendfs-index-test-{}", getpid());
+  uint64_t cache_bytes = 16U << 20U;
+  std::unique_ptr<Index> index;
+};
+
+TEST_F(RocksDbIndexTest, CacheMissInTheNextTableFileDoesNotEndABoundedScan) {
+  CommitRows({"a", "b"});
+  CommitRows({"c", "d"});
+  ASSERT_TRUE(Reopen());
+  ASSERT_TRUE(index->Get(kTable, "a"));
+  const IndexPage page = index->Scan(kTable, {}, 10, ScanMode::kBounded).value();
+  EXPECT_EQ(page.rows.size(), 2U);
+  EXPECT_FALSE(page.is_last);
+}
+
+TEST_F(RocksDbIndexTest, CacheMissInTheNextTableFileDoesNotReturnLaterRowsOfAnotherLevel) {
+  CommitRows({"a", "b"});
+  CommitRows({"c", "d"});
+  CommitRows({"a", "e"});
+  ASSERT_TRUE(Reopen());
+  for (const std::string_view key : {"a", "b"}) ASSERT_TRUE(index->Get(kTable, key));
+  const IndexPage page = index->Scan(kTable, {}, 10, ScanMode::kBounded).value();
+  ASSERT_FALSE(page.rows.empty());
+  EXPECT_EQ(page.rows.back().key, "b");
+}
+
+TEST_F(RocksDbIndexTest, DamagedFirstBlockOfTheNextTableFileNeverReadsAsAbsence) {
+  CommitRows({"a", "b"});
+  CommitRows({"c", "d"});
+  index.reset();
+  std::fstream(ListTableFiles().at(1), std::ios::in | std::ios::out).seekp(5).put('x');
+  ASSERT_TRUE(Reopen());
+  for (const ScanMode mode : {ScanMode::kComplete, ScanMode::kUncached})
+    EXPECT_TRUE(HasErrorCode(index->Scan(kTable, {}, 10, mode), EUCLEAN));
+  // The scan for the key filter must fail too, instead of installing a filter without the row.
+  while (!index->TakeBackgroundFailure()) ASSERT_TRUE(index->MayContain(kTable, "c"));
+  EXPECT_TRUE(HasErrorCode(index->Get(kTable, "c"), EUCLEAN));
+}
+
+}  // namespace
+}  // namespace mendfs
