@@ -2,18 +2,43 @@
 
 import ctypes
 import errno
+import mmap
 import multiprocessing
 import os
 import struct
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from local_cluster import MENDFS_BINARY, Cluster, get_error_code, run_command, wait_until
+from local_cluster import (COMMAND_TIMEOUT_SECONDS, MENDFS_BINARY, Cluster, get_error_code, run_command,
+                           wait_until)
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 UNMAPPED_ADDRESS = 4096
+MNT_FORCE = 1
+
+
+def get_address(buffer: bytearray | mmap.mmap) -> int:
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+
+
+def run_processes(cluster: Cluster, *functions: Callable[[], object]) -> None:
+    """Runs each function in a process. After a timeout, aborts the mounts, since that ends any deadlock."""
+    processes = [multiprocessing.Process(target=function) for function in functions]
+    for process in processes:
+        process.start()
+    deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
+    for process in processes:
+        process.join(max(0, deadline - time.monotonic()))
+    exit_codes = [process.exitcode for process in processes]
+    if None in exit_codes:
+        for mount in cluster.mounts:
+            LIBC.umount2(bytes(mount), MNT_FORCE)
+        for process in processes:
+            process.kill()
+    assert exit_codes == [0] * len(processes)
 
 
 def submit_aio(descriptor: int, is_write: bool, address: int, length: int, offset: int) -> int:
