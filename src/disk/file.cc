@@ -93,6 +93,14 @@ Result<FileIdentity> File::GetIdentity() const {
   return FileIdentity{status.stx_ino, status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec};
 }
 
+Result<uint64_t> File::GetMountId() const {
+  constexpr unsigned kUniqueMountIdMask = 0x4000;  // STATX_MNT_ID_UNIQUE, which older headers lack.
+  struct statx status{};
+  RETURN_IF_ERROR(
+      CheckStatus("stat", statx(descriptor_, "", AT_EMPTY_PATH, STATX_MNT_ID | kUniqueMountIdMask, &status)));
+  return status.stx_mnt_id;
+}
+
 Result<> SyncDirectory(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const File file, File::Open(directory, O_RDONLY | O_DIRECTORY));
   return file.Sync();

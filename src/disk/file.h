@@ -45,6 +45,8 @@ class File {
   // Fails with EWOULDBLOCK if another open file description holds the lock.
   Result<> Lock() const;
   Result<FileIdentity> GetIdentity() const;
+  // Before Linux 6.8, a later mount may get the same id.
+  Result<uint64_t> GetMountId() const;
 
  private:
   File(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}

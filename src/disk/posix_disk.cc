@@ -89,15 +89,23 @@ Task<Result<>> PosixDisk::WriteOwnerLabel(std::string label) {
   });
 }
 
-Task<Result<>> PosixDisk::SetVolumeAside() {
-  return RunLocked(
-      [&directory = directory_, name = fmt::format("{:016x}", loop_.DrawRandom())]() -> Result<> {
-        RETURN_IF_ERROR(CreateDirectories(directory / kSetAsideName));
-        const Result<> renamed = RenameDurably(directory / kVolumeName, directory / kSetAsideName / name);
-        if (!HasErrorCode(renamed, ENOENT)) RETURN_IF_ERROR(renamed);
-        return SyncDirectory(directory);
-      });
+Task<Result<std::string>> PosixDisk::MoveVolume(std::string_view parent_name) {
+  const std::filesystem::path path = directory_ / parent_name / fmt::format("{:016x}", loop_.DrawRandom());
+  CO_RETURN_IF_ERROR(co_await RunLocked([&directory = directory_, path]() -> Result<> {
+    RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+    const Result<> renamed = RenameDurably(directory / kVolumeName, path);
+    if (!HasErrorCode(renamed, ENOENT)) RETURN_IF_ERROR(renamed);
+    return SyncDirectory(directory);
+  }));
+  co_return path.native();
 }
+
+Task<Result<>> PosixDisk::SetVolumeAside() {
+  CO_RETURN_IF_ERROR(co_await MoveVolume(kSetAsideName));
+  co_return {};
+}
+
+Task<Result<std::string>> PosixDisk::QuarantineVolume() { return MoveVolume(kQuarantineName); }
 
 Task<Result<>> PosixDisk::DeleteSetAsideVolumes() {
   return RunLocked([&directory = directory_] { return DeleteTree(directory / kSetAsideName); });

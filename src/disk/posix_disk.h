@@ -15,6 +15,7 @@ class EventLoop;
 // The entries that a PosixDisk creates in its directory.
 inline constexpr std::string_view kVolumeName = "mendfs-store";
 inline constexpr std::string_view kSetAsideName = "mendfs-set-aside";
+inline constexpr std::string_view kQuarantineName = "mendfs-unknown";
 
 // Creates `directory` if it is absent. Fails with EBUSY while a PosixDisk or another caller holds the lock.
 Result<File> LockDirectory(const std::filesystem::path& directory);
@@ -31,12 +32,15 @@ class PosixDisk final : public Disk {
   Task<Result<>> WriteOwnerLabel(std::string label) override;
   Task<Result<>> SetVolumeAside() override;
   Task<Result<>> DeleteSetAsideVolumes() override;
+  Task<Result<std::string>> QuarantineVolume() override;
 
  private:
   struct State;
 
   // Runs `job` off the loop's thread, with the directory locked.
   Task<Result<>> RunLocked(std::function<Result<>()> job);
+  // Moves the volume into the subdirectory `parent_name`. Returns its new path.
+  Task<Result<std::string>> MoveVolume(std::string_view parent_name);
 
   EventLoop& loop_;
   const std::filesystem::path directory_;

@@ -11,6 +11,7 @@
 
 #include "disk/file.h"
 #include "disk/file_allocation.h"
+#include "disk/guarded_copy.h"
 #include "disk/posix_segment_file.h"
 #include "disk/rocksdb_index.h"
 #include "disk/worker_pool.h"
@@ -45,6 +46,14 @@ Result<std::string> ReadFirstBlock(const File& file) {
   ASSIGN_OR_RETURN(const size_t size, file.Read(0, bytes));
   bytes.resize(size);
   return bytes;
+}
+
+Result<IdentifiedFile> ReadIdentifiedFile(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
+  IdentifiedFile content;
+  ASSIGN_OR_RETURN(content.bytes, ReadFirstBlock(file));
+  ASSIGN_OR_RETURN(content.identity, file.GetIdentity());
+  return content;
 }
 
 Result<size_t> ReadBlockUncached(const std::filesystem::path& path) {
@@ -84,12 +93,8 @@ class PosixVolume final : public Volume {
     return pools_.at(static_cast<size_t>(queue)).Execute(std::move(job));
   }
 
-  Result<SuperblockFile> ReadSuperblock() override {
-    ASSIGN_OR_RETURN(const File file, File::Open(directory_ / kSuperblockName, O_RDONLY));
-    SuperblockFile superblock;
-    ASSIGN_OR_RETURN(superblock.bytes, ReadFirstBlock(file));
-    ASSIGN_OR_RETURN(superblock.identity, file.GetIdentity());
-    return superblock;
+  Result<IdentifiedFile> ReadSuperblock() override {
+    return ReadIdentifiedFile(directory_ / kSuperblockName);
   }
 
   Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>& encode) override {
@@ -101,25 +106,33 @@ class PosixVolume final : public Volume {
     return RenameDurably(temporary_path, directory_ / kSuperblockName);
   }
 
-  Result<std::string> ReadWatermark() override {
-    return File::Open(directory_ / kWatermarkName, O_RDONLY).and_then(ReadFirstBlock);
-  }
+  Result<IdentifiedFile> ReadWatermark() override { return ReadIdentifiedFile(directory_ / kWatermarkName); }
 
-  Result<std::span<char>> OpenWatermark(std::string_view bytes) override {
+  Result<> OpenWatermark(const std::function<std::string(FileIdentity)>& encode) override {
     ASSIGN_OR_RETURN(File file, File::Open(directory_ / kWatermarkName, O_RDWR | O_CREAT));
+    ASSIGN_OR_RETURN(const std::string bytes, file.GetIdentity().map(encode));
     RETURN_IF_ERROR(file.Write(0, bytes));
     ASSIGN_OR_RETURN(watermark_mapping_, file.Map(bytes.size()));
     watermark_file_.emplace(std::move(file));
-    return std::span(watermark_mapping_.get(), bytes.size());
+    return {};
+  }
+
+  bool UpdateWatermark(std::string_view bytes) override {
+    return CopyToMapping(bytes, watermark_mapping_.get());
   }
 
   // The directory needs no sync, because a missing watermark is safe.
-  Result<> SyncWatermark() override { return watermark_file_->SyncData(); }
+  Result<> SyncWatermark() override { return watermark_file_ ? watermark_file_->SyncData() : Result<>(); }
 
+  Result<> DeleteWatermark() override { return DeleteTree(directory_ / kWatermarkName); }
+
+  // A disk that was unplugged or rolled back has been mounted again.
   Result<uint64_t> ReadBootId() override {
     ASSIGN_OR_RETURN(const std::string text,
                      File::Open("/proc/sys/kernel/random/boot_id", O_RDONLY).and_then(ReadFirstBlock));
-    return ComputeChecksum(text, 0);
+    ASSIGN_OR_RETURN(const uint64_t mount_id,
+                     File::Open(directory_, O_RDONLY | O_DIRECTORY).and_then(&File::GetMountId));
+    return ComputeChecksum(text, mount_id);
   }
 
   Result<std::vector<SegmentNumber>> ListSegments() override {

@@ -173,7 +173,11 @@ Task<Result<>> ReplaceUnusableStore(Scheduler& scheduler, Network& network, Disk
   CountBranch("store replaced");
   spdlog::error("the store is unusable, and will be rebuilt once both peers vote: {}", FormatError(cause));
   CO_RETURN_IF_ERROR(co_await WaitForVotingPeers(scheduler, network, options, cause));
-  co_return co_await SetStoreAside(disk);
+  if (co_await IsProvenOwner(disk, options)) co_return co_await SetStoreAside(disk);
+  CO_ASSIGN_OR_RETURN(const std::string path, co_await disk.QuarantineVolume());
+  spdlog::error("the owner of the unusable store is unreadable; it stays in {} until an operator deletes it",
+                path);
+  co_return {};
 }
 
 // Without spares, nobody would act on a report, and an exit tells the service manager.

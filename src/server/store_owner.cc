@@ -24,6 +24,18 @@ std::string EncodeLabel(std::string_view owner) {
   return fmt::format("{}\n{:016x}\n", owner, ComputeChecksum(owner, 0));
 }
 
+// Returns nothing if neither the log nor the index has a readable row that names the owner.
+Task<std::optional<std::string>> FindOwnerInClosedStore(Disk& disk) {
+  const Result<std::unique_ptr<Volume>> volume = co_await disk.OpenVolume();
+  if (!volume) co_return std::nullopt;
+  const std::optional<std::string> row = co_await (*volume)->RunJob(WorkQueue::kLog, [&volume = **volume] {
+    return FindRowInClosedStore(volume, Table::kMetadata, kMetadataKey);
+  });
+  const Result<ReplicaMetadata> metadata = DecodeMetadata(row.value_or(""));
+  if (!metadata) co_return std::nullopt;
+  co_return FormatOwner(metadata->cluster_id, metadata->server_index);
+}
+
 Result<> CheckOwner(std::string_view owner, const NodeOptions& options) {
   if (owner == FormatOwner(options)) return {};
   return MakeError(EINVAL, "the directory holds {}, not {}", owner, FormatOwner(options));
@@ -41,14 +53,14 @@ Task<Result<>> CheckOwnerLabels(Disk& disk, const NodeOptions& options) {
 }
 
 Task<Result<>> CheckOwnerOfUnusableStore(Disk& disk, const NodeOptions& options) {
-  const Result<std::unique_ptr<Volume>> volume = co_await disk.OpenVolume();
-  if (!volume) co_return {};
-  const std::optional<std::string> row = co_await (*volume)->RunJob(WorkQueue::kLog, [&volume = **volume] {
-    return FindRowInClosedStore(volume, Table::kMetadata, kMetadataKey);
-  });
-  const Result<ReplicaMetadata> metadata = DecodeMetadata(row.value_or(""));
-  if (!metadata) co_return {};
-  co_return CheckOwner(FormatOwner(metadata->cluster_id, metadata->server_index), options);
+  const std::optional<std::string> owner = co_await FindOwnerInClosedStore(disk);
+  co_return owner ? CheckOwner(*owner, options) : Result<>();
+}
+
+Task<bool> IsProvenOwner(Disk& disk, const NodeOptions& options) {
+  const Result<std::vector<std::string>> labels = co_await disk.ReadOwnerLabels();
+  if (labels && labels->front() == EncodeLabel(FormatOwner(options))) co_return true;
+  co_return co_await FindOwnerInClosedStore(disk) == FormatOwner(options);
 }
 
 Task<> SaveOwnerLabel(Disk& disk, const NodeOptions& options) {

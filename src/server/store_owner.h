@@ -10,6 +10,8 @@ namespace mendfs {
 Task<Result<>> CheckOwnerLabels(Disk& disk, const NodeOptions& options);
 // The same for a store that cannot be opened and may lack an intact label, from what remains of its metadata.
 Task<Result<>> CheckOwnerOfUnusableStore(Disk& disk, const NodeOptions& options);
+// Whether the label or the metadata of the closed store names this server.
+Task<bool> IsProvenOwner(Disk& disk, const NodeOptions& options);
 // REQUIRES: LoadMetadata has accepted the store. A failure is only logged, because a full disk must still
 // serve.
 Task<> SaveOwnerLabel(Disk& disk, const NodeOptions& options);

@@ -69,7 +69,12 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
   core_.checkpoint_segment = cursor.segment;
   if (space_.IsTight()) core_.segments_released.NotifyAll();
   core_.tables.DropFrozenOverlays();
-  for (const RowRun& run : checkpoint->GetRuns()) core_.tables.ShowIngestedRows(run);
+  for (const RowRun& run : checkpoint->GetRuns()) {
+    core_.tables.ShowIngestedRows(run);
+    // RocksDB takes a damaged end of its MANIFEST for a torn write, and opens an earlier checkpoint.
+    const auto table = static_cast<TableId>(run.table);
+    core_.Mutate({RecordType::kCheckRowCount, table, {}, AsBytes(core_.state.totals.row_counts[table])});
+  }
   ingested_run_count_ += checkpoint->GetRuns().size();
   runs_ingested_.NotifyAll();
   // Freeing the overlays takes milliseconds.

@@ -34,7 +34,7 @@ struct FileIdentity {
   bool operator==(const FileIdentity&) const = default;
 };
 
-struct SuperblockFile {
+struct IdentifiedFile {
   std::string bytes;
   FileIdentity identity;
 };
@@ -124,17 +124,22 @@ class Volume {
   virtual Task<> Execute(WorkQueue queue, std::function<void()> job) = 0;
 
   // Fails with ENOENT if there is no superblock.
-  virtual Result<SuperblockFile> ReadSuperblock() = 0;
+  virtual Result<IdentifiedFile> ReadSuperblock() = 0;
   // Atomically and durably replaces the superblock with a new file that holds encode(its identity).
   virtual Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>& encode) = 0;
 
-  virtual Result<std::string> ReadWatermark() = 0;
-  // Overwrites or creates the file with `bytes`, and maps it until the next call or the volume's destruction.
-  // Stores to the mapping outlive the process.
-  virtual Result<std::span<char>> OpenWatermark(std::string_view bytes) = 0;
-  // REQUIRES: the watermark is open.
+  virtual Result<IdentifiedFile> ReadWatermark() = 0;
+  // Overwrites or creates the file with encode(its identity), and maps it until the next call or the volume's
+  // destruction.
+  virtual Result<> OpenWatermark(const std::function<std::string(FileIdentity)>& encode) = 0;
+  // For the scheduler's thread: stores `bytes` at the start of the mapping, where they outlive the process.
+  // Returns false if the file system cannot make the page writable. REQUIRES: the watermark is open.
+  virtual bool UpdateWatermark(std::string_view bytes) = 0;
+  // Does nothing unless the watermark has been opened.
   virtual Result<> SyncWatermark() = 0;
-  // Changes whenever the machine starts.
+  // The deletion need not be durable.
+  virtual Result<> DeleteWatermark() = 0;
+  // Changes whenever the machine starts or the file system is mounted, and may change at other times.
   virtual Result<uint64_t> ReadBootId() = 0;
 
   // In ascending order.
@@ -174,13 +179,16 @@ class Disk {
   // Creates an empty volume if there is none. Fails with EBUSY if another process uses the directory.
   // REQUIRES: no other volume of this disk is open.
   virtual Task<Result<std::unique_ptr<Volume>>> OpenVolume() = 0;
-  // The readable labels of the volume and of those that were set aside. See server/store_owner.
+  // The label of the volume, and then those of the volumes that were set aside. An unreadable one is empty.
+  // See server/store_owner.
   virtual Task<Result<std::vector<std::string>>> ReadOwnerLabels() = 0;
   // Atomic and durable. Writes nothing if the volume has this label. REQUIRES: the volume exists.
   virtual Task<Result<>> WriteOwnerLabel(std::string label) = 0;
   // See SetStoreAside and DeleteSetAsideStores.
   virtual Task<Result<>> SetVolumeAside() = 0;
   virtual Task<Result<>> DeleteSetAsideVolumes() = 0;
+  // Like SetVolumeAside, to a location that no method reads or deletes. Returns that location.
+  virtual Task<Result<std::string>> QuarantineVolume() = 0;
 };
 
 }  // namespace mendfs

@@ -26,6 +26,7 @@ bool IsWellFormed(const LogRecord& record) {
     case RecordType::kAppend:
       return IsPublicTable(record.table);
     case RecordType::kSetRowCount:
+    case RecordType::kCheckRowCount:
       return IsPublicTable(record.table) && record.value.size() == sizeof(uint64_t);
     case RecordType::kAddToCounter:
       return record.table < kCounterIdLimit && record.value.size() == sizeof(int64_t);

@@ -61,6 +61,7 @@ enum class RecordType : uint8_t {
   kSetScrubCursor = 7,  // `value` is a SegmentNumber.
   kAppend = 8,          // Extends a row that has changed since the latest checkpoint, or that it carried.
   kSetRowCount = 9,     // Only in a checkpoint. `value` is a uint64_t.
+  kCheckRowCount = 10,  // The same value. Follows an ingestion, whose rows only the index has.
 };
 
 struct LogRecord {

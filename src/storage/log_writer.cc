@@ -37,7 +37,6 @@ LogWriter::LogWriter(Scheduler& scheduler, Volume& volume, FailureLatch& failure
       write_possible_(scheduler),
       batch_synced_(scheduler),
       position_synced_{Signal(scheduler), Signal(scheduler)} {
-  watermark_.Advance(durable_position_);
   tasks_.Spawn(SealBatches());
   tasks_.Spawn(WriteBatches());
 }
@@ -87,7 +86,7 @@ Task<> LogWriter::SealTail() {
   SealBatch();
   QueueOpenBatch();
   co_await WaitUntilDurable(GetPosition());
-  watermark_.Finalize();
+  if (!failure_.Check(watermark_.Finalize())) co_return;
   failure_.Check(
       co_await volume_.RunJob(WorkQueue::kLog, [&volume = volume_] { return volume.SyncWatermark(); }));
 }
@@ -163,10 +162,11 @@ Task<> LogWriter::WriteBatches() {
     if (sealed_.size() > 1) encoding.Spawn(EncodeAhead(sealed_[1]));
     const std::shared_ptr<SealedBatch> sealed = sealed_.front();
     if (!failure_.Check(co_await WriteBatch(sealed)) || failure_.HasFailed()) co_return;
+    if (!failure_.Check(watermark_.Advance(durable_position_ + 1))) co_return;
     RecordSyncTime();
     sealed_.pop_front();
     free_buffers_.push_back(std::move(sealed->buffer));
-    watermark_.Advance(++durable_position_);
+    ++durable_position_;
     ++sync_count_;
     written_bytes_ += sealed->bytes.size();
     if (written_bytes_ >= awaited_bytes_) awaited_bytes_written_.NotifyOne();

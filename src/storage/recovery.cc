@@ -101,7 +101,7 @@ class LogReplayer {
     if (last_ && !is_last_synced && last_->cursor.position > store_.watermark.GetPosition())
       RETURN_IF_ERROR(SyncOrDiscardLastBatch());
     RETURN_IF_ERROR(ApplyLastBatch());
-    RETURN_IF_ERROR(store_.watermark.Reopen(volume_, store_.cursor.position - 1, !discarded_blocks_.empty()));
+    RETURN_IF_ERROR(store_.watermark.Reopen(store_.cursor.position - 1, !discarded_blocks_.empty()));
     RETURN_IF_ERROR(ZeroDiscardedBlocks());
     // An empty batch proves that the batch before it is not torn.
     Batch seal(store_.cursor);
@@ -200,7 +200,8 @@ class LogReplayer {
     ASSIGN_OR_RETURN(const std::vector<LogRecord> records, ParseRecords(last_->records));
     for (const LogRecord& record : records) {
       if (!store_.state.Apply(record)) {
-        return MakeError(EUCLEAN, "batch {} contradicts the batches before it", last_->cursor.position);
+        return MakeError(EUCLEAN, "batch {} contradicts the index or the batches before it",
+                         last_->cursor.position);
       }
     }
     store_.state.segments.Extend(last_->cursor.segment, last_->cursor.offset + last_->header.GetBatchSize());
@@ -312,13 +313,13 @@ Result<> ReconcileSegments(Volume& volume, const std::vector<SegmentNumber>& fil
 
 Result<> ReplayLog(Volume& volume, const StoreOptions& options, const std::vector<SegmentNumber>& files,
                    RecoveredStore& store) {
-  store.watermark = Watermark::Load(volume, store.superblock.store_id);
+  ASSIGN_OR_RETURN(store.watermark, Watermark::Load(volume, store.superblock.store_id, options.adopts_copy));
   store.checkpoint_segment = store.cursor.segment;
   Result<> replayed = LogReplayer(volume, store, files, options.discards_corrupt_tail).Replay();
   // The store stays in place until both peers vote, and must still be corrupt after a power cut. That can
   // revert both the watermark and an unsynced batch whose header revealed the damage.
   if (HasErrorCode(replayed, EUCLEAN) && store.watermark.GetPosition() > 0)
-    RETURN_IF_ERROR(store.watermark.Save(volume));
+    RETURN_IF_ERROR(store.watermark.Save());
   return replayed;
 }
 

@@ -21,6 +21,7 @@ class LogStore final : public Store {
         core_(scheduler, *volume_, options, std::move(callbacks), std::move(recovered)) {}
 
   Task<Result<>> Start() {
+    CO_RETURN_IF_ERROR(core_.recovered.watermark.Advance(core_.log.GetDurablePosition()));
     CO_RETURN_IF_ERROR(co_await space_.Start());
     tasks_.Spawn(space_.Run());
     tasks_.Spawn(checkpointer_.Run());
@@ -144,7 +145,7 @@ class LogStore final : public Store {
   Duration GetReadStall() const override { return core_.tables.GetReadStall(); }
   Task<> SealLog() override { return core_.log.SealTail(); }
   bool IsLogComplete() const override { return core_.recovered.watermark.IsLogComplete(); }
-  void DeclareLogComplete() override { core_.recovered.watermark.DeclareLogComplete(); }
+  void DeclareLogComplete() override { core_.failure.Check(core_.recovered.watermark.DeclareLogComplete()); }
 
   BackgroundBudget& GetBackgroundBudget() override { return core_.budget; }
 

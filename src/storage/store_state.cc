@@ -58,6 +58,8 @@ bool StoreState::Apply(const LogRecord& record) {
     case RecordType::kSetRowCount:
       totals.row_counts[record.table] = FromBytes<uint64_t>(record.value);
       break;
+    case RecordType::kCheckRowCount:
+      return totals.row_counts[record.table] == FromBytes<uint64_t>(record.value);
     case RecordType::kExtendSegment: {
       const auto extent = FromBytes<SegmentExtent>(record.value);
       segments.Extend(extent.number, extent.size);

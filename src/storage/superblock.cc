@@ -1,5 +1,7 @@
 #include "storage/superblock.h"
 
+#include <spdlog/spdlog.h>
+
 #include "storage/bytes.h"
 
 namespace mendfs {
@@ -22,30 +24,48 @@ Result<SuperblockContent> DecodeSuperblock(std::string_view bytes) {
   bytes.remove_suffix(sizeof(checksum));
   if (checksum != ComputeChecksum(bytes, 0)) return MakeError(EUCLEAN, "the superblock has a wrong checksum");
   bytes.remove_prefix(kMagic.size());
-  if (const auto version = FromBytes<uint64_t>(bytes); version != kDiskFormatVersion) {
-    return MakeError(ENOTSUP, "the store has disk format version {}, but this program supports version {}",
+  if (const auto version = FromBytes<uint64_t>(bytes); version == 0 || version > kDiskFormatVersion) {
+    return MakeError(ENOTSUP, "the store has disk format version {}, but this program reads versions 1 to {}",
                      version, kDiskFormatVersion);
   }
   if (bytes.size() != sizeof(SuperblockContent)) return MakeError(EUCLEAN, "the superblock has a wrong size");
   return FromBytes<SuperblockContent>(bytes);
 }
 
+// Returns `bytes` with one bit flipped if that makes the checksum match, and otherwise unchanged.
+std::string CorrectFlippedBit(std::string bytes) {
+  if (!HasErrorCode(DecodeSuperblock(bytes), EUCLEAN)) return bytes;
+  for (char& byte : bytes) {
+    for (unsigned mask = 1; mask <= UINT8_MAX; mask <<= 1U) {
+      byte ^= static_cast<char>(mask);
+      if (!HasErrorCode(DecodeSuperblock(bytes), EUCLEAN)) return bytes;
+      byte ^= static_cast<char>(mask);
+    }
+  }
+  return bytes;
+}
+
 }  // namespace
 
 Result<Superblock> InspectSuperblock(Volume& volume) {
-  ASSIGN_OR_RETURN(const SuperblockFile file, volume.ReadSuperblock());
-  return DecodeSuperblock(file.bytes).map([](const SuperblockContent& content) {
+  ASSIGN_OR_RETURN(const IdentifiedFile file, volume.ReadSuperblock());
+  return DecodeSuperblock(CorrectFlippedBit(file.bytes)).map([](const SuperblockContent& content) {
     return content.superblock;
   });
 }
 
 Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy) {
-  ASSIGN_OR_RETURN(const SuperblockFile file, volume.ReadSuperblock());
-  ASSIGN_OR_RETURN(const SuperblockContent content, DecodeSuperblock(file.bytes));
-  if (content.identity != file.identity) {
-    if (!adopts_copy)
-      return MakeError(ESTALE, "the store is a copy: its superblock is not the original file");
+  ASSIGN_OR_RETURN(const IdentifiedFile file, volume.ReadSuperblock());
+  const std::string bytes = CorrectFlippedBit(file.bytes);
+  ASSIGN_OR_RETURN(const SuperblockContent content, DecodeSuperblock(bytes));
+  const bool is_copy = content.identity != file.identity;
+  if (is_copy && !adopts_copy)
+    return MakeError(ESTALE, "the store is a copy: its superblock is not the original file");
+  if (is_copy || content.version < kDiskFormatVersion) {
     RETURN_IF_ERROR(SaveSuperblock(volume, content.superblock));
+  } else if (bytes != file.bytes) {
+    const bool is_saved = SaveSuperblock(volume, content.superblock).has_value();
+    spdlog::warn("the superblock has a flipped bit, and {} rewritten", is_saved ? "was" : "cannot be");
   }
   return content.superblock;
 }

@@ -7,15 +7,16 @@
 
 namespace mendfs {
 
-inline constexpr uint64_t kDiskFormatVersion = 1;
+inline constexpr uint64_t kDiskFormatVersion = 2;
 
 struct Superblock {
   uint64_t store_id = 0;  // Random. Seeds the checksums of batches.
   uint64_t segment_bytes = 0;
 };
 
-// Blocks. Fails with ENOENT if it is missing, EUCLEAN if it is corrupt, ENOTSUP if it has another format
-// version, and ESTALE if it is a copy, unless `adopts_copy`.
+// Blocks. Fails with ENOENT if it is missing, EUCLEAN if it is corrupt, ENOTSUP if it has a later format
+// version, and ESTALE if it is a copy, unless `adopts_copy`. Corrects one flipped bit. Raises an earlier
+// format version, so that the releases of that format refuse the store.
 Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy);
 // The same for a store that is only inspected: it accepts a copy, and does not adopt it.
 Result<Superblock> InspectSuperblock(Volume& volume);

@@ -1,32 +1,58 @@
 #include "storage/watermark.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/test_hooks.h"
 #include "storage/bytes.h"
+#include "storage/damage.h"
 
 namespace mendfs {
+namespace {
 
-Result<> Watermark::Create(Volume& volume, uint64_t store_id) {
-  Watermark watermark;
-  watermark.store_id_ = store_id;
-  watermark.content_.is_log_complete = 1;
-  return watermark.Save(volume);
+// The file has two of these: the content and, from disk format 2 on, the file's identity.
+template <typename T>
+struct Section {
+  Section() = default;
+  Section(const T& value, uint64_t store_id)
+      : value(value), checksum(ComputeChecksum(AsBytes(value), store_id)) {}
+
+  T value;
+  uint64_t checksum = 0;
+};
+
+// Removes a section from the start of `bytes`. Returns nothing if it is missing or damaged.
+template <typename T>
+std::optional<T> TakeSection(std::string_view& bytes, uint64_t store_id) {
+  if (bytes.size() < sizeof(Section<T>)) return std::nullopt;
+  const auto section = FromBytes<Section<T>>(bytes);
+  bytes.remove_prefix(sizeof(section));
+  if (section.checksum != Section(section.value, store_id).checksum) return std::nullopt;
+  return section.value;
 }
 
-Watermark Watermark::Load(Volume& volume, uint64_t store_id) {
-  Watermark watermark;
-  watermark.store_id_ = store_id;
-  const std::string file = volume.ReadWatermark().value_or("");
-  const std::string_view bytes = file;
-  if (bytes.size() >= sizeof(Content) + sizeof(uint64_t) &&
-      FromBytes<uint64_t>(bytes.substr(sizeof(Content))) ==
-          ComputeChecksum(bytes.substr(0, sizeof(Content)), store_id)) {
-    watermark.content_ = FromBytes<Content>(bytes);
-  }
+}  // namespace
+
+Result<> Watermark::Create(Volume& volume, uint64_t store_id) {
+  Watermark watermark(volume, store_id);
+  watermark.content_.is_log_complete = 1;
+  return watermark.Save();
+}
+
+Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, bool adopts_copy) {
+  Watermark watermark(volume, store_id);
+  const Result<IdentifiedFile> file = volume.ReadWatermark();
+  if (!file && (IsDamage(file.error()) || HasDeviceError(file))) return watermark;
+  RETURN_IF_ERROR(file);
+  std::string_view bytes = file->bytes;
+  watermark.content_ = TakeSection<Content>(bytes, store_id).value_or(Content());
+  // A restore that skips unchanged files keeps the superblock.
+  if (TakeSection<FileIdentity>(bytes, store_id).value_or(file->identity) != file->identity && !adopts_copy)
+    return MakeError(ESTALE, "the store is a copy: its watermark is not the original file");
   return watermark;
 }
 
-Result<> Watermark::Reopen(Volume& volume, LogPosition last_position, bool has_torn_batch) {
-  ASSIGN_OR_RETURN(const uint64_t boot_id, volume.ReadBootId());
+Result<> Watermark::Reopen(LogPosition last_position, bool has_torn_batch) {
+  ASSIGN_OR_RETURN(const uint64_t boot_id, volume_->ReadBootId());
   const bool is_boot_valid = content_.boot_id == boot_id || content_.boot_id == kAnyBootId;
   // A file system can lose its cache without a reboot. The log then shows that the watermark is stale.
   const bool matches_log =
@@ -35,36 +61,46 @@ Result<> Watermark::Reopen(Volume& volume, LogPosition last_position, bool has_t
   CountBranch(is_log_complete ? "recovery proves the log complete"
                               : "recovery cannot prove the log complete");
   content_ = {last_position, boot_id, is_log_complete ? 1U : 0U};
-  return Save(volume);
+  Result<> saved = Save();
+  return HasErrorCode(saved, ENOSPC) ? DeleteFile() : saved;
 }
 
-void Watermark::Advance(LogPosition position) {
+Result<> Watermark::Advance(LogPosition position) {
   content_.position = position;
-  Encode(mapping_);
+  return Update();
 }
 
-void Watermark::DeclareLogComplete() {
+Result<> Watermark::DeclareLogComplete() {
   content_.is_log_complete = 1;
-  Encode(mapping_);
+  return Update();
 }
 
-void Watermark::Finalize() {
+Result<> Watermark::Finalize() {
   content_.boot_id = kAnyBootId;
-  Encode(mapping_);
+  return Update();
 }
 
-Result<> Watermark::Save(Volume& volume) {
-  std::string bytes(kBlockBytes, '\0');
-  Encode(bytes);
-  ASSIGN_OR_RETURN(mapping_, volume.OpenWatermark(bytes));
-  return volume.SyncWatermark();
+Result<> Watermark::Save() {
+  RETURN_IF_ERROR(volume_->OpenWatermark([this](FileIdentity identity) {
+    std::string bytes(AsBytes(Section(content_, store_id_)));
+    bytes.append(AsBytes(Section(identity, store_id_))).resize(kBlockBytes);
+    return bytes;
+  }));
+  has_file_ = true;
+  return volume_->SyncWatermark();
 }
 
-// A process that is killed between the two copies leaves a wrong checksum.
-void Watermark::Encode(std::span<char> output) const {
-  const uint64_t checksum = ComputeChecksum(AsBytes(content_), store_id_);
-  AsBytes(content_).copy(output.data(), sizeof(content_));
-  AsBytes(checksum).copy(output.data() + sizeof(content_), sizeof(checksum));
+// A process that is killed during the copy leaves a wrong checksum.
+Result<> Watermark::Update() {
+  if (!has_file_ || volume_->UpdateWatermark(AsBytes(Section(content_, store_id_)))) return {};
+  return DeleteFile();
+}
+
+// An outdated file would pass for an exact one in this boot.
+Result<> Watermark::DeleteFile() {
+  spdlog::warn("cannot write the watermark; the next start will be like one after a power cut");
+  has_file_ = false;
+  return volume_->DeleteWatermark();
 }
 
 }  // namespace mendfs

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 
 #include "storage/disk.h"
 
@@ -12,24 +11,27 @@ namespace mendfs {
 // exact, and after a power cut it is a lower bound.
 class Watermark {
  public:
-  // These four block. Create writes the watermark of an empty log.
+  Watermark() = default;
+
+  // These four block. Create writes the watermark of an empty log. `volume` must outlive the result of Load.
   static Result<> Create(Volume& volume, uint64_t store_id);
-  // A missing or damaged file gives the position 0, as a lower bound.
-  static Watermark Load(Volume& volume, uint64_t store_id);
+  // A missing or damaged file gives the position 0, as a lower bound. Fails with ESTALE if the file is a
+  // copy, unless `adopts_copy`.
+  static Result<Watermark> Load(Volume& volume, uint64_t store_id, bool adopts_copy);
   // Decides IsLogComplete for a log that ends at `last_position`, and saves that durably. REQUIRES: the log
   // is durable up to there, and the remains of a torn batch have not been erased yet.
-  Result<> Reopen(Volume& volume, LogPosition last_position, bool has_torn_batch);
-  Result<> Save(Volume& volume);
+  Result<> Reopen(LogPosition last_position, bool has_torn_batch);
+  Result<> Save();
 
   LogPosition GetPosition() const { return content_.position; }
   // See Store::IsLogComplete.
   bool IsLogComplete() const { return content_.is_log_complete != 0; }
 
-  // REQUIRES for these three: Reopen has succeeded.
-  void Advance(LogPosition position);
-  void DeclareLogComplete();
+  // These three delete a file that they cannot write. REQUIRES: Reopen has succeeded.
+  Result<> Advance(LogPosition position);
+  Result<> DeclareLogComplete();
   // Makes the watermark exact in any boot. REQUIRES: no later batch is acknowledged.
-  void Finalize();
+  Result<> Finalize();
 
  private:
   static constexpr uint64_t kAnyBootId = 0;
@@ -40,11 +42,15 @@ class Watermark {
     uint64_t is_log_complete = 0;
   };
 
-  void Encode(std::span<char> output) const;
+  Watermark(Volume& volume, uint64_t store_id) : volume_(&volume), store_id_(store_id) {}
 
+  Result<> Update();
+  Result<> DeleteFile();
+
+  Volume* volume_ = nullptr;
   uint64_t store_id_ = 0;
   Content content_;
-  std::span<char> mapping_;
+  bool has_file_ = false;
 };
 
 }  // namespace mendfs

@@ -18,6 +18,8 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 MENDFS_BINARY = Path(os.environ.get("MENDFS_BINARY", REPOSITORY / "build/mendfs")).resolve()
 COMMAND_TIMEOUT_SECONDS = 120
 CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|invariant violated|terminate called")
+# With 16777216, a level of the index has several table files from 2 MiB on.
+TEST_MEMORY_BYTES = os.environ.get("MENDFS_TEST_MEMORY_BYTES")
 
 ServerAction = Literal["kill", "start", "pause", "resume", "wipe"]
 
@@ -95,6 +97,15 @@ def kill_processes(process_ids: list[int], kill_signal: signal.Signals = signal.
             raise TimeoutError(f"one of the processes {process_ids} did not exit after {kill_signal.name}")
 
 
+def write_store_option(config: Path, name: str, value: int) -> None:
+    config.write_text(re.sub(rf"(?m)^{name} = .*", f"{name} = {value}", config.read_text()))
+
+
+def apply_test_memory_bytes(config: Path) -> None:
+    if TEST_MEMORY_BYTES:
+        write_store_option(config, "memory_bytes", int(TEST_MEMORY_BYTES))
+
+
 class Cluster:
     """A context manager around `mendfs cluster up` and `down`. It does not delete the directory."""
 
@@ -122,6 +133,10 @@ class Cluster:
         self.stop()
 
     def start(self) -> None:
+        if TEST_MEMORY_BYTES and not self.config.exists():
+            run_mendfs("cluster", "up", self.directory, "--sets", self.set_count, "--mounts", 0)
+            self.stop()
+            apply_test_memory_bytes(self.config)
         run_mendfs("cluster", "up", self.directory, "--sets", self.set_count, "--mounts", len(self.mounts),
                    "-o", self.mount_options)
         self._stopped_server_indexes.clear()
@@ -167,7 +182,7 @@ class Cluster:
 
     def set_store_option(self, name: str, value: int) -> None:
         """Takes effect when a server next starts."""
-        self.config.write_text(re.sub(rf"(?m)^{name} = .*", f"{name} = {value}", self.config.read_text()))
+        write_store_option(self.config, name, value)
 
     def get_server_address(self, server_index: int) -> tuple[str, int]:
         host, port = re.findall(r"(127\.[\d.]+):(\d+)", self.config.read_text())[server_index]

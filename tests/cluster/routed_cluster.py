@@ -8,8 +8,8 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Literal
 
-from local_cluster import (COMMAND_TIMEOUT_SECONDS, CRASH_PATTERN, MENDFS_BINARY, run_command, run_mendfs,
-                           wait_until)
+from local_cluster import (COMMAND_TIMEOUT_SECONDS, CRASH_PATTERN, MENDFS_BINARY, apply_test_memory_bytes,
+                           run_command, run_mendfs, wait_until)
 
 SERVER_PORT = 7000
 
@@ -44,6 +44,7 @@ class RoutedCluster(ExitStack):
         self.callback(self._kill_all_processes)
         run_mendfs("format", "cluster", self.directory,
                    *(f"{self.addresses[server]}:{SERVER_PORT}" for server in self.servers))
+        apply_test_memory_bytes(self.config)
         for host in self.servers + self.clients:
             (self.directory / host).mkdir(exist_ok=True)
             if host in self.servers:

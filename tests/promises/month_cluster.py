@@ -7,7 +7,8 @@ from pathlib import Path
 from typing import Any
 
 from hanging_disk import freeze_file_system, mount_hanging_disk
-from local_cluster import MENDFS_BINARY, Cluster, kill_processes, parse_report, run_mendfs
+from local_cluster import (MENDFS_BINARY, Cluster, apply_test_memory_bytes, kill_processes, parse_report,
+                           run_mendfs)
 
 OUTAGE_TIMEOUT_SECONDS = 900
 REPLACE_AFTER_SECONDS = 8
@@ -46,6 +47,7 @@ class MonthCluster(Cluster):
                            "--spares", self.spare_count, "--replace-after", REPLACE_AFTER_SECONDS)
             finally:
                 self.stop()
+            apply_test_memory_bytes(self.config)
             for server in range(self.server_count):
                 cleanup.enter_context(mount_hanging_disk(self.get_server_directory(server),
                                                          self._get_backing_path(server)))

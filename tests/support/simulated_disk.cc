@@ -233,7 +233,7 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     SimulatedSegmentFile::CompleteSyncs(image_, syncs);
   }
 
-  Result<SuperblockFile> ReadSuperblock() override {
+  Result<IdentifiedFile> ReadSuperblock() override {
     if (!image_.superblock) return MakeError(ENOENT);
     RETURN_IF_ERROR(disk_.CheckRead(image_.is_superblock_unreadable));
     return *image_.superblock;
@@ -245,15 +245,26 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     return {};
   }
 
-  Result<std::string> ReadWatermark() override {
+  Result<IdentifiedFile> ReadWatermark() override {
     disk_.has_unexamined_damage_ = false;
-    return image_.watermark;
+    return IdentifiedFile{image_.watermark, image_.watermark_identity};
   }
 
-  Result<std::span<char>> OpenWatermark(std::string_view bytes) override {
+  Result<> OpenWatermark(const std::function<std::string(FileIdentity)>& encode) override {
     SimulatedSegmentFile::CompleteSyncs(image_, std::exchange(job_syncs_, {}));
     disk_.has_opened_watermark_ = true;
-    return image_.watermark.assign(bytes);
+    image_.watermark = encode(image_.watermark_identity);
+    return {};
+  }
+
+  bool UpdateWatermark(std::string_view bytes) override {
+    image_.watermark.replace(0, bytes.size(), bytes);
+    return true;
+  }
+
+  Result<> DeleteWatermark() override {
+    image_.watermark.clear();
+    return {};
   }
 
   Result<> SyncWatermark() override {
@@ -398,7 +409,8 @@ void SimulatedDisk::RestoreSnapshot(const Image& snapshot, RestoreMode mode) {
   CrashProcess();
   image_ = snapshot;
   has_opened_watermark_ = false;  // The snapshot may be of a disk that has just lost power.
-  if (mode == RestoreMode::kFileCopy && image_.superblock) image_.superblock->identity = DrawIdentity();
+  if (mode == RestoreMode::kFileCopy && image_.superblock)
+    image_.watermark_identity = image_.superblock->identity = DrawIdentity();
 }
 
 bool SimulatedDisk::CorruptBlob() { return CorruptBatch(/*targets_blobs=*/true); }
@@ -513,6 +525,13 @@ Task<Result<>> SimulatedDisk::SetVolumeAside() {
   has_set_aside_volume_ = true;
   co_await WaitForLatency();
   co_return {};
+}
+
+Task<Result<std::string>> SimulatedDisk::QuarantineVolume() {
+  co_await WaitForLatency();
+  Wipe();
+  co_await WaitForLatency();
+  co_return "the quarantine";
 }
 
 Task<Result<>> SimulatedDisk::DeleteSetAsideVolumes() {

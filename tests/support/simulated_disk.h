@@ -59,8 +59,9 @@ class SimulatedDisk final : public Disk {
 
   // The content of the disk, as a value.
   struct Image {
-    std::optional<SuperblockFile> superblock;
+    std::optional<IdentifiedFile> superblock;
     std::string owner_label;
+    FileIdentity watermark_identity;
     std::string watermark;          // What reads see.
     std::string durable_watermark;  // Lags until a sync or a writeback.
     std::map<SegmentNumber, Segment> segments;
@@ -145,6 +146,7 @@ class SimulatedDisk final : public Disk {
   Task<Result<>> WriteOwnerLabel(std::string label) override;
   Task<Result<>> SetVolumeAside() override;
   Task<Result<>> DeleteSetAsideVolumes() override;
+  Task<Result<std::string>> QuarantineVolume() override;
 
  private:
   class SimulatedIndex;

@@ -212,6 +212,46 @@ TEST_F(StorageFaultTest, UnknownFormatVersionIsRefused) {
   EXPECT_THAT(result.error().message, ::testing::HasSubstr("version 9"));
 }
 
+TEST_F(StorageFaultTest, EarlierFormatVersionIsRaised) {
+  ApplyDurableSteps(10);
+  std::string& bytes = disk.GetImage().superblock->bytes;
+  bytes[8] = 1;
+  bytes.resize(bytes.size() - sizeof(uint64_t));
+  bytes.append(AsBytes(ComputeChecksum(bytes, 0)));
+  ASSERT_EQ(Reopen(), 0);
+  EXPECT_TRUE(ReadContent() == model);
+  EXPECT_EQ(disk.GetImage().superblock->bytes[8], 2);
+}
+
+TEST_F(StorageFaultTest, AnyFlippedBitOfTheSuperblockIsCorrected) {
+  ApplyDurableSteps(10);
+  for (size_t bit_index = 0; bit_index < 8 * disk.GetImage().superblock->bytes.size(); ++bit_index) {
+    disk.GetImage().superblock->bytes[bit_index / 8] ^= static_cast<char>(1U << (bit_index % 8));
+    ASSERT_EQ(Reopen(), 0) << bit_index;
+  }
+  EXPECT_TRUE(ReadContent() == model);
+}
+
+TEST_F(StorageFaultTest, CopiedWatermarkIsStaleUnlessAdopted) {
+  ++disk.GetImage().watermark_identity.inode_number;
+  EXPECT_EQ(Reopen(), ESTALE);
+  options.adopts_copy = true;
+  EXPECT_EQ(Reopen(), 0);
+  options.adopts_copy = false;
+  EXPECT_EQ(Reopen(), 0);
+}
+
+TEST_F(StorageFaultTest, IndexWithoutTheCheckpointOfAnIngestionIsCorrupt) {
+  const auto earlier_index = disk.GetImage().index;
+  Run(store->IngestRows({{.table = Table::kRecords, .rows = {{"key", "value"}}}}));
+  Sync();
+  ASSERT_EQ(Reopen(), 0);
+  EXPECT_EQ(store->Get(Table::kRecords, "key"), "value");
+  store.reset();
+  disk.GetImage().index = earlier_index;
+  EXPECT_EQ(Reopen(), EUCLEAN);
+}
+
 TEST_F(StorageFaultTest, FailedSyncIsNeverAcknowledged) {
   disk.FailNextSync();
   model.ApplyStep(seed, store.get());

@@ -1,0 +1,25 @@
+"""Finds and damages the files of a server's store."""
+
+import os
+from pathlib import Path
+
+from local_cluster import Cluster
+
+
+def get_store_path(cluster: Cluster, server_index: int, pattern: str) -> Path:
+    """Returns the first match of pattern in the store."""
+    return min(cluster.get_server_directory(server_index).glob(f"mendfs-store/{pattern}"))
+
+
+def read_server_log(cluster: Cluster, server_index: int) -> str:
+    return cluster.read_logs()[f"server-{server_index}.log"]
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0x10]), offset)
+
+
+def write_zeros(path: Path, offset: int, size: int) -> None:
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(size), offset)

@@ -1,0 +1,162 @@
+"""A server keeps an intact store through errors of its environment, and never votes with an outdated one."""
+
+import filecmp
+import os
+import random
+import shutil
+import subprocess
+
+import pytest
+
+from frames import find_damaged_frames, publish_frames
+from local_cluster import MENDFS_BINARY, run_command, wait_until
+from operator_support import get_status, run_in_background, run_on_cluster, wait_for_states
+from store_files import flip_bit, get_store_path, read_server_log, write_zeros
+
+WITHOUT_ROOT_ACCESS = ["setpriv", "--inh-caps=-all", "--bounding-set=-dac_override,-dac_read_search"]
+
+
+def test_listings_are_complete_with_several_table_files_in_a_level(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    cluster.stop()
+    cluster.set_store_option("memory_bytes", 1 << 20)
+    cluster.start()
+    directory = cluster.mounts[0] / "shot"
+    directory.mkdir()
+    names = sorted(random.Random(index).randbytes(120).hex() for index in range(1200))
+    for name in names:
+        (directory / name).symlink_to(name)
+    cluster.wait_for_heal()
+    for _ in range(2):
+        cluster.stop()
+        cluster.start()
+        assert sorted(os.listdir(directory)) == names
+    cluster.check_consistency()
+
+
+def test_failed_sync_of_the_manifest_keeps_the_store(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    cluster.set_store_option("memory_bytes", 1 << 20)
+    with cluster.kill_temporarily(0):
+        pass
+    cluster.wait_for_heal()
+    # The second sync of an ingestion commits its table file.
+    command = ["strace", "-f", "-o", os.devnull, "-P", get_store_path(cluster, 0, "index/MANIFEST-*"),
+               "-e", "trace=fdatasync", "-e", "inject=fdatasync:error=EIO:when=2",
+               "-p", str(cluster.get_process_id("server", 0))]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert "attached" in tracer.stderr.readline()
+            names = publish_frames(cluster.mounts[0], "frame", 400)
+            wait_until(lambda: "the store has failed" in read_server_log(cluster, 0), "the failed sync")
+        finally:
+            tracer.terminate()
+    cluster.wait_for_heal()
+    assert "is corrupt" not in read_server_log(cluster, 0)
+    assert find_damaged_frames(cluster.mounts[0], names) == []
+
+
+def test_permission_error_is_not_damage(start_cluster):
+    cluster = start_cluster(mount_count=0)
+    cluster.terminate_server(0)
+    for pattern, mode in [("index/CURRENT", 0), ("index/MANIFEST-*", 0), ("index/*.sst", 0), ("index", 0o600),
+                          ("superblock", 0), ("watermark", 0), ("segments/*", 0), ("segments", 0o600)]:
+        path = get_store_path(cluster, 0, pattern)
+        original_mode = path.stat().st_mode
+        path.chmod(mode)
+        result = run_command(*WITHOUT_ROOT_ACCESS, MENDFS_BINARY, "server", "--config", cluster.config,
+                             "--index", 0, check=False, timeout_seconds=30)
+        assert result.returncode == 1 and "Permission denied" in result.stderr, (pattern, result)
+        assert "corrupt" not in result.stdout + result.stderr, (pattern, result)
+        path.chmod(original_mode)
+    cluster.check_consistency()
+    assert "rebuil" not in read_server_log(cluster, 0)
+
+
+def test_rebuilt_server_detects_a_truncated_manifest(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    publish_frames(cluster.mounts[0], "frame", 600)
+    cluster.wait_for_heal()
+    with cluster.kill_temporarily(0):
+        cluster.control_server("wipe", 0)
+    cluster.wait_for_heal()
+    cluster.terminate_server(0)
+    manifest = get_store_path(cluster, 0, "index/MANIFEST-*")
+    os.truncate(manifest, manifest.stat().st_size - 1)
+    cluster.check_consistency()
+
+
+def restore_changed_files(backup, directory):
+    """Like rsync -a --delete, which replaces a changed file with a new one and skips the others."""
+    for path in [path for path in directory.rglob("*") if path.is_file()]:
+        source = backup / path.relative_to(directory)
+        if not source.exists() or not filecmp.cmp(source, path, shallow=False):
+            path.unlink()
+    run_command("cp", "--archive", "--no-clobber", "--no-target-directory", backup, directory, check=False)
+
+
+def test_restore_that_keeps_the_superblock_is_detected(start_cluster, work_directory):
+    cluster = start_cluster(mount_count=1)
+    frame, directory = cluster.mounts[0] / "frame", cluster.get_server_directory(0)
+    frame.write_bytes(b"old")
+    cluster.wait_for_heal()
+    cluster.terminate_server(2)
+    cluster.terminate_server(0)
+    run_command("cp", "--archive", directory, work_directory / "backup")
+    cluster.control_server("start", 0)
+    wait_for_states(cluster, "voting", "voting")
+    run_on_cluster(cluster, "put", cluster.config, "/frame")
+    cluster.terminate_server(0)
+    cluster.terminate_server(1)
+    restore_changed_files(work_directory / "backup", directory)
+    cluster.control_server("start", 0, 2)
+    wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
+    assert "the store is a copy" in read_server_log(cluster, 0)
+    cluster.check_consistency()
+    assert frame.read_bytes() == cluster.config.read_bytes()
+
+
+def test_store_with_an_unreadable_owner_is_never_deleted(start_cluster, work_directory):
+    cluster, other = start_cluster(mount_count=0), start_cluster(1, 0, "other")
+    other.terminate_server(0)
+    directory = work_directory / "copy"
+    run_command("cp", "--archive", other.get_server_directory(0), directory)
+    flip_bit(directory / "mendfs-store/owner", 17)
+    write_zeros(directory / "mendfs-store/superblock", 0, 32)
+    shutil.rmtree(directory / "mendfs-store/index")
+    cluster.control_server("kill", 0)
+    log_path = work_directory / "server.log"
+    with run_in_background(log_path, "server", "--config", cluster.config, "--index", 0,
+                           "--directory", directory):
+        cluster.wait_for_heal()
+    assert len(list(directory.glob("mendfs-unknown/*/superblock"))) == 1
+    assert str(directory / "mendfs-unknown") in log_path.read_text()
+
+
+@pytest.mark.sanitized
+def test_server_survives_a_watermark_that_it_cannot_write(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    watermark = get_store_path(cluster, 0, "watermark")
+    os.truncate(watermark, 0)  # Like a shared block on a full disk, it makes a store to the mapping fail.
+    wait_until(lambda: not watermark.exists(), "the deletion of the watermark", timeout_seconds=20)
+    with cluster.kill_temporarily(1):
+        names = publish_frames(cluster.mounts[0], "frame", 5)
+    cluster.wait_for_heal()
+    with cluster.kill_temporarily(0):
+        pass
+    cluster.wait_for_heal()
+    assert watermark.exists() and "rebuil" not in read_server_log(cluster, 0)
+    assert find_damaged_frames(cluster.mounts[0], names) == []
+
+
+def test_flipped_bit_in_the_superblock_beside_a_dead_disk(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    cluster.terminate_server(2)
+    names = publish_frames(cluster.mounts[0], "frame", 10)
+    cluster.control_server("kill", 1)
+    cluster.control_server("wipe", 1)
+    cluster.terminate_server(0)
+    flip_bit(get_store_path(cluster, 0, "superblock"), 17)
+    cluster.control_server("start", 0, 1, 2)
+    cluster.wait_for_heal(60)
+    assert find_damaged_frames(cluster.mounts[0], names) == []
