@@ -3,7 +3,9 @@
 
 #include <fuse_lowlevel.h>
 
+#include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "base/result.h"
 #include "fuse/adapter.h"
@@ -18,7 +20,8 @@ class KernelConnection {
   static Result<std::unique_ptr<KernelConnection>> Mount(Adapter& adapter, const MountOptions& options);
   KernelConnection(const KernelConnection&) = delete;
   KernelConnection& operator=(const KernelConnection&) = delete;
-  // Unmounts. REQUIRES: the adapter's requests are finished or will never resume.
+  // Unmounts, unless the mount point now leads to another file system. REQUIRES: the adapter's requests are
+  // finished or will never resume.
   ~KernelConnection();
 
   // Readable when the kernel has a request or has unmounted.
@@ -31,6 +34,8 @@ class KernelConnection {
 
   fuse_session* session_;
   fuse_buf buffer_ = {};
+  std::filesystem::path mount_point_;
+  std::optional<dev_t> device_number_;
 };
 
 }  // namespace mendfs::fuse

@@ -43,6 +43,20 @@ def test_termination_with_open_handles_exits_cleanly(cluster, mount_point):
     assert (cluster.mounts[0] / "file").read_bytes() == b"content"
 
 
+def test_termination_after_a_lazy_unmount_leaves_the_next_mount(cluster, mount_point):
+    command = [MENDFS_BINARY, "mount", "--foreground", "--config", cluster.config, mount_point]
+    with subprocess.Popen(command) as old_process, ExitStack() as stack:
+        stack.callback(old_process.kill)
+        wait_until(mount_point.is_mount, "the mount")
+        stack.callback(os.close, os.open(mount_point, os.O_RDONLY))
+        run_command("umount", "--lazy", mount_point)
+        with run_mount(cluster, mount_point, "rw"):
+            old_process.terminate()
+            assert old_process.wait(timeout=60) == 0
+            (mount_point / "frame").write_text("content")
+    assert (cluster.mounts[0] / "frame").read_text() == "content"
+
+
 def test_unmount_ends_the_process(cluster, mount_point):
     with run_mount(cluster, mount_point, "rw") as process:
         run_command("umount", mount_point)
