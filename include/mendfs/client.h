@@ -29,11 +29,12 @@ struct UserIdentity {
 };
 
 struct ClientOptions {
-  // The default is the effective identity of the process.
+  // The default is the effective identity that the process has at each call.
   std::optional<UserIdentity> identity;
   // Destruction waits this long for outstanding operations. The rest end with ECANCELED, outcome unknown.
   std::chrono::milliseconds shutdown_timeout{5000};
-  // Operations that take longer are logged with their rounds, through spdlog. 0 logs none.
+  // Operations that take longer are logged with their rounds, to stderr or to the spdlog logger "mendfs". 0
+  // logs none.
   std::chrono::milliseconds slow_call_threshold{0};
   // Turn it off in a virtual machine that may be paused, whose clock then stops, so that an expired lease
   // appears valid. Every lookup and read then asks a quorum.

@@ -15,6 +15,7 @@ namespace {
 // has waited once gets kMaxEditCount, because newer writers add edits while it waits for its next turn.
 constexpr size_t kMergeEditCount = 24;
 constexpr size_t kInitialEditLimit = 96;
+constexpr size_t kMaxConcurrentEdits = 128;
 
 struct MergedPage {
   Page page;
@@ -123,6 +124,8 @@ Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
 
 Task<Result<>> EditFile(Session& session, FileId file_id,
                         absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence) {
+  UpdateLimiter::Permit permit(session.update_limiter, MakeInodeKey(file_id));
+  CO_RETURN_IF_ERROR(co_await permit.Acquire(kMaxConcurrentEdits));
   size_t edit_limit = kInitialEditLimit;
   co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
     size_t edit_count = 0;

@@ -1,10 +1,9 @@
 #include "client/lock_eviction.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <iterator>
 
+#include "base/logger.h"
 #include "base/test_hooks.h"
 #include "client/inodes.h"
 #include "cluster/quorum_clock.h"
@@ -59,7 +58,7 @@ Task<Result<bool>> EvictHolders(Session& session, Key inode_key, LockHolders hol
   }));
   if (evicted_count == 0) co_return false;
   CountBranch("lock holder evicted");
-  spdlog::info("evicted {} expired lock holders from {}", evicted_count, FormatKey(inode_key));
+  GetLogger().info("evicted {} expired lock holders from {}", evicted_count, FormatKey(inode_key));
   co_return true;
 }
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kFirstAcceptChunkCount = 4;
 constexpr size_t kMaxConcurrentWrites = 8;
+constexpr size_t kMaxConcurrentLinks = 32;  // Onto one name.
 
 // Cuts the content into chunks of at most one blob.
 class ChunkReader {
@@ -53,14 +54,21 @@ Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileI
   co_return result;
 }
 
-Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& credentials,
-                                      const Location& location, uint32_t permissions, RenameMode mode,
-                                      const ContentSource& read_content) {
-  LinkRequest request{.mode = mode, .is_first_link = true};
+Task<Result<>> OpenDestination(Session& session, const Credentials& credentials, const Location& location,
+                               LinkRequest& request) {
   CO_ASSIGN_OR_RETURN(request.directory, co_await OpenParent(session, credentials, location));
   CO_RETURN_IF_ERROR(CheckPermission(credentials, *request.directory, W_OK));
   if (IsDotName(location.name)) co_return MakeError(EISDIR);
   request.entry_key = MakeEntryKey(location.directory_id, location.name);
+  co_return {};
+}
+
+Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& credentials,
+                                      const Location& location, uint32_t permissions, RenameMode mode,
+                                      const ContentSource& read_content,
+                                      const LocationSource& resolve_again) {
+  LinkRequest request{.mode = mode, .is_first_link = true};
+  CO_RETURN_IF_ERROR(co_await OpenDestination(session, credentials, location, request));
 
   ChunkReader reader(read_content);
   std::vector<Buffer> first_chunks;
@@ -70,7 +78,12 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     CO_ASSIGN_OR_RETURN(chunk, co_await reader.ReadChunk());
   }
   const bool is_complete = chunk.GetSize() == 0;
-  if (is_complete) session.proposer.StartPrepare(request.entry_key);
+  // The wait precedes the announcement of the link, which servers would fence meanwhile.
+  UpdateLimiter::Permit link_permit(session.update_limiter, request.entry_key);
+  if (is_complete) {
+    CO_RETURN_IF_ERROR(co_await link_permit.Acquire(kMaxConcurrentLinks));
+    session.proposer.StartPrepare(request.entry_key);
+  }
 
   std::shared_ptr<void> handle;
   std::optional<Link> link;
@@ -99,7 +112,16 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     CO_RETURN_IF_ERROR(
         co_await WriteRemainingChunks(session, reader, request.file_id, chunk, attributes.size));
     CO_ASSIGN_OR_RETURN(attributes, co_await GetAttributes(session, request.file_id));
+    CO_RETURN_IF_ERROR(co_await link_permit.Acquire(kMaxConcurrentLinks));
   }
+  // The content can take any time, during which the directory may have been moved or made read-only.
+  const Key announced_key = request.entry_key;
+  Location final_location = location;
+  if (resolve_again) {
+    CO_ASSIGN_OR_RETURN(final_location, MarkNotApplied(co_await resolve_again()));
+  }
+  CO_RETURN_IF_ERROR(MarkNotApplied(co_await OpenDestination(session, credentials, final_location, request)));
+  if (request.entry_key != announced_key) link.reset();
   CO_RETURN_IF_ERROR(co_await LinkFile(session, credentials, request, link));
   attributes.link_count = 1;
   co_return attributes;
@@ -109,9 +131,9 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
 
 Task<Result<Attributes>> PublishFile(Session& session, const Credentials& credentials,
                                      const Location& location, uint32_t permissions, RenameMode mode,
-                                     const ContentSource& read_content) {
+                                     const ContentSource& read_content, LocationSource resolve_again) {
   Result<Attributes> result =
-      co_await WriteAndLink(session, credentials, location, permissions, mode, read_content);
+      co_await WriteAndLink(session, credentials, location, permissions, mode, read_content, resolve_again);
   if (!HasErrorCode(result, ESTALE)) co_return result;
   co_return MakeError(EROFS, "the unnamed file expired while this client could not reach its replica set");
 }

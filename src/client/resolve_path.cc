@@ -4,6 +4,7 @@
 
 #include "client/inodes.h"
 #include "client/operations.h"
+#include "client/stale_names.h"
 
 namespace mendfs {
 namespace {
@@ -31,15 +32,9 @@ Task<Result<>> CheckMayFollow(Session& session, const Credentials& credentials, 
                       location.name, link->user_id);
 }
 
-}  // namespace
-
-Task<Result<Location>> ResolvePath(Session& session, const Credentials& credentials, std::string_view path,
-                                   bool follows_last) {
-  if (path.empty()) co_return MakeError(ENOENT, "the path is empty");
-  if (path.size() > kMaxPathBytes) {
-    co_return MakeError(ENAMETOOLONG, "the path has {} bytes, and the limit is {}", path.size(),
-                        kMaxPathBytes);
-  }
+Task<Result<Location>> WalkPath(Session& session, const Credentials& credentials, std::string_view path,
+                                bool follows_last, bool& requires_directory) {
+  requires_directory = path.ends_with('/');
   std::vector<std::string> names;
   PushComponents(names, path);
   Location location{kRootId};
@@ -48,7 +43,9 @@ Task<Result<Location>> ResolvePath(Session& session, const Credentials& credenti
     names.pop_back();
     if (names.empty() && !follows_last) co_return location;
     const Result<DirectoryEntry> entry = co_await LookUpEntry(session, credentials, location);
-    if (names.empty() && (entry ? !S_ISLNK(entry->type) : entry.error().code == ENOENT)) co_return location;
+    if (names.empty() && (entry ? S_ISDIR(entry->type) || (!S_ISLNK(entry->type) && !requires_directory)
+                                : entry.error().code == ENOENT))
+      co_return location;
     CO_RETURN_IF_ERROR(entry);
     if (S_ISLNK(entry->type)) {
       if (++symlink_count > kMaxSymlinkCount) co_return MakeError(ELOOP);
@@ -56,6 +53,7 @@ Task<Result<Location>> ResolvePath(Session& session, const Credentials& credenti
         CO_RETURN_IF_ERROR(co_await CheckMayFollow(session, credentials, location, entry->file_id));
       CO_ASSIGN_OR_RETURN(const std::string target, co_await ReadSymlink(session, entry->file_id));
       if (target.starts_with('/')) location.directory_id = kRootId;
+      if (names.empty() && target.ends_with('/')) requires_directory = true;
       PushComponents(names, target);
     } else if (S_ISDIR(entry->type)) {
       location.directory_id = entry->file_id;
@@ -64,6 +62,22 @@ Task<Result<Location>> ResolvePath(Session& session, const Credentials& credenti
     }
   }
   location.name = ".";
+  co_return location;
+}
+
+}  // namespace
+
+Task<Result<Location>> ResolvePath(Session& session, const Credentials& credentials, std::string_view path,
+                                   bool follows_last, bool* requires_directory) {
+  if (path.empty()) co_return MakeError(ENOENT, "the path is empty");
+  if (path.size() > kMaxPathBytes) {
+    co_return MakeError(ENAMETOOLONG, "the path has {} bytes, and the limit is {}", path.size(),
+                        kMaxPathBytes);
+  }
+  bool ends_with_slash = false;
+  Result<Location> location = co_await RetryWhileStale(
+      path, [&] { return WalkPath(session, credentials, path, follows_last, ends_with_slash); });
+  if (requires_directory != nullptr) *requires_directory = ends_with_slash;
   co_return location;
 }
 

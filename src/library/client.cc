@@ -8,7 +8,7 @@
 #include <type_traits>
 
 #include "config/config.h"
-#include "library/client_session.h"
+#include "library/client_call.h"
 #include "library/file_operations.h"
 #include "library/path_operations.h"
 
@@ -55,13 +55,22 @@ namespace {
 
 constexpr Duration kMaxSleep = 24h * 365 * 100;
 
-// Returns the Operation that runs coroutine(session, arguments...), or for a blocking client its Result.
+template <typename T, typename... Parameters>
+Task<Result<T>> RunCall(ClientSession& client, Credentials credentials,
+                        Task<Result<T>> (*coroutine)(const ClientCall&, Parameters...),
+                        std::type_identity_t<Parameters>... arguments) {
+  const ClientCall call{client, credentials};
+  co_return co_await coroutine(call, std::move(arguments)...);
+}
+
+// Returns the Operation that runs coroutine(call, arguments...), or for a blocking client its Result.
 template <template <typename> class Reply, typename T, typename... Parameters, typename... Arguments>
 Reply<T> MakeReply(const std::shared_ptr<ClientSession>& session,
-                   Task<Result<T>> (*coroutine)(ClientSession&, Parameters...), Arguments&&... arguments) {
+                   Task<Result<T>> (*coroutine)(const ClientCall&, Parameters...), Arguments&&... arguments) {
   MENDFS_CHECK(session != nullptr);
   Operation<T> operation(std::make_unique<typename Operation<T>::State>(
-      session, coroutine(*session, std::forward<Arguments>(arguments)...)));
+      session,
+      RunCall(*session, session->GetCredentials(), coroutine, std::forward<Arguments>(arguments)...)));
   if constexpr (std::is_same_v<Reply<T>, Operation<T>>) {
     return operation;
   } else {
@@ -69,9 +78,9 @@ Reply<T> MakeReply(const std::shared_ptr<ClientSession>& session,
   }
 }
 
-Task<Result<>> SleepFor(ClientSession& client, Duration duration) {
-  const TraceSpan span(client.GetSession().cluster.tracer, "sleep", TraceSpan::ExcludedWait());
-  co_await client.GetScheduler().Sleep(std::clamp(duration, Duration::zero(), kMaxSleep));
+Task<Result<>> SleepFor(const ClientCall& call, Duration duration) {
+  const TraceSpan span(call.GetSession().cluster.tracer, "sleep", TraceSpan::ExcludedWait());
+  co_await call.client.GetScheduler().Sleep(std::clamp(duration, Duration::zero(), kMaxSleep));
   co_return {};
 }
 

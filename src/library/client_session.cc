@@ -59,10 +59,14 @@ ClientSession::ClientSession(std::shared_ptr<ClientThread> thread, const ClientO
       loop_(thread_->GetLoop()),
       thread_id_(thread_->GetId()),
       shutdown_timeout_(std::min<std::chrono::milliseconds>(options.shutdown_timeout, 24h)),
-      credentials_(MakeCredentials(options.identity ? *options.identity : GetProcessIdentity())),
+      identity_(options.identity),
       slow_call_threshold_(std::min<std::chrono::milliseconds>(options.slow_call_threshold, 24h)),
       start_signal_(loop_),
       shutdown_progress_(loop_) {}
+
+Credentials ClientSession::GetCredentials() const {
+  return MakeCredentials(identity_ ? *identity_ : GetProcessIdentity());
+}
 
 void ClientSession::Dispatch(absl::AnyInvocable<void()> function) {
   if (IsInherited()) return;

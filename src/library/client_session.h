@@ -38,6 +38,8 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
 
   // Thread-safe members.
   const std::shared_ptr<ClientThread>& GetThread() const { return thread_; }
+  // Those of ClientOptions::identity, or else the current ones of the calling thread.
+  Credentials GetCredentials() const;
   // True in a child of fork, where the thread is gone and may have left any member locked or half changed.
   bool IsInherited() const { return fork_generation_ != GetForkGeneration(); }
   bool IsOnOwnThread() const {
@@ -67,7 +69,6 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
   // Members for the client's thread.
   Scheduler& GetScheduler() { return loop_; }
   Session& GetSession() { return *session_; }
-  const Credentials& GetCredentials() const { return credentials_; }
   FileHandle RegisterFile(FileId file_id, int flags, std::shared_ptr<void> keep_open);
   // Releases the locks of the handle.
   Task<> CloseFile(FileId file_id, uint64_t handle_id);
@@ -123,7 +124,7 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
   const std::thread::id thread_id_;
   const uint64_t fork_generation_ = GetForkGeneration();
   const Duration shutdown_timeout_;
-  const Credentials credentials_;
+  const std::optional<UserIdentity> identity_;
   const Duration slow_call_threshold_;
 
   std::mutex dispatch_mutex_;

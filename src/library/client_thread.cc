@@ -1,21 +1,42 @@
 #include "library/client_thread.h"
 
 #include <pthread.h>
+#include <spdlog/sinks/stdout_sinks.h>
 
 #include <csignal>
 #include <utility>
 
+#include "base/logger.h"
+#include "runtime/fork_safety.h"
+#include "runtime/tls_stream.h"
+
 namespace mendfs {
+namespace {
+
+// The sink has no mutex, which a child of fork could inherit locked: only one thread uses it.
+std::shared_ptr<spdlog::logger> MakeLogger() {
+  constexpr const char* kLoggerName = "mendfs";
+  const auto fork_lock = DeferFork();
+  if (auto registered = spdlog::get(kLoggerName)) return registered;
+  return std::make_shared<spdlog::logger>(kLoggerName, std::make_shared<spdlog::sinks::stderr_sink_st>());
+}
+
+}  // namespace
 
 ClientThread::ClientThread(ClusterMap cluster_map, NetworkOptions options)
     : cluster_map_(std::move(cluster_map)), network_(loop_, std::move(options)) {
+  ReleaseTlsThreadState();
   // The thread inherits this signal mask, so that the application's signals go to its own threads.
   sigset_t blocked_signals;
   sigset_t previous_mask;
   sigfillset(&blocked_signals);
   for (const int fault : {SIGBUS, SIGFPE, SIGILL, SIGSEGV}) sigdelset(&blocked_signals, fault);
   pthread_sigmask(SIG_SETMASK, &blocked_signals, &previous_mask);
-  thread_ = std::thread([this] { loop_.Run(); });
+  thread_ = std::thread([this, logger = MakeLogger()] {
+    thread_logger = logger.get();
+    loop_.Run();
+    ReleaseTlsThreadState();
+  });
   pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   pthread_setname_np(thread_.native_handle(), "mendfs-client");
 }

@@ -34,9 +34,9 @@ Task<Result<>> ReadPiece(Session& session, const FileHandle& file, uint64_t offs
 }
 
 // The pieces are written one after another: if a later one overtook, readers would see a hole.
-Task<Result<uint64_t>> WritePieces(ClientSession& client, const FileHandle& file,
+Task<Result<uint64_t>> WritePieces(const ClientCall& call, const FileHandle& file,
                                    std::optional<uint64_t> offset, Buffer bytes) {
-  CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
+  CO_ASSIGN_OR_RETURN(const auto pin, call.client.PinFile(file));
   if (!IsWritable(file)) co_return MakeError(EBADF, "the file is not open for writing");
   if ((file.state->flags & O_APPEND) != 0) offset.reset();
   if (offset > kMaxOffset - bytes.GetSize()) co_return MakeError(EFBIG, "offset {} is too large", *offset);
@@ -44,9 +44,8 @@ Task<Result<uint64_t>> WritePieces(ClientSession& client, const FileHandle& file
   size_t written_bytes = 0;
   do {
     const Buffer piece = bytes.Slice(written_bytes, kMaxAtomicBytes);
-    const Result<uint64_t> result =
-        co_await Write(client.GetSession(), client.GetCredentials(), file.state->file_id, offset, piece,
-                       MakeLockFence(client.GetSession(), file));
+    const Result<uint64_t> result = co_await Write(call.GetSession(), call.credentials, file.state->file_id,
+                                                   offset, piece, MakeLockFence(call.GetSession(), file));
     if (!result && written_bytes == 0) co_return result;
     if (!result) {
       // EROFS would promise that nothing was applied.
@@ -63,14 +62,14 @@ Task<Result<uint64_t>> WritePieces(ClientSession& client, const FileHandle& file
 
 }  // namespace
 
-Task<Result<>> CloseFile(ClientSession& client, FileHandle file) {
-  CO_RETURN_IF_ERROR(client.PinFile(file));
-  co_await client.CloseFile(file.state->file_id, file.state->handle_id);
+Task<Result<>> CloseFile(const ClientCall& call, FileHandle file) {
+  CO_RETURN_IF_ERROR(call.client.PinFile(file));
+  co_await call.client.CloseFile(file.state->file_id, file.state->handle_id);
   co_return {};
 }
 
-Task<Result<std::string>> ReadRange(ClientSession& client, FileHandle file, uint64_t offset, size_t length) {
-  CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
+Task<Result<std::string>> ReadRange(const ClientCall& call, FileHandle file, uint64_t offset, size_t length) {
+  CO_ASSIGN_OR_RETURN(const auto pin, call.client.PinFile(file));
   if (!IsReadable(file)) co_return MakeError(EBADF, "the file is not open for reading");
   if (offset > kMaxOffset) co_return MakeError(EINVAL, "offset {} is too large", offset);
   const uint64_t end = offset + std::min(length, kMaxOffset - offset);
@@ -78,10 +77,10 @@ Task<Result<std::string>> ReadRange(ClientSession& client, FileHandle file, uint
   // The window starts at one piece, because `length` may be far beyond the end of a small file.
   for (size_t window = 1; offset < end; window = std::min(2 * window, kMaxConcurrentReads)) {
     std::array<Buffer, kMaxConcurrentReads> pieces;
-    TaskGroup reads(client.GetScheduler());
+    TaskGroup reads(call.client.GetScheduler());
     for (size_t index = 0; index < window && offset < end; ++index) {
       const uint32_t piece_length = std::min<uint64_t>(end - offset, kMaxAtomicBytes);
-      reads.Spawn(ReadPiece(client.GetSession(), file, offset, piece_length, pieces[index]));
+      reads.Spawn(ReadPiece(call.GetSession(), file, offset, piece_length, pieces[index]));
       offset += piece_length;
     }
     CO_RETURN_IF_ERROR(co_await reads.Join());
@@ -93,17 +92,17 @@ Task<Result<std::string>> ReadRange(ClientSession& client, FileHandle file, uint
   co_return output;
 }
 
-Task<Result<>> WriteRange(ClientSession& client, FileHandle file, uint64_t offset, std::string bytes) {
-  CO_RETURN_IF_ERROR(co_await WritePieces(client, file, offset, Buffer::Adopt(std::move(bytes))));
+Task<Result<>> WriteRange(const ClientCall& call, FileHandle file, uint64_t offset, std::string bytes) {
+  CO_RETURN_IF_ERROR(co_await WritePieces(call, file, offset, Buffer::Adopt(std::move(bytes))));
   co_return {};
 }
 
-Task<Result<uint64_t>> AppendBytes(ClientSession& client, FileHandle file, std::string bytes) {
-  co_return co_await WritePieces(client, file, std::nullopt, Buffer::Adopt(std::move(bytes)));
+Task<Result<uint64_t>> AppendBytes(const ClientCall& call, FileHandle file, std::string bytes) {
+  co_return co_await WritePieces(call, file, std::nullopt, Buffer::Adopt(std::move(bytes)));
 }
 
-Task<Result<>> SetFileLock(ClientSession& client, FileHandle file, LockMode mode, LockOptions options) {
-  CO_RETURN_IF_ERROR(client.PinFile(file));
+Task<Result<>> SetFileLock(const ClientCall& call, FileHandle file, LockMode mode, LockOptions options) {
+  CO_RETURN_IF_ERROR(call.client.PinFile(file));
   if ((mode == LockMode::kExclusive && !IsWritable(file)) ||
       (mode == LockMode::kShared && !IsReadable(file))) {
     co_return MakeError(EBADF, "the access mode of the file does not permit this lock");
@@ -114,25 +113,26 @@ Task<Result<>> SetFileLock(ClientSession& client, FileHandle file, LockMode mode
   }
   const ByteRange range{options.offset,
                         options.length == 0 ? kWholeLockRange.end : options.offset + options.length};
-  const auto check_is_open = [&] { return client.PinFile(file).map([](const auto& /*pin*/) {}); };
+  const auto check_is_open = [&] { return call.client.PinFile(file).map([](const auto& /*pin*/) {}); };
   const auto check_may_wait = [&] { return options.is_blocking ? check_is_open() : MakeResult(EAGAIN); };
-  FileLocks& locks = client.GetSession().file_locks;
+  FileLocks& locks = call.GetSession().file_locks;
   CO_RETURN_IF_ERROR(co_await locks.SetLock(MakeLockCaller(file), {.lock = {mode, range}}, check_may_wait));
   // A Close during the wait has not seen this lock.
   if (!check_is_open()) co_await locks.CloseDescription(file.state->file_id, file.state->handle_id);
   co_return check_is_open();
 }
 
-Task<Result<Attributes>> StatFile(ClientSession& client, FileHandle file) {
-  CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
-  co_return co_await GetAttributes(client.GetSession(), file.state->file_id);
+Task<Result<Attributes>> StatFile(const ClientCall& call, FileHandle file) {
+  CO_ASSIGN_OR_RETURN(const auto pin, call.client.PinFile(file));
+  co_return co_await GetAttributes(call.GetSession(), file.state->file_id);
 }
 
-Task<Result<Attributes>> SetFileAttributes(ClientSession& client, FileHandle file, AttributeChanges changes) {
-  CO_ASSIGN_OR_RETURN(const auto pin, client.PinFile(file));
+Task<Result<Attributes>> SetFileAttributes(const ClientCall& call, FileHandle file,
+                                           AttributeChanges changes) {
+  CO_ASSIGN_OR_RETURN(const auto pin, call.client.PinFile(file));
   if (changes.size && !IsWritable(file)) co_return MakeError(EBADF, "the file is not open for writing");
-  co_return co_await SetAttributes(client.GetSession(), client.GetCredentials(), file.state->file_id, changes,
-                                   IsWritable(file), MakeLockFence(client.GetSession(), file));
+  co_return co_await SetAttributes(call.GetSession(), call.credentials, file.state->file_id, changes,
+                                   IsWritable(file), MakeLockFence(call.GetSession(), file));
 }
 
 }  // namespace mendfs::library

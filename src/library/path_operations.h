@@ -6,26 +6,26 @@
 
 #include "base/task.h"
 #include "client/operations.h"
-#include "library/client_session.h"
+#include "library/client_call.h"
 
 namespace mendfs::library {
 
-Task<Result<FileHandle>> OpenPath(ClientSession& client, std::string path, int flags, uint32_t permissions);
-Task<Result<std::string>> ReadPath(ClientSession& client, std::string path);
-Task<Result<Attributes>> PublishBytes(ClientSession& client, std::string path, std::string bytes,
+Task<Result<FileHandle>> OpenPath(const ClientCall& call, std::string path, int flags, uint32_t permissions);
+Task<Result<std::string>> ReadPath(const ClientCall& call, std::string path);
+Task<Result<Attributes>> PublishBytes(const ClientCall& call, std::string path, std::string bytes,
                                       PublishOptions options);
-Task<Result<Attributes>> PublishStream(ClientSession& client, std::string path, ByteSource source,
+Task<Result<Attributes>> PublishStream(const ClientCall& call, std::string path, ByteSource source,
                                        PublishOptions options);
-Task<Result<Attributes>> StatPath(ClientSession& client, std::string path, SymlinkMode mode);
-Task<Result<Attributes>> SetPathAttributes(ClientSession& client, std::string path, AttributeChanges changes,
+Task<Result<Attributes>> StatPath(const ClientCall& call, std::string path, SymlinkMode mode);
+Task<Result<Attributes>> SetPathAttributes(const ClientCall& call, std::string path, AttributeChanges changes,
                                            SymlinkMode mode);
-Task<Result<Attributes>> CreatePath(ClientSession& client, std::string path, NewFile file);
-Task<Result<Attributes>> LinkPath(ClientSession& client, std::string existing_path, std::string new_path);
-Task<Result<>> UnlinkPath(ClientSession& client, std::string path);
-Task<Result<>> RemoveDirectoryPath(ClientSession& client, std::string path);
-Task<Result<>> RenamePath(ClientSession& client, std::string source, std::string destination,
+Task<Result<Attributes>> CreatePath(const ClientCall& call, std::string path, NewFile file);
+Task<Result<Attributes>> LinkPath(const ClientCall& call, std::string existing_path, std::string new_path);
+Task<Result<>> UnlinkPath(const ClientCall& call, std::string path);
+Task<Result<>> RemoveDirectoryPath(const ClientCall& call, std::string path);
+Task<Result<>> RenamePath(const ClientCall& call, std::string source, std::string destination,
                           RenameMode mode);
-Task<Result<std::string>> ReadSymlinkPath(ClientSession& client, std::string path);
-Task<Result<std::vector<DirectoryEntry>>> ListDirectory(ClientSession& client, std::string path);
+Task<Result<std::string>> ReadSymlinkPath(const ClientCall& call, std::string path);
+Task<Result<std::vector<DirectoryEntry>>> ListDirectory(const ClientCall& call, std::string path);
 
 }  // namespace mendfs::library

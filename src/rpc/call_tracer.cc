@@ -1,10 +1,10 @@
 #include "rpc/call_tracer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <string>
 #include <utility>
+
+#include "base/logger.h"
 
 namespace mendfs {
 namespace {
@@ -78,7 +78,7 @@ void CallTrace::LogSlowCall(Duration latency) {
   if (omitted_span_count_ > 0) line += fmt::format("; {} shorter steps omitted", omitted_span_count_);
   if (const uint64_t count = std::exchange(tracer_.unlogged_count_, 0); count > 0)
     line += fmt::format("; {} earlier slow calls not logged", count);
-  spdlog::warn("{}", line);
+  GetLogger().warn("{}", line);
 }
 
 TraceSpan::TraceSpan(CallTracer& tracer, std::string_view name, size_t set_index)

@@ -1,9 +1,8 @@
 #include "rpc/channel.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "base/logger.h"
 #include "base/test_hooks.h"
 #include "rpc/cluster_client.h"
 #include "rpc/replica_set.h"
@@ -309,7 +308,7 @@ void Channel::HandleClose(const Error& error) {
   failure_time_ = GetFailureTime().value_or(now);
   // A system call on a mount can show only an errno.
   if (error.code == kIdentityMismatchCode && error.message != last_error_.message)
-    spdlog::warn("{}: {}", address_, error.message);
+    GetLogger().warn("{}: {}", address_, error.message);
   last_error_ = error;
   RecordCloseCause(error);
   next_connect_time_ = now + connect_backoff_ / 2 + scheduler_.DrawDuration(connect_backoff_ / 2);

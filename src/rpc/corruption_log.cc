@@ -1,9 +1,8 @@
 #include "rpc/corruption_log.h"
 
-#include <spdlog/spdlog.h>
-
 #include <bit>
 
+#include "base/logger.h"
 #include "base/network.h"
 #include "base/test_hooks.h"
 
@@ -20,8 +19,8 @@ void CorruptionLog::RecordClose(std::string_view remote_address, const Error& er
   CountBranch("corrupt message detected");
   ++count_;
   if (count_ > kMaxFullyLoggedCount && !std::has_single_bit(count_)) return;
-  spdlog::warn("closed the connection with {}: {}; corrupt messages so far: {}", remote_address,
-               error.message, count_);
+  GetLogger().warn("closed the connection with {}: {}; corrupt messages so far: {}", remote_address,
+                   error.message, count_);
 }
 
 }  // namespace mendfs

@@ -2,13 +2,14 @@
 
 #include <netdb.h>
 #include <resolv.h>
-#include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <cstring>
 #include <mutex>
 #include <system_error>
 #include <thread>
+
+#include "base/logger.h"
 
 namespace mendfs {
 namespace {
@@ -108,7 +109,7 @@ void HostResolver::FinishLookup(const std::string& name, Result<HostAddresses> a
   if (addresses || !host.addresses) {
     host.addresses = std::move(addresses);
   } else {
-    spdlog::debug("keeping the last address: {}", addresses.error().message);
+    GetLogger().debug("keeping the last address: {}", addresses.error().message);
   }
   host.lookup_finished.NotifyAll();
 }

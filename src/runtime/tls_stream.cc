@@ -1,5 +1,6 @@
 #include "runtime/tls_stream.h"
 
+#include <openssl/crypto.h>
 #include <openssl/err.h>
 #include <sys/socket.h>
 
@@ -18,6 +19,10 @@ constexpr size_t kMaxBatchBytes = 256 * 1024;
 constexpr size_t kReadAheadBytes = 64 * 1024;
 // RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
 constexpr size_t kMaxRecordsUnderKey = size_t{1} << 22U;
+
+// OpenSSL's exit handler would run before the destructor of a global client, and beside a client's thread.
+// Only its first initialization can omit the handler, so this precedes main.
+[[gnu::constructor]] void DisableOpenSslCleanup() { OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr); }
 
 std::string FormatIdentity(const NetworkOptions& options, Role role) {
   return fmt::format("mendfs/{}/{}", role == Role::kAdmin ? "admin" : "client", options.cluster_id);
@@ -50,6 +55,17 @@ BIO_METHOD* CreateAppendMethod() {
 }
 
 }  // namespace
+
+void ReleaseTlsThreadState() {
+  const auto fork_lock = DeferFork();
+  OPENSSL_thread_stop();
+}
+
+TlsContext::~TlsContext() {
+  const auto fork_lock = DeferFork();
+  context_.reset();
+  append_method_.reset();
+}
 
 TlsContext::TlsContext() : append_method_(nullptr, BIO_meth_free), context_(nullptr, SSL_CTX_free) {
   const auto fork_lock = DeferFork();
@@ -140,6 +156,7 @@ void TlsStream::EnableReadAhead() {
 
 Result<ReadOutput> TlsStream::Read(std::span<char> output) {
   const std::lock_guard lock(transfer_mutex_);
+  const auto fork_lock = DeferFork();  // An error or a key update takes global locks.
   size_t byte_count = 0;
   if (SSL_read_ex(ssl_.get(), output.data(), output.size(), &byte_count) != 1) {
     RETURN_IF_ERROR(CheckFailure(0));
@@ -159,6 +176,7 @@ Result<bool> TlsStream::Write(SendQueue& queue) {
 }
 
 Result<> TlsStream::Encrypt(SendQueue& queue) {
+  const auto fork_lock = DeferFork();
   if (records_under_key_ >= kMaxRecordsUnderKey) {
     MENDFS_CHECK(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1);
     records_under_key_ = 0;

@@ -16,10 +16,15 @@ namespace mendfs {
 
 enum class TlsSide : uint8_t { kConnector, kAcceptor };
 
+// Frees OpenSSL's state of this thread. At the thread's exit that would take a global lock outside DeferFork.
+void ReleaseTlsThreadState();
+
 // The OpenSSL state that the streams of one network share.
 class TlsContext {
  public:
   TlsContext();
+  TlsContext(const TlsContext&) = delete;
+  ~TlsContext();
 
  private:
   friend class TlsStream;

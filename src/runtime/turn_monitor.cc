@@ -1,9 +1,9 @@
 #include "runtime/turn_monitor.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <ctime>
+
+#include "base/logger.h"
 
 namespace mendfs {
 namespace {
@@ -44,7 +44,7 @@ void TurnMonitor::EndTurn(const TurnTimes& times) {
 }
 
 void TurnMonitor::LogLongTurn(const TurnTimes& times) const {
-  spdlog::info(
+  GetLogger().info(
       "long turn: the event loop took {} ms, with {} ms of processor time; input {} ms, foreground tasks "
       "{} ms, background tasks {} ms, output {} ms",
       (times.end - times.input_start) / 1ms, (ReadThreadProcessorTime() - processor_time_sample_) / 1ms,

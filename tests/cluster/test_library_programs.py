@@ -1,0 +1,67 @@
+"""The library in programs that exit, fork, pause, change their identity or queue many calls."""
+
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+from local_cluster import MENDFS_BINARY, run_command, run_until_exit
+from operator_support import run_on_cluster
+
+PROGRAM = MENDFS_BINARY.with_name("library_scenarios")
+# Servers delete a replaced inode after 10 s.
+PAUSE_SECONDS = 15
+
+
+def start_scenario(cluster, scenario):
+    return subprocess.Popen([PROGRAM, cluster.config, scenario], stdin=subprocess.PIPE,
+                            stdout=subprocess.PIPE)
+
+
+@pytest.mark.parametrize("scenario", ["identity", "fork", "queued_writes", "queued_publishes"])
+def test_scenario_has_no_failed_call(start_cluster, scenario):
+    assert run_command(PROGRAM, start_cluster(1, 0).config, scenario, timeout_seconds=240).stdout[:200] == ""
+
+
+def test_exit_beside_a_publish_does_not_abort(start_cluster):
+    cluster = start_cluster(3, 0)
+    run_command(PROGRAM, cluster.config, "global_client")
+    assert run_on_cluster(cluster, "get", "/frame", "-").stdout == "x" * (1 << 20)
+    for _ in range(20):
+        run_command(PROGRAM, cluster.config, "exit")
+
+
+def test_library_logs_to_the_standard_error(start_cluster):
+    cluster = start_cluster(1, 1)
+    result = run_command(PROGRAM, cluster.config, "slow_call")
+    assert result.stdout == "" and "library operation" in result.stderr
+    (cluster.mounts[0] / "frame").write_text("content\n")
+    with start_scenario(cluster, "print_locked_file") as holder:
+        assert holder.stdout.readline() == b"content\n"
+        holder.kill()
+    assert run_command(PROGRAM, cluster.config, "print_locked_file").stdout == "content\n"
+
+
+def test_paused_client_gets_no_estale_by_path(start_cluster):
+    cluster = start_cluster(1, 1)
+    mount = cluster.mounts[0]
+    (mount / "shot").mkdir()
+    (mount / "latest").symlink_to("shot")
+
+    def replace_link(stop_event):
+        while not stop_event.is_set():
+            os.symlink("shot", mount / "next")
+            os.rename(mount / "next", mount / "latest")
+
+    with start_scenario(cluster, "call_through_link") as caller:
+        with run_until_exit([replace_link]):
+            assert caller.stdout.readline() == b"started\n"
+            time.sleep(1)
+            caller.send_signal(signal.SIGSTOP)
+            time.sleep(1)
+        time.sleep(PAUSE_SECONDS)
+        caller.send_signal(signal.SIGCONT)
+        caller.communicate(timeout=120)
+    assert caller.returncode == 0

@@ -1,0 +1,144 @@
+// Programs that use the library. tests/cluster/test_library_programs.py runs them: library_scenarios CONFIG
+// SCENARIO.
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <latch>
+#include <map>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/result.h"
+#include "mendfs/blocking_client.h"
+
+namespace mendfs {
+namespace {
+
+constexpr uint32_t kUserId = 61001;
+
+std::optional<Client> global_client;
+
+// The large write opens a further connection after main has returned.
+void PublishWithGlobalClient(const char* config_path) {
+  global_client.emplace(Client::Connect(config_path, {.shutdown_timeout = std::chrono::minutes(1)}).value());
+  MENDFS_CHECK(global_client->Stat("/").Wait());
+  global_client->PublishFile("/frame", std::string(kMaxAtomicBytes, 'x')).Start([](auto /*result*/) {});
+}
+
+void ExitBesidePublish(const char* config_path) {
+  const Client client = Client::Connect(config_path).value();
+  MENDFS_CHECK(client.Stat("/").Wait());
+  client.PublishFile("/frame", std::string(kMaxAtomicBytes, 'x')).Start([](auto /*result*/) {});
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe): the scenario.
+}
+
+// Holds the lock until its standard input ends.
+void PrintLockedFile(const char* config_path) {
+  const BlockingClient client = BlockingClient::Connect(config_path).value();
+  const FileHandle file = client.Open("/frame", O_RDWR).value();
+  MENDFS_CHECK(client.SetLock(file, LockMode::kExclusive));
+  std::fputs(client.Read(file, 0, kMaxAtomicBytes).value().c_str(), stdout);
+  std::fflush(stdout);
+  std::ignore = std::getchar();
+}
+
+void LogSlowCall(const char* config_path) {
+  const ClientOptions options{.slow_call_threshold = std::chrono::milliseconds(1)};
+  const BlockingClient client = BlockingClient::Connect(config_path, options).value();
+  MENDFS_CHECK(client.PublishFile("/frame", std::string(size_t{16} * kMaxAtomicBytes, 'x')));
+}
+
+void CheckIdentityOfEachCall(const char* config_path) {
+  const Client client = Client::Connect(config_path).value();
+  MENDFS_CHECK(client.PublishFile("/private", "content", {.permissions = 0600}).Wait());
+  MENDFS_CHECK(seteuid(kUserId) == 0);
+  MENDFS_CHECK(client.PublishFile("/own", "content").Wait().value().user_id == kUserId);
+  Operation<std::string> read_of_user = client.ReadFile("/private");
+  MENDFS_CHECK(seteuid(0) == 0);
+  MENDFS_CHECK(HasErrorCode(std::move(read_of_user).Wait(), EACCES));
+  MENDFS_CHECK(client.ReadFile("/private").Wait() == "content");
+}
+
+void ForkBesideDestruction(const char* config_path) {
+  constexpr int kChildCount = 300;
+  constexpr unsigned kChildTimeoutSeconds = 60;
+  const auto publish_files = [&](const std::stop_token& stop, const std::string& path) {
+    while (!stop.stop_requested())
+      MENDFS_CHECK(BlockingClient::Connect(config_path).value().PublishFile(path, "content"));
+  };
+  // Initializes the function-local statics, whose guards a child could otherwise inherit locked.
+  MENDFS_CHECK(BlockingClient::Connect(config_path).value().PublishFile("/first", "content"));
+  const std::jthread first_thread(publish_files, "/first");
+  const std::jthread second_thread(publish_files, "/second");
+  for (int index = 0; index < kChildCount; ++index) {
+    if (fork() == 0) {
+      alarm(kChildTimeoutSeconds);
+      _exit(BlockingClient::Connect(config_path).value().Stat("/") ? 0 : 1);
+    }
+    int status = -1;
+    MENDFS_CHECK(wait(&status) > 0 && status == 0);
+  }
+}
+
+// Repeats calls through the symbolic link /latest until the standard input ends.
+void CallThroughLink(const char* config_path) {
+  constexpr int kThreadCount = 32;
+  const BlockingClient client = BlockingClient::Connect(config_path).value();
+  MENDFS_CHECK(client.Stat("/latest"));
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
+  for (int index = 0; index < kThreadCount; ++index) {
+    threads.emplace_back([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) MENDFS_CHECK(!HasErrorCode(client.Unlink("/latest/absent"), ESTALE));
+    });
+  }
+  std::puts("started");
+  std::fflush(stdout);
+  std::ignore = std::getchar();
+}
+
+// Starts all operations, and then waits for them.
+template <typename MakeOperation>
+void RunAtOnce(int operation_count, MakeOperation make_operation) {
+  std::latch remaining(operation_count);
+  for (int index = 0; index < operation_count; ++index) {
+    make_operation(index).Start([&](const auto& result) {
+      if (!result) std::fputs((FormatError(result.error()) + "\n").c_str(), stdout);
+      remaining.count_down();
+    });
+  }
+  remaining.wait();
+}
+
+void QueueWrites(const char* config_path) {
+  constexpr size_t kWriteCount = 40000;
+  constexpr size_t kBlockBytes = 256;
+  const Client client = Client::Connect(config_path).value();
+  const FileHandle file = client.Create("/frame").Wait().value();
+  RunAtOnce(kWriteCount, [&](size_t index) {
+    return client.Write(file, index * kBlockBytes, std::string(kBlockBytes, 'x'));
+  });
+  MENDFS_CHECK(client.ReadFile("/frame").Wait() == std::string(kWriteCount * kBlockBytes, 'x'));
+}
+
+void QueuePublishes(const char* config_path) {
+  const Client client = Client::Connect(config_path).value();
+  RunAtOnce(6000, [&](int /*index*/) { return client.PublishFile("/frame", "content"); });
+}
+
+}  // namespace
+}  // namespace mendfs
+
+int main(int argc, char** argv) {
+  const std::map<std::string, void (*)(const char*)> scenarios = {
+      {"global_client", mendfs::PublishWithGlobalClient}, {"exit", mendfs::ExitBesidePublish},
+      {"print_locked_file", mendfs::PrintLockedFile},     {"slow_call", mendfs::LogSlowCall},
+      {"identity", mendfs::CheckIdentityOfEachCall},      {"fork", mendfs::ForkBesideDestruction},
+      {"call_through_link", mendfs::CallThroughLink},     {"queued_writes", mendfs::QueueWrites},
+      {"queued_publishes", mendfs::QueuePublishes}};
+  MENDFS_CHECK(argc == 3 && scenarios.contains(argv[2]));
+  scenarios.at(argv[2])(argv[1]);
+}
