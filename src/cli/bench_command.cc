@@ -22,7 +22,7 @@ Result<> RunBenchmark(BenchArguments arguments) {
       is_interrupted = true;
       std::ignore = std::signal(SIGINT, SIG_DFL);
     });
-    fmt::print(stderr, "Publishing; SIGINT ends the run early and prints its result.\n");
+    std::fputs("Publishing; SIGINT ends the run early and prints its result.\n", stderr);
   };
   ASSIGN_OR_RETURN(const PublishBenchmarkResult result, RunPublishBenchmark(arguments.options));
   fmt::print("{}", arguments.prints_json ? FormatAsJson(result) : FormatAsText(result));

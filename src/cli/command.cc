@@ -34,6 +34,18 @@ void AddConfigOption(CLI::App& command, std::filesystem::path& config_path) {
       ->required();
 }
 
+// With allow_extra_args, CLI11 splits "[a,b]" into "a" and "b". Without it, an option takes its minimum count
+// of words, which take_all does not enforce.
+CLI::Option* AddListArgument(CLI::App& command, std::string name, std::vector<std::string>& values,
+                             std::string description) {
+  constexpr int kUnlimitedCount = CLI::detail::expected_max_vector_size;
+  return command.add_option(std::move(name), values, std::move(description))
+      ->expected(kUnlimitedCount, kUnlimitedCount)
+      ->allow_extra_args(false)
+      ->take_all()
+      ->required();
+}
+
 void AddJsonFlag(CLI::App& command, bool& prints_json) {
   command.add_flag("--json", prints_json, "Print one line of JSON");
 }

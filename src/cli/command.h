@@ -4,6 +4,8 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <functional>
+#include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -23,6 +25,10 @@ void SetAction(CLI::App& command, std::function<Result<>()> action);
 
 // REQUIRES: no other command uses `config_path`. CLI11 applies MENDFS_CONFIG to the commands not chosen too.
 void AddConfigOption(CLI::App& command, std::filesystem::path& config_path);
+// Adds a required positional argument that takes all remaining words, each as it was typed.
+CLI::Option* AddListArgument(CLI::App& command, std::string name, std::vector<std::string>& values,
+                             std::string description);
+
 void AddJsonFlag(CLI::App& command, bool& prints_json);
 
 }  // namespace mendfs

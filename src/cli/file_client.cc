@@ -58,15 +58,29 @@ Error AddPath(const std::filesystem::path& path, const Error& error) {
   return {error.code, EscapeName(path.native()) + (error.message.empty() ? "" : ": " + error.message)};
 }
 
-Task<Result<Location>> ResolveDestination(FileClient& client, const std::string& path,
-                                          const std::string& name) {
+Task<Result<>> ApplyToListedName(FileClient& client, Location location,
+                                 std::function<Task<Result<>>(const DirectoryEntry&)> action) {
+  // An ENOENT of `action`, such as that of a local destination, is an error.
+  Result<> action_result;
+  const Result<> result =
+      co_await ApplyToName(client, location, [&](const DirectoryEntry& entry) -> Task<Result<>> {
+        Result<> attempt_result = co_await action(entry);
+        if (HasErrorCode(attempt_result, ESTALE)) co_return attempt_result;
+        action_result = std::move(attempt_result);
+        co_return {};
+      });
+  co_return AddPath(location.name, result || HasErrorCode(result, ENOENT) ? action_result : result);
+}
+
+Task<Result<std::string>> ResolveDestination(FileClient& client, const std::string& path,
+                                             const std::string& name) {
   CO_ASSIGN_OR_RETURN(const Location target,
                       co_await ResolvePath(client.session, client.credentials, path, /*follows_last=*/true));
   const Result<DirectoryEntry> entry = co_await LookUpEntry(client.session, client.credentials, target);
-  if (entry && S_ISDIR(entry->type)) co_return Location{entry->file_id, name};
+  if (entry && S_ISDIR(entry->type)) co_return path + "/" + name;
   if (!entry && entry.error().code != ENOENT) co_return tl::unexpected(entry.error());
   if (path.ends_with('/')) co_return MakeError(entry ? ENOTDIR : ENOENT);
-  co_return co_await ResolvePath(client.session, client.credentials, path);
+  co_return path;
 }
 
 Task<Result<>> VisitDirectory(FileClient& client, FileId directory_id,

@@ -10,6 +10,7 @@
 
 #include "cli/command.h"
 #include "client/operations.h"
+#include "client/stale_names.h"
 #include "disk/worker_pool.h"
 
 namespace mendfs {
@@ -50,9 +51,25 @@ Result<T> AddPath(const std::filesystem::path& path, Result<T> result) {
   return result;
 }
 
-// Resolves the destination of a copy or a move as cp does: `name` in `path` if that is a directory.
-Task<Result<Location>> ResolveDestination(FileClient& client, const std::string& path,
-                                          const std::string& name);
+// Returns action(entry) for the file that `location` names now. The file id of a listing may be outdated.
+template <typename Action>
+auto ApplyToName(FileClient& client, const Location& location, Action action) {
+  return RetryWhileStale(
+      location.name, [&client, &location, action]() -> std::invoke_result_t<Action, DirectoryEntry> {
+        CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
+                            co_await LookUpEntry(client.session, client.credentials, location));
+        co_return co_await action(entry);
+      });
+}
+
+// The same for a name of a listing, which is skipped if it has been removed since.
+Task<Result<>> ApplyToListedName(FileClient& client, Location location,
+                                 std::function<Task<Result<>>(const DirectoryEntry&)> action);
+
+// Returns the path of the destination of a copy or a move as cp does: `name` in `path` if that is a
+// directory.
+Task<Result<std::string>> ResolveDestination(FileClient& client, const std::string& path,
+                                             const std::string& name);
 
 // Calls `visit` with each page of the listing. Checks the read permission.
 Task<Result<>> VisitDirectory(FileClient& client, FileId directory_id,

@@ -1,4 +1,5 @@
 // mendfs get.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -37,7 +38,11 @@ class Download {
     client_.total_bytes = source.size;
     CO_ASSIGN_OR_RETURN(const std::optional<LocalFile> stream,
                         co_await client_.RunBlocking([&] { return OpenStreamDestination(destination); }));
-    if (stream) co_return co_await CopyContent(source, *stream);
+    if (stream) {
+      // A stream cannot start again.
+      const Result<> copied = co_await CopyContent(source, *stream);
+      co_return HasErrorCode(copied, ESTALE) ? MakeModifiedError() : copied;
+    }
     CO_ASSIGN_OR_RETURN(const LocalLocation location, co_await ResolveDestination(destination, source_name));
     if (!destination.has_filename() && location.directory.GetPath() != destination)
       co_return tl::unexpected(AddPath(destination, Error{ENOENT}));
@@ -90,11 +95,14 @@ class Download {
     co_return {};
   }
 
-  // Reads ahead, and writes in order so that the destination may be a pipe.
+  // Reads ahead, and writes in order so that the destination may be a pipe. Fails with ESTALE if the copy
+  // must start again.
   Task<Result<>> CopyContent(const Attributes& source, const LocalFile& output) {
     const FileId file_id = source.file_id;
     const uint64_t size = source.size;
+    CO_ASSIGN_OR_RETURN(const InodePointer initial_inode, co_await ReadInode(session_, file_id));
     std::deque<std::optional<Result<Buffer>>> chunks;
+    const absl::Cleanup release_chunks = [&] { chunk_count_ -= chunks.size(); };
     Signal chunk_read(session_.scheduler);
     const auto read_chunk = [&](uint64_t offset, std::optional<Result<Buffer>>& chunk) -> Task<> {
       chunk = co_await Read(session_, file_id, offset, kMaxAtomicBytes);
@@ -116,28 +124,34 @@ class Download {
       write_offset += bytes.GetSize();
       client_.transferred_bytes += bytes.GetSize();
     }
-    // The change time is not compared, because replacing the name also sets it.
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, file_id));
     if (inode->size != size || inode->modification_time != source.modification_time)
       co_return MakeModifiedError();
-    co_return {};
+    // A writer can restore the modification time. A write changes both of these, a merge of edits only the
+    // first, and the replacement of the name only the second.
+    const bool may_be_torn = GetContentVersion(*inode) != GetContentVersion(*initial_inode) &&
+                             inode->change_time != initial_inode->change_time;
+    co_return MakeResult(may_be_torn ? ESTALE : 0);
   }
 
   Task<Result<>> GetListedFile(DirectoryEntry entry, LocalLocation location) {
+    if (S_ISDIR(entry.type)) co_return MakeError(EISDIR, "a directory replaced the file during the copy");
     if (S_ISLNK(entry.type)) {
-      CO_ASSIGN_OR_RETURN(const std::string target,
-                          AddPath(entry.name, co_await ReadSymlink(session_, entry.file_id)));
+      CO_ASSIGN_OR_RETURN(const std::string target, co_await ReadSymlink(session_, entry.file_id));
       co_return co_await client_.RunBlocking([&] { return InstallSymlink(location, target); });
     }
     const std::shared_ptr<void> handle = session_.KeepOpen(entry.file_id);
-    CO_ASSIGN_OR_RETURN(const Attributes source, AddPath(entry.name, co_await CheckSource(entry.file_id)));
-    co_return AddPath(entry.name, co_await ReplaceFile(source, location));
+    CO_ASSIGN_OR_RETURN(const Attributes source, co_await CheckSource(entry.file_id));
+    co_return co_await ReplaceFile(source, location);
   }
 
   Task<Result<>> GetDirectory(FileId directory_id, const LocalLocation& location) {
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, directory_id));
     const mode_t permissions = S_IRWXU | (inode->mode & kCopiedDirectoryBits);
-    const auto make_directory = [&] { return location.directory.MakeDirectory(location.name, permissions); };
+    bool is_created = false;
+    const auto make_directory = [&] {
+      return location.directory.MakeDirectory(location.name, permissions, &is_created);
+    };
     CO_ASSIGN_OR_RETURN(const LocalFile directory, co_await client_.RunBlocking(make_directory));
     const auto get_page = [&](std::vector<DirectoryEntry> entries) -> Task<Result<>> {
       for (const DirectoryEntry& entry : entries) {
@@ -146,14 +160,24 @@ class Download {
         if (files_.HasFailed()) co_return co_await files_.Join();
         const LocalLocation child{directory, entry.name};
         if (S_ISDIR(entry.type)) {
-          CO_RETURN_IF_ERROR(AddPath(entry.name, co_await GetDirectory(entry.file_id, child)));
+          CO_RETURN_IF_ERROR(co_await ApplyToListedName(
+              client_, {directory_id, entry.name}, [&](const DirectoryEntry& current) {
+                return S_ISDIR(current.type) ? GetDirectory(current.file_id, child)
+                                             : GetListedFile(current, child);
+              }));
         } else {
-          files_.Spawn(GetListedFile(entry, child));
+          files_.Spawn(ApplyToListedName(
+              client_, {directory_id, entry.name},
+              [this, child](const DirectoryEntry& current) { return GetListedFile(current, child); }));
         }
       }
       co_return {};
     };
-    co_return co_await VisitDirectory(client_, directory_id, get_page);
+    CO_RETURN_IF_ERROR(co_await VisitDirectory(client_, directory_id, get_page));
+    const mode_t added_bits = S_IRWXU & ~inode->mode;
+    if (!is_created || added_bits == 0) co_return {};
+    CO_RETURN_IF_ERROR(co_await files_.Join());
+    co_return co_await client_.RunBlocking([&] { return directory.ClearModeBits(added_bits); });
   }
 
   FileClient& client_;
@@ -184,7 +208,8 @@ void AddGetCommand(CLI::App& app) {
                  "A local path or directory, or - for the standard output; default: .");
   get.add_flag("-r,--recursive", arguments->is_recursive, "Copy a directory with its contents");
   SetFileAction(get, [arguments](FileClient& client) -> Task<Result<>> {
-    co_return AddPath(arguments->source, co_await GetPath(client, *arguments));
+    co_return AddPath(arguments->source, co_await RetryWhileStale(
+                                             arguments->source, [&] { return GetPath(client, *arguments); }));
   });
 }
 

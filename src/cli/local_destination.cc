@@ -110,7 +110,6 @@ Result<std::shared_ptr<PendingFile>> PendingFile::Create(LocalLocation location,
   ASSIGN_OR_RETURN(const std::optional<struct stat> existing, location.directory.FindEntry(location.name));
   if (existing) RETURN_IF_ERROR(CheckReplaceable(location, *existing, source));
   auto pending = std::make_shared<PendingFile>(std::move(location));
-  pending->replaces_file_ = existing.has_value();
   RETURN_IF_ERROR(pending->OpenTemporaryFile(existing ? S_IRUSR | S_IWUSR : source.mode & ACCESSPERMS));
   if (existing) RETURN_IF_ERROR(CopyOwnerAndPermissions(*existing, pending->file_));
   return pending;
@@ -135,10 +134,8 @@ Result<> PendingFile::OpenTemporaryFile(mode_t permissions) {
 }
 
 Result<> PendingFile::Commit() {
-  // Without the sync, a power cut could lose both versions. Network file systems report write errors at
-  // close.
-  const int descriptor = file_.GetDescriptor();
-  RETURN_IF_ERROR(file_.CheckCall(replaces_file_ ? fdatasync(descriptor) : close(dup(descriptor))));
+  // Without the sync, a power cut could leave the name with an incomplete file.
+  RETURN_IF_ERROR(file_.CheckCall(fdatasync(file_.GetDescriptor())));
   if (temporary_name_.empty()) {
     const auto link_as = [&](const std::string& name) {
       const LocalFile& directory = location_.directory;

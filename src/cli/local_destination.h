@@ -45,7 +45,6 @@ class PendingFile {
   LocalLocation location_;
   LocalFile file_;
   std::string temporary_name_;  // Empty while the file has no name.
-  bool replaces_file_ = false;
 };
 
 }  // namespace mendfs

@@ -78,6 +78,10 @@ Result<> LocalFile::Write(std::string_view bytes) const {
   return {};
 }
 
+Result<> LocalFile::Rewind(uint64_t byte_count) const {
+  return CheckCall(lseek(GetDescriptor(), -static_cast<off_t>(byte_count), SEEK_CUR));
+}
+
 Result<> LocalFile::CheckUnmodified() const {
   if (!S_ISREG(GetStatus().st_mode)) return {};
   struct stat status{};
@@ -85,6 +89,10 @@ Result<> LocalFile::CheckUnmodified() const {
   if (status.st_size == GetStatus().st_size &&
       GetModificationTime(status) == GetModificationTime(GetStatus()))
     return {};
+  return MakeModifiedError();
+}
+
+tl::unexpected<Error> LocalFile::MakeModifiedError() const {
   return MakeError(EIO, "{} was modified during the copy", EscapeName(GetPath().native()));
 }
 
@@ -144,11 +152,20 @@ Result<LocalFile> LocalFile::OpenSource(const std::string& name) const {
   return MakeError(EINVAL, "{}: special files are not copied", EscapeName(file.GetPath().native()));
 }
 
-Result<LocalFile> LocalFile::MakeDirectory(const std::string& name, mode_t permissions) const {
+Result<LocalFile> LocalFile::MakeDirectory(const std::string& name, mode_t permissions,
+                                           bool* is_created) const {
   RETURN_IF_ERROR(CheckName(name));
   const Result<> created = CheckCall(mkdirat(GetDescriptor(), name.c_str(), permissions), name);
   if (!HasErrorCode(created, EEXIST)) RETURN_IF_ERROR(created);
+  if (is_created != nullptr) *is_created = created.has_value();
   return OpenEntry(name, O_PATH | O_DIRECTORY);
+}
+
+Result<> LocalFile::ClearModeBits(mode_t bits) const {
+  const Result<> changed =
+      CheckCall(fchmodat(GetDescriptor(), ".", GetStatus().st_mode & ALLPERMS & ~bits, 0));
+  // A file system without modes, such as FAT, refuses.
+  return HasErrorCode(changed, EPERM) || HasErrorCode(changed, EOPNOTSUPP) ? Result<>() : changed;
 }
 
 Result<std::string> LocalFile::ReadSymlink() const {

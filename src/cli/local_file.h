@@ -36,8 +36,11 @@ class LocalFile {
   // Returns the byte count, which is short only at the end of the file.
   Result<size_t> Read(std::span<char> output) const;
   Result<> Write(std::string_view bytes) const;
+  // Moves the offset back by `byte_count`.
+  Result<> Rewind(uint64_t byte_count) const;
   // Fails with EIO if this is a regular file whose size or modification time has changed since the open.
   Result<> CheckUnmodified() const;
+  tl::unexpected<Error> MakeModifiedError() const;
 
   // The following need a directory, and fail with EINVAL unless `name` is a single component.
   Result<std::vector<std::string>> ListNames() const;
@@ -47,7 +50,9 @@ class LocalFile {
   // Opens a regular file or a directory for reading, and a symbolic link for ReadSymlink.
   Result<LocalFile> OpenSource(const std::string& name) const;
   // Creates the directory if it is absent, and opens it.
-  Result<LocalFile> MakeDirectory(const std::string& name, mode_t permissions) const;
+  Result<LocalFile> MakeDirectory(const std::string& name, mode_t permissions,
+                                  bool* is_created = nullptr) const;
+  Result<> ClearModeBits(mode_t bits) const;
 
   // REQUIRES: OpenSource has opened a symbolic link.
   Result<std::string> ReadSymlink() const;

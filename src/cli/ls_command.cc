@@ -35,14 +35,12 @@ std::string FormatMode(uint32_t mode) {
   return text;
 }
 
-// A file that was deleted since the listing gets no line.
 Task<Result<>> FormatLongLine(Session& session, const DirectoryEntry& entry, std::string& line) {
   const Result<Attributes> attributes = co_await GetAttributes(session, entry.file_id);
-  if (HasErrorCode(attributes, ESTALE)) co_return {};
-  CO_RETURN_IF_ERROR(AddPath(entry.name, attributes));
+  CO_RETURN_IF_ERROR(attributes);
   std::string target;
   if (S_ISLNK(entry.type)) {
-    CO_ASSIGN_OR_RETURN(target, AddPath(entry.name, co_await ReadSymlink(session, entry.file_id)));
+    CO_ASSIGN_OR_RETURN(target, co_await ReadSymlink(session, entry.file_id));
     target = " -> " + EscapeName(target);
   }
   line = fmt::format("{} {:>3} {:>5} {:>5} {:>12} {:%F %T} {}{}\n", FormatMode(attributes->mode),
@@ -52,18 +50,22 @@ Task<Result<>> FormatLongLine(Session& session, const DirectoryEntry& entry, std
   co_return {};
 }
 
-Task<Result<std::string>> FormatLongLines(Session& session, const std::vector<DirectoryEntry>& entries) {
+Task<Result<std::string>> FormatLongLines(FileClient& client, FileId directory_id,
+                                          const std::vector<DirectoryEntry>& entries) {
+  Session& session = client.session;
   std::vector<std::string> lines(entries.size());
   TaskGroup reads(session.scheduler);
   for (size_t index = 0; index < entries.size() && !reads.HasFailed(); ++index) {
     co_await reads.WaitUntilBelow(kMaxConcurrentReads);
-    reads.Spawn(FormatLongLine(session, entries[index], lines[index]));
+    reads.Spawn(ApplyToListedName(
+        client, {directory_id, entries[index].name},
+        [&, index](const DirectoryEntry& entry) { return FormatLongLine(session, entry, lines[index]); }));
   }
   CO_RETURN_IF_ERROR(co_await reads.Join());
   co_return fmt::to_string(fmt::join(lines, ""));
 }
 
-Task<Result<>> ListPath(FileClient& client, const ListArguments& arguments) {
+Task<Result<std::string>> FormatListing(FileClient& client, const ListArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const Location location,
                       co_await ResolvePath(client.session, client.credentials, arguments.path,
                                            !arguments.is_long || arguments.path.ends_with('/')));
@@ -81,12 +83,21 @@ Task<Result<>> ListPath(FileClient& client, const ListArguments& arguments) {
   }
   std::ranges::sort(entries, {}, &DirectoryEntry::name);
   std::string text;
-  if (arguments.is_long) {
-    CO_ASSIGN_OR_RETURN(text, co_await FormatLongLines(client.session, entries));
+  if (arguments.is_long && S_ISDIR(entry.type)) {
+    CO_ASSIGN_OR_RETURN(text, co_await FormatLongLines(client, entry.file_id, entries));
+  } else if (arguments.is_long) {
+    CO_RETURN_IF_ERROR(co_await FormatLongLine(client.session, entries.front(), text));
   } else {
     for (const DirectoryEntry& each : entries)
       text += arguments.prints_raw_names ? each.name + '\0' : EscapeName(each.name) + '\n';
   }
+  co_return text;
+}
+
+Task<Result<>> ListPath(FileClient& client, const ListArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const std::string text, co_await RetryWhileStale(arguments.path, [&] {
+                        return FormatListing(client, arguments);
+                      }));
   CO_ASSIGN_OR_RETURN(const LocalFile output, LocalFile::Duplicate(STDOUT_FILENO, "the standard output"));
   co_return co_await client.RunBlocking([&] { return output.Write(text); });
 }

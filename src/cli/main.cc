@@ -1,10 +1,13 @@
 // The mendfs executable: process-wide setup and command dispatch.
+#include <fcntl.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <cstdio>
 
 #include "cli/command.h"
 
@@ -20,9 +23,24 @@ void RaiseDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Otherwise a socket or a store's file would take the number of a closed stream, and receive its output. The
+// opposite access mode makes each use fail, as that of a closed stream does.
+void ReserveStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+// Unlike fmt::print, it does not throw if the standard error cannot be written.
+int ReportFailure(std::string_view message) {
+  std::fputs(fmt::format("mendfs: {}\n", message).c_str(), stderr);
+  return 1;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
+  ReserveStandardDescriptors();
   RaiseDescriptorLimit();
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_color_sink_mt>()};
@@ -34,7 +52,9 @@ int main(int argc, char** argv) {
   mendfs::AddRegisteredCommands(app);
   try {
     app.parse(argc, argv);
-    return 0;
+    return std::fflush(stdout) == 0 && std::ferror(stdout) == 0
+               ? 0
+               : ReportFailure("cannot write the standard output");
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
@@ -44,7 +64,6 @@ int main(int argc, char** argv) {
     const int status = is_unknown_first ? app.exit(CLI::ExtrasError(unknown)) : app.exit(error);
     return status == 0 ? 0 : kUsageExitStatus;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "mendfs: {}\n", error.what());
-    return 1;
+    return ReportFailure(error.what());
   }
 }

@@ -23,8 +23,15 @@ struct RemoveArguments {
 Task<Result<>> MovePath(FileClient& client, const MoveArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const Location source,
                       co_await ResolvePath(client.session, client.credentials, arguments.source));
-  CO_ASSIGN_OR_RETURN(const Location destination,
+  if (arguments.source.ends_with('/')) {
+    CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
+                        co_await LookUpEntry(client.session, client.credentials, source));
+    if (!S_ISDIR(entry.type)) co_return MakeError(ENOTDIR);
+  }
+  CO_ASSIGN_OR_RETURN(const std::string destination_path,
                       co_await ResolveDestination(client, arguments.destination, source.name));
+  CO_ASSIGN_OR_RETURN(const Location destination,
+                      co_await ResolvePath(client.session, client.credentials, destination_path));
   co_return co_await Rename(client.session, client.credentials, source, destination,
                             arguments.keeps_existing ? RenameMode::kNoReplace : RenameMode::kReplace);
 }
@@ -35,15 +42,25 @@ Task<Result<>> RemoveListedFile(FileClient& client, Location location) {
   co_return HasErrorCode(result, ENOENT) ? Result<>() : AddPath(location.name, result);
 }
 
+// Fails with ENOENT once `location` no longer names the directory, which may have left the tree.
 Task<Result<>> RemoveTree(FileClient& client, Location location, FileId directory_id) {
   TaskGroup unlinks(client.session.scheduler);
+  const auto check_name = [&]() -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
+                        co_await LookUpEntry(client.session, client.credentials, location));
+    if (entry.file_id == directory_id) co_return {};
+    co_return MakeError(ENOENT, "the directory has been replaced");
+  };
   const auto remove_page = [&](std::vector<DirectoryEntry> entries) -> Task<Result<>> {
+    size_t unchecked_count = 0;
     for (const DirectoryEntry& entry : entries) {
       co_await unlinks.WaitUntilBelow(kMaxConcurrentUnlinks);
       if (unlinks.HasFailed()) co_return co_await unlinks.Join();
+      if (unchecked_count++ % kMaxConcurrentUnlinks == 0) CO_RETURN_IF_ERROR(co_await check_name());
       if (S_ISDIR(entry.type)) {
-        CO_RETURN_IF_ERROR(
-            AddPath(entry.name, co_await RemoveTree(client, {directory_id, entry.name}, entry.file_id)));
+        const Result<> removed = co_await RemoveTree(client, {directory_id, entry.name}, entry.file_id);
+        if (!HasErrorCode(removed, ENOENT)) CO_RETURN_IF_ERROR(AddPath(entry.name, removed));
+        unchecked_count = 0;
       } else {
         unlinks.Spawn(RemoveListedFile(client, {directory_id, entry.name}));
       }
@@ -52,6 +69,7 @@ Task<Result<>> RemoveTree(FileClient& client, Location location, FileId director
   };
   const Result<> listed = co_await VisitDirectory(client, directory_id, remove_page);
   CO_RETURN_IF_ERROR(co_await unlinks.Join());
+  if (HasErrorCode(listed, ESTALE)) co_return MakeError(ENOENT, "the directory has been removed");
   CO_RETURN_IF_ERROR(listed);
   co_return co_await RemoveDirectory(client.session, client.credentials, location);
 }
@@ -88,7 +106,7 @@ void AddMoveCommand(CLI::App& app) {
 void AddRemoveCommand(CLI::App& app) {
   const auto arguments = std::make_shared<RemoveArguments>();
   CLI::App& remove = *app.add_subcommand("rm", "Remove files or directories, without a mount");
-  remove.add_option("PATH", arguments->paths, "Paths from the root of the file system")->required();
+  AddListArgument(remove, "PATH", arguments->paths, "Paths from the root of the file system");
   remove.add_flag("-r,--recursive", arguments->is_recursive, "Remove directories with their contents");
   SetFileAction(remove, [arguments](FileClient& client) -> Task<Result<>> {
     for (const std::string& path : arguments->paths) {

@@ -5,6 +5,7 @@
 #include "base/task_group.h"
 #include "cli/file_client.h"
 #include "cli/local_file.h"
+#include "cli/source_reader.h"
 
 namespace mendfs {
 namespace {
@@ -22,26 +23,16 @@ struct PutArguments {
   bool keeps_existing = false;
 };
 
+struct Destination {
+  std::string path;
+  Location location;  // To which `path` led.
+};
+
 // REQUIRES: no other thread creates a file.
 mode_t ReadUmask() {
   const mode_t mask = umask(0);
   umask(mask);
   return mask;
-}
-
-// Sets `is_at_end` with the last chunk. Fails once the source has been modified.
-Result<Buffer> ReadChunk(const LocalFile& source, bool& is_at_end) {
-  // The additional byte lets one call see the end of a small file.
-  const size_t source_bytes = source.GetStatus().st_size;
-  const size_t capacity =
-      source_bytes > 0 ? std::min<size_t>(source_bytes + 1, kMaxAtomicBytes) : kMaxAtomicBytes;
-  Result<size_t> size;
-  const Buffer buffer =
-      Buffer::Create(capacity, [&](char* output) { size = source.Read({output, capacity}); });
-  RETURN_IF_ERROR(size);
-  RETURN_IF_ERROR(source.CheckUnmodified());
-  is_at_end = *size < capacity;
-  return buffer.Slice(0, *size);
 }
 
 Result<std::vector<LocalFile>> OpenSources(const LocalFile& directory, std::span<const std::string> names) {
@@ -57,34 +48,47 @@ class Upload {
   Upload(FileClient& client, RenameMode mode)
       : client_(client), mode_(mode), small_files_(client.session.scheduler) {}
 
-  Task<Result<>> PutFile(LocalFile source, Location location, uint32_t permissions) {
+  Task<Result<>> PutFile(LocalFile source, Destination destination, uint32_t permissions) {
     bool has_source_failed = false;
-    bool is_at_end = false;
+    SourceReader reader(source);
     const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
-      if (is_at_end) co_return Buffer();
-      Result<Buffer> chunk = co_await client_.RunBlocking([&] { return ReadChunk(source, is_at_end); });
+      if (reader.IsAtEnd()) co_return Buffer();
+      Result<Buffer> chunk = co_await client_.RunBlocking([&] { return reader.ReadChunk(); });
       has_source_failed = !chunk;
       if (chunk) client_.transferred_bytes += chunk->GetSize();
       co_return chunk;
     };
-    Result<Attributes> published = co_await PublishFile(client_.session, client_.credentials, location,
-                                                        permissions, mode_, read_content);
+    Result<Attributes> published =
+        co_await PublishFile(client_.session, client_.credentials, destination.location, permissions, mode_,
+                             read_content, [&] { return ConfirmDestination(destination); });
     if (HasErrorCode(published, EEXIST)) published = MakeError(EEXIST, "the destination exists");
     CO_RETURN_IF_ERROR(has_source_failed ? published : AddPath(source.GetPath(), published));
     ++client_.file_count;
     co_return {};
   }
 
-  Task<Result<>> PutTree(const LocalFile& directory, const Location& location) {
-    const Result<> result = co_await PutDirectory(directory, location);
+  Task<Result<>> PutTree(const LocalFile& directory, const Destination& destination) {
+    const Result<> result = co_await PutDirectory(directory, destination);
     CO_RETURN_IF_ERROR(co_await small_files_.Join());
     co_return result;
   }
 
  private:
-  Task<Result<FileId>> MakeDirectory(const Location& location, uint32_t permissions) {
+  // Another directory at the path is refused, because a symbolic link could otherwise redirect the copy.
+  Task<Result<Location>> ConfirmDestination(const Destination& destination) {
+    CO_ASSIGN_OR_RETURN(const Location location,
+                        co_await ResolvePath(client_.session, client_.credentials, destination.path));
+    if (location.directory_id == destination.location.directory_id) co_return location;
+    co_return MakeError(ENOENT, "the destination's directory was replaced during the copy");
+  }
+
+  // Sets `created_mode` unless the directory exists.
+  Task<Result<FileId>> MakeDirectory(const Destination& destination, uint32_t permissions,
+                                     std::optional<uint32_t>& created_mode) {
+    CO_ASSIGN_OR_RETURN(const Location location, co_await ConfirmDestination(destination));
     const Result<Attributes> created =
         co_await Create(client_.session, client_.credentials, location, {S_IFDIR | S_IRWXU | permissions});
+    if (created) created_mode = created->mode;
     if (!HasErrorCode(created, EEXIST)) co_return created.map(&Attributes::file_id);
     CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
                         co_await LookUpEntry(client_.session, client_.credentials, location));
@@ -92,7 +96,8 @@ class Upload {
     co_return entry.file_id;
   }
 
-  Task<Result<>> PutSymlink(const std::string& target, const Location& location) {
+  Task<Result<>> PutSymlink(const std::string& target, const Destination& destination) {
+    CO_ASSIGN_OR_RETURN(const Location location, co_await ConfirmDestination(destination));
     Session& session = client_.session;
     const Credentials& credentials = client_.credentials;
     const NewFile link{.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target};
@@ -106,37 +111,46 @@ class Upload {
     co_return renamed;
   }
 
-  Task<Result<>> PutEntry(const LocalFile& source, const Location& location) {
+  Task<Result<>> PutEntry(const LocalFile& source, const Destination& destination) {
     const struct stat& status = source.GetStatus();
-    if (S_ISDIR(status.st_mode)) co_return co_await PutDirectory(source, location);
+    if (S_ISDIR(status.st_mode)) co_return co_await PutDirectory(source, destination);
     if (S_ISLNK(status.st_mode)) {
       CO_ASSIGN_OR_RETURN(const std::string target,
                           co_await client_.RunBlocking([&] { return source.ReadSymlink(); }));
-      co_return AddPath(source.GetPath(), co_await PutSymlink(target, location));
+      co_return AddPath(source.GetPath(), co_await PutSymlink(target, destination));
     }
     const uint32_t permissions = status.st_mode & ACCESSPERMS;
     // A large file has many writes in flight itself.
-    if (status.st_size > kMaxAtomicBytes) co_return co_await PutFile(source, location, permissions);
+    if (status.st_size > kMaxAtomicBytes) co_return co_await PutFile(source, destination, permissions);
     co_await small_files_.WaitUntilBelow(kMaxConcurrentFiles);
-    small_files_.Spawn(PutFile(source, location, permissions));
+    small_files_.Spawn(PutFile(source, destination, permissions));
     co_return small_files_.HasFailed() ? co_await small_files_.Join() : Result<>();
   }
 
-  Task<Result<>> PutDirectory(const LocalFile& directory, const Location& location) {
+  Task<Result<>> PutDirectory(const LocalFile& directory, const Destination& destination) {
     CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
                         co_await client_.RunBlocking([&] { return directory.ListNames(); }));
     const uint32_t permissions = directory.GetStatus().st_mode & kCopiedDirectoryBits;
-    CO_ASSIGN_OR_RETURN(const FileId directory_id,
-                        AddPath(directory.GetPath(), co_await MakeDirectory(location, permissions)));
+    std::optional<uint32_t> created_mode;
+    CO_ASSIGN_OR_RETURN(
+        const FileId directory_id,
+        AddPath(directory.GetPath(), co_await MakeDirectory(destination, permissions, created_mode)));
     for (size_t first = 0; first < names.size(); first += kOpenBatchCount) {
       const auto batch = std::span(names).subspan(first, std::min(kOpenBatchCount, names.size() - first));
       CO_ASSIGN_OR_RETURN(const std::vector<LocalFile> sources,
                           co_await client_.RunBlocking([&] { return OpenSources(directory, batch); }));
       for (size_t index = 0; index < batch.size(); ++index) {
-        const Location child{directory_id, batch[index]};
+        const Destination child{destination.path + "/" + batch[index], {directory_id, batch[index]}};
         CO_RETURN_IF_ERROR(co_await PutEntry(sources[index], child));
       }
     }
+    const uint32_t added_bits = S_IRWXU & ~permissions;
+    if (!created_mode || added_bits == 0) co_return {};
+    CO_RETURN_IF_ERROR(co_await small_files_.Join());
+    const AttributeChanges changes{.mode = *created_mode & ALLPERMS & ~added_bits};
+    CO_RETURN_IF_ERROR(
+        AddPath(directory.GetPath(),
+                co_await SetAttributes(client_.session, client_.credentials, directory_id, changes)));
     co_return {};
   }
 
@@ -150,10 +164,14 @@ Task<Result<>> PutPath(FileClient& client, const PutArguments& arguments) {
   const bool reads_standard_input = source == "-";
   // The name "." makes the standard input fail on a directory, and merges the contents of "." and "..".
   const std::string name = GetBaseName(source);
-  CO_ASSIGN_OR_RETURN(const Location location,
+  Destination destination;
+  CO_ASSIGN_OR_RETURN(destination.path,
                       AddPath(arguments.destination, co_await ResolveDestination(
                                                          client, arguments.destination,
                                                          reads_standard_input || name == ".." ? "." : name)));
+  CO_ASSIGN_OR_RETURN(destination.location,
+                      AddPath(arguments.destination,
+                              co_await ResolvePath(client.session, client.credentials, destination.path)));
   CO_ASSIGN_OR_RETURN(const LocalFile file, co_await client.RunBlocking([&] {
     return reads_standard_input ? LocalFile::Duplicate(STDIN_FILENO, "the standard input")
                                 : LocalFile::OpenArgument(source, O_RDONLY);
@@ -161,14 +179,14 @@ Task<Result<>> PutPath(FileClient& client, const PutArguments& arguments) {
   const struct stat& status = file.GetStatus();
   Upload upload(client, arguments.keeps_existing ? RenameMode::kNoReplace : RenameMode::kReplace);
   if (S_ISDIR(status.st_mode)) {
-    if (arguments.is_recursive) co_return co_await upload.PutTree(file, location);
+    if (arguments.is_recursive) co_return co_await upload.PutTree(file, destination);
     co_return tl::unexpected(AddPath(source, Error{EISDIR, "--recursive is required"}));
   }
   client.total_bytes = status.st_size;
   // The mode of a pipe or a device says nothing about its content.
   const bool keeps_mode = !reads_standard_input && S_ISREG(status.st_mode);
   const uint32_t permissions = keeps_mode ? status.st_mode & ACCESSPERMS : DEFFILEMODE & ~ReadUmask();
-  co_return co_await upload.PutFile(file, location, permissions);
+  co_return co_await upload.PutFile(file, destination, permissions);
 }
 
 void AddPutCommand(CLI::App& app) {

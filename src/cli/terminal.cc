@@ -41,7 +41,7 @@ ProgressLine::~ProgressLine() {
 void ProgressLine::Draw(std::string_view text) const {
   // A stopped terminal or a full pipe would block the caller's event loop.
   if (pollfd output{STDERR_FILENO, POLLOUT}; poll(&output, 1, 0) != 1 || output.revents != POLLOUT) return;
-  fmt::print(stderr, "{}{}", text, is_terminal_ ? "\x1b[K\r" : "\n");
+  std::fputs(fmt::format("{}{}", text, is_terminal_ ? "\x1b[K\r" : "\n").c_str(), stderr);
 }
 
 void ProgressLine::Draw(double fraction, std::string_view text) const {

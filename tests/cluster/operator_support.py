@@ -35,6 +35,14 @@ def wait_for_states(cluster: Cluster, *expected_states: str) -> None:
     wait_until(lambda: get_states() == expected_states, f"server states {expected_states}")
 
 
+def wait_for_io(process: subprocess.Popen[bytes], field: str, byte_count: int) -> None:
+    def read_count() -> int:
+        with open(f"/proc/{process.pid}/io") as file:
+            return int(dict(line.split(":") for line in file)[field])
+
+    wait_until(lambda: read_count() >= byte_count, f"{field} reaches {byte_count}", interval_seconds=0.001)
+
+
 @contextmanager
 def run_in_background(log_path: Path, *arguments: object) -> Iterator[subprocess.Popen[bytes]]:
     with log_path.open("wb") as log:

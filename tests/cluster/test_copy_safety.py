@@ -10,7 +10,7 @@ import time
 import pytest
 
 from local_cluster import MENDFS_BINARY, run_command, run_until_exit, wait_until
-from operator_support import expect_failure, run_on_cluster
+from operator_support import expect_failure, run_on_cluster, wait_for_io
 from posix_support import MIB, switch_user
 
 pytestmark = pytest.mark.sanitized
@@ -30,14 +30,6 @@ def start_command(cluster, *arguments, **options):
 
 def get_mode(path):
     return stat.S_IMODE(path.lstat().st_mode)
-
-
-def wait_for_io(process, field, byte_count):
-    def read_count():
-        with open(f"/proc/{process.pid}/io") as file:
-            return int(dict(line.split(":") for line in file)[field])
-
-    wait_until(lambda: read_count() >= byte_count, f"{field} reaches {byte_count}", interval_seconds=0.001)
 
 
 @pytest.fixture

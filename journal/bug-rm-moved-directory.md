@@ -1,0 +1,11 @@
+# `rm -r` emptied a directory that had left the tree
+
+- **Found by:** an independent model-run test of the library and the file commands.
+- **Symptom:** A shot that was moved from `/scratch` to `/final` during `rm -r /scratch` lost its frames.
+- **Cause:** rm descended by the file id of an old listing page.
+- **Fix:** rm looks the directory's name up before its first removal, after each subdirectory, and every 256 entries. It skips a directory whose name
+  has gone. It checks only the directory that it is in: a check of all ancestors would be quadratic in the depth. A move of that directory can still
+  cost up to 512 entries, and a move of an ancestor the subdirectory that rm is in; coreutils' rm continues to the end in both cases. `get -r` had the
+  same mistake.
+- **Test:** `test_rm_leaves_a_directory_that_was_moved_out_of_the_tree`. It fails with 8e6d415, and the finder's script now passes.
+- **Cost:** One lookup, usually leased, for each 256 entries and each subdirectory. Not timed.
