@@ -371,9 +371,14 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
     if (is_confirmed) state_.ownership = std::move(ownership);
     co_return is_confirmed || std::ranges::all_of(submissions_, will_retry);
   }
-  if (LacksSpace(set_, proposal.space_need_) && co_await ConfirmLackOfSpace(set_, proposal.space_need_)) {
-    refused_space_need_ = proposal.space_need_;
-    co_return false;
+  if (LacksSpace(set_, proposal.space_need_)) {
+    const size_t submission_count = submissions_.size();
+    if (co_await ConfirmLackOfSpace(set_, proposal.space_need_)) {
+      refused_space_need_ = proposal.space_need_;
+      co_return false;
+    }
+    // A call that has left during the wait was told that its change is not applied, and the proposal has it.
+    if (submissions_.size() != submission_count || !set_.HasQuorum()) co_return false;
   }
   if (refused_space_need_ == SpaceNeed::kNone) {
     for (Submission& each : submissions_) each.result = MakeFullLogsError();

@@ -160,6 +160,54 @@ class FullMemberBurstTest : public FullMemberTest {
   FullMemberBurstTest() : FullMemberTest({.bulk_queue_delay = 1000h}) {}
 };
 
+class FullMemberOutageTest : public FullMemberTest {
+ protected:
+  FullMemberOutageTest() : FullMemberTest({.outage_timeout = 900s}) {}
+};
+
+// The call leaves while its round asks the frozen servers whether they still lack space.
+TEST_F(FullMemberOutageTest, AppendThatIsRefusedAfterAnInterruptIsNeverApplied) {
+  Result<uint64_t> result;
+  const auto append = [&](bool is_interrupted) -> Task<> {
+    co_await client_.host.Yield();
+    CallContext call(session_.cluster.tracer.calls);
+    call.is_interrupted = [&] { return is_interrupted; };
+    result = co_await Write(session_, {}, file_ids_[0], {}, Buffer::Copy("x"));
+  };
+  const auto read_absent_name = [&]() -> Task<> {
+    co_await Sleep(1100ms);
+    const CallContext call(session_.cluster.tracer.calls);
+    EXPECT_TRUE(HasErrorCode(co_await LookUp(session_, {}, {kRootId, "absent"}), ENOENT));
+  };
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFrames(1);
+    GetServer(2).disk.SetFilledByOtherProgram(true);
+    co_await Sleep(3s);
+    co_await append(false);
+    EXPECT_TRUE(HasErrorCode(result, ENOSPC));
+    // The client keeps its ballot, so the next append needs no prepare.
+    EXPECT_TRUE(co_await SetAttributes(session_, {}, file_ids_[0], {.mode = 0600}));
+    GetServer(1).host.SetFrozen(true);
+    GetServer(2).host.SetFrozen(true);
+    TaskGroup calls(client_.host);
+    calls.Spawn(append(true));
+    co_await Sleep(300ms);
+    GetServer(2).Crash(CrashType::kProcess);
+    calls.Spawn(read_absent_name());
+    co_await Sleep(4s);
+    EXPECT_TRUE(HasErrorCode(result, EROFS));
+    GetServer(1).host.SetFrozen(false);
+    GetServer(2).host.SetFrozen(false);
+    GetServer(2).disk.SetFilledByOtherProgram(false);
+    GetServer(2).Start();
+    co_await calls.WaitForAll();
+    co_await Sleep(5s);
+    co_await ExpectFramesReadable();
+    co_await RemoveFrames();
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(FullMemberTest, SetAcceptsOnlyWhatItsSmallestMemberHolds) {
   const auto scenario = [&]() -> Task<> {
     GetServer(0).disk.SetCapacity(kSmallDiskBytes);
