@@ -100,6 +100,12 @@ class Commit {
     return MakeResult(needs_check ? kNeedsDisplacementCheck : 0);
   }
 
+  Result<> CheckKernelTarget(FileId displaced_id) const {
+    const bool is_allowed =
+        credentials_.caller == nullptr || credentials_.caller->AllowsDisplacement(displaced_id);
+    return MakeResult(is_allowed ? 0 : kIsDisplacementRefused);
+  }
+
   // In a race, another operation would replace the file while this one reads its owner.
   void ReserveKey(Proposal& proposal, const Link& displaced) {
     // Closing a directory takes many rounds, and a read without a quorum takes until its timeout.
@@ -122,6 +128,8 @@ class Commit {
     if (entry.link) {
       const Result<> result = CheckDisplacedLink(*entry.link);
       if (HasErrorCode(result, kNeedsDisplacementCheck)) ReserveKey(proposal, *entry.link);
+      if (result || HasErrorCode(result, kIsSameFile))
+        RETURN_IF_ERROR(CheckKernelTarget(entry.link->file_id));
       RETURN_IF_ERROR(result);
     } else if (!change_.link) {
       return MakeError(ENOENT);
@@ -129,6 +137,7 @@ class Commit {
       return MakeError(ECANCELED);
     } else {
       RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
+      RETURN_IF_ERROR(CheckKernelTarget(0));
       RETURN_IF_ERROR(proposal.RequireSpace(change_.space_need));
     }
     Entry& changed = ChangeName(session_, proposal);

@@ -8,6 +8,9 @@
 
 namespace mendfs {
 
+// Nothing was applied, because KernelCaller::AllowsDisplacement returned false.
+inline constexpr int kIsDisplacementRefused = EREMCHG;
+
 struct EntryChange {
   Key key;
   InodePointer directory;

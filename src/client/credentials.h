@@ -47,6 +47,9 @@ class KernelCaller {
   virtual bool ReliesOnKernelCheck() = 0;
   // The same for the file whose name the request removes, replaces or moves.
   virtual bool ReliesOnEntryCheck(FileId file_id) = 0;
+  // False if a success would make the kernel mark another directory than `displaced_id` as removed. That id
+  // is 0 if the change displaces nothing.
+  virtual bool AllowsDisplacement(FileId displaced_id) = 0;
 };
 
 // The default is root.

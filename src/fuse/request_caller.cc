@@ -67,6 +67,11 @@ bool RequestCaller::ReliesOnEntryCheck(FileId file_id) {
          GetEntriesCurrentTime() <= arrival_time_;
 }
 
+bool RequestCaller::AllowsDisplacement(FileId displaced_id) {
+  displaced_id_ = displaced_id;
+  return std::ranges::all_of(target_directory_ids_, [&](FileId file_id) { return file_id == displaced_id; });
+}
+
 Task<bool> RequestCaller::WaitForNewCheck() {
   if (!IsUnknown() || GetEntriesCurrentTime() <= arrival_time_) co_return false;
   Scheduler& scheduler = adapter_.scheduler;

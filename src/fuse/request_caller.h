@@ -6,6 +6,7 @@
 #include <fuse_lowlevel.h>
 
 #include <optional>
+#include <vector>
 
 #include "client/credentials.h"
 #include "fuse/adapter.h"
@@ -22,6 +23,10 @@ class RequestCaller final : public KernelCaller {
   void AddCheckedNode(NodeId node_id) { node_ids_.push_back(node_id); }
   // Adds a name that the request removes, replaces or moves.
   void AddCheckedEntry(const NodeLocation& location) { locations_.push_back(location); }
+  // The directories that the kernel may have found at the name that the request removes or replaces.
+  void SetTargetDirectories(std::vector<FileId> file_ids) { target_directory_ids_ = std::move(file_ids); }
+  // The argument of the latest call of AllowsDisplacement.
+  FileId GetDisplacedId() const { return displaced_id_; }
   // A WRITE request says whether the caller has CAP_FSETID.
   void SetKeepsSetidBits(bool keeps_setid_bits) { keeps_setid_bits_ = keeps_setid_bits; }
 
@@ -30,6 +35,7 @@ class RequestCaller final : public KernelCaller {
   bool WasCheckedAgainst(const Permissions& permissions) override;
   bool ReliesOnKernelCheck() override;
   bool ReliesOnEntryCheck(FileId file_id) override;
+  bool AllowsDisplacement(FileId displaced_id) override;
 
   // True if a check has needed the groups or capabilities of a thread that /proc does not show.
   bool IsUnknown() const { return has_read_thread_ && !thread_; }
@@ -47,6 +53,8 @@ class RequestCaller final : public KernelCaller {
   TimePoint arrival_time_;
   absl::InlinedVector<NodeId, 2> node_ids_;
   absl::InlinedVector<NodeLocation, 2> locations_;
+  std::vector<FileId> target_directory_ids_;
+  FileId displaced_id_ = 0;
   std::optional<bool> keeps_setid_bits_;
   bool has_read_thread_ = false;
   std::optional<ThreadCredentials> thread_;

@@ -93,4 +93,17 @@ bool IsThreadDying(pid_t thread_id) {
          (std::stoull(fields[kPendingSignalsIndex]) & (1U << (SIGKILL - 1U))) != 0;
 }
 
+SystemCall ReadSystemCall(pid_t thread_id) {
+  // Of /proc/PID/syscall: the number, six arguments, the stack pointer and the program counter. See proc(5).
+  constexpr size_t kStackPointerIndex = 7;
+  if (thread_id == 0 || !IsProcOfOwnNamespace()) return {};
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/syscall", thread_id)), line);
+  std::istringstream words(line);
+  const std::vector<std::string> fields{std::istream_iterator<std::string>(words), {}};
+  if (fields.size() <= kStackPointerIndex) return {.is_running = line == "running"};
+  if (std::stoull(fields[kStackPointerIndex], nullptr, 0) <= UINT32_MAX) return {};
+  return {.number = std::stoll(fields.front())};
+}
+
 }  // namespace mendfs::fuse

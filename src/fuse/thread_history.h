@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "base/scheduler.h"
 #include "fuse/node_table.h"
@@ -10,28 +11,40 @@
 
 namespace mendfs::fuse {
 
+struct LookupRecord {
+  NodeLocation location;
+  std::string name;
+  uint64_t parent_change_count = 0;  // At the start of the lookup. See NodeTable::GetChangeCount.
+  NodeLink link;                     // Empty unless the lookup has succeeded.
+};
+
 class ThreadHistory {
  public:
-  // A rename looks up its source, and then its target once or twice. Returns the link of the latest lookup of
-  // another location, or an empty one.
-  NodeLink StartLookup(const NodeLocation& location) {
-    if (location != latest_location_) previous_link_ = latest_link_;
-    latest_location_ = location;
-    latest_link_ = {};
-    return previous_link_;
+  // A rename looks up its source, and then its target once or twice. Returns the latest lookup of another
+  // location, or an empty one.
+  const LookupRecord& StartLookup(LookupRecord lookup) {
+    if (lookup.location != latest_lookup_.location) previous_lookup_ = std::move(latest_lookup_);
+    latest_lookup_ = std::move(lookup);
+    return previous_lookup_;
   }
 
   void FinishLookup(const NodeLink& link) {
-    latest_link_ = link;
+    latest_lookup_.link = link;
     retried_location_ = {};
+  }
+
+  // Returns null unless one of the two latest lookups was of `location`.
+  const LookupRecord* FindLookup(const NodeLocation& location) const {
+    if (latest_lookup_.location == location) return &latest_lookup_;
+    return previous_lookup_.location == location ? &previous_lookup_ : nullptr;
   }
 
   // A request on the node that the thread has just looked up shows that the lookup was not part of a rename.
   void RecordUse(NodeId node_id) {
-    if (latest_link_.node_id == node_id) ForgetLookups();
+    if (latest_lookup_.link.node_id == node_id) ForgetLookups();
   }
 
-  void ForgetLookups() { latest_link_ = previous_link_ = {}; }
+  void ForgetLookups() { latest_lookup_ = previous_lookup_ = {}; }
 
   // The kernel repeats a call once after ESTALE. Returns false if the thread's create is that repetition.
   bool TryRequestRetry(const NodeLocation& location) {
@@ -47,11 +60,12 @@ class ThreadHistory {
   std::shared_ptr<const Truncation> truncation;
   // Until then, a lookup continues the system call whose previous lookup was refused.
   TimePoint repeated_lookup_deadline = TimePoint::min();
+  // The target of the thread's previous RENAME or RMDIR, if that got ESTALE to make the kernel repeat it.
+  NodeLocation retried_target;
 
  private:
-  NodeLocation latest_location_;
-  NodeLink latest_link_;
-  NodeLink previous_link_;
+  LookupRecord latest_lookup_;
+  LookupRecord previous_lookup_;
   NodeLocation retried_location_;
 };
 

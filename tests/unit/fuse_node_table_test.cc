@@ -82,5 +82,26 @@ TEST(NodeTable, GivesEachForeignMoveAnAliasIfTheSourceOfARenameIsUnknown) {
   EXPECT_NE(nodes.AddReference(FindFile("c", NodeLink())), kFileId);
 }
 
+TEST(NodeTable, ListsEveryDirectoryThatTheKernelMayHoldAtALocation) {
+  NodeTable nodes;
+  const NodeLocation location{kRootNodeId, "current"};
+  nodes.AddReference(FindDirectory(location));
+  // The kernel may discard the result of this lookup.
+  nodes.AddReference(FindDirectory({kRootNodeId, "previous"}));
+  EXPECT_THAT(nodes.ListDirectories(location, std::nullopt), ElementsAre(kDirectoryId));
+  EXPECT_THAT(nodes.ListDirectories(location, 0), ElementsAre());
+  nodes.PinLinks(kDirectoryId);
+  EXPECT_THAT(nodes.ListDirectories(location, 0), ElementsAre(kDirectoryId));
+  nodes.DropReferences(kDirectoryId, 2);
+  EXPECT_THAT(nodes.ListDirectories(location, std::nullopt), ElementsAre());
+}
+
+TEST(NodeTable, GivesAPrivateAliasToNoOtherLookup) {
+  NodeTable nodes;
+  const NodeId alias_id = nodes.AddPrivateReference(kDirectoryId);
+  EXPECT_EQ(nodes.GetFileId(alias_id), kDirectoryId);
+  EXPECT_NE(nodes.AddReference(FindDirectory({kRootNodeId, "a"})), alias_id);
+}
+
 }  // namespace
 }  // namespace mendfs::fuse

@@ -1,0 +1,123 @@
+#include "fuse/name_races.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "client/commit.h"
+#include "client/entries.h"
+#include "client/settle.h"
+#include "fuse/thread_credentials.h"
+#include "rpc/retry.h"
+
+namespace mendfs::fuse {
+namespace {
+
+constexpr Duration kSystemCallPollInterval = 100us;
+
+#ifdef SYS_rename
+constexpr std::array<int64_t, 5> kNameChangeCalls{SYS_rename, SYS_renameat, SYS_renameat2, SYS_rmdir,
+                                                  SYS_unlinkat};
+#else
+constexpr std::array<int64_t, 3> kNameChangeCalls{SYS_renameat, SYS_renameat2, SYS_unlinkat};
+#endif
+
+// Returns whether the caller is in a rename or a removal, if /proc shows that.
+Task<std::optional<bool>> IsChangingName(Request& request) {
+  Scheduler& scheduler = request.adapter.scheduler;
+  const TimePoint deadline = scheduler.GetTime() + request.session.cluster.timing.permission_check_delay;
+  SystemCall call = ReadSystemCall(request.GetThreadId());
+  while (call.is_running && scheduler.GetTime() < deadline) {
+    co_await scheduler.Sleep(kSystemCallPollInterval);
+    call = ReadSystemCall(request.GetThreadId());
+  }
+  if (!call.number) co_return std::nullopt;
+  co_return std::ranges::count(kNameChangeCalls, *call.number) > 0;
+}
+
+const LookupRecord* FindOwnLookup(const Request& request, const NodeLocation& location) {
+  if (request.GetThreadId() == LeaseExport::kUnknownThreadId) return nullptr;
+  return request.GetThreadHistory().FindLookup(location);
+}
+
+// Only the guard shows a removal that has not been settled. Fails with EAGAIN after it has decided an intent.
+Task<Result<bool>> IsDirectoryRemoved(Session& session, FileId directory_id) {
+  const Key guard_key = MakeGuardKeys(directory_id).front();
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session.reader.Read(guard_key));
+  if (!guard->value.intent) co_return !guard->value.HasContent();
+  CO_RETURN_IF_ERROR(
+      co_await ResolveIntent(session, guard_key, *guard->value.intent, FencePolicy::kWaitForOwner));
+  co_return MakeError(EAGAIN);
+}
+
+// Fails with kIsDisplacementRefused if one of `directory_ids` still exists, apart from `displaced_id`.
+Task<Result<>> EraseRemovedDirectories(Session& session, std::vector<FileId>& directory_ids,
+                                       FileId displaced_id) {
+  for (const FileId file_id : std::vector(directory_ids)) {
+    if (file_id == displaced_id) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_removed, co_await RetryWhile(session.cluster, EAGAIN, [&] {
+                          return IsDirectoryRemoved(session, file_id);
+                        }));
+    if (!is_removed) co_return MakeError(kIsDisplacementRefused);
+    std::erase(directory_ids, file_id);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<bool> MayHideLostSource(Request& request, LookupRecord source, FoundLink found) {
+  const NodeTable& nodes = request.adapter.nodes;
+  if (request.GetThreadId() == LeaseExport::kUnknownThreadId ||
+      nodes.GetFileId(source.link.node_id) != found.file_id ||
+      nodes.GetChangeCount(source.location.parent_id) != source.parent_change_count)
+    co_return false;
+  const Key source_key = MakeEntryKey(nodes.GetFileId(source.location.parent_id), source.name);
+  if (!(co_await IsChangingName(request)).value_or(true)) co_return false;
+  if (source.link.link_id == found.link_id) co_return true;
+  const Result<std::optional<Link>> link = co_await ResolveEntry(request.session, source_key, {});
+  co_return !link || !*link || (*link)->id != source.link.link_id;
+}
+
+Task<bool> IsRetriedTarget(Request& request, NodeLocation location) {
+  if (request.GetThreadHistory().retried_target != location) co_return false;
+  co_return (co_await IsChangingName(request)).value_or(false);
+}
+
+NodeLink FindKernelLink(const Request& request, const NodeLocation& location) {
+  const NodeTable& nodes = request.adapter.nodes;
+  const LookupRecord* lookup = FindOwnLookup(request, location);
+  const bool is_current =
+      lookup != nullptr && nodes.GetChangeCount(location.parent_id) == lookup->parent_change_count;
+  return nodes.FindKernelLink(location, is_current ? lookup->link : NodeLink());
+}
+
+Task<Result<bool>> ChangeTarget(Request& request, NodeLocation target,
+                                absl::FunctionRef<Task<Result<>>()> change) {
+  NodeTable& nodes = request.adapter.nodes;
+  const LookupRecord* lookup = FindOwnLookup(request, target);
+  std::vector<FileId> directory_ids =
+      nodes.ListDirectories(target, lookup != nullptr ? std::optional(lookup->link.node_id) : std::nullopt);
+  request.GetThreadHistory().ForgetLookups();
+  const bool is_retry = std::exchange(request.GetThreadHistory().retried_target, {}) == target;
+  Result<> result;
+  // Each repetition has fewer directories.
+  while (result) {
+    request.caller.SetTargetDirectories(directory_ids);
+    result = co_await change();
+    if (!HasErrorCode(result, kIsDisplacementRefused)) co_return result.map([] { return true; });
+    result = MarkNotApplied(
+        co_await EraseRemovedDirectories(request.session, directory_ids, request.caller.GetDisplacedId()));
+  }
+  if (!HasErrorCode(result, kIsDisplacementRefused)) co_return tl::unexpected(result.error());
+  nodes.ForgetDirectories(target, request.caller.GetDisplacedId());
+  if (is_retry)
+    co_return MakeError(EBUSY, "other clients have moved the target directory twice during the call");
+  request.GetThreadHistory().retried_target = target;
+  fuse_reply_err(request.handle, ESTALE);
+  co_return false;
+}
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,181 @@
+"""Another mount or thread changes a name between the lookups of the kernel, or before its request."""
+
+import errno
+import mmap
+import multiprocessing
+import os
+import random
+import subprocess
+import threading
+import time
+from collections import Counter, deque
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import get_error_code, run_command
+from posix_support import expect_errno, open_descriptor, requires_shared_mappings
+
+RACE_SECONDS = 5
+# The mount caches the attributes of a file that has not changed for 2 s, so a stat then sends only a lookup.
+ATTRIBUTE_LEASE_DELAY_SECONDS = 2.5
+
+
+def generate_rounds():
+    deadline = time.monotonic() + RACE_SECONDS
+    index = 0
+    while time.monotonic() < deadline:
+        yield str(index := index + 1)
+
+
+def race_calls(first_call, second_call):
+    """Starts both calls within 1 ms of each other, and returns their errno values."""
+    barrier = threading.Barrier(2)
+
+    def run_call(call):
+        barrier.wait()
+        time.sleep(random.uniform(0, 0.001))
+        return get_error_code(call)
+
+    with ThreadPoolExecutor(2) as executor:
+        return list(executor.map(run_call, (first_call, second_call)))
+
+
+@pytest.mark.parametrize("operation", ["rename", "rmdir"])
+def test_directory_that_moves_away_from_the_target_stays_usable(mounts, operation):
+    for name in generate_rounds():
+        local, other = (mount / name for mount in mounts)
+        (other / "staging").mkdir(parents=True)
+        (other / "current").mkdir()
+        (other / "current/frame").touch()
+
+        def rotate_directory():
+            os.rename(other / "current", other / "previous")
+            if operation == "rmdir":
+                os.mkdir(other / "current")
+
+        descriptor = os.open(local / "current", os.O_RDONLY)
+        try:
+            code, other_code = race_calls({"rename": lambda: os.rename(local / "staging", local / "current"),
+                                           "rmdir": (local / "current").rmdir}[operation], rotate_directory)
+            assert code in (0, errno.ENOTEMPTY, errno.ENOENT) and other_code == 0
+            assert os.listdir(local / "previous") == os.listdir(descriptor) == ["frame"]
+        finally:
+            os.close(descriptor)
+
+
+def test_rename_onto_a_directory_that_keeps_moving_away_gives_no_transient_error(cluster):
+    local, other = cluster.mounts
+    stop_event = threading.Event()
+
+    def rotate_directories():
+        while not stop_event.is_set():
+            get_error_code((other / "current").mkdir)
+            os.rename(other / "current", other / f"previous-{time.monotonic_ns()}")
+
+    with ThreadPoolExecutor(1) as executor:
+        rotation = executor.submit(rotate_directories)
+        try:
+            for name in generate_rounds():
+                (local / name).mkdir()
+                os.rename(local / name, local / "current")
+        finally:
+            stop_event.set()
+        rotation.result()
+
+
+def test_only_one_rename_succeeds_if_the_winner_links_the_file_to_the_other_target(cluster):
+    local, other = cluster.mounts
+    for name in generate_rounds():
+        (other / name).touch()
+
+        def rename_and_link():
+            os.rename(other / name, other / f"{name}.owned")
+            os.link(other / f"{name}.owned", other / f"{name}.active")
+
+        codes = race_calls(lambda: os.rename(local / name, local / f"{name}.active"), rename_and_link)
+        assert sorted(codes) == [0, errno.ENOENT]
+
+
+def move_directories(mount, deadline):
+    """Returns the count of each errno."""
+    descriptors, codes = deque(), Counter()
+
+    def draw_path():
+        return f"{mount}/{random.choice(('queued', 'running'))}/{random.choice('abc')}"
+
+    def open_directory():
+        descriptors.append(os.open(draw_path(), os.O_RDONLY))
+        if len(descriptors) > 4:
+            os.close(descriptors.popleft())
+
+    calls = [open_directory, lambda: os.mkdir(draw_path())]
+    calls += 2 * [lambda: os.rename(draw_path(), draw_path())] + 3 * [lambda: os.stat(draw_path())]
+    while time.monotonic() < deadline:
+        codes[get_error_code(random.choice(calls))] += 1
+    return codes
+
+
+def test_moves_of_open_directories_on_one_mount_never_give_estale(cluster):
+    for name in ("queued", "running"):
+        (cluster.mounts[0] / name).mkdir()
+    with multiprocessing.Pool(6) as pool:
+        arguments = [(cluster.mounts[0], time.monotonic() + 4 * RACE_SECONDS)] * 6
+        codes = sum(pool.starmap(move_directories, arguments, 1), Counter())
+    assert codes[0] > 0 and set(codes) <= {0, errno.ENOENT, errno.EEXIST}
+
+
+def rename_after_lookup(source, destination, directory):
+    """The caller's next lookup, of `destination`, follows one of `source`, as in a rename."""
+    time.sleep(ATTRIBUTE_LEASE_DELAY_SECONDS)
+    for _ in range(2):
+        os.stat(source)
+    run_command("mv", f"{directory}/{source}", f"{directory}/{destination}")
+
+
+@pytest.fixture(params=["same_mount", "other_mount"])
+def renaming_mount(request, cluster, monkeypatch):
+    """The working directory is the root of the first mount."""
+    with monkeypatch.context() as context:
+        context.chdir(cluster.mounts[0])
+        yield cluster.mounts[request.param == "other_mount"]
+
+
+@requires_shared_mappings
+def test_mappings_share_pages_after_a_lookup_and_a_rename(renaming_mount):
+    (renaming_mount / "old").write_bytes(b"\0\0")
+    with open_descriptor("old") as descriptor, mmap.mmap(descriptor, 2) as mapping:
+        rename_after_lookup("old", "new", renaming_mount)
+        with open_descriptor("new") as second, mmap.mmap(second, 2) as second_mapping:
+            mapping[0], second_mapping[1] = 1, 1
+            assert mapping[:] == second_mapping[:] == b"\1\1"
+
+
+def test_fifo_stays_connected_after_a_lookup_and_a_rename(renaming_mount):
+    os.mkfifo("old")
+    with open(os.open("old", os.O_RDONLY | os.O_NONBLOCK), "rb"):
+        rename_after_lookup("old", "new", renaming_mount)
+        os.close(os.open("new", os.O_WRONLY | os.O_NONBLOCK))
+
+
+def test_open_directory_follows_a_lookup_and_a_rename(renaming_mount):
+    os.mkdir("old")
+    descriptor = os.open("old", os.O_RDONLY)
+    try:
+        rename_after_lookup("old", "new", renaming_mount)
+        os.stat("new")
+        assert os.readlink(f"/proc/self/fd/{descriptor}") == os.path.abspath("new")
+    finally:
+        os.close(descriptor)
+
+
+def test_running_binary_is_protected_after_a_lookup_and_a_rename(renaming_mount):
+    run_command("cp", "/bin/sleep", "old")
+    with subprocess.Popen([os.path.abspath("old"), "60"]) as process:
+        try:
+            os.chmod("old", 0o755)
+            run_command("mv", renaming_mount / "old", renaming_mount / "new")
+            with expect_errno(errno.ETXTBSY):
+                os.open("new", os.O_WRONLY | os.O_TRUNC)
+        finally:
+            process.kill()
