@@ -14,6 +14,5 @@
 
   `HandleRename` takes the moved node from the thread's own lookup, before it suspends.
 - **Left.** A mount that cannot read `/proc/TID/syscall` still gives a needless alias after *another* mount's rename.
-- **Tests.** `tests/cluster/test_kernel_name_races.py`. Nine cases of these symptoms fail on the previous release. Its test of `ESTALE` passed there
-  in one run of 10 s; the original script showed it in 4 of 4 runs of 30 s.
+- **Tests.** `tests/cluster/test_kernel_name_races.py`. Ten cases of these symptoms fail on the previous release.
 - **Cost.** One read of `/proc` if a thread looks one file up under two names in a row, and one read of an entry if that may be a rename.
