@@ -16,7 +16,7 @@ struct FormatClusterArguments {
   std::filesystem::path output_directory;
   std::vector<std::string> servers;
   std::vector<std::string> spares;
-  bool encryption = false;
+  bool encryption = true;
 };
 
 struct FailureDomain {
@@ -114,7 +114,8 @@ void AddFormatCommand(CLI::App& app) {
   cluster.add_option("--spare", arguments->spares, "A spare server; may be repeated")
       ->type_name("HOST:PORT[=FAILURE_DOMAIN]")
       ->allow_extra_args(false);
-  cluster.add_flag("--encryption", arguments->encryption, "Encrypt all traffic, not only the handshake");
+  cluster.add_flag("--encryption,!--no-encryption", arguments->encryption,
+                   "Encrypt all traffic, the default, or only the handshake");
   SetAction(cluster, [arguments] { return FormatCluster(*arguments); });
 
   const auto selection = std::make_shared<ServerSelection>();

@@ -60,7 +60,8 @@ Result<> LocalCluster::Create(const std::filesystem::path& directory, size_t set
                      directory.string());
   }
   ASSIGN_OR_RETURN(const auto addresses, AllocateLoopbackAddresses(set_count * kReplicaCount + spare_count));
-  Config config{.replace_after = replace_after};
+  // Nobody is on the path between loopback addresses.
+  Config config{.encryption = false, .replace_after = replace_after};
   config.cluster_map.set_addresses.resize(set_count);
   config.cluster_map.spare_addresses.resize(spare_count);
   for (size_t index = 0; index < addresses.size(); ++index) {

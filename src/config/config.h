@@ -29,9 +29,9 @@ struct Config {
   std::vector<ServerConfig> servers;
   std::filesystem::path client_key_file = "client.key";
   std::filesystem::path admin_key_file = "admin.key";
-  // Keeps all traffic in TLS. Off because that triples the CPU time of a 1 MiB message; turn it on unless the
-  // network is trusted. See journal/transport-encryption.md.
-  bool encryption = false;
+  // Keeps all traffic in TLS. That triples the CPU time of a 1 MiB message, but without it whoever is on the
+  // network path can change the traffic. See journal/transport-encryption.md.
+  bool encryption = true;
   Duration replace_after = Timing().replace_after;  // The file holds whole seconds.
   // The file holds memory_bytes, capacity_bytes and scrub_bytes_per_second.
   StoreOptions store;

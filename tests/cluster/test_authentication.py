@@ -10,7 +10,7 @@ from contextlib import ExitStack, suppress
 import pytest
 
 from frames import find_damaged_frames, publish_frames
-from local_cluster import run_mendfs
+from local_cluster import MENDFS_BINARY, run_command, run_mendfs
 
 pytestmark = pytest.mark.sanitized
 
@@ -81,3 +81,19 @@ def test_unauthenticated_connections_leave_descriptors_to_the_store(cluster):
         descriptors = os.listdir(f"/proc/{cluster.get_process_id('server', 0)}/fd")
         assert len(descriptors) <= descriptor_limit / 2
         check_all_servers_serve(cluster)
+
+
+@pytest.mark.parametrize("options, is_encrypted", [([], True), (["--no-encryption"], False)])
+def test_new_cluster_is_encrypted_by_default(work_directory, options, is_encrypted):
+    run_mendfs("format", "cluster", work_directory, *options, "127.0.0.2:1", "127.0.0.3:1", "127.0.0.4:1")
+    assert f"encryption = {str(is_encrypted).lower()}" in (work_directory / "cluster.toml").read_text()
+
+
+def test_configuration_without_the_key_encrypts_traffic(start_cluster, work_directory):
+    cluster = start_cluster(1, 0)
+    config = cluster.config.with_name("default.toml")
+    config.write_text(cluster.config.read_text().replace("encryption = false\n", ""))
+    for path, is_readable in ((cluster.config, True), (config, False)):
+        trace = run_command("strace", "-f", "-s", 10000, "-e", "trace=sendto,sendmsg", MENDFS_BINARY, "put",
+                            "/dev/null", "/confidential", "--config", path).stderr
+        assert ("confidential" in trace) == is_readable
