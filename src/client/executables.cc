@@ -4,6 +4,7 @@
 
 #include "client/operations.h"
 #include "rpc/call.h"
+#include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
@@ -16,29 +17,40 @@ constexpr int kPollsPerReportDelay = 20;
 FileId MakeExecutionMarker(FileId file_id) { return file_id | MakeFileId(0, 2, 0); }
 FileId MakeWriterMarker(FileId file_id) { return file_id | MakeFileId(0, 4, 0); }
 
-// Without a quorum the answer is false, and the reads or writes that follow fail instead.
-Task<bool> IsReportedByOtherClient(Session& session, FileId marker) {
+Task<Result<bool>> IsReportedByOtherClient(Session& session, FileId marker) {
   ReplicaSet& set = session.cluster.GetSetOfKey(MakeInodeKey(marker));
-  Call call(set, CountOtherUsersRequest{session.proposer.GetId(), marker});
-  co_await call.GatherQuorum({.order = set.OrderVoters()});
-  co_return std::ranges::any_of(call.replies, [](const auto& count) { return count.value_or(0) > 0; });
+  Retry retry(session.cluster);
+  do {
+    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+    Call call(set, CountOtherUsersRequest{session.proposer.GetId(), marker});
+    if (co_await call.GatherQuorum({.order = set.OrderVoters()}))
+      co_return std::ranges::any_of(call.replies, [](const auto& count) { return count.value_or(0) > 0; });
+  } while (co_await retry.BackOff());
+  co_return set.MakeNoQuorumError();
 }
 
 Task<Result<>> WaitUntilUnreported(Session& session, FileId marker, std::string_view use) {
   const Duration report_delay = session.open_files.GetMaxReportDelay();
   const TimePoint deadline = session.scheduler.GetTime() + 2 * report_delay;
-  while (co_await IsReportedByOtherClient(session, marker)) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const bool is_reported, co_await IsReportedByOtherClient(session, marker));
+    if (!is_reported) co_return {};
     if (session.scheduler.GetTime() >= deadline)
       co_return MakeError(ETXTBSY, "another client is {} the file", use);
     co_await session.scheduler.Sleep(report_delay / kPollsPerReportDelay);
   }
-  co_return {};
 }
 
-Task<ExecutableUse> ReportMarker(Session& session, FileId marker) {
+Task<Result<ExecutableUse>> ReportMarker(Session& session, FileId marker) {
+  ReplicaSet& set = session.cluster.GetSetOfKey(MakeInodeKey(marker));
   const ExecutableUse use = session.KeepOpen(marker, ReportMode::kMarker);
-  co_await session.open_files.WaitUntilReported(marker);
-  co_return use;
+  Retry retry(session.cluster);
+  do {
+    co_await session.open_files.WaitUntilReported(marker);
+    if (session.open_files.IsReported(marker)) co_return use;
+    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+  } while (co_await retry.BackOff());
+  co_return set.MakeNoQuorumError();
 }
 
 }  // namespace
@@ -47,18 +59,30 @@ Task<Result<ExecutableUse>> StartExecuting(Session& session, FileId file_id) {
   // The kernel closes a script before its interpreter starts, and a marker would outlast that.
   CO_ASSIGN_OR_RETURN(const Buffer prefix, co_await Read(session, file_id, 0, kScriptPrefix.size()));
   ExecutableUse use;
-  if (prefix.GetView() != kScriptPrefix) use = co_await ReportMarker(session, MakeExecutionMarker(file_id));
+  if (prefix.GetView() != kScriptPrefix) {
+    CO_ASSIGN_OR_RETURN(use, co_await ReportMarker(session, MakeExecutionMarker(file_id)));
+  }
   CO_RETURN_IF_ERROR(co_await WaitUntilUnreported(session, MakeWriterMarker(file_id), "writing"));
   co_return use;
 }
 
 Task<Result<ExecutableUse>> StartWriting(Session& session, FileId file_id) {
-  // A writer that waits must not delay or fail further executions, so it reports its marker only afterwards.
-  CO_RETURN_IF_ERROR(co_await CheckNotExecuted(session, file_id));
-  const ExecutableUse use = co_await ReportMarker(session, MakeWriterMarker(file_id));
-  if (co_await IsReportedByOtherClient(session, MakeExecutionMarker(file_id)))
-    co_return MakeError(ETXTBSY, "another client has started to execute the file");
-  co_return use;
+  const Duration report_delay = session.open_files.GetMaxReportDelay();
+  const TimePoint deadline = session.scheduler.GetTime() + 2 * report_delay;
+  while (true) {
+    // A writer that waits must not delay or fail further executions, so it reports its marker only
+    // afterwards.
+    CO_RETURN_IF_ERROR(co_await CheckNotExecuted(session, file_id));
+    CO_ASSIGN_OR_RETURN(ExecutableUse use, co_await ReportMarker(session, MakeWriterMarker(file_id)));
+    CO_ASSIGN_OR_RETURN(const bool is_executed,
+                        co_await IsReportedByOtherClient(session, MakeExecutionMarker(file_id)));
+    if (!is_executed) co_return use;
+    // A rebuilt replica can still have a marker whose removal the first check has seen.
+    if (session.scheduler.GetTime() >= deadline)
+      co_return MakeError(ETXTBSY, "another client has started to execute the file");
+    use.reset();
+    co_await session.scheduler.Sleep(report_delay / kPollsPerReportDelay);
+  }
 }
 
 Task<Result<>> CheckNotExecuted(Session& session, FileId file_id) {

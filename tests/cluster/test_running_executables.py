@@ -3,11 +3,15 @@
 import errno
 import os
 import shutil
+import signal
 import subprocess
+import threading
 import time
+from functools import partial
 
 import pytest
 
+from local_cluster import get_error_code, run_command, run_until_exit
 from posix_support import expect_errno, open_descriptor
 
 
@@ -65,3 +69,38 @@ def test_a_running_script_can_be_changed(views):
     with start_shell(views[1] / "script") as process:
         os.truncate(views[0] / "script", 0)
         process.communicate(b"\n")
+
+
+def test_an_outage_lets_nobody_open_a_running_executable_for_writing(start_cluster):
+    cluster = start_cluster(mount_options="outage_timeout=120")
+    runner_path, writer_path = (mount / "program" for mount in cluster.mounts)
+    shutil.copy("/bin/bash", runner_path)
+    with start_shell(runner_path, "-c", "echo started; read line") as process:
+        time.sleep(3)  # The file becomes old enough for a lease.
+        server_ids = cluster.list_process_ids()[:3]
+        resume_timer = threading.Timer(10, cluster.control_server, ["resume", 0, 1, 2])
+        for _ in range(5):
+            os.stat(writer_path)
+        for server_id in server_ids:
+            os.kill(server_id, signal.SIGSTOP)
+        resume_timer.start()
+        error_code = get_error_code(lambda: os.close(os.open(writer_path, os.O_WRONLY)))
+        resume_timer.join()
+        process.communicate(b"\n")
+    assert error_code == errno.ETXTBSY
+
+
+def test_a_finished_executable_can_be_opened_for_writing_during_rebuilds(cluster):
+    def run_and_open(stop_event, name):
+        runner_path, writer_path = (mount / name for mount in cluster.mounts)
+        run_command("cp", "/bin/true", writer_path)
+        while not stop_event.is_set():
+            # Separate processes, because a child of another thread would inherit the descriptor.
+            run_command(runner_path)
+            run_command("sh", "-c", ': >>"$0"', writer_path)
+
+    with run_until_exit([partial(run_and_open, name=f"program{index}") for index in range(12)]):
+        for index in range(6):
+            with cluster.kill_temporarily(index % 3):
+                cluster.control_server("wipe", index % 3)
+            cluster.wait_for_heal()
