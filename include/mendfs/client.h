@@ -36,12 +36,14 @@ struct ClientOptions {
   // Operations that take longer are logged with their rounds, to stderr or to the spdlog logger "mendfs". 0
   // logs none.
   std::chrono::milliseconds slow_call_threshold{0};
-  // Turn it off in a virtual machine that may be paused, whose clock then stops, so that an expired lease
-  // appears valid. Every lookup and read then asks a quorum.
+  // Without leases, every lookup and read asks a quorum. See also is_never_paused.
   bool uses_leases = true;
   // An operation on a replica set without a quorum waits this long for it, from 0 to a year. With 0 it is
   // refused within seconds.
   std::chrono::milliseconds outage_timeout{0};
+  // A virtual machine uses leases only with this, because a pause stops its clock, so that an expired lease
+  // appears valid. Set it in a guest that is never paused, saved or migrated.
+  bool is_never_paused = false;
 };
 
 // An open file of one client. Copies share it, and it is closed by Close or with its last copy. It stays

@@ -1,12 +1,16 @@
 #include "cli/command_client.h"
 
+#include "runtime/clock_pause.h"
+
 namespace mendfs {
 
 Result<std::unique_ptr<CommandClient>> CommandClient::Connect(const std::filesystem::path& config_path,
                                                               Role role) {
   ASSIGN_OR_RETURN(Config config, LoadConfig(config_path));
   ASSIGN_OR_RETURN(NetworkOptions options, config.MakeNetworkOptions(role));
-  return std::make_unique<CommandClient>(std::move(config), std::move(options));
+  auto client = std::make_unique<CommandClient>(std::move(config), std::move(options));
+  if (CanClockPauseAlone(client->config.cluster_map)) client->session.reader.DisableLeases();
+  return client;
 }
 
 std::optional<Result<>> CommandClient::RunWithTimeout(Task<Result<>> task,

@@ -74,9 +74,14 @@ Task<Result<>> ApplyToListedName(FileClient& client, Location location,
 
 Task<Result<std::string>> ResolveDestination(FileClient& client, const std::string& path,
                                              const std::string& name) {
-  CO_ASSIGN_OR_RETURN(const Location target,
-                      co_await ResolvePath(client.session, client.credentials, path, /*follows_last=*/true));
-  const Result<DirectoryEntry> entry = co_await LookUpEntry(client.session, client.credentials, target);
+  const Result<Location> target =
+      co_await ResolvePath(client.session, client.credentials, path, /*follows_last=*/true);
+  // A symbolic link that leads nowhere is replaced. Any other cause recurs when the caller resolves the path.
+  if (!path.ends_with('/') &&
+      (HasErrorCode(target, ENOENT) || HasErrorCode(target, ENOTDIR) || HasErrorCode(target, ELOOP)))
+    co_return path;
+  CO_RETURN_IF_ERROR(target);
+  const Result<DirectoryEntry> entry = co_await LookUpEntry(client.session, client.credentials, *target);
   if (entry && S_ISDIR(entry->type)) co_return path + "/" + name;
   if (!entry && entry.error().code != ENOENT) co_return tl::unexpected(entry.error());
   if (path.ends_with('/')) co_return MakeError(entry ? ENOTDIR : ENOENT);

@@ -1,8 +1,10 @@
 #include "cli/local_destination.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <linux/openat2.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -49,10 +51,23 @@ Result<> CheckReplaceable(const LocalLocation& location, const struct stat& stat
       faccessat(location.directory.GetDescriptor(), location.name.c_str(), W_OK, AT_EACCESS), location.name);
 }
 
+// With an ACL, the group bits of the mode are its mask. The new file may also have inherited another ACL.
+Result<> CopyAccessControlList(const LocalLocation& location, const LocalFile& file) {
+  constexpr const char* kName = "system.posix_acl_access";
+  std::string value(XATTR_SIZE_MAX, '\0');
+  const std::string path = GetDescriptorPath(location.directory) + "/" + location.name;
+  const ssize_t size = lgetxattr(path.c_str(), kName, value.data(), value.size());
+  if (size >= 0) return file.CheckCall(fsetxattr(file.GetDescriptor(), kName, value.data(), size, 0));
+  if (errno == ENODATA) fremovexattr(file.GetDescriptor(), kName);
+  return {};
+}
+
 // Only root can keep another user's ownership. Another group must not inherit the permissions of the old one.
-Result<> CopyOwnerAndPermissions(const struct stat& status, const LocalFile& file) {
+Result<> CopyOwnerAndPermissions(const LocalLocation& location, const struct stat& status,
+                                 const LocalFile& file) {
   const bool keeps_group = fchown(file.GetDescriptor(), status.st_uid, status.st_gid) == 0 ||
                            fchown(file.GetDescriptor(), -1, status.st_gid) == 0;
+  RETURN_IF_ERROR(CopyAccessControlList(location, file));
   const mode_t permissions = status.st_mode & (keeps_group ? ACCESSPERMS : S_IRWXU | S_IRWXO);
   const Result<> changed = file.CheckCall(fchmod(file.GetDescriptor(), permissions));
   // A file system without modes, such as FAT, refuses.
@@ -111,7 +126,7 @@ Result<std::shared_ptr<PendingFile>> PendingFile::Create(LocalLocation location,
   if (existing) RETURN_IF_ERROR(CheckReplaceable(location, *existing, source));
   auto pending = std::make_shared<PendingFile>(std::move(location));
   RETURN_IF_ERROR(pending->OpenTemporaryFile(existing ? S_IRUSR | S_IWUSR : source.mode & ACCESSPERMS));
-  if (existing) RETURN_IF_ERROR(CopyOwnerAndPermissions(*existing, pending->file_));
+  if (existing) RETURN_IF_ERROR(CopyOwnerAndPermissions(pending->location_, *existing, pending->file_));
   return pending;
 }
 

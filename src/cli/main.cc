@@ -1,8 +1,6 @@
 // The mendfs executable: process-wide setup and command dispatch.
 #include <fcntl.h>
 #include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -10,6 +8,7 @@
 #include <cstdio>
 
 #include "cli/command.h"
+#include "cli/log_sinks.h"
 
 namespace {
 
@@ -43,7 +42,7 @@ int main(int argc, char** argv) {
   ReserveStandardDescriptors();
   RaiseDescriptorLimit();
   std::signal(SIGPIPE, SIG_IGN);
-  spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_color_sink_mt>()};
+  mendfs::LogToStandardError();
   spdlog::cfg::load_env_levels();
 
   CLI::App app("A replicated file system that repairs itself while clients keep writing.", "mendfs");

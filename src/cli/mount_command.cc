@@ -1,6 +1,6 @@
 // mendfs mount.
 #include <fcntl.h>
-#include <spdlog/sinks/syslog_sink.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,6 +11,7 @@
 
 #include "allocator/background_thread.h"
 #include "cli/command.h"
+#include "cli/log_sinks.h"
 #include "cluster/timing.h"
 #include "fuse/mount.h"
 
@@ -49,11 +50,26 @@ Result<> ExtractOwnOptions(MountOptions& options) {
   options.allows_unavailable = std::erase(options.fuse_options, "allow_unavailable") > 0;
   options.buffers_writes = std::erase(options.fuse_options, "buffered_writes") > 0;
   options.uses_leases = std::erase(options.fuse_options, "no_leases") == 0;
+  options.is_never_paused = std::erase(options.fuse_options, "never_paused") > 0;
   return ExtractOutageTimeout(options);
 }
 
-// Leaves the caller's terminal, working directory and standard streams, and reports that on `ready_pipe`.
-void DetachFromCaller(int ready_pipe) {
+// Those above the standard streams. The descriptors of this program are close-on-exec.
+std::vector<int> ListInheritedDescriptors() {
+  std::vector<int> descriptors;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    const int descriptor = std::stoi(entry.path().filename());
+    if (descriptor > STDERR_FILENO) descriptors.push_back(descriptor);
+  }
+  // The iterator's own descriptor is closed now.
+  std::erase_if(descriptors, [](int descriptor) { return fcntl(descriptor, F_GETFD) != 0; });
+  return descriptors;
+}
+
+// Leaves the caller's terminal, working directory and descriptors, and reports that on `ready_pipe`.
+void DetachFromCaller(int ready_pipe, const std::vector<int>& inherited_descriptors) {
+  for (const int descriptor : inherited_descriptors) close(descriptor);
   setsid();
   MENDFS_CHECK(chdir("/") == 0);
   const int null_device = open("/dev/null", O_RDWR | O_CLOEXEC);
@@ -68,6 +84,7 @@ void DetachFromCaller(int ready_pipe) {
 Result<> MountInBackground(MountOptions options) {
   options.config_path = absolute(options.config_path);
   options.mount_point = absolute(options.mount_point);
+  const std::vector<int> inherited_descriptors = ListInheritedDescriptors();
   std::array<int, 2> ready_pipe{};
   if (pipe2(ready_pipe.data(), O_CLOEXEC) != 0) return MakeError(errno, "cannot create a pipe");
   const pid_t child_id = fork();
@@ -75,9 +92,14 @@ Result<> MountInBackground(MountOptions options) {
   if (child_id == 0) {
     close(ready_pipe[0]);
     RestartAllocatorThread();
-    spdlog::default_logger()->sinks().push_back(
-        std::make_shared<spdlog::sinks::syslog_sink_mt>("mendfs", LOG_PID, LOG_DAEMON, false));
-    options.on_mounted = [&] { DetachFromCaller(ready_pipe[1]); };
+    constexpr size_t kMaxEarlyLineCount = 64;
+    const auto early_lines = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(kMaxEarlyLineCount);
+    spdlog::default_logger()->sinks().push_back(early_lines);
+    options.on_mounted = [&] {
+      LogToSyslog();
+      for (const auto& line : early_lines->last_raw()) spdlog::log(line.level, line.payload);
+      DetachFromCaller(ready_pipe[1], inherited_descriptors);
+    };
     return RunMount(options);
   }
   close(ready_pipe[1]);

@@ -32,6 +32,11 @@ std::string EscapeName(std::string_view name) {
   return quoted.size() == name.size() + 2 ? std::string(name) : quoted;
 }
 
+bool IsStandardErrorWritable() {
+  pollfd output{STDERR_FILENO, POLLOUT};
+  return poll(&output, 1, 0) == 1 && output.revents == POLLOUT;
+}
+
 ProgressLine::ProgressLine() : is_terminal_(isatty(STDERR_FILENO) == 1) {}
 
 ProgressLine::~ProgressLine() {
@@ -39,8 +44,7 @@ ProgressLine::~ProgressLine() {
 }
 
 void ProgressLine::Draw(std::string_view text) const {
-  // A stopped terminal or a full pipe would block the caller's event loop.
-  if (pollfd output{STDERR_FILENO, POLLOUT}; poll(&output, 1, 0) != 1 || output.revents != POLLOUT) return;
+  if (!IsStandardErrorWritable()) return;
   std::fputs(fmt::format("{}{}", text, is_terminal_ ? "\x1b[K\r" : "\n").c_str(), stderr);
 }
 

@@ -15,13 +15,14 @@ struct MountOptions {
   std::filesystem::path config_path;
   std::filesystem::path mount_point;
   // Mount even if the root's replica set does not answer. It is off because a wrong address then gives only a
-  // warning. Turn it on in /etc/fstab, so that a machine may boot before the servers. See
+  // warning. The helper for mount(8) turns it on, so that a machine may boot before the servers. See
   // journal/packaging.md.
   bool allows_unavailable = false;
   bool buffers_writes = false;  // See fuse::Adapter::buffers_writes.
-  // Turn it off in a virtual machine that may be paused: every lookup and read then asks a quorum. See
-  // journal/paused-virtual-machines.md.
-  bool uses_leases = true;
+  bool uses_leases = true;      // Without leases, every lookup and read asks a quorum.
+  // Lets a virtual machine use leases. It is off because a guest could then read old data after a pause. Turn
+  // it on for a guest that is never paused, saved or migrated. See journal/paused-virtual-machines.md.
+  bool is_never_paused = false;
   // See Timing::outage_timeout. It is zero because the refusal tells a program of the outage at once. Set it
   // where jobs should outlast one. See journal/outage-wait.md.
   std::chrono::seconds outage_timeout{};

@@ -8,6 +8,7 @@
 
 #include "client/detached_task.h"
 #include "client/reachability_reporter.h"
+#include "runtime/clock_pause.h"
 #include "runtime/host_name.h"
 
 namespace mendfs {
@@ -43,7 +44,9 @@ std::shared_ptr<ClientSession> ClientSession::Create(std::shared_ptr<ClientThrea
   auto self = std::make_shared<ClientSession>(std::move(thread), options);
   const Timing timing{.outage_timeout = std::clamp<std::chrono::milliseconds>(options.outage_timeout, 0ms,
                                                                               kMaxOutageTimeout)};
-  self->Dispatch([self, timing, reports_reachability, uses_leases = options.uses_leases] {
+  const bool uses_leases =
+      options.uses_leases && (options.is_never_paused || !CanClockPauseAlone(self->thread_->GetClusterMap()));
+  self->Dispatch([self, timing, reports_reachability, uses_leases] {
     Session& session = self->session_.emplace(self->loop_, self->thread_->GetNetwork(),
                                               self->thread_->GetClusterMap(), timing);
     if (!uses_leases) session.reader.DisableLeases();

@@ -183,11 +183,18 @@ Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& conte
       const HostAddresses host_addresses,
       co_await context.resolver.Resolve(parsed_address.host, context.options.resolution_timeout));
   Error last_error;
-  for (const asio::ip::address& host_address : host_addresses) {
+  size_t& next_index = context.next_address_indexes[address];
+  const size_t first_index = next_index;
+  for (size_t count = 0; count < host_addresses.size() && (count == 0 || context.loop.GetTime() < deadline);
+       ++count) {
+    const size_t index = (first_index + count) % host_addresses.size();
+    next_index = index + 1;  // An address that drops packets takes the whole attempt.
     Result<Tcp::socket> socket =
-        co_await ConnectSocket(context, {host_address, parsed_address.port}, deadline, options);
-    if (socket)
+        co_await ConnectSocket(context, {host_addresses[index], parsed_address.port}, deadline, options);
+    if (socket) {
+      next_index = index;
       co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, expected, deadline);
+    }
     last_error = std::move(socket.error());
   }
   co_return tl::unexpected(last_error);

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <map>
+#include <string>
 #include <utility>
 
 #include "base/task.h"
@@ -56,6 +58,8 @@ struct TransportContext {
   TlsContext tls;
   HandshakeThrottle throttle;
   HostResolver resolver;
+  // By HOST:PORT: the index of the host's address at which the next connection attempt starts.
+  std::map<std::string, size_t> next_address_indexes;
   // Receives for every connection, so that an idle one holds no buffer.
   std::array<char, 64 * 1024> receive_buffer;
 };

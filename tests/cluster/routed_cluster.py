@@ -24,7 +24,7 @@ class RoutedCluster(ExitStack):
     """
 
     def __init__(self, directory: Path, set_count: int = 1, mount_count: int = 1, mtu: int = 1500,
-                 mount_options: str = "rw") -> None:
+                 mount_options: str = "rw", is_never_paused: bool = True) -> None:
         super().__init__()
         self.directory = directory
         self.config = directory / "cluster.toml"
@@ -35,7 +35,7 @@ class RoutedCluster(ExitStack):
         self.addresses = {host: f"10.44.{100 + index}.2" for index, host in enumerate(hosts)}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._mtu = mtu
-        self._mount_options = mount_options
+        self._mount_options = mount_options + (",never_paused" if is_never_paused else "")
         self._namespace_prefix = f"mendfs-test-{uuid.uuid4().hex[:8]}-"
 
     def start(self) -> None:

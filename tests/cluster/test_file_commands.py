@@ -5,6 +5,7 @@ import mmap
 import os
 import signal
 import stat
+import struct
 import subprocess
 import time
 from contextlib import contextmanager
@@ -180,3 +181,25 @@ def test_commands_outlast_unusable_standard_streams(cluster):
                     "locate /frame >/dev/full"):
         assert run_shell(f"mendfs {command}") == 1, command
     assert (cluster.mounts[0] / "frame").stat().st_size == 2 * MIB
+
+
+@pytest.mark.parametrize("target", ["/mnt/farm/frame", "latest"])
+def test_mv_replaces_a_link_that_leads_nowhere(cluster, target):
+    mount = cluster.mounts[0]
+    (mount / "frame").write_text("content")
+    (mount / "latest").symlink_to(target)
+    run_on_cluster(cluster, "mv", "/frame", "/latest")
+    assert os.listdir(mount) == ["latest"] and (mount / "latest").read_text() == "content"
+
+
+def test_get_keeps_the_acl_of_a_replaced_file(cluster, work_directory):
+    # Version 2, and the tag, permissions and id of the owner, user 1234, the group, the mask and others.
+    entries = [(0x01, 6, -1), (0x02, 6, 1234), (0x04, 0, -1), (0x10, 6, -1), (0x20, 0, -1)]
+    access_list = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    (cluster.mounts[0] / "frame").write_text("new")
+    destination = work_directory / "frame"
+    destination.write_text("old")
+    os.setxattr(destination, "system.posix_acl_access", access_list)
+    run_on_cluster(cluster, "get", "/frame", destination)
+    assert destination.read_text() == "new"
+    assert os.getxattr(destination, "system.posix_acl_access") == access_list

@@ -54,6 +54,21 @@ def test_commands_work_with_impaired_nameservers(start_routed_cluster, delays_se
         run_command(*make_command("status"))
 
 
+def test_second_address_is_used_if_the_first_drops_packets(start_routed_cluster):
+    cluster = start_routed_cluster()
+    text, hosts_path = cluster.config.read_text(), cluster.directory / "hosts"
+    cluster.drop_packets(["c0"])
+    for server in cluster.servers:
+        text = text.replace(cluster.addresses[server], f"{server}.test")
+    config = cluster.config.with_name("names.toml")
+    config.write_text(text)
+    hosts_path.write_text("".join(f"{cluster.addresses[host]} {server}.test\n"
+                                  for server in cluster.servers for host in ("c0", server)))
+    run_command(*cluster.make_command(
+        "admin", "unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', hosts_path,
+        "env", "RESOLV_MULTI=on", MENDFS_BINARY, "put", __file__, "/shot", "--config", config))
+
+
 def test_errors_name_dns(start_routed_cluster):
     cluster = start_routed_cluster(mount_count=0)
     with run_nameservers(cluster, [SILENT_SECONDS]) as make_command:

@@ -6,6 +6,7 @@ import re
 import pytest
 
 import local_cluster
+from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs
 
 
@@ -79,6 +80,63 @@ def test_remount_keeps_the_other_options(package_root, packaged_cluster, work_di
         findmnt --noheadings --output VFS-OPTIONS "$1"
         """, mount_point, fstab)
     assert result.stdout.split() == ["ro,nosuid,nodev,noatime", "rw,nosuid,nodev,noatime"]
+
+
+def test_fstab_mount_outlasts_a_boot_before_the_servers(package_root, packaged_cluster, work_directory):
+    mount_point = work_directory / "mount"
+    mount_point.mkdir()
+    packaged_cluster.control_server("kill", 0, 1, 2, 3, 4, 5)
+    result = run_in_overlay(package_root, """
+        mount -t mendfs -o _netdev,strictatime,nosymfollow "$1" "$2"
+        trap 'umount "$2"' EXIT
+        findmnt --noheadings --output VFS-OPTIONS "$2"
+        """, packaged_cluster.config, mount_point)
+    assert {"nosuid", "nodev", "nosymfollow"} <= set(result.stdout.strip().split(","))
+
+
+@expect_failure("a failed mount leaves the local directory writable")
+def test_failed_mount_leaves_no_writable_directory(package_root, work_directory):
+    mount_point = work_directory / "mount"
+    mount_point.mkdir()
+    run_in_overlay(package_root, '! mount -t mendfs "$1" "$2"; touch "$2/frame" || true',
+                   work_directory / "absent.toml", mount_point)
+    check_promise(os.listdir(mount_point) == [], "the frame is on the local disk")
+
+
+@expect_failure("mount(8) resolves the link, and relative paths then start at its target")
+def test_mount_helper_finds_the_key_beside_a_linked_configuration(package_root, packaged_cluster,
+                                                                  work_directory):
+    mount_point = work_directory / "mount"
+    mount_point.mkdir()
+    packaged_cluster.config.symlink_to(packaged_cluster.config.rename(work_directory / "managed.toml"))
+    run_mendfs("ls", "--config", packaged_cluster.config)
+    output = run_in_overlay(package_root, 'mount -t mendfs "$1" "$2" && umount "$2" || echo failed',
+                            packaged_cluster.config, mount_point)
+    check_promise(output.stdout == "", output.stderr)
+
+
+@expect_failure("mount(8) does not pass suid and dev to the helper")
+def test_mount_helper_applies_suid_and_dev(package_root, packaged_cluster, work_directory):
+    mount_point = work_directory / "mount"
+    mount_point.mkdir()
+    options = run_in_overlay(package_root, """
+        mount -t mendfs -o suid,dev "$1" "$2"
+        trap 'umount "$2"' EXIT
+        findmnt --noheadings --output VFS-OPTIONS "$2"
+        """, packaged_cluster.config, mount_point).stdout
+    check_promise("nosuid" not in options and "nodev" not in options, options)
+
+
+@expect_failure("the kernel ignores the mount's own options in a remount")
+def test_remount_refuses_an_option_that_it_cannot_apply(package_root, packaged_cluster, work_directory):
+    mount_point = work_directory / "mount"
+    mount_point.mkdir()
+    output = run_in_overlay(package_root, """
+        mount -t mendfs "$1" "$2"
+        trap 'umount "$2"' EXIT
+        mount -o remount,outage_timeout=60 "$2" || echo refused
+        """, packaged_cluster.config, mount_point).stdout
+    check_promise(output == "refused\n", "the remount exits with 0, and changes nothing")
 
 
 def test_mount_in_another_namespace_with_user_options(package_root, packaged_cluster, work_directory):

@@ -1,9 +1,13 @@
 """A mount whose clock stops while it is paused, as in a virtual machine."""
 
+import errno
 import os
 import signal
 import struct
 import time
+from pathlib import Path
+
+import pytest
 
 from local_cluster import MENDFS_BINARY, kill_processes, run_command, wait_until
 
@@ -44,3 +48,35 @@ def test_mount_without_leases_is_current_after_a_pause(start_cluster, work_direc
         file.write(struct.pack("qq", 0, time.monotonic_ns() - pause_time))
     os.kill(process_id, signal.SIGCONT)
     assert observe_tree(guest) == ("newer", 5, True, 3)
+
+
+@pytest.mark.skipif("hypervisor" not in Path("/proc/cpuinfo").read_text(), reason="needs a virtual machine")
+def test_guest_reads_no_old_data_after_a_pause_by_default(start_routed_cluster, work_directory):
+    cluster = start_routed_cluster(mount_count=2, is_never_paused=False)
+    guest, other = cluster.mounts
+    skew_path = work_directory / "skew"
+    skew_path.write_bytes(struct.pack("qq", 0, 0))
+    cluster.kill_process("c0")
+    cluster.start_process("c0", ["env", f"LD_PRELOAD={MENDFS_BINARY.with_name('libskewed_clock.so')}",
+                                 f"CLOCK_SKEW_FILE={skew_path}"])
+    wait_until(guest.is_mount, "the mount")
+    (other / "frame").write_text("old")
+    time.sleep(2.5)  # The file becomes old enough for a lease.
+    with open(guest / "frame", "rb", buffering=0) as file:
+        for _ in range(50):
+            assert os.pread(file.fileno(), 3, 0) == b"old"
+        cluster.processes["c0"].send_signal(signal.SIGSTOP)
+        pause_time = time.monotonic_ns()
+        try:
+            cluster.drop_packets(["c0"])
+            (other / "frame").write_text("new")
+            with skew_path.open("r+b") as skew_file:
+                skew_file.write(struct.pack("qq", 0, time.monotonic_ns() - pause_time))
+        finally:
+            cluster.processes["c0"].send_signal(signal.SIGCONT)
+        try:
+            with pytest.raises(OSError) as raised:
+                os.pread(file.fileno(), 3, 0)
+            assert raised.value.errno == errno.EIO
+        finally:
+            cluster.set_rules()

@@ -25,13 +25,14 @@ std::optional<Client> global_client;
 void PublishWithGlobalClient(const char* config_path) {
   global_client.emplace(Client::Connect(config_path, {.shutdown_timeout = std::chrono::minutes(1)}).value());
   MENDFS_CHECK(global_client->Stat("/").Wait());
-  global_client->PublishFile("/frame", std::string(kMaxAtomicBytes, 'x')).Start([](auto /*result*/) {});
+  global_client->PublishFile("/frame", std::string(kMaxAtomicBytes, 'x')).Start([](const auto& /*result*/) {
+  });
 }
 
 void ExitBesidePublish(const char* config_path) {
   const Client client = Client::Connect(config_path).value();
   MENDFS_CHECK(client.Stat("/").Wait());
-  client.PublishFile("/frame", std::string(kMaxAtomicBytes, 'x')).Start([](auto /*result*/) {});
+  client.PublishFile("/frame", std::string(kMaxAtomicBytes, 'x')).Start([](const auto& /*result*/) {});
   std::exit(0);  // NOLINT(concurrency-mt-unsafe): the scenario.
 }
 

@@ -1,0 +1,96 @@
+"""A mount outlasts the job that started it, and the reader of its log."""
+
+import fcntl
+import os
+import signal
+import socket
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from local_cluster import MENDFS_BINARY, run_command, wait_until
+
+
+@pytest.fixture
+def mount_point(work_directory):
+    path = work_directory / "mount"
+    path.mkdir()
+    yield path
+    run_command("umount", "--lazy", path, check=False)
+
+
+def test_signal_to_the_job_leaves_its_background_mount(cluster, mount_point):
+    script = '"$0" mount --config "$1" "$2"; echo mounted; sleep 100'
+    with subprocess.Popen(["sh", "-ec", script, MENDFS_BINARY, cluster.config, mount_point],
+                          stdout=subprocess.PIPE, start_new_session=True) as job:
+        assert job.stdout.readline() == b"mounted\n"
+        os.killpg(job.pid, signal.SIGKILL)
+    time.sleep(2)
+    (mount_point / "frame").write_text("content")
+    assert (cluster.mounts[0] / "frame").read_text() == "content"
+
+
+def test_mount_returns_without_standard_streams(cluster, mount_point):
+    run_command("sh", "-c", 'exec "$0" mount --config "$1" "$2" <&- >&- 2>&-', MENDFS_BINARY, cluster.config,
+                mount_point, timeout_seconds=60)
+    assert mount_point.is_mount()
+
+
+def test_mount_keeps_no_lock_of_its_caller(cluster, work_directory, mount_point):
+    lock_path = work_directory / "lock"
+    run_command("flock", lock_path, MENDFS_BINARY, "mount", "--config", cluster.config, mount_point)
+    run_command("flock", "--nonblock", lock_path, "true")
+
+
+def start_writer(cluster, mount_point):
+    """The mount logs the killed server after about a second."""
+    cluster.control_server("kill", 2)
+    return subprocess.Popen(["sh", "-ec", 'for n in $(seq 30); do echo $n >"$0"; sleep 0.2; done',
+                             mount_point / "frame"])
+
+
+def test_full_pipe_of_the_log_blocks_no_call(cluster, mount_point):
+    read_end, write_end = os.pipe()
+    os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
+    with subprocess.Popen([MENDFS_BINARY, "mount", "--foreground", "--config", cluster.config, mount_point],
+                          stderr=write_end) as mount:
+        try:
+            wait_until(mount_point.is_mount, "the mount")
+            assert start_writer(cluster, mount_point).wait(90) == 0
+        finally:
+            mount.kill()
+            os.close(read_end)
+            os.close(write_end)
+
+
+def test_stalled_syslog_daemon_blocks_no_call(cluster, work_directory, mount_point):
+    """The mount runs in a mount namespace whose /dev/log is a socket of the test."""
+    devices = work_directory / "devices"
+    devices.mkdir()
+    for name in ("fuse", "null", "urandom"):
+        (devices / name).touch()
+    script = """for name in fuse null urandom; do mount --bind /dev/$name "$3/$name"; done
+        mount --rbind "$3" /dev; "$0" mount --config "$1" "$2"; echo mounted; read line; umount -l "$2" """
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as daemon:
+        daemon.bind(str(devices / "log"))
+        with subprocess.Popen(["unshare", "--mount", "sh", "-ec", script, MENDFS_BINARY, cluster.config,
+                               mount_point, devices],
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+            assert shell.stdout.readline() == b"mounted\n"
+            for _ in range(100):  # Each sender has a buffer limit of its own.
+                with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as sender:
+                    with suppress(BlockingIOError):
+                        for _ in range(10000):
+                            sender.sendto(b"<30>other: message", str(devices / "log"))
+            try:
+                assert start_writer(cluster, Path(f"/proc/{shell.pid}/root{mount_point}")).wait(90) == 0
+                daemon.settimeout(60)
+                while b"mendfs" not in daemon.recv(65536):
+                    pass
+            finally:
+                daemon.close()
+                shell.communicate(b"\n")
+    assert (cluster.mounts[0] / "frame").read_text() == "30\n"
