@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <span>
 
 #include "admin/heal_summary.h"
 #include "base/task_group.h"
@@ -10,35 +11,76 @@
 namespace mendfs {
 namespace {
 
-tl::unexpected<Error> MakeRefusal(const HealSummary& summary, size_t member_index, std::string_view reason) {
-  return MakeError(EBUSY, "set {} needs server {}, because {}", member_index / kReplicaCount,
-                   summary.servers[member_index].server_index, reason);
+// The stop of `server_index` is safe if its set needs neither it nor the member at `member_index`. The two
+// differ for a retired server.
+struct Stop {
+  size_t server_index = 0;
+  size_t member_index = 0;
+};
+
+tl::unexpected<Error> MakeRefusal(const Stop& stop, std::string_view reason) {
+  return MakeError(EBUSY, "set {} needs server {}, because {}", stop.member_index / kReplicaCount,
+                   stop.server_index, reason);
 }
 
-Result<> CheckPeersServe(const HealSummary& summary, size_t member_index) {
-  for (const size_t index : GetPeerServerIndexes(member_index)) {
+Result<> CheckPeersServe(const HealSummary& summary, const Stop& stop) {
+  for (const size_t index : GetPeerServerIndexes(stop.member_index)) {
     const ServerBacklog& peer = summary.servers[index];
-    if (!peer.IsVoting()) return MakeRefusal(summary, member_index, peer.DescribeState());
-    if (peer.probe_error) return MakeRefusal(summary, member_index, peer.DescribeProbeError());
-    if (peer.status->lost_key_count > 0) return MakeRefusal(summary, member_index, peer.DescribeLostKeys());
-    if (peer.status->is_full) {
-      return MakeRefusal(summary, member_index,
-                         fmt::format("the disk of server {} is full", peer.server_index));
-    }
+    if (!peer.IsVoting()) return MakeRefusal(stop, peer.DescribeState());
+    if (peer.probe_error) return MakeRefusal(stop, peer.DescribeProbeError());
+    if (peer.status->lost_key_count > 0) return MakeRefusal(stop, peer.DescribeLostKeys());
+    if (peer.status->is_full)
+      return MakeRefusal(stop, fmt::format("the disk of server {} is full", peer.server_index));
   }
   return {};
 }
 
-// `earlier` precedes the other evidence, and `later` follows it.
-Result<> CheckFinalState(const HealSummary& earlier, const HealSummary& later, size_t member_index) {
-  RETURN_IF_ERROR(CheckPeersServe(later, member_index));
-  for (const size_t index : GetPeerServerIndexes(member_index)) {
-    const ServerBacklog& peer = later.servers[index];
-    if (peer.client_failure) return MakeRefusal(later, member_index, peer.DescribeClientFailure(index));
-    if (!GetStatusPair(earlier, later, index)) {
-      return MakeRefusal(later, member_index,
-                         fmt::format("server {} has restarted during the check", peer.server_index));
+// A set needs its retired servers until two of its members hold everything. A server that reports no role
+// may have retired from any set that is incomplete.
+std::optional<Stop> FindStopOfRetiredServer(const HealSummary& summary, size_t server_index,
+                                            size_t set_index) {
+  const auto members = std::span(summary.servers).subspan(set_index * kReplicaCount, kReplicaCount);
+  const ServerStatus* status = summary.FindStatus(server_index);
+  const bool has_role = status != nullptr && (status->member_id || status->state == ReplicaState::kSpare);
+  if (has_role ? status->GetSetIndex() != set_index
+               : std::ranges::none_of(members, &ServerBacklog::NeedsRepair))
+    return std::nullopt;
+  const auto least_complete = std::ranges::max_element(members, {}, [](const ServerBacklog& member) {
+    return std::tuple(!member.IsVoting(), member.is_behind, member.bytes);
+  });
+  return Stop{server_index, set_index * kReplicaCount + (least_complete - members.begin())};
+}
+
+// Returns at most one stop for each set.
+Result<std::vector<Stop>> ListStops(const HealSummary& summary, const std::set<size_t>& server_indexes) {
+  std::vector<Stop> stops;
+  for (size_t set_index = 0; set_index < summary.sets.size(); ++set_index) {
+    std::optional<Stop> stop;
+    for (size_t index = set_index * kReplicaCount; index < (set_index + 1) * kReplicaCount; ++index) {
+      const size_t server_index = summary.servers[index].server_index;
+      if (!server_indexes.contains(server_index)) continue;
+      if (stop)
+        return MakeError(EBUSY, "servers {} and {} are both in set {}", stop->server_index, server_index,
+                         set_index);
+      stop = {server_index, index};
     }
+    for (const size_t server_index : server_indexes) {
+      if (!stop && !summary.FindMemberIndex(server_index))
+        stop = FindStopOfRetiredServer(summary, server_index, set_index);
+    }
+    if (stop) stops.push_back(*stop);
+  }
+  return stops;
+}
+
+// `earlier` precedes the other evidence, and `later` follows it.
+Result<> CheckFinalState(const HealSummary& earlier, const HealSummary& later, const Stop& stop) {
+  RETURN_IF_ERROR(CheckPeersServe(later, stop));
+  for (const size_t index : GetPeerServerIndexes(stop.member_index)) {
+    const ServerBacklog& peer = later.servers[index];
+    if (peer.client_failure) return MakeRefusal(stop, peer.DescribeClientFailure(index));
+    if (!GetStatusPair(earlier, later, index))
+      return MakeRefusal(stop, fmt::format("server {} has restarted during the check", peer.server_index));
   }
   return {};
 }
@@ -46,16 +88,16 @@ Result<> CheckFinalState(const HealSummary& earlier, const HealSummary& later, s
 // Gathers the evidence for the stop of one server.
 class StopCheck {
  public:
-  StopCheck(Session& session, const HealSummary& summary, size_t member_index, Duration repair_timeout)
-      : set_(session.cluster.GetSet(member_index / kReplicaCount)),
+  StopCheck(Session& session, const HealSummary& summary, Stop stop, Duration repair_timeout)
+      : set_(session.cluster.GetSet(stop.member_index / kReplicaCount)),
         summary_(summary),
-        member_index_(member_index),
+        stop_(stop),
         repair_timeout_(repair_timeout) {}
 
   Task<Result<>> Run() {
     TaskGroup steps(scheduler_);
     // The server itself may be the only one that some client still reaches.
-    if (summary_.servers[member_index_].IsVoting()) steps.Spawn(SurveyClients(member_index_));
+    if (summary_.servers[stop_.member_index].IsVoting()) steps.Spawn(SurveyClients(stop_.member_index));
     for (const size_t index : peer_indexes_) steps.Spawn(SurveyClients(index));
     steps.Spawn(WaitForCopies());
     Result<> result = co_await steps.Join();
@@ -73,8 +115,7 @@ class StopCheck {
     if (outcome) co_return {};
     if (outcome.error() == Status::kForbidden) co_return MakeError(EACCES, "check-stop needs the admin key");
     co_return MakeRefusal(
-        summary_, member_index_,
-        fmt::format("server {} has not surveyed its clients", summary_.servers[index].server_index));
+        stop_, fmt::format("server {} has not surveyed its clients", summary_.servers[index].server_index));
   }
 
   Task<Result<>> ProbeDisk(size_t index) {
@@ -83,12 +124,11 @@ class StopCheck {
     const Outcome<ServerStatus> status =
         co_await CallReplica(set_, index % kReplicaCount, ProbeDiskRequest{}, deadline);
     if (!status) {
-      co_return MakeRefusal(
-          summary_, member_index_,
-          fmt::format("server {} has not confirmed a disk write", summary_.servers[index].server_index));
+      co_return MakeRefusal(stop_, fmt::format("server {} has not confirmed a disk write",
+                                               summary_.servers[index].server_index));
     }
     const ServerBacklog peer{{.status = *status, .server_index = summary_.servers[index].server_index}};
-    if (!peer.IsVoting()) co_return MakeRefusal(summary_, member_index_, peer.DescribeState());
+    if (!peer.IsVoting()) co_return MakeRefusal(stop_, peer.DescribeState());
     co_return {};
   }
 
@@ -98,7 +138,7 @@ class StopCheck {
     // Every acknowledged record is on one of the peers, so they need only each other.
     TaskGroup barriers(scheduler_);
     for (const size_t index : peer_indexes_)
-      barriers.Spawn(PassBarrier(index, {HealStage::kRecords, member_index_ % kReplicaCount}, deadline));
+      barriers.Spawn(PassBarrier(index, {HealStage::kRecords, stop_.member_index % kReplicaCount}, deadline));
     CO_RETURN_IF_ERROR(co_await barriers.Join());
     // The other peer may be copying blobs for days, after a rebuild.
     const auto get_missing_blobs = [&](size_t index) {
@@ -113,7 +153,7 @@ class StopCheck {
     while (!co_await CallReplica(set_, index % kReplicaCount, request, deadline)) {
       if (scheduler_.GetTime() >= deadline) {
         co_return MakeError(EBUSY, "set {} is still being repaired after {} s; see `mendfs heal status`",
-                            member_index_ / kReplicaCount, repair_timeout_ / 1s);
+                            stop_.member_index / kReplicaCount, repair_timeout_ / 1s);
       }
       co_await scheduler_.Sleep(set_.GetTiming().digest_interval / 2);
     }
@@ -123,8 +163,8 @@ class StopCheck {
   ReplicaSet& set_;
   Scheduler& scheduler_ = set_.GetCluster().scheduler;
   const HealSummary& summary_;
-  size_t member_index_;
-  std::array<size_t, 2> peer_indexes_ = GetPeerServerIndexes(member_index_);
+  Stop stop_;
+  std::array<size_t, 2> peer_indexes_ = GetPeerServerIndexes(stop_.member_index);
   Duration repair_timeout_;
 };
 
@@ -134,29 +174,18 @@ Task<Result<>> CheckStop(Session& admin_session, Session& client_session, std::s
                          Duration repair_timeout) {
   CO_ASSIGN_OR_RETURN(const HealSummary admin_summary, co_await FetchHealSummary(admin_session));
   CO_ASSIGN_OR_RETURN(const HealSummary earlier, co_await FetchHealSummary(client_session));
-  // No set needs a spare or a retired server.
-  std::set<size_t> member_indexes;
-  for (size_t index = 0; index < earlier.servers.size(); ++index) {
-    if (server_indexes.contains(earlier.servers[index].server_index)) member_indexes.insert(index);
-  }
-  for (const size_t index : member_indexes) {
-    for (const size_t peer_index : GetPeerServerIndexes(index)) {
-      if (member_indexes.contains(peer_index)) {
-        co_return MakeError(EBUSY, "servers {} and {} are both in set {}",
-                            earlier.servers[index].server_index, earlier.servers[peer_index].server_index,
-                            index / kReplicaCount);
-      }
-    }
-    CO_RETURN_IF_ERROR(CheckPeersServe(earlier, index));
-    CO_RETURN_IF_ERROR(CheckPeersServe(admin_summary, index));
+  CO_ASSIGN_OR_RETURN(const std::vector<Stop> stops, ListStops(earlier, server_indexes));
+  for (const Stop& stop : stops) {
+    CO_RETURN_IF_ERROR(CheckPeersServe(earlier, stop));
+    CO_RETURN_IF_ERROR(CheckPeersServe(admin_summary, stop));
   }
   std::deque<StopCheck> checks;
   TaskGroup tasks(admin_session.scheduler);
-  for (const size_t index : member_indexes)
-    tasks.Spawn(checks.emplace_back(admin_session, earlier, index, repair_timeout).Run());
+  for (const Stop& stop : stops)
+    tasks.Spawn(checks.emplace_back(admin_session, earlier, stop, repair_timeout).Run());
   Result<> result = co_await tasks.Join();
   CO_ASSIGN_OR_RETURN(const HealSummary later, co_await FetchHealSummary(client_session));
-  for (const size_t index : member_indexes) CO_RETURN_IF_ERROR(CheckFinalState(earlier, later, index));
+  for (const Stop& stop : stops) CO_RETURN_IF_ERROR(CheckFinalState(earlier, later, stop));
   co_return result;
 }
 

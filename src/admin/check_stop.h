@@ -11,6 +11,7 @@ namespace mendfs {
 // - both remaining servers vote, have space and complete a disk write,
 // - they accept the client key, and no client has failed to reach them, and
 // - both hold every record, and one of them every blob, that was acknowledged before the call.
+// For a retired server, any two members of its former set count as the remaining ones.
 // Otherwise it fails with EBUSY and the reason. It waits up to `repair_timeout` for the last condition.
 // REQUIRES: the sessions hold the admin key and the client key, and the indexes are in range.
 Task<Result<>> CheckStop(Session& admin_session, Session& client_session, std::set<size_t> server_indexes,

@@ -54,10 +54,6 @@ std::optional<ClientFailure> FindClientFailure(std::span<const ServerBacklog> me
   return largest;
 }
 
-bool HasUsableStore(const ServerBacklog& server) {
-  return server.status && server.status->state <= ReplicaState::kVoting;
-}
-
 // Fills in the backlogs of one set's members.
 SetBacklog ComputeBacklogs(std::span<ServerBacklog> members, const Timing& timing) {
   uint64_t stored_records = 0;
@@ -76,7 +72,7 @@ SetBacklog ComputeBacklogs(std::span<ServerBacklog> members, const Timing& timin
   for (size_t index = 0; index < kReplicaCount; ++index) {
     ServerBacklog& member = members[index];
     member.is_backlog_known =
-        std::ranges::count_if(members, HasUsableStore) > (HasUsableStore(member) ? 1 : 0);
+        std::ranges::count_if(members, &ServerBacklog::HasUsableStore) > (member.HasUsableStore() ? 1 : 0);
     member.client_failure = FindClientFailure(members, index);
     if (member.IsVoting()) AssessBacklogAge(members, index, timing);
     if (member.status) {
@@ -209,8 +205,23 @@ std::string DescribeClients(const ClientFailure& failure) {
 }
 
 std::optional<size_t> HealSummary::FindMemberIndex(size_t server_index) const {
-  const auto server = std::ranges::find(servers, server_index, &ServerBacklog::server_index);
-  return server == servers.end() ? std::nullopt : std::optional<size_t>(server - servers.begin());
+  std::optional<size_t> member_index;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    // The initial membership is only assumed for a set of which no server has answered.
+    if (servers[index].server_index == server_index &&
+        (!member_index || sets[index / kReplicaCount].voting_count > 0))
+      member_index = index;
+  }
+  return member_index;
+}
+
+const ServerStatus* HealSummary::FindStatus(size_t server_index) const {
+  for (const auto* reports : {&servers, &spares}) {
+    for (const ServerBacklog& server : *reports) {
+      if (server.server_index == server_index && server.status) return &*server.status;
+    }
+  }
+  return nullptr;
 }
 
 size_t HealSummary::CountFreeSpares() const {

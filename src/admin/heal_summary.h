@@ -37,6 +37,7 @@ struct ServerBacklog : ServerReport {
   HealRate rate;                     // Set by ComputeRates.
 
   bool IsVoting() const { return status && status->state == ReplicaState::kVoting; }
+  bool HasUsableStore() const { return status && status->state <= ReplicaState::kVoting; }
   bool NeedsRepair() const { return !IsVoting() || is_behind; }
   uint32_t CountFailingClients() const { return client_failure ? client_failure->client_count : 0; }
   std::string_view GetStateName() const;
@@ -72,6 +73,8 @@ struct HealSummary {
 
   bool AreAllVoting() const { return voting_count == servers.size(); }
   std::optional<size_t> FindMemberIndex(size_t server_index) const;
+  // Returns null if the server has not answered, in whatever role.
+  const ServerStatus* FindStatus(size_t server_index) const;
   // Those that can replace a member of any set now.
   size_t CountFreeSpares() const;
   // So many members have been silent at once that some spare replaces only dead disks.

@@ -1,4 +1,5 @@
-// Repairs the invalid registers that no path reaches: allocators, and keys with an invalid name or slot.
+// Repairs the registers that no path reaches: counters that are invalid or too low, and keys with an invalid
+// name or slot.
 #pragma once
 
 #include "admin/repair_tree.h"

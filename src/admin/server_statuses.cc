@@ -13,9 +13,6 @@
 namespace mendfs {
 namespace {
 
-// Each pass may reveal further members.
-constexpr int kMaxPassCount = 4;
-
 // Behind a saturated link a handshake and a request take seconds, and a new client has no estimate of that.
 bool HasPromptMember(ReplicaSet& set) {
   for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -55,8 +52,8 @@ class ReportCollector {
   }
 
   Task<ClusterReports> Collect() {
-    for (int pass_count = 0; pass_count < kMaxPassCount && StartPass(); ++pass_count)
-      co_await calls_.WaitForAll();
+    // Each pass may reveal further members.
+    while (StartPass()) co_await calls_.WaitForAll();
     for (auto& [server_index, report] : spares_) {
       if (std::ranges::count(reports_.members, server_index, &ServerReport::server_index) == 0)
         reports_.spares.push_back(std::move(report));
@@ -65,7 +62,8 @@ class ReportCollector {
   }
 
  private:
-  // Returns false if every server has been asked in its present role.
+  // Returns false if every server has been asked in its present role. Servers outside the sets are asked
+  // without a member index.
   bool StartPass() {
     ClusterClient& cluster = session_.cluster;
     bool has_asked = false;
@@ -74,9 +72,11 @@ class ReportCollector {
       ReplicaSet& set = cluster.GetSet(index / kReplicaCount);
       const size_t server_index = set.GetMembership().members[index % kReplicaCount].server_index;
       const std::string& address = set.GetChannel(index % kReplicaCount).GetAddress();
-      member_servers.insert(server_index);
       ServerReport& report = reports_.members[index];
-      if (report.address == address) continue;
+      const bool was_asked = report.address == address && report.server_index == server_index;
+      // A server at another member index refuses the set's connection, but may know the set's members.
+      if (!was_asked || !HasErrorCode(report.status, ESTALE)) member_servers.insert(server_index);
+      if (was_asked) continue;
       report = {.address = address, .server_index = server_index};
       calls_.Spawn(StoreStatus(AskMember(session_, index), report));
       has_asked = true;

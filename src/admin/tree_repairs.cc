@@ -25,6 +25,12 @@ bool HoldsLink(const Snapshot& entry, const Link& link) {
   return !entry.value.intent && IsSameLink(entry.value.GetEntry().link, link);
 }
 
+// A rename reads its source, so the logical clocks order the two names. Replica formats 1 and 2 have none.
+bool IsNewerName(const Entry& entry, const Entry& other) {
+  if (entry.GetLinkClock() == 0 || other.GetLinkClock() == 0) return entry.change_time > other.change_time;
+  return entry.GetLinkClock() > other.GetLinkClock();
+}
+
 }  // namespace
 
 bool TreeRepairs::ReportProblem(const ListedFile& file, std::string_view problem) const {
@@ -138,8 +144,7 @@ Task<Result<>> TreeRepairs::RemoveDuplicateName(ListedFile& kept, ListedFile oth
     if (!other.link.IsDirectory()) kept = std::move(other);
     co_return {};
   }
-  if (!other.link.IsDirectory() &&
-      other_entry->value.GetEntry().change_time > kept_entry->value.GetEntry().change_time)
+  if (!other.link.IsDirectory() && IsNewerName(other_entry->value.GetEntry(), kept_entry->value.GetEntry()))
     std::swap(kept, other);
   if (!ReportProblem(other, fmt::format("a lost rename left this name besides {}", kept.path))) co_return {};
   co_return co_await RemoveName(other);

@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "cli/option_rules.h"
+
 namespace mendfs {
 namespace {
 
@@ -18,6 +20,7 @@ CommandRegistration::CommandRegistration(AddCommandFunction add_command) {
 
 void AddRegisteredCommands(CLI::App& app) {
   for (const AddCommandFunction add_command : GetRegistry()) add_command(app);
+  AddOptionRules(app);
 }
 
 void SetAction(CLI::App& command, std::function<Result<>()> action) {

@@ -1,7 +1,11 @@
 #include "cli/server_directory.h"
 
 #include <fcntl.h>
+#include <linux/securebits.h>
 #include <spdlog/spdlog.h>
+#include <sys/fsuid.h>
+#include <sys/prctl.h>
+#include <unistd.h>
 
 #include "cli/local_file.h"
 #include "disk/file.h"
@@ -24,7 +28,20 @@ Result<> RestrictToOwner(const LocalFile& parent, const std::string& name) {
 
 }  // namespace
 
+void CreateFilesAsOwner(const std::filesystem::path& directory) {
+  struct stat status{};
+  if (geteuid() != 0 ||
+      (stat((directory / kVolumeName).c_str(), &status) != 0 && stat(directory.c_str(), &status) != 0) ||
+      status.st_uid == 0)
+    return;
+  // Keeps root's access to the ancestors of the directory. Without it, the process has the server's access.
+  prctl(PR_SET_SECUREBITS, prctl(PR_GET_SECUREBITS) | SECBIT_NO_SETUID_FIXUP);
+  setfsgid(status.st_gid);
+  setfsuid(status.st_uid);
+}
+
 Result<> PrepareServerDirectory(const std::filesystem::path& directory) {
+  CreateFilesAsOwner(directory);
   const Result<LocalFile> existing = LocalFile::OpenArgument(directory, O_PATH | O_DIRECTORY);
   if (!existing) return CreateDirectories((absolute(directory) / "").parent_path().parent_path());
   for (const std::string_view name : {kVolumeName, kSetAsideName}) {

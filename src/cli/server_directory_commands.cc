@@ -1,4 +1,7 @@
 // mendfs server adopt, mendfs server recover.
+#include <ranges>
+#include <span>
+
 #include "admin/heal_summary.h"
 #include "cli/command_client.h"
 #include "cli/server_directory.h"
@@ -6,6 +9,7 @@
 #include "cli/server_subcommands.h"
 #include "cli/terminal.h"
 #include "disk/posix_disk.h"
+#include "disk/read_only_disk.h"
 #include "replica/audit_table.h"
 #include "replica/identity.h"
 #include "replica/lost_keys.h"
@@ -21,13 +25,16 @@ struct RecoverArguments {
   bool accepts_data_loss = false;
 };
 
-// Opens the replica of a stopped server, applies `change`, and waits until that is durable.
-Result<> ChangeStore(const SelectedServer& server,
-                     const std::function<Result<>(Store&, Scheduler&)>& change) {
-  const auto no_replica = MakeError(ENOENT, "{} holds no replica", server.directory.string());
-  if (!exists(server.directory / kVolumeName)) return no_replica;
+enum class StoreAccess : uint8_t { kReadOnly, kReadWrite };
+
+// Opens the store of a stopped server, calls `use_store`, and waits until its changes are durable.
+Result<> UseStore(const SelectedServer& server, StoreAccess access,
+                  const std::function<Result<>(Store&, Scheduler&)>& use_store) {
+  if (!exists(server.directory / kVolumeName))
+    return MakeError(ENOENT, "{} holds no replica", server.directory.string());
 
   const PrivateUmask private_umask;
+  CreateFilesAsOwner(server.directory);
   StoreOptions options = server.config.store;
   options.scrub_bytes_per_second = 0;
   EventLoop loop;
@@ -36,14 +43,16 @@ Result<> ChangeStore(const SelectedServer& server,
     failure = error;
     loop.Stop();
   };
-  PosixDisk disk(loop, server.directory);
+  const std::unique_ptr<Disk> disk = access == StoreAccess::kReadOnly
+                                         ? MakeReadOnlyDisk(loop, server.directory)
+                                         : std::make_unique<PosixDisk>(loop, server.directory);
   // Opening the store already adopts it, or discards its corrupt tail.
-  RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerLabels(disk, server.node_options)));
-  RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerOfUnusableStore(disk, server.node_options)));
+  RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerLabels(*disk, server.node_options)));
+  RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerOfUnusableStore(*disk, server.node_options)));
   ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(
-                                         loop, disk, options, {[](std::string_view) {}, handle_failure})));
-  if (store->GetRowCount(Table::kMetadata) == 0) return no_replica;
-  RETURN_IF_ERROR(change(*store, loop));
+                                         loop, *disk, options, {[](std::string_view) {}, handle_failure})));
+  // The store of a spare that has never joined a set is empty.
+  if (store->GetRowCount(Table::kMetadata) > 0) RETURN_IF_ERROR(use_store(*store, loop));
   if (!loop.RunUntilStopped(store->WaitUntilDurable(store->GetPosition()))) return tl::unexpected(failure);
   return {};
 }
@@ -52,28 +61,42 @@ Result<> AdoptDirectory(const ServerSelection& selection) {
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(selection));
   server.config.store.adopts_copy = true;
   RETURN_IF_ERROR(server.config.MakeNetworkOptions(Role::kAdmin));
-  RETURN_IF_ERROR(ChangeStore(
-      server, [&](Store& store, Scheduler&) { return ForgetStoredAddresses(store, server.node_options); }));
+  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
+    return AdoptReplica(scheduler, store, server.node_options);
+  }));
   fmt::print("Adopted {} as server {}.\n", server.directory.string(), selection.server_index);
   return {};
 }
 
-Result<> CheckPeersAreLost(const ServerSelection& selection) {
-  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(selection.config_path));
-  ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
-  // A stopped spare that has joined a set appears in no report if both of its peers are down.
-  const std::optional<size_t> member_index = summary.FindMemberIndex(selection.server_index);
-  if (!member_index) return {};
-  for (const size_t index : GetPeerServerIndexes(*member_index)) {
-    const Result<ServerStatus>& status = summary.servers[index].status;
-    if (!status || status->state > ReplicaState::kVoting) continue;
+Result<> CheckPeersAreLost(const HealSummary& summary, size_t member_index, size_t server_index) {
+  const size_t first_index = member_index - member_index % kReplicaCount;
+  for (const ServerBacklog& member : std::span(summary.servers).subspan(first_index, kReplicaCount)) {
+    if (member.server_index == server_index || !member.HasUsableStore()) continue;
     return MakeError(EBUSY, "server {} has a usable replica, so the set needs no recovery; start server {}",
-                     summary.servers[index].server_index, selection.server_index);
-  }
-  if (summary.servers[*member_index].status) {
-    return MakeError(EBUSY, "server {} is running; stop it first", selection.server_index);
+                     member.server_index, server_index);
   }
   return {};
+}
+
+// A server that has died does not know of its replacement, so only its store names the set to examine.
+Result<> CheckSetIsLost(const HealSummary& summary, const ReplicaMetadata& metadata) {
+  RETURN_IF_ERROR(CheckPeersAreLost(summary, metadata.member_index, metadata.server_index));
+  const ServerBacklog& reported = summary.servers[metadata.member_index];
+  const size_t stored_index = metadata.membership.members[metadata.member_index % kReplicaCount].server_index;
+  // Without any answer, the report only assumes the initial membership.
+  const bool is_reported = std::ranges::any_of(
+      std::views::iota(size_t{0}, summary.servers.size() + summary.spares.size()), [&](size_t index) {
+        const ServerStatus* status = summary.FindStatus(index);
+        return status != nullptr && status->GetSetIndex() == metadata.member_index / kReplicaCount &&
+               status->membership.epoch > metadata.membership.epoch;
+      });
+  const size_t successor_index = is_reported ? reported.server_index : stored_index;
+  if (successor_index == metadata.server_index || summary.FindStatus(successor_index) != nullptr) return {};
+  return MakeError(
+      EBUSY,
+      "server {0} has been replaced by server {1}, which does not answer and may have a newer replica; "
+      "start server {1}, on an empty directory if its disk is lost",
+      metadata.server_index, successor_index);
 }
 
 std::array<size_t, 2> GetPeerServers(const ReplicaMetadata& metadata) {
@@ -97,33 +120,55 @@ void DescribeLoss(Store& store, const ReplicaMetadata& metadata) {
       FormatBytes(AuditTable::GetTotals(store).file_bytes));
 }
 
+Result<> CheckLossIsAccepted(const RecoverArguments& arguments) {
+  if (arguments.accepts_data_loss) return {};
+  return MakeError(ECANCELED, "nothing was changed; add --accept-data-loss to proceed");
+}
+
 Result<> RecoverKeys(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(arguments.selection));
-  return ChangeStore(server, [&](Store& store, Scheduler&) -> Result<> {
-    LostKeys lost_keys(store);
-    for (const LostKey& lost : lost_keys.List()) fmt::print("{}\n", FormatKey(lost.key));
-    fmt::print("Server {} has {} lost keys.\n", arguments.selection.server_index, lost_keys.GetCount());
-    if (lost_keys.GetCount() == 0) return {};
-    if (!arguments.accepts_data_loss)
-      return MakeError(ECANCELED, "nothing was changed; add --accept-data-loss to proceed");
-    lost_keys.AcceptLoss();
-    fmt::print(
-        "Start the server, which then takes them from a peer. Run `mendfs repair` and `mendfs fsck`.\n");
+  std::vector<LostKey> lost_keys;
+  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadOnly, [&](Store& store, Scheduler&) -> Result<> {
+    lost_keys = LostKeys(store).List();
     return {};
-  });
+  }));
+  for (const LostKey& lost : lost_keys) fmt::print("{}\n", FormatKey(lost.key));
+  fmt::print("Server {} has {} lost keys.\n", arguments.selection.server_index, lost_keys.size());
+  if (lost_keys.empty()) return {};
+  RETURN_IF_ERROR(CheckLossIsAccepted(arguments));
+  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [](Store& store, Scheduler&) -> Result<> {
+    LostKeys(store).AcceptLoss();
+    return {};
+  }));
+  fmt::print("Start the server, which then takes them from a peer. Run `mendfs repair` and `mendfs fsck`.\n");
+  return {};
+}
+
+Result<HealSummary> FetchSummary(const std::filesystem::path& config_path) {
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(config_path));
+  return client->FetchSummary();
 }
 
 Result<> RecoverSet(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(arguments.selection));
   server.config.store.discards_corrupt_tail = arguments.accepts_data_loss;
   const size_t index = arguments.selection.server_index;
-  RETURN_IF_ERROR(CheckPeersAreLost(arguments.selection));
+  ASSIGN_OR_RETURN(const HealSummary summary, FetchSummary(arguments.selection.config_path));
+  if (const std::optional<size_t> member_index = summary.FindMemberIndex(index))
+    RETURN_IF_ERROR(CheckPeersAreLost(summary, *member_index, index));
+  if (summary.FindStatus(index) != nullptr)
+    return MakeError(EBUSY, "server {} is running; stop it first", index);
   ReplicaMetadata metadata;
-  RETURN_IF_ERROR(ChangeStore(server, [&](Store& store, Scheduler& scheduler) -> Result<> {
+  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadOnly, [&](Store& store, Scheduler&) -> Result<> {
     ASSIGN_OR_RETURN(metadata, LoadMetadata(store, server.config.cluster_map, index));
+    RETURN_IF_ERROR(CheckSurvivor(store, metadata));
+    RETURN_IF_ERROR(CheckSetIsLost(summary, metadata));
     DescribeLoss(store, metadata);
-    if (!arguments.accepts_data_loss)
-      return MakeError(ECANCELED, "nothing was changed; add --accept-data-loss to proceed");
+    return {};
+  }));
+  if (!metadata.member_id) return MakeError(ENOENT, "{} holds no replica", server.directory.string());
+  RETURN_IF_ERROR(CheckLossIsAccepted(arguments));
+  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
     return DeclareSoleSurvivor(scheduler, store, server.node_options);
   }));
   const auto [first_peer, second_peer] = GetPeerServers(metadata);

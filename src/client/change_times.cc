@@ -35,6 +35,13 @@ void AdvanceChangeTime(const Session& session, Inode& inode, const Receipt& rece
 void StampEntry(Session& session, Entry& entry) {
   entry.change_clock = std::max(entry.change_clock + 1, session.cluster.clock.Tick());
   entry.change_time = session.scheduler.GetWallTime();
+  entry.link_clock = 0;
+}
+
+void RestampEntry(Session& session, Entry& entry) {
+  const Clock link_clock = entry.link ? entry.GetLinkClock() : 0;
+  StampEntry(session, entry);
+  entry.link_clock = link_clock;
 }
 
 NameChange MakeSourceChange(const Key& source_key, Clock previous_clock, const Receipt& receipt) {

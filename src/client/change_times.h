@@ -16,6 +16,8 @@ void AdvanceChangeTime(const Session& session, Inode& inode, const Receipt& rece
 
 // Records a change of the entry's name at the current time.
 void StampEntry(Session& session, Entry& entry);
+// The same without a change of the link.
+void RestampEntry(Session& session, Entry& entry);
 // The change that a committed rename makes to its source, whose previous change had `previous_clock`.
 NameChange MakeSourceChange(const Key& source_key, Clock previous_clock, const Receipt& receipt);
 

@@ -12,6 +12,15 @@ constexpr uint64_t kBlockSize = 1U << 14U;
 
 }  // namespace
 
+tl::unexpected<Error> MakeReusedIdError(FileId file_id) {
+  return MakeError(kReusedIdCode, "file id {} is already in use; run `mendfs repair`", file_id);
+}
+
+IdBlock GetIdBlock(FileId file_id) {
+  const uint64_t index = file_id / MakeFileId(kBlockSize, 1, 0);
+  return {static_cast<Slot>(index % kAllocatorCount), index / kAllocatorCount};
+}
+
 Slot FileIdAllocator::ChooseFileSlot(Slot entry_slot) {
   if (cluster_.GetSetOfSlot(entry_slot).AcceptsNewFiles()) return entry_slot;
   const uint64_t first_slot = cluster_.scheduler.DrawRandom() % kSlotCount;

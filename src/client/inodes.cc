@@ -58,9 +58,11 @@ Task<Result<>> UpdateInodeInMode(Session& session, FileId file_id,
   LockFence evicted;
   const auto update = [&](Proposal& proposal) -> Result<> {
     // The first write of a new file materializes it in the same accept.
-    const LocalCreation* local =
-        proposal.GetValue().HasContent() ? nullptr : FindUnmaterialized(session, file_id);
-    if (local != nullptr && !S_ISDIR(local->creation.inode.mode) &&
+    const LocalCreation* local = FindUnmaterialized(session, file_id);
+    if (session.file_ids.IsReused(file_id) ||
+        (local != nullptr && HoldsOtherFile(proposal.GetValue(), local->creation)))
+      return MakeReusedIdError(file_id);
+    if (local != nullptr && !proposal.GetValue().HasContent() && !S_ISDIR(local->creation.inode.mode) &&
         proposal.GetValue().fence < local->creation.ballot.clock) {
       proposal.Modify().content = local->creation.inode;
     }
@@ -72,7 +74,7 @@ Task<Result<>> UpdateInodeInMode(Session& session, FileId file_id,
   };
   const bool was_unmaterialized = FindUnmaterialized(session, file_id) != nullptr;
   Result<> result = co_await session.proposer.Update(MakeInodeKey(file_id), update, mode);
-  if (was_unmaterialized && HasErrorCode(result, ESTALE)) {
+  if (was_unmaterialized && (HasErrorCode(result, ESTALE) || HasErrorCode(result, kReusedIdCode))) {
     CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
     result = co_await session.proposer.Update(MakeInodeKey(file_id), update);
   }

@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "client/change_times.h"
 #include "client/entries.h"
 #include "protocol/value_rules.h"
 #include "register/fifo_lock.h"
@@ -21,6 +22,22 @@ Inode GetInitialInode(const Creation& creation) {
   return empty;
 }
 
+// The name of a file whose id was in use leads to no data of its own.
+Task<Result<>> DiscardCreation(Session& session, const Key& entry_key, FileId file_id) {
+  const auto remove_name = [&](Proposal& proposal) -> Result<> {
+    const Entry& entry = proposal.GetValue().GetEntry();
+    if (!entry.creation || !entry.link || entry.link->file_id != file_id) return {};
+    auto& changed = proposal.Modify().GetOrCreate<Entry>();
+    changed.link.reset();
+    changed.creation.reset();
+    StampEntry(session, changed);
+    return {};
+  };
+  if (session.local_creations.contains(file_id)) session.file_ids.MarkReused(file_id);
+  CO_RETURN_IF_ERROR(MarkNotApplied(co_await session.proposer.Update(entry_key, remove_name)));
+  co_return MakeReusedIdError(file_id);
+}
+
 // An empty register is either new or deleted. Deletion raises the fence above the creation's clock, and so
 // does any later tombstone drop on the set. The entry then tells: no file is deleted while its creation's
 // link stands.
@@ -30,6 +47,7 @@ Task<Result<>> MaterializeKey(Session& session, Key key, const Key& entry_key, F
   co_return co_await RetryWhile(session.cluster, ESTALE, [&]() -> Task<Result<>> {
     Clock fence = 0;
     const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+      if (HoldsOtherFile(proposal.GetValue(), creation)) return MakeReusedIdError(file_id);
       if (proposal.GetValue().HasContent()) return {};
       fence = proposal.GetValue().fence;
       if (fence >= fence_limit) return MakeError(ESTALE);
@@ -40,6 +58,7 @@ Task<Result<>> MaterializeKey(Session& session, Key key, const Key& entry_key, F
       }
       return {};
     });
+    if (HasErrorCode(result, kReusedIdCode)) co_return co_await DiscardCreation(session, entry_key, file_id);
     if (!HasErrorCode(result, ESTALE)) co_return MarkNotApplied(result);
     CountBranch("late materialization checks the entry");
     CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await session.reader.Read(entry_key));
@@ -65,12 +84,14 @@ Task<Result<SnapshotPointer>> ReadInEpoch(Session& session, const Key& key, Epoc
 }
 
 // Waits in `lock` while other clients materialize the inode. Returns false if the caller has to do so.
-Task<Result<bool>> WaitForMaterialization(Session& session, const Key& inode_key, Epoch epoch,
+Task<Result<bool>> WaitForMaterialization(Session& session, const Key& inode_key, const Creation& creation,
                                           FifoLock& lock) {
   bool is_leader = false;
   for (int count = 1;; ++count) {
     // A read does not preempt the creator.
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadInEpoch(session, inode_key, epoch));
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                        co_await ReadInEpoch(session, inode_key, creation.ballot.epoch));
+    if (HoldsOtherFile(snapshot->value, creation)) co_return false;
     if (snapshot->value.HasContent() || is_leader) co_return snapshot->value.HasContent();
     const LockReply reply = co_await lock.Acquire();
     if (reply.batch && reply.batch->result) co_return true;
@@ -98,15 +119,15 @@ Task<Result<>> Materialize(Session& session, const Key& entry_key, FileId file_i
   session.cluster.clock.Observe(creation.ballot.clock);
   // Each walk through a new directory comes here until its entry is settled.
   const SnapshotPointer leased = session.reader.FindLeasedValue(inode_key);
-  if (leased && leased->value.HasContent() && leased->version.ballot.epoch >= creation.ballot.epoch) {
+  if (leased && leased->value.HasContent() && !HoldsOtherFile(leased->value, creation) &&
+      leased->version.ballot.epoch >= creation.ballot.epoch) {
     MarkMaterialized(session, file_id);
     co_return {};
   }
   FifoLock lock(session.cluster, MakeBatchRequest(inode_key, kCreationLockScope, session.proposer.GetId()));
   bool is_materialized = false;
   if (creation.ballot.proposer != session.proposer.GetId()) {
-    CO_ASSIGN_OR_RETURN(is_materialized,
-                        co_await WaitForMaterialization(session, inode_key, creation.ballot.epoch, lock));
+    CO_ASSIGN_OR_RETURN(is_materialized, co_await WaitForMaterialization(session, inode_key, creation, lock));
     if (!is_materialized) CountBranch("materialization by another client");
   } else if (S_ISDIR(creation.inode.mode)) {
     // Keeps other clients from competing for the guards.
@@ -128,6 +149,14 @@ Task<Result<>> MaterializeLocalCreation(Session& session, FileId file_id) {
   if (unmaterialized == nullptr) co_return {};
   const LocalCreation local = *unmaterialized;
   co_return co_await Materialize(session, local.entry_key, file_id, local.creation);
+}
+
+// The links of a file are not older than its creation.
+bool HoldsOtherFile(const Value& value, const Creation& creation) {
+  const Inode* inode = value.FindInode();
+  if (inode == nullptr || inode->link_ids.empty() || creation.inode.link_ids.empty()) return false;
+  const OperationId first_id = creation.inode.link_ids.front();
+  return std::ranges::count(inode->link_ids, first_id) == 0 && inode->link_ids.front().clock < first_id.clock;
 }
 
 const LocalCreation* FindUnmaterialized(const Session& session, FileId file_id) {

@@ -16,6 +16,8 @@ Task<Result<>> MaterializeLocalCreation(Session& session, FileId file_id);
 const LocalCreation* FindUnmaterialized(const Session& session, FileId file_id);
 bool IsKnownMaterialized(const Session& session, FileId file_id);
 void MarkMaterialized(Session& session, FileId file_id);
+// Whether the inode belongs to an older file with the id of `creation`. See kReusedIdCode.
+bool HoldsOtherFile(const Value& value, const Creation& creation);
 
 // Deletes the content of an inode or guard, and fences a late materialization.
 void DeleteContent(Session& session, Proposal& proposal);

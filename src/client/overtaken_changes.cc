@@ -19,7 +19,7 @@ Task<Result<>> Restamp(Session& session, const Key& entry_key, StampedChange* ch
   CountBranch("overtaken change restamped");
   co_return co_await session.proposer.Update(entry_key, [&](Proposal& proposal) -> Result<> {
     if (!proposal.IsDirectoryRemoved() && IsEnabled(SafetyRule::kOvertakenChangeIsRestamped))
-      StampEntry(session, proposal.Modify().GetOrCreate<Entry>());
+      RestampEntry(session, proposal.Modify().GetOrCreate<Entry>());
     if (change != nullptr) change->RecordStamp();
     return {};
   });

@@ -89,6 +89,7 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
   std::optional<Link> link;
   Attributes attributes;
   const auto create_inode = [&](Proposal& proposal) -> Result<> {
+    if (proposal.GetValue().HasContent()) return MakeReusedIdError(request.file_id);
     RETURN_IF_ERROR(proposal.RequireSpace());
     proposal.Modify().content = MakeInode(credentials, *request.directory, S_IFREG | (permissions & ALLPERMS),
                                           session.scheduler.GetWallTime());

@@ -24,7 +24,6 @@ namespace {
 constexpr std::string_view kSuperblockName = "superblock";
 constexpr std::string_view kWatermarkName = "watermark";
 constexpr std::string_view kSegmentsName = "segments";
-constexpr std::string_view kIndexName = "index";
 constexpr std::string_view kReplacementIndexName = "index.new";
 constexpr size_t kForegroundThreadCount = 4;
 // One each for the checkpointer and, mostly, the compactor.

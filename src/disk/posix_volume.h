@@ -10,6 +10,9 @@ namespace mendfs {
 
 class EventLoop;
 
+// The index's directory within that of a volume.
+inline constexpr std::string_view kIndexName = "index";
+
 // Blocks. Creates `directory` if it is missing.
 Result<> PreparePosixVolume(const std::filesystem::path& directory);
 // REQUIRES: `directory` is prepared.

@@ -138,13 +138,15 @@ Result<> DeleteTemporaryFiles(const std::filesystem::path& directory) {
 
 class RocksDbIndex final : public Index {
  public:
-  explicit RocksDbIndex(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  RocksDbIndex(std::filesystem::path directory, bool may_write)
+      : directory_(std::move(directory)), may_write_(may_write) {}
 
   Result<> Open(bool is_new, uint64_t cache_bytes) {
-    RETURN_IF_ERROR(DeleteTemporaryFiles(directory_));
+    if (may_write_) RETURN_IF_ERROR(DeleteTemporaryFiles(directory_));
     file_options_ = MakeOptions(cache_bytes);
     file_options_.env = environment_.get();
-    Result<> result = OpenDatabase(is_new ? OpenMode::kCreate : OpenMode::kReadWrite);
+    const OpenMode write_mode = is_new ? OpenMode::kCreate : OpenMode::kReadWrite;
+    Result<> result = OpenDatabase(may_write_ ? write_mode : OpenMode::kReadOnly);
     if (!is_new && HasErrorCode(result, ENOSPC)) result = OpenDatabase(OpenMode::kReadOnly);
     RETURN_IF_ERROR(result);
     uint64_t key_count = 0;
@@ -194,6 +196,7 @@ class RocksDbIndex final : public Index {
   }
 
   Result<> Commit(std::span<const IndexChange> changes) override {
+    if (!may_write_) return MakeError(ENOSPC, "the index is open only for reading");
     if (HasRunOutOfSpace()) RETURN_IF_ERROR(ReopenForWriting());
     RETURN_IF_ERROR(listener_->GetResult());
     const std::filesystem::path path = directory_ / kCommitFileName;
@@ -325,6 +328,7 @@ class RocksDbIndex final : public Index {
   }
 
   std::filesystem::path directory_;
+  bool may_write_;
   std::unique_ptr<rocksdb::Env> environment_ = MakeRocksDbEnvironment(directory_ / kCommitFileName);
   rocksdb::Options file_options_;
   const rocksdb::ReadOptions read_options_ = MakeReadOptions();
@@ -343,8 +347,15 @@ class RocksDbIndex final : public Index {
 
 Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory, bool is_new,
                                                 uint64_t cache_bytes) {
-  auto index = std::make_unique<RocksDbIndex>(directory);
+  auto index = std::make_unique<RocksDbIndex>(directory, /*may_write=*/true);
   RETURN_IF_ERROR(index->Open(is_new, cache_bytes));
+  return index;
+}
+
+Result<std::unique_ptr<Index>> OpenReadOnlyRocksDbIndex(const std::filesystem::path& directory,
+                                                        uint64_t cache_bytes) {
+  auto index = std::make_unique<RocksDbIndex>(directory, /*may_write=*/false);
+  RETURN_IF_ERROR(index->Open(/*is_new=*/false, cache_bytes));
   return index;
 }
 

@@ -12,5 +12,8 @@ namespace mendfs {
 // `is_new` creates an index in the empty `directory`. Otherwise a missing file fails with EUCLEAN.
 Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory, bool is_new,
                                                 uint64_t cache_bytes);
+// Changes no file. Commit fails with ENOSPC, after which an index stays readable.
+Result<std::unique_ptr<Index>> OpenReadOnlyRocksDbIndex(const std::filesystem::path& directory,
+                                                        uint64_t cache_bytes);
 
 }  // namespace mendfs

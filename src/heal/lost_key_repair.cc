@@ -10,6 +10,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "register/blob_fetch.h"
+#include "replica/counter_margin.h"
 #include "rpc/call.h"
 
 namespace mendfs {
@@ -155,7 +156,11 @@ Task<> RestoreKey(HealContext& context, const LostKey& lost, std::vector<Key>& r
   const Ballot ballot = context.GetSession().proposer.MakeBallot(key);
   const std::optional<PeerRecord> base = co_await PreparePeers(context, lost, ballot);
   if (!base || ballot.epoch != replica.identity.GetEpoch()) co_return;
-  if (base->record.version.HasRecord()) {
+  if (IsCounterKey(key)) {
+    // After an accepted loss, the peer's count may be below numbers that are in use.
+    const Value value = AddCounterMargin(context.scheduler, key, base->record);
+    if (!co_await AcceptRewrite(context, key, {{ballot, 1}, Encode(value)}, value, ballot)) co_return;
+  } else if (base->record.version.HasRecord()) {
     const Result<Value> value = DecodeValue(key, base->record.value);
     if (!value) co_return;
     if (base->is_chosen) {

@@ -129,8 +129,10 @@ struct Entry {
   std::vector<Receipt> receipts;
   WallTime change_time = 0;
   Clock change_clock = 0;  // Of the change that set change_time. 0 in replica formats 1 and 2.
+  Clock link_clock = 0;  // The change_clock that `link` came with, if it has been stamped again. Otherwise 0.
   UnknownFields unknown_fields;
 
+  Clock GetLinkClock() const { return link_clock != 0 ? link_clock : change_clock; }
   const Receipt* FindReceipt(OperationId operation_id) const;
 };
 

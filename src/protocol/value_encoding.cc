@@ -85,7 +85,7 @@ inline constexpr auto kFields<Receipt> = std::tuple{
 template <>
 inline constexpr auto kFields<Entry> = std::tuple{
     Field{1, &Entry::link},        Field{2, &Entry::creation},     Field{3, &Entry::receipts},
-    Field{4, &Entry::change_time}, Field{5, &Entry::change_clock},
+    Field{4, &Entry::change_time}, Field{5, &Entry::change_clock}, Field{6, &Entry::link_clock},
 };
 
 template <>

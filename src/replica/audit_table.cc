@@ -84,6 +84,7 @@ void AuditTable::MarkComplete(const Key& key, TimePoint start_time) {
 }
 
 std::optional<Duration> AuditTable::GetMissingBlobAge() const {
+  if (store_.GetStatistics().damaged_segment_count > 0) return std::nullopt;
   return incomplete_files_.GetAge(GetTotals(store_).file_bytes);
 }
 

@@ -1,8 +1,8 @@
 #include "server/offline_changes.h"
 
 #include "base/codec.h"
-#include "replica/identity.h"
-#include "replica/lost_keys.h"
+#include "replica/counter_margin.h"
+#include "replica/replica.h"
 #include "storage/index_salvage.h"
 
 namespace mendfs {
@@ -10,17 +10,32 @@ namespace {
 
 // The lost replicas may have chosen epochs that the survivor has not seen.
 constexpr Epoch kEpochMargin = 3000;
-// The lost replicas may have handed out numbers that the survivor has not seen. Each margin is far above the
-// use of a day at full load, and far below the counter's range.
-constexpr uint64_t kAllocatorMargin = uint64_t{1} << 16U;
-constexpr uint64_t kMoveSequenceMargin = uint64_t{1} << 40U;
 
-void AdvanceCounter(Store& store, const Key& key, uint64_t margin, const Ballot& ballot) {
+// For a store that all other members will copy, so no peer needs a mark.
+void AdvanceCounter(Scheduler& scheduler, Store& store, const Key& key, const Ballot& ballot) {
   const std::optional<std::string> row = store.Get(Table::kRecords, key);
-  Value value = row ? DecodeTrusted<Value>(DecodeTrusted<Record>(*row).value) : Value{};
-  value.GetOrCreate<Counter>().count += margin;
-  const std::string new_row = Encode(Record{{ballot, 1}, Encode(value)});
-  store.InsertOrReplace(Table::kRecords, key, new_row, row.has_value());
+  const Value value = AddCounterMargin(scheduler, key, row ? DecodeTrusted<Record>(*row) : Record{});
+  store.InsertOrReplace(Table::kRecords, key, Encode(Record{{ballot, 1}, Encode(value)}), row.has_value());
+}
+
+// Stores each counter like an accept that has reached no peer, so heal gets the highest version chosen.
+void ProposeCounterMargins(Scheduler& scheduler, Store& store, const NodeOptions& options,
+                           const ReplicaMetadata& metadata) {
+  Replica replica{scheduler, store, options.timing, {scheduler, store, options.timing, metadata, {}, {}}};
+  replica.identity.StartVoting();
+  const Ballot ballot{replica.identity.GetEpoch(), replica.identity.GetClock().Tick(),
+                      scheduler.DrawRandom()};
+  replica.identity.CoverClock(ballot.clock);
+  for (const Key& key : ListCounterKeys(options.cluster_map, replica.identity.GetSetIndex())) {
+    KeyState& state = replica.records.LoadState(key);
+    if (replica.lost_keys.Contains(key) || ballot <= state.promise) continue;
+    const Value value = AddCounterMargin(scheduler, key, replica.records.LoadRecord(key));
+    replica.records.StoreAccepted({.key = key, .record = {{ballot, 1}, Encode(value)}}, value, state);
+  }
+}
+
+bool HasLostRanges(Store& store) {
+  return !LostKeys(store).GetUnlistedRanges().empty() || store.Get(Table::kMetadata, kLostRangesKey);
 }
 
 // The stored address stays if the configuration lacks the server.
@@ -31,31 +46,42 @@ std::string GetConfiguredAddress(const Member& member, const ClusterMap& map) {
 
 }  // namespace
 
-Result<> ForgetStoredAddresses(Store& store, const NodeOptions& options) {
+Result<> AdoptReplica(Scheduler& scheduler, Store& store, const NodeOptions& options) {
   ASSIGN_OR_RETURN(ReplicaMetadata metadata, LoadMetadata(store, options.cluster_map, options.server_index));
   for (Member& member : metadata.membership.members) {
     if (member.address != GetConfiguredAddress(member, options.cluster_map)) member.address.clear();
   }
   if (metadata.predecessor) metadata.predecessor->address.clear();
   SaveMetadata(store, metadata);
+  // The copy may be a backup. A learner and a lost key take their counters from the peers.
+  if (metadata.IsMember() && !metadata.is_learner && !HasLostRanges(store))
+    ProposeCounterMargins(scheduler, store, options, metadata);
+  return {};
+}
+
+Result<> CheckSurvivor(Store& store, const ReplicaMetadata& metadata) {
+  if (!metadata.member_id) return MakeError(EINVAL, "server {} is no member of a set", metadata.server_index);
+  if (metadata.is_learner) {
+    return MakeError(EINVAL, "server {} was being rebuilt and holds only a part of the set's records",
+                     metadata.server_index);
+  }
+  if (LostKeys(store).GetCount() > 0 || HasLostRanges(store)) {
+    return MakeError(EINVAL,
+                     "server {} has lost records to a damaged index, and needs a peer to restore them",
+                     metadata.server_index);
+  }
   return {};
 }
 
 Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptions& options) {
   ASSIGN_OR_RETURN(ReplicaMetadata metadata, LoadMetadata(store, options.cluster_map, options.server_index));
-  if (metadata.IsRetired())
-    return MakeError(EINVAL, "server {} has been replaced, and is no member of a set", options.server_index);
-  if (metadata.is_learner) {
-    return MakeError(EINVAL, "server {} was being rebuilt and holds only a part of the set's records",
-                     options.server_index);
-  }
-  if (!LostKeys(store).IsEmpty() || store.Get(Table::kMetadata, kLostRangesKey)) {
-    return MakeError(EINVAL,
-                     "server {} has lost records to a damaged index, and needs a peer to restore them",
-                     options.server_index);
-  }
+  RETURN_IF_ERROR(CheckSurvivor(store, metadata));
   const size_t set_index = metadata.member_index / kReplicaCount;
   auto& members = metadata.membership.members;
+  // A retired server takes its index back.
+  if (metadata.IsRetired())
+    members[metadata.member_index % kReplicaCount] = {metadata.member_id.value_or(0), metadata.server_index};
+  metadata.claim.reset();
   for (Member& member : members) member.address = GetConfiguredAddress(member, options.cluster_map);
   for (const size_t index : GetPeerServerIndexes(metadata.member_index % kReplicaCount)) {
     members[index].id = DrawMemberId(scheduler);
@@ -66,12 +92,8 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
   metadata.vote = {};
 
   const Ballot ballot{metadata.membership.epoch, ++metadata.ceiling};
-  for (size_t slot = set_index; slot < kAllocatorCount; slot += options.cluster_map.set_addresses.size()) {
-    AdvanceCounter(store, MakeAllocatorKey(static_cast<Slot>(slot)), kAllocatorMargin, ballot);
-  }
-  if (const Key key = MakeMoveLockKey(); options.cluster_map.GetSetIndex(GetSlot(key)) == set_index) {
-    AdvanceCounter(store, key, kMoveSequenceMargin, ballot);
-  }
+  for (const Key& key : ListCounterKeys(options.cluster_map, set_index))
+    AdvanceCounter(scheduler, store, key, ballot);
   SaveMetadata(store, metadata);
   return {};
 }

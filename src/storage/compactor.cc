@@ -92,6 +92,14 @@ Task<Result<bool>> Compactor::RunPass() {
   co_return victim.has_value();
 }
 
+uint64_t Compactor::CountDamagedSegments() const {
+  const auto& segments = core_.state.segments.GetSegments();
+  return std::ranges::count_if(core_.damaged_segments, [&](SegmentNumber number) {
+    const auto segment = segments.find(number);
+    return segment != segments.end() && segment->second.live_bytes > 0;
+  });
+}
+
 bool Compactor::IsNeededForReplay(SegmentNumber number) const {
   return IsLogSegment(number) && number >= core_.checkpoint_segment;
 }

@@ -19,6 +19,8 @@ class Compactor {
   Compactor(StoreCore& core, SpaceMonitor& space);
 
   Task<> Run();
+  // Only those with live blobs.
+  uint64_t CountDamagedSegments() const;
 
  private:
   // Returns whether it evacuated a segment.

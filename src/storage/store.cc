@@ -162,6 +162,7 @@ class LogStore final : public Store {
             .sync_count = core_.log.GetSyncCount(),
             .scrubbed_bytes = scrubber_.GetScrubbedBytes(),
             .damaged_blob_count = core_.damaged_blob_count,
+            .damaged_segment_count = compactor_.CountDamagedSegments(),
             .blocking_read_count = core_.tables.GetBlockingReadCount()};
   }
 

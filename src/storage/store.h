@@ -107,6 +107,8 @@ struct StoreStatistics {
   uint64_t sync_count = 0;
   uint64_t scrubbed_bytes = 0;
   uint64_t damaged_blob_count = 0;
+  // Missing or damaged files, whose blobs have yet to be moved or reported as lost.
+  uint64_t damaged_segment_count = 0;
   uint64_t blocking_read_count = 0;  // Of the index, on the scheduler's thread, since ForbidBlockingReads.
 };
 

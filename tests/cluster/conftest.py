@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from kernel_support import mount_in_pid_namespaces
-from local_cluster import Cluster
+from local_cluster import Cluster, run_mendfs
 from routed_cluster import RoutedCluster
 
 
@@ -47,6 +47,22 @@ def start_cluster(request, work_directory):
         for cluster in clusters:
             if cluster.has_had_fault and not request.node.get_closest_marker("unrecoverable"):
                 cluster.check_consistency()
+
+
+@pytest.fixture
+def start_with_spares(start_cluster, work_directory):
+    """Returns a function like start_cluster, whose cluster has spares."""
+    with ExitStack() as stack:
+        def start(spare_count, replace_after_seconds, mount_count=1, set_count=1):
+            directory = work_directory / "cluster"
+            stack.callback(run_mendfs, "cluster", "down", directory, check=False)
+            run_mendfs("cluster", "up", directory, "--mounts", 0, "--spares", spare_count,
+                       "--sets", set_count, "--replace-after", replace_after_seconds)
+            cluster = start_cluster(set_count, mount_count)
+            stack.pop_all()
+            return cluster
+
+        yield start
 
 
 @pytest.fixture

@@ -15,22 +15,6 @@ pytestmark = pytest.mark.sanitized
 NEVER_SECONDS = 100000
 
 
-@pytest.fixture
-def start_with_spares(start_cluster, work_directory):
-    """Returns a function like start_cluster, whose cluster has one set."""
-    with ExitStack() as stack:
-        def start(spare_count, replace_after_seconds, mount_count=1):
-            directory = work_directory / "cluster"
-            stack.callback(run_mendfs, "cluster", "down", directory, check=False)
-            run_mendfs("cluster", "up", directory, "--mounts", 0, "--spares", spare_count,
-                       "--replace-after", replace_after_seconds)
-            cluster = start_cluster(1, mount_count)
-            stack.pop_all()
-            return cluster
-
-        yield start
-
-
 @contextmanager
 def publish_during(cluster):
     load = PublishLoad()

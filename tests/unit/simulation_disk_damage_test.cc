@@ -114,6 +114,27 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
     EXPECT_EQ(co_await ReadFrame(7), is_disk_dead && !is_logged ? "old" : "new");
   }
 
+  // Server 1 misses the first use of an allocator, whose record server 0 then loses beside a dead disk.
+  Task<> LoseAllocatorThatThePeerMissed() {
+    max_missed_log_bytes = 0;
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await PublishFrames(200);
+    const IdBlock block = GetIdBlock(co_await FindFrame(7));
+    const Key key = MakeAllocatorKey(block.allocator);
+    co_await PublishFrames(2500, "later");
+    WipeServer(2);
+    DamageRow(Table::kRecords, key, /*is_unreadable=*/true);
+    co_await RestartServer(0);
+    GetServer(1).Start();
+    co_await Sleep(10s);
+    EXPECT_EQ((co_await GetStatus(0)).lost_key_count, 1);
+    co_await AcceptLostKeys();
+    GetServer(2).Start();
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    Value value = (co_await session_.reader.Read(key)).value()->value;
+    EXPECT_GE(value.GetOrCreate<Counter>().count, block.number);
+  }
+
   // A merge has queued the file for the deletion of its replaced pages when a repair read finds the damage.
   Task<> DamageBlobDuringAppends() {
     const std::string marker = "the first blob of the file";
@@ -289,6 +310,10 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
       co_await Sleep(25s);
     }
     EXPECT_FALSE(co_await CallReplica(GetSet(), 0, HealBarrierRequest{HealStage::kRecords}));
+    co_await AcceptLostKeys();
+  }
+
+  Task<> AcceptLostKeys() {
     SimulatedServer& server = GetServer(0);
     co_await server.ShutDown();
     {
@@ -348,6 +373,11 @@ TEST(DiskDamageTest, MissedLogRestoresTheOnlyCurrentCopyOfAKey) {
 TEST(DiskDamageTest, KeyWithoutAnyCurrentCopyIsRefusedUntilItsLossIsAccepted) {
   DiskDamageRun run;
   run.ExpectConsistentRun(run.LoseRecordThatThePeerMissed(/*is_disk_dead=*/true, /*is_logged=*/false));
+}
+
+TEST(DiskDamageTest, AcceptedLossOfAnAllocatorReusesNoFileId) {
+  DiskDamageRun run;
+  run.ExpectConsistentRun(run.LoseAllocatorThatThePeerMissed());
 }
 
 TEST(DiskDamageTest, DamagedBlobIsCopiedAlthoughAMergeHasQueuedItsFile) {

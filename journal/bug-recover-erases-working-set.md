@@ -1,0 +1,13 @@
+# `server recover` on a replaced server erased a working set
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** A server died, a spare replaced it, and `server recover --accept-data-loss` on its directory exited with 0. Its epoch then overrode the three healthy members, which deleted their stores.
+
+**Cause.** The guard looked the server up in the reported memberships, and passed if it was in none. The store did not know of its replacement.
+
+**Fix.** The command reads the store first, and examines the set that the store names. It refuses while any member of that set has a usable replica, and while a known successor does not answer.
+
+**Still possible.** If the command reaches no server of the set, it cannot tell a lost set from an unreachable one.
+
+**Test.** `test_recover_refuses_a_replaced_server_of_a_working_set`. **Cost.** The store is opened twice.

@@ -1,0 +1,94 @@
+#include "disk/read_only_disk.h"
+
+#include "disk/posix_disk.h"
+#include "disk/posix_volume.h"
+#include "disk/rocksdb_index.h"
+
+namespace mendfs {
+namespace {
+
+tl::unexpected<Error> MakeReadOnlyError() {
+  return MakeError(EROFS, "the directory is open only for reading");
+}
+
+class DiscardingSegmentFile final : public SegmentFile {
+ public:
+  Result<> Write(uint64_t, std::string_view) override { return {}; }
+  Result<> Sync() override { return {}; }
+  bool CanSubmit(uint64_t, uint64_t) override { return false; }
+  Task<Result<>> SubmitDurableWrite(uint64_t, Buffer) override { co_return {}; }
+};
+
+class ReadOnlyVolume final : public Volume {
+ public:
+  ReadOnlyVolume(std::unique_ptr<Volume> volume, std::filesystem::path index_directory)
+      : index_directory_(std::move(index_directory)), volume_(std::move(volume)) {}
+
+  Task<> Execute(WorkQueue queue, std::function<void()> job) override {
+    return volume_->Execute(queue, std::move(job));
+  }
+  Result<IdentifiedFile> ReadSuperblock() override { return volume_->ReadSuperblock(); }
+  Result<IdentifiedFile> ReadWatermark() override { return volume_->ReadWatermark(); }
+  Result<uint64_t> ReadBootId() override { return volume_->ReadBootId(); }
+  Result<std::vector<SegmentNumber>> ListSegments() override { return volume_->ListSegments(); }
+  Result<size_t> ReadSegment(SegmentNumber number, uint64_t offset, std::span<char> output,
+                             CacheMode mode) override {
+    return volume_->ReadSegment(number, offset, output, mode);
+  }
+  Result<DiskSpace> GetSpace() override { return volume_->GetSpace(); }
+
+  Result<Index*> OpenIndex(bool is_new, uint64_t cache_bytes) override {
+    if (is_new) return MakeError(ENOENT, "the directory holds no replica");
+    ASSIGN_OR_RETURN(index_, OpenReadOnlyRocksDbIndex(index_directory_, cache_bytes));
+    return index_.get();
+  }
+  Result<> OpenWatermark(const std::function<std::string(FileIdentity)>&) override { return {}; }
+  bool UpdateWatermark(std::string_view) override { return true; }
+  Result<> DeleteWatermark() override { return {}; }
+  Result<std::shared_ptr<SegmentFile>> OpenSegment(SegmentNumber, uint64_t) override {
+    return std::make_shared<DiscardingSegmentFile>();
+  }
+  Result<uint64_t> AllocateSegment(SegmentNumber, uint64_t size, bool) override { return size; }
+  Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>&) override { return {}; }
+  Result<> SyncWatermark() override { return {}; }
+  Result<> DeleteSegment(SegmentNumber) override { return {}; }
+  Result<> RecycleSegment(SegmentNumber, uint64_t, SegmentNumber) override { return {}; }
+  Result<> ProbeDisk() override { return {}; }
+  Result<Index*> CreateReplacementIndex(uint64_t) override { return MakeReadOnlyError(); }
+  Result<> ReplaceIndex() override { return MakeReadOnlyError(); }
+
+ private:
+  std::filesystem::path index_directory_;
+  std::unique_ptr<Index> index_;
+  std::unique_ptr<Volume> volume_;  // Its destruction waits for the jobs, which use the members above.
+};
+
+class ReadOnlyDisk final : public Disk {
+ public:
+  ReadOnlyDisk(EventLoop& loop, std::filesystem::path directory)
+      : loop_(loop), volume_directory_(directory / kVolumeName), disk_(loop, std::move(directory)) {}
+
+  Task<Result<std::unique_ptr<Volume>>> OpenVolume() override {
+    CO_RETURN_IF_ERROR(co_await disk_.ReadOwnerLabels());  // Takes the lock.
+    CO_ASSIGN_OR_RETURN(std::unique_ptr<Volume> volume, MakePosixVolume(loop_, volume_directory_));
+    co_return std::make_unique<ReadOnlyVolume>(std::move(volume), volume_directory_ / kIndexName);
+  }
+  Task<Result<std::vector<std::string>>> ReadOwnerLabels() override { return disk_.ReadOwnerLabels(); }
+  Task<Result<>> WriteOwnerLabel(std::string) override { co_return MakeReadOnlyError(); }
+  Task<Result<std::string>> QuarantineVolume() override { co_return MakeReadOnlyError(); }
+  Task<Result<>> SetVolumeAside() override { co_return MakeReadOnlyError(); }
+  Task<Result<>> DeleteSetAsideVolumes() override { co_return MakeReadOnlyError(); }
+
+ private:
+  EventLoop& loop_;
+  std::filesystem::path volume_directory_;
+  PosixDisk disk_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> MakeReadOnlyDisk(EventLoop& loop, std::filesystem::path directory) {
+  return std::make_unique<ReadOnlyDisk>(loop, std::move(directory));
+}
+
+}  // namespace mendfs

@@ -1,0 +1,112 @@
+"""`server adopt`, `server recover` and `server recover-keys` on the directory of a stopped server."""
+
+import hashlib
+import itertools
+import os
+import shutil
+
+import pytest
+
+from local_cluster import parse_report, run_command
+from operator_support import expect_failure, run_on_cluster
+
+SERVER_USER_ID = 65534
+
+
+def describe_files(directory):
+    return {path: (path.stat().st_mtime_ns, path.is_file() and hashlib.sha256(path.read_bytes()).digest())
+            for path in directory.rglob("*")}
+
+
+def locate(cluster, path):
+    return parse_report(run_on_cluster(cluster, "locate", path, "--json"))
+
+
+def back_up(cluster, server_indexes, backup_directory):
+    cluster.wait_for_heal()
+    with cluster.kill_temporarily(*server_indexes):
+        for index in server_indexes:
+            run_command("cp", "-a", cluster.get_server_directory(index), backup_directory / f"backup{index}")
+    cluster.wait_for_heal()
+
+
+def restore(cluster, server_indexes, backup_directory):
+    with cluster.kill_temporarily(*server_indexes):
+        for index in server_indexes:
+            shutil.rmtree(cluster.get_server_directory(index))
+            run_command("cp", "-a", backup_directory / f"backup{index}", cluster.get_server_directory(index))
+            run_on_cluster(cluster, "server", "adopt", "--index", index)
+    cluster.wait_for_heal()
+
+
+def test_dry_runs_write_nothing(start_cluster):
+    cluster = start_cluster(1, 0)
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 0, 1, 2)
+    files = describe_files(cluster.get_server_directory(0))
+    assert "0 lost keys" in run_on_cluster(cluster, "server", "recover-keys", "--index", 0).stdout
+    output = expect_failure(cluster, "nothing was changed", "server", "recover", "--index", 0)
+    assert "Server 0 holds" in output and " 0 records" not in output
+    assert describe_files(cluster.get_server_directory(0)) == files
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_commands_of_root_leave_the_files_to_their_owner(start_cluster):
+    def list_owners():
+        return {(path.stat().st_uid, path.stat().st_gid) for path in directory.rglob("*")}
+
+    cluster = start_cluster(1, 0)
+    cluster.stop()
+    directory = cluster.get_server_directory(0)
+    run_command("chown", "-R", f"{SERVER_USER_ID}:{SERVER_USER_ID}", directory)
+    directory.parent.chmod(0o700)
+    for arguments in (["adopt"], ["recover", "--accept-data-loss"]):
+        run_on_cluster(cluster, "server", *arguments, "--index", 0)
+        assert list_owners() == {(SERVER_USER_ID, SERVER_USER_ID)}, arguments
+    cluster.control_server("wipe", 1, 2)
+    cluster.start()
+    cluster.stop()
+    assert list_owners() == {(SERVER_USER_ID, SERVER_USER_ID)}
+
+
+def test_free_spare_can_be_adopted(start_with_spares):
+    cluster = start_with_spares(1, 900, mount_count=0)
+    cluster.stop()
+    assert "Adopted" in run_on_cluster(cluster, "server", "adopt", "--index", 3).stdout
+
+
+def test_adopted_backup_hands_out_no_file_id_twice(start_cluster, work_directory):
+    def draw_serial_numbers():
+        """Each command reserves a block of ids from one of 256 allocators."""
+        for _ in range(50):
+            run_on_cluster(cluster, "put", cluster.config, "/file")
+            yield locate(cluster, "/file")["file_id"] >> 17
+
+    cluster = start_cluster(1, 0)
+    back_up(cluster, range(3), work_directory)
+    lost_numbers = set(draw_serial_numbers())
+    restore(cluster, range(3), work_directory)
+    assert lost_numbers.isdisjoint(draw_serial_numbers())
+
+
+@pytest.mark.unrecoverable
+def test_adopted_backup_keeps_moves_in_order(start_cluster, work_directory):
+    def make_directory_on_second_set(prefix):
+        for path in (f"/{prefix}{number}" for number in itertools.count()):
+            os.mkdir(f"{cluster.mounts[0]}{path}")
+            if locate(cluster, path)["data"]["set"] == 1:
+                return path
+
+    cluster = start_cluster(2, 1)
+    shot, show = map(make_directory_on_second_set, ["shot", "show"])
+    cluster.stop()
+    cluster.mounts.clear()
+    cluster.start()
+    back_up(cluster, range(3), work_directory)
+    for _ in range(5):
+        run_on_cluster(cluster, "mv", shot, show + shot)
+        run_on_cluster(cluster, "mv", show + shot, shot)
+    restore(cluster, range(3), work_directory)
+    run_on_cluster(cluster, "mv", shot, show + shot)
+    expect_failure(cluster, "Invalid argument", "mv", show, f"{show}{shot}/inner")

@@ -1,0 +1,97 @@
+"""The operator's commands judge the current members of a set, and refuse if they lack evidence."""
+
+import re
+
+import pytest
+
+from local_cluster import Cluster, wait_until
+from operator_support import expect_failure, get_status, run_on_cluster
+
+NEVER_SECONDS = 100000
+
+
+def wait_for_free_spare(cluster):
+    wait_until(lambda: get_status(cluster)["free_spare_count"] == 1, "a free spare")
+
+
+def replace_in_turn(cluster, server_indexes):
+    wait_for_free_spare(cluster)
+    for index in server_indexes:
+        run_on_cluster(cluster, "server", "replace", "--index", index)
+        wait_for_free_spare(cluster)
+
+
+def test_commands_find_members_that_have_changed_indexes(start_with_spares):
+    cluster = start_with_spares(1, NEVER_SECONDS, mount_count=0)
+    replace_in_turn(cluster, range(4))
+    servers = get_status(cluster)["servers"]
+    assert [(server["index"], server["state"]) for server in servers] == [
+        (2, "voting"), (0, "voting"), (1, "voting")]
+    run_on_cluster(cluster, "server", "check-stop", "--index", 0)
+    cluster.control_server("kill", 0)
+    expect_failure(cluster, "needs no recovery", "server", "recover", "--index", 0, "--accept-data-loss")
+
+
+def test_check_stop_refuses_a_former_spare_of_an_unreachable_set(start_with_spares):
+    cluster = start_with_spares(1, NEVER_SECONDS, mount_count=0)
+    replace_in_turn(cluster, [1])
+    cluster.stop()
+    expect_failure(cluster, "set 0 needs server 3", "server", "check-stop", "--index", 3)
+
+
+def test_check_stop_refuses_a_retired_server_that_its_set_needs(start_with_spares):
+    cluster = start_with_spares(1, NEVER_SECONDS, mount_count=0)
+    wait_for_free_spare(cluster)
+    run_on_cluster(cluster, "server", "check-stop", "--index", 3)
+    run_on_cluster(cluster, "server", "replace", "--index", 1)
+    cluster.control_server("pause", 3)
+    cluster.control_server("kill", 0)
+    if get_status(cluster)["free_spare_count"] == 1:
+        pytest.skip("the replacement had finished before the pause")
+    expect_failure(cluster, "set 0 needs server 1", "server", "check-stop", "--index", 1)
+
+
+def test_recover_refuses_a_replaced_server_of_a_working_set(start_with_spares):
+    cluster = start_with_spares(1, 2, mount_count=0)
+    cluster.control_server("kill", 1)
+    cluster.wait_for_heal()
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    expect_failure(cluster, "needs no recovery", "server", "recover", "--index", 1, "--accept-data-loss")
+    cluster.control_server("start", 1)
+    assert run_on_cluster(cluster, "ls").stdout == "file\n"
+
+
+def test_recover_uses_a_retired_server_whose_successor_has_no_replica(start_with_spares):
+    cluster = start_with_spares(1, NEVER_SECONDS, mount_count=0)
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    cluster.wait_for_heal()
+    wait_for_free_spare(cluster)
+    run_on_cluster(cluster, "server", "replace", "--index", 1)
+    cluster.control_server("kill", 3)
+    wait_until(lambda: "retired from its set" in cluster.read_logs()["server-1.log"], "the retirement")
+    cluster.control_server("kill", 0, 1, 2)
+    if "erases its store" in cluster.read_logs()["server-1.log"]:
+        pytest.skip("the replacement had finished before the failure")
+    cluster.control_server("wipe", 0, 2, 3)
+    recover = ["server", "recover", "--index", 1, "--accept-data-loss"]
+    expect_failure(cluster, "replaced by server 3, which does not answer", *recover)
+    cluster.control_server("start", 3)
+    run_on_cluster(cluster, *recover)
+    cluster.start()
+    assert run_on_cluster(cluster, "get", "/file", "-").stdout == cluster.config.read_text()
+
+
+def test_numbers_are_decimal(start_cluster):
+    cluster = start_cluster(4, 0)
+    assert "server 10." in run_on_cluster(cluster, "server", "check-stop", "--index", "010").stdout
+
+
+@pytest.mark.parametrize("arguments", [
+    ["server", "check-stop", "--index", ""], ["server", "check-stop", "--index", "0x1"],
+    ["server", "replace", "--index", ""], ["server", "replace", "--index", 0, "--spare", ""],
+    ["server", "replace", "--index", 0, "--address", ""], ["server", "recover", "--index", " 1"],
+    ["server", "--index", 0, "--directory", ""], ["heal", "wait", "--timeout", ""],
+    ["bench", "publish", "--duration", "nan"], ["bench", "publish", "--count=-1"]])
+def test_empty_and_malformed_option_values_are_refused(work_directory, arguments):
+    result = run_on_cluster(Cluster(work_directory), *arguments, check=False)
+    assert result.returncode == 2 and re.search("is empty|not a decimal number", result.stderr), result
