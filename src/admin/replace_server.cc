@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/task_group.h"
 #include "client/heal_barrier.h"
 #include "register/membership_proposer.h"
+#include "rpc/call.h"
 #include "rpc/server_connection.h"
 
 namespace mendfs {
@@ -51,13 +53,35 @@ Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::s
   return MakeError(EBUSY, "server {} still votes at {}; stop it first", server.server_index, server.address);
 }
 
+Task<Result<>> RecordMove(Session& session, size_t server_index, std::string old_address,
+                          std::string address) {
+  const RecordMoveRequest request{static_cast<uint32_t>(server_index), std::move(old_address),
+                                  std::move(address)};
+  bool is_recorded = false;
+  const auto record_in_set = [&](ReplicaSet& set) -> Task<> {
+    Call call(set, request);
+    co_await call.Gather({.initial_count = kReplicaCount},
+                         [&] { return call.CountStatus(Status::kOk) == kReplicaCount; });
+    is_recorded |= call.CountStatus(Status::kOk) >= kQuorumSize;
+  };
+  TaskGroup calls(session.scheduler);
+  for (size_t index = 0; index < session.cluster.GetSetCount(); ++index)
+    calls.Spawn(record_in_set(session.cluster.GetSet(index)));
+  co_await calls.WaitForAll();
+  if (is_recorded) co_return {};
+  co_return MakeError(
+      EAGAIN, "no set has confirmed that the old machine of server {} must not join; run the command again",
+      server_index);
+}
+
 Task<Result<>> MoveMember(Session& session, size_t member_index, std::string address) {
   ReplicaSet& set = session.cluster.GetSet(member_index / kReplicaCount);
   const Membership current = set.GetMembership();
   const size_t replica_index = member_index % kReplicaCount;
   if (current.members[replica_index].address == address) co_return {};
-  const Member member{DrawMemberId(session.scheduler), current.members[replica_index].server_index, address,
-                      JoinCause::kOperator};
+  // The id stays, so the member's disk may follow it. An empty one draws a new id when it joins.
+  Member member = current.members[replica_index];
+  member.address = address;
   const Result<Membership> chosen =
       co_await ProposeMembership(set, current, current.MakeSuccessor(replica_index, member));
   if (chosen && chosen->members[replica_index].address == address) co_return {};

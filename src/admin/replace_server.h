@@ -11,8 +11,13 @@ namespace mendfs {
 // Fails with EBUSY, and names the cause, if a peer of the member does not vote or its old machine still does.
 Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::string& address);
 
-// Gives the member's server `address`, and voids the votes of its store. The new machine then joins as an
-// empty disk does. Idempotent. REQUIRES: CheckMove has just passed.
+// Tells all members to refuse the server at `old_address`, whatever its role. Fails with EAGAIN unless two
+// members of one set confirm that.
+Task<Result<>> RecordMove(Session& session, size_t server_index, std::string old_address,
+                          std::string address);
+
+// Gives the member's server `address`. The new machine then joins with an empty disk, or continues with the
+// member's. Idempotent. REQUIRES: CheckMove has just passed.
 Task<Result<>> MoveMember(Session& session, size_t member_index, std::string address);
 
 // Replaces a server, which may vote, by `spare_index` or else by the first spare that fits. Returns that

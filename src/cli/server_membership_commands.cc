@@ -37,6 +37,13 @@ Result<> MoveServer(CommandClient& client, const ReplaceArguments& arguments, co
   config.cluster_map.SetServerAddress(index, address);
   if (arguments.failure_domain) config.servers[index].failure_domain = *arguments.failure_domain;
   RETURN_IF_ERROR(SaveConfig(config, arguments.config_path));
+  const std::string& old_address = client.config.cluster_map.GetServerAddress(index);
+  if (Result<> result = client.loop.RunUntilComplete(RecordMove(client.session, index, old_address, address));
+      !result) {
+    // A repetition needs the old address.
+    RETURN_IF_ERROR(SaveConfig(client.config, arguments.config_path));
+    return result;
+  }
   if (!member_index) {
     fmt::print(
         "Server {} is in no set, and is now at {}. Distribute {}, and start it there on an empty "

@@ -14,14 +14,17 @@ Task<> ClusterSurvey::RefreshForServer(size_t server_index) {
   co_await AskServers(*member_index / kReplicaCount);
 }
 
-std::map<size_t, std::string> ClusterSurvey::ListAddresses(std::optional<size_t> set_index) const {
+std::set<ClusterSurvey::ServerAddress> ClusterSurvey::ListAddresses(std::optional<size_t> set_index) const {
   const ClusterMap& map = cluster_.map;
-  std::map<size_t, std::string> addresses;
-  for (size_t index = 0; !set_index && index < map.GetServerCount(); ++index)
-    addresses[index] = map.GetServerAddress(index);
+  std::set<ServerAddress> addresses;
   for (size_t index = 0; index < GetMemberCount(); ++index) {
     if (set_index.value_or(index / kReplicaCount) == index / kReplicaCount)
-      addresses[GetMember(index).server_index] = GetMember(index).GetAddress(map);
+      addresses.emplace(GetMember(index).server_index, GetMember(index).GetAddress(map));
+  }
+  for (size_t index = 0; !set_index && index < map.GetServerCount(); ++index) {
+    const auto next = addresses.lower_bound({index, ""});
+    if (next == addresses.end() || next->first != index)
+      addresses.emplace(index, map.GetServerAddress(index));
   }
   return addresses;
 }
@@ -32,11 +35,8 @@ Task<> ClusterSurvey::AskServers(std::optional<size_t> set_index) {
   // The replies may name further servers, or new addresses.
   for (bool has_asked = true; std::exchange(has_asked, false);) {
     for (const auto& [index, address] : ListAddresses(set_index)) {
-      Server& server = servers_[index];
-      if (!server.connection || server.connection->GetAddress() != address) {
-        server.connection.emplace(cluster_, index, address);
-        server.was_asked = false;
-      }
+      Server& server = servers_[{index, address}];
+      if (!server.connection) server.connection.emplace(cluster_, index, address);
       if (std::exchange(server.was_asked, true)) continue;
       has_asked = true;
       calls.Spawn(AskServer(server));
@@ -76,8 +76,8 @@ std::optional<size_t> ClusterSurvey::FindMemberIndex(size_t server_index) const 
   return member_index;
 }
 
-const ServerStatus* ClusterSurvey::FindServerStatus(size_t server_index) const {
-  const auto server = servers_.find(server_index);
+const ServerStatus* ClusterSurvey::FindServerStatus(const Member& member) const {
+  const auto server = servers_.find({member.server_index, member.GetAddress(cluster_.map)});
   if (server == servers_.end()) return nullptr;
   const std::optional<ServerStatus>& status = server->second.status;
   return status ? &*status : nullptr;
@@ -85,7 +85,7 @@ const ServerStatus* ClusterSurvey::FindServerStatus(size_t server_index) const {
 
 const ServerStatus* ClusterSurvey::FindMemberStatus(size_t member_index) const {
   const Member& member = GetMember(member_index);
-  const ServerStatus* status = FindServerStatus(member.server_index);
+  const ServerStatus* status = FindServerStatus(member);
   return status != nullptr && status->member_index == member_index && status->member_id == member.id
              ? status
              : nullptr;

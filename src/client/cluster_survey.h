@@ -3,7 +3,9 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "rpc/cluster_client.h"
@@ -27,8 +29,8 @@ class ClusterSurvey {
   const Member& GetMember(size_t member_index) const;
   // Returns the member index at which some set names the server.
   std::optional<size_t> FindMemberIndex(size_t server_index) const;
-  // Returns null if the server has not answered.
-  const ServerStatus* FindServerStatus(size_t server_index) const;
+  // Returns null if the member's server has not answered.
+  const ServerStatus* FindServerStatus(const Member& member) const;
   // Returns null unless the member's server has answered with the member's store.
   const ServerStatus* FindMemberStatus(size_t member_index) const;
   // The member votes in the latest epoch of its set.
@@ -40,6 +42,9 @@ class ClusterSurvey {
   bool IsSetComplete(size_t set_index) const;
 
  private:
+  // A server index and an address. Two machines that were started as one spare may have joined two sets.
+  using ServerAddress = std::pair<size_t, std::string>;
+
   struct Server {
     std::optional<ServerConnection> connection;
     std::optional<ServerStatus> status;
@@ -47,12 +52,11 @@ class ClusterSurvey {
   };
 
   Task<> AskServers(std::optional<size_t> set_index);
-  // By server index.
-  std::map<size_t, std::string> ListAddresses(std::optional<size_t> set_index) const;
+  std::set<ServerAddress> ListAddresses(std::optional<size_t> set_index) const;
   Task<> AskServer(Server& server);
 
   ClusterClient& cluster_;
-  std::map<size_t, Server> servers_;
+  std::map<ServerAddress, Server> servers_;
 };
 
 }  // namespace mendfs

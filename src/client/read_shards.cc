@@ -7,6 +7,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "client/change_times.h"
+#include "client/subdirectory_count.h"
 #include "protocol/scan_merge.h"
 #include "register/quorum_scan.h"
 #include "rpc/call.h"
@@ -30,7 +31,7 @@ Task<Result<std::vector<QuorumShard>>> FetchShards(Session& session, const std::
     co_await call.Gather({set.OrderVoters()}, [&] {
       shards.clear();
       for (size_t index = 0; index < guard_keys.size(); ++index) {
-        if (auto shard = MergeShardReplies(SelectShard(call.replies, index)))
+        if (auto shard = MergeShardReplies(SelectShard(call.replies, index), set.GetLaggingPeerMasks()))
           shards.push_back(std::move(*shard));
       }
       return shards.size() == guard_keys.size() && std::ranges::all_of(shards, &QuorumShard::is_agreed);
@@ -104,6 +105,12 @@ class OutgoingRenames {
   bool is_complete_ = false;
 };
 
+Task<Result<>> RecountAndRecord(Session& session, Key guard_key, QuorumShard shard, TimePoint start_time) {
+  const Result<> result = co_await RecountIfUnknown(session, guard_key, shard);
+  session.shard_cache.RecordShardRead(guard_key, std::move(shard), start_time);
+  co_return result;
+}
+
 Task<Result<>> ReadWithOutgoingRenames(Session& session, Key guard_key) {
   OutgoingRenames renames(session);
   const Result<> result = co_await renames.Scan(guard_key);
@@ -111,7 +118,7 @@ Task<Result<>> ReadWithOutgoingRenames(Session& session, Key guard_key) {
   const TimePoint start_time = session.scheduler.GetTime();
   CO_ASSIGN_OR_RETURN(std::vector<QuorumShard> shards, co_await FetchShards(session, {guard_key}));
   renames.ApplyTo(shards.front().summary);
-  session.shard_cache.RecordShardRead(guard_key, std::move(shards.front()), start_time);
+  CO_RETURN_IF_ERROR(co_await RecountAndRecord(session, guard_key, std::move(shards.front()), start_time));
   co_return result;
 }
 
@@ -123,7 +130,7 @@ Task<Result<>> ReadShardsOfSet(Session& session, const std::vector<Key>& guard_k
     if (shards[index].summary.outgoing_count > 0) {
       reads.Spawn(ReadWithOutgoingRenames(session, guard_keys[index]));
     } else {
-      session.shard_cache.RecordShardRead(guard_keys[index], std::move(shards[index]), start_time);
+      reads.Spawn(RecountAndRecord(session, guard_keys[index], std::move(shards[index]), start_time));
     }
   }
   co_return co_await reads.Join();

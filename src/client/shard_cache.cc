@@ -7,6 +7,14 @@ namespace {
 
 constexpr size_t kMaxDirectoryCount = 4096;
 
+bool MayChangeSubdirectories(const Value& value) {
+  const Entry& entry = value.GetEntry();
+  const auto removes_directory = [](const Receipt& receipt) {
+    return receipt.displaced_link && receipt.displaced_link->IsDirectory();
+  };
+  return (entry.link && entry.link->IsDirectory()) || std::ranges::any_of(entry.receipts, removes_directory);
+}
+
 }  // namespace
 
 ShardCache::Directory& ShardCache::TouchDirectory(FileId directory_id) {
@@ -41,6 +49,7 @@ void ShardCache::UpdateShard(Shard& shard, QuorumShard update) {
     update.summary.recent.Merge(cached);
     update.is_agreed = false;
   }
+  update.is_agreed &= update.is_count_known;
   shard.latest = std::move(update);
   shard.update_time = cluster_.scheduler.GetTime();
   shard.update_clock = cluster_.clock.Tick();
@@ -63,16 +72,17 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
     first_store_clock = std::min(first_store_clock, reply->store_clock);
     last_store_clock = std::max(last_store_clock, reply->store_clock);
   }
-  std::optional<QuorumShard> merged = MergeShardReplies(shards);
+  const ReplicaSet& set = cluster_.GetSetOfKey(entry_key);
+  std::optional<QuorumShard> merged = MergeShardReplies(shards, set.GetLaggingPeerMasks());
   if (!merged) return;
   Shard& shard = TouchShard(entry_key);
   const Clock clock = GetStampClock(entry_key, value);
   // After the first replica has replied, changes that the second one lacks may overtake this one.
-  const ReplicaSet& set = cluster_.GetSetOfKey(entry_key);
   const auto max_gap = static_cast<Clock>(set.ExtendTimeout(set.GetHedgeDelay() / 2).count());
   if ((merged->summary.recent.Overtakes(clock) && later_change_count < kQuorumSize) ||
       last_store_clock - first_store_clock > max_gap)
     shard.overtaken_clock = std::max(shard.overtaken_clock, clock);
+  if (MayChangeSubdirectories(value)) shard.subdirectory_change_clock = cluster_.clock.Tick();
   UpdateShard(shard, std::move(*merged));
 }
 
@@ -129,7 +139,12 @@ Clock ShardCache::MergeInto(FileId directory_id, DirectorySummary& summary, Weig
     QuorumShard merged = shard.latest;
     merged.summary.recent.Merge(shard.source_changes);
     if (type == WeightType::kDecided)
-      merged = {{merged.summary.recent, merged.summary.subdirectory_count}, true};
+      merged = {{merged.summary.recent, merged.summary.subdirectory_count}, true, merged.is_count_known};
+    // The servers count the entries, and this session has not changed the count since.
+    if (!merged.is_count_known && stored.read_clock > shard.subdirectory_change_clock) {
+      merged.summary.subdirectory_count = stored.subdirectory_count;
+      merged.is_count_known = true;
+    }
     const uint64_t decided_weight = merged.summary.recent.ComputeWeight();
     if (merged.ComputeWeight() != decided_weight && decided_weight > stored.weight)
       salt += shard.update_clock;

@@ -51,8 +51,9 @@ class ShardCache {
     QuorumShard latest;
     TimePoint update_time = TimePoint::min();
     Clock update_clock = 0;
-    RecentChanges source_changes;  // Of RecordSourceChange.
-    Clock overtaken_clock = 0;     // The session's changes above it are not overtaken.
+    RecentChanges source_changes;         // Of RecordSourceChange.
+    Clock overtaken_clock = 0;            // The session's changes above it are not overtaken.
+    Clock subdirectory_change_clock = 0;  // Of the session's latest mkdir, rmdir or move of a directory.
   };
 
   struct Directory {

@@ -21,9 +21,7 @@ std::string DescribeReplacement(const Member& previous, const Member& current) {
     case JoinCause::kReturn:
       return replacement + ", because it has returned with more of the set's data";
     case JoinCause::kOperator:
-      return previous.server_index == current.server_index
-                 ? fmt::format("an operator moves server {} to {}", current.server_index, current.address)
-                 : replacement + " at the request of an operator";
+      return replacement + " at the request of an operator";
     case JoinCause::kRecovery:
       return fmt::format("`server recover` has declared server {} lost", current.server_index);
     default:
@@ -66,8 +64,13 @@ MemberId DrawMemberId(Scheduler& scheduler) {
 std::string DescribeChange(const Membership& previous, const Membership& current) {
   std::vector<std::string> changes;
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    if (previous.members[index].id != current.members[index].id)
-      changes.push_back(DescribeReplacement(previous.members[index], current.members[index]));
+    const Member& member = current.members[index];
+    if (previous.members[index].id != member.id) {
+      changes.push_back(DescribeReplacement(previous.members[index], member));
+    } else if (!member.address.empty() && member.address != previous.members[index].address) {
+      changes.push_back(
+          fmt::format("an operator moves server {} to {}", member.server_index, member.address));
+    }
   }
   return changes.empty() ? "a replacement was cancelled" : fmt::to_string(fmt::join(changes, "; "));
 }

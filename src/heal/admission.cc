@@ -51,9 +51,8 @@ Task<> CopyPeers(HealContext& context, PeerMonitor& monitor) {
   co_await CopyRecords(context, std::move(sources), SlotRange{});
 }
 
-// A key that a peer has lost may have had its only other copy on the predecessor, and a handover is possible
-// only before this replica votes. A server that an operator has replaced counts as lost only after
-// replace_after.
+// A key that a peer has lost may have had its only other copy on the predecessor. A server that an operator
+// has replaced counts as lost only after replace_after. See also TakeOverInheritedKeys.
 Task<> TakeOverLostKeys(HealContext& context, const PeerMonitor& monitor) {
   const Replica& replica = context.replica;
   const ReplicaMetadata& metadata = replica.identity.GetMetadata();
@@ -62,8 +61,8 @@ Task<> TakeOverLostKeys(HealContext& context, const PeerMonitor& monitor) {
   const TimePoint deadline =
       context.scheduler.GetTime() + (may_be_live ? replica.timing.replace_after : Duration());
   while (metadata.predecessor && !replica.lost_keys.IsEmpty()) {
-    const std::optional<HandoverRequest> request = co_await PrepareHandover(context, monitor);
-    if ((request && co_await CopyPredecessor(context, monitor, *request)) ||
+    const std::optional<Handover> handover = co_await PrepareHandover(context, monitor);
+    if ((handover && co_await CopyPredecessor(context, monitor, *handover)) ||
         context.scheduler.GetTime() >= deadline)
       break;
     CountBranch("learner waits for its predecessor");
@@ -81,16 +80,19 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
     copy_finished.NotifyAll();
   };
   const auto is_voting = [&](size_t peer_index) { return monitor.IsVoting(peer_index); };
+  TaskScope voter_search;
+  voter_search.Spawn(RecordLastVoter(context, monitor));
   peer_copy.Spawn(copy_peers());
   while (!peer_copy.IsEmpty() &&
          !co_await copy_finished.Wait(context.scheduler.GetTime() + context.replica.timing.round_timeout)) {
     if (std::ranges::all_of(identity.GetPeerIndexes(), is_voting)) continue;
-    const std::optional<HandoverRequest> request = co_await PrepareHandover(context, monitor);
-    if (!request || peer_copy.IsEmpty()) continue;
+    const std::optional<Handover> handover = co_await PrepareHandover(context, monitor);
+    if (!handover || peer_copy.IsEmpty()) continue;
     peer_copy.CancelAll();
-    if (!co_await CopyPredecessor(context, monitor, *request)) peer_copy.Spawn(copy_peers());
+    if (!co_await CopyPredecessor(context, monitor, *handover)) peer_copy.Spawn(copy_peers());
   }
   co_await TakeOverLostKeys(context, monitor);
+  context.replica.lost_keys.MarkInherited();
   context.replica.records.RaiseFloorToClock();
 }
 
@@ -130,6 +132,7 @@ Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor) {
   co_await monitor.WaitForPeers(replica.identity.IsSoleSurvivor() ? 0 : 1, [](const PeerHeader& header) {
     return header.state <= ReplicaState::kVoting;
   });
+  if (is_learner) co_await monitor.AnnounceCompleteCopy();
   if (!is_learner && !replica.store.IsLogComplete()) co_await WaitUntilPeersAgree(context, monitor);
   replica.store.DeclareLogComplete();
   // The peers' clocks also cover a ceiling that was in a discarded batch.

@@ -55,7 +55,9 @@ Task<bool> DropBatch(HealContext& context, std::vector<Row> rows) {
   for (const Row& row : rows) {
     co_await context.scheduler.YieldIfStepOver();
     const RowPins pins = co_await replica.records.PinTombstoneRows(row);
-    if (!replica.identity.AreAllVoting() || context.scheduler.GetTime() < replica.drop_pause_expiry)
+    // The predecessor's record of an inherited key may be older than a tombstone.
+    if (!replica.identity.AreAllVoting() || replica.lost_keys.AreInherited() ||
+        context.scheduler.GetTime() < replica.drop_pause_expiry)
       co_return false;
     replica.records.DropTombstones(row);
   }

@@ -95,6 +95,19 @@ std::optional<Duration> DigestExchange::GetBacklogAge(size_t peer_index) const {
   return time ? std::optional(context_.scheduler.GetTime() - *time) : std::nullopt;
 }
 
+uint8_t DigestExchange::GetLaggingPeerMask() const {
+  WorkTables& tables = context_.replica.records.GetWorkTables();
+  const TimePoint min_time =
+      context_.scheduler.GetRecentTime() - 2 * context_.replica.timing.max_backlog_age / kConfirmationDivisor;
+  uint8_t mask = 0;
+  for (const size_t index : context_.replica.identity.GetPeerIndexes()) {
+    if (!tables.GetMissedLog().IsEmpty(index) ||
+        (confirmation_times_[index] < min_time && tables.CountMissedKeys(index) > 0))
+      mask |= 1U << index;
+  }
+  return mask;
+}
+
 // Any limit on the batches in flight would fall behind the accepts once turns are long.
 Task<> DigestExchange::ReportDeferredKeys() {
   TaskScope reports;

@@ -25,7 +25,9 @@ Task<> PeerMonitor::Run(size_t peer_index) {
                             std::ranges::all_of(identity.GetPeerIndexes(),
                                                 [&](size_t index) { return GetHeader(index).has_value(); });
     const bool announces = is_checked && !std::exchange(has_announced_, true);
-    const HelloRequest request{announces ? identity.AnnouncePosition() : identity.MakeHeader()};
+    HelloRequest request{announces ? identity.AnnouncePosition() : identity.MakeHeader()};
+    if (is_copy_complete_ && request.header.state == ReplicaState::kRebuilding)
+      request.header.state = ReplicaState::kStarting;
     co_await replica.WaitUntilDurable();
     const Outcome<HelloReply> reply =
         co_await CallReplica(context_.GetPeers(), peer_index, request,
@@ -61,10 +63,22 @@ Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) 
   const bool is_sender_rolled_back = !identity.ObserveHeader(request.header);
   if (identity.GetEpoch() != epoch) wake_.NotifyAll();
   if (identity.IsStalled()) co_return tl::unexpected(Status::kStalled);
+  const size_t peer_index = request.header.member_index % kReplicaCount;
   const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back,
-                         identity.GetMetadata().peer_positions[request.header.member_index % kReplicaCount]};
+                         identity.GetMetadata().peer_positions[peer_index]};
+  const MemberId voter_id = reply.known_position.member_id;
+  if (std::exchange(saved_voter_ids_[peer_index], voter_id) != voter_id) identity.Save();
   co_await context_.replica.WaitUntilDurable();
   co_return reply;
+}
+
+Task<> PeerMonitor::AnnounceCompleteCopy() {
+  is_copy_complete_ = true;
+  co_await WaitForPeers(1, [this](const PeerHeader& header) {
+    return header.state <= ReplicaState::kVoting &&
+           known_positions_[header.member_index % kReplicaCount].member_id ==
+               context_.replica.identity.GetMetadata().member_id;
+  });
 }
 
 Task<> PeerMonitor::WaitForPeers(size_t peer_count, absl::FunctionRef<bool(const PeerHeader&)> is_ready) {

@@ -11,15 +11,12 @@
 
 namespace mendfs {
 
-// Returns the whole blobs. Fails with ENOENT if the server lacks one, and with EAGAIN if it does not answer.
-Task<Result<std::vector<BlobBytes>>> FetchRetiredBlobs(ServerConnection& server, const Key& key,
-                                                       std::span<const BlobId> blob_ids, Duration timeout);
-
 class RetiredMembers {
  public:
   explicit RetiredMembers(ClusterClient& cluster) : cluster_(cluster) {}
 
   void AddOffer(const OfferBlobsRequest& offer);
+  std::vector<OfferBlobsRequest> ListOffers();
   // Returns the whole blobs, if one server has all of them.
   Task<std::optional<std::vector<BlobBytes>>> FetchBlobs(const Key& key, std::span<const BlobId> blob_ids);
 
@@ -28,6 +25,8 @@ class RetiredMembers {
     std::shared_ptr<ServerConnection> connection;  // Shared with the running fetches.
     TimePoint expiry;
   };
+
+  void EraseExpiredOffers();
 
   ClusterClient& cluster_;
   std::map<size_t, Source> sources_;  // By server index.

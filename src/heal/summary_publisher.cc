@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "client/subdirectory_count.h"
 #include "heal/table_cursor.h"
 #include "rpc/call.h"
 
@@ -17,9 +18,10 @@ constexpr size_t kMaxPendingKeyCount = 16 * kBatchSize;
 
 class SummaryPublisher {
  public:
-  SummaryPublisher(HealContext& context, const PeerMonitor& monitor)
+  SummaryPublisher(HealContext& context, const PeerMonitor& monitor, const DigestExchange& digests)
       : context_(context),
         monitor_(monitor),
+        digests_(digests),
         replica_(context.replica),
         marks_(replica_.records.GetChangedShards()) {}
 
@@ -30,6 +32,7 @@ class SummaryPublisher {
       co_await context_.scheduler.Sleep(interval - Duration(replica_.identity.GetClock().Tick()) % interval);
       // Each attempt raises the durable clock ceiling, which would keep the store busy throughout an outage.
       if (!HasVotingPeer()) continue;
+      recount_budget_ = interval / 2;
       for (TableCursor cursor(replica_.store, Table::kChangedShards, kBatchSize); !cursor.IsAtEnd();) {
         std::vector<Key> keys = GetKeys(co_await cursor.ReadBatch());
         std::erase_if(keys, [this](const Key& key) { return !CanPublish(key); });
@@ -78,6 +81,7 @@ class SummaryPublisher {
       own_shards.push_back(replica_.records.LoadShard(key));
       request.fingerprints.push_back(own_shards.back().ComputeFingerprint());
     }
+    const uint8_t own_mask = digests_.GetLaggingPeerMask();
     replica_.identity.CoverClock(read_clock);
     co_await replica_.WaitUntilDurable();
     const auto [first_peer, second_peer] = replica_.identity.GetPeerIndexes();
@@ -86,19 +90,31 @@ class SummaryPublisher {
     co_await call.GatherQuorum({.order = {first_peer, second_peer, own_index}, .total_count = kQuorumSize});
     if (!replica_.identity.IsVoting()) co_return false;
     call.replies[own_index] = own_shards;
+    LaggingPeerMasks masks = context_.GetPeers().GetLaggingPeerMasks();
+    masks[own_index] = own_mask;
+    const bool is_set_current = call.CountStatus(Status::kOk) == kQuorumSize && masks == LaggingPeerMasks{};
     std::map<size_t, Publication> publications;
+    std::vector<QuorumShard> shards;
     for (size_t index = 0; index < keys.size(); ++index) {
-      const std::optional<QuorumShard> shard = MergeShardReplies(SelectShard(call.replies, index));
+      const std::optional<QuorumShard> shard = MergeShardReplies(SelectShard(call.replies, index), masks);
       if (!shard) co_return false;
       if (shard->is_agreed) {
         // This replica's list can lack changes whose entries it learned before their guard, and can have
         // unchosen ones that it merged in a rebuild.
         replica_.records.AdoptShardChanges(keys[index], shard->summary.recent, own_shards[index].recent);
+      } else if (is_set_current) {
+        AdoptOldChanges(keys[index], shard->summary.recent);
       }
       // A change that only this replica lists may still reach a quorum without an accept, through a rebuild.
-      if (!shard->is_agreed || !shard->summary.recent.Includes(own_shards[index].recent))
+      // A peer with an open rename may be lost before it publishes the outcome.
+      if (!shard->is_agreed || !shard->summary.recent.Includes(own_shards[index].recent) ||
+          shard->summary.outgoing_count != own_shards[index].outgoing_count)
         marks_.Mark(keys[index]);
-      const DirectorySummary summary = SummarizeShard(GetSlot(keys[index]), *shard, read_clock);
+      shards.push_back(*shard);
+    }
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (!shards[index].is_count_known) co_await RecountWithinBudget(keys[index], shards[index]);
+      const DirectorySummary summary = SummarizeShard(GetSlot(keys[index]), shards[index], read_clock);
       Publication& publication = publications[GetDestination(keys[index])];
       publication.request.updates.push_back(
           {GetFileId(keys[index]), summary.latest_clock, summary.latest_time, summary.shards.front()});
@@ -106,6 +122,24 @@ class SummaryPublisher {
     }
     for (auto& [set_index, publication] : publications) sends_.Spawn(Send(set_index, std::move(publication)));
     co_return true;
+  }
+
+  // The count is published as unknown if the scan would delay the other shards.
+  Task<> RecountWithinBudget(const Key& guard_key, QuorumShard& shard) {
+    const TimePoint deadline = context_.scheduler.GetTime() + recount_budget_;
+    if (!co_await RecountIfUnknown(context_.GetSession(), guard_key, shard, deadline)) {
+      shard.is_agreed = false;
+      marks_.Mark(guard_key);
+    }
+    recount_budget_ = deadline - context_.scheduler.GetTime();
+  }
+
+  // Three replicas with the same entries can have three different lists, which no repair of a record changes.
+  void AdoptOldChanges(const Key& guard_key, RecentChanges changes) {
+    std::erase_if(changes.changes, [this](const NameChange& change) {
+      return replica_.identity.GetClock().GetAge(change.clock) <= replica_.timing.history_lifetime;
+    });
+    replica_.records.MergeShardChanges(guard_key, changes);
   }
 
   // The marks of a failed publication stay for a later interval.
@@ -130,16 +164,18 @@ class SummaryPublisher {
 
   HealContext& context_;
   const PeerMonitor& monitor_;
+  const DigestExchange& digests_;
   Replica& replica_;
   ChangedShards& marks_;
   std::map<size_t, std::set<Key>> pending_keys_;  // By destination set.
+  Duration recount_budget_{};                     // What remains in this interval.
   TaskScope sends_;
 };
 
 }  // namespace
 
-Task<> PublishSummaries(HealContext& context, const PeerMonitor& monitor) {
-  co_await SummaryPublisher(context, monitor).Run();
+Task<> PublishSummaries(HealContext& context, const PeerMonitor& monitor, const DigestExchange& digests) {
+  co_await SummaryPublisher(context, monitor, digests).Run();
 }
 
 }  // namespace mendfs

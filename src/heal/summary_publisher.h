@@ -1,12 +1,13 @@
 // Sends the summaries of this replica's changed shards to the sets of their directories' inodes.
 #pragma once
 
+#include "heal/digest_exchange.h"
 #include "heal/heal_context.h"
 #include "heal/peer_monitor.h"
 
 namespace mendfs {
 
 // Never returns. Each replica that stored a change publishes it, so the loss of one delays nothing.
-Task<> PublishSummaries(HealContext& context, const PeerMonitor& monitor);
+Task<> PublishSummaries(HealContext& context, const PeerMonitor& monitor, const DigestExchange& digests);
 
 }  // namespace mendfs

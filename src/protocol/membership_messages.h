@@ -45,6 +45,23 @@ struct ClaimMemberRequest {
   MemberId member_id = 0;
 };
 
+enum class AddressState : uint8_t { kReachable, kUnreachable, kAbandoned };
+
+// A server outside the sets asks a member to connect to it at `address`.
+struct ConnectBackRequest {
+  using Reply = AddressState;
+  uint32_t server_index = 0;
+  std::string address;
+};
+
+// An operator has moved a server from `old_address` to `address`. The reply, true, follows the disk write.
+struct RecordMoveRequest {
+  using Reply = bool;
+  uint32_t server_index = 0;
+  std::string old_address;
+  std::string address;
+};
+
 // How far a peer's log is known to have been synced. It is stored in this encoding.
 struct PeerPosition {
   MemberId member_id = 0;

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/codec.h"
+#include "cluster/cluster_map.h"
 
 namespace mendfs {
 namespace {
@@ -20,6 +21,37 @@ struct ShardRow {
   int64_t outgoing_count = 0;
   std::vector<NameChange> changes;
 };
+
+// Keeps the reply of each replica that has all older changes of a quorum, because another one has none that
+// it lacks.
+ShardReplies SelectCurrentReplies(const ShardReplies& replies, const LaggingPeerMasks& masks) {
+  ShardReplies current{};
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    for (const size_t peer_index : GetPeerServerIndexes(index)) {
+      if (replies[peer_index] != nullptr && (masks[peer_index] & (1U << index)) == 0)
+        current[index] = replies[index];
+    }
+  }
+  return current;
+}
+
+// Current replicas differ only in recent changes, so the one with the latest has the others too.
+std::optional<int64_t> ChooseSubdirectoryCount(const ShardReplies& replies, const ShardReplies& current) {
+  if (std::ranges::all_of(replies, [](const ShardSummary* reply) {
+        return reply == nullptr || reply->subdirectory_count == 0;
+      }))
+    return 0;
+  const ShardSummary* latest = nullptr;
+  for (const ShardSummary* reply : current) {
+    if (reply != nullptr && (latest == nullptr || *reply > *latest)) latest = reply;
+  }
+  const auto contradicts_latest = [&](const ShardSummary* reply) {
+    return reply != nullptr && reply->recent == latest->recent &&
+           reply->subdirectory_count != latest->subdirectory_count;
+  };
+  if (latest == nullptr || std::ranges::any_of(current, contradicts_latest)) return std::nullopt;
+  return latest->subdirectory_count;
+}
 
 }  // namespace
 
@@ -96,33 +128,41 @@ ShardReplies SelectShard(const std::array<std::optional<std::vector<ShardSummary
 }
 
 // Every acknowledged change is in one of two replies.
-std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies) {
+std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies, const LaggingPeerMasks& masks) {
   if (kReplicaCount - std::ranges::count(replies, nullptr) < kQuorumSize) return std::nullopt;
-  for (size_t index = 0; index < kReplicaCount; ++index) {
+  const ShardReplies current = SelectCurrentReplies(replies, masks);
+  QuorumShard merged;
+  for (size_t index = 0; index < kReplicaCount && !merged.is_agreed; ++index) {
+    const size_t next_index = (index + 1) % kReplicaCount;
     const ShardSummary* first = replies[index];
-    const ShardSummary* second = replies[(index + 1) % kReplicaCount];
-    if (first != nullptr && second != nullptr && first->recent == second->recent &&
-        first->subdirectory_count == second->subdirectory_count)
-      return QuorumShard{std::max(*first, *second), /*is_agreed=*/true};
+    const ShardSummary* second = replies[next_index];
+    if (first == nullptr || second == nullptr || first->recent != second->recent ||
+        first->subdirectory_count != second->subdirectory_count)
+      continue;
+    merged = {std::max(*first, *second), /*is_agreed=*/true};
+    // Two replicas that have each missed another change may agree too.
+    if (current[index] != nullptr || current[next_index] != nullptr || first->subdirectory_count == 0)
+      return merged;
   }
-  ShardSummary merged;
-  const ShardSummary* latest = nullptr;
   for (const ShardSummary* reply : replies) {
-    if (reply == nullptr) continue;
-    if (latest == nullptr || *reply > *latest) latest = reply;
-    merged.recent.Merge(reply->recent);
-    merged.outgoing_count = std::max(merged.outgoing_count, reply->outgoing_count);
-    merged.subdirectory_count = latest->subdirectory_count;
+    if (reply == nullptr || merged.is_agreed) continue;
+    merged.summary.recent.Merge(reply->recent);
+    merged.summary.outgoing_count = std::max(merged.summary.outgoing_count, reply->outgoing_count);
   }
-  return QuorumShard{std::move(merged)};
+  const std::optional<int64_t> count = ChooseSubdirectoryCount(replies, current);
+  merged.summary.subdirectory_count = count.value_or(0);
+  merged.is_count_known = count.has_value();
+  return merged;
 }
 
 DirectorySummary SummarizeShard(Slot slot, const QuorumShard& shard, Clock read_clock) {
   const RecentChanges& recent = shard.summary.recent;
   const NameChange latest =
       recent.changes.empty() ? NameChange{.time = recent.unordered_time} : recent.changes.front();
-  const auto subdirectory_count =
-      static_cast<uint32_t>(std::clamp<int64_t>(shard.summary.subdirectory_count, 0, UINT32_MAX));
+  const uint32_t subdirectory_count =
+      shard.is_count_known
+          ? static_cast<uint32_t>(std::clamp<int64_t>(shard.summary.subdirectory_count, 0, UINT32_MAX))
+          : kUnknownSubdirectoryCount;
   return {.latest_clock = latest.clock,
           .latest_time = latest.time,
           .shards = {{slot, subdirectory_count, shard.ComputeWeight(), read_clock}}};

@@ -63,7 +63,9 @@ struct ShardSummary {
   int64_t outgoing_count = 0;
 
   // Equal for two replicas that agree.
-  uint64_t ComputeFingerprint() const { return recent.ComputeWeight() + subdirectory_count; }
+  uint64_t ComputeFingerprint() const {
+    return recent.ComputeWeight() + subdirectory_count + (static_cast<uint64_t>(outgoing_count) << 32U);
+  }
 
   auto operator<=>(const ShardSummary&) const = default;
 };
@@ -73,6 +75,8 @@ struct QuorumShard {
   ShardSummary summary;
   // Two replicas have exactly these changes and subdirectories. Otherwise some may be unchosen.
   bool is_agreed = false;
+  // False if each replica that has answered may lack a mkdir or rmdir that its list of changes does not show.
+  bool is_count_known = true;
 
   // The weight of the changes, lowered while a change is undecided. Its decision then changes the result even
   // if the list had the change before, or never gets it.
@@ -84,8 +88,13 @@ using ShardReplies = std::array<const ShardSummary*, kReplicaCount>;
 // Returns element `index` of each replica's list.
 ShardReplies SelectShard(const std::array<std::optional<std::vector<ShardSummary>>, kReplicaCount>& lists,
                          size_t index);
+// By replica index: ReplyHeader::lagging_peer_mask.
+using LaggingPeerMasks = std::array<uint8_t, kReplicaCount>;
 // Returns nothing for fewer than two replies.
-std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies);
+std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies, const LaggingPeerMasks& masks = {});
+
+// A value of ShardState::subdirectory_count, with which the directory has the link count 1.
+inline constexpr uint32_t kUnknownSubdirectoryCount = UINT32_MAX;
 
 // Returns the summary of a directory that consists of this one shard.
 DirectorySummary SummarizeShard(Slot slot, const QuorumShard& shard, Clock read_clock = 0);

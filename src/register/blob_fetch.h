@@ -1,4 +1,4 @@
-// Reads blobs from whichever replicas have them. Blobs are immutable, so one replica's answer is enough.
+// Reads blobs from whichever servers have them. Blobs are immutable, so one answer is enough.
 #pragma once
 
 #include <optional>
@@ -8,6 +8,7 @@
 #include "base/task.h"
 #include "protocol/messages.h"
 #include "rpc/replica_set.h"
+#include "rpc/server_connection.h"
 
 namespace mendfs {
 
@@ -25,5 +26,8 @@ Task<Result<std::vector<BlobBytes>>> FetchBlobs(ReplicaSet& set, const Key& key,
 Task<Result<std::vector<BlobBytes>>> FetchWholeBlobs(ReplicaSet& set, const Key& key,
                                                      std::span<const BlobId> blob_ids,
                                                      BlobFetchOptions options = {});
+// Returns the whole blobs. Fails with ENOENT if `server` lacks one, and with EAGAIN if it does not answer.
+Task<Result<std::vector<BlobBytes>>> FetchRetiredBlobs(ServerConnection& server, const Key& key,
+                                                       std::span<const BlobId> blob_ids, Duration timeout);
 
 }  // namespace mendfs

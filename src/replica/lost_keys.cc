@@ -9,6 +9,8 @@ namespace {
 
 // The store's counter that holds the ReplicaMask of ExcludeHolders.
 constexpr size_t kExcludedPeersCounter = 21;
+// Is 1 after MarkInherited.
+constexpr size_t kInheritedCounter = 25;
 
 struct LostKeysRow {
   std::vector<LostKey> keys;
@@ -48,6 +50,12 @@ bool LostKeys::IsExcluded(size_t peer_index) const {
   return ReplicaMask(store_.GetCounter(kExcludedPeersCounter))[peer_index];
 }
 
+bool LostKeys::AreInherited() const { return !holders_.empty() && store_.GetCounter(kInheritedCounter) != 0; }
+
+void LostKeys::MarkInherited() {
+  if (!holders_.empty()) store_.SetCounter(kInheritedCounter, 1);
+}
+
 bool LostKeys::ExcludeHolders(ReplicaMask peers) {
   peers |= store_.GetCounter(kExcludedPeersCounter);
   if (peers.count() >= kQuorumSize) return false;
@@ -56,6 +64,7 @@ bool LostKeys::ExcludeHolders(ReplicaMask peers) {
 }
 
 void LostKeys::Add(std::span<const LostKey> keys) {
+  if (!keys.empty() && store_.GetCounter(kInheritedCounter) != 0) store_.SetCounter(kInheritedCounter, 0);
   for (const LostKey& lost : keys) {
     LostKey::Holders& holders = holders_.try_emplace(lost.key, lost.holders).first->second;
     std::ranges::transform(holders, lost.holders, holders.begin(), std::logical_and());

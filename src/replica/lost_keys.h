@@ -34,7 +34,11 @@ class LostKeys {
   const std::vector<KeyRange>& GetUnlistedRanges() const { return unlisted_ranges_; }
   // The peer holds no key that is added while there are unlisted ranges, and cannot list those.
   bool IsExcluded(size_t peer_index) const;
+  // Every key has been lost since this store was a learner, so it has never voted on any of them.
+  bool AreInherited() const;
 
+  // REQUIRES: the store has never voted. Holds until a further key is added.
+  void MarkInherited();
   // For peers that may lack any record. Returns false, and does nothing, if that would leave none.
   bool ExcludeHolders(ReplicaMask peers);
   // A key that is listed already keeps only the holders that both lists name.

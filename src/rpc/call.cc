@@ -190,6 +190,7 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
   TimePoint now = start_time;
   TimePoint send_time = now;
   size_t sent_count = 0;
+  if (plan.reads_blobs) required_epoch_.reset();
   while (!is_sufficient()) {
     const size_t pending_count = CountStatus(Status::kPending);
     const bool needs_replica =

@@ -21,7 +21,8 @@ struct GatherPlan {
   size_t total_count = kReplicaCount;   // The others up to this count follow a failure or the hedge delay.
   std::optional<Duration> hedge_delay;  // Overrides ReplicaSet::GetHedgeDelay.
   // The request reads file bytes. A hedge must be likely to win, and a replica that votes may take up to
-  // Timing::operation_timeout, because a retry would only queue behind the same disk again.
+  // Timing::operation_timeout, because a retry would only queue behind the same disk again. Blobs are
+  // immutable, so a reply counts in any epoch, and from a learner.
   bool reads_blobs = false;
 };
 

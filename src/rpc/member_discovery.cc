@@ -1,6 +1,7 @@
 #include "rpc/member_discovery.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
@@ -18,42 +19,69 @@ constexpr int kMaxPauseFactor = 16;
 
 void MemberDiscovery::StartSearch() {
   ClusterClient& cluster = set_.GetCluster();
-  if (cluster.map.spare_addresses.empty() || cluster.scheduler.GetTime() < next_search_time_) return;
+  const TimePoint now = cluster.scheduler.GetTime();
+  if (now < retry_time_) return;
+  const bool is_retry = now < next_search_time_;
+  // A member that answers reports the others.
+  if (is_retry && !AreAllChannelsFailing()) return;
   // The replies of one search serve all sets.
   for (size_t index = 0; index < cluster.GetSetCount(); ++index) {
-    if (ReplicaSet* set = cluster.FindSet(index); set != nullptr && !set->GetDiscovery().search_.IsEmpty())
+    ReplicaSet* set = cluster.FindSet(index);
+    if (set != nullptr &&
+        (!set->GetDiscovery().search_.IsEmpty() || (is_retry && now < set->GetDiscovery().retry_time_)))
       return;
   }
-  search_.Spawn(SearchServers());
+  search_.Spawn(SearchServers(is_retry));
 }
 
-Task<> MemberDiscovery::SearchServers() {
+bool MemberDiscovery::AreAllChannelsFailing() const {
+  return std::ranges::all_of(std::views::iota(size_t{0}, kReplicaCount), [this](size_t index) {
+    return set_.GetChannel(index).GetFailureTime().has_value();
+  });
+}
+
+bool MemberDiscovery::HasOtherMemberIndex(size_t server_index) const {
+  return std::ranges::any_of(std::views::iota(size_t{0}, kReplicaCount), [&](size_t index) {
+    return set_.GetMembership().members[index].server_index == server_index &&
+           set_.GetChannel(index).GetLastError().code == ESTALE;
+  });
+}
+
+Task<> MemberDiscovery::SearchServers(bool is_retry) {
   ClusterClient& cluster = set_.GetCluster();
   const TimePoint start_time = cluster.scheduler.GetTime();
+  const Duration min_pause = cluster.timing.round_timeout / 4;
   const Duration max_pause = kMaxPauseFactor * cluster.timing.round_timeout;
   if (next_search_time_ < start_time - max_pause) pause_ = Duration::zero();
+  if (!is_retry) answered_indexes_.clear();
   // A set seldom consists only of other sets' former members. They are asked late, but before calls fail.
   const TimePoint full_search_time =
       std::min(set_.GetQuorumLossTime(), start_time) + cluster.timing.quorum_timeout / 2;
   const bool asks_all = start_time >= full_search_time;
-  const size_t first_index = asks_all ? 0 : cluster.map.GetMemberCount();
   const Epoch epoch = set_.GetMembership().epoch;
   TaskGroup calls(cluster.scheduler);
-  for (size_t count = cluster.map.GetServerCount();
-       count > first_index && set_.GetMembership().epoch == epoch; --count) {
-    calls.Spawn(AskServer(count - 1));
+  for (size_t count = cluster.map.GetServerCount(); count > 0 && set_.GetMembership().epoch == epoch;
+       --count) {
+    const size_t index = count - 1;
+    const bool is_candidate = asks_all || index >= cluster.map.GetMemberCount() || HasOtherMemberIndex(index);
+    if (!is_candidate || answered_indexes_.contains(index)) continue;
+    calls.Spawn(AskServer(index));
     co_await calls.WaitUntilBelow(kMaxConcurrentCalls);
   }
   co_await calls.WaitForAll();
-  pause_ = std::clamp(2 * pause_, cluster.timing.round_timeout / 4, max_pause);
-  next_search_time_ =
-      std::min(cluster.scheduler.GetTime() + pause_, asks_all ? kNoDeadline : full_search_time);
+  const TimePoint end_time = cluster.scheduler.GetTime();
+  if (!is_retry) {
+    pause_ = std::clamp(2 * pause_, min_pause, max_pause);
+    next_search_time_ = std::min(end_time + pause_, asks_all ? kNoDeadline : full_search_time);
+  }
+  retry_time_ = std::min(end_time + min_pause, next_search_time_);
 }
 
 Task<> MemberDiscovery::AskServer(size_t server_index) {
   ClusterClient& cluster = set_.GetCluster();
   ServerConnection server(cluster, server_index, cluster.map.GetServerAddress(server_index));
   const Result<ServerStatus> status = co_await server.Call(StatusRequest{}, cluster.timing.round_timeout);
+  if (status) answered_indexes_.insert(server_index);
   const std::optional<size_t> set_index = status ? status->GetSetIndex() : std::nullopt;
   ReplicaSet* set = set_index ? cluster.FindSet(*set_index) : nullptr;
   if (set == nullptr || status->membership.epoch <= set->GetMembership().epoch) co_return;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <set>
 
 #include "base/scheduler.h"
 #include "base/task.h"
@@ -15,17 +16,23 @@ class MemberDiscovery {
  public:
   MemberDiscovery(ReplicaSet& set, size_t set_index) : set_(set), set_index_(set_index) {}
 
-  // Asks the servers in the background, unless the cluster has no spares or the last search was recent.
+  // Asks the servers in the background, unless the last search was recent. Between two searches it retries
+  // those that have not answered, because they may be starting.
   void StartSearch();
 
  private:
-  Task<> SearchServers();
+  bool AreAllChannelsFailing() const;
+  // The server is a known member, and has refused the connection for that member index.
+  bool HasOtherMemberIndex(size_t server_index) const;
+  Task<> SearchServers(bool is_retry);
   Task<> AskServer(size_t server_index);
 
   ReplicaSet& set_;
   size_t set_index_;
   Duration pause_{};
   TimePoint next_search_time_ = TimePoint::min();
+  TimePoint retry_time_ = TimePoint::min();
+  std::set<size_t> answered_indexes_;  // Of the servers, since the last search began.
   TaskScope search_;
 };
 

@@ -48,9 +48,7 @@ void ReplicaSet::MergeMembership(const Membership& membership) {
 }
 
 void ReplicaSet::SearchMembersIfLost() {
-  // Not IsAnswering, which is false for all three in a slow set.
-  const auto is_failing = [](const Channel& channel) { return channel.GetFailureTime().has_value(); };
-  if (std::ranges::all_of(channels_, is_failing)) discovery_.StartSearch();
+  if (!HasQuorum()) discovery_.StartSearch();
 }
 
 ReplicaOrder ReplicaSet::OrderReplicas(uint64_t hash) {
@@ -139,6 +137,7 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   prober_.HandleReply();
   cluster_.clock.Observe(header.clock);
   ObserveEpoch(header.epoch);
+  lagging_peer_masks_[replica_index] = header.lagging_peer_mask;
   cluster_.peak_delay.Record(std::chrono::microseconds(header.peak_queue_microseconds));
   sync_reports_.Record(replica_index, std::chrono::microseconds(header.sync_microseconds),
                        cluster_.scheduler);

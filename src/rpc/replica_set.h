@@ -51,8 +51,10 @@ class ReplicaSet {
   // The latest that any server has reported. Its epoch may be ahead of the voters'.
   const Membership& GetMembership() const { return membership_; }
   void MergeMembership(const Membership& membership);
+  // From the latest reply of each replica.
+  const LaggingPeerMasks& GetLaggingPeerMasks() const { return lagging_peer_masks_; }
   MemberDiscovery& GetDiscovery() { return discovery_; }
-  // Starts a search if no member answers. One that does reports the others.
+  // Starts a search if the set has no quorum. A server that still answers may not know of its replacement.
   void SearchMembersIfLost();
 
   // Rotates the replicas by `hash`, and moves back those that are catching up and then the unresponsive ones.
@@ -103,6 +105,7 @@ class ReplicaSet {
   bool has_received_reply_ = false;
   Epoch epoch_ = 0;
   Membership membership_;
+  LaggingPeerMasks lagging_peer_masks_{};
   RequestId last_request_id_ = kPingId;
   absl::flat_hash_map<RequestId, CallBase*> calls_;
   std::array<Channel, kReplicaCount> channels_;

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxSilentCount = 3;
 constexpr size_t kMaxSilentPercent = 2;
 
+}  // namespace
+
 bool IsReachedByVotingPeer(const ClusterSurvey& survey, size_t member_index) {
   return std::ranges::any_of(GetPeerServerIndexes(member_index), [&](size_t index) {
     return survey.IsVoting(index) &&
@@ -16,12 +18,21 @@ bool IsReachedByVotingPeer(const ClusterSurvey& survey, size_t member_index) {
   });
 }
 
-}  // namespace
-
 bool IsAbsent(const ClusterSurvey& survey, size_t member_index) {
-  if (IsReachedByVotingPeer(survey, member_index)) return false;
   const ServerStatus* status = survey.FindMemberStatus(member_index);
+  // A member that cannot open connections is never admitted, and copies nothing.
+  const bool reaches_no_peer =
+      status != nullptr && std::ranges::none_of(status->backlogs, &PeerBacklog::is_reachable);
+  if (IsReachedByVotingPeer(survey, member_index)) return reaches_no_peer && survey.HasSources(member_index);
   return status == nullptr || status->state == ReplicaState::kStalled || survey.HasSources(member_index);
+}
+
+bool HasLostKeys(const ClusterSurvey& survey, size_t set_index) {
+  for (size_t index = set_index * kReplicaCount; index < (set_index + 1) * kReplicaCount; ++index) {
+    const ServerStatus* status = survey.FindMemberStatus(index);
+    if (status != nullptr && status->lost_key_count > 0) return true;
+  }
+  return false;
 }
 
 uint64_t ComputeRequiredBytes(const ClusterSurvey& survey, size_t member_index, const StoreSpace& space) {
@@ -34,7 +45,7 @@ uint64_t ComputeRequiredBytes(const ClusterSurvey& survey, size_t member_index, 
   return data_bytes + space.reserve_bytes / 2;
 }
 
-Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, const StoreSpace& space,
+Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, const Store& store,
                           const std::string& failure_domain) {
   const size_t set_index = member_index / kReplicaCount;
   if (!survey.HasSources(member_index))
@@ -45,10 +56,15 @@ Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, cons
     return MakeError(EINVAL, "server {} of set {} is in the same failure domain {:?}",
                      survey.GetMember(index).server_index, set_index, failure_domain);
   }
+  const StoreSpace space = store.GetSpace();
+  const StoreStatistics statistics = store.GetStatistics();
+  // Other files may share the file system.
+  const uint64_t possible_bytes = std::min(
+      space.capacity_bytes, statistics.free_bytes + std::max(statistics.log_bytes, space.data_bytes));
   if (const uint64_t required_bytes = ComputeRequiredBytes(survey, member_index, space);
-      required_bytes > space.capacity_bytes) {
-    return MakeError(ENOSPC, "its disk has {} bytes, and the data of set {} needs {} bytes",
-                     space.capacity_bytes, set_index, required_bytes);
+      required_bytes > possible_bytes) {
+    return MakeError(ENOSPC, "its disk has space for {} bytes, and the data of set {} needs {} bytes",
+                     possible_bytes, set_index, required_bytes);
   }
   return {};
 }
@@ -81,7 +97,7 @@ std::vector<Replacement> ReplacementPolicy::ListDueReplacements() const {
     const Member& member = survey_.GetMember(index);
     const std::optional<Absence>& absence = absences_[index];
     if (!absence || absence->member_id != member.id) continue;
-    if (const ServerStatus* status = survey_.FindServerStatus(member.server_index);
+    if (const ServerStatus* status = survey_.FindServerStatus(member);
         status != nullptr && status->is_disk_dead) {
       replacements.insert(replacements.begin(), {index, JoinCause::kDeadDisk});
     } else if (!IsLimited() && now_ - absence->confirmed_start_time >= replace_after_) {

@@ -15,12 +15,15 @@ struct Replacement {
   JoinCause cause = JoinCause::kSilence;
 };
 
-// The member cannot become a voter by itself, or neither of its two voting peers reaches it.
+bool IsReachedByVotingPeer(const ClusterSurvey& survey, size_t member_index);
+// The member cannot become a voter by itself, or the connections to or from both of its voting peers fail.
 bool IsAbsent(const ClusterSurvey& survey, size_t member_index);
+// A member of the set reports keys that it refuses.
+bool HasLostKeys(const ClusterSurvey& survey, size_t set_index);
 // The capacity that a disk with `space` needs for the data of the member's set.
 uint64_t ComputeRequiredBytes(const ClusterSurvey& survey, size_t member_index, const StoreSpace& space);
-// Fails with the reason why a server with `space` in `failure_domain` cannot replace the member now.
-Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, const StoreSpace& space,
+// Fails with the reason why a server with `store` in `failure_domain` cannot replace the member now.
+Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, const Store& store,
                           const std::string& failure_domain);
 
 class ReplacementPolicy {

@@ -25,6 +25,7 @@ bool HasValidCommonFields(const auto& request) {
   if constexpr (requires { request.key; }) is_valid &= IsValidKey(request.key);
   if constexpr (requires { request.keys; }) is_valid &= AreValidKeys(request.keys);
   if constexpr (requires { request.begin; }) is_valid &= request.begin.size() <= kMaxScanBoundBytes;
+  if constexpr (requires { request.address.size(); }) is_valid &= request.address.size() <= kMaxAddressBytes;
   if constexpr (requires { request.membership; }) is_valid &= IsValidMembership(request.membership);
   if constexpr (requires { request.header; }) {
     is_valid &=
@@ -78,7 +79,9 @@ bool HasValidFields(const ProposeMembershipRequest& request) {
          (request.successor->epoch == request.epoch + 1 && IsValidMembership(*request.successor));
 }
 
-bool HasValidFields(const OfferBlobsRequest& request) { return request.address.size() <= kMaxAddressBytes; }
+bool HasValidFields(const RecordMoveRequest& request) {
+  return request.old_address.size() <= kMaxAddressBytes;
+}
 
 bool HasValidFields(const HealBarrierRequest& request) {
   return request.stage <= HealStage::kBlobs && request.excluded_replica.value_or(0) < kReplicaCount;
@@ -128,7 +131,8 @@ bool NeedsAdminKey(const Request& request) {
                  ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest,
                  SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest, FetchBlobsRequest,
                  ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest, HandoverRequest,
-                 OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest>(request);
+                 OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest, ConnectBackRequest,
+                 RecordMoveRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

@@ -22,7 +22,7 @@ RetiredStore::RetiredStore(Scheduler& scheduler, Store& store, const NodeOptions
 
 bool RetiredStore::CanHandOver(const HandoverRequest& request) const {
   const ReplicaMetadata& metadata = replica_.identity.GetMetadata();
-  return replica_.lost_keys.IsEmpty() &&
+  return replica_.lost_keys.IsEmpty() && metadata.member_index == request.member_index &&
          (metadata.member_id == request.member_id || !IsEnabled(SafetyRule::kPredecessorIsDirect)) &&
          (metadata.announced_position >= request.min_position ||
           !IsEnabled(SafetyRule::kPredecessorLogIsChecked));
@@ -43,12 +43,18 @@ Task<Outcome<HandoverReply>> RetiredStore::ReadHandoverPage(const HandoverReques
   co_return reply;
 }
 
-Task<Outcome<ReadBlobsRequest::Reply>> ReadRetiredBlobs(Store& store, const ReadBlobsRequest& request) {
-  if (!request.is_repair) co_return tl::unexpected(Status::kRebuilding);
+Task<ReadBlobsRequest::Reply> ReadStoredBlobs(Store& store, const ReadBlobsRequest& request) {
   std::vector<std::string> blob_keys(request.ranges.size());
   std::ranges::transform(request.ranges, blob_keys.begin(),
                          [&](const BlobRange& range) { return MakeBlobKey(request.key, range.blob); });
-  co_return co_await store.ReadBlobsForRepair(std::move(blob_keys));
+  if (request.is_repair) co_return co_await store.ReadBlobsForRepair(std::move(blob_keys));
+  ReadBlobsRequest::Reply reply(blob_keys.size());
+  for (size_t index = 0; index < reply.size(); ++index) {
+    const BlobRange& range = request.ranges[index];
+    if (Result<BlobBytes> bytes = co_await store.ReadBlob(blob_keys[index], range.offset, range.length))
+      reply[index] = std::move(*bytes);
+  }
+  co_return reply;
 }
 
 Task<> DiscardRows(Store& store) {

@@ -24,7 +24,8 @@ class RetiredStore {
   Acceptor acceptor_{replica_, leases_};
 };
 
-Task<Outcome<ReadBlobsRequest::Reply>> ReadRetiredBlobs(Store& store, const ReadBlobsRequest& request);
+// For a server that does not vote. Blobs are immutable, so any stored one is current.
+Task<ReadBlobsRequest::Reply> ReadStoredBlobs(Store& store, const ReadBlobsRequest& request);
 // Erases every row but the replica's metadata, and every counter. The blobs stay. May be repeated.
 Task<> DiscardRows(Store& store);
 

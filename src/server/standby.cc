@@ -47,7 +47,7 @@ class Standby {
     while (true) {
       co_await survey_.RefreshForServer(options_.server_index);
       ObserveSurvey();
-      if (metadata_.member_id) OfferBlobs();
+      if (metadata_.member_id && GetState() != ReplicaState::kStalled) OfferBlobs();
       if (!metadata_.claim) CO_RETURN_IF_ERROR(co_await ChooseAction());
       if (metadata_.claim) co_await AdvanceClaim(*metadata_.claim);
       if (metadata_.IsMember()) co_return {};
@@ -101,9 +101,14 @@ class Standby {
         co_return MakeError(ESTALE, "the server has joined a set since this directory was written");
     }
     required_capacity_bytes_ = 0;
+    CO_RETURN_IF_ERROR(co_await CheckNotMoved());
     for (const Replacement& replacement : ListCandidates()) {
-      if (!metadata_.claim && CheckCandidate(survey_, replacement.member_index))
-        co_await StoreClaim(replacement);
+      if (metadata_.claim || !CheckCandidate(survey_, replacement.member_index)) continue;
+      const Result<> reachable = co_await CheckReachability(replacement.member_index);
+      if (!reachable && !std::exchange(has_logged_reachability_, true))
+        spdlog::warn("this server replaces no member, because {}", reachable.error().message);
+      // An operator's claim may have arrived meanwhile.
+      if (reachable && !metadata_.claim) co_await StoreClaim(replacement);
     }
     if (metadata_.claim) co_return {};
     if (metadata_.member_id) co_return CheckRelease();
@@ -115,6 +120,16 @@ class Standby {
     const StoreSpace space = store_.GetSpace();
     const uint64_t required_bytes = ComputeRequiredBytes(survey_, member_index, space);
     if (!survey_.HasSources(member_index)) co_return;
+    if (IsReachedByVotingPeer(survey_, member_index)) {
+      // The peers may not have noticed yet that the previous store is gone.
+      const bool is_lasting = scheduler_.GetTime() - start_time_ > options_.timing.quorum_timeout;
+      if (is_lasting && !std::exchange(has_logged_duplicate_, true)) {
+        spdlog::error(
+            "another machine runs as server {}; this one joins set {} only after that one has stopped",
+            options_.server_index, member_index / kReplicaCount);
+      }
+      co_return;
+    }
     if (required_bytes <= space.capacity_bytes) {
       required_capacity_bytes_ = 0;
       co_await StoreClaim({member_index, JoinCause::kEmptyDisk});
@@ -148,7 +163,48 @@ class Standby {
     const size_t own_set_index = metadata_.member_index / kReplicaCount;
     if (metadata_.member_id && member_index / kReplicaCount != own_set_index)
       return MakeError(EBUSY, "it keeps its data until set {} has three copies again", own_set_index);
-    return CheckReplacement(survey, member_index, store_.GetSpace(), options_.failure_domain);
+    // A rejoin would discard the records.
+    if (retired_store_ && HasLostKeys(survey, own_set_index))
+      return MakeError(EBUSY, "it may have the only records of the keys that set {} has lost", own_set_index);
+    return CheckReplacement(survey, member_index, store_, options_.failure_domain);
+  }
+
+  // Fails with EIDRM if an operator has moved this server to another machine.
+  Task<Result<>> RequestConnection(size_t member_index) {
+    const ConnectBackRequest request{metadata_.server_index, options_.GetAdvertisedAddress()};
+    const Member member = survey_.GetMember(member_index);
+    ServerConnection peer(cluster_, member.server_index, member.GetAddress(cluster_.map));
+    const Result<AddressState> state = co_await peer.Call(request, 2 * options_.timing.round_timeout);
+    if (state == AddressState::kReachable) co_return {};
+    if (state == AddressState::kAbandoned) {
+      co_return MakeError(EIDRM,
+                          "server {} at {} has been replaced by another machine; `mendfs server replace "
+                          "--address` moves it back",
+                          request.server_index, request.address);
+    }
+    co_return MakeError(EHOSTUNREACH, "server {} does not confirm that it can connect to {}",
+                        member.server_index, request.address);
+  }
+
+  // The peers would otherwise count this server as silent from the moment that it has joined.
+  Task<Result<>> CheckReachability(size_t member_index) {
+    for (const size_t index : GetPeerServerIndexes(member_index)) {
+      if (survey_.IsVoting(index)) CO_RETURN_IF_ERROR(co_await RequestConnection(index));
+    }
+    co_return {};
+  }
+
+  // Asks the members of one complete set, once. A retired server supplies its data until its own set is one.
+  Task<Result<>> CheckNotMoved() {
+    const size_t set_index = metadata_.member_index / kReplicaCount;
+    if (has_checked_move_ || !survey_.IsSetComplete(set_index)) co_return {};
+    has_checked_move_ = true;
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (const Result<> result = co_await RequestConnection(set_index * kReplicaCount + index);
+          HasErrorCode(result, EIDRM))
+        co_return result;
+    }
+    co_return {};
   }
 
   Task<> StoreClaim(Replacement replacement) {
@@ -303,7 +359,7 @@ class Standby {
                handover != nullptr && retired_store_) {
       reply(co_await retired_store_->ReadHandoverPage(*handover));
     } else if (read != nullptr && metadata_.member_id) {
-      reply(co_await ReadRetiredBlobs(store_, *read));
+      reply(Outcome<ReadBlobsRequest::Reply>(co_await ReadStoredBlobs(store_, *read)));
     } else {
       refuse(Status::kRebuilding);
     }
@@ -320,7 +376,10 @@ class Standby {
   ReplacementPolicy policy_{survey_, options_.timing.replace_after};
   uint64_t required_capacity_bytes_ = 0;
   bool has_passed_barriers_ = false;
+  bool has_checked_move_ = false;
   bool has_logged_address_ = false;
+  bool has_logged_duplicate_ = false;
+  bool has_logged_reachability_ = false;
   bool has_deleted_old_stores_ = false;
   Signal wake_{scheduler_};
   std::optional<RetiredStore> retired_store_;

@@ -1,0 +1,27 @@
+"""`server replace --address` for a server that is in no set."""
+
+import shutil
+
+from local_cluster import run_mendfs, wait_until
+from operator_support import get_status, run_in_background, run_on_cluster
+
+
+def test_old_machine_of_a_moved_spare_exits(start_cluster, work_directory):
+    run_mendfs("cluster", "up", work_directory / "cluster", "--mounts", 0, "--spares", 1)
+    cluster = start_cluster(1, 0)
+    old_config = shutil.copy(cluster.config, cluster.directory / "old.toml")
+    host, port = cluster.get_server_address(1)
+    wait_until(lambda: get_status(cluster)["free_spare_count"] == 1, "the spare is free")
+    cluster.control_server("kill", 1)
+    run_on_cluster(cluster, "server", "replace", "--index", 1)
+    cluster.wait_for_heal()
+    run_on_cluster(cluster, "server", "replace", "--index", 1, "--address", f"{host}:{port + 1000}")
+    log_path = work_directory / "old.log"
+    with run_in_background(log_path, "server", "--config", old_config, "--index", 1) as old_server:
+        wait_until(lambda: old_server.poll() is not None or "with an empty store" in log_path.read_text(),
+                   "the old server exits or becomes a spare")
+        assert old_server.poll() == 1 and "has been replaced" in log_path.read_text()
+
+    run_on_cluster(cluster, "server", "replace", "--index", 1, "--address", f"{host}:{port}")
+    cluster.control_server("start", 1)
+    wait_until(lambda: get_status(cluster)["free_spare_count"] == 1, "the server is a spare again")

@@ -1,0 +1,167 @@
+// A directory's link count and summary are right although the replicas of its shard disagree.
+#include "client/operations.h"
+#include "client/read_shards.h"
+#include "unit/spares_fixture.h"
+
+namespace mendfs {
+namespace {
+
+using enum OperationType;
+
+// The parameter is kMakeDirectory or kRemoveDirectory.
+class LinkCountTest : public testing::TestWithParam<OperationType>, public SparesRun {
+ protected:
+  LinkCountTest() : SparesRun(1, 0) {}
+
+  Task<> MakeParent() {
+    directory_id_ = co_await MakeDirectory({kRootId, "shot"}, 1);
+    co_await MakeDirectory({directory_id_, "kept"});
+    if (GetParam() == kRemoveDirectory) {
+      for (const char* name : {"first", "second"}) co_await MakeDirectory({directory_id_, name});
+    }
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await Sleep(2s);
+  }
+
+  // Fills the lists of recent changes of servers 0 and 1 with the same changes.
+  Task<> CreateFilesWithoutServer2() {
+    GetServer(2).Crash(CrashType::kProcess);
+    for (int count = 0; count < 20; ++count)
+      co_await Execute({.type = kCreate, .location = MakeLocation(directory_id_)});
+  }
+
+  Task<uint32_t> GetLinkCount(SimulatedClient& client) const {
+    co_return (co_await GetAttributes(client.GetSession(), directory_id_)).value().link_count;
+  }
+
+  Task<uint32_t> OpenAndGetLinkCount() {
+    SimulatedClient& reader = cluster_.AddClient("reader");
+    EXPECT_TRUE(co_await ReadAvailableShards(reader.GetSession(), directory_id_));
+    co_return co_await GetLinkCount(reader);
+  }
+
+  Location MakeLocation(FileId directory_id) { return {directory_id, std::to_string(name_count_++)}; }
+
+  // About 1 MB of records, which do not compress.
+  Task<> CreateBacklog() {
+    for (int index = 0; index < 600; ++index) {
+      std::string target;
+      while (target.size() < 1000) target += fmt::format("{:x}", client_.host.DrawRandom());
+      co_await Execute({.type = kMakeSymlink, .location = MakeLocation(kRootId), .bytes = std::move(target)});
+    }
+  }
+
+  FileId directory_id_ = 0;
+  int name_count_ = 0;
+};
+
+TEST_P(LinkCountTest, OneReplicaHasMissedAChange) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeParent();
+    GetServer(0).Crash(CrashType::kProcess);
+    // A catch-up in either order reaches the change late.
+    co_await CreateBacklog();
+    co_await Sleep(1s);
+    co_await Execute({.type = GetParam(), .location = {directory_id_, "first"}});
+    co_await Sleep(1s);
+    co_await CreateBacklog();
+    co_await Sleep(2s);
+    cluster_.fabric.GetLink(GetServer(0).host).receive_bytes_per_second = 30'000;
+    GetServer(0).Start();
+    EXPECT_TRUE(co_await WaitForState(0, ReplicaState::kVoting));
+    co_await CreateFilesWithoutServer2();
+    for (int count = 0; count < 5; ++count) {
+      EXPECT_EQ(co_await GetLinkCount(client_), 4);
+      EXPECT_EQ(co_await GetLinkCount(cluster_.AddClient("reader")), 4);
+      EXPECT_EQ(co_await OpenAndGetLinkCount(), 4);
+      co_await Sleep(500ms);
+    }
+    GetServer(2).Start();
+    cluster_.fabric.GetLink(GetServer(0).host) = {};
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_P(LinkCountTest, TwoReplicasHaveEachMissedAChange) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeParent();
+    for (const size_t index : {0, 1}) Block(GetServer(index).host, {1 - index, 2});
+    for (const size_t index : {0, 1}) {
+      SimulatedClient& writer = cluster_.AddClient("writer");
+      Block(writer.host, {index});
+      co_await Execute(writer,
+                       {.type = GetParam(), .location = {directory_id_, index == 0 ? "first" : "second"}});
+      co_await writer.GetSession().Drain();
+    }
+    co_await Sleep(3s);
+    co_await CreateFilesWithoutServer2();
+    EXPECT_EQ(co_await OpenAndGetLinkCount(), GetParam() == kMakeDirectory ? 5 : 3);
+    GetServer(2).Start();
+    for (const size_t index : {0, 1}) Unblock(GetServer(index).host, {1 - index, 2});
+  };
+  ExpectCorrectRun(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(Changes, LinkCountTest, testing::Values(kMakeDirectory, kRemoveDirectory));
+
+// The final check fails unless the servers become idle, and the inode has the summary of the shard.
+class SummaryConvergenceTest : public testing::Test, public SparesRun {
+ protected:
+  SummaryConvergenceTest() : SparesRun(1, 0) {}
+
+  Task<> MakeFiles(size_t file_count) {
+    if (directory_id_ == 0) directory_id_ = co_await MakeDirectory({kRootId, "shot"}, 1);
+    for (size_t count = 0; count < file_count; ++count) {
+      co_await Execute(writer_,
+                       {.type = kPublish, .location = {directory_id_, std::to_string(name_count_++)}});
+    }
+    co_await Sleep(3s);
+  }
+
+  Task<> EditShard(size_t server_index, std::function<void(ShardSummary&)> edit) {
+    SimulatedServer& server = GetServer(server_index);
+    co_await server.ShutDown();
+    {
+      const auto store =
+          (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
+      const Key guard_key = MakeGuardKey(directory_id_, 0);
+      ShardSummary shard = DecodeShardRow(store->Get(Table::kShards, guard_key).value_or(""));
+      edit(shard);
+      store->InsertOrReplace(Table::kShards, guard_key, EncodeShardRow(shard), /*is_present=*/true);
+      co_await store->WaitUntilDurable(store->GetPosition());
+    }
+    server.Start();
+    EXPECT_TRUE(co_await WaitForState(server_index, ReplicaState::kVoting));
+  }
+
+  SimulatedClient& writer_ = cluster_.AddClient("writer");
+  FileId directory_id_ = 0;
+  int name_count_ = 0;
+};
+
+TEST_F(SummaryConvergenceTest, ThreeDifferentListsConverge) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeFiles(kReplicaCount);
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      co_await EditShard(index, [index](ShardSummary& shard) {
+        shard.recent.Remove(NameChange(shard.recent.changes[index]));
+      });
+    }
+    co_await MakeFiles(1);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SummaryConvergenceTest, TheOutcomeOfARenameIsPublishedAfterALostDisk) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeFiles(RecentChanges::kMaxCount);
+    co_await EditShard(0, [](ShardSummary& shard) { shard.outgoing_count = 1; });
+    co_await MakeFiles(1);
+    LoseDisk(0);
+    GetServer(0).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+}  // namespace
+}  // namespace mendfs
