@@ -1,1 +1,2 @@
-add_module(client mendfs_register absl::cleanup)
+find_package(OpenSSL 3 REQUIRED)
+add_module(client mendfs_register absl::cleanup OpenSSL::Crypto)

@@ -53,8 +53,12 @@ class Commit {
       const FileId displaced_id = receipt.displaced_link ? receipt.displaced_link->file_id : 0;
       session_.file_locks.RecordRemovedLink(receipt);
       session_.settle_queue.AddReceipt(change_.key, std::move(receipt));
-      // The next holder of another client's lock may check the link count.
-      if (session_.file_locks.WasSeenLocked(displaced_id)) co_await session_.settle_queue.Flush(displaced_id);
+      if (!change_.link) co_await session_.open_files.ConfirmReportIfOpen(displaced_id);
+      // The next holder of a lock on the file may check the link count.
+      const bool is_settled_first =
+          change_.settles_link_count && session_.cluster.GetSetOfKey(MakeInodeKey(displaced_id)).HasQuorum();
+      if (is_settled_first || session_.file_locks.WasSeenLocked(displaced_id))
+        co_await session_.settle_queue.Flush(displaced_id);
     }
     co_return {};
   }

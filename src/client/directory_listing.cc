@@ -1,7 +1,11 @@
 #include "client/directory_listing.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <openssl/sha.h>
+
 #include <algorithm>
-#include <bit>
+#include <array>
+#include <boost/endian/conversion.hpp>
 #include <tuple>
 #include <utility>
 
@@ -10,7 +14,7 @@
 namespace mendfs {
 namespace {
 
-// The offset of a name is kFirstOffset plus 62 bits: its shard, the high bits of its hash, and its index
+// The offset of a name is kFirstOffset plus 62 bits: its shard, bits of its SHA-256, and its index
 // among the names that agree in both. "." has the offset 0, and ".." has 1.
 constexpr unsigned kOffsetBitCount = 62;
 constexpr uint64_t kMaxCollisionCount = 256;
@@ -20,6 +24,7 @@ constexpr uint64_t kEndOffset = kFirstOffset + (uint64_t{1} << kOffsetBitCount);
 // A load is large if it takes more than this fraction of the budget.
 constexpr size_t kSmallLoadsPerBudget = 256;
 constexpr size_t kMaxLargeLoadCount = 2;
+constexpr Duration kSlotPollInterval = 100ms;
 // The prefetcher learns of this many entries beyond those that were read.
 constexpr size_t kPrefetchLeadCount = 1024;
 
@@ -30,10 +35,14 @@ uint64_t GetOffsetsPerShard(FileId directory_id) {
 }
 
 uint64_t ComputeOffset(FileId directory_id, std::string_view name) {
-  const uint64_t hash = HashBytes(name);
-  // The low bits of the hash are the shard's index.
-  const uint64_t rotated_hash = std::rotr(hash, std::countr_zero(GetShardCount(directory_id)));
-  return kFirstOffset + ClearCollisionIndex(rotated_hash >> (64 - kOffsetBitCount));
+  // A user can choose any number of names with one HashBytes, which selects the shard.
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  MENDFS_CHECK(SHA256(reinterpret_cast<const unsigned char*>(name.data()), name.size(), digest.data()) !=
+               nullptr);
+  const uint64_t offsets_per_shard = GetOffsetsPerShard(directory_id);
+  const uint64_t shard_index = HashBytes(name) % GetShardCount(directory_id);
+  return kFirstOffset + (shard_index * offsets_per_shard) +
+         ClearCollisionIndex(boost::endian::load_big_u64(digest.data()) % offsets_per_shard);
 }
 
 size_t CountBytes(const auto& item) { return sizeof(item) + item.entry.name.capacity(); }
@@ -101,6 +110,16 @@ void DirectoryListing::ShrinkBatch(size_t max_bytes) {
   ReplaceBatch(std::move(kept));
 }
 
+// A load that waits for a quorum takes no slot, so the others meet that outage themselves, or go on.
+Task<> DirectoryListing::WaitForLoadSlot(uint32_t shard_index) {
+  large_load_.set = &session_.cluster.GetSetOfKey(MakeGuardKey(directory_id_, shard_index));
+  const auto is_running = [](const LargeLoad& load) { return load.set->HasQuorum(); };
+  IntrusiveList<LargeLoad>& loads = budget_.large_loads_;
+  while (std::cmp_greater_equal(std::count_if(loads.begin(), loads.iterator_to(large_load_), is_running),
+                                kMaxLargeLoadCount))
+    co_await budget_.load_finished_.Wait(session_.scheduler.GetTime() + kSlotPollInterval);
+}
+
 // A shard is stored in the order of its names, so any range of its offsets needs a scan of all of it.
 Task<Result<bool>> DirectoryListing::ScanShards(Batch& batch, size_t max_bytes, bool may_truncate) {
   const uint64_t offsets_per_shard = GetOffsetsPerShard(directory_id_);
@@ -109,6 +128,7 @@ Task<Result<bool>> DirectoryListing::ScanShards(Batch& batch, size_t max_bytes, 
       .is_large = has_large_shards_};
   const auto get_scanned_end = [&] { return kFirstOffset + (cursor.shard_index * offsets_per_shard); };
   while (get_scanned_end() < batch.end && (batch.items.empty() || !cursor.next_name.empty())) {
+    if (may_truncate) co_await WaitForLoadSlot(cursor.shard_index);
     CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
                         co_await ReadDirectoryPage(session_, directory_id_, cursor));
     for (DirectoryEntry& entry : entries) {
@@ -135,13 +155,12 @@ Task<Result<>> DirectoryListing::LoadBatch(uint64_t offset) {
   }
   if (has_large_batches_) {
     batch = Batch(empty_batch);  // Frees the items before the wait.
-    const uint64_t load_index = budget_.queued_load_count_++;
-    while (load_index >= budget_.finished_load_count_ + kMaxLargeLoadCount)
-      co_await budget_.load_finished_.Wait();
-    const Result<bool> result = co_await ScanShards(batch, budget_.max_bytes_ / kMaxLargeLoadCount, true);
-    ++budget_.finished_load_count_;
-    budget_.load_finished_.NotifyAll();
-    CO_RETURN_IF_ERROR(result);
+    budget_.large_loads_.push_back(large_load_);
+    const absl::Cleanup finish_load = [this] {
+      large_load_.unlink();
+      budget_.load_finished_.NotifyAll();
+    };
+    CO_RETURN_IF_ERROR(co_await ScanShards(batch, budget_.max_bytes_ / kMaxLargeLoadCount, true));
   }
   CO_RETURN_IF_ERROR(batch.Finish());
   ReplaceBatch(std::move(batch));

@@ -13,6 +13,10 @@ namespace mendfs {
 
 class ListingBudget;
 
+struct LargeLoad : AutoUnlinkHook {
+  ReplicaSet* set = nullptr;  // Of the shard that it scans.
+};
+
 class DirectoryListing : public AutoUnlinkHook {
  public:
   // Receives an entry and the offset that follows it. Returns false to refuse the entry and end the read.
@@ -50,6 +54,7 @@ class DirectoryListing : public AutoUnlinkHook {
 
   // Returns false if it has stopped because the batch has exceeded `max_bytes` and `may_truncate` is false.
   Task<Result<bool>> ScanShards(Batch& batch, size_t max_bytes, bool may_truncate);
+  Task<> WaitForLoadSlot(uint32_t shard_index);
   Task<Result<>> LoadBatch(uint64_t offset);
   void ReplaceBatch(Batch batch);
   void ShrinkBatch(size_t max_bytes);
@@ -59,6 +64,7 @@ class DirectoryListing : public AutoUnlinkHook {
   ListingBudget& budget_;
   FileId directory_id_;
   Batch batch_;
+  LargeLoad large_load_;
   uint64_t read_offset_ = 0;
   uint64_t prefetch_offset_ = 0;  // The prefetcher has been given the entries below it.
   bool has_large_shards_ = false;
@@ -84,8 +90,7 @@ class ListingBudget {
   size_t cached_bytes_ = 0;
   IntrusiveList<DirectoryListing> listings_;
   // Large loads start in the order of their arrival.
-  uint64_t queued_load_count_ = 0;
-  uint64_t finished_load_count_ = 0;
+  IntrusiveList<LargeLoad> large_loads_;
   Signal load_finished_;
 };
 

@@ -89,11 +89,12 @@ void ListingPrefetcher::RecordLookup(FileId directory_id, std::string_view name)
   }
 }
 
-void ListingPrefetcher::RecordUnlink(FileId directory_id) {
+bool ListingPrefetcher::RecordUnlink(FileId directory_id) {
   const Listing* listing = listings_.Find(MakeInodeKey(directory_id));
-  if (listing == nullptr || listing->prefetched_count == 0) return;
+  if (listing == nullptr || listing->prefetched_count == 0) return false;
   CountBranch("unlink of a listed name prepared");
   session_.proposer.StartPrepare(MakeEntryKey(directory_id, listing->entries.front().name));
+  return true;
 }
 
 Task<> ListingPrefetcher::PrefetchKey(Key key) {

@@ -19,8 +19,9 @@ class ListingPrefetcher {
 
   void RecordListing(FileId directory_id, std::span<const DirectoryEntry> entries, bool is_first_page);
   void RecordLookup(FileId directory_id, std::string_view name);
-  // Runs the prepare round for the next listed name, which `rm -r` removes next.
-  void RecordUnlink(FileId directory_id);
+  // Runs the prepare round for the next listed name, which `rm -r` removes next. Returns false if the
+  // session is not following a listing of the directory.
+  bool RecordUnlink(FileId directory_id);
 
  private:
   struct Listing {

@@ -19,27 +19,38 @@ OpenFileReporter::OpenFileReporter(ReplicaSet& set, ClientId client_id)
   for (size_t index = 0; index < kReplicaCount; ++index) tasks_.Spawn(ReportToReplica(index));
 }
 
+std::optional<uint8_t> OpenFileReporter::FindBucket(FileId file_id) const {
+  return SearchBuckets(file_id, [&](uint8_t index) { return buckets_[index].file_ids.contains(file_id); });
+}
+
 void OpenFileReporter::Insert(FileId file_id) {
-  Bucket& bucket = buckets_[GetBucketIndex(file_id)];
-  if (bucket.file_ids.insert(file_id).second) MarkChanged(bucket);
+  if (FindBucket(file_id)) return;
+  // The replicas refuse a whole report that has an oversized bucket, and a user can predict the hash.
+  const std::optional<uint8_t> index = SearchBuckets(
+      file_id, [this](uint8_t each) { return buckets_[each].file_ids.size() < kMaxBucketFileCount; });
+  if (!index) return;
+  buckets_[*index].file_ids.insert(file_id);
+  MarkChanged(buckets_[*index]);
 }
 
 void OpenFileReporter::Erase(FileId file_id) {
-  Bucket& bucket = buckets_[GetBucketIndex(file_id)];
-  if (bucket.file_ids.erase(file_id) > 0) MarkChanged(bucket);
+  const std::optional<uint8_t> index = FindBucket(file_id);
+  if (!index) return;
+  buckets_[*index].file_ids.erase(file_id);
+  MarkChanged(buckets_[*index]);
 }
 
 bool OpenFileReporter::IsReported(FileId file_id) const {
-  const uint8_t index = GetBucketIndex(file_id);
-  const auto is_current = [&](const BucketVersions& versions) {
+  const std::optional<uint8_t> index = FindBucket(file_id);
+  if (!index) return false;
+  const auto is_current = [index = *index, this](const BucketVersions& versions) {
     return versions[index] == buckets_[index].version;
   };
-  return buckets_[index].file_ids.contains(file_id) &&
-         std::cmp_greater_equal(std::ranges::count_if(stored_versions_, is_current), kQuorumSize);
+  return std::cmp_greater_equal(std::ranges::count_if(stored_versions_, is_current), kQuorumSize);
 }
 
 Task<> OpenFileReporter::WaitUntilReported(FileId file_id) {
-  const uint8_t index = GetBucketIndex(file_id);
+  const uint8_t index = FindBucket(file_id).value_or(GetBucketIndex(file_id));
   const auto is_stored = [index, version = buckets_[index].version](const BucketVersions& versions) {
     return versions[index] >= version;
   };
@@ -78,6 +89,7 @@ Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
   const Timing& timing = set_.GetTiming();
   BucketVersions& stored_versions = stored_versions_[replica_index];
   TimePoint heartbeat_time = kNoDeadline;
+  TimePoint expiry_time = kNoDeadline;
   TimePoint paced_time = TimePoint::min();
   // The batches rotate, so that buckets that keep changing do not delay the others.
   size_t first_index = 0;
@@ -97,6 +109,13 @@ Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
     if (reply) {
       stored_versions = *reply;
       heartbeat_time = now + timing.GetHeartbeatInterval();
+      expiry_time = now + timing.silent_client_lifetime - timing.GetHeartbeatInterval();
+    } else if (scheduler_.GetTime() >= expiry_time) {
+      // The replica is about to erase this client, so the next report is urgent unless two others are
+      // current.
+      expiry_time = kNoDeadline;
+      stored_versions = {};
+      changed_.NotifyAll();
     }
     stored_.NotifyAll();
     if (!reply) paced_time = scheduler_.GetTime() + timing.orphan_lifetime / kRetriesPerOrphanLifetime;

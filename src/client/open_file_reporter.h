@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <optional>
 
 #include "base/task.h"
 #include "protocol/open_file_messages.h"
@@ -31,6 +32,7 @@ class OpenFileReporter {
     absl::btree_set<FileId> file_ids;
   };
 
+  std::optional<uint8_t> FindBucket(FileId file_id) const;
   void MarkChanged(Bucket& bucket);
   bool HasFiles() const;
   bool IsStoredByQuorum() const;

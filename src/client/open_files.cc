@@ -27,9 +27,11 @@ Result<> OpenFiles::CheckLimit() const {
 
 std::shared_ptr<void> OpenFiles::Add(FileId file_id, ReportMode mode) {
   const bool is_first = state_->handle_counts[file_id]++ == 0;
-  if (mode != ReportMode::kDeferred && !session_.local_creations.contains(file_id)) {
+  if (mode != ReportMode::kDeferred) {
     ReportIfOpen(file_id);
-    if (mode == ReportMode::kImmediate && retention_ends_.size() < kMaxRetainedFileCount) {
+    // A new file is rarely opened again, and would only enlarge the next reports.
+    if (mode == ReportMode::kImmediate && !session_.local_creations.contains(file_id) &&
+        retention_ends_.size() < kMaxRetainedFileCount) {
       const TimePoint end_time = session_.scheduler.GetTime() + session_.cluster.timing.orphan_lifetime / 2;
       if (retention_ends_.insert_or_assign(file_id, end_time).second)
         retention_timers_.Spawn(EndRetention(file_id));
@@ -61,6 +63,12 @@ void OpenFiles::ReportIfOpen(FileId file_id) {
   const size_t set_index = GetSetIndex(file_id);
   reporters_.try_emplace(set_index, session_.cluster.GetSet(set_index), session_.proposer.GetId())
       .first->second.Insert(file_id);
+}
+
+Task<> OpenFiles::ConfirmReportIfOpen(FileId file_id) {
+  if (!state_->handle_counts.contains(file_id) || IsReported(file_id)) co_return;
+  ReportIfOpen(file_id);
+  co_await WaitUntilReported(file_id);
 }
 
 bool OpenFiles::IsReported(FileId file_id) const {

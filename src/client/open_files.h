@@ -32,10 +32,12 @@ class OpenFiles {
 
   // Fails with ENFILE if the session has kMaxOpenFileCount files open. Must precede an Add for a user.
   Result<> CheckLimit() const;
-  // The handle may outlive the session. The report of a file that the session has just created is deferred.
+  // The handle may outlive the session.
   std::shared_ptr<void> Add(FileId file_id, ReportMode mode);
   // Reports the file now if it is open and its report has been deferred.
   void ReportIfOpen(FileId file_id);
+  // Also waits until a quorum has that report, but for at most Timing::round_timeout.
+  Task<> ConfirmReportIfOpen(FileId file_id);
   // The file is known to survive a silence of this client.
   bool IsReported(FileId file_id) const;
   // See OpenFileReporter.

@@ -8,7 +8,7 @@ namespace mendfs {
 namespace {
 
 Task<Result<>> RemoveName(Session& session, const Credentials& credentials, const Location& location,
-                          bool is_directory) {
+                          bool is_directory, bool settles_link_count) {
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) {
     if (!is_directory) co_return MakeError(EISDIR);
@@ -24,6 +24,7 @@ Task<Result<>> RemoveName(Session& session, const Credentials& credentials, cons
                                    {.key = key,
                                     .directory = directory,
                                     .is_directory = is_directory,
+                                    .settles_link_count = settles_link_count,
                                     .receipt = {.id = session.proposer.MakeOperationId()}});
   });
 }
@@ -31,12 +32,13 @@ Task<Result<>> RemoveName(Session& session, const Credentials& credentials, cons
 }  // namespace
 
 Task<Result<>> Unlink(Session& session, const Credentials& credentials, const Location& location) {
-  session.listing_prefetcher.RecordUnlink(location.directory_id);
-  return RemoveName(session, credentials, location, false);
+  const bool follows_listing = session.listing_prefetcher.RecordUnlink(location.directory_id);
+  // In a mount, the listing may be that of another program.
+  return RemoveName(session, credentials, location, false, !follows_listing || credentials.caller != nullptr);
 }
 
 Task<Result<>> RemoveDirectory(Session& session, const Credentials& credentials, const Location& location) {
-  return RemoveName(session, credentials, location, true);
+  return RemoveName(session, credentials, location, true, true);
 }
 
 }  // namespace mendfs

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "mendfs/types.h"
@@ -56,8 +57,20 @@ struct FetchOpenFilesRequest {
   BucketVersions versions{};
 };
 
+// A client puts the file into a later bucket if this one is full.
 uint8_t GetBucketIndex(FileId file_id);
 bool AreValidBuckets(const std::vector<OpenFileBucket>& buckets);
+
+// Returns the first bucket index, from that of `file_id` on, for which `is_match` is true.
+template <typename Predicate>
+std::optional<uint8_t> SearchBuckets(FileId file_id, Predicate is_match) {
+  const size_t first_index = GetBucketIndex(file_id);
+  for (size_t step = 0; step < kOpenFileBucketCount; ++step) {
+    const auto index = static_cast<uint8_t>((first_index + step) % kOpenFileBucketCount);
+    if (is_match(index)) return index;
+  }
+  return std::nullopt;
+}
 
 // Returns a batch of the `buckets`, each with a `version` and `file_ids`, that are newer than `versions`.
 template <typename Bucket>

@@ -120,6 +120,8 @@ void Round::MarkContended() {
 
 Task<Result<bool>> Round::RunAttempt() {
   CO_RETURN_IF_ERROR(value_check_);
+  // The results of the earlier mutators are discarded, so their caller will not use its reservation.
+  if (!attempt_) state_.reservation.reset();
   if (!set_.HasQuorum()) CO_RETURN_IF_ERROR(co_await WaitForQuorum());
   if (std::exchange(is_guard_closed_, false)) {
     CO_ASSIGN_OR_RETURN(const bool is_resolved, co_await ResolveGuard());

@@ -50,6 +50,11 @@ Task<> OpenFileTable::Load() {
   }
 }
 
+std::optional<uint8_t> OpenFileTable::Client::FindBucket(FileId file_id) const {
+  return SearchBuckets(
+      file_id, [&](uint8_t index) { return std::ranges::binary_search(buckets[index].file_ids, file_id); });
+}
+
 OpenFileTable::Client& OpenFileTable::AddClient(ClientId client_id, Duration silence) {
   const auto [position, is_new] = clients_.try_emplace(client_id);
   if (is_new) position->second = {.sequence_time = replica_.scheduler.GetTime(), .earlier_silence = silence};
@@ -71,9 +76,7 @@ uint32_t OpenFileTable::CountOtherUsers(ClientId client_id, FileId file_id) cons
   const auto count = client_counts_.find(file_id);
   if (count == client_counts_.end()) return 0;
   const auto client = clients_.find(client_id);
-  const bool is_user =
-      client != clients_.end() &&
-      std::ranges::binary_search(client->second.buckets[GetBucketIndex(file_id)].file_ids, file_id);
+  const bool is_user = client != clients_.end() && client->second.FindBucket(file_id);
   return count->second - (is_user ? 1 : 0);
 }
 
@@ -173,11 +176,9 @@ void OpenFileTable::SaveBucket(ClientId client_id, uint8_t index) {
 
 void OpenFileTable::SaveBucketsOfFile(FileId file_id) {
   if (unsaved_buckets_.empty() || !IsOpen(file_id)) return;
-  const uint8_t index = GetBucketIndex(file_id);
   for (const auto& [client_id, client] : clients_) {
-    if (unsaved_buckets_.contains({client_id, index}) &&
-        std::ranges::binary_search(client.buckets[index].file_ids, file_id))
-      SaveBucket(client_id, index);
+    const std::optional<uint8_t> index = client.FindBucket(file_id);
+    if (index && unsaved_buckets_.contains({client_id, *index})) SaveBucket(client_id, *index);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <array>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -52,6 +53,8 @@ class OpenFileTable {
   };
 
   struct Client {
+    std::optional<uint8_t> FindBucket(FileId file_id) const;
+
     uint64_t sequence = 0;
     TimePoint sequence_time;
     Duration earlier_silence{};  // That a peer had counted at sequence_time.

@@ -153,7 +153,7 @@ TEST_F(SilentClientTest, ReplicaThatMissedTheReportLearnsItFromEitherPeer) {
   RunWhenIdle(scenario());
 }
 
-TEST_F(SilentClientTest, ShortPublishSendsNoReportButItsCreatorsUnlinkDoes) {
+TEST_F(SilentClientTest, ShortDeferredUseSendsNoReportButItsCreatorsUnlinkDoes) {
   size_t report_count = 0;
   cluster_.fabric.observe_request = [&](const Buffer& message) {
     report_count += std::holds_alternative<KeepOpenRequest>(DecodeRequest(message).value().request) ? 1 : 0;
@@ -164,7 +164,7 @@ TEST_F(SilentClientTest, ShortPublishSendsNoReportButItsCreatorsUnlinkDoes) {
     const Location temporary{kRootId, "file.tmp"};
     for (int count = 0; count < 20; ++count) {
       file_id_ = (co_await Create(session, {}, temporary, {.mode = S_IFREG})).value().file_id;
-      handle_ = session.KeepOpen(file_id_);
+      handle_ = session.KeepOpen(file_id_, ReportMode::kDeferred);
       EXPECT_TRUE(co_await WriteUnderLock());
       co_await Sleep(400ms);
       handle_.reset();
@@ -173,7 +173,7 @@ TEST_F(SilentClientTest, ShortPublishSendsNoReportButItsCreatorsUnlinkDoes) {
     co_await Sleep(1min);
     EXPECT_EQ(report_count, 0);
     file_id_ = (co_await Create(session, {}, temporary, {.mode = S_IFREG})).value().file_id;
-    handle_ = session.KeepOpen(file_id_);
+    handle_ = session.KeepOpen(file_id_, ReportMode::kDeferred);
     EXPECT_TRUE(co_await Unlink(session, {}, temporary));
     co_await Sleep(50ms);
     holder_.host.SetFrozen(true);
@@ -202,6 +202,62 @@ TEST_F(SilentClientTest, IdleOpenFilesCostNoRequestPerFile) {
       EXPECT_EQ(report.status.value().unsettled_count, 0);
       EXPECT_EQ(report.status.value().open_orphan_count, 1);
     }
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(SilentClientTest, NewFileSurvivesAPauseRightAfterItsCreation) {
+  const auto scenario = [&]() -> Task<> {
+    const Location location{kRootId, "new"};
+    file_id_ = (co_await Create(holder_.GetSession(), {}, location, {.mode = S_IFREG})).value().file_id;
+    handle_ = holder_.GetSession().KeepOpen(file_id_);
+    EXPECT_TRUE(co_await WriteUnderLock());
+    holder_.host.SetFrozen(true);
+    EXPECT_TRUE(co_await Rename(session_, {}, location_, location, RenameMode::kReplace));
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
+// The parameter shifts the end of the partition against the heartbeats.
+class PartitionedClientTest : public testing::TestWithParam<int>, public SilentClientRun {};
+
+TEST_P(PartitionedClientTest, ReportsItsFilesAgainAtTheEndOfALongPartition) {
+  const auto scenario = [&]() -> Task<> {
+    co_await OpenFile();
+    co_await Sleep(1s);
+    for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Block(holder_.host, server.host);
+    co_await Sleep(kTiming.GetSilenceLimit() + GetParam() * 1s);
+    cluster_.fabric.ResetConnections(holder_.host);
+    for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Unblock(holder_.host, server.host);
+    co_await UnlinkFile();
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(ExtraSeconds, PartitionedClientTest, testing::Values(5, 15, 25, 35));
+
+TEST_F(SilentClientTest, FilesBeyondTheLimitOfTheirBucketAreReported) {
+  const auto scenario = [&]() -> Task<> {
+    Session& session = holder_.GetSession();
+    std::vector<std::shared_ptr<void>> handles;
+    for (uint64_t serial_number = 1; handles.size() < kMaxBucketFileCount; ++serial_number) {
+      const FileId file_id = MakeFileId(serial_number, 1, 0);
+      if (file_id != file_id_ && GetBucketIndex(file_id) == GetBucketIndex(file_id_))
+        handles.push_back(session.KeepOpen(file_id, ReportMode::kMarker));
+    }
+    co_await OpenFile();
+    co_await UnlinkFile();
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await DoesFileExist());
+    const CountOtherUsersRequest request{session.proposer.GetId(), file_id_};
+    EXPECT_EQ((co_await CallReplica(session.cluster.GetSet(0), 0, request)).value(), 0);
+    handle_.reset();
+    co_await Sleep(2 * kMaxDeletionDelay);
+    EXPECT_FALSE(co_await DoesFileExist());
   };
   RunWhenIdle(scenario());
 }

@@ -1,0 +1,126 @@
+"""Calls that the kernel decides from its own copy of a name or an inode, without a request to the mount."""
+
+import errno
+import fcntl
+import os
+import stat
+import subprocess
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from kernel_support import mount_in_pid_namespaces, poll_attributes
+from known_issues import check_promise, expect_failure
+from local_cluster import get_error_code, run_command, wait_until
+from posix_support import switch_user
+
+USER_ID, GROUP_ID = 61001, 62001
+# Longer than a lease, and than the timeouts of the kernel's attributes.
+CACHE_EXPIRY_SECONDS = 1.5
+
+
+@contextmanager
+def open_for_reading(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@expect_failure("the kernel sends no request for a lock on a directory")
+def test_flock_on_a_directory_excludes_another_mount(cluster):
+    (cluster.mounts[0] / "shot").mkdir()
+    with open_for_reading(cluster.mounts[0] / "shot") as first:
+        with open_for_reading(cluster.mounts[1] / "shot") as second:
+            fcntl.flock(first, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            code = get_error_code(lambda: fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB))
+    check_promise(code == errno.EAGAIN, "both mounts hold the exclusive lock")
+
+
+@expect_failure("the kernel looks for a cycle among its cached names")
+@pytest.mark.parametrize("source, destination", [("{mount}/shots", "shots"), ("output", "{mount}/shots")])
+def test_rename_uses_the_current_ancestors_of_a_working_directory(cluster, monkeypatch, source, destination):
+    mount, other = cluster.mounts
+    (mount / "shots/take/output").mkdir(parents=True)
+    with monkeypatch.context() as context:
+        context.chdir(mount / "shots/take")
+        (other / "shots/take").rename(other / "take")
+        assert os.listdir(mount / "shots") == [] and os.listdir(mount / "take") == ["output"]
+        code = get_error_code(lambda: os.rename(source.format(mount=mount), destination.format(mount=mount)))
+    check_promise(code == 0, os.strerror(code))
+
+
+@expect_failure("the kernel checks a change of attributes against its cached owner")
+def test_new_owner_can_change_the_mode_through_an_idle_descriptor(cluster):
+    (cluster.mounts[0] / "frame").touch()
+    with open_for_reading(cluster.mounts[0] / "frame") as descriptor:
+        os.chown(cluster.mounts[1] / "frame", USER_ID, 0)
+        time.sleep(CACHE_EXPIRY_SECONDS)
+        with switch_user(USER_ID):
+            code = get_error_code(lambda: os.fchmod(descriptor, 0o600))
+    check_promise(code == 0, os.strerror(code))
+
+
+@expect_failure("the kernel clears the set-gid bit by its cached group")
+def test_member_of_the_new_group_can_set_the_setgid_bit_through_an_idle_descriptor(cluster):
+    (cluster.mounts[0] / "shot").mkdir()
+    os.chown(cluster.mounts[0] / "shot", USER_ID, 0)
+    with open_for_reading(cluster.mounts[0] / "shot") as descriptor:
+        os.chown(cluster.mounts[1] / "shot", USER_ID, GROUP_ID)
+        time.sleep(CACHE_EXPIRY_SECONDS)
+        with switch_user(USER_ID, [GROUP_ID]):
+            os.fchmod(descriptor, 0o2775)
+        check_promise(os.fstat(descriptor).st_mode & stat.S_ISGID, "the set-gid bit was dropped")
+
+
+@expect_failure("the kernel discards a reply beside another stat, and uses the previous mode", is_race=True)
+def test_search_beside_stat_calls_is_checked_against_the_latest_mode(cluster):
+    mount, other = cluster.mounts
+    path = mount / "directory/child/file"
+    path.parent.mkdir(parents=True)
+    path.touch()
+    deadline = time.monotonic() + 10
+    with poll_attributes(path, 4):
+        while time.monotonic() < deadline:
+            for mode, expected_code in ((0o777, 0), (0o700, errno.EACCES)):
+                os.chmod(other / "directory", mode)
+                with switch_user(USER_ID):
+                    code = get_error_code(lambda: os.close(os.open(path, os.O_RDONLY)))
+                check_promise(code == expected_code, f"errno {code} with mode {mode:o}")
+
+
+@expect_failure("a bind mount holds a file without an open, so the servers delete it")
+def test_bind_mounted_file_stays_readable_after_its_replacement(cluster, work_directory):
+    mount, other = cluster.mounts
+    for name in ("scene", "witness"):
+        (other / name).write_text("version 1")
+    target = work_directory / "scene"
+    target.touch()
+    run_command("mount", "--bind", mount / "scene", target)
+    witness = os.open(other / "witness", os.O_PATH)
+    try:
+        (other / "scene.new").write_text("version 2")
+        (other / "scene.new").rename(other / "scene")
+        time.sleep(5)
+        (other / "witness").unlink()
+        wait_until(lambda: get_error_code(lambda: os.fstat(witness)), "a later orphan is deleted")
+        code = get_error_code(target.read_text)
+    finally:
+        os.close(witness)
+        run_command("umount", target)
+    check_promise(code == 0, os.strerror(code))
+
+
+@expect_failure("a mount that cannot identify the caller gives a file a second inode after a foreign rename")
+def test_running_binary_is_protected_after_a_foreign_rename_without_thread_ids(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
+        run_command("cp", "/bin/sleep", other / "old")
+        with subprocess.Popen([mount / "old", "60"]) as process:
+            try:
+                (other / "old").rename(other / "new")
+                code = get_error_code(lambda: os.close(os.open(mount / "new", os.O_WRONLY)))
+            finally:
+                process.kill()
+    check_promise(code == errno.ETXTBSY, "the running binary was opened for writing")

@@ -1,0 +1,203 @@
+// Names and listings beside outages and other clients, at production timing.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+#include <utility>
+
+#include "base/task_group.h"
+#include "client/directory_listing.h"
+#include "client/operations.h"
+#include "unit/simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+class NameFaultTest : public testing::Test, public DirectedRun {
+ protected:
+  explicit NameFaultTest(const Timing& timing = {}) : DirectedRun({.set_count = 2, .timing = timing}) {}
+
+  void RunScenario(Task<> scenario) {
+    const auto run = [&]() -> Task<> {
+      EXPECT_TRUE(co_await WaitForHeal(session_));
+      co_await scenario;
+    };
+    ASSERT_TRUE(simulation_.Run(run(), 2h));
+  }
+
+  // Returns a name in the root whose entry is on the set.
+  Location FindLocation(size_t set_index) {
+    while (true) {
+      Location location{kRootId, fmt::format("name{}", ++name_count_)};
+      if (session_.cluster.map.GetSetIndex(GetSlot(MakeEntryKey(kRootId, location.name))) == set_index)
+        return location;
+    }
+  }
+  // The directory's inode and its only shard are on the set.
+  Task<FileId> MakeDirectoryOnSet(size_t set_index) {
+    while (true) {
+      const FileId directory_id = co_await MakeDirectory(FindLocation(set_index), 1);
+      if (session_.cluster.map.GetSetIndex(GetSlot(MakeGuardKey(directory_id, 0))) == set_index)
+        co_return directory_id;
+    }
+  }
+
+  static Task<Result<size_t>> CountNames(DirectoryListing& listing) {
+    size_t name_count = 0;
+    uint64_t offset = 0;
+    const auto count_name = [&](const DirectoryEntry& entry, uint64_t next_offset) {
+      name_count += IsDotName(entry.name) ? 0 : 1;
+      offset = next_offset;
+      return true;
+    };
+    for (uint64_t previous_offset = 1; std::exchange(previous_offset, offset) != offset;)
+      CO_RETURN_IF_ERROR(co_await listing.Read(offset, count_name));
+    co_return name_count;
+  }
+
+  Session& session_ = client_.GetSession();
+  size_t name_count_ = 0;
+};
+
+class NameOutageWaitTest : public NameFaultTest {
+ protected:
+  NameOutageWaitTest() : NameFaultTest({.outage_timeout = 60s}) {}
+};
+
+TEST_F(NameFaultTest, UnlinkInAStickyDirectoryDoesNotWaitForItsOwnReservation) {
+  Duration max_latency{};
+  const auto create_and_remove = [&](Session& session) -> Task<> {
+    const Credentials user{.user_id = 1000};
+    const Location location{kRootId, "lock"};
+    for (int count = 0; count < 1000; ++count) {
+      co_await session.scheduler.Sleep(session.scheduler.DrawDuration(4ms));
+      const Result<Attributes> created = co_await Create(session, user, location, {.mode = S_IFREG | 0644});
+      EXPECT_TRUE(created || HasErrorCode(created, EEXIST));
+      co_await session.scheduler.Sleep(session.scheduler.DrawDuration(4ms));
+      // A mount's kernel looks the name up first.
+      if (!co_await LookUp(session, user, location, LookupPurpose::kCreate)) continue;
+      const TimePoint start_time = session.scheduler.GetTime();
+      const Result<> removed = co_await Unlink(session, user, location);
+      EXPECT_TRUE(removed || HasErrorCode(removed, ENOENT));
+      max_latency = std::max(max_latency, session.scheduler.GetTime() - start_time);
+    }
+  };
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await SetAttributes(session_, {}, kRootId, {.mode = 01777}));
+    TaskGroup workers(client_.host);
+    for (int index = 0; index < 4; ++index)
+      workers.Spawn(create_and_remove(cluster_.AddClient(fmt::format("c{}", index)).GetSession()));
+    co_await workers.WaitForAll();
+  };
+  RunScenario(scenario());
+  EXPECT_LT(max_latency / 1ms, 200);
+}
+
+TEST_F(NameFaultTest, ListsAnyNumberOfNamesWithOneShardHash) {
+  constexpr size_t kNameCount = 300;
+  // These bytes cancel a constant of XXH3, after which the next eight do not affect the hash.
+  const auto make_name = [](size_t index) {
+    return fmt::format("\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe{:08}_cache_entry.tmp", index);
+  };
+  ASSERT_EQ(HashBytes(make_name(0)), HashBytes(make_name(1)));
+  const auto scenario = [&]() -> Task<> {
+    for (size_t index = 0; index < kNameCount; ++index) co_await MakeFile({kRootId, make_name(index)}, "");
+    ListingBudget budget(session_.scheduler);
+    DirectoryListing listing(session_, budget, kRootId);
+    EXPECT_EQ((co_await CountNames(listing)).value_or(0), kNameCount);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(NameOutageWaitTest, LargeListingsThatWaitForAQuorumDelayNoOtherListing) {
+  constexpr size_t kNameCount = 20;
+  // With this budget, each load is large.
+  ListingBudget budget(session_.scheduler, 8 << 10);
+  size_t started_count = 0;
+  Signal outage_started(client_.host);
+  const auto list_in_outage = [&](FileId directory_id, bool is_available) -> Task<> {
+    DirectoryListing listing(session_, budget, directory_id);
+    EXPECT_EQ((co_await CountNames(listing)).value_or(0), kNameCount);
+    ++started_count;
+    co_await outage_started.Wait();
+    if (is_available) co_await Sleep(5s);
+    const CallContext call(session_.cluster.tracer.calls);
+    const TimePoint start_time = client_.host.GetTime();
+    // The offset is that of the first name, so the read starts with a load.
+    const Result<> result = co_await listing.Read(2, [](const DirectoryEntry&, uint64_t) { return true; });
+    EXPECT_EQ(result.has_value(), is_available);
+    EXPECT_LT((client_.host.GetTime() - start_time) / 1s, is_available ? 1 : 65);
+  };
+  const auto scenario = [&]() -> Task<> {
+    TaskGroup listings(client_.host);
+    for (const size_t set_index : {1, 1, 1, 1, 0}) {
+      const FileId directory_id = co_await MakeDirectoryOnSet(set_index);
+      for (size_t index = 0; index < kNameCount; ++index)
+        co_await MakeFile({directory_id, fmt::format("{:0250}", index)}, "");
+      listings.Spawn(list_in_outage(directory_id, set_index == 0));
+    }
+    while (started_count < 5) co_await Sleep(1s);
+    for (const size_t index : {3, 4}) GetServer(index).Crash(CrashType::kProcess);
+    outage_started.NotifyAll();
+    co_await listings.WaitForAll();
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(NameFaultTest, KnownIssueDirectoryMoveOnAHealthySetSucceedsBesideAnUndecidedMove) {
+  Result<> result;
+  const auto scenario = [&]() -> Task<> {
+    const FileId healthy_id = co_await MakeDirectoryOnSet(0);
+    const std::array sources{Location{healthy_id, "first"}, FindLocation(0)};
+    co_await MakeDirectory(sources[0], 1);
+    co_await MakeDirectory(sources[1], 1);
+    co_await Sleep(5s);
+    SimulatedClient& mover = cluster_.AddClient("mover");
+    const Location destination = FindLocation(1);
+    EXPECT_TRUE(HasErrorCode(co_await LookUp(mover.GetSession(), {}, destination), ENOENT));
+    for (const size_t index : {3, 4}) GetServer(index).host.SetFrozen(true);
+    const auto move = [&]() -> Task<> {
+      std::ignore = co_await Rename(mover.GetSession(), {}, sources[0], destination, RenameMode::kReplace);
+    };
+    mover.tasks.Spawn(move());
+    co_await Sleep(100ms);
+    mover.Restart(CrashType::kProcess);
+    result = co_await Rename(session_, {}, sources[1], {healthy_id, "moved"}, RenameMode::kReplace);
+  };
+  RunScenario(scenario());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << FormatError(result.error()), "Read-only");
+}
+
+TEST_F(NameOutageWaitTest, KnownIssueRenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDestination) {
+  Result<> result;
+  const auto scenario = [&]() -> Task<> {
+    SimulatedClient& publisher = cluster_.AddClient("publisher");
+    Session& session = publisher.GetSession();
+    const Location destination = FindLocation(0);
+    const Location source{kRootId, destination.name + ".tmp"};
+    const FileId file_id = (co_await Create(session, {}, source, {.mode = S_IFREG})).value().file_id;
+    EXPECT_TRUE(co_await Write(session, {}, file_id, 0, Buffer::Copy("frame")));
+    // The lookup also prepares, so the rename starts with its commit.
+    EXPECT_TRUE(HasErrorCode(co_await LookUp(session, {}, destination, LookupPurpose::kCreate), ENOENT));
+    for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Block(server.host, publisher.host);
+    const auto rename = [&]() -> Task<> {
+      const CallContext call(session.cluster.tracer.calls);
+      result = co_await Rename(session, {}, source, destination, RenameMode::kReplace);
+    };
+    TaskGroup calls(client_.host);
+    calls.Spawn(rename());
+    co_await Sleep(7s);
+    for (size_t index = 0; index <= kMaxAuthorCount; ++index)
+      co_await Execute(cluster_.AddClient(fmt::format("c{}", index)),
+                       {.type = OperationType::kPublish, .location = destination});
+    for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Unblock(server.host, publisher.host);
+    co_await calls.WaitForAll();
+  };
+  RunScenario(scenario());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << FormatError(result.error()), "has been discarded");
+}
+
+}  // namespace
+}  // namespace mendfs
