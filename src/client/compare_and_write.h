@@ -5,13 +5,26 @@
 
 #include <string_view>
 
+#include "client/content_version.h"
+#include "client/credentials.h"
 #include "client/session.h"
 
 namespace mendfs {
 
-// Atomically passes the bytes at `offset` to `check_bytes`, and replaces them if it succeeds. It may be
-// called several times. Fails with EIO if the file ends within the range. Keeps the set-id bits.
-Task<Result<>> CompareAndWrite(Session& session, FileId file_id, uint64_t offset, Buffer bytes,
-                               absl::FunctionRef<Result<>(std::string_view)> check_bytes, LockFence fence);
+struct WriteCondition {
+  std::optional<ContentVersion> version;  // The written range has not changed since.
+  std::optional<uint64_t> size;           // Of the file.
+};
+
+// Write, which fails with ECANCELED unless the file meets `condition`.
+Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& credentials, FileId file_id,
+                                          std::optional<uint64_t> offset, Buffer bytes, LockFence fence,
+                                          WriteCondition condition);
+
+// Atomically passes the stored bytes of `range`, up to the end of the file, to `make_bytes`, and writes its
+// result at the start of `range`. It may be called several times. Keeps the set-id bits.
+Task<Result<>> CompareAndWrite(Session& session, FileId file_id, ByteRange range,
+                               absl::FunctionRef<Result<Buffer>(std::string_view)> make_bytes,
+                               LockFence fence);
 
 }  // namespace mendfs

@@ -28,6 +28,8 @@ class Session;
 // Nothing here costs a round for a file on which the session holds no lock, except taking or testing one.
 class FileLocks {
  public:
+  using OwnerFilter = std::function<bool(uint64_t owner_id, uint32_t process_id)>;
+
   explicit FileLocks(Session& session);
 
   // Locks or unlocks a range. After each conflict, waits if `check_may_wait` succeeds, and otherwise returns
@@ -48,6 +50,13 @@ class FileLocks {
   LockHolders ListOwnHolders(FileId file_id) const;
   // Covers the locks of the caller's owner and those taken through its description.
   LockFence MakeFence(const LockCaller& caller) const;
+  // Covers every held or lost lock of this session on the file.
+  LockFence MakeFileFence(FileId file_id) const;
+  // Covers the fcntl locks of the selected owners.
+  LockFence MakeOwnerFence(FileId file_id, const OwnerFilter& is_selected) const;
+  // On other files than `excluded_file_id`: the owners' exclusive fcntl locks, and the mapping locks beside
+  // any of their fcntl locks.
+  std::vector<LockGuard> ListGuards(FileId excluded_file_id, const OwnerFilter& is_selected) const;
 
   // Releases the owner's fcntl locks. The description may stay open through other descriptors.
   Task<> CloseDescriptor(LockCaller caller);
@@ -81,6 +90,7 @@ class FileLocks {
     std::optional<uint32_t> seen_renewal_count;
     TimePoint closing_expiry = TimePoint::min();
 
+    bool IsFcntlHolderOf(const OwnerFilter& is_selected) const;
     // `entry` has the ranges that it now holds under `id`.
     void AdoptGrant(OperationId id, LockHolders entry);
     void DeferRelease(const FileLockRequest& request);
@@ -101,6 +111,8 @@ class FileLocks {
   // See LockQueue::WaitForPoll.
   bool HasCommonConflicts(const LockCaller& caller, const FileLockRequest& request) const;
   void DropUnusedHolders(FileId file_id);
+  // Removes the entries of this session that it no longer renews.
+  void EraseAbandonedHolders(FileId file_id, LockHolders& entries) const;
 
   // Repeats `attempt` while it reports a conflict with a holder that may be closing, for a bounded time.
   Task<Attempt> WaitForClosingHolders(absl::FunctionRef<Task<Attempt>()> attempt);

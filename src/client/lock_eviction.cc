@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 
 #include "base/logger.h"
 #include "base/test_hooks.h"
@@ -21,6 +22,20 @@ auto MatchRenewals(const LockHolders& holders) {
 size_t CountUnrenewedHolders(const Proposal& proposal, const LockHolders& holders) {
   const Inode* inode = proposal.GetValue().FindInode();
   return inode != nullptr ? std::ranges::count_if(inode->lock_holders, MatchRenewals(holders)) : 0;
+}
+
+// A mapping lock takes its client's other holders with it, which would tell a successor that it is in use.
+void EraseHolders(LockHolders& stored, const LockHolders& evicted) {
+  const auto is_evicted = MatchRenewals(evicted);
+  std::set<ProposerId> mapping_client_ids;
+  for (const LockHolder& holder : stored) {
+    if (holder.family == LockFamily::kMapping && is_evicted(holder))
+      mapping_client_ids.insert(holder.id.proposer);
+  }
+  std::erase_if(stored, [&](const LockHolder& holder) {
+    return is_evicted(holder) ||
+           (mapping_client_ids.contains(holder.id.proposer) && holder.foreign_count == 0);
+  });
 }
 
 // Each write of this client proves that the suspects could have written too. Returns true at the timeout.
@@ -53,7 +68,7 @@ Task<Result<bool>> EvictHolders(Session& session, Key inode_key, LockHolders hol
   // A replica's record may be outdated, so only the chosen value decides whether a holder has renewed.
   CO_RETURN_IF_ERROR(co_await session.proposer.Update(inode_key, [&](Proposal& proposal) -> Result<> {
     evicted_count = CountUnrenewedHolders(proposal, holders);
-    if (evicted_count > 0) std::erase_if(ModifyInode(proposal).lock_holders, MatchRenewals(holders));
+    if (evicted_count > 0) EraseHolders(ModifyInode(proposal).lock_holders, holders);
     return {};
   }));
   if (evicted_count == 0) co_return false;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/scheduler.h"
 #include "protocol/value.h"
 
 namespace mendfs {
@@ -24,6 +25,14 @@ struct LockGrant {
   State state = State::kRequested;
   // Set until the outcome of a change is known. It moves the locks to this id if the holder has been joined.
   std::optional<OperationId> next_holder_id;
+  // The inode has the grant or its latest renewal since a later time.
+  TimePoint renewal_time = TimePoint::min();
+};
+
+// A grant on which its owner may rely for changes to other files.
+struct LockGuard {
+  FileId file_id = 0;
+  std::shared_ptr<LockGrant> grant;
 };
 
 // The default fence has no grants and admits everything. UpdateInode and ReadContent check it.

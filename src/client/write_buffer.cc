@@ -61,6 +61,8 @@ Task<Result<>> WriteBuffer::Flush(FileId file_id) {
   OutageWait outage(session_.cluster.GetSetOfKey(MakeInodeKey(file_id)), write_finished_);
   while (file->finished_count < target_count) {
     CO_RETURN_IF_ERROR(outage.CheckInterrupt());
+    // The writes have their own timeout, but this wait counts towards that of the caller's next steps.
+    std::ignore = outage.CheckRefusal();
     co_await write_finished_.Wait();
   }
   co_return {};
@@ -71,17 +73,21 @@ Task<> WriteBuffer::FlushAll() {
 }
 
 Task<> WriteBuffer::ApplyWrites(FileId file_id, std::shared_ptr<File> file) {
+  uint64_t refused_count = 0;  // The writes before this count have waited behind a refused one.
   while (!file->writes.empty()) {
     PendingWrite& write = file->writes.front();
     if (!write.is_sealed) co_await file->sealed.Wait(write.deadline);
     write.is_sealed = true;
     const size_t size = write.bytes.size();
     if (write.writer->result) {
-      const CallContext call(session_.cluster.tracer.calls);
+      CallContext call(session_.cluster.tracer.calls);
+      call.is_refused = file->finished_count < refused_count;
       const Result<uint64_t> result =
           co_await Write(session_, {.user_id = write.user_id}, file_id, write.offset,
                          Buffer::Adopt(std::move(write.bytes)), write.fence);
       if (!result) write.writer->result = tl::unexpected(result.error());
+      if (result) refused_count = 0;
+      if (!result && call.is_refused) refused_count = file->finished_count + file->writes.size();
     }
     buffered_bytes_ -= size + kWriteOverheadBytes;
     file->writes.pop_front();

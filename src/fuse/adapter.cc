@@ -4,6 +4,8 @@
 
 #include <ctime>
 
+#include "fuse/node_updates.h"
+
 namespace mendfs::fuse {
 namespace {
 
@@ -23,8 +25,8 @@ Duration GetTimerLag() {
 
 }  // namespace
 
-Adapter::Adapter(Scheduler& scheduler, Session& session, Notifier& notifier)
-    : scheduler(scheduler),
+Adapter::Adapter(EventLoop& loop, Session& session, Notifier& notifier)
+    : scheduler(loop),
       session(session),
       notifier(notifier),
       leases(
@@ -39,6 +41,21 @@ Adapter::Adapter(Scheduler& scheduler, Session& session, Notifier& notifier)
             return is_invalidated;
           },
           GetTimerLag),
-      requests(scheduler) {}
+      call_inspector(loop, node_progress, is_stopping),
+      requests(loop) {
+  session.on_content_change = [this](FileId file_id, ContentVersion old_version, ContentVersion new_version) {
+    // A buffered write drops no page, and a change through one node drops none of an alias.
+    const NodeTable::NodeIds node_ids = nodes.GetNodeIds(file_id);
+    if (node_ids.size() == 1 && !write_buffer.HasWrites(file_id))
+      RecordOwnVersion(nodes.GetState(node_ids.front()), old_version, new_version);
+  };
+}
+
+void Adapter::SpawnTask(Task<> task) {
+  const TraceId trace_id = scheduler.GetTraceId();
+  scheduler.SetTraceId(kNoTrace);
+  requests.Spawn(std::move(task));
+  scheduler.SetTraceId(trace_id);
+}
 
 }  // namespace mendfs::fuse

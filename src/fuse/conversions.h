@@ -19,4 +19,9 @@ fuse_entry_param ConvertToEntry(NodeId node_id, const Attributes& attributes);
 // `field_mask` combines the FUSE_SET_ATTR flags. Times saturate at the limits of WallTime.
 AttributeChanges ConvertToChanges(const struct stat& status, unsigned field_mask);
 
+// True if the handle has been opened with any bit of `flag`.
+inline bool HasFlag(const fuse_file_info& info, unsigned flag) {
+  return (static_cast<unsigned>(info.flags) & flag) != 0;
+}
+
 }  // namespace mendfs::fuse

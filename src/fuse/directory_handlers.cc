@@ -39,8 +39,11 @@ Task<Result<>> HandleReaddir(Request& request, fuse_ino_t node_id, size_t capaci
 
 Task<Result<>> HandleOpendir(Request& request, fuse_ino_t node_id, FileInfo info) {
   const FileId directory_id = request.GetFileId(node_id);
-  CO_RETURN_IF_ERROR(co_await CheckAccess(request.session, request.credentials, directory_id, R_OK));
-  co_await request.adapter.leases.RefreshDirectory(directory_id);
+  // A reload of a file's attributes opens the mount point, and must not depend on the root's set.
+  if (!request.adapter.notifier.HasThread(request.GetThreadId())) {
+    CO_RETURN_IF_ERROR(co_await CheckAccess(request.session, request.credentials, directory_id, R_OK));
+    co_await request.adapter.leases.RefreshDirectory(directory_id);
+  }
   CO_RETURN_IF_ERROR(request.session.open_files.CheckLimit());
   info->fh = request.adapter.open_directories.Add(
       {.keep_open = request.session.KeepOpen(directory_id, ReportMode::kDeferred)});

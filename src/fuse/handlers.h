@@ -10,7 +10,9 @@ void AddNameHandlers(fuse_lowlevel_ops& operations);
 void AddAttributeHandlers(fuse_lowlevel_ops& operations);
 void AddExtendedAttributeHandlers(fuse_lowlevel_ops& operations);
 void AddSpaceHandlers(fuse_lowlevel_ops& operations);
-void AddFileHandlers(fuse_lowlevel_ops& operations, bool buffers_writes);
+void AddFileHandlers(fuse_lowlevel_ops& operations);
+void AddReadHandlers(fuse_lowlevel_ops& operations);
+void AddWriteHandlers(fuse_lowlevel_ops& operations);
 void AddDirectoryHandlers(fuse_lowlevel_ops& operations);
 
 }  // namespace mendfs::fuse

@@ -10,7 +10,4 @@ namespace mendfs::fuse {
 
 void AddLockHandlers(fuse_lowlevel_ops& operations);
 
-// For I/O through the descriptor `info`. Without one, the fence admits everything.
-LockFence MakeLockFence(const Request& request, fuse_ino_t node_id, const FileInfo& info);
-
 }  // namespace mendfs::fuse

@@ -7,27 +7,74 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <optional>
+#include <vector>
 
+#include "base/buffer.h"
 #include "base/result.h"
 #include "base/scheduler.h"
 #include "client/content_version.h"
 #include "client/credentials.h"
 #include "mendfs/types.h"
 
+namespace mendfs {
+struct BufferedWriter;
+}  // namespace mendfs
+
 namespace mendfs::fuse {
 
-// Shared by the handles of a node that are open for writing, and destroyed with the last of them.
+// Of the first `length` stored bytes of a page.
+struct PageHash {
+  uint64_t value = 0;
+  size_t length = 0;
+
+  bool operator==(const PageHash&) const = default;
+};
+
+// A page that the kernel may have.
+struct CachedPage {
+  PageHash hash;             // What the servers have, unless another mount has changed it.
+  uint64_t read_number = 0;  // WriterState::read_count when the kernel read it.
+};
+
+// A page whose writeback the kernel may regard as complete, and which the servers may lack.
+struct UnsavedPage {
+  Buffer bytes;
+  std::vector<ByteRange> missed_ranges;    // See WriterState.
+  std::vector<PageHash> attempted_hashes;  // Of the attempts whose outcome is unknown.
+  std::shared_ptr<void> token;             // A copy of Adapter::unsaved_page_token.
+};
+
+enum class AccessMode : uint8_t { kRead, kSave, kChange, kUpdate };
+
+// Shared by the handles of a node that are open for writing, and by the task that saves its pages.
 struct WriterState {
   // By thread id: the announcements of a truncation that no request has used yet.
   absl::flat_hash_map<pid_t, int> announcement_counts;
-  // By page index: a hash of the bytes that the kernel has last read or written back.
-  absl::btree_map<uint64_t, uint64_t> page_hashes;
-  std::optional<ByteRange> mapping_lock_range;
+  std::vector<std::weak_ptr<BufferedWriter>> buffered_writers;
+  bool has_announced_size = false;    // The latest announcement has updated the node.
+  bool has_misplaced_append = false;  // The latest append has not started at the kernel's i_size.
+
+  bool may_be_mapped = false;  // Some handle has also been open for reading, which mmap requires.
+  uint64_t read_count = 0;
+  // By page index. A missing page counts as zeros. Includes every unsaved page.
+  absl::btree_map<uint64_t, CachedPage> cached_pages;
+  // By page index, relative to the page: what this mount has overwritten since the kernel read the page.
+  absl::btree_map<uint64_t, std::vector<ByteRange>> missed_ranges;
+  absl::btree_map<uint64_t, UnsavedPage> unsaved_pages;
+
   size_t writeback_count = 0;  // The WRITE requests of mapped pages that await their reply.
-  size_t running_writeback_count = 0;
-  Result<> writeback_result;  // The first failure.
+  bool is_saving = false;
+  uint64_t started_save_count = 0;
+  uint64_t finished_save_count = 0;
+  Result<> save_result;       // Of the latest attempt. Its pages stay unsaved after an error.
+  Result<> writeback_result;  // The first failure that has discarded a page.
+
+  std::optional<ByteRange> mapping_lock_range;
+  size_t deferred_release_count = 0;
+  bool has_deferred_unlock = false;  // The mapping lock awaits the end of the saves.
 };
 
 struct SizeBounds {
@@ -46,8 +93,11 @@ struct NodeState {
   // The kernel applies replies in any order, so its i_size can become any size that it has been told since
   // the last update.
   SizeBounds kernel_sizes;
+  SizeBounds updated_sizes;  // While `is_updating`: the bounds from before the update.
   uint64_t latest_size = 0;
-  bool is_executable = false;  // In the latest attributes.
+  TimePoint latest_applied_time = TimePoint::min();  // The kernel has processed the latest reply by then,
+  TimePoint larger_applied_time = TimePoint::min();  // and by then those with a larger size.
+  bool is_executable = false;                        // In the latest attributes.
 
   size_t resize_request_count = 0;  // See resizes.h.
   TimePoint resize_end_time = TimePoint::min();
@@ -55,9 +105,15 @@ struct NodeState {
   uint64_t truncation_count = 0;               // Those that have committed.
   size_t pending_raise_count = 0;
 
-  std::optional<ContentVersion> page_version;  // Of the cached pages. Empty if there are none.
-  bool has_mixed_pages = false;                // Some page is not of `page_version`.
-  size_t page_read_count = 0;                  // The READ requests for pages that await their reply.
+  size_t handle_count = 0;
+  pid_t opener_thread_id = 0;      // Of the latest handle.
+  std::list<AccessMode> accesses;  // See PageAccess.
+  // Of the cached pages, advanced by this mount's own changes. More than one means that some are outdated.
+  std::vector<ContentVersion> page_versions;
+  std::vector<ContentVersion> own_versions;  // Consecutive results of this mount's latest changes.
+  bool has_mixed_pages = false;              // Some page is outdated whatever its version.
+  size_t page_read_count = 0;                // The READ requests for pages that await their reply.
+  size_t own_invalidation_count = 0;         // The applied own changes whose pages the kernel may still have.
   bool is_updating = false;
 
   std::optional<Permissions> permissions;  // Of the latest reply.

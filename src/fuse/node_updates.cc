@@ -8,21 +8,85 @@
 #include "client/executables.h"
 #include "client/inodes.h"
 #include "client/permissions.h"
-#include "fuse/mapped_writes.h"
+#include "fuse/page_access.h"
+#include "fuse/page_hashes.h"
 
 namespace mendfs::fuse {
 namespace {
 
-bool HasPages(const NodeState& node) { return node.page_version || node.page_read_count > 0; }
+constexpr size_t kMaxVersionCount = 64;
+constexpr Duration kMergePollInterval = 1ms;
 
-Task<Result<>> UpdatePages(Adapter& adapter, NodeId node_id, ContentVersion version) {
+bool HasPages(const NodeState& node) { return !node.page_versions.empty() || node.page_read_count > 0; }
+
+ContentVersion FindLatestOwnVersion(const NodeState& node, ContentVersion version) {
+  return std::ranges::count(node.own_versions, version) > 0 ? node.own_versions.back() : version;
+}
+
+void AddPageVersion(NodeState& node, ContentVersion version) {
+  version = FindLatestOwnVersion(node, version);
+  if (std::ranges::count(node.page_versions, version) > 0) return;
+  if (node.page_versions.size() == kMaxVersionCount) {
+    node.has_mixed_pages = true;
+  } else {
+    node.page_versions.push_back(version);
+  }
+}
+
+bool HasOutdatedPages(const NodeState& node, const Inode& inode) {
+  if (node.page_versions.empty()) return false;
+  return node.has_mixed_pages ||
+         node.page_versions != std::vector{FindLatestOwnVersion(node, GetContentVersion(inode))};
+}
+
+// Reads the inode while no page read and no own change is in flight, and drops the pages if it differs.
+Task<Result<InodePointer>> UpdatePages(Adapter& adapter, NodeId node_id, bool& has_notified) {
   NodeState& node = adapter.nodes.GetState(node_id);
-  const bool is_current = node.page_version == version && !node.has_mixed_pages && node.page_read_count == 0;
-  if (is_current || !HasPages(node)) co_return {};
-  // A READ that ends during the invalidation sets these again.
-  node.page_version.reset();
-  node.has_mixed_pages = false;
-  co_return co_await adapter.notifier.Send({Notification::Kind::kInvalidatePages, node_id});
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  InodePointer inode;
+  if (!HasPages(node)) {
+    CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(adapter.session, file_id));
+    if (!HasPages(node)) co_return inode;
+  }
+  {
+    PageAccess access(adapter, node_id, AccessMode::kUpdate);
+    CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
+    CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(adapter.session, file_id));
+    // The inode may have a merge of this mount that has not reported its version yet.
+    const TimePoint deadline =
+        adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+    while (HasOutdatedPages(node, *inode) && adapter.session.merging_files.contains(file_id) &&
+           adapter.scheduler.GetTime() < deadline)
+      co_await adapter.scheduler.Sleep(kMergePollInterval);
+    if (!HasOutdatedPages(node, *inode)) co_return inode;
+    // A READ that ends during the invalidation sets these again.
+    node.page_versions.clear();
+    node.has_mixed_pages = false;
+  }
+  has_notified = true;
+  const Result<> dropped = co_await adapter.notifier.Send({Notification::Kind::kInvalidatePages, node_id});
+  if (dropped) co_return inode;
+  AddPageVersion(node, {});
+  node.has_mixed_pages = true;
+  co_return tl::unexpected(dropped.error());
+}
+
+void RecordLatestSize(NodeState& node, uint64_t size) {
+  if (std::exchange(node.latest_size, size) > size) node.larger_applied_time = node.latest_applied_time;
+}
+
+// Returns false if the notification process cannot reach the node.
+Task<Result<bool>> ReloadAttributes(Request& request, NodeId node_id) {
+  const FileId file_id = request.GetFileId(node_id);
+  const Result<> result = co_await request.adapter.notifier.Send(
+      {.kind = Notification::Kind::kReloadAttributes,
+       .node_id = node_id,
+       .generation = GetGeneration(node_id, file_id),
+       .file_id = file_id,
+       .device_number = request.adapter.device_number,
+       .thread_ids = {static_cast<pid_t>(request.GetThreadId()), request.GetNode(node_id).opener_thread_id}});
+  if (!HasErrorCode(result, EPERM)) CO_RETURN_IF_ERROR(result);
+  co_return result.has_value();
 }
 
 }  // namespace
@@ -36,7 +100,9 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
   }
   if (S_ISREG(attributes.mode)) {
     node.kernel_sizes.Include(attributes.size);
-    node.latest_size = attributes.size;
+    RecordLatestSize(node, attributes.size);
+    node.latest_applied_time =
+        adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
     node.is_executable = IsExecutable(attributes.mode);
   } else if (S_ISDIR(attributes.mode)) {
     if (node.directory_attributes == nullptr) node.directory_attributes = std::make_unique<Attributes>();
@@ -49,6 +115,38 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
 void RecordWrite(NodeState& node, uint64_t end_offset) {
   node.kernel_sizes = {std::max(node.kernel_sizes.min, end_offset),
                        std::max(node.kernel_sizes.max, end_offset)};
+}
+
+void RecordOwnVersion(NodeState& node, ContentVersion old_version, ContentVersion new_version) {
+  if (!HasPages(node)) return;
+  std::vector<ContentVersion>& versions = node.own_versions;
+  if (versions.empty() || versions.back() != old_version) versions = {old_version};
+  if (versions.size() == kMaxVersionCount) versions.erase(versions.begin());
+  versions.push_back(new_version);
+  for (const ContentVersion version : std::exchange(node.page_versions, {})) AddPageVersion(node, version);
+}
+
+bool NeedsUpdateBeforeReply(const Request& request, NodeId node_id) {
+  return request.GetNode(node_id).handle_count > 0 &&
+         !request.adapter.notifier.HasThread(request.GetThreadId());
+}
+
+Duration ExportUpdatedAttributes(Adapter& adapter, const Attributes& attributes) {
+  // Every change of the inode advances its change time.
+  const auto leased = adapter.leases.ExportAttributes(attributes.file_id);
+  const bool is_equal = leased && leased->attributes.change_time == attributes.change_time &&
+                        leased->attributes.link_count == attributes.link_count;
+  return is_equal ? leased->timeout : Duration();
+}
+
+SizeBounds GetKernelSizes(const NodeState& node) {
+  if (!node.is_updating) return node.kernel_sizes;
+  return {std::min(node.kernel_sizes.min, node.updated_sizes.min),
+          std::max(node.kernel_sizes.max, node.updated_sizes.max)};
+}
+
+bool MayBeKernelSize(const NodeState& node, uint64_t size) {
+  return node.is_updating || (node.kernel_sizes.min <= size && size <= node.kernel_sizes.max);
 }
 
 bool MayBeOutdated(const NodeState& node) {
@@ -65,7 +163,7 @@ Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size) {
   co_return result;
 }
 
-Task<> RecordTruncation(Adapter& adapter, NodeId node_id, uint64_t size) {
+Task<> RecordTruncation(Adapter& adapter, NodeId node_id) {
   NodeState& node = adapter.nodes.GetState(node_id);
   ++node.truncation_count;
   // A raise takes effect before it locks a page, which it may get only after the truncation.
@@ -74,18 +172,18 @@ Task<> RecordTruncation(Adapter& adapter, NodeId node_id, uint64_t size) {
   while (node.pending_raise_count > 0 && adapter.scheduler.GetTime() < deadline)
     co_await adapter.node_progress.Wait(deadline);
   node.kernel_sizes = {};  // The kernel applies the reply, and discards the earlier ones.
-  ForgetPageBytes(node, {.begin = size});
 }
 
-Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id) {
+Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse reply_use) {
+  Adapter& adapter = request.adapter;
   NodeState& node = adapter.nodes.GetState(node_id);
   const FileId file_id = adapter.nodes.GetFileId(node_id);
-  for (OutageWait outage(adapter.session.cluster.GetSetOfKey(MakeInodeKey(file_id)), adapter.node_progress);
-       node.is_updating; co_await adapter.node_progress.Wait())
+  for (OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress); node.is_updating;
+       co_await adapter.node_progress.Wait())
     CO_RETURN_IF_ERROR(outage.CheckRefusal());
   node.is_updating = true;
   // The replies that are sent during the update widen the bounds from here.
-  SizeBounds sizes = std::exchange(node.kernel_sizes, {});
+  SizeBounds& sizes = node.updated_sizes = std::exchange(node.kernel_sizes, {});
   const absl::Cleanup finish_update = [&] {
     node.kernel_sizes.Include(sizes.min);
     node.kernel_sizes.Include(sizes.max);
@@ -93,20 +191,36 @@ Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id) {
     adapter.node_progress.NotifyAll();
   };
   const uint64_t truncation_count = node.truncation_count;
-  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(adapter.session, file_id));
-  const Attributes attributes = MakeAttributes(file_id, *inode);
+  co_await adapter.session.settle_queue.Flush(file_id);
+  bool has_notified = false;
   // Dirty pages are written back first, while i_size still ends them where their reader saw the file end.
-  CO_RETURN_IF_ERROR(co_await UpdatePages(adapter, node_id, GetContentVersion(*inode)));
-  if (sizes.max > attributes.size) {
-    CO_RETURN_IF_ERROR(co_await adapter.notifier.Send({.kind = Notification::Kind::kReloadAttributes,
-                                                       .node_id = node_id,
-                                                       .generation = GetGeneration(node_id, file_id)}));
+  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await UpdatePages(adapter, node_id, has_notified));
+  // A larger i_size would expose the zeros at the end of a page that an own write has outdated.
+  while (node.own_invalidation_count > 0) co_await adapter.node_progress.Wait();
+  const Attributes attributes = MakeAttributes(file_id, *inode);
+  RecordLatestSize(node, attributes.size);
+  bool is_lowered = sizes.max <= attributes.size;
+  if (!is_lowered) {
+    CO_ASSIGN_OR_RETURN(is_lowered, co_await ReloadAttributes(request, node_id));
   }
   if (node.truncation_count == truncation_count &&
-      std::min(sizes.min, node.kernel_sizes.min) < attributes.size)
+      std::min(sizes.min, node.kernel_sizes.min) < attributes.size) {
+    has_notified = true;
     CO_RETURN_IF_ERROR(co_await RaiseSize(adapter, node_id, attributes.size));
-  sizes = {attributes.size, attributes.size};
-  node.latest_size = attributes.size;
+  }
+  // Without a reload, only this request's reply can lower i_size, unless the kernel discards it.
+  is_lowered |= reply_use != ReplyUse::kNone && !has_notified &&
+                adapter.scheduler.GetTime() >= node.larger_applied_time;
+  sizes = {attributes.size, is_lowered ? attributes.size : sizes.max};
+  if (reply_use == ReplyUse::kSize && !is_lowered)
+    co_return MakeError(EIO, "cannot lower the kernel's size of file {} to {}", file_id, attributes.size);
+  if (reply_use == ReplyUse::kPermissions && (node.permissions != GetPermissions(attributes) ||
+                                              adapter.scheduler.GetTime() < node.permissions_current_time)) {
+    CO_ASSIGN_OR_RETURN(const bool is_reloaded, co_await ReloadAttributes(request, node_id));
+    // The kernel repeats the call.
+    if (!is_reloaded && has_notified)
+      co_return MakeError(ESTALE, "the kernel would discard the mode of file {}", file_id);
+  }
   co_return attributes;
 }
 
@@ -114,17 +228,17 @@ Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, uint64_t offset
                                LockFence fence) {
   NodeState& node = adapter.nodes.GetState(node_id);
   ContentVersion version;
+  PageAccess access(adapter, node_id, AccessMode::kRead);
+  CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
   ++node.page_read_count;
   const Result<Buffer> bytes = co_await Read(adapter.session, adapter.nodes.GetFileId(node_id), offset,
                                              length, std::move(fence), &version);
   --node.page_read_count;
   CO_RETURN_IF_ERROR(bytes);
-  node.has_mixed_pages |= node.page_version.value_or(version) != version;
-  node.page_version = version;
+  AddPageVersion(node, version);
   // The kernel ends the file at a short read.
   if (bytes->GetSize() < length) node.kernel_sizes.Include(std::max(offset, version.size));
-  RecordPageBytes(node, offset, bytes->GetView());
-  co_return bytes;
+  co_return RecordPageRead(adapter, node_id, {offset, offset + length}, *bytes);
 }
 
 }  // namespace mendfs::fuse

@@ -1,7 +1,7 @@
 // Keeps the kernel's size and pages of a regular file current where the kernel uses them without a request.
 #pragma once
 
-#include "fuse/adapter.h"
+#include "fuse/request.h"
 
 namespace mendfs::fuse {
 
@@ -13,13 +13,28 @@ void RecordWrite(NodeState& node, uint64_t end_offset);
 // Raises i_size. REQUIRES: the node's `truncation_count` has not changed since the read of `size` began.
 Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size);
 // Must precede the reply to a truncation, so that no raise to an earlier size follows it.
-Task<> RecordTruncation(Adapter& adapter, NodeId node_id, uint64_t size);
+Task<> RecordTruncation(Adapter& adapter, NodeId node_id);
+// Follows a change by this mount, which leaves the cached pages current.
+void RecordOwnVersion(NodeState& node, ContentVersion old_version, ContentVersion new_version);
 
+// What the kernel needs of the reply that follows an update. It discards the attributes after a notification.
+enum class ReplyUse : uint8_t { kNone, kPermissions, kSize };
+
+// True if the reply may carry the node's attributes only after UpdateNode: a larger i_size would expose the
+// zeros at the end of an outdated page.
+bool NeedsUpdateBeforeReply(const Request& request, NodeId node_id);
+
+// Returns how long the kernel may cache `attributes`, which UpdateNode has just returned.
+Duration ExportUpdatedAttributes(Adapter& adapter, const Attributes& attributes);
+
+// Also during an update, except for the size that it is about to set.
+SizeBounds GetKernelSizes(const NodeState& node);
+bool MayBeKernelSize(const NodeState& node, uint64_t size);
 // False if the kernel has no pages of the node, and its i_size is that of the latest reply.
 bool MayBeOutdated(const NodeState& node);
 // Drops the node's pages unless they are current, and corrects its i_size. Returns the current attributes.
 // A truncation must not wait for it, because the kernel suspends the writeback that it may wait for.
-Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id);
+Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse reply_use = ReplyUse::kNone);
 
 // Serves a READ that fills the page cache.
 Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, uint64_t offset, uint32_t length,

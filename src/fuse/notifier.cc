@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <utility>
 
 namespace mendfs::fuse {
@@ -53,26 +54,32 @@ Task<Result<>> Notifier::Send(Notification notification) {
   notification.id = ++last_id_;
   while (state_ && send(socket_, &notification, sizeof(notification), MSG_NOSIGNAL) < 0)
     co_await scheduler_->Sleep(1ms);
-  Signal completion(*scheduler_);
+  Completion completion{Signal(*scheduler_)};
   completions_[notification.id] = &completion;
   const absl::Cleanup erase_completion = [&] { completions_.erase(notification.id); };
-  if (state_) co_await completion.Wait();
-  co_return state_;
+  if (state_) co_await completion.signal.Wait();
+  co_return state_ ? MakeResult(completion.error_code) : state_;
+}
+
+bool Notifier::HasThread(pid_t thread_id) const {
+  return !completions_.empty() && thread_id != 0 && tgkill(child_id_, thread_id, 0) == 0;
 }
 
 bool Notifier::ReceiveCompletions() {
-  uint64_t id = 0;
+  NotificationResult result;
   ssize_t size = 0;
-  while ((size = recv(socket_, &id, sizeof(id), 0)) > 0) {
-    if (const auto completion = completions_.find(id); completion != completions_.end())
-      completion->second->NotifyAll();
+  while ((size = recv(socket_, &result, sizeof(result), 0)) > 0) {
+    const auto completion = completions_.find(result.id);
+    if (completion == completions_.end()) continue;
+    completion->second->error_code = static_cast<int>(result.error_code);
+    completion->second->signal.NotifyAll();
   }
   return size < 0 && errno == EAGAIN;
 }
 
 void Notifier::FailNotifications(Result<> error) {
   state_ = std::move(error);
-  for (const auto& [id, completion] : completions_) completion->NotifyAll();
+  for (const auto& [id, completion] : completions_) completion->signal.NotifyAll();
 }
 
 }  // namespace mendfs::fuse

@@ -34,9 +34,17 @@ class Notifier {
   // them. Returns an error if the child had exited before.
   Result<> Stop();
 
+  // Fails with EPERM if a reload cannot reach the node.
   Task<Result<>> Send(Notification notification);
+  // True for a thread of the child, whose requests must not wait for a notification.
+  bool HasThread(pid_t thread_id) const;
 
  private:
+  struct Completion {
+    Signal signal;
+    int error_code = 0;
+  };
+
   Notifier(pid_t child_id, int socket, int device) : child_id_(child_id), socket_(socket), device_(device) {}
 
   // Returns false if the child has exited.
@@ -49,7 +57,7 @@ class Notifier {
   Scheduler* scheduler_ = nullptr;
   Result<> state_;  // An error once notifications have ended.
   uint64_t last_id_ = 0;
-  absl::flat_hash_map<uint64_t, Signal*> completions_;  // By notification id.
+  absl::flat_hash_map<uint64_t, Completion*> completions_;  // By notification id.
 };
 
 }  // namespace mendfs::fuse

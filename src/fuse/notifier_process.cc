@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -12,14 +13,18 @@
 #include <array>
 #include <csignal>
 #include <memory>
-#include <thread>
 #include <vector>
 
 #include "base/result.h"
+#include "fuse/thread_credentials.h"
+#include "fuse/thread_pool.h"
 #include "mendfs/types.h"
 
 namespace mendfs::fuse {
 namespace {
+
+// A user's other processes can exhaust its limit of threads later.
+constexpr size_t kMinThreadCount = 4;
 
 // The kernel reads `payload_size` more bytes from address 0, which fails with EFAULT.
 template <typename Fields>
@@ -32,7 +37,27 @@ void WriteNotification(int device, fuse_notify_code code, Fields fields, uint32_
   std::ignore = writev(device, parts.data(), parts.size());
 }
 
-void ReloadAttributes(const std::filesystem::path& mount_point, const Notification& notification) {
+// Sends no request to a FUSE file system. Returns 0 unless `path` is on `device_number`.
+FileId FindFileId(const std::filesystem::path& path, dev_t device_number) {
+  struct statx status = {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return 0;
+  return makedev(status.stx_dev_major, status.stx_dev_minor) == device_number ? status.stx_ino : 0;
+}
+
+// Closes `descriptor`, which may be invalid.
+bool ReloadAndClose(int descriptor) {
+  // The kernel discards the first reply if it applies an older one meanwhile. Whichever reply then overtakes
+  // the second was requested after that, and is current too.
+  bool is_reloaded = descriptor >= 0;
+  struct statx status = {};
+  for (int count = 0; count < 2 && is_reloaded; ++count)
+    is_reloaded = statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) == 0;
+  close(descriptor);
+  return is_reloaded;
+}
+
+bool ReloadByHandle(const std::filesystem::path& mount_point, const Notification& notification) {
+  if (geteuid() != 0 || FindFileId(mount_point, notification.device_number) == 0) return false;
   // The header of a file_handle, and the kernel's encoding of a FUSE node.
   constexpr uint32_t kFuseHandleType = 0x81;
   std::array<uint32_t, 5> handle = {
@@ -40,20 +65,32 @@ void ReloadAttributes(const std::filesystem::path& mount_point, const Notificati
       static_cast<uint32_t>(notification.node_id), static_cast<uint32_t>(notification.generation)};
   const int root = open(mount_point.c_str(), O_RDONLY | O_DIRECTORY);
   const int file = open_by_handle_at(root, reinterpret_cast<file_handle*>(handle.data()), O_PATH);
-  // The kernel discards the first reply if it applies an older one meanwhile. Whichever reply then overtakes
-  // the second was requested after that, and is current too.
-  struct statx status = {};
-  for (int count = 0; count < 2; ++count)
-    statx(file, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
-  close(file);
   close(root);
+  return ReloadAndClose(file);
 }
 
-void Perform(int device, const std::filesystem::path& mount_point, const Notification& notification) {
+// Uses all the thread's descriptors of the file, because they may belong to different nodes.
+bool ReloadByDescriptors(pid_t thread_id, const Notification& notification) {
+  if (thread_id == 0 || !IsProcOfOwnNamespace()) return false;
+  bool is_reloaded = false;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (FindFileId(entry->path(), notification.device_number) == notification.file_id)
+      is_reloaded |= ReloadAndClose(open(entry->path().c_str(), O_PATH));
+  }
+  return is_reloaded;
+}
+
+// Returns an errno.
+int Perform(int device, const std::filesystem::path& mount_point, const Notification& notification) {
   const uint64_t node_id = notification.node_id;
   switch (notification.kind) {
     case Notification::Kind::kInvalidatePages:
-      WriteNotification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = node_id}, 0);
+      WriteNotification(device, FUSE_NOTIFY_INVAL_INODE,
+                        fuse_notify_inval_inode_out{node_id, static_cast<int64_t>(notification.offset),
+                                                    static_cast<int64_t>(notification.size)},
+                        0);
       break;
     case Notification::Kind::kRaiseSize:
       // A store of the last byte raises i_size before it copies the byte. The failed copy changes no page.
@@ -62,9 +99,12 @@ void Perform(int device, const std::filesystem::path& mount_point, const Notific
                         1);
       break;
     case Notification::Kind::kReloadAttributes:
-      ReloadAttributes(mount_point, notification);
+      const auto reload = [&](pid_t thread_id) { return ReloadByDescriptors(thread_id, notification); };
+      if (!ReloadByHandle(mount_point, notification) && std::ranges::none_of(notification.thread_ids, reload))
+        return EPERM;
       break;
   }
+  return 0;
 }
 
 // Returns when the connection has ended.
@@ -80,6 +120,8 @@ void FailRequests(int device) {
 
 void RunNotifierProcess(int socket, int device, const std::filesystem::path& mount_point) {
   prctl(PR_SET_NAME, "mendfs-notify");
+  // A signal to the process group that has started the mount must not stop or kill this process.
+  setsid();
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::ignore = std::signal(signal_number, SIG_IGN);
   MENDFS_CHECK(chdir("/") == 0);
   const auto [low, high] =
@@ -89,12 +131,17 @@ void RunNotifierProcess(int socket, int device, const std::filesystem::path& mou
   close_range(high + 1, ~0U, 0);
   // The process exits once the mount has closed the socket and every notification has returned.
   std::shared_ptr<void> exit_guard(nullptr, [](void*) { _exit(0); });
+  // One file whose set is unreachable must not delay the notifications of the others.
+  ThreadPool threads(kMinThreadCount);
   for (Notification notification; recv(socket, &notification, sizeof(notification), 0) > 0;) {
-    // One file whose set is unreachable must not delay the notifications of the others.
-    std::thread([socket, device, &mount_point, notification, exit_guard] {
-      Perform(device, mount_point, notification);
-      send(socket, &notification.id, sizeof(notification.id), MSG_NOSIGNAL);
-    }).detach();
+    const auto reply = [socket, id = notification.id](int error_code) {
+      const NotificationResult result{id, error_code};
+      send(socket, &result, sizeof(result), MSG_NOSIGNAL);
+    };
+    if (!threads.Run([reply, device, &mount_point, notification, exit_guard] {
+          reply(Perform(device, mount_point, notification));
+        }))
+      reply(ENOMEM);
   }
   exit_guard.reset();
   FailRequests(device);

@@ -1,6 +1,9 @@
 // The child process of Notifier.
 #pragma once
 
+#include <sys/types.h>
+
+#include <array>
 #include <cstdint>
 #include <filesystem>
 
@@ -8,24 +11,35 @@ namespace mendfs::fuse {
 
 struct Notification {
   enum class Kind : uint64_t {
-    // Writes the node's dirty pages back, and drops all its pages and its cached attributes.
+    // Writes back and drops the pages of `size` bytes at `offset`, or all if `size` is 0, and the attributes.
     kInvalidatePages,
     // Raises i_size to `size`, which is positive. If it was lower, the kernel discards the attributes in the
     // replies to all requests that it has started.
     kRaiseSize,
-    // Makes the kernel ask for the attributes, because no notification lowers i_size. Does nothing without
-    // CAP_DAC_READ_SEARCH, or if the mount has been moved.
+    // Makes the kernel ask for the attributes, because no notification lowers i_size. Without
+    // CAP_DAC_READ_SEARCH, or if the mount has been moved, it needs a descriptor of one of `thread_ids`.
     kReloadAttributes,
   };
 
   Kind kind = Kind::kInvalidatePages;
   uint64_t node_id = 0;
   uint64_t size = 0;
-  uint64_t generation = 0;  // Of the node, for kReloadAttributes.
+  uint64_t offset = 0;
+  // For kReloadAttributes.
+  uint64_t generation = 0;
+  uint64_t file_id = 0;
+  dev_t device_number = 0;
+  std::array<pid_t, 2> thread_ids{};
+
   uint64_t id = 0;
 };
 
-// Performs each Notification from `socket`, and then sends its id back.
+struct NotificationResult {
+  uint64_t id = 0;
+  int64_t error_code = 0;
+};
+
+// Performs each Notification from `socket`, and then sends its NotificationResult back.
 [[noreturn]] void RunNotifierProcess(int socket, int device, const std::filesystem::path& mount_point);
 
 }  // namespace mendfs::fuse

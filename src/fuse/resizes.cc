@@ -34,8 +34,11 @@ Task<> PrepareResize(Request& request, NodeId node_id) {
   if (request.GetNode(node_id).directory_attributes != nullptr) co_return;
   const ResizeRequest announcement(request, node_id);
   const SizeBounds sizes = request.GetNode(node_id).kernel_sizes;
+  const std::shared_ptr<WriterState> writers = request.GetNode(node_id).writers.lock();
+  if (sizes.min >= sizes.max && writers == nullptr) co_return;
   // The kernel ignores an error in the reply to an announcement.
-  if (sizes.min < sizes.max) std::ignore = co_await UpdateNode(request.adapter, node_id);
+  const bool is_updated = (co_await UpdateNode(request, node_id)).has_value();
+  if (writers != nullptr) writers->has_announced_size = is_updated;
 }
 
 ResizeRequest::ResizeRequest(Request& request, NodeId node_id, std::optional<uint64_t> truncated_size)

@@ -18,12 +18,6 @@ namespace {
 // The kernel's PROC_USER_INIT_INO.
 constexpr ino_t kInitialUserNamespaceId = 0xEFFFFFFD;
 
-// In the /proc of another PID namespace, a request's thread id names some other thread.
-bool IsProcOfOwnNamespace() {
-  std::error_code error;
-  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
-}
-
 // Returns 0 if the mount may not inspect the thread.
 ino_t GetUserNamespaceId(pid_t thread_id) {
   struct stat status = {};
@@ -42,6 +36,11 @@ bool IsIdMapped(pid_t thread_id, std::string_view map_name, uint32_t id) {
 std::vector<uint32_t> ParseIds(std::istream& fields) { return {std::istream_iterator<uint32_t>(fields), {}}; }
 
 }  // namespace
+
+bool IsProcOfOwnNamespace() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+}
 
 std::optional<ThreadCredentials> ThreadCredentials::Read(pid_t thread_id, uint32_t user_id,
                                                          uint32_t group_id) {
@@ -103,7 +102,10 @@ SystemCall ReadSystemCall(pid_t thread_id) {
   const std::vector<std::string> fields{std::istream_iterator<std::string>(words), {}};
   if (fields.size() <= kStackPointerIndex) return {.is_running = line == "running"};
   if (std::stoull(fields[kStackPointerIndex], nullptr, 0) <= UINT32_MAX) return {};
-  return {.number = std::stoll(fields.front())};
+  SystemCall call{.number = std::stoll(fields.front())};
+  for (size_t index = 0; index < call.arguments.size(); ++index)
+    call.arguments[index] = std::stoull(fields[index + 1], nullptr, 0);
+  return call;
 }
 
 }  // namespace mendfs::fuse

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -27,6 +28,9 @@ class ThreadCredentials {
   uint64_t capability_mask_ = 0;
 };
 
+// In the /proc of another PID namespace, a request's thread id names some other thread.
+bool IsProcOfOwnNamespace();
+
 // True if the thread has a fatal signal pending, or is exiting. False if the mount cannot see it.
 bool IsThreadDying(pid_t thread_id);
 
@@ -34,6 +38,7 @@ struct SystemCall {
   bool is_running = false;  // The thread is not asleep yet, so its call is not known.
   // Empty if the mount may not inspect the thread, or if that is a kernel, io_uring or 32-bit thread.
   std::optional<int64_t> number;
+  std::array<uint64_t, 6> arguments{};
 };
 
 SystemCall ReadSystemCall(pid_t thread_id);

@@ -52,7 +52,10 @@ std::optional<LockConflict> FindLockConflict(const LockHolders& holders, const L
     if (!can_conflict) continue;
     const auto lock = std::ranges::find_if(
         holder.locks, [&](const RangeLock& held) { return AreConflicting(held, request.lock); });
-    if (lock == holder.locks.end() || (conflict && conflict->close_state <= holder.close_state)) continue;
+    if (lock == holder.locks.end()) continue;
+    if (holder.family == LockFamily::kMapping)
+      return LockConflict{*lock, holder.id, holder.process_id, holder.close_state, /*is_mapping=*/true};
+    if (conflict && conflict->close_state <= holder.close_state) continue;
     conflict = {*lock, holder.id, holder.process_id, holder.close_state};
   }
   return conflict;

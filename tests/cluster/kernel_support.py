@@ -8,9 +8,11 @@ import os
 import struct
 import subprocess
 import time
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from multiprocessing.connection import Connection
 from pathlib import Path
+from typing import Any
 
 from local_cluster import (COMMAND_TIMEOUT_SECONDS, MENDFS_BINARY, Cluster, get_error_code, run_command,
                            wait_until)
@@ -41,12 +43,71 @@ def run_processes(cluster: Cluster, *functions: Callable[[], object]) -> None:
     assert exit_codes == [0] * len(processes)
 
 
-def submit_aio(descriptor: int, is_write: bool, address: int, length: int, offset: int) -> int:
+def serve_steps(steps: Iterator[Any], connection: Connection) -> None:
+    connection.recv()
+    for value in steps:
+        connection.send(value)
+        connection.recv()
+    connection.send(None)
+    os._exit(0)
+
+
+@contextmanager
+def start_steps(steps: Iterator[Any]) -> Iterator[Callable[[], Any]]:
+    """Runs a generator in a process, whose descriptors the test's commands then do not inherit and close.
+
+    Yields a function that returns the generator's next value. The last step awaits the exit.
+    """
+    def run_step() -> Any:
+        connection.send(None)
+        assert connection.poll(COMMAND_TIMEOUT_SECONDS)
+        value = connection.recv()
+        if value is None:
+            process.join(COMMAND_TIMEOUT_SECONDS)
+            assert process.exitcode == 0
+        return value
+
+    connection, child_connection = multiprocessing.Pipe()
+    process = multiprocessing.Process(target=serve_steps, args=(steps, child_connection))
+    process.start()
+    child_connection.close()
+    try:
+        yield run_step
+    finally:
+        process.kill()
+        process.join(COMMAND_TIMEOUT_SECONDS)
+
+
+def map_file(descriptor: int, length: int) -> "ctypes.Array[ctypes.c_char]":
+    """A shared, writable mapping. Unlike mmap.mmap, it neither calls fstat nor duplicates the descriptor."""
+    LIBC.mmap.restype = ctypes.c_void_p
+    address = LIBC.mmap(None, ctypes.c_size_t(length), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED,
+                        descriptor, ctypes.c_long(0))
+    assert address != ctypes.c_void_p(-1).value
+    return (ctypes.c_char * length).from_address(address)
+
+
+def unmap_file(mapping: "ctypes.Array[ctypes.c_char]") -> None:
+    assert LIBC.munmap(mapping, ctypes.c_size_t(len(mapping))) == 0
+
+
+def punch_hole(descriptor: int, offset: int, length: int) -> None:
+    if LIBC.fallocate(descriptor, 3, ctypes.c_long(offset), ctypes.c_long(length)) != 0:
+        raise OSError(ctypes.get_errno(), "fallocate")
+
+
+def read_with_sendfile(descriptor: int, length: int, offset: int = 0) -> bytes:
+    with open(os.memfd_create("copy"), "rb") as copy:
+        return os.pread(copy.fileno(), os.sendfile(copy.fileno(), descriptor, offset, length), 0)
+
+
+def submit_aio(descriptor: int, is_write: bool, address: int, length: int, offset: int,
+               flags: int = 0) -> int:
     """Runs one Linux AIO request. Returns its byte count or its negated errno."""
     libaio = ctypes.CDLL("libaio.so.1")
     context, event = ctypes.c_void_p(), ctypes.create_string_buffer(32)
     request = ctypes.create_string_buffer(
-        struct.pack("QIIHhIQQqQII", 0, 0, 0, is_write, 0, descriptor, address, length, offset, 0, 0, 0))
+        struct.pack("QIIHhIQQqQII", 0, 0, flags, is_write, 0, descriptor, address, length, offset, 0, 0, 0))
     assert libaio.io_setup(1, ctypes.byref(context)) == 0
     assert libaio.io_submit(context, ctypes.c_long(1), (ctypes.c_void_p * 1)(ctypes.addressof(request))) == 1
     assert libaio.io_getevents(context, ctypes.c_long(1), ctypes.c_long(1), event, None) == 1
@@ -84,15 +145,23 @@ def poll_attributes(path: Path, process_count: int = 2) -> Iterator[None]:
 
 
 @contextmanager
+def start_mount(cluster: Cluster, name: str, command_prefix: Sequence[str]) -> Iterator[Path]:
+    """Yields a further mount, whose process runs under command_prefix."""
+    mount_point = cluster.directory / name
+    mount_point.mkdir()
+    with subprocess.Popen([*command_prefix, MENDFS_BINARY, "mount", "--foreground", "--config",
+                           cluster.config, mount_point]) as process:
+        wait_until(lambda: mount_point.is_mount() or process.poll() is not None, "the mount has started")
+        try:
+            yield mount_point
+        finally:
+            run_command("umount", "--force", "--lazy", mount_point)
+
+
+@contextmanager
 def mount_in_pid_namespaces(cluster: Cluster) -> Iterator[list[Path]]:
     """Yields two further mounts, to which every caller has the thread id 0."""
-    mount_points = [cluster.directory / f"container-{index}" for index in range(2)]
-    with ExitStack() as stack:
-        for mount_point in mount_points:
-            mount_point.mkdir()
-            process = stack.enter_context(subprocess.Popen(
-                ["unshare", "--pid", "--fork", "--kill-child", MENDFS_BINARY, "mount", "--foreground",
-                 "--config", cluster.config, mount_point]))
-            wait_until(lambda: mount_point.is_mount() or process.poll() is not None, "the mount has started")
-            stack.callback(run_command, "umount", "--force", "--lazy", mount_point)
-        yield mount_points
+    prefix = ["unshare", "--pid", "--fork", "--kill-child"]
+    with start_mount(cluster, "container-0", prefix) as first:
+        with start_mount(cluster, "container-1", prefix) as second:
+            yield [first, second]

@@ -1,0 +1,14 @@
+# A mount without root, or one that had been moved, could not lower the cached size
+
+Found by an earlier model-run review, and shown on real processes by an independent test.
+
+**Symptom.** After another mount's truncation, `SEEK_END` returned the old size, and an append under a lock left 9,900 zeros.
+
+**Cause.** The reload needed `open_by_handle_at` and the original mount point, and its failure counted as success.
+
+**Fix.** The notifier falls back to a descriptor of the caller, or of the file's latest opener, in `/proc/TID/fd`. If that fails too, the size stays marked as possibly too large,
+and a `SEEK_END` whose reply the kernel may discard fails with EIO.
+
+**Test.** `test_seek_end_is_current_on_a_mount_that_cannot_open_file_handles`, `test_seek_end_is_current_after_a_lazy_unmount`.
+
+**Cost.** One `statx` for each descriptor of the caller, for each reload.

@@ -1,0 +1,73 @@
+#include "fuse/caller_fences.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <csignal>
+#include <iterator>
+#include <utility>
+
+namespace mendfs::fuse {
+namespace {
+
+constexpr size_t kMaxRunningCheckCount = 16;
+
+// Only READ, WRITE and the requests for locks name a lock owner. The others name only a thread.
+FileLocks::OwnerFilter MakeOwnerFilter(const Request& request, const FileInfo& info) {
+  if (info && info->lock_owner != 0)
+    return [owner_id = info->lock_owner](uint64_t id, uint32_t /*process_id*/) { return id == owner_id; };
+  return [thread_id = request.GetThreadId(), matches = absl::flat_hash_map<uint32_t, bool>()](
+             uint64_t /*owner_id*/, uint32_t process_id) mutable {
+    const auto [match, is_new] = matches.try_emplace(process_id);
+    if (is_new) match->second = tgkill(static_cast<pid_t>(process_id), thread_id, 0) == 0 || errno == EPERM;
+    return match->second;
+  };
+}
+
+Task<Result<>> ConfirmLockGuard(Session& session, LockGuard guard) {
+  const Result<Buffer> result = co_await Read(session, guard.file_id, 0, 0, LockFence{{guard.grant}});
+  if (HasErrorCode(result, ESTALE))
+    co_return MakeError(EIO, "the caller's locked file {} has been deleted", guard.file_id);
+  co_return result.map([](const Buffer&) {});
+}
+
+}  // namespace
+
+LockFence MakeReadFence(const Request& request, NodeId node_id, const fuse_file_info& info) {
+  return request.session.file_locks.MakeFence(
+      {.file_id = request.GetFileId(node_id), .description_id = info.fh, .owner_id = info.lock_owner});
+}
+
+LockFence MakeLockFence(const Request& request, NodeId node_id, const FileInfo& info) {
+  LockFence fence = info ? MakeReadFence(request, node_id, *info) : LockFence();
+  if (info && info->lock_owner != 0) return fence;
+  // A caller in another PID namespace may be any of those holders.
+  const auto is_unknown = [](uint64_t /*owner_id*/, uint32_t process_id) { return process_id == 0; };
+  const bool is_known = request.GetThreadId() != LeaseExport::kUnknownThreadId;
+  LockFence process_fence = request.session.file_locks.MakeOwnerFence(
+      request.GetFileId(node_id), is_known ? MakeOwnerFilter(request, {}) : is_unknown);
+  std::ranges::move(process_fence.grants, std::back_inserter(fence.grants));
+  return fence;
+}
+
+std::vector<LockGuard> ListLockGuards(const Request& request, FileId file_id, const FileInfo& info) {
+  return request.session.file_locks.ListGuards(file_id, MakeOwnerFilter(request, info));
+}
+
+Task<Result<>> CheckLockGuards(Adapter& adapter, std::vector<LockGuard> guards) {
+  // Like a lease, this relies on the clock: a holder is evicted only a whole timeout after its renewal.
+  const TimePoint min_renewal_time =
+      adapter.scheduler.GetTime() - adapter.session.cluster.timing.file_lock_timeout / 2;
+  TaskGroup checks(adapter.scheduler);
+  for (const LockGuard& guard : guards) {
+    if (adapter.session.reader.UsesLeases() && guard.grant->state == LockGrant::State::kHeld &&
+        guard.grant->renewal_time > min_renewal_time)
+      continue;
+    checks.Spawn(ConfirmLockGuard(adapter.session, guard));
+    co_await checks.WaitUntilBelow(kMaxRunningCheckCount);
+    if (checks.HasFailed()) break;
+  }
+  co_return co_await checks.Join();
+}
+
+}  // namespace mendfs::fuse

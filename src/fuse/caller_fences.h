@@ -1,0 +1,20 @@
+// Makes a request conditional on the locks of its caller, also on those of other files.
+#pragma once
+
+#include <vector>
+
+#include "fuse/request.h"
+
+namespace mendfs::fuse {
+
+// For a change of the node, through the descriptor `info` if there is one. Covers the caller's locks on that
+// file.
+LockFence MakeLockFence(const Request& request, NodeId node_id, const FileInfo& info);
+// The caller's locks on other files than `file_id` that may guard a change. See FileLocks::ListGuards.
+std::vector<LockGuard> ListLockGuards(const Request& request, FileId file_id = 0, const FileInfo& info = {});
+// Fails with EIO if one of `guards` has been lost. No set can check another file's lock atomically.
+Task<Result<>> CheckLockGuards(Adapter& adapter, std::vector<LockGuard> guards);
+// For a read, which depends on no lock of a process that it does not name.
+LockFence MakeReadFence(const Request& request, NodeId node_id, const fuse_file_info& info);
+
+}  // namespace mendfs::fuse

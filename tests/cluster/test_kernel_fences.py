@@ -1,0 +1,129 @@
+"""An evicted lock holder changes nothing: not through a mapping, another descriptor or another file."""
+
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import sqlite3
+import time
+from contextlib import closing, contextmanager, suppress
+
+import pytest
+
+from kernel_support import punch_hole, start_steps
+from local_cluster import get_error_code, wait_until
+from lock_support import EXCLUSIVE, call_fcntl
+from posix_support import open_descriptor, requires_shared_mappings
+
+
+@contextmanager
+def pause_first_mount(cluster):
+    process_id = cluster.get_process_id("mount", 0)
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+
+@requires_shared_mappings
+@pytest.mark.sanitized
+def test_writeback_through_the_handle_of_another_program_is_fenced(cluster):
+    def store_under_lock():
+        descriptor, other_descriptor = (os.open(path, os.O_RDWR) for _ in range(2))
+        mappings = [mmap.mmap(each, 3) for each in (descriptor, other_descriptor)]
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        mappings[0][:] = b"new"
+        yield "stored"
+        yield get_error_code(mappings[0].flush)
+
+    path, other_path = (mount / "file" for mount in cluster.mounts)
+    path.write_bytes(b"old")
+    with start_steps(store_under_lock()) as run_step, open_descriptor(other_path) as successor:
+        run_step()
+        with pause_first_mount(cluster):
+            fcntl.flock(successor, fcntl.LOCK_EX)
+        assert run_step() == errno.EIO
+        assert os.pread(successor, 3, 0) == b"old"
+
+
+@pytest.mark.sanitized
+def test_evicted_posix_holder_changes_no_file(cluster):
+    def change_files():
+        descriptor, second = (os.open(mount / "locked", os.O_RDWR) for _ in range(2))
+        other, output = os.open(mount / "other", os.O_RDWR), os.open(mount / "locked", os.O_WRONLY)
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        yield "locked"
+        yield [get_error_code(call) for call in (
+            lambda: os.ftruncate(second, 0), lambda: punch_hole(second, 0, 1),
+            lambda: os.copy_file_range(other, output, 1, 0, 0), lambda: os.truncate(mount / "locked", 0),
+            lambda: os.pwrite(other, b"x", 0), lambda: os.ftruncate(other, 0),
+            lambda: punch_hole(other, 0, 1),
+            lambda: fcntl.lockf(other, fcntl.LOCK_EX), lambda: os.rename(mount / "other", mount / "locked"),
+            lambda: os.unlink(mount / "other"))]
+        os.close(descriptor)
+        yield get_error_code(lambda: os.pwrite(other, b"x", 0))
+
+    mount, other_mount = cluster.mounts
+    for name in ("locked", "other"):
+        (mount / name).write_text(name)
+    with start_steps(change_files()) as run_step, open_descriptor(other_mount / "locked") as successor:
+        run_step()
+        with pause_first_mount(cluster):
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+        assert run_step() == [errno.EIO] * 10
+        assert [(other_mount / name).read_text() for name in ("locked", "other")] == ["locked", "other"]
+        assert run_step() == 0
+
+
+def connect_to_database(mount):
+    return closing(sqlite3.connect(mount / "assets.db", isolation_level=None, timeout=0))
+
+
+def insert_row(connection):
+    with suppress(sqlite3.OperationalError):
+        return connection.execute("INSERT INTO frames VALUES('successor')")
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("last_statement", ["COMMIT", "ROLLBACK"])
+def test_evicted_sqlite_connection_destroys_no_commit(cluster, last_statement):
+    def hold_transaction():
+        with connect_to_database(cluster.mounts[0]) as connection:
+            for statement in ("PRAGMA journal_mode=WAL", "CREATE TABLE frames(name)", "BEGIN IMMEDIATE",
+                              "INSERT INTO frames VALUES('evicted')"):
+                connection.execute(statement)
+            yield "begun"
+            with suppress(sqlite3.OperationalError):
+                connection.execute(last_statement)
+
+    with start_steps(hold_transaction()) as run_step:
+        run_step()
+        with connect_to_database(cluster.mounts[1]) as connection:
+            with pause_first_mount(cluster):
+                time.sleep(12)
+                wait_until(lambda: insert_row(connection), "a commit succeeds", interval_seconds=1)
+            run_step()
+    with connect_to_database(cluster.mounts[1]) as connection:
+        assert connection.execute("SELECT name FROM frames").fetchall() == [("successor",)]
+
+
+@requires_shared_mappings
+def test_lock_test_reports_a_mapping_in_use_until_all_its_locks_are_gone(cluster):
+    """SQLite trusts a stored index if F_GETLK reports a shared lock."""
+    def use_mapping():
+        descriptor = os.open(cluster.mounts[0] / "file", os.O_RDWR)
+        fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, 128)
+        mapping = mmap.mmap(descriptor, 4096)
+        mapping[0] = 1
+        mapping.flush()
+        yield "saved"
+
+    (cluster.mounts[0] / "file").write_bytes(bytes(4096))
+    with start_steps(use_mapping()) as run_step, open_descriptor(cluster.mounts[1] / "file") as successor:
+        run_step()
+        assert call_fcntl(successor, fcntl.F_GETLK, EXCLUSIVE, 128, 1)[0] == EXCLUSIVE
+        with pause_first_mount(cluster):
+            fcntl.lockf(successor, fcntl.LOCK_SH, 1, 0)
+            assert call_fcntl(successor, fcntl.F_GETLK, EXCLUSIVE, 128, 1)[0] == fcntl.F_UNLCK

@@ -1,0 +1,189 @@
+"""Known issues: calls that the kernel answers without the mount, or whose request omits an argument."""
+
+import array
+import faulthandler
+import fcntl
+import mmap
+import multiprocessing
+import os
+import resource
+import signal
+import termios
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from kernel_support import LIBC, MNT_FORCE, get_address, map_file, read_with_sendfile, submit_aio
+from known_issues import check_promise, expect_failure
+from local_cluster import get_error_code, list_child_ids, run_until_exit
+from posix_support import KERNEL_VERSION, MIB, open_descriptor, requires_shared_mappings
+
+requires_cached_sendfile = pytest.mark.skipif(KERNEL_VERSION < (7, 3), reason="sendfile reads directly")
+
+
+@contextmanager
+def open_outdated_file(cluster, flags=0):
+    """Yields a descriptor of a file that another mount has changed from "old" to "new+tail"."""
+    (cluster.mounts[1] / "file").write_bytes(b"old")
+    with open_descriptor(cluster.mounts[0] / "file", flags) as descriptor:
+        assert read_with_sendfile(descriptor, 3) == b"old"
+        (cluster.mounts[1] / "file").write_bytes(b"new+tail")
+        yield descriptor
+
+
+@requires_cached_sendfile
+@expect_failure("the kernel uses a cached page without a request")
+def test_sendfile_is_current_without_a_request(cluster):
+    with open_outdated_file(cluster) as descriptor:
+        check_promise(read_with_sendfile(descriptor, 8) == b"new+tail", "sendfile has returned old bytes")
+
+
+@expect_failure("the kernel uses a cached page without a request")
+def test_mapping_is_current_without_a_request(cluster):
+    (cluster.mounts[1] / "file").write_bytes(b"old")
+    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
+        with mmap.mmap(descriptor, 3, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+            assert mapping[:] == b"old"
+            (cluster.mounts[1] / "file").write_bytes(b"new")
+            check_promise(mapping[:] == b"new", "the mapping shows old bytes")
+
+
+def read_tail_with_aio(descriptor, directory):
+    buffer = bytearray(5)
+    return submit_aio(descriptor, False, get_address(buffer), 5, 3)
+
+
+def copy_tail(descriptor, directory):
+    with open_descriptor(directory / "copy") as output:
+        return os.copy_file_range(descriptor, output, 5, 3, 0)
+
+
+def count_unread_tail_bytes(descriptor, directory):
+    count = array.array("i", [0])
+    fcntl.ioctl(descriptor, termios.FIONREAD, count)
+    return count[0] - 3
+
+
+def lock_from_end(descriptor, directory):
+    fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, -1, os.SEEK_END)
+    with open_descriptor(directory.with_name("1") / "file") as other:
+        return 5 if get_error_code(lambda: fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 7)) else 0
+
+
+@expect_failure("the kernel uses its cached size without a request")
+@pytest.mark.parametrize("measure_tail",
+                         [read_tail_with_aio, copy_tail, count_unread_tail_bytes, lock_from_end])
+def test_call_sees_the_current_end_of_the_file(cluster, measure_tail):
+    with open_outdated_file(cluster, os.O_DIRECT) as descriptor:
+        check_promise(measure_tail(descriptor, cluster.mounts[0]) == 5, "the call has used the old size")
+
+
+@expect_failure("the request omits RWF_APPEND, and the caller's system call does not show it")
+def test_asynchronous_append_flag_writes_after_a_foreign_append(cluster):
+    with open_outdated_file(cluster) as descriptor:
+        buffer = bytearray(b"!")
+        assert submit_aio(descriptor, True, get_address(buffer), 1, 0, os.RWF_APPEND) == 1
+        check_promise(os.pread(descriptor, 9, 0) == b"new+tail!", "the append has overwritten a byte")
+
+
+@requires_shared_mappings
+@expect_failure("each mmap makes the kernel drop pinned pages", is_race=True)
+def test_asynchronous_read_into_a_mapping_is_saved_beside_another_mmap(cluster):
+    def map_repeatedly(stop_event):
+        while not stop_event.wait(0.001):
+            mmap.mmap(descriptor, 4096).close()
+
+    (cluster.mounts[0] / "source").write_bytes(b"x" * MIB)
+    with open_descriptor(cluster.mounts[0] / "source") as source:
+        with open_descriptor(cluster.mounts[0] / "file") as descriptor:
+            os.ftruncate(descriptor, 8 * MIB)
+            with mmap.mmap(descriptor, 8 * MIB) as mapping, run_until_exit([map_repeatedly]):
+                for offset in range(0, 8 * MIB, MIB):
+                    assert submit_aio(source, False, get_address(mapping) + offset, MIB, 0) == MIB
+    check_promise(0 not in (cluster.mounts[1] / "file").read_bytes(), "some pages have stayed zeros")
+
+
+@pytest.mark.skipif(KERNEL_VERSION >= (6, 13), reason="the mount raises fs.fuse.max_pages_limit")
+@expect_failure("the kernel splits a call of over 256 pages", is_race=True)
+def test_write_of_many_buffers_is_atomic_with_small_requests(cluster):
+    def write_repeatedly(stop_event):
+        while not stop_event.is_set():
+            for byte in (b"a", b"b"):
+                os.pwritev(writer, [byte] * 1024, 0)
+
+    path, other_path = (mount / "file" for mount in cluster.mounts)
+    path.write_bytes(b"a" * 1024)
+    with open_descriptor(path) as writer, open_descriptor(other_path) as reader:
+        with run_until_exit([write_repeatedly]):
+            is_atomic = all(len(set(os.pread(reader, 1024, 0))) == 1 for _ in range(300))
+    check_promise(is_atomic, "a read has seen a part of a write")
+
+
+@requires_cached_sendfile
+@expect_failure("sendfile waits for a page, and the kernel sends no interrupt for its READ")
+def test_caught_signal_ends_sendfile_in_an_outage(start_cluster):
+    def send_file():
+        descriptor = os.open(cluster.mounts[0] / "file", os.O_RDONLY)
+        signal.signal(signal.SIGALRM, lambda *_: os._exit(0))
+        opened_event.set()
+        outage_event.wait()
+        signal.alarm(3)
+        get_error_code(lambda: read_with_sendfile(descriptor, 1))
+
+    cluster = start_cluster(mount_count=1, mount_options="outage_timeout=900")
+    (cluster.mounts[0] / "file").write_bytes(b"x")
+    opened_event, outage_event = multiprocessing.Event(), multiprocessing.Event()
+    caller = multiprocessing.Process(target=send_file)
+    caller.start()
+    assert opened_event.wait(60)
+    with cluster.kill_temporarily(0, 1):
+        time.sleep(2)  # The file's lease ends.
+        outage_event.set()
+        caller.join(12)
+        has_ended = not caller.is_alive()
+    caller.join(60)
+    check_promise(has_ended, "sendfile still waits")
+
+
+@requires_shared_mappings
+@pytest.mark.unrecoverable
+@expect_failure("the killed notifier waits for a page, and keeps the device open", is_race=True)
+def test_callers_end_if_a_mount_and_its_notifier_are_killed_together(cluster):
+    def fault_last_page():
+        # The fault ends with SIGBUS.
+        faulthandler.disable()
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        mapping = map_file(os.open(path, os.O_RDWR), 32 * MIB)
+        assert mapping[0] == b"x"
+        mapped_event.set()
+        paused_event.wait()
+        assert mapping[32 * MIB - 1] == b"x"
+
+    path = cluster.mounts[0] / "file"
+    (cluster.mounts[1] / "file").write_bytes(b"x" * 32 * MIB)
+    process_id = cluster.get_process_id("mount", 0)
+    [child_id] = list_child_ids(process_id)
+    mapped_event, paused_event = multiprocessing.Event(), multiprocessing.Event()
+    callers = [multiprocessing.Process(target=fault_last_page),
+               multiprocessing.Process(target=get_error_code, args=(lambda: os.open(path, os.O_RDONLY),))]
+    callers[0].start()
+    try:
+        assert mapped_event.wait(60)
+        os.kill(child_id, signal.SIGSTOP)
+        with open_descriptor(cluster.mounts[1] / "file") as other:
+            os.pwrite(other, b"y", 0)
+        # The notification for the open then meets a page whose READ the mount has not received.
+        for step in (callers[1].start, lambda: os.kill(process_id, signal.SIGSTOP), paused_event.set,
+                     lambda: os.kill(child_id, signal.SIGCONT)):
+            step()
+            time.sleep(1)
+        for each_id in (child_id, process_id):
+            os.kill(each_id, signal.SIGKILL)
+        callers[0].join(5)
+        has_ended = not callers[0].is_alive()
+    finally:
+        LIBC.umount2(bytes(cluster.mounts[0]), MNT_FORCE)
+    for caller in callers:
+        caller.join(60)
+    check_promise(has_ended, "the page fault still waits")
