@@ -5,7 +5,10 @@ import json
 import mmap
 import os
 import resource
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -128,9 +131,17 @@ def test_notification_needs_no_new_thread(cluster):
     page_count = int(Path(f"/proc/{child_id}/statm").read_text().split()[0])
     # A thread's stack no longer fits. The limit on processes does not apply to root.
     resource.prlimit(child_id, resource.RLIMIT_AS, (page_count * resource.getpagesize() + MIB,) * 2)
-    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
-        (cluster.mounts[1] / "file").write_bytes(b"new")
-        assert os.lseek(descriptor, 0, os.SEEK_END) == 3
+    with ExitStack() as stack, ThreadPoolExecutor(16) as executor:
+        descriptors = []
+        for name in map(str, range(16)):
+            descriptors.append(stack.enter_context(open_descriptor(cluster.mounts[0] / name)))
+            (cluster.mounts[1] / name).write_bytes(b"new")
+        # The notifications arrive together.
+        os.kill(child_id, signal.SIGSTOP)
+        sizes = executor.map(lambda descriptor: os.lseek(descriptor, 0, os.SEEK_END), descriptors)
+        time.sleep(1)
+        os.kill(child_id, signal.SIGCONT)
+        assert list(sizes) == [3] * 16
 
 
 def test_spare_announcement_admits_no_rollback(mounts):
