@@ -56,6 +56,8 @@ Task<Result<>> UpdateInodeInMode(Session& session, FileId file_id,
                                  absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator,
                                  LockFence fence, UpdateMode mode) {
   LockFence evicted;
+  ContentVersion old_version;
+  ContentVersion new_version;
   const auto update = [&](Proposal& proposal) -> Result<> {
     // The first write of a new file materializes it in the same accept.
     const LocalCreation* local = FindUnmaterialized(session, file_id);
@@ -70,7 +72,11 @@ Task<Result<>> UpdateInodeInMode(Session& session, FileId file_id,
     if (inode == nullptr) return MakeDeletedError(file_id);
     RETURN_IF_ERROR(fence.CheckKnownState());
     evicted = fence.FindEvictedGrants(*inode);
-    return evicted.grants.empty() ? mutator(proposal, *inode) : MakeError(kGrantEvicted);
+    if (!evicted.grants.empty()) return MakeError(kGrantEvicted);
+    old_version = new_version = GetContentVersion(*inode);
+    RETURN_IF_ERROR(mutator(proposal, *inode));
+    if (const Inode* changed = proposal.GetValue().FindInode()) new_version = GetContentVersion(*changed);
+    return {};
   };
   const bool was_unmaterialized = FindUnmaterialized(session, file_id) != nullptr;
   Result<> result = co_await session.proposer.Update(MakeInodeKey(file_id), update, mode);
@@ -83,6 +89,8 @@ Task<Result<>> UpdateInodeInMode(Session& session, FileId file_id,
     co_return evicted.CheckKnownState();
   }
   if (result) MarkMaterialized(session, file_id);
+  if (result && old_version != new_version && session.on_content_change)
+    session.on_content_change(file_id, old_version, new_version);
   co_return result;
 }
 
