@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/test_hooks.h"
 #include "client/pages.h"
@@ -16,10 +17,14 @@ namespace {
 constexpr size_t kMergeEditCount = 24;
 constexpr size_t kInitialEditLimit = 96;
 constexpr size_t kMaxConcurrentEdits = 128;
+// Of the unedited pages that one merge loads in order to join them. Later merges join the rest.
+constexpr size_t kMaxJoinLoadCount = 32;
 
 struct MergedPage {
   Page page;
-  Buffer bytes;  // Empty if the page is unchanged.
+  Extents extents;  // Empty if the page is unchanged.
+
+  size_t CountExtents() const { return extents.empty() ? page.CountExtents() : extents.size(); }
 };
 
 // Splits the extents of one page range evenly into as few pages as hold them.
@@ -28,7 +33,7 @@ void AppendPages(std::vector<MergedPage>& pages, uint64_t begin, std::span<const
     const std::span<const Extent> part = extents.first(extents.size() / count);
     Page page{.begin = begin};
     for (const Extent& extent : part) page.data_bytes += extent.range.end - extent.range.begin;
-    pages.push_back({page, Buffer::Adopt(Encode(Extents(part.begin(), part.end())))});
+    pages.push_back({page, Extents(part.begin(), part.end())});
     begin = part.back().range.end;
     extents = extents.subspan(part.size());
   }
@@ -47,6 +52,35 @@ std::span<const Extent> SelectEdits(const ExtentMap& map) {
     if (page_bytes > kMaxMergedPageBytes && count > 0) break;
   }
   return std::span(map.edits).first(count);
+}
+
+// Joins neighbours that do not fill a page together, so the average page is at least half full. The halves of
+// a split page are never joined. A page that cannot be loaded stays as it is.
+Task<std::vector<MergedPage>> JoinPages(Session& session, const Key& key, const ExtentMap& map,
+                                        std::vector<MergedPage> pages) {
+  size_t load_count = 0;
+  const auto load_extents = [&](MergedPage& merged) -> Task<bool> {
+    if (!merged.extents.empty()) co_return true;
+    if (++load_count > kMaxJoinLoadCount) co_return false;
+    const std::array indexes{map.FindPage(merged.page.begin)};
+    const Result<std::vector<PagePointer>> loaded = co_await LoadPages(session, key, map, indexes);
+    if (loaded) merged.extents = *loaded->front();
+    if (!loaded) load_count = kMaxJoinLoadCount;
+    co_return loaded.has_value();
+  };
+  std::vector<MergedPage> joined;
+  for (MergedPage& next : pages) {
+    bool joins = !joined.empty() && joined.back().CountExtents() + next.CountExtents() < kMaxPageExtentCount;
+    if (joins) joins = co_await load_extents(joined.back());
+    if (joins) joins = co_await load_extents(next);
+    if (joins) {
+      std::ranges::copy(next.extents, std::back_inserter(joined.back().extents));
+      joined.back().page.data_bytes += next.page.data_bytes;
+    } else {
+      joined.push_back(std::move(next));
+    }
+  }
+  co_return joined;
 }
 
 // REQUIRES: `edits` are flattened.
@@ -78,7 +112,7 @@ Task<Result<std::vector<MergedPage>>> MergePages(Session& session, const Key& ke
       pages.push_back({map.pages[index]});
     }
   }
-  co_return pages;
+  co_return co_await JoinPages(session, key, map, std::move(pages));
 }
 
 // Writers only append edits, so they do not conflict with a merge of the earlier ones.
@@ -102,9 +136,9 @@ Task<Result<>> MergeEdits(Session& session, FileId file_id) {
         RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kPages));
         ExtentMap& map = ModifyInode(proposal).extent_map;
         map.pages.clear();
-        for (const auto& [page, bytes] : *pages) {
+        for (const auto& [page, extents] : *pages) {
           map.pages.push_back(page);
-          if (bytes.GetSize() > 0) map.pages.back().blob = proposal.AddBlob(bytes);
+          if (!extents.empty()) map.pages.back().blob = proposal.AddBlob(Buffer::Adopt(Encode(extents)));
         }
         map.edits.erase(map.edits.begin(), map.edits.begin() + std::ssize(edits));
         ++map.generation;

@@ -72,6 +72,8 @@ Result<Extents> DecodePage(std::string_view bytes) {
   return extents;
 }
 
+size_t Page::CountExtents() const { return (blob.size - kPageHeaderBytes) / kExtentBytes; }
+
 ByteRange ExtentMap::GetPageRange(size_t page_index) const {
   return {page_index == 0 ? 0 : pages[page_index].begin,
           page_index + 1 < pages.size() ? pages[page_index + 1].begin : kMaxFileBytes};

@@ -38,6 +38,9 @@ struct Page {
   uint64_t begin = 0;  // The page ends where the next one begins. The first page begins at 0.
   BlobId blob;         // Encoded Extents.
   uint64_t data_bytes = 0;
+
+  // From the size of the blob.
+  size_t CountExtents() const;
 };
 
 struct ExtentMap {

@@ -72,7 +72,8 @@ inline constexpr size_t kMaxAuthorCount = 128;
 inline constexpr size_t kMaxUnknownFieldBytes = size_t{64} << 10U;
 inline constexpr size_t kMaxUnknownElementFieldBytes = 256;
 // The blobs of one accept. A proposer adds one more change while they total under kMaxBatchBytes / 2, and the
-// largest change is a merge: kMaxMergedPageBytes, and a page of one extent for each replaced page.
+// largest change is a merge: kMaxMergedPageBytes, a page of one extent for each replaced page, and 32 joined
+// pages.
 inline constexpr size_t kMaxNewBlobCount = 32768;
 inline constexpr size_t kMaxNewBlobBytes = size_t{12} << 20U;
 
