@@ -112,6 +112,16 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
     EXPECT_EQ(unrenamed_count, 0);
   }
 
+  void RunDirectoryRace() {
+    latency_factor_ = GetParam().directory_latency_factor;
+    int directory_count = 0;
+    RunClients([&](Session& session, size_t /*client_index*/) -> Task<> {
+      if (co_await MeasureCall(Create(session, kRoot, frame_, {.mode = S_IFDIR}), EEXIST)) ++directory_count;
+      if (co_await MeasureCall(RemoveDirectory(session, kRoot, frame_), ENOENT)) --directory_count;
+    });
+    EXPECT_EQ(directory_count, 0);
+  }
+
   static Task<FileId> MakeFile(Session& session, Location location, NewFile file) {
     EXPECT_TRUE(co_await Create(session, kRoot, location, file));
     co_return (co_await LookUpEntry(session, kRoot, location)).value().file_id;
@@ -119,6 +129,7 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
 
   Location frame_{kRootId, "frame"};
   int latency_factor_ = 1;
+  Duration max_latency_{};
 
  private:
   Task<> RunScenario(const Step& step, const std::function<Task<>(Session&)>& set_up) {
@@ -163,7 +174,6 @@ class SimulatedContentionTest : public testing::TestWithParam<Conditions> {
   std::vector<SimulatedClient*> clients_;
   std::vector<size_t> step_counts_ = std::vector<size_t>(GetParam().client_count);
   int64_t step_count_ = 0;
-  Duration max_latency_{};
 };
 
 TEST_P(SimulatedContentionTest, RenamesOntoOneName) {
@@ -192,15 +202,7 @@ TEST_P(SimulatedContentionTest, WritesOfOneFile) {
       [&](Session& session) -> Task<> { file_id = co_await MakeFile(session, frame_, {.mode = S_IFREG}); });
 }
 
-TEST_P(SimulatedContentionTest, CreationsAndRemovalsOfOneDirectory) {
-  latency_factor_ = GetParam().directory_latency_factor;
-  int directory_count = 0;
-  RunClients([&](Session& session, size_t /*client_index*/) -> Task<> {
-    if (co_await MeasureCall(Create(session, kRoot, frame_, {.mode = S_IFDIR}), EEXIST)) ++directory_count;
-    if (co_await MeasureCall(RemoveDirectory(session, kRoot, frame_), ENOENT)) --directory_count;
-  });
-  EXPECT_EQ(directory_count, 0);
-}
+TEST_P(SimulatedContentionTest, CreationsAndRemovalsOfOneDirectory) { RunDirectoryRace(); }
 
 // Each client moves a directory of its own, so they contend only for the move lock.
 TEST_P(SimulatedContentionTest, MovesOfDirectories) {
@@ -233,6 +235,26 @@ INSTANTIATE_TEST_SUITE_P(
                     Conditions{"Slow", 10ms, 20ms, Fault::kNone, 30s, 10s, 5},
                     Conditions{"VerySlow", 25ms, 40ms, Fault::kFreezeClients, 60s, 20s, 5}),
     testing::PrintToStringParamName());
+
+class SimulatedFrozenServerTest : public SimulatedContentionTest {};
+
+TEST_P(SimulatedFrozenServerTest, CreationsAndRemovalsOfOneDirectory) { RunDirectoryRace(); }
+
+TEST_P(SimulatedFrozenServerTest, RenamesOntoOneNameInAStickyDirectory) {
+  RunStickyRace(GetParam().client_count);
+  EXPECT_LT(max_latency_ / 1ms, GetParam().latency_limit / 1ms);
+}
+
+std::vector<Conditions> MakeFrozenServerConditions() {
+  std::vector<Conditions> conditions;
+  for (uint64_t seed = 1; seed <= 30; ++seed)
+    conditions.push_back(
+        {fmt::format("Seed{}", seed), 100us, 400us, Fault::kFreezeServers, 2s, 200ms, 1, 20, seed});
+  return conditions;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SimulatedFrozenServerTest, testing::ValuesIn(MakeFrozenServerConditions()),
+                         testing::PrintToStringParamName());
 
 // One pass of the queue takes about 60 s, far longer than Timing::server_settle_delay and round_timeout.
 class SimulatedLongQueueTest : public SimulatedContentionTest {};
