@@ -21,7 +21,7 @@ set(timeout_seconds 600)
 # These simulate minutes of a farm, and take up to 140 s without a sanitizer on a busy machine. The case
 # DeepClients and the fault tests of server 0 reach the same code.
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-  string(APPEND excluded_tests ":*KeepsThePeakRate/ServerCpu:*SimulatedOverloadFaultTest.*/1")
+  string(APPEND excluded_tests ":*KeepsThePeakRate/ServerCpu:*SimulatedOverloadFaultTest.*/1:OverloadErrorTest.*")
   # Some simulated tests take 460 s of real time under AddressSanitizer on a busy machine.
   set(timeout_seconds 1200)
 endif()

@@ -7,6 +7,7 @@
 
 #include "base/task_group.h"
 #include "client/directory_listing.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -55,6 +56,26 @@ class ListingRun : public DirectedRun {
     EXPECT_EQ(budget_.GetCachedBytes(), 0);
   }
 
+  // XXH3 ignores the second word of a 32-byte name whose first word equals that of its secret. A search found
+  // these two, whose SHA-256 agrees in the 47 bits that an offset has with 128 shards.
+  Task<> CheckResumptionBetweenCollidingNames() {
+    directory_id_ = co_await MakeDirectory({kRootId, "directory"}, shard_count_);
+    std::vector<std::string> names;
+    for (const char* word : {"00000319", "38133697"}) {
+      names.push_back(std::string("\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe") + word + "_cache_entry.tmp");
+      co_await MakeFile({directory_id_, names.back()}, "");
+    }
+    EXPECT_EQ(HashBytes(names[0]), HashBytes(names[1]));
+    OffsetMap all_names;
+    co_await ReadToEnd(0, all_names);
+    EXPECT_EQ(all_names.size(), 4);
+    const auto& [offset, first_name] = *std::next(all_names.begin(), 2);
+    co_await Execute({.type = OperationType::kUnlink, .location = {directory_id_, first_name}});
+    OffsetMap remaining_names;
+    co_await ReadToEnd(offset, remaining_names);
+    ExpectBrokenPromise(remaining_names.size() == 1, "the listing skips the second name");
+  }
+
  private:
   static constexpr size_t kNameCount = 600;
   static constexpr size_t kEntriesPerRead = 7;
@@ -100,6 +121,11 @@ TEST_P(DirectoryListingTest, ResumesAtTheOffsetOfARemovedName) {
 
 TEST_P(DirectoryListingTest, ConcurrentListingsAreCompleteWithinTheBudget) {
   run_.ExpectCorrectRun(run_.CheckConcurrentListings());
+}
+
+TEST(DirectoryCollisionTest, KnownIssueResumesBetweenNamesWithOneHash) {
+  ListingRun run(128, 128 << 20);
+  run.ExpectCorrectRun(run.CheckResumptionBetweenCollidingNames());
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCountsAndBudgets, DirectoryListingTest,

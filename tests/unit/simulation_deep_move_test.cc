@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/task_group.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -16,6 +17,7 @@ enum class Hints : uint8_t { kNone, kCurrent, kOutdated };
 class DeepMove : public DirectedRun {
  public:
   void RunMoves(Hints hints) { ASSERT_TRUE(simulation_.Run(CheckMoves(hints), 3h)); }
+  void RunMoveBelowUnknownAncestors() { ASSERT_TRUE(simulation_.Run(MoveBelowUnknownAncestors(), 3h)); }
 
  private:
   static constexpr size_t kDepth = 3000;
@@ -59,6 +61,18 @@ class DeepMove : public DirectedRun {
     EXPECT_LT(max_other_duration_ / 1ms, 100);
   }
 
+  // The hints are those of a mount whose destination another mount has moved to the end of the chain.
+  Task<> MoveBelowUnknownAncestors() {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    FileId parent_id = kRootId;
+    for (size_t depth = 0; depth < kDepth; ++depth) parent_id = co_await CreateDirectory({parent_id, "deep"});
+    co_await CreateDirectory({kRootId, "moved"});
+    const Result<> result = co_await Rename(mover_.GetSession(), {}, {kRootId, "moved"}, {parent_id, "name"},
+                                            RenameMode::kReplace, [&] { return std::vector{parent_id}; });
+    EXPECT_TRUE(result || HasErrorCode(result, ELOOP));
+    ExpectBrokenPromise(result.has_value(), "the move fails with ELOOP");
+  }
+
   SimulatedClient& mover_ = cluster_.AddClient("mover");
   bool is_finished_ = false;
   Duration max_other_duration_{};
@@ -67,6 +81,7 @@ class DeepMove : public DirectedRun {
 TEST(DeepMoveTest, WithoutHintsSearchesOutsideTheMoveLock) { DeepMove().RunMoves(Hints::kNone); }
 TEST(DeepMoveTest, WithHintsTakesFewRounds) { DeepMove().RunMoves(Hints::kCurrent); }
 TEST(DeepMoveTest, OutdatedHintsHideNoCycle) { DeepMove().RunMoves(Hints::kOutdated); }
+TEST(DeepMoveTest, KnownIssueUnknownAncestorsAreNoLoop) { DeepMove().RunMoveBelowUnknownAncestors(); }
 
 }  // namespace
 }  // namespace mendfs

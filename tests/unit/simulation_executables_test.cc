@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "client/executables.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -58,6 +59,20 @@ TEST_P(ExecutableUseTest, PeersCorrectARestartedReplicaAfterTheClientHasEnded) {
       co_await Sleep(1s);
       EXPECT_TRUE(co_await CheckNotExecuted(client_.GetSession(), file_id_));
     }
+  };
+  ExpectCorrectRun(scenario());
+}
+
+// The limit is that of a dead client's locks, with a margin.
+TEST_P(ExecutableUseTest, KnownIssueExecutionEndsSoonAfterItsClient) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartExecution();
+    executor_.Restart(CrashType::kProcess);
+    co_await Sleep(6 * Timing().file_lock_timeout);
+    ExpectBrokenPromise(bool{co_await CheckNotExecuted(client_.GetSession(), file_id_)},
+                        "ETXTBSY a minute after the death of the executing client");
+    co_await Sleep(2 * Timing().silent_client_lifetime);
+    EXPECT_TRUE(co_await CheckNotExecuted(client_.GetSession(), file_id_));
   };
   ExpectCorrectRun(scenario());
 }

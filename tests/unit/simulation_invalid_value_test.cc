@@ -9,6 +9,7 @@
 #include "protocol/value_rules.h"
 #include "replica/key_state.h"
 #include "support/invalid_records.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -195,6 +196,17 @@ TEST_F(SimulatedInvalidValueTest, CyclesOfGuardsDelayNeitherOtherKeysNorClientsP
     const Duration start_time = simulation_.GetTrueTime();
     EXPECT_TRUE(HasErrorCode(co_await session_.proposer.Repair(MakeEntryKey(ids[0], "child")), EROFS));
     EXPECT_LT(simulation_.GetTrueTime() - start_time, Timing().operation_timeout + 100ms);
+  };
+  Run(scenario());
+}
+
+// Only a faulty client stores such a cycle.
+TEST_F(SimulatedInvalidValueTest, KnownIssueCycleOfGuardsIsResolved) {
+  const auto scenario = [&]() -> Task<> {
+    const std::array<FileId, 2> ids = co_await StoreGuardCycle(0);
+    co_await Sleep(10min);
+    ExpectBrokenPromise(bool{co_await session_.proposer.Repair(MakeEntryKey(ids[0], "child"))},
+                        "the directory refuses changes after 10 minutes");
   };
   Run(scenario());
 }

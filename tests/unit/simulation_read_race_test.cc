@@ -3,6 +3,7 @@
 
 #include "client/pages.h"
 #include "register/blob_fetch.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -54,6 +55,31 @@ TEST_F(SimulatedReadRaceTest, BlobThatIsUnreachableAndThenReplacedIsNotLost) {
     EXPECT_EQ(first_byte_.GetView(), "1");
   };
   ExpectCorrectRun(scenario());
+}
+
+// The writes are too many for the recorded history.
+TEST_F(SimulatedReadRaceTest, KnownIssueOverwritesDoNotStarveADistantReader) {
+  const auto scenario = [&]() -> Task<> {
+    Session& writer = client_.GetSession();
+    EXPECT_TRUE(co_await WaitForHeal(writer));
+    const FileId file_id = co_await MakeFile({kRootId, "file"}, "0");
+    SimulatedClient& reader = cluster_.AddClient("distant reader");
+    cluster_.fabric.GetLink(reader.host).send_delay = 800ms;
+    EXPECT_TRUE(co_await Read(reader.GetSession(), file_id, 0, 1));
+    const auto read_file = [&]() -> Task<> {
+      co_await Sleep(2s);
+      EXPECT_TRUE(co_await Read(reader.GetSession(), file_id, 0, 1));
+    };
+    reader.tasks.Spawn(read_file());
+    for (int count = 0; count < 24'000; ++count) {
+      EXPECT_TRUE(co_await Write(writer, {}, file_id, 0, Buffer::Copy("1")));
+      co_await Sleep(5ms);
+    }
+    ExpectBrokenPromise(reader.tasks.IsEmpty(), "the read has not returned after two minutes");
+    co_await Sleep(30s);
+    EXPECT_TRUE(reader.tasks.IsEmpty());
+  };
+  ASSERT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
 class SimulatedLostBlobTest : public SimulatedReadRaceTest, public testing::WithParamInterface<bool> {};

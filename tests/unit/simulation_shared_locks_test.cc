@@ -9,6 +9,7 @@
 #include "client/operations.h"
 #include "register/fifo_lock.h"
 #include "rpc/envelope.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -142,6 +143,18 @@ TEST_F(SharedLockTest, ADeadMemberExpiresAfterTheLastLiveOne) {
     co_await LeaveOneLiveMember();
     co_await Close(*readers_[10]);
     co_await ExpectGrantAfterTimeout(client_);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SharedLockTest, KnownIssueADeadMemberExpiresBesideLiveOnes) {
+  const auto scenario = [&]() -> Task<> {
+    co_await LeaveOneLiveMember();
+    co_await Close(*readers_[10]);
+    ExpectBrokenPromise(bool{co_await SetLock(client_, LockMode::kExclusive)},
+                        "a member that died 30 s ago blocks a writer after the last live one has left");
+    EXPECT_TRUE(co_await SetLock(client_, LockMode::kExclusive, AllowWait));
+    co_await Close(client_);
   };
   ExpectCorrectRun(scenario());
 }

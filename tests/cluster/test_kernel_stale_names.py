@@ -1,0 +1,98 @@
+"""Names and descriptors after another mount's change, where the kernel answers from its own state."""
+
+import ctypes
+import errno
+import os
+import struct
+from contextlib import ExitStack
+
+import pytest
+
+from actors import CAP_FOWNER, Actor, start_actor
+from kernel_support import LIBC, mount_in_pid_namespaces
+from known_issues import check_promise, expect_failure
+from local_cluster import get_error_code, run_command
+from posix_support import open_descriptor
+
+AT_FDCWD = -100
+MAX_HANDLE_BYTES = 128
+
+
+@expect_failure("getcwd reads the kernel's dentries without a request")
+def test_getcwd_follows_a_rename_on_another_mount(cluster, monkeypatch):
+    other, mount = cluster.mounts
+    (other / "version.tmp").mkdir()
+    with monkeypatch.context() as context:
+        context.chdir(mount / "version.tmp")
+        (other / "version.tmp").rename(other / "version")
+        path = os.getcwd()
+    check_promise(path == str(mount / "version"), path)
+
+
+@expect_failure("the kernel resolves .. from its dentries without a request")
+def test_dot_dot_follows_a_move_on_another_mount(cluster, monkeypatch):
+    other, mount = cluster.mounts
+    (other / "old/shot").mkdir(parents=True)
+    (other / "new").mkdir()
+    with monkeypatch.context() as context:
+        context.chdir(mount / "old/shot")
+        (other / "old/shot").rename(other / "new/shot")
+        parent_inode = os.stat("..").st_ino
+    check_promise(parent_inode == (other / "new").stat().st_ino, ".. is the previous parent")
+
+
+@expect_failure("overlayfs turns the replaced name of a lower layer into ESTALE")
+def test_a_replaced_name_is_not_stale_through_overlayfs(cluster, work_directory):
+    other, mount = cluster.mounts
+    for directory in (other / "tools", other / "empty", merged := work_directory / "merged"):
+        directory.mkdir()
+    (other / "tools/tool").write_text("old")
+    run_command("mount", "-t", "overlay", "overlay", "-o", f"lowerdir={mount}/tools:{mount}/empty", merged)
+    try:
+        assert (merged / "tool").read_text() == "old"
+        (other / "tools/new").write_text("new")
+        (other / "tools/new").rename(other / "tools/tool")
+        error_code = get_error_code((merged / "tool").read_text)
+    finally:
+        run_command("umount", merged)
+    assert error_code in (0, errno.ESTALE)
+    check_promise(error_code == 0, "ESTALE by name")
+
+
+@expect_failure("a file handle resolves only while the kernel caches its inode")
+def test_the_file_handle_of_a_live_file_is_not_stale(cluster):
+    other, mount = cluster.mounts
+    (other / "frame").touch()
+    handle = ctypes.create_string_buffer(struct.pack("I", MAX_HANDLE_BYTES), 8 + MAX_HANDLE_BYTES)
+    assert LIBC.name_to_handle_at(AT_FDCWD, bytes(mount / "frame"), handle, ctypes.pointer(ctypes.c_int()),
+                                  0) == 0
+    # Evicts the unused inodes of this mount only.
+    run_command("mount", "-o", "remount,ro", "--internal-only", mount)
+    with ExitStack() as stack:
+        stack.callback(os.close, root := os.open(mount, os.O_RDONLY))
+        descriptor = LIBC.open_by_handle_at(root, handle, os.O_RDONLY)
+        assert descriptor >= 0 or ctypes.get_errno() == errno.ESTALE
+        check_promise(descriptor >= 0, "ESTALE for a file that has a name")
+        os.close(descriptor)
+
+
+def change_mode_on_both_mounts(path, other_path, refreshes_mode):
+    with open_descriptor(path) as descriptor:
+        os.chmod(other_path, 0o676)
+        if refreshes_mode:
+            os.fstat(descriptor)
+        os.fchmod(descriptor, 0o666)
+
+
+@expect_failure("the mount cannot check a caller that it cannot see, and the kernel does not repeat the call",
+                is_race=True)
+@pytest.mark.parametrize("refreshes_mode", [False, True])
+def test_fchmod_after_a_chmod_works_for_a_caller_in_another_pid_namespace(start_cluster, refreshes_mode):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
+        paths = [mount / "file" for mount in mounts]
+        paths[0].touch()
+        paths[0].chmod(0o666)
+        with start_actor(Actor(60001, capability_mask=CAP_FOWNER)) as call:
+            error_code = call(change_mode_on_both_mounts, *paths, refreshes_mode)
+    assert error_code in (0, errno.ESTALE, errno.EPERM)
+    check_promise(error_code == 0, errno.errorcode.get(error_code))

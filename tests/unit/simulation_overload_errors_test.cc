@@ -1,0 +1,126 @@
+// Bursts, saturated clients and repair beside a load, on the slow machines of a simulated farm.
+#include <gtest/gtest.h>
+
+#include "unit/known_issues.h"
+#include "unit/simulation_overload_fixture.h"
+
+namespace mendfs {
+namespace {
+
+constexpr CpuCosts kServerCosts{.message = 80us, .request = 400us, .handshake = 6ms};
+
+class OverloadErrorTest : public SimulatedOverloadTest {
+ protected:
+  // Each task publishes at least once.
+  Task<> RunClosedLoops(size_t task_count, Duration duration) {
+    const Duration end_time = GetTime() + duration;
+    const auto publish_frames = [&](SimulatedClient& client) -> Task<> {
+      do {
+        const Result<> result = co_await TryPublishFrame(client.GetSession());
+        if (!result && error_count_++ == 0) first_error_ = FormatError(result.error());
+      } while (GetTime() < end_time);
+    };
+    TaskGroup tasks(client_.host);
+    for (size_t index = 0; index < task_count; ++index)
+      tasks.Spawn(publish_frames(*clients_[index % clients_.size()]));
+    co_await tasks.WaitForAll();
+  }
+
+  void ExpectKnownErrors() const {
+    ExpectBrokenPromise(error_count_ == 0,
+                        fmt::format("{} publishes failed: {}", error_count_, first_error_));
+  }
+
+  std::string first_error_;
+};
+
+TEST_F(OverloadErrorTest, KnownIssueSimultaneousConnectionsCauseNoError) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_count = 0, .server_costs = kServerCosts});
+    for (size_t index = 0; index < 2000; ++index)
+      clients_.push_back(&cluster_.AddClient(*client_hosts_[index % client_hosts_.size()]));
+    co_await RunClosedLoops(clients_.size(), 0s);
+  };
+  RunScenario(scenario());
+  ExpectKnownErrors();
+}
+
+TEST_F(OverloadErrorTest, KnownIssueBurstOnASlowLinkCausesNoError) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_count = 100, .frame_bytes = 32U << 10U});
+    for (SimulatedServer& server : cluster_.servers) {
+      HostLink& link = cluster_.fabric.GetLink(server.host);
+      link.send_bytes_per_second = link.receive_bytes_per_second = 500'000;
+    }
+    co_await RunClosedLoops(4 * clients_.size(), 0s);
+  };
+  RunScenario(scenario());
+  ExpectKnownErrors();
+}
+
+TEST_F(OverloadErrorTest, KnownIssueSaturatedClientMachinesGetNoError) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_costs = {.message = 5ms}});
+    co_await RunClosedLoops(4 * clients_.size(), 30s);
+  };
+  RunScenario(scenario());
+  ExpectKnownErrors();
+}
+
+TEST_F(OverloadErrorTest, KnownIssueRestartedServerCatchesUpUnderLoad) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_count = 1000, .server_costs = kServerCosts});
+    TaskScope load;
+    load.Spawn(RunClosedLoops(4 * clients_.size(), 1h));
+    co_await Sleep(2s);
+    GetServer(0).Crash(CrashType::kProcess);
+    co_await Sleep(10s);
+    GetServer(0).Start();
+    bool is_healed = false;
+    const auto wait_for_heal = [&]() -> Task<> {
+      is_healed = bool{co_await WaitForHeal(client_.GetSession())};
+    };
+    TaskScope wait;
+    wait.Spawn(wait_for_heal());
+    co_await Sleep(2min);
+    ExpectBrokenPromise(is_healed, "the set has not healed two minutes after the restart");
+  };
+  RunScenario(scenario());
+}
+
+class RepairLatencyTest : public OverloadErrorTest, public testing::WithParamInterface<size_t> {
+ protected:
+  Task<> MeasureCalls() {
+    Session& session = cluster_.AddClient("observer").GetSession();
+    for (size_t index = 0;; ++index) {
+      const Duration start_time = GetTime();
+      const Location location{kRootId, fmt::format("observed{}", index)};
+      EXPECT_TRUE(co_await Create(session, {}, location, {S_IFREG | 0644}));
+      max_latency_ = std::max(max_latency_, GetTime() - start_time);
+    }
+  }
+
+  Duration max_latency_{};
+};
+
+TEST_P(RepairLatencyTest, KnownIssueRestartBlocksNoCallFor200Milliseconds) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.server_costs = kServerCosts});
+    TaskScope load;
+    load.Spawn(OfferLoad(/*rate=*/100, 1min));  // Two thirds of the capacity.
+    load.Spawn(MeasureCalls());
+    co_await Sleep(20s);
+    EXPECT_LT(max_latency_ / 1ms, 200);
+    GetServer(GetParam()).Crash(CrashType::kProcess);
+    co_await Sleep(10s);
+    GetServer(GetParam()).Start();
+    co_await Sleep(20s);
+    ExpectBrokenPromise(max_latency_ <= 200ms, fmt::format("a call took {} ms", max_latency_ / 1ms));
+  };
+  RunScenario(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, RepairLatencyTest, testing::Values(0, 2));
+
+}  // namespace
+}  // namespace mendfs
