@@ -7,3 +7,6 @@
   `client/stale_names.h` for this.
 - **Test:** `test_get_and_ls_find_frames_that_were_replaced_after_the_listing`. It fails with 8e6d415, and the finder's script now passes.
 - **Cost:** One more lookup for each listed name. Not timed.
+- **Second attempt:** An independent model-run test of the fix found that skipping an absent name made `get -r` omit a renamed shot, with exit status
+  0. The listed file is now used if the name is gone, and skipped only if it has been deleted
+  (`test_get_copies_a_directory_that_was_renamed_after_the_listing`). So `get -r` still copies a directory that has left the tree, as it was listed.

@@ -8,3 +8,5 @@
   and a placeholder mount would make systemd start the jobs.
 - **Test:** `test_fstab_mount_outlasts_a_boot_before_the_servers`. It fails with 8e6d415.
 - **Cost:** `mount -t mendfs` with a wrong address warns, and no longer fails.
+- **Second attempt:** An independent model-run test of the fix found that the remount for `nosymfollow` waited for the outage with `outage_timeout`.
+  It no longer touches the mount point.

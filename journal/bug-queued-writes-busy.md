@@ -7,3 +7,5 @@
   and check every 2 s for an outage, so that their timeouts do not add up.
 - **Test:** `test_scenario_has_no_failed_call[queued_writes]` and `[queued_publishes]`. It fails with 8e6d415, and the finder's script now passes.
 - **Cost:** A map entry for each running edit. A queued call notices an outage up to 2 s late.
+- **Second attempt:** An independent model-run test of the fix found the same EBUSY for queued renames onto one name and hard links of one file. They
+  take a permit too (`[queued_renames]`, `[queued_links]`).

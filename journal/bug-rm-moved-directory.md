@@ -9,3 +9,6 @@
   same mistake.
 - **Test:** `test_rm_leaves_a_directory_that_was_moved_out_of_the_tree`. It fails with 8e6d415, and the finder's script now passes.
 - **Cost:** One lookup, usually leased, for each 256 entries and each subdirectory. Not timed.
+- **Second attempt:** An independent model-run test of the fix found that the check of the innermost directory lost all 5,872 frames of `shot/frames`
+  when `shot` was moved. rm now checks all components below its argument every 256 entries, or once in as many entries as it is deep
+  (`test_rm_stops_below_a_directory_that_was_moved_out_of_the_tree`). A move of an ancestor of the argument moves the whole tree, and is not checked.

@@ -8,3 +8,5 @@
 - **Test:** `test_stalled_syslog_daemon_blocks_no_call` and `test_full_pipe_of_the_log_blocks_no_call`. It fails with 8e6d415.
 - **Cost:** Log lines are lost while their reader is stalled. A background mount has one more thread, and the warnings of a mount that fails go to its
   caller only.
+- **Second attempt:** An independent model-run test of the fix found that the library's new logger blocked in the same way. It uses the same sink
+  (`test_full_pipe_of_the_log_blocks_no_library_call`).

@@ -9,3 +9,5 @@
 - **Test:** `test_get_reports_an_overwrite_that_keeps_the_times` and `test_put_publishes_no_torn_copy`. It fails with 8e6d415, and the finder's script
   now passes.
 - **Cost:** `put` reads its source twice. Not timed.
+- **Second attempt:** An independent model-run test of the fix found that the second pass refused a counter of `/sys`. It is skipped for a file
+  without blocks whose size is not its length.

@@ -58,18 +58,20 @@ Error AddPath(const std::filesystem::path& path, const Error& error) {
   return {error.code, EscapeName(path.native()) + (error.message.empty() ? "" : ": " + error.message)};
 }
 
-Task<Result<>> ApplyToListedName(FileClient& client, Location location,
+Task<Result<>> ApplyToListedName(FileClient& client, FileId directory_id, DirectoryEntry listed,
                                  std::function<Task<Result<>>(const DirectoryEntry&)> action) {
-  // An ENOENT of `action`, such as that of a local destination, is an error.
-  Result<> action_result;
-  const Result<> result =
-      co_await ApplyToName(client, location, [&](const DirectoryEntry& entry) -> Task<Result<>> {
-        Result<> attempt_result = co_await action(entry);
-        if (HasErrorCode(attempt_result, ESTALE)) co_return attempt_result;
-        action_result = std::move(attempt_result);
-        co_return {};
-      });
-  co_return AddPath(location.name, result || HasErrorCode(result, ENOENT) ? action_result : result);
+  const Location location{directory_id, listed.name};
+  const auto attempt = [&]() -> Task<Result<>> {
+    const Result<DirectoryEntry> entry = co_await LookUpEntry(client.session, client.credentials, location);
+    if (entry) co_return co_await action(*entry);
+    if (entry.error().code != ENOENT) co_return tl::unexpected(entry.error());
+    const Result<> result = co_await action(listed);
+    // A copy that has to start again also ends with ESTALE.
+    const bool is_deleted = HasErrorCode(result, ESTALE) &&
+                            HasErrorCode(co_await GetAttributes(client.session, listed.file_id), ESTALE);
+    co_return is_deleted ? Result<>() : result;
+  };
+  co_return AddPath(listed.name, co_await RetryWhileStale(listed.name, attempt));
 }
 
 Task<Result<std::string>> ResolveDestination(FileClient& client, const std::string& path,

@@ -51,19 +51,9 @@ Result<T> AddPath(const std::filesystem::path& path, Result<T> result) {
   return result;
 }
 
-// Returns action(entry) for the file that `location` names now. The file id of a listing may be outdated.
-template <typename Action>
-auto ApplyToName(FileClient& client, const Location& location, Action action) {
-  return RetryWhileStale(
-      location.name, [&client, &location, action]() -> std::invoke_result_t<Action, DirectoryEntry> {
-        CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
-                            co_await LookUpEntry(client.session, client.credentials, location));
-        co_return co_await action(entry);
-      });
-}
-
-// The same for a name of a listing, which is skipped if it has been removed since.
-Task<Result<>> ApplyToListedName(FileClient& client, Location location,
+// Returns action(entry) for the file that a listed name leads to now. If its name is gone, `action` gets the
+// listed file, which may only have been renamed. A file that has been deleted is skipped.
+Task<Result<>> ApplyToListedName(FileClient& client, FileId directory_id, DirectoryEntry listed,
                                  std::function<Task<Result<>>(const DirectoryEntry&)> action);
 
 // Returns the path of the destination of a copy or a move as cp does: `name` in `path` if that is a

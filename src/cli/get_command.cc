@@ -160,14 +160,14 @@ class Download {
         if (files_.HasFailed()) co_return co_await files_.Join();
         const LocalLocation child{directory, entry.name};
         if (S_ISDIR(entry.type)) {
-          CO_RETURN_IF_ERROR(co_await ApplyToListedName(
-              client_, {directory_id, entry.name}, [&](const DirectoryEntry& current) {
+          CO_RETURN_IF_ERROR(
+              co_await ApplyToListedName(client_, directory_id, entry, [&](const DirectoryEntry& current) {
                 return S_ISDIR(current.type) ? GetDirectory(current.file_id, child)
                                              : GetListedFile(current, child);
               }));
         } else {
           files_.Spawn(ApplyToListedName(
-              client_, {directory_id, entry.name},
+              client_, directory_id, entry,
               [this, child](const DirectoryEntry& current) { return GetListedFile(current, child); }));
         }
       }

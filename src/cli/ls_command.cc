@@ -58,7 +58,7 @@ Task<Result<std::string>> FormatLongLines(FileClient& client, FileId directory_i
   for (size_t index = 0; index < entries.size() && !reads.HasFailed(); ++index) {
     co_await reads.WaitUntilBelow(kMaxConcurrentReads);
     reads.Spawn(ApplyToListedName(
-        client, {directory_id, entries[index].name},
+        client, directory_id, entries[index],
         [&, index](const DirectoryEntry& entry) { return FormatLongLine(session, entry, lines[index]); }));
   }
   CO_RETURN_IF_ERROR(co_await reads.Join());

@@ -1,6 +1,7 @@
 // The mendfs executable: process-wide setup and command dispatch.
 #include <fcntl.h>
 #include <spdlog/cfg/env.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -8,7 +9,7 @@
 #include <cstdio>
 
 #include "cli/command.h"
-#include "cli/log_sinks.h"
+#include "runtime/standard_error_sink.h"
 
 namespace {
 
@@ -42,7 +43,7 @@ int main(int argc, char** argv) {
   ReserveStandardDescriptors();
   RaiseDescriptorLimit();
   std::signal(SIGPIPE, SIG_IGN);
-  mendfs::LogToStandardError();
+  spdlog::default_logger()->sinks() = {std::make_shared<mendfs::StandardErrorSink<std::mutex>>()};
   spdlog::cfg::load_env_levels();
 
   CLI::App app("A replicated file system that repairs itself while clients keep writing.", "mendfs");

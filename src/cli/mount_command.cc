@@ -1,6 +1,8 @@
 // mendfs mount.
 #include <fcntl.h>
+#include <spdlog/async.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,7 +13,6 @@
 
 #include "allocator/background_thread.h"
 #include "cli/command.h"
-#include "cli/log_sinks.h"
 #include "cluster/timing.h"
 #include "fuse/mount.h"
 
@@ -52,6 +53,15 @@ Result<> ExtractOwnOptions(MountOptions& options) {
   options.uses_leases = std::erase(options.fuse_options, "no_leases") == 0;
   options.is_never_paused = std::erase(options.fuse_options, "never_paused") > 0;
   return ExtractOutageTimeout(options);
+}
+
+// A daemon that has stalled costs log lines, and blocks no call. Starts a thread, so it follows the last
+// fork.
+void LogToSyslog() {
+  const spdlog::level::level_enum level = spdlog::get_level();
+  spdlog::set_default_logger(
+      spdlog::syslog_logger_mt<spdlog::async_factory_nonblock>("syslog", "mendfs", LOG_PID, LOG_DAEMON));
+  spdlog::set_level(level);
 }
 
 // Those above the standard streams. The descriptors of this program are close-on-exec.

@@ -42,37 +42,70 @@ Task<Result<>> RemoveListedFile(FileClient& client, Location location) {
   co_return HasErrorCode(result, ENOENT) ? Result<>() : AddPath(location.name, result);
 }
 
-// Fails with ENOENT once `location` no longer names the directory, which may have left the tree.
-Task<Result<>> RemoveTree(FileClient& client, Location location, FileId directory_id) {
-  TaskGroup unlinks(client.session.scheduler);
-  const auto check_name = [&]() -> Task<Result<>> {
+// Removes nothing below a directory that has been moved out of the tree, apart from the unlinks in flight and
+// those before the next check.
+class TreeRemoval {
+ public:
+  explicit TreeRemoval(FileClient& client) : client_(client) {}
+
+  // Fails with ENOENT once the directory or one of its ancestors has left the tree.
+  Task<Result<>> RemoveTree(Location location, FileId directory_id) {
+    path_.push_back({location, directory_id});
+    const Result<> result = co_await RemoveEntries(directory_id);
+    path_.pop_back();
+    if (HasErrorCode(result, ESTALE)) co_return MakeError(ENOENT, "the directory has been removed");
+    CO_RETURN_IF_ERROR(result);
+    co_return co_await RemoveDirectory(client_.session, client_.credentials, location);
+  }
+
+ private:
+  struct Component {
+    Location location;
+    FileId directory_id = 0;
+  };
+
+  Task<Result<>> CheckComponent(const Component& component) {
     CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
-                        co_await LookUpEntry(client.session, client.credentials, location));
-    if (entry.file_id == directory_id) co_return {};
+                        co_await LookUpEntry(client_.session, client_.credentials, component.location));
+    if (entry.file_id == component.directory_id) co_return {};
     co_return MakeError(ENOENT, "the directory has been replaced");
-  };
-  const auto remove_page = [&](std::vector<DirectoryEntry> entries) -> Task<Result<>> {
-    size_t unchecked_count = 0;
-    for (const DirectoryEntry& entry : entries) {
-      co_await unlinks.WaitUntilBelow(kMaxConcurrentUnlinks);
-      if (unlinks.HasFailed()) co_return co_await unlinks.Join();
-      if (unchecked_count++ % kMaxConcurrentUnlinks == 0) CO_RETURN_IF_ERROR(co_await check_name());
-      if (S_ISDIR(entry.type)) {
-        const Result<> removed = co_await RemoveTree(client, {directory_id, entry.name}, entry.file_id);
-        if (!HasErrorCode(removed, ENOENT)) CO_RETURN_IF_ERROR(AddPath(entry.name, removed));
-        unchecked_count = 0;
-      } else {
-        unlinks.Spawn(RemoveListedFile(client, {directory_id, entry.name}));
-      }
-    }
+  }
+
+  // The interval grows with the depth, which keeps the time linear. A failed check stays due.
+  Task<Result<>> CheckPathIfDue() {
+    if (++unchecked_count_ < std::max(kMaxConcurrentUnlinks, path_.size())) co_return {};
+    for (const Component& component : path_) CO_RETURN_IF_ERROR(co_await CheckComponent(component));
+    unchecked_count_ = 0;
     co_return {};
-  };
-  const Result<> listed = co_await VisitDirectory(client, directory_id, remove_page);
-  CO_RETURN_IF_ERROR(co_await unlinks.Join());
-  if (HasErrorCode(listed, ESTALE)) co_return MakeError(ENOENT, "the directory has been removed");
-  CO_RETURN_IF_ERROR(listed);
-  co_return co_await RemoveDirectory(client.session, client.credentials, location);
-}
+  }
+
+  Task<Result<>> RemoveEntries(FileId directory_id) {
+    CO_RETURN_IF_ERROR(co_await CheckComponent(path_.back()));
+    TaskGroup unlinks(client_.session.scheduler);
+    const auto remove_page = [&](std::vector<DirectoryEntry> entries) -> Task<Result<>> {
+      for (const DirectoryEntry& entry : entries) {
+        co_await unlinks.WaitUntilBelow(kMaxConcurrentUnlinks);
+        if (unlinks.HasFailed()) co_return co_await unlinks.Join();
+        CO_RETURN_IF_ERROR(co_await CheckPathIfDue());
+        if (S_ISDIR(entry.type)) {
+          const Result<> removed = co_await RemoveTree({directory_id, entry.name}, entry.file_id);
+          if (!HasErrorCode(removed, ENOENT)) CO_RETURN_IF_ERROR(AddPath(entry.name, removed));
+          CO_RETURN_IF_ERROR(co_await CheckComponent(path_.back()));
+        } else {
+          unlinks.Spawn(RemoveListedFile(client_, {directory_id, entry.name}));
+        }
+      }
+      co_return {};
+    };
+    const Result<> listed = co_await VisitDirectory(client_, directory_id, remove_page);
+    CO_RETURN_IF_ERROR(co_await unlinks.Join());
+    co_return listed;
+  }
+
+  FileClient& client_;
+  std::vector<Component> path_;
+  size_t unchecked_count_ = 0;
+};
 
 Task<Result<>> RemovePath(FileClient& client, const std::string& path, bool is_recursive) {
   CO_ASSIGN_OR_RETURN(const Location location,
@@ -82,7 +115,8 @@ Task<Result<>> RemovePath(FileClient& client, const std::string& path, bool is_r
                       co_await LookUpEntry(client.session, client.credentials, location));
   if (S_ISDIR(entry.type)) {
     if (!is_recursive) co_return MakeError(EISDIR, "--recursive is required");
-    co_return co_await RemoveTree(client, location, entry.file_id);
+    TreeRemoval removal(client);
+    co_return co_await removal.RemoveTree(location, entry.file_id);
   }
   if (path.ends_with('/')) co_return MakeError(ENOTDIR);
   co_return co_await Unlink(client.session, client.credentials, location);

@@ -22,11 +22,13 @@ Result<Buffer> SourceReader::ContinuePass(Pass& pass) const {
 }
 
 // A writer can restore the modification time, and a store into a shared mapping need not set any time, so
-// only a second pass shows them. A file of /proc has size 0, and changes between any two reads.
+// only a second pass shows them. A file of /proc or /sys has no blocks and a false size, and changes between
+// any two reads.
 Result<Buffer> SourceReader::ReadChunk() {
   Result<Buffer> chunk = ContinuePass(pass_);
   const struct stat& status = source_.GetStatus();
-  if (!chunk || !pass_.is_at_end || !S_ISREG(status.st_mode) || status.st_size == 0) return chunk;
+  if (!chunk || !pass_.is_at_end || !S_ISREG(status.st_mode)) return chunk;
+  if (status.st_blocks == 0 && std::cmp_not_equal(pass_.byte_count, status.st_size)) return chunk;
   RETURN_IF_ERROR(source_.Rewind(pass_.byte_count));
   Pass second_pass;
   while (!second_pass.is_at_end) RETURN_IF_ERROR(ContinuePass(second_pass));

@@ -1,12 +1,13 @@
 #include "cli/terminal.h"
 
 #include <fmt/format.h>
-#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
+
+#include "runtime/standard_error_sink.h"
 
 namespace mendfs {
 
@@ -30,11 +31,6 @@ std::string FormatSeconds(double seconds) {
 std::string EscapeName(std::string_view name) {
   std::string quoted = fmt::format("{:?}", name);
   return quoted.size() == name.size() + 2 ? std::string(name) : quoted;
-}
-
-bool IsStandardErrorWritable() {
-  pollfd output{STDERR_FILENO, POLLOUT};
-  return poll(&output, 1, 0) == 1 && output.revents == POLLOUT;
 }
 
 ProgressLine::ProgressLine() : is_terminal_(isatty(STDERR_FILENO) == 1) {}

@@ -18,9 +18,6 @@ std::string FormatSeconds(double seconds);
 // Returns `name` itself if all of it is printable UTF-8, and otherwise a quoted string with escapes.
 std::string EscapeName(std::string_view name);
 
-// False for a stopped terminal or a full pipe, which would block the caller's event loop.
-bool IsStandardErrorWritable();
-
 // Progress on stderr: one redrawn line on a terminal, and otherwise a line per call. Destruction erases it.
 class ProgressLine {
  public:

@@ -70,6 +70,8 @@ Task<Result<Attributes>> CreateHardLink(Session& session, const Credentials& cre
                                         const Location& location) {
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) co_return MakeError(EEXIST);
+  UpdateLimiter::Permit permit(session.update_limiter, MakeInodeKey(file_id));
+  CO_RETURN_IF_ERROR(co_await permit.Acquire(kMaxConcurrentLinks));
   // Settles this session's earlier unlinks of the file, so that the link count is current.
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetAttributes(session, file_id));
   const LinkRequest request{file_id, MakeEntryKey(location.directory_id, location.name), directory};

@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kFirstAcceptChunkCount = 4;
 constexpr size_t kMaxConcurrentWrites = 8;
-constexpr size_t kMaxConcurrentLinks = 32;  // Onto one name.
 
 // Cuts the content into chunks of at most one blob.
 class ChunkReader {

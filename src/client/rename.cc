@@ -193,6 +193,8 @@ Task<Result<>> Rename(Session& session, const Credentials& credentials, const Lo
     CO_RETURN_IF_ERROR(co_await LookUpEntry(session, credentials, source));
     co_return MakeResult(mode == RenameMode::kNoReplace ? EEXIST : 0);
   }
+  UpdateLimiter::Permit permit(session.update_limiter, request.destination_key);
+  CO_RETURN_IF_ERROR(co_await permit.Acquire(kMaxConcurrentLinks));
   const auto turn = co_await session.commit_order.WaitForTurn(credentials, *request.destination_directory,
                                                               request.destination_key);
   co_return co_await RetryWhile(session.cluster, ECANCELED, [&] { return AttemptRename(request); });

@@ -14,6 +14,9 @@
 
 namespace mendfs {
 
+// For the operations that add a receipt to one entry, or an intent to one inode.
+inline constexpr size_t kMaxConcurrentLinks = 32;
+
 class UpdateLimiter {
  public:
   class Permit : public AutoUnlinkHook {

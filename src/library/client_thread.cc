@@ -1,13 +1,13 @@
 #include "library/client_thread.h"
 
 #include <pthread.h>
-#include <spdlog/sinks/stdout_sinks.h>
 
 #include <csignal>
 #include <utility>
 
 #include "base/logger.h"
 #include "runtime/fork_safety.h"
+#include "runtime/standard_error_sink.h"
 #include "runtime/tls_stream.h"
 
 namespace mendfs {
@@ -18,7 +18,8 @@ std::shared_ptr<spdlog::logger> MakeLogger() {
   constexpr const char* kLoggerName = "mendfs";
   const auto fork_lock = DeferFork();
   if (auto registered = spdlog::get(kLoggerName)) return registered;
-  return std::make_shared<spdlog::logger>(kLoggerName, std::make_shared<spdlog::sinks::stderr_sink_st>());
+  return std::make_shared<spdlog::logger>(kLoggerName,
+                                          std::make_shared<StandardErrorSink<spdlog::details::null_mutex>>());
 }
 
 }  // namespace

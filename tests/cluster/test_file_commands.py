@@ -78,6 +78,37 @@ def test_rm_leaves_a_directory_that_was_moved_out_of_the_tree(cluster, work_dire
     assert os.listdir(mount) == ["final"]
 
 
+def test_rm_stops_below_a_directory_that_was_moved_out_of_the_tree(cluster, work_directory):
+    frame_count, mount = 6000, cluster.mounts[0]
+    write_frames(work_directory / "scratch/shot/frames", frame_count)
+    run_on_cluster(cluster, "put", "-r", work_directory / "scratch", "/")
+    with start_command(cluster, "rm", "-r", "/scratch") as remover:
+        probes = [mount / f"scratch/shot/frames/{index:05}" for index in range(8)]
+        wait_until(lambda: not all(path.exists() for path in probes), "a removal", interval_seconds=0)
+        with pause_process(remover):
+            remaining_count = len(glob.glob(f"{mount}/scratch/shot/frames/*"))
+            if remaining_count < 1000:
+                pytest.skip("rm was paused too late")
+            (mount / "scratch/shot").rename(mount / "final")
+        assert remover.wait(120) == 0
+    assert len(os.listdir(mount / "final/frames")) >= remaining_count - 512
+
+
+def test_get_copies_a_directory_that_was_renamed_after_the_listing(cluster, work_directory):
+    frame_count, mount, copy = 500, cluster.mounts[0], work_directory / "copy"
+    names = [f"shot{index}" for index in range(6)]
+    for name in names:
+        write_frames(work_directory / "show" / name, frame_count)
+    run_on_cluster(cluster, "put", "-r", work_directory / "show", "/")
+    with start_command(cluster, "get", "-r", "/show", copy) as getter:
+        wait_until(lambda: copy.is_dir() and os.listdir(copy), "the first shot", interval_seconds=0)
+        with pause_process(getter):
+            for name in names:
+                (mount / "show" / name).rename(mount / "show" / f"{name}.final")
+        assert getter.wait(120) == 0
+    assert all(len(glob.glob(f"{copy}/{name}*/*")) >= frame_count for name in names)
+
+
 def test_rm_takes_each_argument_as_one_path(cluster):
     mount = cluster.mounts[0]
     for name in ("[shots]", "shots", "[a,b]", "a", "b", "[]", "-c"):
@@ -150,6 +181,12 @@ def test_put_publishes_no_torn_copy(cluster, work_directory, writer):
         assert set((cluster.mounts[0] / "frame").read_bytes()) == set(b"A")
     else:
         assert b"modified during the copy" in message and os.listdir(cluster.mounts[0]) == []
+
+
+def test_put_copies_a_changing_file_of_the_kernel(cluster):
+    for source in ("/proc/uptime", "/sys/class/net/lo/statistics/rx_bytes"):
+        run_on_cluster(cluster, "put", source, "/counter")
+        assert (cluster.mounts[0] / "counter").stat().st_size > 0
 
 
 def test_get_syncs_a_new_file_before_it_has_a_name(cluster, work_directory):

@@ -1,5 +1,6 @@
 """The library in programs that exit, fork, pause, change their identity or queue many calls."""
 
+import fcntl
 import os
 import signal
 import subprocess
@@ -20,7 +21,8 @@ def start_scenario(cluster, scenario):
                             stdout=subprocess.PIPE)
 
 
-@pytest.mark.parametrize("scenario", ["identity", "fork", "queued_writes", "queued_publishes"])
+@pytest.mark.parametrize("scenario", ["identity", "fork", "queued_writes", "queued_publishes",
+                                      "queued_renames", "queued_links"])
 def test_scenario_has_no_failed_call(start_cluster, scenario):
     assert run_command(PROGRAM, start_cluster(1, 0).config, scenario, timeout_seconds=240).stdout[:200] == ""
 
@@ -42,6 +44,14 @@ def test_library_logs_to_the_standard_error(start_cluster):
         assert holder.stdout.readline() == b"content\n"
         holder.kill()
     assert run_command(PROGRAM, cluster.config, "print_locked_file").stdout == "content\n"
+
+
+def test_full_pipe_of_the_log_blocks_no_library_call(start_cluster):
+    read_end, write_end = os.pipe()
+    with open(read_end), open(write_end) as pipe:
+        os.write(write_end, bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
+        subprocess.run([PROGRAM, start_cluster(1, 0).config, "slow_call"], stderr=pipe, check=True,
+                       timeout=60)
 
 
 def test_paused_client_gets_no_estale_by_path(start_cluster):

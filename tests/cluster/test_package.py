@@ -87,11 +87,11 @@ def test_fstab_mount_outlasts_a_boot_before_the_servers(package_root, packaged_c
     mount_point.mkdir()
     packaged_cluster.control_server("kill", 0, 1, 2, 3, 4, 5)
     result = run_in_overlay(package_root, """
-        mount -t mendfs -o _netdev,strictatime,nosymfollow "$1" "$2"
-        trap 'umount "$2"' EXIT
-        findmnt --noheadings --output VFS-OPTIONS "$2"
+        mount -t mendfs -o _netdev,strictatime,nosymfollow,outage_timeout=900 "$1" "$2"
+        trap 'umount --lazy --no-canonicalize "$2"' EXIT
+        grep -F " $2 " /proc/self/mounts
         """, packaged_cluster.config, mount_point)
-    assert {"nosuid", "nodev", "nosymfollow"} <= set(result.stdout.strip().split(","))
+    assert {"nosuid", "nodev", "nosymfollow"} <= set(result.stdout.split()[3].split(","))
 
 
 @expect_failure("a failed mount leaves the local directory writable")

@@ -130,16 +130,38 @@ void QueuePublishes(const char* config_path) {
   RunAtOnce(6000, [&](int /*index*/) { return client.PublishFile("/frame", "content"); });
 }
 
+void QueueRenames(const char* config_path) {
+  constexpr int kFileCount = 6000;
+  const Client client = Client::Connect(config_path).value();
+  for (int first = 0; first < kFileCount; first += kFileCount / 60) {
+    RunAtOnce(kFileCount / 60,
+              [&](int index) { return client.PublishFile(fmt::format("/{}", first + index), "content"); });
+  }
+  RunAtOnce(kFileCount, [&](int index) { return client.Rename(fmt::format("/{}", index), "/frame"); });
+}
+
+void QueueLinks(const char* config_path) {
+  const Client client = Client::Connect(config_path).value();
+  MENDFS_CHECK(client.PublishFile("/frame", "content").Wait());
+  RunAtOnce(2000, [&](int index) { return client.CreateHardLink("/frame", fmt::format("/{}", index)); });
+}
+
 }  // namespace
 }  // namespace mendfs
 
 int main(int argc, char** argv) {
   const std::map<std::string, void (*)(const char*)> scenarios = {
-      {"global_client", mendfs::PublishWithGlobalClient}, {"exit", mendfs::ExitBesidePublish},
-      {"print_locked_file", mendfs::PrintLockedFile},     {"slow_call", mendfs::LogSlowCall},
-      {"identity", mendfs::CheckIdentityOfEachCall},      {"fork", mendfs::ForkBesideDestruction},
-      {"call_through_link", mendfs::CallThroughLink},     {"queued_writes", mendfs::QueueWrites},
-      {"queued_publishes", mendfs::QueuePublishes}};
+      {"global_client", mendfs::PublishWithGlobalClient},
+      {"exit", mendfs::ExitBesidePublish},
+      {"print_locked_file", mendfs::PrintLockedFile},
+      {"slow_call", mendfs::LogSlowCall},
+      {"identity", mendfs::CheckIdentityOfEachCall},
+      {"fork", mendfs::ForkBesideDestruction},
+      {"call_through_link", mendfs::CallThroughLink},
+      {"queued_writes", mendfs::QueueWrites},
+      {"queued_publishes", mendfs::QueuePublishes},
+      {"queued_renames", mendfs::QueueRenames},
+      {"queued_links", mendfs::QueueLinks}};
   MENDFS_CHECK(argc == 3 && scenarios.contains(argv[2]));
   scenarios.at(argv[2])(argv[1]);
 }
