@@ -24,6 +24,8 @@ class KernelConnection {
   // finished or will never resume.
   ~KernelConnection();
 
+  // Calls then fail with ENOTCONN, as after a crash, and do not reach the local directory.
+  void SkipUnmount() { is_unmount_skipped_ = true; }
   // Readable when the kernel has a request or has unmounted.
   int GetDescriptor() const { return fuse_session_fd(session_); }
   // Never blocks. A started request runs in the adapter's task group.
@@ -36,6 +38,7 @@ class KernelConnection {
   fuse_buf buffer_ = {};
   std::filesystem::path mount_point_;
   std::optional<dev_t> device_number_;
+  bool is_unmount_skipped_ = false;
 };
 
 }  // namespace mendfs::fuse

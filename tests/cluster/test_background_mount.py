@@ -1,5 +1,6 @@
 """A mount outlasts the job that started it, and the reader of its log."""
 
+import errno
 import fcntl
 import os
 import signal
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import MENDFS_BINARY, run_command, wait_until
+from local_cluster import MENDFS_BINARY, get_error_code, list_child_ids, run_command, wait_until
 
 
 @pytest.fixture
@@ -31,6 +32,15 @@ def test_signal_to_the_job_leaves_its_background_mount(cluster, mount_point):
     time.sleep(2)
     (mount_point / "frame").write_text("content")
     assert (cluster.mounts[0] / "frame").read_text() == "content"
+
+
+def test_mount_whose_child_was_killed_stays_attached(cluster, mount_point):
+    command = [MENDFS_BINARY, "mount", "--foreground", "--config", cluster.config, mount_point]
+    with subprocess.Popen(command) as mount:
+        wait_until(mount_point.is_mount, "the mount")
+        os.kill(list_child_ids(mount.pid)[0], signal.SIGKILL)
+        assert mount.wait(60) == 1
+    assert get_error_code((mount_point / "frame").touch) == errno.ENOTCONN
 
 
 def test_mount_returns_without_standard_streams(cluster, mount_point):
