@@ -7,7 +7,8 @@ Found by an earlier model-run review, and shown on real processes by an independ
 **Cause.** The request omits both flags.
 
 **Fix.** A write at the cached size, or with `O_APPEND`, is conditional on the file ending at its offset. If it does not, a pooled thread reads the flags from `/proc/TID/syscall`.
-That does not work for AIO, io_uring, buffered writes or callers that the mount cannot inspect.
+For `io_submit`, it reads the control blocks too. A buffered write at the cached size is always inspected.
+That does not work for io_uring, or for callers that the mount cannot inspect.
 
 **Test.** `test_append_flag_writes_after_a_foreign_append`, `test_no_append_flag_writes_at_its_offset`.
 

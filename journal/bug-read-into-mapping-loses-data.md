@@ -12,3 +12,5 @@ The mount therefore looks only if it has served a page read or a writeback of an
 **Test.** `test_read_into_a_mapping_is_saved_beside_other_mappings`.
 
 **Cost.** Within those 10 s, every `read` on the mount parses the mappings of its caller, in a pooled thread. The bytes of a `read` into a mapping are stored at once.
+
+The first version passed a temporary `Credentials` to a lazy task, and crashed the mount. The mixed load of the same test found that within seconds.

@@ -7,7 +7,8 @@ Found by an earlier model-run review, and shown on real processes by an independ
 **Cause.** The reload needed `open_by_handle_at` and the original mount point, and its failure counted as success.
 
 **Fix.** The notifier falls back to a descriptor of the caller, or of the file's latest opener, in `/proc/TID/fd`. If that fails too, the size stays marked as possibly too large,
-and a `SEEK_END` whose reply the kernel may discard fails with EIO.
+and a `SEEK_END` whose reply the kernel may discard fails with EIO. A lock then still leaves the old size. A private name for the node in the root directory would need no descriptor,
+but its lookup waits for the lock of that directory, which a lookup that waits for the update can hold. That was rejected by reasoning.
 
 **Test.** `test_seek_end_is_current_on_a_mount_that_cannot_open_file_handles`, `test_seek_end_is_current_after_a_lazy_unmount`.
 

@@ -7,8 +7,8 @@ Each case has an expected-failure test, in `tests/cluster/test_kernel_limits.py`
 |---|---|
 | A mapping, and `sendfile` on Linux 7.3, show old bytes | A cached page has no expiry, and its use sends no request. With the mount stopped, both returned old bytes 5 s after a foreign write. |
 | AIO reads, `copy_file_range`, `FIONREAD` and locks relative to `SEEK_END` use the cached size | `fuse_direct_IO` and `generic_copy_file_checks` return 0 from `i_size` before any request, so not even an error is possible. The other two were only observed. |
-| A pinned read into a shared mapping, by AIO, io_uring or another file system, beside a second `mmap` | `fuse_file_mmap` calls `invalidate_inode_pages2`, which ignores pins, and the mount never learns the buffer's address. |
-| `RWF_APPEND` by AIO or io_uring | The request equals that of a `pwrite` at the cached size, and the flags are not among the arguments of the caller's system call. |
+| A pinned read into a shared mapping, by io_uring or another file system, beside a second `mmap` | `fuse_file_mmap` calls `invalidate_inode_pages2`, which ignores pins, and the mount never learns the buffer's address. |
+| `RWF_APPEND` by io_uring | The request equals that of a `pwrite` at the cached size, and the flags are not among the arguments of the caller's system call. |
 | A caught signal does not end `sendfile` in an outage | `filemap_splice_read` waits for a page, not for a request. |
 | A conflict after the last `close` is not reported | `fuse_vma_close` has no result. The mount logs it. |
 | `syncfs` does not wait for buffered writes | The mount received no request, and `syncfs` returned 0 during an outage. |
@@ -16,6 +16,6 @@ Each case has an expected-failure test, in `tests/cluster/test_kernel_limits.py`
 | Callers hang if the mount and its notifier are killed together | The notifier's thread waits uninterruptibly inside a write to the device, which keeps the connection alive. A third process can be killed with them. The notifier now has its own session, so a signal to a process group no longer does that. |
 
 A lease on cached pages, with a recall that drops them before a foreign write is acknowledged, would end the first two cases for a running mount. It cannot cover a frozen one,
-which drops nothing. It has not been built.
+which drops nothing. It has not been built: a fault must leave a cached page, so a file that changes too often to get a lease would need a new kind of lease in the servers.
 
 The only complete measure for mappings is to refuse shared ones, as Linux 6.1 does. That was rejected: mold, SQLite's WAL mode, LMDB and `numpy.memmap` then fail.

@@ -1,5 +1,5 @@
-// The arguments of the system call in which a caller waits, which its request omits. They are unknown for AIO
-// and io_uring, for a caller in another PID namespace, and if the mount may not trace the caller.
+// The arguments of the system call in which a caller waits, which its request omits. They are unknown for
+// io_uring, for a caller in another PID namespace, and if the mount may not trace the caller.
 #pragma once
 
 #include <sys/types.h>
@@ -10,21 +10,13 @@
 
 #include "base/result.h"
 #include "base/task.h"
-#include "fuse/thread_credentials.h"
+#include "fuse/caller_transfers.h"
 #include "fuse/thread_pool.h"
 #include "mendfs/types.h"
 #include "protocol/extent_map.h"
 #include "runtime/event_loop.h"
 
 namespace mendfs::fuse {
-
-// A part of a read's buffer that is a shared mapping of a file.
-struct MappedSegment {
-  FileId file_id = 0;
-  uint64_t file_offset = 0;
-  uint64_t buffer_offset = 0;  // Relative to the request.
-  uint64_t length = 0;
-};
 
 // Reads /proc in other threads, because that needs locks which the caller's process may hold while it waits
 // for the mount.
@@ -37,7 +29,9 @@ class CallInspector {
   ~CallInspector();
 
   Task<Result<SystemCall>> ReadSystemCall(pid_t thread_id);
-  // For the READ request of `range` in `file_id`. Considers only mapped files of `device_number`.
+  // See IsAppending. Fails with EIO if that has no answer.
+  Task<Result<bool>> CheckAppending(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode);
+  // See ListMappedSegments.
   Task<Result<std::vector<MappedSegment>>> FindMappedSegments(pid_t thread_id, dev_t device_number,
                                                               FileId file_id, ByteRange range);
 

@@ -70,9 +70,10 @@ Result<Buffer> MergePageRun(const WriterState& writers, PageRun& run, std::strin
     const std::string_view stored_page = GetPage(stored_bytes, bytes.size());
     const std::optional<PageHash> old_hash =
         FindMatchingHash(writers, index++, stored_page, page.bytes.GetSize());
-    if (!old_hash)
+    if (!old_hash) {
       return MakeError(EIO, "another mount has changed the mapped page at offset {}",
                        run.GetOffset() + bytes.size());
+    }
     const std::string merged = MergePage(stored_page, page);
     run.new_hashes.push_back(
         HashPage(std::string_view(merged).substr(0, std::max(old_hash->length, page.bytes.GetSize()))));

@@ -30,8 +30,9 @@ Task<Result<>> WriteMappedSegment(Adapter& adapter, MappedSegment segment, Buffe
     const NodeReference reference(adapter.nodes, node_id);
     const Buffer part =
         bytes.Slice(segment.buffer_offset, std::min(segment.length, size - segment.file_offset));
+    const Credentials root;
     const auto write = [&] {
-      return Write(adapter.session, {}, segment.file_id, segment.file_offset, part,
+      return Write(adapter.session, root, segment.file_id, segment.file_offset, part,
                    adapter.session.file_locks.MakeFileFence(segment.file_id));
     };
     CO_RETURN_IF_ERROR(co_await adapter.write_buffer.Flush(segment.file_id));

@@ -18,10 +18,23 @@ namespace {
 // The kernel's PROC_USER_INIT_INO.
 constexpr ino_t kInitialUserNamespaceId = 0xEFFFFFFD;
 
-// Returns 0 if the mount may not inspect the thread.
+// Only root can give another namespace than the initial one this map.
+bool HasIdentityMap(pid_t thread_id, std::string_view map_name) {
+  uint64_t inner_id = 0;
+  uint64_t first_id = 0;
+  uint64_t id_count = 0;
+  std::ifstream(fmt::format("/proc/{}/{}", thread_id, map_name)) >> inner_id >> first_id >> id_count;
+  return inner_id == 0 && first_id == 0 && id_count == UINT32_MAX;
+}
+
+// Returns 0 if that is unknown.
 ino_t GetUserNamespaceId(pid_t thread_id) {
   struct stat status = {};
-  return stat(fmt::format("/proc/{}/ns/user", thread_id).c_str(), &status) == 0 ? status.st_ino : 0;
+  if (stat(fmt::format("/proc/{}/ns/user", thread_id).c_str(), &status) == 0) return status.st_ino;
+  // Every user may read the maps.
+  return HasIdentityMap(thread_id, "uid_map") && HasIdentityMap(thread_id, "gid_map")
+             ? kInitialUserNamespaceId
+             : 0;
 }
 
 // `map_name` is "uid_map" or "gid_map". For a reader in another namespace, their second column has its ids.

@@ -1,8 +1,6 @@
 // Requests that write regular files.
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <sys/syscall.h>
-#include <sys/uio.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -25,9 +23,6 @@
 namespace mendfs::fuse {
 namespace {
 
-// RWF_NOAPPEND, which Debian 12's headers lack.
-constexpr uint64_t kNoAppendFlag = 0x20;
-
 struct WriteTarget {
   uint64_t offset = 0;  // For an append, only the size that the kernel saw last.
   bool is_append = false;
@@ -37,6 +32,11 @@ struct WriteTarget {
 void ReplyWrite(const Request& request, NodeId node_id, uint64_t kernel_offset, size_t length) {
   if (length > 0) RecordWrite(request.GetNode(node_id), kernel_offset + length);
   fuse_reply_write(request.handle, length);
+}
+
+Task<Result<bool>> CheckAppending(const Request& request, NodeId node_id, WriteTarget target) {
+  return request.adapter.call_inspector.CheckAppending(request.GetThreadId(), request.GetFileId(node_id),
+                                                       target.offset, target.is_append);
 }
 
 // A write that is delayed past the loss of its owner's locks on other files replaces no later bytes.
@@ -58,9 +58,10 @@ Task<Result<uint64_t>> WriteUnderLocks(Request& request, NodeId node_id, FileInf
                                     target.is_append ? std::nullopt : std::optional(target.offset), bytes,
                                     MakeLockFence(request, node_id, info), {version, required_size});
     if (version && HasErrorCode(result, ECANCELED)) continue;
-    if (result && version && !co_await CheckLockGuards(request.adapter, guards))
+    if (result && version && !co_await CheckLockGuards(request.adapter, guards)) {
       co_return MakeError(EIO, "a lock of the writer of file {} may have been lost during the write",
                           file_id);
+    }
     co_return result;
   }
 }
@@ -77,10 +78,7 @@ Task<Result<>> ApplyWrite(Request& request, NodeId node_id, FileInfo info, Write
     const Result<uint64_t> result = co_await ApplyOwnChange(adapter, node_id, change, write);
     if (!HasErrorCode(result, ECANCELED)) co_return result.map([](uint64_t) {});
   }
-  CO_ASSIGN_OR_RETURN(const SystemCall call,
-                      co_await adapter.call_inspector.ReadSystemCall(request.GetThreadId()));
-  const uint64_t flags = call.number == SYS_pwritev2 ? call.arguments[5] : 0;
-  target.is_append = (flags & RWF_APPEND) != 0 || (target.is_append && (flags & kNoAppendFlag) == 0);
+  CO_ASSIGN_OR_RETURN(target.is_append, co_await CheckAppending(request, node_id, target));
   target.must_be_end = false;
   CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await ApplyOwnChange(adapter, node_id, change, write));
   writers.has_misplaced_append = offset != target.offset;
@@ -109,14 +107,6 @@ Buffer TakeRequestBytes(Adapter& adapter, std::string_view bytes) {
   return {std::shared_ptr<void>(std::exchange(adapter.request_buffer->mem, nullptr), std::free), bytes};
 }
 
-Task<Result<>> ReplyBufferedWrite(Request& request, NodeId node_id, Result<> result, uint64_t offset,
-                                  size_t length) {
-  CO_RETURN_IF_ERROR(result);
-  co_await request.adapter.write_buffer.WaitForSpace(request.GetFileId(node_id));
-  ReplyWrite(request, node_id, offset, length);
-  co_return {};
-}
-
 // libfuse does not pass on this flag of the WRITE request that is being dispatched.
 bool KeepsSetidBits(const Adapter& adapter) {
   const auto* header = static_cast<const fuse_in_header*>(adapter.request_buffer->mem);
@@ -133,22 +123,31 @@ bool MayBufferWrite(const Request& request, NodeId node_id, const FileInfo& info
          ListLockGuards(request, request.GetFileId(node_id), info).empty();
 }
 
+Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
+                              Buffer bytes) {
+  // The size of the file is known only when the write is applied, and its caller has then returned.
+  const bool is_plain = !target.must_be_end || co_await CheckAppending(request, node_id, target) == false;
+  if (!is_plain || !MayBufferWrite(request, node_id, info))
+    co_return co_await WriteAndReply(request, node_id, info, target, std::move(bytes));
+  WriteBuffer& buffer = request.adapter.write_buffer;
+  CO_RETURN_IF_ERROR(buffer.AddWrite(request.adapter.open_files.Get(info->fh).writer, request.credentials,
+                                     target.offset, bytes.GetView(), MakeLockFence(request, node_id, info)));
+  co_await buffer.WaitForSpace(request.GetFileId(node_id));
+  ReplyWrite(request, node_id, target.offset, bytes.GetSize());
+  co_return {};
+}
+
 Task<Result<>> HandleWrite(Request& request, fuse_ino_t node_id, const char* bytes, size_t length,
                            off_t offset, FileInfo info) {
   Adapter& adapter = request.adapter;
   if (info->writepage != 0)
     return WritePagesAndReply(request, node_id, offset, TakeRequestBytes(adapter, {bytes, length}));
   request.caller.SetKeepsSetidBits(KeepsSetidBits(adapter));
-  if (MayBufferWrite(request, node_id, info)) {
-    const Result<> result =
-        adapter.write_buffer.AddWrite(adapter.open_files.Get(info->fh).writer, request.credentials, offset,
-                                      {bytes, length}, MakeLockFence(request, node_id, info));
-    return ReplyBufferedWrite(request, node_id, result, offset, length);
-  }
   const bool is_append = HasFlag(*info, O_APPEND);
   const WriteTarget target{static_cast<uint64_t>(offset), is_append,
                            is_append || MayBeKernelSize(request.GetNode(node_id), offset)};
-  return WriteAndReply(request, node_id, info, target, TakeRequestBytes(adapter, {bytes, length}));
+  const auto write = MayBufferWrite(request, node_id, info) ? BufferAndReply : WriteAndReply;
+  return write(request, node_id, info, target, TakeRequestBytes(adapter, {bytes, length}));
 }
 
 // Covers the writes of all the node's open handles.
@@ -179,9 +178,10 @@ Task<Result<>> HandleCopyFileRange(Request& request, fuse_ino_t source_node_id, 
   CO_ASSIGN_OR_RETURN(Buffer bytes,
                       co_await Read(request.session, request.GetFileId(source_node_id), begin, length,
                                     MakeLockFence(request, source_node_id, source_info)));
-  if (bytes.GetSize() > 0)
+  if (bytes.GetSize() > 0) {
     co_return co_await WriteAndReply(request, node_id, info, {static_cast<uint64_t>(offset)},
                                      std::move(bytes));
+  }
   fuse_reply_write(request.handle, 0);
   co_return {};
 }

@@ -14,6 +14,8 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from local_cluster import (COMMAND_TIMEOUT_SECONDS, MENDFS_BINARY, Cluster, get_error_code, run_command,
                            wait_until)
 
@@ -113,6 +115,23 @@ def submit_aio(descriptor: int, is_write: bool, address: int, length: int, offse
     assert libaio.io_getevents(context, ctypes.c_long(1), ctypes.c_long(1), event, None) == 1
     libaio.io_destroy(context)
     return int(struct.unpack("QQqq", event.raw)[2])
+
+
+def submit_io_uring(descriptor: int, is_write: bool, address: int, length: int, offset: int,
+                    flags: int = 0) -> int:
+    """The same through io_uring. Skips the test if that is disabled."""
+    setup_call, enter_call, entries_offset, get_events_flag = 425, 426, 0x10000000, 1
+    parameters = ctypes.create_string_buffer(120)
+    ring = LIBC.syscall(setup_call, 1, parameters)
+    if ring < 0:
+        pytest.skip("io_uring is disabled")
+    tail_offset, completions_offset = (struct.unpack_from("I", parameters, at)[0] for at in (44, 100))
+    with open(ring), mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=entries_offset) as entries:
+        opcode = 23 if is_write else 22
+        struct.pack_into("BBHiQQII", entries, 0, opcode, 0, 0, descriptor, offset, address, length, flags)
+        struct.pack_into("I", queues, tail_offset, 1)
+        assert LIBC.syscall(enter_call, ring, 1, 1, get_events_flag, None, ctypes.c_long(0)) == 1
+        return int(struct.unpack_from("Qi", queues, completions_offset)[1])
 
 
 def make_servers_full(cluster: Cluster) -> None:

@@ -14,7 +14,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from kernel_support import LIBC, MNT_FORCE, get_address, map_file, read_with_sendfile, submit_aio
+from kernel_support import (LIBC, MNT_FORCE, get_address, map_file, read_with_sendfile, start_mount,
+                            submit_aio, submit_io_uring)
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, list_child_ids, run_until_exit
 from posix_support import KERNEL_VERSION, MIB, open_descriptor, requires_shared_mappings
@@ -79,17 +80,32 @@ def test_call_sees_the_current_end_of_the_file(cluster, measure_tail):
         check_promise(measure_tail(descriptor, cluster.mounts[0]) == 5, "the call has used the old size")
 
 
-@expect_failure("the request omits RWF_APPEND, and the caller's system call does not show it")
-def test_asynchronous_append_flag_writes_after_a_foreign_append(cluster):
+@expect_failure("no notification lowers the cached size, and the mount has no descriptor to reload it")
+def test_lock_lowers_the_size_on_a_mount_that_cannot_inspect_its_caller(cluster):
+    (cluster.mounts[1] / "file").write_bytes(b"x" * 100)
+    prefix = ["setpriv", "--bounding-set=-dac_read_search,-sys_ptrace"]
+    with start_mount(cluster, "restricted", prefix) as mount:
+        with open_descriptor(mount / "file", os.O_APPEND) as descriptor:
+            os.truncate(cluster.mounts[1] / "file", 10)
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            os.write(descriptor, b"y")
+            assert os.pread(descriptor, 100, 10) == b"y"
+            check_promise(os.lseek(descriptor, 0, os.SEEK_CUR) == 11, "the offset follows the old size")
+
+
+@pytest.mark.parametrize("submit", [submit_aio, pytest.param(
+    submit_io_uring, marks=expect_failure("the request omits RWF_APPEND, and so does the system call"))])
+def test_asynchronous_append_flag_writes_after_a_foreign_append(cluster, submit):
     with open_outdated_file(cluster) as descriptor:
         buffer = bytearray(b"!")
-        assert submit_aio(descriptor, True, get_address(buffer), 1, 0, os.RWF_APPEND) == 1
+        assert submit(descriptor, True, get_address(buffer), 1, 0, os.RWF_APPEND) == 1
         check_promise(os.pread(descriptor, 9, 0) == b"new+tail!", "the append has overwritten a byte")
 
 
 @requires_shared_mappings
-@expect_failure("each mmap makes the kernel drop pinned pages", is_race=True)
-def test_asynchronous_read_into_a_mapping_is_saved_beside_another_mmap(cluster):
+@pytest.mark.parametrize("submit", [submit_aio, pytest.param(
+    submit_io_uring, marks=expect_failure("each mmap makes the kernel drop pinned pages", is_race=True))])
+def test_asynchronous_read_into_a_mapping_is_saved_beside_another_mmap(cluster, submit):
     def map_repeatedly(stop_event):
         while not stop_event.wait(0.001):
             mmap.mmap(descriptor, 4096).close()
@@ -100,7 +116,7 @@ def test_asynchronous_read_into_a_mapping_is_saved_beside_another_mmap(cluster):
             os.ftruncate(descriptor, 8 * MIB)
             with mmap.mmap(descriptor, 8 * MIB) as mapping, run_until_exit([map_repeatedly]):
                 for offset in range(0, 8 * MIB, MIB):
-                    assert submit_aio(source, False, get_address(mapping) + offset, MIB, 0) == MIB
+                    assert submit(source, False, get_address(mapping) + offset, MIB, 0) == MIB
     check_promise(0 not in (cluster.mounts[1] / "file").read_bytes(), "some pages have stayed zeros")
 
 

@@ -8,14 +8,14 @@ import resource
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
 
 from kernel_support import (UNMAPPED_ADDRESS, map_file, poll_attributes, read_with_sendfile,
                             start_mount, start_steps, submit_aio, unmap_file)
-from local_cluster import get_error_code, list_child_ids, run_command, run_mendfs, run_until_exit
+from local_cluster import get_error_code, list_child_ids, run_command, run_mendfs, run_until_exit, wait_until
 from posix_support import MIB, open_descriptor, requires_shared_mappings, switch_user
 
 RWF_NOAPPEND = 0x20
@@ -94,6 +94,31 @@ def test_seek_end_is_current_on_a_mount_that_cannot_open_file_handles(cluster):
             check_seek_end_after_truncations(descriptor, cluster.mounts[1] / "file")
 
 
+def test_seek_end_is_current_or_fails_on_a_mount_that_cannot_inspect_its_caller(cluster):
+    def seek_end():
+        with suppress(OSError):
+            sizes.append(os.lseek(descriptor, 0, os.SEEK_END))
+        return sizes
+
+    prefix = ["setpriv", "--bounding-set=-dac_read_search,-sys_ptrace"]
+    with start_mount(cluster, "restricted", prefix) as mount, open_descriptor(mount / "file") as descriptor:
+        for size in range(10_000, 0, -2000):
+            (cluster.mounts[1] / "file").write_bytes(b"x" * size)
+            sizes = []
+            wait_until(seek_end, "SEEK_END succeeds", 10)
+            assert sizes == [size] and read_with_sendfile(descriptor, 1) == b"x"
+
+
+def test_root_keeps_its_capabilities_on_a_mount_that_cannot_inspect_it(cluster):
+    with start_mount(cluster, "restricted", ["setpriv", "--bounding-set=-sys_ptrace"]) as mount:
+        path = mount / "file"
+        path.write_bytes(b"content")
+        os.setxattr(path, "trusted.checksum", b"1")
+        path.chmod(0o6755)
+        os.truncate(path, 3)
+        assert (os.listxattr(path), path.stat().st_mode & 0o7777) == (["trusted.checksum"], 0o6755)
+
+
 def test_seek_end_is_current_after_a_lazy_unmount(cluster):
     with open_descriptor(cluster.mounts[0] / "file") as descriptor:
         run_command("umount", "--lazy", cluster.mounts[0])
@@ -153,7 +178,9 @@ def test_spare_announcement_admits_no_rollback(mounts):
 
 
 @pytest.mark.sanitized
-def test_append_flag_writes_after_a_foreign_append(cluster):
+@pytest.mark.parametrize("options", ["rw", "buffered_writes"])
+def test_append_flag_writes_after_a_foreign_append(start_cluster, options):
+    cluster = start_cluster(mount_options=options)
     with open_descriptor(cluster.mounts[0] / "file") as descriptor:
         with open_descriptor(cluster.mounts[1] / "file", os.O_APPEND) as other:
             for _ in range(5):
