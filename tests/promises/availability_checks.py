@@ -15,9 +15,6 @@ CHANGE_OPERATIONS = {"create", "write_frame", "write_cells", "truncate", "append
                      "mkdir", "rmdir", "chmod", "link"}
 # All others must work on a full disk, and so must a rename over an existing name.
 ALLOCATING_OPERATIONS = CHANGE_OPERATIONS - {"unlink", "rmdir"} | {"open_shared", "lock"}
-# Well below the documented "about 48 KiB" that pass a path that drops large packets.
-SMALL_TRANSFER_BYTES = 32 << 10
-ATOMIC_WRITE_BYTES = 1 << 20
 OPEN_FILE_TIMEOUT_SECONDS = 300
 # A mount reports an open file within a second, and as long again is left for the report to be stored.
 OPEN_FILE_REPORT_SECONDS = 2
@@ -51,13 +48,6 @@ def is_posix_outcome(call: Call) -> bool:
     return (call.error, call.operation) in [("EACCES", "search"), ("EAGAIN", "lock")]
 
 
-def may_be_large_transfer(call: Call) -> bool:
-    """The size of a frame or of a listing is unknown if the call fails."""
-    return (call.operation in ("read_frame", "list")
-            or call.arguments.get("byte_count", 0) > SMALL_TRANSFER_BYTES
-            or call.operation in ("read_cells", "write_cells") and call.path.endswith(".large.cells"))
-
-
 def is_unavailability_excused(call: Call, faults: list[Fault], outage_timeout: float) -> bool:
     minimum_durations: dict[str, float] = dict(MINIMUM_FAULT_SECONDS)
     if call.error in DISCONNECTION_ERRORS:
@@ -66,8 +56,6 @@ def is_unavailability_excused(call: Call, faults: list[Fault], outage_timeout: f
         minimum_durations = {"client": 0}
         if call.error == "EIO":
             minimum_durations |= {"partition": SILENT_CHANGE_SECONDS, "freeze": SILENT_CHANGE_SECONDS}
-    if call.error == "EIO" and may_be_large_transfer(call):
-        minimum_durations = minimum_durations | {"mtu": 0}
     return any(fault.end - fault.start >= minimum_durations.get(fault.kind, math.inf)
                and fault.affects(call) and fault.overlaps(call.start, call.end) for fault in faults)
 
@@ -81,9 +69,7 @@ def could_expire(call: Call, faults: list[Fault]) -> bool:
 
 
 def is_lack_of_space(call: Call, faults: list[Fault] | None) -> bool:
-    """A large write that runs out of space is short, which the record shows as EIO."""
-    is_short_write = call.error == "EIO" and call.arguments.get("byte_count", 0) >= ATOMIC_WRITE_BYTES
-    if not (call.error == "ENOSPC" or is_short_write) or call.operation not in ALLOCATING_OPERATIONS:
+    if call.operation not in ALLOCATING_OPERATIONS:
         return False
     return faults is None or any(fault.kind == "space" and fault.overlaps(call.start, call.end)
                                  for fault in faults)
@@ -132,7 +118,7 @@ def check_errors(calls: list[Call], faults: list[Fault] | None, holds: dict[Call
                             or is_unavailability_excused(call, faults, outage_timeout)
                             or holds[call].could_be_evicted(call.end, faults), "held_locks",
                             "no fault explains the error under a lock", holds[call].lock, call)
-        elif call.error == "ENOSPC" or is_lack_of_space(call, faults):
+        elif call.error == "ENOSPC":
             verdict.require(is_lack_of_space(call, faults) and not replaces_name(call, removals),
                             "full_disks", "no disk was full, or the call must work on a full disk", call)
         elif call.error in UNAVAILABILITY_ERRORS:
@@ -148,7 +134,8 @@ def check_progress(calls: list[Call], faults: list[Fault], verdict: Verdict) -> 
     """A fault that allows no error must not pass because every call waited for its end."""
     renames = [call for call in calls if call.operation == "rename" and not call.error]
     for fault in faults:
-        if fault.kind in ("impairment", "link") and fault.end - fault.start >= PROGRESS_INTERVAL_SECONDS:
+        if (fault.kind in ("impairment", "link", "flap", "mtu")
+                and fault.end - fault.start >= PROGRESS_INTERVAL_SECONDS):
             verdict.require(any(fault.start < call.start and call.end < fault.end for call in renames),
                             "progress", f"no frame was published during {fault}")
 
@@ -181,7 +168,7 @@ def check_refusal_times(calls: list[Call], faults: list[Fault], asserts_latency:
     """Judges every call that overlaps an interval in which its mount may lack a quorum."""
     client_faults = [fault for fault in faults if fault.kind in ("client", "freeze")]
     longest_wait = 0.0
-    for fault in (fault for fault in faults if fault.kind in ("quorum", "partition", "outage", "mtu")):
+    for fault in (fault for fault in faults if fault.kind in ("quorum", "partition", "outage")):
         for call in calls:
             if not (call.start < fault.end and fault.start < call.end and fault.affects(call)):
                 continue

@@ -11,8 +11,8 @@ from call_log import Call, get_time
 
 # These intervals only state what `mendfs status` must report at least. They are in order of severity.
 HEALTH_KINDS = ("degraded", "full", "unavailable")
-FAULT_KINDS = ("server", "impairment", "link", "space", "mtu", "quorum", "outage", "partition", "client",
-               "freeze", *HEALTH_KINDS)
+FAULT_KINDS = ("server", "impairment", "link", "flap", "space", "mtu", "quorum", "outage", "partition",
+               "client", "freeze", *HEALTH_KINDS)
 # How long after a fault's end the clients may still be reconnecting.
 RECOVERY_SECONDS = 2
 

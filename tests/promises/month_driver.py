@@ -39,7 +39,7 @@ class MonthDriver:
             time.sleep(REBOOT_PAUSE_SECONDS)
             EVENTS[name](self)
             while self._reboot_count < DOMAIN_COUNT * day_count * (index + 1) / len(names):
-                self._reboot_next_domain("server")
+                self._reboot_next_domain()
         self._wait_for_health()
         self._verdict.figures["days"] = self._reboot_count // DOMAIN_COUNT
 
@@ -68,9 +68,15 @@ class MonthDriver:
                                for replica_set in self._cluster.get_status()["sets"]),
                    f"{voting_count} servers of each set vote", RECOVERY_TIMEOUT_SECONDS)
 
-    def _reboot_next_domain(self, kind: str) -> None:
-        """`kind` is `quorum` if another member may have failed, and otherwise `server`."""
+    def _do_all_members_vote(self) -> bool:
+        status = self._cluster.get_status()
+        return (all(replica_set["voting_count"] == DOMAIN_COUNT for replica_set in status["sets"])
+                and self._failed_servers.isdisjoint(server["index"] for server in status["servers"]))
+
+    def _reboot_next_domain(self, may_lose_quorum: bool = False) -> None:
+        """The fault's kind is `quorum` only if another member may have failed, and none votes for it yet."""
         time.sleep(REBOOT_PAUSE_SECONDS)
+        kind = "quorum" if may_lose_quorum and not self._do_all_members_vote() else "server"
         members, domain = self._list_members(), self._reboot_count % DOMAIN_COUNT
         servers = [server for server in self._list_working_servers()
                    if (members.index(server) if server in members else server) % DOMAIN_COUNT == domain]
@@ -87,7 +93,7 @@ class MonthDriver:
         while not condition():
             if time.monotonic() > deadline:
                 raise TimeoutError(f"not reached within {RECOVERY_TIMEOUT_SECONDS} s: {description}")
-            self._reboot_next_domain("quorum")
+            self._reboot_next_domain(may_lose_quorum=True)
 
     def _reboot_until_replaced(self, server: int) -> None:
         self._reboot_until(lambda: server not in self._list_members(), f"a spare replaces server {server}")
@@ -144,7 +150,7 @@ class MonthDriver:
                            RECOVERY_TIMEOUT_SECONDS)
             self._cluster.start_servers([server])
             self._failed_servers.remove(server)
-            self._reboot_next_domain("quorum")
+            self._reboot_next_domain(may_lose_quorum=True)
             self._wait_for_free_spares()
 
     def return_early(self) -> None:
@@ -161,7 +167,7 @@ class MonthDriver:
             run_mendfs("server", "replace", "--config", self._cluster.config, "--index", server)
             self._verdict.require(server not in self._list_members(), "replacement",
                                   f"server {server} is still a member after `server replace`")
-            self._reboot_next_domain("quorum")
+            self._reboot_next_domain(may_lose_quorum=True)
             self._wait_for_free_spares()
 
     def _interrupt_repair(self, server: int) -> None:

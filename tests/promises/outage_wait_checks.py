@@ -13,7 +13,7 @@ def check_resumption(calls: list[Call], faults: list[Fault], asserts_latency: bo
     longest_delay = 0.0
     for fault in (fault for fault in faults if fault.kind == "quorum"):
         other_faults = [other for other in faults if other is not fault and other.end >= fault.start
-                        and other.kind in ("quorum", "partition", "client", "freeze", "link", "mtu")]
+                        and other.kind in ("quorum", "partition", "client", "freeze", "link", "flap", "mtu")]
         for call in calls:
             if not call.start < fault.end or call.end < fault.start or call.client.endswith(HOLDER_SUFFIX):
                 continue

@@ -250,7 +250,7 @@ class PartialFaultDriver:
 
     def flap_client_link(self) -> None:
         client = self._random.choice(self._cluster.clients)
-        with self._inject("link", f"cut off {client} for 2 s of every 2.5 s", [client]):
+        with self._inject("flap", f"cut off {client} for 2 s of every 2.5 s", [client]):
             self._cycle_drops([([client], 2), ([], 0.5)])
 
     def move_drop_between_servers(self) -> None:

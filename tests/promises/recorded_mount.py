@@ -13,6 +13,7 @@ from pathlib import Path
 from call_log import CallLog, get_time
 from payload import decode_cells, decode_payload, encode_payload
 
+ATOMIC_WRITE_BYTES = 1 << 20
 CELL_COUNT = 12
 LOG_RECORD_SIZE = 100
 UNPRIVILEGED_USER_ID = 65534
@@ -23,10 +24,13 @@ def get_cell_size(path: str) -> int:
 
 
 def write_fully(descriptor: int, data: bytes, offset: int | None = None) -> None:
-    """A short write means that a later part failed, so it raises EIO."""
+    """Continues after whole atomic parts, to get the error of the next one. A torn part raises EIO."""
     written_size = os.write(descriptor, data) if offset is None else os.pwrite(descriptor, data, offset)
-    if written_size != len(data):
+    if written_size == len(data):
+        return
+    if written_size == 0 or written_size % ATOMIC_WRITE_BYTES:
         raise OSError(errno.EIO, f"wrote {written_size} of {len(data)} bytes")
+    write_fully(descriptor, data[written_size:], None if offset is None else offset + written_size)
 
 
 def read_to_end(descriptor: int, first_read_size: int) -> bytes:

@@ -14,7 +14,7 @@ DIRECTORY_LAG_SECONDS = 2
 FILE_LAG_SECONDS = 1.5
 SETTLEMENT_SECONDS = 15
 # Faults after which a server may have to settle a change, and faults that keep a set from storing one.
-CLIENT_FAULT_KINDS = ("client", "freeze", "partition", "link", "mtu")
+CLIENT_FAULT_KINDS = ("client", "freeze", "partition")
 BLOCKING_FAULT_KINDS = ("quorum", "space")
 
 

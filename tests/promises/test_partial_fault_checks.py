@@ -74,6 +74,7 @@ def test_expected_health_does_not_change_what_latency_judges():
     (make_call(3, "append", LOG, error="ENOSPC", token="a"), "space", set()),
     (make_call(3, "append", LOG, error="ENOSPC", token="a"), "quorum", {"full_disks"}),
     (make_call(3, "append", LOG, error="EIO", token="a"), "space", {"availability"}),
+    (make_call(3, "append", LOG, error="EIO", token="a", byte_count=1 << 20), "space", {"availability"}),
     (make_call(3, "unlink", HOT, error="ENOSPC"), "space", {"full_disks"}),
     (make_call(3, "stat", HOT, error="ENOSPC"), "space", {"full_disks"}),
     (make_call(3, "rename", SECOND, error="ENOSPC", destination=HOT), "space", {"full_disks"}),
@@ -84,21 +85,24 @@ def test_full_disk_refuses_only_calls_that_need_space(call, kind, violations):
 
 @pytest.mark.parametrize("kind, call_options, violations", [
     ("impairment", {"duration": 0.9}, set()), ("impairment", {"duration": 1.1}, {"stalls"}),
-    ("link", {"duration": 3}, set()), ("impairment", {"error": "EIO"}, {"availability"}),
+    ("link", {"duration": 0.9}, set()), ("link", {"duration": 1.1}, {"stalls"}),
+    ("link", {"duration": 3, "byte_count": 200_000}, set()), ("space", {"duration": 1.1}, {"stalls"}),
+    ("mtu", {"duration": 2.4}, set()), ("mtu", {"duration": 2.6}, {"stalls"}),
+    ("flap", {"duration": 3}, set()), ("flap", {"error": "EIO"}, {"availability"}),
+    ("impairment", {"error": "EIO"}, {"availability"}),
     ("link", {"error": "EROFS"}, {"availability"})])
 def test_impaired_server_or_link_causes_no_error(kind, call_options, violations):
     calls = [*publish_frame(1, FIRST, 10), make_call(3, "append", LOG, token="a", **call_options)]
     assert find_violations(calls, [Fault(kind, 0, 10)]) == violations
 
 
-def test_frames_are_published_during_a_fault():
-    assert find_violations(publish_frame(1, FIRST, 10), [Fault("link", 0, 10)]) == set()
-    assert find_violations(publish_frame(1, FIRST, 10, duration=10), [Fault("link", 0, 10)]) == {"progress"}
+@pytest.mark.parametrize("kind, violations", [("flap", {"progress"}), ("link", {"progress", "stalls"})])
+def test_frames_are_published_during_a_fault(kind, violations):
+    assert find_violations(publish_frame(1, FIRST, 10), [Fault(kind, 0, 10)]) == set()
+    assert find_violations(publish_frame(1, FIRST, 10, duration=10), [Fault(kind, 0, 10)]) == violations
 
 
-@pytest.mark.parametrize("byte_count, duration, violations", [
-    (200_000, 7.9, set()), (200_000, 8.1, {"refusal_time"}), (6000, 1, {"availability"})])
-def test_dropped_large_packets_fail_only_large_transfers(byte_count, duration, violations):
-    call = make_call(3, "write_frame", FIRST, error="EIO", duration=duration, token=FIRST, is_last=True,
-                     byte_count=byte_count)
-    assert find_violations([call], [Fault("mtu", 0, 20)]) == violations
+@pytest.mark.parametrize("byte_count", [6000, 200_000])
+def test_dropped_large_packets_fail_no_transfer(byte_count):
+    call = make_call(3, "write_frame", SECOND, error="EIO", token=SECOND, is_last=True, byte_count=byte_count)
+    assert find_violations([*publish_frame(1, FIRST, 10), call], [Fault("mtu", 0, 20)]) == {"availability"}

@@ -23,6 +23,7 @@ MONTH_EVENT_GROUPS = {
     "dead_disk": ["fail_disk", "rot_bytes"],
     "hung_disk": ["hang_disk"],
     "returning_servers": ["return_early", "replace_live_server"],
+    "late_server": ["return_late"],
     "interrupted_repairs": ["interrupt_catch_up", "interrupt_rebuild", "cut_power"],
 }
 

@@ -34,7 +34,8 @@ def test_link_count_of_a_file_lags_by_about_a_second(start, violations):
 
 @pytest.mark.parametrize("fault, last_valid_start", [
     (Fault("server", 9, 30), 12), (Fault("quorum", 11, 30), 34), (Fault("quorum", 12.5, 30), 12),
-    (Fault("client", 10.1, 11, ["node"]), 26)])
+    (Fault("client", 10.1, 11, ["node"]), 26),
+    *((Fault(kind, 10.1, 11), 12) for kind in ["link", "flap", "mtu"])])
 def test_only_an_outage_or_a_failed_client_extends_the_lag(fault, last_valid_start):
     change = make_call(10, "mkdir", SUBDIRECTORY)
     assert find_violations([change, get_summary(last_valid_start - 0.1, 2)], [fault]) == set()
