@@ -247,9 +247,10 @@ TEST_P(SimulatedFrozenServerTest, RenamesOntoOneNameInAStickyDirectory) {
 
 std::vector<Conditions> MakeFrozenServerConditions() {
   std::vector<Conditions> conditions;
-  for (uint64_t seed = 1; seed <= 30; ++seed)
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
     conditions.push_back(
         {fmt::format("Seed{}", seed), 100us, 400us, Fault::kFreezeServers, 2s, 200ms, 1, 20, seed});
+  }
   return conditions;
 }
 

@@ -122,7 +122,7 @@ TEST_F(RepairStreamTest, TwoHoursOfAbsenceCostWhatWasMissed) {
     EXPECT_TRUE(co_await WaitForHeal(session_));
     // An inode and an entry for each frame, and the directory's few registers. A version that was not yet
     // known to be chosen has a pending row instead.
-    EXPECT_NEAR(branch_counts_["logged record installed"], 2 * kFrameCount, kFrameCount / 50);
+    EXPECT_NEAR(branch_counts_["logged record installed"], 2 * kFrameCount, kFrameCount / 50.0);
     const ReplicaCounters counters = (co_await GetStatus(kVictim)).counters;
     EXPECT_NEAR(counters.learned_record_count, 2 * kFrameCount, 10);
     EXPECT_EQ(counters.healed_blob_count, kFrameCount);
