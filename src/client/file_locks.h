@@ -16,6 +16,7 @@
 #include "base/scheduler.h"
 #include "base/task.h"
 #include "client/lock_fence.h"
+#include "client/lock_queue.h"
 #include "client/lock_waiters.h"
 #include "protocol/lock_holders.h"
 #include "register/proposal.h"
@@ -75,6 +76,15 @@ class FileLocks {
   Task<> RenewPeriodically();
 
  private:
+  // An exit closes all descriptors before the kernel releases any description, so the closing marks of one
+  // owner last until its closes and releases have paused.
+  struct ClosingOwner {
+    bool IsClosing(TimePoint now) const { return close_count > 0 || now < expiry; }
+
+    size_t close_count = 0;  // Those that are running.
+    TimePoint expiry = TimePoint::min();
+  };
+
   // A lost holder stays until its descriptions are closed, to fail their I/O.
   struct Holder : LockGrant {
     LockFamily family = LockFamily::kFcntl;
@@ -88,9 +98,12 @@ class FileLocks {
     std::vector<FileLockRequest> pending_releases;
     // Set if it has joined a holder: the latest renewal count of that holder that it has seen.
     std::optional<uint32_t> seen_renewal_count;
-    TimePoint closing_expiry = TimePoint::min();
+    std::shared_ptr<ClosingOwner> closing;  // Of the latest close of one of its descriptors.
 
     bool IsFcntlHolderOf(const OwnerFilter& is_selected) const;
+    bool NeedsOwnRenewal() const {
+      return state == State::kHeld && (!seen_renewal_count || has_unresolved_change);
+    }
     // `entry` has the ranges that it now holds under `id`.
     void AdoptGrant(OperationId id, LockHolders entry);
     void DeferRelease(const FileLockRequest& request);
@@ -136,7 +149,9 @@ class FileLocks {
   Task<Attempt> LeaveInBatch(FileId file_id, HolderPointer holder, FileLockRequest request);
   Task<> ReleaseOwner(LockCaller caller, LockFamily family);
   Task<> ReleaseHolder(FileId file_id, HolderPointer holder);
-  Task<> RenewAfter(FileId file_id, Duration delay);
+  std::shared_ptr<ClosingOwner> GetClosingOwner(uint64_t owner_id);
+  Task<> ClearClosingMarks(FileId file_id, std::shared_ptr<ClosingOwner> closing);
+  bool HasOnlyMembers(FileId file_id) const;
   // True if all of the session's locks on the file have joined holders that others have just renewed.
   Task<bool> AreRenewedByOthers(FileId file_id);
   // Also resolves the holders' changes that have an unknown outcome.
@@ -148,8 +163,10 @@ class FileLocks {
   std::map<FileId, std::vector<HolderPointer>> holders_by_file_;
   // Of the files in holders_by_file_, by receipt id.
   std::map<FileId, std::map<OperationId, Receipt>> removed_links_;
-  ExpiringMap<std::monostate> seen_locked_files_;  // By inode key.
+  ExpiringMap<std::monostate> seen_locked_files_;                     // By inode key.
+  std::map<uint64_t, std::shared_ptr<ClosingOwner>> closing_owners_;  // By owner id.
   LockWaiters waiters_;
+  IntrusiveList<LockQueue> queues_;
   Signal update_finished_;
 };
 

@@ -41,12 +41,17 @@ Duration DrawPollInterval(Session& session, TimePoint wait_start) {
                  timeout / kMaxPollDivisor));
 }
 
-LockQueue::LockQueue(Session& session, FileId file_id, const FileLockRequest& request)
+LockQueue::LockQueue(Session& session, IntrusiveList<LockQueue>& local_queue, FileId file_id,
+                     const FileLockRequest& request)
     : session_(session),
+      local_queue_(local_queue),
+      file_id_(file_id),
+      scope_(MakeFileLockScope(request, LockScopeType::kWait)),
       is_shared_(request.lock.mode == LockMode::kShared),
       lock_(session.cluster, MakeQueueRequest(session, file_id, request)),
       poll_start_(session.scheduler.GetTime()),
-      front_reached_(session.scheduler) {
+      front_reached_(session.scheduler),
+      local_front_reached_(session.scheduler) {
   lock_.RemoveHoldLimit();
 }
 
@@ -65,6 +70,8 @@ Task<bool> LockQueue::WaitForPoll(bool has_common_conflicts) {
 
 Task<> LockQueue::WaitForFront() {
   is_behind_others_ = true;
+  if (!is_shared_ && !is_linked()) local_queue_.push_back(*this);
+  while (is_linked() && FindLocalFront() != this) co_await local_front_reached_.Wait();
   co_await lock_.Acquire();
   is_behind_others_ = false;
   // The previous request has just got the file lock, and may release it soon.
@@ -80,6 +87,16 @@ void LockQueue::Leave() {
   acquisition_.CancelAll();
   is_behind_others_ = false;
   lock_.Release();
+  if (!is_linked()) return;
+  unlink();
+  if (LockQueue* front = FindLocalFront()) front->local_front_reached_.NotifyAll();
+}
+
+LockQueue* LockQueue::FindLocalFront() const {
+  const auto front = std::ranges::find_if(local_queue_, [this](const LockQueue& each) {
+    return each.file_id_ == file_id_ && each.scope_ == scope_;
+  });
+  return front != local_queue_.end() ? &*front : nullptr;
 }
 
 }  // namespace mendfs

@@ -17,9 +17,15 @@ OperationId MakeFileLockScope(const FileLockRequest& request, LockScopeType type
 OperationId MakeRenewalScope(OperationId holder_id);
 
 // The position of one request. It only saves polls: the inode decides who gets the lock.
-class LockQueue {
+class LockQueue : public AutoUnlinkHook {
  public:
-  LockQueue(Session& session, FileId file_id, const FileLockRequest& request);
+  // Of the session's equal exclusive requests in `local_queue`, only the first queues on the server, where
+  // each entry of a frozen client costs the others a turn.
+  LockQueue(Session& session, IntrusiveList<LockQueue>& local_queue, FileId file_id,
+            const FileLockRequest& request);
+  LockQueue(const LockQueue&) = delete;
+  LockQueue& operator=(const LockQueue&) = delete;
+  ~LockQueue() { Leave(); }
 
   // Sleeps for a poll interval, or until the request reaches the front. Returns true if it should poll then.
   // `has_common_conflicts`: whatever excludes an equal request of another client also excludes this one.
@@ -30,13 +36,19 @@ class LockQueue {
  private:
   Task<> WaitForFront();
   void Leave();
+  // Returns null if the local queue has no equal request.
+  LockQueue* FindLocalFront() const;
 
   Session& session_;
+  IntrusiveList<LockQueue>& local_queue_;
+  const FileId file_id_;
+  const OperationId scope_;
   const bool is_shared_;
   FifoLock lock_;
   TimePoint poll_start_;
   bool is_behind_others_ = false;
   Signal front_reached_;
+  Signal local_front_reached_;
   TaskScope acquisition_;
 };
 
