@@ -108,7 +108,10 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
     if (node.directory_attributes == nullptr) node.directory_attributes = std::make_unique<Attributes>();
     *node.directory_attributes = attributes;
   } else if (!S_ISLNK(attributes.mode) && node.keep_open == nullptr) {
-    node.keep_open = adapter.session.KeepOpen(attributes.file_id);
+    // The creation of a special file does not open it.
+    const bool is_new = adapter.session.local_creations.contains(attributes.file_id);
+    node.keep_open =
+        adapter.session.KeepOpen(attributes.file_id, is_new ? ReportMode::kDeferred : ReportMode::kImmediate);
   }
 }
 

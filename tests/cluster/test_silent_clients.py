@@ -2,10 +2,12 @@
 
 import contextlib
 import fcntl
+import functools
 import os
 import signal
 import time
 
+from local_cluster import run_until_exit
 from posix_support import open_descriptor
 
 # Above the lifetime of an orphan that is not open, and the timeout of a lock.
@@ -28,6 +30,34 @@ def test_a_frozen_mount_keeps_its_open_files_and_uncontended_locks(cluster):
                 os.kill(process_id, signal.SIGCONT)
             assert os.pread(replaced, 9, 0) == b"frame"
             assert os.write(locked, b"held") == 4
+
+
+def test_open_creates_a_file_again_that_was_deleted_during_a_pause(start_routed_cluster):
+    cluster = start_routed_cluster(mount_count=2)
+    names = [f"shot{index}/lock" for index in range(48)]
+    for name in names:
+        (cluster.mounts[1] / name).parent.mkdir()
+    # The delay lets the other mount create a name between the kernel's lookup and its create.
+    cluster.limit_rate("c0", "send", "4mbit", "burst 2k latency 200ms")
+
+    def create_repeatedly(path, stop_event):
+        while not stop_event.is_set():
+            os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
+
+    def create_and_remove(path, stop_event):
+        while not stop_event.wait(0.1):
+            os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
+            time.sleep(0.1)
+            path.unlink()
+
+    with run_until_exit([functools.partial(worker, mount / name) for name in names
+                         for worker, mount in zip((create_repeatedly, create_and_remove), cluster.mounts)]):
+        time.sleep(2)
+        cluster.processes["c0"].send_signal(signal.SIGSTOP)
+        try:
+            time.sleep(SILENCE_SECONDS)
+        finally:
+            cluster.processes["c0"].send_signal(signal.SIGCONT)
 
 
 def test_a_dead_mount_loses_its_lock_while_the_servers_are_separated(start_routed_cluster):

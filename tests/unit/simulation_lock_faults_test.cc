@@ -51,9 +51,10 @@ TEST_F(LockFaultTest, DowngradeThatAddsBytesKeepsTheOtherLocksInAnOutage) {
     for (const size_t index : {1, 2}) GetServer(index).host.SetFrozen(false);
     co_await Sleep(3 * Timing().file_lock_timeout);
     EXPECT_TRUE(holder_.GetSession().file_locks.MakeFence(MakeCaller(1)).CheckKnownState());
-    for (const uint64_t offset : {0, 1000})
+    for (const uint64_t offset : {0, 1000}) {
       EXPECT_TRUE(
           HasErrorCode(co_await SetLock(client_, 1, {LockMode::kShared, {offset, offset + 1}}), EAGAIN));
+    }
     EXPECT_TRUE(co_await SetLock(holder_, 1, {LockMode::kShared, {0, 200}}));
     EXPECT_TRUE(co_await SetLock(client_, 1, {LockMode::kShared, {0, 200}}));
     EXPECT_TRUE(HasErrorCode(co_await SetLock(client_, 1, {LockMode::kExclusive, {150, 151}}), EAGAIN));

@@ -189,9 +189,10 @@ TEST_F(NameOutageWaitTest, KnownIssueRenameLearnsItsOutcomeAfterManyClientsHaveR
     TaskGroup calls(client_.host);
     calls.Spawn(rename());
     co_await Sleep(7s);
-    for (size_t index = 0; index <= kMaxAuthorCount; ++index)
+    for (size_t index = 0; index <= kMaxAuthorCount; ++index) {
       co_await Execute(cluster_.AddClient(fmt::format("c{}", index)),
                        {.type = OperationType::kPublish, .location = destination});
+    }
     for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Unblock(server.host, publisher.host);
     co_await calls.WaitForAll();
   };
