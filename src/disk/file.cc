@@ -67,10 +67,15 @@ Result<> File::Allocate(uint64_t offset, uint64_t length) const {
   return CheckStatus("allocate space for", fallocate(descriptor_, 0, offset, length));
 }
 
+Result<uint64_t> File::GetSize() const {
+  const off_t size = lseek(descriptor_, 0, SEEK_END);
+  RETURN_IF_ERROR(CheckStatus("seek in", size));
+  return size;
+}
+
 Result<> File::Extend(uint64_t size) const {
-  const off_t old_size = lseek(descriptor_, 0, SEEK_END);
-  RETURN_IF_ERROR(CheckStatus("seek in", old_size));
-  return std::cmp_less(old_size, size) ? CheckStatus("extend", ftruncate(descriptor_, size)) : Result<>();
+  ASSIGN_OR_RETURN(const uint64_t old_size, GetSize());
+  return old_size < size ? CheckStatus("extend", ftruncate(descriptor_, size)) : Result<>();
 }
 
 Result<std::shared_ptr<char>> File::Map(size_t size) const {
@@ -93,12 +98,11 @@ Result<FileIdentity> File::GetIdentity() const {
   return FileIdentity{status.stx_ino, status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec};
 }
 
-Result<uint64_t> File::GetMountId() const {
-  constexpr unsigned kUniqueMountIdMask = 0x4000;  // STATX_MNT_ID_UNIQUE, which older headers lack.
-  struct statx status{};
-  RETURN_IF_ERROR(
-      CheckStatus("stat", statx(descriptor_, "", AT_EMPTY_PATH, STATX_MNT_ID | kUniqueMountIdMask, &status)));
-  return status.stx_mnt_id;
+Result<bool> File::IsFirstPageCached() const {
+  ASSIGN_OR_RETURN(const std::shared_ptr<char> page, Map(1));
+  unsigned char flags = 0;
+  RETURN_IF_ERROR(CheckStatus("inspect the cache of", mincore(page.get(), 1, &flags)));
+  return (flags & 1U) != 0;
 }
 
 Result<> SyncDirectory(const std::filesystem::path& directory) {

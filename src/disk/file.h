@@ -44,9 +44,10 @@ class File {
   Result<> Sync() const;
   // Fails with EWOULDBLOCK if another open file description holds the lock.
   Result<> Lock() const;
+  Result<uint64_t> GetSize() const;
   Result<FileIdentity> GetIdentity() const;
-  // Before Linux 6.8, a later mount may get the same id.
-  Result<uint64_t> GetMountId() const;
+  // Reads nothing. REQUIRES: the file is open for writing.
+  Result<bool> IsFirstPageCached() const;
 
  private:
   File(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}

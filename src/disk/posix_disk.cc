@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "disk/file.h"
 #include "disk/posix_volume.h"
 #include "disk/worker_pool.h"
 #include "runtime/event_loop.h"
+#include "storage/damage.h"
 
 namespace mendfs {
 namespace {
@@ -20,6 +22,18 @@ std::string ReadOwnerLabel(const std::filesystem::path& volume_directory) {
   const Result<File> file = File::Open(volume_directory / kOwnerLabelName, O_RDONLY);
   label.resize(file ? file->Read(0, label).value_or(0) : 0);
   return label;
+}
+
+Result<std::string> ReadAroundDamage(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
+  std::string bytes(size, '\0');
+  if (file.Read(0, bytes)) return bytes;
+  for (uint64_t offset = 0; offset < size; offset += kBlockBytes) {
+    const Result<size_t> result = file.Read(offset, {&bytes[offset], std::min(kBlockBytes, size - offset)});
+    if (!HasDeviceError(result)) RETURN_IF_ERROR(result);
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -106,6 +120,28 @@ Task<Result<>> PosixDisk::SetVolumeAside() {
 }
 
 Task<Result<std::string>> PosixDisk::QuarantineVolume() { return MoveVolume(kQuarantineName); }
+
+Task<Result<std::vector<std::string>>> PosixDisk::ListSetAsideSegments() {
+  const auto paths = std::make_shared<std::vector<std::string>>();
+  CO_RETURN_IF_ERROR(co_await RunLocked([directory = directory_ / kSetAsideName, paths] {
+    std::error_code error;
+    for (std::filesystem::recursive_directory_iterator entry(directory, error); entry != end(entry);
+         entry.increment(error)) {
+      if (entry->path().extension() == ".segment") paths->push_back(entry->path());
+    }
+    return MakeFileResult("list", directory, error);
+  }));
+  co_return std::move(*paths);
+}
+
+Task<Result<std::string>> PosixDisk::ReadSetAsideSegment(std::string path) {
+  const auto bytes = std::make_shared<std::string>();
+  CO_RETURN_IF_ERROR(co_await RunLocked([path = std::move(path), bytes]() -> Result<> {
+    ASSIGN_OR_RETURN(*bytes, ReadAroundDamage(path));
+    return {};
+  }));
+  co_return std::move(*bytes);
+}
 
 Task<Result<>> PosixDisk::DeleteSetAsideVolumes() {
   return RunLocked([&directory = directory_] { return DeleteTree(directory / kSetAsideName); });

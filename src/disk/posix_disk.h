@@ -32,6 +32,8 @@ class PosixDisk final : public Disk {
   Task<Result<>> WriteOwnerLabel(std::string label) override;
   Task<Result<>> SetVolumeAside() override;
   Task<Result<>> DeleteSetAsideVolumes() override;
+  Task<Result<std::vector<std::string>>> ListSetAsideSegments() override;
+  Task<Result<std::string>> ReadSetAsideSegment(std::string path) override;
   Task<Result<std::string>> QuarantineVolume() override;
 
  private:

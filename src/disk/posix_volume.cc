@@ -107,6 +107,10 @@ class PosixVolume final : public Volume {
 
   Result<IdentifiedFile> ReadWatermark() override { return ReadIdentifiedFile(directory_ / kWatermarkName); }
 
+  bool IsWatermarkCached() override {
+    return File::Open(directory_ / kWatermarkName, O_RDWR).and_then(&File::IsFirstPageCached).value_or(false);
+  }
+
   Result<> OpenWatermark(const std::function<std::string(FileIdentity)>& encode) override {
     ASSIGN_OR_RETURN(File file, File::Open(directory_ / kWatermarkName, O_RDWR | O_CREAT));
     ASSIGN_OR_RETURN(const std::string bytes, file.GetIdentity().map(encode));
@@ -125,13 +129,10 @@ class PosixVolume final : public Volume {
 
   Result<> DeleteWatermark() override { return DeleteTree(directory_ / kWatermarkName); }
 
-  // A disk that was unplugged or rolled back has been mounted again.
   Result<uint64_t> ReadBootId() override {
     ASSIGN_OR_RETURN(const std::string text,
                      File::Open("/proc/sys/kernel/random/boot_id", O_RDONLY).and_then(ReadFirstBlock));
-    ASSIGN_OR_RETURN(const uint64_t mount_id,
-                     File::Open(directory_, O_RDONLY | O_DIRECTORY).and_then(&File::GetMountId));
-    return ComputeChecksum(text, mount_id);
+    return ComputeChecksum(text, 0);
   }
 
   Result<std::vector<SegmentNumber>> ListSegments() override {

@@ -43,6 +43,7 @@ class ReadOnlyVolume final : public Volume {
     return index_.get();
   }
   Result<> OpenWatermark(const std::function<std::string(FileIdentity)>&) override { return {}; }
+  bool IsWatermarkCached() override { return true; }
   bool UpdateWatermark(std::string_view) override { return true; }
   Result<> DeleteWatermark() override { return {}; }
   Result<std::shared_ptr<SegmentFile>> OpenSegment(SegmentNumber, uint64_t) override {
@@ -74,6 +75,12 @@ class ReadOnlyDisk final : public Disk {
     co_return std::make_unique<ReadOnlyVolume>(std::move(volume), volume_directory_ / kIndexName);
   }
   Task<Result<std::vector<std::string>>> ReadOwnerLabels() override { return disk_.ReadOwnerLabels(); }
+  Task<Result<std::vector<std::string>>> ListSetAsideSegments() override {
+    return disk_.ListSetAsideSegments();
+  }
+  Task<Result<std::string>> ReadSetAsideSegment(std::string path) override {
+    return disk_.ReadSetAsideSegment(std::move(path));
+  }
   Task<Result<>> WriteOwnerLabel(std::string) override { co_return MakeReadOnlyError(); }
   Task<Result<std::string>> QuarantineVolume() override { co_return MakeReadOnlyError(); }
   Task<Result<>> SetVolumeAside() override { co_return MakeReadOnlyError(); }

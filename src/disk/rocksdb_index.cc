@@ -17,6 +17,7 @@
 #include "disk/file.h"
 #include "disk/key_filter.h"
 #include "disk/rocksdb_environment.h"
+#include "disk/rocksdb_manifest.h"
 
 namespace mendfs {
 namespace {
@@ -28,6 +29,7 @@ constexpr size_t kPrefixBytes = 12;
 constexpr uint64_t kMaxBoundedSkipCount = 256;
 constexpr int kCompactionTriggerFileCount = 6;
 constexpr uint64_t kBacklogFileCount = 24;
+constexpr uint64_t kBaseLevelBytes = uint64_t{512} << 20U;
 constexpr uint64_t kMinTableFileBytes = uint64_t{32} << 10U;
 constexpr uint64_t kMaxTableFileBytes = uint64_t{64} << 20U;
 constexpr std::string_view kCommitFileName = "commit.tmp";
@@ -85,7 +87,7 @@ rocksdb::Options MakeOptions(uint64_t cache_bytes) {
   options.level0_file_num_compaction_trigger = kCompactionTriggerFileCount;
   // The index of a store with little memory has several files in a level early, like that of a large one.
   options.target_file_size_base = std::clamp(cache_bytes / 4, kMinTableFileBytes, kMaxTableFileBytes);
-  options.max_bytes_for_level_base = 512U << 20U;
+  options.max_bytes_for_level_base = kBaseLevelBytes;
   options.max_bytes_for_level_multiplier = 6;
   options.max_background_jobs = 3;
   options.max_file_opening_threads = 4;
@@ -147,6 +149,10 @@ class RocksDbIndex final : public Index {
     file_options_.env = environment_.get();
     const OpenMode write_mode = is_new ? OpenMode::kCreate : OpenMode::kReadWrite;
     Result<> result = OpenDatabase(may_write_ ? write_mode : OpenMode::kReadOnly);
+    if (may_write_ && !is_new && HasErrorCode(result, EUCLEAN)) {
+      ASSIGN_OR_RETURN(const bool was_torn, TruncateTornManifest(directory_));
+      if (was_torn) result = OpenDatabase(OpenMode::kReadWrite);
+    }
     if (!is_new && HasErrorCode(result, ENOSPC)) result = OpenDatabase(OpenMode::kReadOnly);
     RETURN_IF_ERROR(result);
     uint64_t key_count = 0;
@@ -235,6 +241,11 @@ class RocksDbIndex final : public Index {
     const std::shared_lock lock(database_mutex_);
     database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &bytes);
     return bytes;
+  }
+
+  // Each checkpoint spans all keys, so one compaction rewrites level 0 together with the whole base level.
+  uint64_t GetCompactionBytes(uint64_t disk_bytes) const override {
+    return std::max(Index::GetCompactionBytes(disk_bytes), std::min(disk_bytes, 2 * kBaseLevelBytes));
   }
 
   Result<> CheckFiles() override {

@@ -7,6 +7,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "heal/handover.h"
+#include "heal/incomplete_log.h"
 #include "heal/lost_key_repair.h"
 #include "heal/open_file_exchange.h"
 #include "heal/range_copy.h"
@@ -94,30 +95,6 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
   co_await TakeOverLostKeys(context, monitor);
   context.replica.lost_keys.MarkInherited();
   context.replica.records.RaiseFloorToClock();
-}
-
-Task<> RequestBarrier(HealContext& context, size_t peer_index) {
-  const HealBarrierRequest request{HealStage::kRecords, context.replica.identity.GetReplicaIndex()};
-  while (!co_await CallReplica(context.GetPeers(), peer_index, request))
-    co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
-}
-
-// A replica whose log is not known to be complete may have lost changes that it acknowledged. Each is on one
-// peer, and is safe once the other peer has it too. The peers are a quorum meanwhile; if they are not, this
-// replica must vote at once. See journal/restart-wait.md.
-Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor) {
-  const Timing& timing = context.replica.timing;
-  const std::array<size_t, 2> peer_indexes = context.replica.identity.GetPeerIndexes();
-  const auto is_voting = [&](size_t peer_index) { return monitor.IsVoting(peer_index); };
-  spdlog::info("the log may lack its last batch, as after a power cut; waiting for the peers to agree");
-  const TimePoint deadline = context.scheduler.GetTime() + timing.operation_timeout;
-  TaskScope barriers;
-  for (const size_t peer_index : peer_indexes) {
-    if (std::ranges::all_of(peer_indexes, is_voting)) barriers.Spawn(RequestBarrier(context, peer_index));
-  }
-  while (!barriers.IsEmpty() && std::ranges::all_of(peer_indexes, is_voting) &&
-         context.scheduler.GetTime() < deadline)
-    co_await context.scheduler.Sleep(timing.hedge_delay);
 }
 
 }  // namespace

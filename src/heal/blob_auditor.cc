@@ -38,7 +38,9 @@ Task<> BlobAuditor::Run() {
   TaskGroup audits(context_.scheduler);
   while (true) {
     co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval);
+    const TimePoint start_time = context_.scheduler.GetTime();
     co_await SweepTable(audits, SweepMode::kBackground);
+    if (context_.replica.garbage_sweep_time <= start_time) context_.replica.garbage_sweep_time.reset();
     stream_.GetCopiedPages().EvictExpired();
   }
 }
@@ -59,8 +61,7 @@ Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, SweepMo
   Replica& replica = context_.replica;
   const RowPins pins = co_await replica.records.PinRows(GetKeys(rows), KeyAccess::kChange);
   if (mode == SweepMode::kBackground) co_await FreeDeletedFiles(rows);
-  const bool fetches_small_files =
-      replica.store.GetSpaceLevel() != SpaceLevel::kExhausted && !stream_.IsInUse();
+  const bool fetches_small_files = replica.HasSpaceForCopies() && !stream_.IsInUse();
   StateBatch batch(replica.records, GetKeys(rows));
   std::vector<BatchItem> small_files;
   for (size_t index = 0; index < rows.size(); ++index) {

@@ -117,7 +117,7 @@ Task<> BlobCopier::CopyRequestedBlob(Key key, BlobId blob_id) {
 
 Task<Result<>> BlobCopier::CopyRange(const Key& key, Version referrer, std::span<const BlobId> blob_ids) {
   Replica& replica = context_.replica;
-  if (replica.store.GetSpaceLevel() == SpaceLevel::kExhausted) co_return MakeError(ENOSPC);
+  if (!replica.HasSpaceForCopies()) co_return MakeError(ENOSPC);
   const BlobFetchOptions options{.is_repair = true, .excluded_replica = replica.identity.GetReplicaIndex()};
   Result<std::vector<BlobBytes>> fetched =
       co_await FetchWholeBlobs(context_.GetPeers(), key, blob_ids, options);
@@ -128,7 +128,7 @@ Task<Result<>> BlobCopier::CopyRange(const Key& key, Version referrer, std::span
   CO_ASSIGN_OR_RETURN(std::vector<BlobBytes> blobs, std::move(fetched));
   const DiskPermit permit = co_await replica.store.GetBackgroundBudget().AcquireDisk(SumBlobBytes(blob_ids));
   // The other ranges in flight can exceed the reserve of a small disk.
-  if (replica.store.GetSpaceLevel() == SpaceLevel::kExhausted) co_return MakeError(ENOSPC);
+  if (!replica.HasSpaceForCopies()) co_return MakeError(ENOSPC);
   if (!AdmitBlobs(key, referrer)) co_return {};
   for (size_t index = 0; index < blobs.size(); ++index) {
     replica.StoreHealedBlob(MakeBlobKey(key, blob_ids[index]), std::move(blobs[index]));

@@ -79,7 +79,7 @@ bool BlobStream::CanStartRun(const Source& source) const {
   return !source.is_running && scheduler_.GetTime() >= source.backoff_end_time &&
          backlog.file_bytes + (backlog.file_count * kSeekCostBytes) >=
              LimitMinStreamBytes(kMinBacklogBytes) &&
-         replica_.store.GetSpaceLevel() != SpaceLevel::kExhausted;
+         replica_.HasSpaceForCopies();
 }
 
 bool BlobStream::IsMakingProgress(const Source& source) const {
@@ -217,7 +217,7 @@ Task<bool> BlobStream::CopyWindow(Source& source, const BlobWindowListing& listi
     auto blobs = co_await FetchBlobs(source, listing, locked_indexes, remaining.empty());
     if (!blobs) co_return false;
     DiskPermit permit = co_await budget.AcquireDisk(byte_count);
-    if (replica_.store.GetSpaceLevel() == SpaceLevel::kExhausted) co_return false;
+    if (!replica_.HasSpaceForCopies()) co_return false;
     co_await installer.StoreBlobs(locked_indexes, std::move(*blobs));
     writes_.Spawn(HoldUntilDurable(std::move(permit)));
     stored_count += locked_indexes.size();

@@ -161,7 +161,7 @@ Task<bool> CatchUpReceiver::InstallSomeRecords(Page& page, std::vector<BatchItem
 Task<bool> CatchUpReceiver::FetchBlobs(Page& page, std::span<const BatchItem> files,
                                        FetchBlobsRequest request) {
   const size_t blob_count = request.blob_keys.size();
-  if (blob_count == 0 || context_.replica.store.GetSpaceLevel() == SpaceLevel::kExhausted) co_return true;
+  if (blob_count == 0 || !context_.replica.HasSpaceForCopies()) co_return true;
   auto reply = co_await CallReplica(context_.GetPeers(), page.peer_index, std::move(request));
   if (!reply || reply->size() != blob_count) co_return false;
   auto blob = reply->begin();
@@ -191,6 +191,7 @@ void CatchUpReceiver::InstallOrRefuse(Page& page, BatchItem& item) {
   }
   CountBranch("logged record installed");
   replica.MarkCatchingUp();
+  replica.garbage_sweep_time = context_.scheduler.GetTime() + replica.timing.server_settle_delay;
   InstallRecord(replica, page.batch, item, received);
   if (installed_versions_) installed_versions_->Add(page.decoded.hashes[item.index]);
 }

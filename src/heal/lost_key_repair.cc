@@ -185,7 +185,8 @@ Task<> RestoreKey(HealContext& context, const LostKey& lost, std::vector<Key>& r
 // bring it the lost record. Restoring the older one first would erase the blobs that the logged one
 // references.
 bool MayBeInMissedLog(Replica& replica, ReplicaMask peers, const LostKey& lost) {
-  if (!std::ranges::all_of(lost.holders, std::identity())) return false;
+  if (!replica.lost_keys.IsLossAccepted() || !std::ranges::all_of(lost.holders, std::identity()))
+    return false;
   const MissedLog& log = replica.records.GetWorkTables().GetMissedLog();
   return std::ranges::any_of(replica.identity.GetPeerIndexes(),
                              [&](size_t index) { return peers[index] && !log.IsEmpty(index); });

@@ -64,8 +64,8 @@ bool InstallRecord(Replica& replica, StateBatch& batch, BatchItem& item, Receive
   const auto try_load_row = [&](const std::string& blob_key) {
     return replica.store.TryLoadRow(Table::kBlobs, blob_key);
   };
-  const bool has_blobs = !blobs.empty() && replica.store.GetSpaceLevel() != SpaceLevel::kExhausted &&
-                         std::ranges::all_of(blob_keys, try_load_row);
+  const bool has_blobs =
+      !blobs.empty() && replica.HasSpaceForCopies() && std::ranges::all_of(blob_keys, try_load_row);
   const Version version = record.version;
   const Version previous_version =
       std::exchange(item.version, batch.StoreLearned(item.index, record, holders, has_blobs));

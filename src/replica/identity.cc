@@ -131,6 +131,12 @@ void Identity::MarkOldBlobsSwept() {
   Save();
 }
 
+void Identity::SetPeerLagging(size_t peer_index, bool is_lagging) {
+  if (IsPeerLagging(peer_index) == is_lagging) return;
+  metadata_.lagging_peers ^= 1U << peer_index;
+  Save();
+}
+
 void Identity::StartVoting() {
   if (is_stopped_) return;
   if (std::exchange(metadata_.is_learner, false)) {

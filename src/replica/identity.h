@@ -59,6 +59,8 @@ struct ReplicaMetadata {
   std::optional<MemberClaim> claim;
   std::optional<Member> predecessor;  // The member that this one replaced, if that was another server.
   bool has_old_blobs = false;         // From an earlier membership. Some may belong to deleted files.
+  uint32_t lagging_peers =
+      0;  // A mask of the replica indexes that missed changes while the other peer voted.
   UnknownFields unknown_fields;
 
   // The store belongs to its set, as far as it knows.
@@ -110,6 +112,8 @@ class Identity {
   // The reply may be sent once the store's position is durable. REQUIRES: the request is for this epoch.
   ProposeMembershipReply VoteOnMembership(const ProposeMembershipRequest& request);
   void MarkOldBlobsSwept();
+  bool IsPeerLagging(size_t peer_index) const { return (metadata_.lagging_peers & (1U << peer_index)) != 0; }
+  void SetPeerLagging(size_t peer_index, bool is_lagging);
   void StartVoting();
   // See MonitorDisk.
   void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kExcludedPeersCounter = 21;
 // Is 1 after MarkInherited.
 constexpr size_t kInheritedCounter = 25;
+// Is 1 while IsLossAccepted.
+constexpr size_t kAcceptedLossCounter = 22;
 
 struct LostKeysRow {
   std::vector<LostKey> keys;
@@ -91,11 +93,15 @@ void LostKeys::Clear() {
 
 void LostKeys::AcceptLoss() {
   for (auto& [key, holders] : holders_) holders.fill(true);
+  store_.SetCounter(kAcceptedLossCounter, 1);
   store_.SetCounter(kExcludedPeersCounter, 0);
   Save();
 }
 
+bool LostKeys::IsLossAccepted() const { return store_.GetCounter(kAcceptedLossCounter) != 0; }
+
 void LostKeys::Save() {
+  if (IsEmpty()) store_.SetCounter(kAcceptedLossCounter, 0);
   const bool is_present = store_.Get(Table::kMetadata, kLostKeysKey).has_value();
   if (!IsEmpty()) {
     store_.InsertOrReplace(Table::kMetadata, kLostKeysKey, Encode(LostKeysRow{List(), unlisted_ranges_}),

@@ -48,6 +48,8 @@ class LostKeys {
   void Clear();
   // Lets the record of either peer replace each lost one, although it may be older.
   void AcceptLoss();
+  // From AcceptLoss until no key is lost.
+  bool IsLossAccepted() const;
 
  private:
   void Save();

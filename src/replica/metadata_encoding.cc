@@ -24,6 +24,7 @@ inline constexpr auto kFields<ReplicaMetadata> = std::tuple{
     Field{16, &ReplicaMetadata::claim},
     Field{17, &ReplicaMetadata::predecessor},
     Field{18, &ReplicaMetadata::has_old_blobs},
+    Field{19, &ReplicaMetadata::lagging_peers},
 };
 
 namespace {

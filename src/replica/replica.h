@@ -27,6 +27,17 @@ struct Replica {
   // Until this time no tombstone is dropped, because a higher horizon would refuse the old records that
   // arrive.
   TimePoint drop_pause_expiry = TimePoint::min();
+  // The replica may hold files that were deleted during its absence, until a sweep of the audits that begins
+  // after this time has ended.
+  std::optional<TimePoint> garbage_sweep_time;
+
+  // Copies leave the last free space to clients while such files may take the rest.
+  bool HasSpaceForCopies() const {
+    if (store.GetSpaceLevel() == SpaceLevel::kExhausted) return false;
+    if (!garbage_sweep_time) return true;
+    const StoreSpace store_space = store.GetSpace();
+    return store_space.available_bytes > store_space.reserve_bytes;
+  }
 
   void MarkCatchingUp() { catch_up_expiry = scheduler.GetTime() + 2 * timing.digest_interval; }
   bool IsCatchingUp() const { return scheduler.GetTime() < catch_up_expiry; }
@@ -34,6 +45,7 @@ struct Replica {
   void StoreHealedBlob(std::string_view blob_key, BlobBytes bytes) {
     ++counters.healed_blob_count;
     counters.healed_bytes += bytes.GetSize();
+    space.CountHealedBytes(bytes.GetSize());
     MarkCatchingUp();
     store.PutBlob(blob_key, std::move(bytes));
   }

@@ -12,6 +12,8 @@ namespace {
 constexpr std::string_view kPeerSizesKey = "peer sizes";
 // The usable bytes follow the size of the index, and are stored again after this share of the capacity.
 constexpr uint64_t kUsableBytesResolution = 256;
+// Compaction may leave this share of the data as garbage.
+constexpr uint64_t kKeptGarbageDivisor = 8;
 
 }  // namespace
 
@@ -26,9 +28,13 @@ void SetSpace::ObservePeer(size_t peer_index, const ServerStatus* status) {
       status->state == ReplicaState::kRetired)
     return;
   const SpaceReport& peer = status->space;
-  // A peer that is behind needs a part of its space for what it has missed.
-  data_limits_[peer_index] = std::min(peer.data_bytes, store_.GetSpace().data_bytes) + peer.growth_bytes;
-  if (peer.available_bytes == 0) data_limits_[peer_index] = 0;
+  const uint64_t data_bytes = store_.GetSpace().data_bytes;
+  // A peer that is behind needs a part of its space for what it has missed, and frees its garbage meanwhile.
+  const uint64_t max_bytes =
+      std::max(peer.data_bytes + peer.growth_bytes,
+               SubtractSaturating(peer.usable_bytes, peer.data_bytes / kKeptGarbageDivisor));
+  data_limits_[peer_index] = {std::min(data_bytes + peer.growth_bytes, max_bytes), max_bytes};
+  if (peer.available_bytes == 0) data_limits_[peer_index] = DataLimit();
   PeerSize& size = sizes_[peer_index];
   const auto [low_bytes, high_bytes] = std::minmax(size.usable_bytes, peer.usable_bytes);
   if (size.capacity_bytes == status->capacity_bytes &&
@@ -39,11 +45,17 @@ void SetSpace::ObservePeer(size_t peer_index, const ServerStatus* status) {
   store_.InsertOrReplace(Table::kMetadata, kPeerSizesKey, Encode(sizes_), is_present);
 }
 
+void SetSpace::CountHealedBytes(uint64_t byte_count) {
+  for (std::optional<DataLimit>& limit : data_limits_) {
+    if (limit) limit->bytes = std::min(limit->bytes + byte_count, limit->max_bytes);
+  }
+}
+
 uint64_t SetSpace::GetPeerAvailableBytes(uint64_t data_bytes) const {
   uint64_t limit = UINT64_MAX;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     if (sizes_[index].capacity_bytes != 0)
-      limit = std::min(limit, data_limits_[index].value_or(sizes_[index].usable_bytes));
+      limit = std::min(limit, data_limits_[index].value_or(DataLimit{sizes_[index].usable_bytes}).bytes);
   }
   return SubtractSaturating(limit, data_bytes);
 }

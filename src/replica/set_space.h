@@ -18,6 +18,8 @@ class SetSpace {
 
   // `status` is null if the peer did not answer.
   void ObservePeer(size_t peer_index, const ServerStatus* status);
+  // The peers hold these bytes already, so they take none of their free space.
+  void CountHealedBytes(uint64_t byte_count);
 
   // Like Store::GetFreeReservePercent, but below 100 if any member has no space for more data.
   uint8_t GetFreeReservePercent() const;
@@ -30,12 +32,18 @@ class SetSpace {
     uint64_t usable_bytes = 0;
   };
 
+  // In local data bytes.
+  struct DataLimit {
+    uint64_t bytes = 0;
+    uint64_t max_bytes = 0;  // Once this replica has all of the peer's data.
+  };
+
   uint64_t GetPeerAvailableBytes(uint64_t data_bytes) const;
 
   Store& store_;
   std::array<PeerSize, kReplicaCount> sizes_;
-  // The local data bytes at which each reachable peer will be full.
-  std::array<std::optional<uint64_t>, kReplicaCount> data_limits_;
+  // At which each reachable peer will be full.
+  std::array<std::optional<DataLimit>, kReplicaCount> data_limits_;
 };
 
 }  // namespace mendfs

@@ -5,24 +5,150 @@
 #include "base/test_hooks.h"
 #include "heal/table_repair.h"
 #include "rpc/call.h"
+#include "storage/segment_salvage.h"
 
 namespace mendfs {
 namespace {
 
-// The records come first, because a peer misses only the blobs of the records that it holds.
-Task<bool> DoPeersHaveAllBlobs(Scheduler& scheduler, Network& network, const NodeOptions& options,
-                               const ServerStatus& status) {
-  ClusterClient cluster(scheduler, network, options.cluster_map, options.timing);
-  ReplicaSet& set = cluster.GetSet(status.member_index / kReplicaCount);
-  const auto replica_index = static_cast<uint8_t>(status.member_index % kReplicaCount);
-  set.MergeMembership(status.membership);
-  for (const HealStage stage : {HealStage::kRecords, HealStage::kBlobs}) {
-    for (const size_t peer_index : GetPeerServerIndexes(replica_index)) {
-      if (!co_await CallReplica(set, peer_index, HealBarrierRequest{stage, replica_index})) co_return false;
+constexpr size_t kStepBlobCount = 256;
+constexpr uint64_t kStepBytes = uint64_t{8} << 20U;
+// Beside the missing blobs, a rebuild needs this share of the capacity for the writes of clients.
+constexpr uint64_t kHeadroomDivisor = 16;
+
+// The stores that a member has set aside.
+class OldStores {
+ public:
+  OldStores(Scheduler& scheduler, Network& network, Disk& disk, const NodeOptions& options, Server& server)
+      : scheduler_(scheduler),
+        disk_(disk),
+        timing_(options.timing),
+        server_(server),
+        cluster_(scheduler, network, options.cluster_map, options.timing) {}
+
+  Task<> WaitUntilRedundant() {
+    TaskScope import;
+    import.Spawn(ImportLastCopies());
+    TaskScope own_barrier;
+    TaskScope peer_barriers;
+    for (TimePoint vote_time = kNoDeadline; !are_blobs_redundant_;) {
+      const ServerStatus status = server_.GetStatus();
+      if (status.state == ReplicaState::kVoting && status.lost_key_count == 0) {
+        if (status.audit_count == 0) co_return;
+        vote_time = std::min(vote_time, scheduler_.GetTime());
+        // Under overwrites some file always awaits an audit.
+        if (scheduler_.GetTime() - vote_time > timing_.max_backlog_age && !HasLongLackedBlobs(status) &&
+            own_barrier.IsEmpty())
+          own_barrier.Spawn(PassOwnBarrier());
+      }
+      const bool needs_space =
+          status.space.available_bytes <= status.audit_bytes + status.capacity_bytes / kHeadroomDivisor;
+      if (needs_space && peer_barriers.IsEmpty()) peer_barriers.Spawn(PassPeerBarriers());
+      co_await scheduler_.Sleep(timing_.digest_interval);
     }
   }
-  co_return true;
-}
+
+ private:
+  // Returns the set, and this server's replica index.
+  std::pair<ReplicaSet&, uint8_t> LocateReplica() {
+    const ServerStatus status = server_.GetStatus();
+    ReplicaSet& set = cluster_.GetSet(status.member_index / kReplicaCount);
+    set.MergeMembership(status.membership);
+    return {set, status.member_index % kReplicaCount};
+  }
+
+  Task<> PassOwnBarrier() {
+    const auto [set, replica_index] = LocateReplica();
+    if (co_await CallReplica(set, replica_index, HealBarrierRequest{HealStage::kBlobs}))
+      are_blobs_redundant_ = true;
+  }
+
+  // The records come first, because a peer misses only the blobs of the records that it holds.
+  Task<> PassPeerBarriers() {
+    const auto [set, replica_index] = LocateReplica();
+    for (const HealStage stage : {HealStage::kRecords, HealStage::kBlobs}) {
+      for (const size_t peer_index : GetPeerServerIndexes(replica_index)) {
+        if (co_await CallReplica(set, peer_index, HealBarrierRequest{stage, replica_index})) continue;
+        co_await scheduler_.Sleep(timing_.server_settle_delay);
+        co_return;
+      }
+    }
+    are_blobs_redundant_ = true;
+  }
+
+  bool HasLongLackedBlobs(const ServerStatus& status) const {
+    return status.missing_blob_age_nanoseconds.value_or(INT64_MAX) > timing_.max_backlog_age.count();
+  }
+
+  // Otherwise the copy from that peer is faster, because it skips the garbage.
+  Task<bool> HasCompletePeer() {
+    const auto [set, replica_index] = LocateReplica();
+    for (const size_t peer_index : GetPeerServerIndexes(replica_index)) {
+      const Outcome<ServerStatus> status = co_await CallReplica(set, peer_index, StatusRequest{},
+                                                                scheduler_.GetTime() + timing_.round_timeout);
+      if (status && status->state == ReplicaState::kVoting && !HasLongLackedBlobs(*status)) co_return true;
+    }
+    co_return false;
+  }
+
+  // Ends after a whole pass with all records, since a further one would find nothing.
+  Task<> ImportLastCopies() {
+    co_await scheduler_.SwitchPriority(TaskPriority::kRepair);
+    for (std::optional<uint64_t> passed_lost_key_count; passed_lost_key_count != 0;) {
+      co_await scheduler_.Sleep(timing_.server_settle_delay);
+      const ServerStatus status = server_.GetStatus();
+      if (status.state != ReplicaState::kVoting || status.lost_key_count == passed_lost_key_count ||
+          !HasLongLackedBlobs(status) || co_await HasCompletePeer())
+        continue;
+      if (co_await ImportSegments()) passed_lost_key_count = status.lost_key_count;
+    }
+  }
+
+  Task<Result<>> ImportSegments() {
+    CO_ASSIGN_OR_RETURN(const std::vector<std::string> paths, co_await disk_.ListSetAsideSegments());
+    spdlog::warn("no peer has every blob; searching the {} segments that were set aside", paths.size());
+    for (const std::string& path : paths) {
+      CO_ASSIGN_OR_RETURN(const std::string segment, co_await disk_.ReadSetAsideSegment(path));
+      for (uint64_t offset = 0; offset < segment.size();) {
+        std::vector<StoredBlob> blobs;
+        for (const uint64_t end = std::min(offset + kStepBytes, segment.size());
+             offset < end && blobs.size() < kStepBlobCount;)
+          std::ranges::move(ListUnverifiedBlobs(segment, offset), std::back_inserter(blobs));
+        while (server_.GetStore().GetSpaceLevel() == SpaceLevel::kExhausted)
+          co_await scheduler_.Sleep(timing_.digest_interval);
+        co_await ImportBlobs(segment, std::move(blobs));
+        co_await scheduler_.YieldIfStepOver();
+      }
+    }
+    co_return {};
+  }
+
+  Task<> ImportBlobs(std::string_view segment, std::vector<StoredBlob> candidates) {
+    std::erase_if(candidates, [](const StoredBlob& blob) {
+      return !IsValidBlobKey(blob.key) || GetBlobId(blob.key).size != blob.location.size;
+    });
+    std::vector<std::string> keys(candidates.size());
+    std::ranges::transform(candidates, keys.begin(), &StoredBlob::key);
+    WindowInstaller installer = server_.MakeWindowInstaller();
+    std::vector<uint32_t> indexes;
+    std::vector<BlobBytes> blobs;
+    for (const uint32_t index : co_await installer.SelectBlobs(keys, /*filter=*/{})) {
+      std::optional<BlobBytes> bytes = ExtractBlob(segment, candidates[index]);
+      if (!bytes) continue;
+      CountBranch("blob imported from a store that was set aside");
+      indexes.push_back(index);
+      blobs.push_back(std::move(*bytes));
+    }
+    co_await installer.StoreBlobs(indexes, std::move(blobs));
+    co_await server_.GetStore().WaitUntilDurable(server_.GetStore().GetPosition());
+  }
+
+  Scheduler& scheduler_;
+  Disk& disk_;
+  const Timing& timing_;
+  Server& server_;
+  ClusterClient cluster_;
+  bool are_blobs_redundant_ = false;
+};
 
 }  // namespace
 
@@ -39,12 +165,12 @@ Task<Result<>> SalvageStore(Disk& disk, const NodeOptions& options) {
 
 Task<> DeleteOldStoresWhenRedundant(Scheduler& scheduler, Network& network, Disk& disk,
                                     const NodeOptions& options, Server& server) {
-  while (true) {
-    const ServerStatus status = server.GetStatus();
-    if (status.state == ReplicaState::kVoting && status.audit_count == 0 && status.lost_key_count == 0) break;
-    if (status.is_full && co_await DoPeersHaveAllBlobs(scheduler, network, options, status)) break;
-    co_await scheduler.Sleep(options.timing.server_settle_delay);
-  }
+  if (const Result<std::vector<std::string>> labels = co_await disk.ReadOwnerLabels();
+      labels && labels->size() == 1)
+    co_return;
+  co_await OldStores(scheduler, network, disk, options, server).WaitUntilRedundant();
+  // The copied blobs must outlast a power cut.
+  co_await server.GetStore().WaitUntilDurable(server.GetStore().GetPosition());
   if (const Result<> result = co_await DeleteSetAsideStores(disk); !result) {
     spdlog::warn("cannot delete the store that was set aside: {}", FormatError(result.error()));
   }

@@ -9,8 +9,9 @@ namespace mendfs {
 // Replaces the index of the closed store with its readable rows. Fails with EUCLEAN if that cannot help.
 Task<Result<>> SalvageStore(Disk& disk, const NodeOptions& options);
 
-// A store that was set aside may hold the last or the second copy of a blob. It is deleted once `server` has
-// every blob again or, if the space is needed for that, once both peers have.
+// A store that was set aside may hold the last or the second copy of a blob. `server` takes its missing blobs
+// from there while no peer has all. It is deleted once `server` has every blob again or, if the space is
+// needed for that, once both peers have.
 Task<> DeleteOldStoresWhenRedundant(Scheduler& scheduler, Network& network, Disk& disk,
                                     const NodeOptions& options, Server& server);
 

@@ -42,6 +42,9 @@ class DamageDetectingIndex final : public Index {
 
   bool IsBacklogged() override { return index_->IsBacklogged(); }
   uint64_t GetDiskBytes() override { return index_->GetDiskBytes(); }
+  uint64_t GetCompactionBytes(uint64_t disk_bytes) const override {
+    return index_->GetCompactionBytes(disk_bytes);
+  }
   Result<> CheckFiles() override { return index_->CheckFiles(); }
   bool TakeBackgroundFailure() override { return index_->TakeBackgroundFailure(); }
 

@@ -101,6 +101,8 @@ class Index {
   // Whether Commit should wait for the index's own compaction.
   virtual bool IsBacklogged() = 0;
   virtual uint64_t GetDiskBytes() = 0;
+  // The free space that the index's own compaction needs at this size. Never blocks.
+  virtual uint64_t GetCompactionBytes(uint64_t disk_bytes) const { return disk_bytes / 8; }
   // Fails with EUCLEAN if a file of the index is missing.
   virtual Result<> CheckFiles() = 0;
   // Whether a scan or compaction that the index runs by itself has failed since the last call. Never blocks.
@@ -129,6 +131,8 @@ class Volume {
   virtual Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>& encode) = 0;
 
   virtual Result<IdentifiedFile> ReadWatermark() = 0;
+  // False from the mount of the file system until the file is read, and after its eviction from the cache.
+  virtual bool IsWatermarkCached() = 0;
   // Overwrites or creates the file with encode(its identity), and maps it until the next call or the volume's
   // destruction.
   virtual Result<> OpenWatermark(const std::function<std::string(FileIdentity)>& encode) = 0;
@@ -139,7 +143,7 @@ class Volume {
   virtual Result<> SyncWatermark() = 0;
   // The deletion need not be durable.
   virtual Result<> DeleteWatermark() = 0;
-  // Changes whenever the machine starts or the file system is mounted, and may change at other times.
+  // Changes whenever the machine starts.
   virtual Result<uint64_t> ReadBootId() = 0;
 
   // In ascending order.
@@ -187,6 +191,10 @@ class Disk {
   // See SetStoreAside and DeleteSetAsideStores.
   virtual Task<Result<>> SetVolumeAside() = 0;
   virtual Task<Result<>> DeleteSetAsideVolumes() = 0;
+  // The paths of the segments of the volumes that were set aside.
+  virtual Task<Result<std::vector<std::string>>> ListSetAsideSegments() = 0;
+  // Returns the whole file, with zeros for its unreadable blocks.
+  virtual Task<Result<std::string>> ReadSetAsideSegment(std::string path) = 0;
   // Like SetVolumeAside, to a location that no method reads or deletes. Returns that location.
   virtual Task<Result<std::string>> QuarantineVolume() = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <limits>
 
 namespace mendfs {
@@ -82,6 +83,13 @@ Result<std::vector<LogRecord>> ParseRecords(std::string_view records) {
   return parsed;
 }
 
+void AddToParity(std::string_view sectors, Sector& parity) {
+  Sector sum = parity;  // It cannot alias `sectors`, so the compiler vectorizes the loop.
+  for (; !sectors.empty(); sectors.remove_prefix(kSectorBytes))
+    std::transform(sum.begin(), sum.end(), sectors.begin(), sum.begin(), std::bit_xor<char>());
+  parity = sum;
+}
+
 LogCursor LogCursor::GetSuccessor(const BatchHeader& header) const {
   if (header.ends_segment != 0) return {position + 1, segment + kSegmentNumberStep, 0};
   return {position + 1, segment, offset + header.GetBatchSize()};
@@ -111,7 +119,8 @@ BatchHeader Batch::GetHeader() const {
   return {.position = cursor_.position,
           .blob_bytes = static_cast<uint32_t>(blob_bytes_),
           .record_bytes = static_cast<uint32_t>(records_.size()),
-          .ends_segment = ends_segment_ ? 1U : 0U};
+          .ends_segment = ends_segment_ ? 1U : 0U,
+          .has_parity = cursor_.position != 0 && !IsEmpty() ? 1U : 0U};
 }
 
 const BlobBytes* Batch::FindBlob(const BlobLocation& location) const {
@@ -130,6 +139,11 @@ std::string_view Batch::Encode(uint64_t store_id, AlignedBuffer& buffer) const {
   output = std::ranges::copy(records_, output).out;
   // Recovery takes a sector of zeros for an unwritten one.
   std::fill(output, bytes.data() + bytes.size(), '\xff');
+  if (header.has_parity != 0) {
+    Sector parity{};
+    AddToParity({bytes.data(), bytes.size() - kSectorBytes}, parity);
+    std::ranges::copy(parity, bytes.last(kSectorBytes).begin());
+  }
   return {bytes.data(), bytes.size()};
 }
 

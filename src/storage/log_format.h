@@ -1,6 +1,7 @@
 // The encoding of batches, records and blobs in a segment. See docs/disk-format.md.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -83,11 +84,23 @@ struct BatchHeader {
   uint64_t records_checksum = 0;
   uint32_t blob_bytes = 0;
   uint32_t record_bytes = 0;
-  uint64_t ends_segment = 0;  // 1 if the log continues in the next log segment.
+  uint32_t ends_segment = 0;  // 1 if the log continues in the next log segment.
+  uint32_t has_parity = 0;    // 1 if the padding ends with the XOR of all other sectors of the batch.
 
   uint64_t GetRecordsOffset() const { return sizeof(BatchHeader) + blob_bytes; }
-  uint64_t GetBatchSize() const { return RoundUpToBlock(GetRecordsOffset() + record_bytes); }
+  uint64_t GetBatchSize() const {
+    return RoundUpToBlock(GetRecordsOffset() + record_bytes + has_parity * kSectorBytes);
+  }
 };
+
+using Sector = std::array<char, kSectorBytes>;
+// XORs each sector of `sectors` into `parity`.
+void AddToParity(std::string_view sectors, Sector& parity);
+
+// REQUIRES: `bytes` is not empty.
+inline bool IsAllZeros(std::string_view bytes) {
+  return bytes.front() == 0 && bytes.starts_with(bytes.substr(1));
+}
 
 // Where a batch starts.
 struct LogCursor {

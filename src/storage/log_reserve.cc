@@ -75,6 +75,12 @@ LogSpace LogReserve::GetLevel() const {
   return spendable_bytes < GetTargetBytes() / 2 ? LogSpace::kLow : LogSpace::kAmple;
 }
 
+bool LogReserve::HasSpace(uint64_t byte_count) const {
+  byte_count += GetMarginBytes();
+  return GetUnwrittenBytes(core_.log.GetCurrentSegment()) >= byte_count &&
+         GetSpendableBytes() >= byte_count + GetTargetBytes() / 2;
+}
+
 void LogReserve::EndSegmentIfUsedUp() {
   const SegmentNumber number = core_.log.GetCurrentSegment();
   if (GetUnwrittenBytes(number) > GetMarginBytes() || FindLastSegment() == number) return;

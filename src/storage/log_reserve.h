@@ -28,6 +28,8 @@ class LogReserve {
   // These two are for a disk without free blocks, where the log cannot pass the end of an allocation.
   void EndSegmentIfUsedUp();
   LogSpace GetLevel() const;
+  // See Store::FitsInLogAllocation.
+  bool HasSpace(uint64_t byte_count) const;
 
  private:
   uint64_t GetMarginBytes() const { return GetSegmentMarginBytes(core_.superblock); }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/test_hooks.h"
+#include "storage/batch_parity.h"
 #include "storage/checkpoint.h"
 #include "storage/segment_reader.h"
 
@@ -49,9 +50,6 @@ Result<> OpenOrCreateStore(Volume& volume, const StoreOptions& options, std::opt
   ASSIGN_OR_RETURN(store.index, ReadOrDetectDamage(volume, open_index));
   return {};
 }
-
-// REQUIRES: `bytes` is not empty.
-bool IsAllZeros(std::string_view bytes) { return bytes.front() == 0 && bytes.starts_with(bytes.substr(1)); }
 
 // The log is written over zeros, and sectors are atomic. A torn write therefore damages a range only by
 // leaving one of its sectors zero or beyond the end of the file.
@@ -101,7 +99,8 @@ class LogReplayer {
     if (last_ && !is_last_synced && last_->cursor.position > store_.watermark.GetPosition())
       RETURN_IF_ERROR(SyncOrDiscardLastBatch());
     RETURN_IF_ERROR(ApplyLastBatch());
-    RETURN_IF_ERROR(store_.watermark.Reopen(store_.cursor.position - 1, !discarded_blocks_.empty()));
+    RETURN_IF_ERROR(store_.watermark.Reopen(store_.cursor.position - 1,
+                                            has_restored_sector_ || !discarded_blocks_.empty()));
     RETURN_IF_ERROR(ZeroDiscardedBlocks());
     // An empty batch proves that the batch before it is not torn.
     Batch seal(store_.cursor);
@@ -158,6 +157,7 @@ class LogReplayer {
       if (!std::ranges::binary_search(files_, cursor.segment)) {
         return MakeError(EUCLEAN, "log segment {} is missing", cursor.segment);
       }
+      if (!IsReadable(cursor)) RETURN_IF_ERROR(RestoreBatch(cursor));
       SegmentReader& reader = GetReader(cursor.segment);
       const Result<BatchHeader> header = reader.ReadHeader(cursor.offset);
       if (HasErrorCode(header, EUCLEAN)) {
@@ -178,6 +178,27 @@ class LogReplayer {
       RETURN_IF_ERROR(ApplyLastBatch());
       last_ = {cursor, *header, std::string(*records)};
     }
+  }
+
+  bool IsReadable(const LogCursor& cursor) {
+    SegmentReader& reader = GetReader(cursor.segment);
+    const Result<BatchHeader> header = reader.ReadHeader(cursor.offset);
+    return header && reader.ReadRecords(cursor.offset, *header);
+  }
+
+  // Above the watermark, a batch with one sector of zeros may be torn, or acknowledged and then damaged.
+  Result<> RestoreBatch(const LogCursor& cursor) {
+    if (cursor.position <= store_.watermark.GetPosition()) return {};
+    ASSIGN_OR_RETURN(
+        const std::optional<RestoredBlock> block,
+        RestoreZeroedSector(GetReader(cursor.segment), store_.superblock.store_id, cursor.offset));
+    if (!block) return {};
+    CountBranch("recovery restores a sector from its parity");
+    has_restored_sector_ = true;
+    reader_.reset();
+    ASSIGN_OR_RETURN(const auto file, volume_.OpenSegment(cursor.segment, store_.superblock.segment_bytes));
+    RETURN_IF_ERROR(WriteBlock(*file, block->offset, block->bytes));
+    return file->Sync();
   }
 
   // Fails with EUCLEAN unless a torn write explains the damage to this range of the batch at the cursor.
@@ -235,6 +256,7 @@ class LogReplayer {
   }
 
   Result<> SyncOrDiscardLastBatch() {
+    RETURN_IF_ERROR(RestoreBatch(last_->cursor));
     SegmentReader& reader = GetReader(last_->cursor.segment);
     ASSIGN_OR_RETURN(const std::vector<LogRecord> records, ParseRecords(last_->records));
     std::vector<StoredBlob> blobs;
@@ -292,6 +314,7 @@ class LogReplayer {
   RecoveredStore& store_;
   const std::vector<SegmentNumber>& files_;
   bool discards_corrupt_tail_;
+  bool has_restored_sector_ = false;
   std::optional<SegmentReader> reader_;
   std::optional<UnappliedBatch> last_;
   // By segment, the offsets of the blocks after the end of the log that may not be zero.

@@ -63,6 +63,16 @@ void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>
   }
 }
 
+Result<BlobBytes> DecodeBlob(const StoredBlob& blob, std::string_view stored) {
+  Result<size_t> result;
+  ChunkChecksums checksums;
+  Buffer bytes = Buffer::Create(blob.location.size, [&](char* output) {
+    result = DecodeBlobChunks(blob.key, 0, stored, output, &checksums);
+  });
+  RETURN_IF_ERROR(result);
+  return BlobBytes(ComputeBlobKeyChecksum(blob.key), 0, std::move(bytes), std::move(checksums));
+}
+
 uint64_t SegmentReader::GetWindowBytes() const {
   return std::min(kMaxWindowBytes, superblock_.segment_bytes);
 }
@@ -148,13 +158,7 @@ Result<> SegmentReader::VerifyBlob(const StoredBlob& blob) {
 
 Result<BlobBytes> SegmentReader::ReadBlob(const StoredBlob& blob) {
   ASSIGN_OR_RETURN(const std::string_view stored, ReadStoredChunks(blob.location));
-  Result<size_t> result;
-  ChunkChecksums checksums;
-  Buffer bytes = Buffer::Create(blob.location.size, [&](char* output) {
-    result = DecodeBlobChunks(blob.key, 0, stored, output, &checksums);
-  });
-  RETURN_IF_ERROR(result);
-  return BlobBytes(ComputeBlobKeyChecksum(blob.key), 0, std::move(bytes), std::move(checksums));
+  return DecodeBlob(blob, stored);
 }
 
 Result<SegmentReader::BlobPage> SegmentReader::ListBlobs(uint64_t offset, uint64_t end) {

@@ -26,6 +26,9 @@ struct StoredBlob {
 // Appends the blobs that `records` add.
 void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>& blobs);
 
+// Verifies `stored`, the whole blob with its checksums, and copies the data.
+Result<BlobBytes> DecodeBlob(const StoredBlob& blob, std::string_view stored);
+
 // Reads one segment through a window, bypassing the page cache. A returned view lasts until the next call.
 // Damage fails with EUCLEAN.
 class SegmentReader {

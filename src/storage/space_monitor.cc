@@ -110,9 +110,8 @@ uint64_t SpaceMonitor::GetFreeBytes() const {
 }
 
 uint64_t SpaceMonitor::GetReserveBytes() const {
-  // The index needs temporary space for its own compaction.
   const uint64_t segment_reserve = kReservedSegmentCount * core_.superblock.segment_bytes;
-  return std::max(GetCapacityBytes() / 100, segment_reserve) + index_bytes_ / 8;
+  return std::max(GetCapacityBytes() / 100, segment_reserve) + core_.index.GetCompactionBytes(index_bytes_);
 }
 
 uint8_t SpaceMonitor::GetFreeReservePercent() const {

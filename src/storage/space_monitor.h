@@ -33,6 +33,7 @@ class SpaceMonitor {
   // REQUIRES: that work waits only for the disk.
   Task<> PauseLogWhenRunningOut();
   LogSpace GetLogSpace() const { return HasFreeBlocks() ? LogSpace::kAmple : log_reserve_.GetLevel(); }
+  bool FitsInLogAllocation(uint64_t byte_count) const { return log_reserve_.HasSpace(byte_count); }
   // Returns the space of a dropped segment. Another program would take it from a file system that is full.
   Task<Result<>> ReleaseSegment(SegmentNumber number, uint64_t size) {
     return log_reserve_.ReleaseSegment(number, size, /*keeps_blocks=*/!HasFreeBlocks());

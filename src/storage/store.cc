@@ -145,6 +145,7 @@ class LogStore final : public Store {
   Duration GetReadStall() const override { return core_.tables.GetReadStall(); }
   Task<> SealLog() override { return core_.log.SealTail(); }
   bool IsLogComplete() const override { return core_.recovered.watermark.IsLogComplete(); }
+  bool WasDiskDetached() const override { return core_.recovered.watermark.WasDiskDetached(); }
   void DeclareLogComplete() override { core_.failure.Check(core_.recovered.watermark.DeclareLogComplete()); }
 
   BackgroundBudget& GetBackgroundBudget() override { return core_.budget; }
@@ -152,6 +153,9 @@ class LogStore final : public Store {
   SpaceLevel GetSpaceLevel() const override { return space_.GetLevel(); }
   uint8_t GetFreeReservePercent() const override { return space_.GetFreeReservePercent(); }
   LogSpace GetLogSpace() const override { return space_.GetLogSpace(); }
+  bool FitsInLogAllocation(uint64_t byte_count) const override {
+    return space_.FitsInLogAllocation(byte_count);
+  }
   StoreSpace GetSpace() const override { return space_.GetSpace(); }
   StoreStatistics GetStatistics() const override {
     return {.capacity_bytes = space_.GetCapacityBytes(),

@@ -230,6 +230,9 @@ class Store {
   // False if a recovery may have taken a durable batch for a torn write, as after a power cut. It then stays
   // false, across restarts, until DeclareLogComplete.
   virtual bool IsLogComplete() const = 0;
+  // The log is incomplete because the disk was detached without a shutdown of the store or a reboot. Such a
+  // disk may have lost any number of durable batches.
+  virtual bool WasDiskDetached() const = 0;
   virtual void DeclareLogComplete() = 0;
 
   virtual BackgroundBudget& GetBackgroundBudget() = 0;
@@ -238,6 +241,8 @@ class Store {
   // 100 at SpaceLevel::kAvailable, and below 50 at kExhausted. 0 only from LogSpace::kLow on.
   virtual uint8_t GetFreeReservePercent() const = 0;
   virtual LogSpace GetLogSpace() const = 0;
+  // Whether the log can take `byte_count` bytes without a free block, and stays at LogSpace::kAmple.
+  virtual bool FitsInLogAllocation(uint64_t byte_count) const = 0;
   virtual StoreSpace GetSpace() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
 };

@@ -34,12 +34,13 @@ std::optional<T> TakeSection(std::string_view& bytes, uint64_t store_id) {
 
 Result<> Watermark::Create(Volume& volume, uint64_t store_id) {
   Watermark watermark(volume, store_id);
-  watermark.content_.is_log_complete = 1;
+  watermark.content_.log_state = LogState::kComplete;
   return watermark.Save();
 }
 
 Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, bool adopts_copy) {
   Watermark watermark(volume, store_id);
+  watermark.was_cached_ = volume.IsWatermarkCached();
   const Result<IdentifiedFile> file = volume.ReadWatermark();
   if (!file && (IsDamage(file.error()) || HasDeviceError(file))) return watermark;
   RETURN_IF_ERROR(file);
@@ -57,10 +58,14 @@ Result<> Watermark::Reopen(LogPosition last_position, bool has_torn_batch) {
   // A file system can lose its cache without a reboot. The log then shows that the watermark is stale.
   const bool matches_log =
       !has_torn_batch && (last_position == content_.position || last_position == content_.position + 1);
-  const bool is_log_complete = IsLogComplete() && is_boot_valid && matches_log;
+  // A disk that was unplugged or rolled back under a running kernel has been mounted again. The mount's id
+  // cannot show that, because a service manager gives each start its own mount namespace.
+  const bool was_detached = WasDiskDetached() || (content_.boot_id == boot_id && !was_cached_);
+  const bool is_log_complete = IsLogComplete() && is_boot_valid && matches_log && !was_detached;
   CountBranch(is_log_complete ? "recovery proves the log complete"
                               : "recovery cannot prove the log complete");
-  content_ = {last_position, boot_id, is_log_complete ? 1U : 0U};
+  content_ = {last_position, boot_id, is_log_complete ? LogState::kComplete : LogState::kIncomplete};
+  if (was_detached) content_.log_state = LogState::kDetached;
   Result<> saved = Save();
   return HasErrorCode(saved, ENOSPC) ? DeleteFile() : saved;
 }
@@ -71,7 +76,7 @@ Result<> Watermark::Advance(LogPosition position) {
 }
 
 Result<> Watermark::DeclareLogComplete() {
-  content_.is_log_complete = 1;
+  content_.log_state = LogState::kComplete;
   return Update();
 }
 

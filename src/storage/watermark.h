@@ -25,7 +25,9 @@ class Watermark {
 
   LogPosition GetPosition() const { return content_.position; }
   // See Store::IsLogComplete.
-  bool IsLogComplete() const { return content_.is_log_complete != 0; }
+  bool IsLogComplete() const { return content_.log_state == LogState::kComplete; }
+  // See Store::WasDiskDetached.
+  bool WasDiskDetached() const { return content_.log_state == LogState::kDetached; }
 
   // These three delete a file that they cannot write. REQUIRES: Reopen has succeeded.
   Result<> Advance(LogPosition position);
@@ -36,10 +38,12 @@ class Watermark {
  private:
   static constexpr uint64_t kAnyBootId = 0;
 
+  enum class LogState : uint64_t { kIncomplete, kComplete, kDetached };  // NOLINT(performance-enum-size)
+
   struct Content {
     LogPosition position = 0;
     uint64_t boot_id = kAnyBootId;
-    uint64_t is_log_complete = 0;
+    LogState log_state = LogState::kIncomplete;
   };
 
   Watermark(Volume& volume, uint64_t store_id) : volume_(&volume), store_id_(store_id) {}
@@ -51,6 +55,7 @@ class Watermark {
   uint64_t store_id_ = 0;
   Content content_;
   bool has_file_ = false;
+  bool was_cached_ = false;
 };
 
 }  // namespace mendfs

@@ -43,7 +43,8 @@ def list_batches(directory):
         while any(header := content[offset:offset + 40]):
             size = sum(struct.unpack_from("<II", header, 24))
             batches.append((path, offset, size))
-            offset += -(-(len(header) + size) // 4096) * 4096
+            has_parity = header[36]
+            offset += -(-(len(header) + size + 512 * has_parity) // 4096) * 4096
     return batches
 
 

@@ -10,8 +10,9 @@ from itertools import count
 
 import pytest
 
-from local_cluster import get_error_code, parse_report, run_mendfs, wait_until
+from local_cluster import get_error_code, parse_report, run_command, run_mendfs, wait_until
 from loop_disks import MEBIBYTE, format_on_loop_disks, keep_disks_full, replace_disk, unmount_disks_at_exit
+from store_files import read_server_log, write_zeros
 
 CONTENT = os.urandom(MEBIBYTE)
 
@@ -162,3 +163,49 @@ def test_fallocate_beyond_the_free_space_changes_nothing(start_on_disks):
         assert (path.stat().st_size, path.stat().st_ctime_ns) == (status.st_size, status.st_ctime_ns)
         os.posix_fallocate(file.fileno(), 0, 32 * MEBIBYTE)
     assert path.stat().st_size == 32 * MEBIBYTE
+
+
+def test_store_that_was_set_aside_leaves_space_for_the_rebuild(start_on_disks):
+    cluster = start_on_disks(256, 256, 256)
+    for index in range(140):
+        (cluster.mounts[0] / f"frame{index}").write_bytes(CONTENT)
+    cluster.wait_for_heal()
+    cluster.terminate_server(2)
+    directory = cluster.get_server_directory(2)
+    write_zeros(directory / "mendfs-store/superblock", 0, 32)
+    cluster.control_server("start", 2)
+    wait_until(lambda: "voting" in read_server_log(cluster, 2).partition("is unusable")[2], "the vote")
+    wait_until(lambda: not (directory / "mendfs-set-aside").exists(), "the deletion of the old store")
+    cluster.wait_for_heal()
+    assert "the disk is full" not in read_server_log(cluster, 2)
+
+
+def test_server_with_a_detached_disk_waits_for_the_other_holder(start_on_disks):
+    def is_recorded_as_lagging():
+        log = read_server_log(cluster, 0).rpartition("listens on")[2]
+        return log.rfind("server 2 may miss changes") > log.rfind("server 2 has caught up")
+
+    cluster = start_on_disks(128, 128, 128)
+    frame, directory = cluster.mounts[0] / "frame", cluster.get_server_directory(0)
+    image, old_image = cluster.directory / "disk0.img", cluster.directory / "old.img"
+    frame.write_bytes(b"old")
+    cluster.wait_for_heal()
+    wait_until(lambda: not is_recorded_as_lagging(), "the end of the start")
+    cluster.terminate_server(2)
+    wait_until(is_recorded_as_lagging, "the record of the absence")
+    cluster.control_server("pause", 0)
+    run_command("fsfreeze", "--freeze", directory)
+    try:
+        run_command("cp", "--sparse=always", image, old_image)
+    finally:
+        run_command("fsfreeze", "--unfreeze", directory)
+    cluster.control_server("resume", 0)
+    frame.write_bytes(b"new")
+    cluster.control_server("kill", 0, 1)
+    run_command("umount", directory)
+    run_command("mount", "-o", "loop", old_image, directory)
+    cluster.control_server("start", 0, 2)
+    wait_until(lambda: "waiting for server 1" in read_server_log(cluster, 0), "the wait")
+    assert get_error_code(frame.read_bytes) != 0 and not is_voting(cluster, 0)
+    cluster.check_consistency()
+    assert frame.read_bytes() == b"new"

@@ -4,11 +4,13 @@ import filecmp
 import os
 import random
 import shutil
+import struct
 import subprocess
 
 import pytest
 
 from frames import find_damaged_frames, publish_frames
+from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, run_command, wait_until
 from operator_support import get_status, run_in_background, run_on_cluster, wait_for_states
 from store_files import flip_bit, get_store_path, read_server_log, write_zeros
@@ -160,3 +162,30 @@ def test_flipped_bit_in_the_superblock_beside_a_dead_disk(start_cluster):
     cluster.control_server("start", 0, 1, 2)
     cluster.wait_for_heal(60)
     assert find_damaged_frames(cluster.mounts[0], names) == []
+
+
+def test_manifest_with_an_unwritten_tail_keeps_the_store(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames(cluster.mounts[0], "frame", 10)
+    cluster.control_server("kill", 0)
+    with get_store_path(cluster, 0, "index/MANIFEST-*").open("ab") as manifest:
+        manifest.write(struct.pack("<IHB", 1, 1000, 1) + bytes(1000))  # The checksum, length and type.
+    cluster.check_consistency()
+    assert "is corrupt" not in read_server_log(cluster, 0)
+    assert find_damaged_frames(cluster.mounts[0], names) == []
+
+
+@expect_failure("an unusable store stops its set while the other current member is lost")
+@pytest.mark.unrecoverable
+@pytest.mark.parametrize("pattern", ["index/MANIFEST-*", "segments/*"])
+def test_flipped_bit_in_the_log_or_manifest_beside_a_dead_disk(start_cluster, pattern):
+    cluster = start_cluster(mount_count=1)
+    cluster.terminate_server(2)
+    publish_frames(cluster.mounts[0], "frame", 10)
+    cluster.control_server("kill", 1)
+    cluster.control_server("wipe", 1)
+    cluster.terminate_server(0)
+    flip_bit(get_store_path(cluster, 0, pattern), 17)
+    cluster.control_server("start", 0, 1, 2)
+    wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
+    check_promise(get_status(cluster)["servers"][0]["state"] == "voting", read_server_log(cluster, 0))

@@ -250,9 +250,12 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     return IdentifiedFile{image_.watermark, image_.watermark_identity};
   }
 
+  bool IsWatermarkCached() override { return !disk_.is_remounted_; }
+
   Result<> OpenWatermark(const std::function<std::string(FileIdentity)>& encode) override {
     SimulatedSegmentFile::CompleteSyncs(image_, std::exchange(job_syncs_, {}));
     disk_.has_opened_watermark_ = true;
+    disk_.is_remounted_ = false;
     image_.watermark = encode(image_.watermark_identity);
     return {};
   }
@@ -511,7 +514,9 @@ Task<Result<std::unique_ptr<Volume>>> SimulatedDisk::OpenVolume() {
 }
 
 Task<Result<std::vector<std::string>>> SimulatedDisk::ReadOwnerLabels() {
-  co_return std::vector{image_.owner_label};
+  std::vector<std::string> labels = set_aside_labels_;
+  labels.insert(labels.begin(), image_.owner_label);
+  co_return labels;
 }
 
 Task<Result<>> SimulatedDisk::WriteOwnerLabel(std::string label) {
@@ -521,10 +526,22 @@ Task<Result<>> SimulatedDisk::WriteOwnerLabel(std::string label) {
 
 Task<Result<>> SimulatedDisk::SetVolumeAside() {
   co_await WaitForLatency();
+  set_aside_labels_.push_back(image_.owner_label);
+  for (auto& [number, segment] : image_.segments) set_aside_segments_.push_back(std::move(segment.bytes));
   Wipe();
-  has_set_aside_volume_ = true;
   co_await WaitForLatency();
   co_return {};
+}
+
+Task<Result<std::vector<std::string>>> SimulatedDisk::ListSetAsideSegments() {
+  std::vector<std::string> paths(set_aside_segments_.size());
+  for (size_t index = 0; index < paths.size(); ++index) paths[index] = std::to_string(index);
+  co_return paths;
+}
+
+Task<Result<std::string>> SimulatedDisk::ReadSetAsideSegment(std::string path) {
+  co_await WaitForLatency();
+  co_return set_aside_segments_.at(std::stoul(path));
 }
 
 Task<Result<std::string>> SimulatedDisk::QuarantineVolume() {
@@ -536,7 +553,8 @@ Task<Result<std::string>> SimulatedDisk::QuarantineVolume() {
 
 Task<Result<>> SimulatedDisk::DeleteSetAsideVolumes() {
   co_await WaitForLatency();
-  has_set_aside_volume_ = false;
+  set_aside_labels_.clear();
+  set_aside_segments_.clear();
   co_return {};
 }
 

@@ -87,13 +87,15 @@ class SimulatedDisk final : public Disk {
     hang_mode_changed_.emplace(scheduler);
   }
 
-  // REQUIRES for these five: the store is destroyed.
+  // REQUIRES for these six: the store is destroyed.
   // Unsynced writes stay readable and stay unsynced.
   void CrashProcess() const;
   // Keeps, drops or tears the unsynced writes of each segment, by 512-byte sector, and starts a new boot.
   void CutPower();
   // Like CutPower, with the watermark as of its last sync.
   void CutPowerBeforeWriteback();
+  // Mounts the file system again in the same boot.
+  void Remount() { is_remounted_ = true; }
   void Wipe();
   void RestoreSnapshot(const Image& snapshot, RestoreMode mode);
 
@@ -117,7 +119,7 @@ class SimulatedDisk final : public Disk {
   void SetReadErrorCode(int code) { read_error_code_ = code; }
   // The next `read_count` reads and probes fail, as during the loss of a path. SIZE_MAX is a dead disk.
   void FailNextReads(size_t read_count) { failing_read_count_ = read_count; }
-  bool HasSetAsideVolume() const { return has_set_aside_volume_; }
+  bool HasSetAsideVolume() const { return !set_aside_labels_.empty(); }
   // Deletes a random segment, the index or the superblock.
   bool DeleteFile();
   void FailNextSync() { fails_next_sync_ = true; }
@@ -146,6 +148,8 @@ class SimulatedDisk final : public Disk {
   Task<Result<>> WriteOwnerLabel(std::string label) override;
   Task<Result<>> SetVolumeAside() override;
   Task<Result<>> DeleteSetAsideVolumes() override;
+  Task<Result<std::vector<std::string>>> ListSetAsideSegments() override;
+  Task<Result<std::string>> ReadSetAsideSegment(std::string path) override;
   Task<Result<std::string>> QuarantineVolume() override;
 
  private:
@@ -178,8 +182,10 @@ class SimulatedDisk final : public Disk {
   uint64_t job_count_ = 0;
   bool has_opened_watermark_ = false;   // In this boot.
   bool has_unexamined_damage_ = false;  // From ZeroLastBatch until the watermark is read.
+  bool is_remounted_ = false;           // Until the watermark is opened.
   bool is_open_ = false;
-  bool has_set_aside_volume_ = false;
+  std::vector<std::string> set_aside_labels_;
+  std::vector<std::string> set_aside_segments_;  // They take no space.
   int read_error_code_ = EIO;
   size_t failing_read_count_ = 0;
   bool is_filled_by_other_program_ = false;

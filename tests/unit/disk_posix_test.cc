@@ -157,6 +157,24 @@ TEST_F(DiskPosixTest, ScanOfLargeRowsEndsNearItsByteLimit) {
   EXPECT_EQ(real.loop.RunUntilComplete(real.store->Scan(Table::kRecords, {}, 1024)).size(), kRowCount);
 }
 
+TEST_F(DiskPosixTest, ReserveCoversACompactionOfTheWholeSmallIndex) {
+  RealStore real(directory);
+  real.options.capacity_bytes = 64U << 20U;
+  ASSERT_EQ(real.Reopen(), 0);
+  Random random(1);
+  std::string value(256U << 10U, '\0');
+  for (int index = 0; index < 32; ++index) {
+    for (char& byte : value) byte = static_cast<char>(random.DrawBelow(256));
+    real.store->Insert(Table::kRecords, std::to_string(index), value);
+    real.Sync();
+  }
+  while (real.store->GetSpace().data_bytes < 4U << 20U) {
+    real.store->StartSync();
+    real.Sync();
+  }
+  EXPECT_GT(real.store->GetSpace().reserve_bytes, real.store->GetSpace().data_bytes);
+}
+
 TEST_F(DiskPosixTest, SurvivesSigkill) {
   Random random(1);
   StoreModel model;

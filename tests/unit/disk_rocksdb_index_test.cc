@@ -90,5 +90,30 @@ TEST_F(RocksDbIndexTest, DamagedFirstBlockOfTheNextTableFileNeverReadsAsAbsence)
   EXPECT_TRUE(HasErrorCode(index->Get(kTable, "c"), EUCLEAN));
 }
 
+// The commit of "b" appends records that span three sectors, of which a power cut keeps any subset.
+TEST_F(RocksDbIndexTest, TornManifestOpensAtThePreviousCommit) {
+  const auto find_manifest = [&] {
+    std::string name;
+    std::ifstream(directory / "CURRENT") >> name;
+    return directory / name;
+  };
+  CommitRows({"a"});
+  for (unsigned lost_sectors = 1; lost_sectors < 8; ++lost_sectors) {
+    SCOPED_TRACE(lost_sectors);
+    const size_t synced_size = fs::file_size(find_manifest());
+    CommitRows({std::string(kSectorBytes, 'b')});
+    index.reset();
+    const size_t size = fs::file_size(find_manifest());
+    std::fstream manifest(find_manifest(), std::ios::in | std::ios::out);
+    for (size_t offset = synced_size; offset < size; ++offset) {
+      if ((lost_sectors >> (offset / kSectorBytes - synced_size / kSectorBytes)) % 2 != 0)
+        manifest.seekp(static_cast<std::streamoff>(offset)).put('\0');
+    }
+    manifest.close();
+    ASSERT_TRUE(Reopen());
+    EXPECT_EQ(index->Scan(kTable, {}, 10, ScanMode::kComplete).value().rows.size(), 1U);
+  }
+}
+
 }  // namespace
 }  // namespace mendfs

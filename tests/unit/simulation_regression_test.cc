@@ -140,11 +140,11 @@ TEST_F(SimulatedRegressionTest, RestartedServerWaitsForItsPeersOnlyAfterAPowerCu
     EXPECT_TRUE(co_await restart_and_ping());
     GetServer(0).Crash(CrashType::kPowerLoss);
     EXPECT_FALSE(co_await restart_and_ping());
+    KillAndUnblock(other_, {2});
+    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
     co_await Sleep(kTiming.operation_timeout);
     GetServer(0).Crash(CrashType::kProcess);
     EXPECT_TRUE(co_await restart_and_ping());
-    KillAndUnblock(other_, {2});
-    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
   };
   ExpectCorrectRun(scenario());
 }

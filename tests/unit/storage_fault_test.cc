@@ -16,9 +16,8 @@ class StorageFaultTest : public ::testing::Test, public SimulatedStore {
 
   void SetUp() override { ASSERT_EQ(Reopen(), 0); }
 
-  // Returns the number of blobs that fit.
-  int FillDisk() {
-    int blob_count = 0;
+  // Returns the number of blobs that fit, with the `blob_count` of an earlier call.
+  int FillDisk(int blob_count = 0) {
     for (; store->GetSpaceLevel() == SpaceLevel::kAvailable; ++blob_count) {
       PutDurableBlob(std::to_string(blob_count), MakeBytes(blob_count, 8000));
     }
@@ -96,7 +95,27 @@ TEST_F(StorageFaultTest, RotInBlobOfUnsealedLastBatchLosesOnlyThatBlob) {
   EXPECT_THAT(lost_blobs, ElementsAre("blob"));
 }
 
-TEST_F(StorageFaultTest, ZeroSectorInUnsealedLastBatchIsTornWriteAfterPowerCut) {
+TEST_F(StorageFaultTest, ZeroSectorInUnsealedLastBatchIsRestoredAfterPowerCut) {
+  store->Insert(Table::kRecords, "key", std::string(kBlockBytes, '\0') + "last bytes");
+  PutDurableBlob("blob", "first bytes" + std::string(kBlobChunkBytes, '\0') + std::string(kBlockBytes, 'b'));
+  const StoreModel expected = ReadContent();
+  CutPower();
+  const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
+  const std::string& bytes = snapshot.segments.at(0).bytes;
+  for (size_t offset = RoundDownToBlock(bytes.find("first bytes")); offset < bytes.size();
+       offset += kSectorBytes) {
+    SCOPED_TRACE(offset);
+    disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+    disk.GetImage().segments[0].bytes.replace(offset, kSectorBytes, kSectorBytes, '\0');
+    ASSERT_EQ(Reopen(), 0);
+    CutPower();
+    ASSERT_EQ(Reopen(), 0);
+    EXPECT_TRUE(ReadContent() == expected);
+    store.reset();
+  }
+}
+
+TEST_F(StorageFaultTest, TwoZeroSectorsInUnsealedLastBatchAreTornWriteAfterPowerCut) {
   store->Insert(Table::kRecords, "key", std::string(2 * kBlockBytes, 'r'));
   PutDurableBlob("blob", std::string(kBlobChunkBytes + kBlockBytes, 'b'));
   CutPower();
@@ -106,7 +125,7 @@ TEST_F(StorageFaultTest, ZeroSectorInUnsealedLastBatchIsTornWriteAfterPowerCut) 
        offset += kSectorBytes) {
     SCOPED_TRACE(offset);
     disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
-    disk.GetImage().segments[0].bytes.replace(offset, kSectorBytes, kSectorBytes, '\0');
+    disk.GetImage().segments[0].bytes.replace(offset, 2 * kSectorBytes, 2 * kSectorBytes, '\0');
     ASSERT_EQ(Reopen(), 0);
     ASSERT_EQ(Reopen(), 0) << "the other sectors of the torn batch must not remain";
     EXPECT_TRUE(ReadContent() == StoreModel());
@@ -266,7 +285,9 @@ TEST_F(StorageFaultTest, FailedSyncIsNeverAcknowledged) {
 TEST_F(StorageFaultTest, SpaceReturnsOnFullDisk) {
   disk.SetCapacity(4U << 20U);
   Sleep(2s);
-  const int blob_count = FillDisk();
+  int blob_count = FillDisk();
+  Sleep(2s);  // Compaction reclaims the parity and the padding of the batches.
+  blob_count = FillDisk(blob_count);
   EXPECT_GT(blob_count, 350);
   for (int index = 0; index < blob_count; index += 2) {
     store->EraseBlob(std::to_string(index));

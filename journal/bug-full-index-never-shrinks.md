@@ -1,0 +1,11 @@
+# A set that was full of small files could not be emptied
+
+**Found by** an independent model-run test of the storage layer: on disks of 200 MiB, 11,085 of 24,893 unlinks failed, and the stores reopened every 4 s.
+
+**Cause.** Each checkpoint spans all keys, so a compaction of level 0 rewrites the whole base level, of up to 512 MiB. The reserve had an eighth of the index for that.
+
+**Fix.** The reserve has the index's size, up to 1 GiB, or an eighth if that is more.
+
+**Test.** `ReserveCoversACompactionOfTheWholeSmallIndex`. A cluster test on disks of 96 MiB passed without the fix too, and was dropped; the original script needs two minutes.
+
+**Cost.** Up to 0.9 GiB of each disk's capacity. A small disk holds about half as much metadata.

@@ -1,0 +1,15 @@
+# A full disk and a dead peer made files unreadable
+
+**Found by** the promise check (full-disks.md), and repeated by an independent model-run test: reads of acknowledged files gave EROFS after 41 s, beside two voting servers.
+
+**Cause.** An append was on one replica, the dead one might have had it, and the full one refused the blobs of the rewrite that decides it.
+
+**Fix.** Those blobs go into the log that the full server has allocated ahead, if they fit in its current segment and leave the half that removals need.
+That also gives such a value two copies while the third replica rebuilds.
+
+**Test.** `FullMemberDecidesAppendsThatFitInItsLog`.
+
+**What remains.** Blobs beyond that allocation, which is 4 to 512 MiB: the key waits, or has one copy during a rebuild. No fixed allocation covers every burst, and unlinks use it up too while
+another program takes every freed block. All three have a `KnownIssue` test in `StoreLossTest`.
+
+**Cost.** Changes of attributes on such a disk get ENOSPC earlier.

@@ -1,0 +1,20 @@
+// The parity sector of a log batch, which tells one zeroed sector from a torn write by restoring it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "storage/segment_reader.h"
+
+namespace mendfs {
+
+struct RestoredBlock {
+  uint64_t offset = 0;  // In the segment.
+  std::string bytes;
+};
+
+// Blocks. Returns the block to write if the batch at `offset` is intact apart from one sector of zeros.
+Result<std::optional<RestoredBlock>> RestoreZeroedSector(SegmentReader& reader, uint64_t store_id,
+                                                         uint64_t offset);
+
+}  // namespace mendfs

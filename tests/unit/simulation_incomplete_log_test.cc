@@ -1,0 +1,146 @@
+// A server whose disk may have lost its last acknowledged writes.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "rpc/call.h"
+#include "unit/simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+class IncompleteLogTest : public ::testing::Test, public DirectedRun {
+ protected:
+  Task<> CreateFile() {
+    file_id_ = co_await MakeFile({kRootId, "frame"}, "old");
+    co_await Sleep(10s);
+  }
+
+  // The disk of server 0 loses the write, in a power cut or while it is detached.
+  Task<> WriteAndLoseBatch(CrashType crash_type) {
+    const SimulatedDisk::Image snapshot = GetServer(0).disk.TakeSnapshot();
+    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
+    GetServer(0).Crash(crash_type);
+    GetServer(0).disk.Remount();
+    GetServer(0).disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+    client_.Restart(CrashType::kPowerLoss);
+  }
+
+  Task<bool> IsVoting(size_t server_index) {
+    co_return (co_await CallReplica(client_.GetSession().cluster.GetSet(0), server_index, PingRequest{}))
+        .has_value();
+  }
+
+  Task<const RecordedOperation*> ReadFile() {
+    return Record(client_, {.type = OperationType::kRead, .file_id = file_id_, .length = 3});
+  }
+
+  FileId file_id_ = 0;
+};
+
+TEST_F(IncompleteLogTest, ServerWaitsForTheOnlyOtherHolderOfItsLastWrites) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await Sleep(5s);
+    co_await WriteAndLoseBatch(CrashType::kProcess);
+    GetServer(1).Crash(CrashType::kProcess);
+    for (const size_t index : {0, 2}) GetServer(index).Start();
+    co_await Sleep(30min);
+    EXPECT_EQ((co_await ReadFile())->error_code, EROFS);
+    GetServer(1).Start();
+    while (!co_await IsVoting(0)) co_await Sleep(10ms);
+    GetServer(1).Crash(CrashType::kProcess);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+    GetServer(1).Start();
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, ServerWaitsForPeersThatCannotReachEachOtherWithoutATimeout) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
+    cluster_.fabric.Block(client_.host, GetServer(2).host);
+    co_await WriteAndLoseBatch(CrashType::kPowerLoss);
+    cluster_.fabric.ResetConnections(client_.host);
+    cluster_.fabric.Unblock(client_.host, GetServer(2).host);
+    GetServer(0).Start();
+    co_await Sleep(5min);
+    EXPECT_FALSE(co_await IsVoting(0));
+    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, WaitEndsWhenTheHolderStartsWithAnEmptyDisk) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await Sleep(5s);
+    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
+    for (const size_t index : {0, 1}) GetServer(index).Crash(CrashType::kProcess);
+    GetServer(0).disk.Remount();
+    GetServer(1).disk.Wipe();
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    co_await Sleep(10s);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, PowerCutWithADeadServerEndsWithoutAnOperator) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    for (const size_t dead_index : {0, 1, 2}) {
+      co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
+      for (const size_t index : {1, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
+      co_await Sleep(10s);
+      GetServer(0).Crash(CrashType::kPowerLoss);
+      for (const size_t index : GetPeerServerIndexes(dead_index)) GetServer(index).Start();
+      co_await Sleep(5s);
+      EXPECT_EQ((co_await ReadFile())->bytes, "new");
+      GetServer(dead_index).Start();
+      co_await Sleep(20s);
+    }
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, KnownIssueWritesLostInAPowerCutAreNotDetectedWithoutTheOtherHolder) {
+  const auto run_scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await CreateFile();
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await WriteAndLoseBatch(CrashType::kPowerLoss);
+    GetServer(1).Crash(CrashType::kPowerLoss);
+    for (const size_t index : {0, 2}) GetServer(index).Start();
+    co_await Sleep(10s);
+    const std::string bytes = (co_await ReadFile())->bytes;
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(bytes, "old") << "stale read", "stale read");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
+// The stores of servers 0 and 2 equal those after a shutdown of all three without the write.
+TEST_F(IncompleteLogTest, KnownIssueRollbackToAShutdownIsNotDetectedWithoutTheOtherHolder) {
+  const auto run_scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await CreateFile();
+    for (const size_t index : {2, 0}) co_await GetServer(index).ShutDown();
+    const SimulatedDisk::Image snapshot = GetServer(0).disk.TakeSnapshot();
+    GetServer(0).Start();
+    co_await Sleep(5s);
+    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
+    for (const size_t index : {0, 1}) co_await GetServer(index).ShutDown();
+    GetServer(0).disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+    client_.Restart(CrashType::kPowerLoss);
+    for (const size_t index : {0, 2}) GetServer(index).Start();
+    co_await Sleep(10s);
+    const std::string bytes = (co_await ReadFile())->bytes;
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(bytes, "old") << "stale read", "stale read");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
+}  // namespace
+}  // namespace mendfs

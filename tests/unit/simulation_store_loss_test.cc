@@ -1,0 +1,225 @@
+// A member loses its store, a part of its index or its free space while its set lacks redundancy.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "admin/server_statuses.h"
+#include "base/task_group.h"
+#include "unit/simulation_fixture.h"
+
+namespace mendfs {
+namespace {
+
+constexpr uint64_t kMebibyte = 1U << 20U;
+
+// The operations are not recorded.
+class StoreLossTest : public ::testing::Test, public DirectedRun {
+ protected:
+  StoreLossTest()
+      : DirectedRun(
+            {.store = {.segment_bytes = kMebibyte, .memory_bytes = kMebibyte, .scrub_bytes_per_second = 0}}) {
+  }
+
+  void RunScenario(Task<> scenario) {
+    const auto run = [&]() -> Task<> {
+      EXPECT_TRUE(co_await WaitForHeal(session_));
+      co_await scenario;
+    };
+    ASSERT_TRUE(simulation_.Run(run(), 3h));
+  }
+
+  static Location GetLocation(std::string_view prefix, size_t index) {
+    return {kRootId, fmt::format("{}{}", prefix, index)};
+  }
+
+  Task<Result<Attributes>> Publish(Location location, size_t size) {
+    Buffer remainder = Buffer::Copy(std::string(size, 'x'));
+    const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
+      co_return std::exchange(remainder, {});
+    };
+    co_return co_await PublishFile(session_, {}, std::move(location), 0644, RenameMode::kReplace,
+                                   read_content);
+  }
+
+  Task<std::vector<FileId>> PublishFrames(std::string prefix, size_t frame_count, size_t size) {
+    std::vector<FileId> file_ids;
+    file_ids.reserve(frame_count);
+    for (size_t index = 0; index < frame_count; ++index)
+      file_ids.push_back((co_await Publish(GetLocation(prefix, index), size)).value().file_id);
+    co_return file_ids;
+  }
+
+  Task<size_t> CountUnreadableFiles(std::vector<FileId> file_ids) {
+    Session& session = cluster_.AddClient("reader").GetSession();
+    size_t unreadable_count = 0;
+    for (const FileId file_id : file_ids)
+      unreadable_count += (co_await Read(session, file_id, 0, kMebibyte)).has_value() ? 0 : 1;
+    co_return unreadable_count;
+  }
+
+  Task<> ExpectPublishesSucceed(Duration duration) {
+    size_t failure_count = 0;
+    for (const TimePoint end = client_.host.GetTime() + duration; client_.host.GetTime() < end;) {
+      failure_count += (co_await Publish({kRootId, "probe"}, 100)).has_value() ? 0 : 1;
+      co_await Sleep(20ms);
+    }
+    EXPECT_EQ(failure_count, 0);
+  }
+
+  Task<ServerStatus> GetStatus(size_t server_index) {
+    co_return (co_await GetServerStatuses(session_))[server_index].status.value_or(ServerStatus{});
+  }
+
+  Task<> WaitUntilVoting(size_t server_index) {
+    while ((co_await GetStatus(server_index)).state != ReplicaState::kVoting) co_await Sleep(20ms);
+  }
+
+  void RestartWithEmptyDisk(size_t server_index) {
+    GetServer(server_index).Crash(CrashType::kProcess);
+    GetServer(server_index).disk.Wipe();
+    GetServer(server_index).Start();
+  }
+
+  // Only server 2 stores these appends, which follow the loss of the free blocks of server 0 and of server 1.
+  Task<> AppendBesideFullMember(std::vector<FileId> file_ids, size_t size) {
+    for (const FileId file_id : file_ids)
+      EXPECT_TRUE(co_await SetAttributes(session_, {}, file_id, {.mode = 0600}));
+    co_await Sleep(20ms);
+    GetServer(0).disk.SetFilledByOtherProgram(true);
+    co_await Sleep(100ms);
+    GetServer(1).Crash(CrashType::kPowerLoss);
+    TaskGroup writes(client_.host);
+    for (const FileId file_id : file_ids)
+      writes.Spawn(Write(session_, {}, file_id, {}, Buffer::Copy(std::string(size, '+'))));
+    std::ignore = co_await writes.Join();
+  }
+
+  Session& session_ = client_.GetSession();
+};
+
+TEST_F(StoreLossTest, LastCopiesAreTakenFromTheStoreThatWasSetAside) {
+  const auto scenario = [&]() -> Task<> {
+    GetServer(2).Crash(CrashType::kProcess);
+    const std::vector<FileId> file_ids = co_await PublishFrames("frame", 40, kMebibyte);
+    co_await Sleep(5s);
+    HostLink& link = cluster_.fabric.GetLink(GetServer(0).host);
+    link.send_bytes_per_second = kMebibyte;
+    GetServer(2).Start();
+    co_await Sleep(5s);
+    RestartWithEmptyDisk(1);
+    co_await WaitUntilVoting(1);
+    GetServer(0).Crash(CrashType::kProcess);
+    EXPECT_LT((co_await GetStatus(1)).blob_count + (co_await GetStatus(2)).blob_count, file_ids.size());
+    GetServer(0).disk.GetImage().superblock.reset();
+    link = {};
+    GetServer(0).Start();
+    co_await Sleep(2min);
+    EXPECT_EQ(co_await CountUnreadableFiles(file_ids), 0);
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      EXPECT_EQ((co_await GetStatus(index)).blob_count, file_ids.size());
+    EXPECT_FALSE(GetServer(0).disk.HasSetAsideVolume());
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(StoreLossTest, SalvagedRecordsAreRestoredWhileAPeerCatchesUp) {
+  const auto scenario = [&]() -> Task<> {
+    const std::vector<FileId> file_ids = co_await PublishFrames("old", 300, 100);
+    co_await Sleep(10s);
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await PublishFrames("new", 3000, 100);
+    co_await Sleep(10s);
+    co_await GetServer(1).ShutDown();
+    const std::string index_key = static_cast<char>(Table::kRecords) + MakeInodeKey(file_ids[7]);
+    GetServer(1).disk.GetImage().index_damage.push_back({index_key, index_key});
+    for (const size_t index : {0, 1})
+      cluster_.fabric.GetLink(GetServer(index).host).send_bytes_per_second = 50'000;
+    for (const size_t index : {1, 2}) GetServer(index).Start();
+    co_await Sleep(8s);
+    const ServerStatus status = co_await GetStatus(1);
+    EXPECT_EQ(status.state, ReplicaState::kVoting);
+    EXPECT_GT(status.backlogs[2].key_count, 1000);
+    EXPECT_EQ(status.lost_key_count, 0);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(StoreLossTest, CatchUpFreesDeletedFilesBeforeItFillsTheDisk) {
+  constexpr size_t kFrameBytes = 64U << 10U;
+  constexpr size_t kFrameCount = 1400;
+  const auto scenario = [&]() -> Task<> {
+    for (SimulatedServer& server : cluster_.servers) server.disk.SetCapacity(128 * kMebibyte);
+    co_await PublishFrames("old", kFrameCount, kFrameBytes);
+    co_await Sleep(10s);
+    GetServer(2).Crash(CrashType::kProcess);
+    for (size_t index = 0; index < kFrameCount; ++index)
+      EXPECT_TRUE(co_await Unlink(session_, {}, GetLocation("old", index)));
+    co_await Sleep(1min);
+    co_await PublishFrames("new", kFrameCount, kFrameBytes);
+    GetServer(2).Start();
+    co_await ExpectPublishesSucceed(20s);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(StoreLossTest, CopiesOfARebuildDoNotCountAsNewData) {
+  const auto scenario = [&]() -> Task<> {
+    for (SimulatedServer& server : cluster_.servers) server.disk.SetCapacity(128 * kMebibyte);
+    co_await PublishFrames("frame", 75, kMebibyte);
+    co_await Sleep(10s);
+    RestartWithEmptyDisk(2);
+    co_await ExpectPublishesSucceed(10s);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(StoreLossTest, FullMemberDecidesAppendsThatFitInItsLog) {
+  const auto scenario = [&]() -> Task<> {
+    const std::vector<FileId> file_ids = co_await PublishFrames("log", 8, 4096);
+    co_await AppendBesideFullMember(file_ids, 4096);
+    EXPECT_EQ(co_await CountUnreadableFiles(file_ids), 0);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(StoreLossTest, KnownIssueAppendsThatExceedTheLogOfAFullMemberBlockReads) {
+  const auto scenario = [&]() -> Task<> {
+    const std::vector<FileId> file_ids = co_await PublishFrames("log", 8, 4096);
+    co_await AppendBesideFullMember(file_ids, kMebibyte);
+    const size_t unreadable_count = co_await CountUnreadableFiles(file_ids);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_count, 0), "unreadable_count");
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(StoreLossTest, KnownIssueAppendsBesideAFullMemberAndARebuildHaveOneCopy) {
+  const auto scenario = [&]() -> Task<> {
+    const std::vector<FileId> file_ids = co_await PublishFrames("log", 8, 4096);
+    co_await AppendBesideFullMember(file_ids, kMebibyte);
+    GetServer(1).disk.Wipe();
+    GetServer(1).Start();
+    co_await WaitUntilVoting(1);
+    GetServer(2).Crash(CrashType::kPowerLoss);
+    const size_t unreadable_count = co_await CountUnreadableFiles(file_ids);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_count, 0), "unreadable_count");
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(StoreLossTest, KnownIssueUnlinksFailOnceAnotherProgramHasKeptAllDisksFull) {
+  const auto scenario = [&]() -> Task<> {
+    const std::vector<FileId> file_ids = co_await PublishFrames("frame", 3000, 100);
+    for (SimulatedServer& server : cluster_.servers) server.disk.SetFilledByOtherProgram(true);
+    co_await Sleep(2s);
+    size_t removed_count = 0;
+    while (removed_count < file_ids.size() &&
+           co_await Unlink(session_, {}, GetLocation("frame", removed_count)))
+      ++removed_count;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(removed_count, file_ids.size()), "removed_count");
+  };
+  RunScenario(scenario());
+}
+
+}  // namespace
+}  // namespace mendfs
