@@ -26,6 +26,7 @@ from tree_layout import TREE_NAME
 from verdict import Verdict
 
 DAMAGE_PATTERN = "is damaged|is corrupt|was rewritten"
+CORRUPTION_PATTERN = "wrong checksum|wrong authentication tag"
 LARGE_PACKETS = "meta length > 1500"
 # A server writes each second, and stops voting when a write has been pending for 2 s.
 HUNG_DISK_DETECTION_SECONDS = 4
@@ -272,14 +273,14 @@ class PartialFaultDriver:
 
     def flip_bits(self) -> None:
         """A veth does not verify TCP checksums, so the receiving process gets the changed bytes."""
-        initial_count = self._count_log_matches("wrong checksum")
+        initial_count = self._count_log_matches(CORRUPTION_PATTERN)
         fields = [f"@th,{8 * (TCP_HEADER_BYTES + offset)},8" for offset in (0, 9, 30, 60, 120, 200)]
         with self._inject("link", "flip a bit in up to 0.3% of all packets"):
             self._cluster.set_rules(*(
                 f"tcp doff {TCP_HEADER_BYTES // 4} numgen random mod 2000 0 "
                 f"{field} set {field} ^ {1 << self._random.randrange(8)}" for field in fields))
             time.sleep(self._fault_seconds)
-        self._verdict.require(self._count_log_matches("wrong checksum") > initial_count, "damage_repair",
+        self._verdict.require(self._count_log_matches(CORRUPTION_PATTERN) > initial_count, "damage_repair",
                               "no process reported a flipped bit")
 
     def redirect_address(self) -> None:
