@@ -33,7 +33,7 @@ constexpr FileShape kSmallFiles{.file_count = 4096, .write_count = 1, .write_byt
 // Its operations bypass the recorded history, so it removes its files before the final check.
 class BlobStreamTest : public testing::Test, public DirectedRun {
  protected:
-  BlobStreamTest() : DirectedRun(MakeOptions()) {}
+  explicit BlobStreamTest(uint64_t seed = 1) : DirectedRun(MakeOptions(), seed) {}
 
   void RunScenario(Task<> scenario) { ExpectCorrectRun(RunAndRemoveFiles(std::move(scenario))); }
 
@@ -383,8 +383,31 @@ TEST_F(BlobStreamTest, BusyHardDisksRebuildLargeFrames) {
   RunScenario(ExpectRebuildRate(kLargeFrames, kHardDiskSpeed, 0.4, /*has_load=*/true));
 }
 
-TEST_F(BlobStreamTest, BusyHardDisksRebuildFramesInPieces) {
-  RunScenario(ExpectRebuildRate(kFramesInPieces, kHardDiskSpeed, 0.4, /*has_load=*/true));
+// The copy takes 2 s, and its rate varies by a fifth in either direction with the schedule.
+TEST(BlobStreamRateTest, BusyHardDisksRebuildFramesInPieces) {
+  class SeededRun : public BlobStreamTest {
+   public:
+    explicit SeededRun(uint64_t seed) : BlobStreamTest(seed) {}
+    void TestBody() override { RunScenario(MeasureRate()); }
+
+    double rate = 0;
+
+   private:
+    Task<> MeasureRate() {
+      co_await WriteAndWipe(kFramesInPieces);
+      SetDiskSpeed(kHardDiskSpeed);
+      co_await StartLoad();
+      rate = co_await MeasureCopy(kFramesInPieces.GetTotalBytes());
+    }
+  };
+  constexpr uint64_t kSeedCount = 5;
+  double total_seconds_per_byte = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SeededRun run(seed);
+    run.TestBody();
+    total_seconds_per_byte += 1 / run.rate;
+  }
+  EXPECT_GE(kSeedCount / total_seconds_per_byte, 0.4 * kHardDiskSpeed.bytes_per_second);
 }
 
 TEST_F(BlobStreamTest, IdleSolidStateDisksRebuildFramesInPieces) {
