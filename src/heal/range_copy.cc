@@ -19,6 +19,7 @@ namespace {
 constexpr uint32_t kStripeCount = 32;
 constexpr size_t kMaxConcurrentStripes = 8;
 constexpr size_t kMaxConcurrentReads = 32;  // Of one stripe.
+constexpr size_t kMaxConcurrentRewrites = 2;
 // Of one ingestion. Another one is collected meanwhile.
 constexpr size_t kMaxIngestedRowCount = 524'288;
 constexpr size_t kMaxIngestedBytes = size_t{64} << 20U;
@@ -59,21 +60,6 @@ CopyProgress LoadOrStartProgress(Replica& replica, const CopyParameters& paramet
   for (uint32_t slot = begin; slot < end; slot += slot_count)
     progress.stripes.push_back(SlotRange{slot, std::min(slot + slot_count, end)}.GetKeyRange());
   return progress;
-}
-
-// A read decides between the peers, with the blobs, so a learner never installs an unchosen version.
-Task<> CopyDisputedKey(HealContext& context, Key key) {
-  CountBranch("learner reads a disputed key");
-  while (true) {
-    if (const Result<SnapshotPointer> snapshot = co_await context.GetSession().reader.Read(key)) {
-      const Value& value = (*snapshot)->value;
-      context.replica.records.StoreLearned(key, {(*snapshot)->version, Encode(value)}, value, {});
-      if (GetKind(key) == KeyKind::kGuard)
-        context.replica.records.MergeShardChanges(key, (*snapshot)->shard.recent);
-      co_return;
-    }
-    co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
-  }
 }
 
 class RangeCopy {
@@ -182,6 +168,35 @@ class RangeCopy {
     co_return page;
   }
 
+  // A rewrite carries blobs, and the holder of the version makes one too. Concurrent rewrites of a key
+  // preempt each other, so most keys wait until the holder has finished.
+  Task<Result<SnapshotPointer>> ReadDisputedKey(const Key& key) {
+    Reader& reader = context_.GetSession().reader;
+    Result<SnapshotPointer> snapshot = co_await reader.Read(key, {.only_polls = true});
+    if (!HasErrorCode(snapshot, EAGAIN)) co_return snapshot;
+    while (rewrite_count_ >= kMaxConcurrentRewrites) co_await rewrite_finished_.Wait();
+    ++rewrite_count_;
+    snapshot = co_await reader.Read(key);
+    --rewrite_count_;
+    rewrite_finished_.NotifyAll();
+    co_return snapshot;
+  }
+
+  // A read decides between the peers, with the blobs, so a learner never installs an unchosen version.
+  Task<> CopyDisputedKey(Key key) {
+    CountBranch("learner reads a disputed key");
+    while (true) {
+      if (const Result<SnapshotPointer> snapshot = co_await ReadDisputedKey(key)) {
+        const Value& value = (*snapshot)->value;
+        replica_.records.StoreLearned(key, {(*snapshot)->version, Encode(value)}, value, {});
+        if (GetKind(key) == KeyKind::kGuard)
+          replica_.records.MergeShardChanges(key, (*snapshot)->shard.recent);
+        co_return;
+      }
+      co_await context_.scheduler.Sleep(replica_.timing.digest_interval);
+    }
+  }
+
   Task<> StoreDerivedRows(RangePlan& plan) {
     RecordTable& records = replica_.records;
     if (plan.skipped_tombstone_count > 0) CountBranch("learner skips a tombstone below the horizon");
@@ -190,7 +205,7 @@ class RangeCopy {
     TaskGroup reads(context_.scheduler);
     for (Key& key : plan.disputed_keys) {
       co_await reads.WaitUntilBelow(kMaxConcurrentReads);
-      reads.Spawn(CopyDisputedKey(context_, std::move(key)));
+      reads.Spawn(CopyDisputedKey(std::move(key)));
     }
     co_await reads.WaitForAll();
     // After the guards, because a shard without one keeps no changes.
@@ -223,6 +238,8 @@ class RangeCopy {
   std::vector<RowRun> runs_;
   size_t run_bytes_ = 0;
   size_t row_count_ = 0;
+  size_t rewrite_count_ = 0;
+  Signal rewrite_finished_{context_.scheduler};
   TaskGroup ingestions_{context_.scheduler};
 };
 
