@@ -3,6 +3,7 @@
 #include "heal/retired_members.h"
 #include "register/blob_fetch.h"
 #include "rpc/call.h"
+#include "server/offline_changes.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {
@@ -145,6 +146,33 @@ TEST_F(RetiredServerTest, TheDiskOfAMovedMemberRestoresTheQuorum) {
     LoseDisk(2);
     GetServer(1).GetOptions().cluster_map.SetServerAddress(1, "new:1");
     GetServer(1).Start();
+    co_await Sleep(5s);
+    EXPECT_EQ(co_await ReadFile("file"), 0);
+    GetServer(2).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(RetiredServerTest, TheAdoptedDiskOfAFormerSpareRestoresTheQuorumAtANewAddress) {
+  const auto scenario = [&]() -> Task<> {
+    co_await Publish(writer_, "file");
+    co_await Replace(1, 3);
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    GetServer(1).Crash(CrashType::kProcess);
+    LoseDisk(2);
+    SimulatedServer& server = GetServer(3);
+    co_await server.ShutDown();
+    server.GetOptions().cluster_map.SetServerAddress(3, "new:1");
+    {
+      const auto store =
+          (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
+      EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
+      co_await store->WaitUntilDurable(store->GetPosition());
+    }
+    server.Start();
+    GetServer(0).Crash(CrashType::kProcess);
+    GetServer(0).GetOptions().cluster_map.SetServerAddress(3, "new:1");
+    GetServer(0).Start();
     co_await Sleep(5s);
     EXPECT_EQ(co_await ReadFile("file"), 0);
     GetServer(2).Start();
