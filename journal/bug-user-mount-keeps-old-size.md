@@ -13,3 +13,6 @@ but its lookup waits for the lock of that directory, which a lookup that waits f
 **Test.** `test_seek_end_is_current_on_a_mount_that_cannot_open_file_handles`, `test_seek_end_is_current_after_a_lazy_unmount`.
 
 **Cost.** One `statx` for each descriptor of the caller, for each reload.
+
+If a changed mode cannot be reloaded either, ESTALE makes the kernel repeat the call. The first version let LOOKUP turn that into ENOENT, which a review of the code found.
+It has no test: the kernel repeats a failed lookup of a cached name anyway, so a single change did not show it.

@@ -39,9 +39,10 @@ bool IsOverLimit(const Adapter& adapter, const WriterState& writers) {
 }
 
 void RecordDiscardedPages(Adapter& adapter, NodeId node_id, WriterState& writers, const Error& error) {
-  spdlog::warn("discarded mapped pages of file {}: {}", adapter.nodes.GetFileId(node_id), FormatError(error));
   adapter.nodes.GetState(node_id).has_mixed_pages = true;
-  if (writers.writeback_result) writers.writeback_result = ConvertSaveResult(tl::unexpected(error));
+  if (!writers.writeback_result) return;
+  spdlog::warn("discarded mapped pages of file {}: {}", adapter.nodes.GetFileId(node_id), FormatError(error));
+  writers.writeback_result = ConvertSaveResult(tl::unexpected(error));
 }
 
 // Returns the run that starts at the first unsaved page from `min_index` on. It is empty if there is none.
@@ -176,16 +177,24 @@ Task<> SavePages(Adapter& adapter, NodeId node_id, std::shared_ptr<WriterState> 
   if (std::exchange(writers->has_deferred_unlock, false)) co_await FinishUnlock(adapter, node_id);
 }
 
-void AddUnsavedPages(const Adapter& adapter, WriterState& writers, uint64_t offset, std::string_view bytes) {
+// Returns false if this mount has overwritten all of `bytes` since the kernel read them.
+bool AddUnsavedPages(const Adapter& adapter, WriterState& writers, uint64_t offset, std::string_view bytes) {
+  bool has_added_page = false;
   for (size_t begin = 0; begin < bytes.size(); begin += GetPageBytes()) {
     const uint64_t index = (offset + begin) / GetPageBytes();
+    const auto missed = writers.missed_ranges.find(index);
+    std::vector<ByteRange> missed_ranges =
+        missed != writers.missed_ranges.end() ? missed->second : std::vector<ByteRange>();
+    const auto is_whole_page = [](ByteRange range) { return range.end - range.begin == GetPageBytes(); };
+    if (std::ranges::any_of(missed_ranges, is_whole_page)) continue;
     writers.cached_pages.try_emplace(index, CachedPage{HashPage({})});
     UnsavedPage& page = writers.unsaved_pages[index];
     page.bytes = Buffer::Copy(GetPage(bytes, begin));
     page.token = adapter.unsaved_page_token;
-    const auto missed = writers.missed_ranges.find(index);
-    page.missed_ranges = missed != writers.missed_ranges.end() ? missed->second : std::vector<ByteRange>();
+    page.missed_ranges = std::move(missed_ranges);
+    has_added_page = true;
   }
+  return has_added_page;
 }
 
 }  // namespace
@@ -194,7 +203,8 @@ Task<> WritePages(Adapter& adapter, NodeId node_id, uint64_t offset, Buffer byte
   const std::shared_ptr<WriterState> writers = adapter.nodes.GetState(node_id).writers.lock();
   MENDFS_CHECK(writers != nullptr);  // The request names a writable handle.
   const uint64_t end = offset + bytes.GetSize();
-  AddUnsavedPages(adapter, *writers, offset, std::exchange(bytes, {}).GetView());
+  adapter.mapping_use_time = adapter.scheduler.GetTime();
+  if (!AddUnsavedPages(adapter, *writers, offset, std::exchange(bytes, {}).GetView())) co_return;
   const uint64_t save_count = writers->started_save_count + 1;
   if (!std::exchange(writers->is_saving, true)) adapter.SpawnTask(SavePages(adapter, node_id, writers));
   ++writers->writeback_count;
@@ -207,8 +217,7 @@ Task<> WritePages(Adapter& adapter, NodeId node_id, uint64_t offset, Buffer byte
   if (!writers->save_result && IsOverLimit(adapter, *writers)) {
     writers->unsaved_pages.erase(writers->unsaved_pages.lower_bound(offset / GetPageBytes()),
                                  writers->unsaved_pages.upper_bound((end - 1) / GetPageBytes()));
-    if (writers->writeback_result)
-      RecordDiscardedPages(adapter, node_id, *writers, writers->save_result.error());
+    RecordDiscardedPages(adapter, node_id, *writers, writers->save_result.error());
   }
   --writers->writeback_count;
   --adapter.writeback_count;
