@@ -13,3 +13,4 @@ That does not work for io_uring, or for callers that the mount cannot inspect.
 **Test.** `test_append_flag_writes_after_a_foreign_append`, `test_no_append_flag_writes_at_its_offset`.
 
 **Cost.** The first append after another mount's takes two attempts, and the following ones a read of `/proc`.
+A buffered write of 100 bytes at the end of a file took 64, 346 and 51 µs instead of 16, 12 and 12 (medians of alternating runs, on an overloaded machine).

@@ -110,3 +110,15 @@ def test_read_into_a_mapping_is_saved_beside_other_mappings(cluster):
         run_processes(cluster, *(lambda index=index: copy_tiles(index) for index in range(4)))
     is_equal = (cluster.mounts[1] / "output").read_bytes() == content
     assert is_equal
+
+
+@pytest.mark.sanitized
+def test_read_into_a_mapping_keeps_set_id_bits(cluster):
+    source_path, path = cluster.mounts[0] / "source", cluster.mounts[0] / "output"
+    source_path.write_bytes(b"new")
+    path.write_bytes(b"old")
+    path.chmod(0o6755)
+    with open_descriptor(source_path) as source, open_descriptor(path) as output:
+        with mmap.mmap(output, 3) as mapping:
+            assert os.preadv(source, [mapping], 0) == 3
+    assert (path.read_bytes(), path.stat().st_mode & 0o7777) == (b"new", 0o6755)
