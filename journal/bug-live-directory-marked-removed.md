@@ -8,7 +8,10 @@
 - **Fix** (`fuse/name_races`). The commit is conditional on the directory that the kernel may hold: the result of the thread's own lookup, or,
   without a thread id or for a cached name, every directory that a lookup has returned there. A directory that has been removed meanwhile does not count.
   On a mismatch nothing is applied, and `ESTALE` makes the kernel repeat the call. It does that only once, so the repetition's target gets a private
-  alias, which may be marked. A mount that cannot read `/proc/TID/syscall` gives no such alias, and returns `EBUSY` after a second mismatch.
+  alias, which may be marked. A mount that cannot identify the caller gives one to every lookup of that name for the next second.
+- **Regression.** The first version gave no private alias without `/proc/TID/syscall`, and kept one pending retry for all unknown threads. An independent
+  model-run test then saw 48 `EBUSY` and 20 `ESTALE` in 321 contended renames on a mount in a container. Retries are now kept by name, with a deadline.
+  `EBUSY` remains possible if the name is so busy that the kernel caches it, or if the repetition takes over a second to reach its lookup.
 - **Rejected.** The table's latest node at the name: another thread's revalidation takes no lock, and can replace it before the request arrives.
   Committing and giving later lookups an alias: working directories and descriptors would stay dead.
 - **Tests.** `test_directory_that_moves_away_from_the_target_stays_usable`. Its `rename` cases fail on the previous release; its `rmdir` cases

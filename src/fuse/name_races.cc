@@ -16,6 +16,8 @@ namespace mendfs::fuse {
 namespace {
 
 constexpr Duration kSystemCallPollInterval = 100us;
+// From a reply with ESTALE to the lookups of the repeated call.
+constexpr Duration kRetryTimeout = 1s;
 
 #ifdef SYS_rename
 constexpr std::array<int64_t, 5> kNameChangeCalls{SYS_rename, SYS_renameat, SYS_renameat2, SYS_rmdir,
@@ -40,6 +42,18 @@ Task<std::optional<bool>> IsChangingName(Request& request) {
 const LookupRecord* FindOwnLookup(const Request& request, const NodeLocation& location) {
   if (request.GetThreadId() == LeaseExport::kUnknownThreadId) return nullptr;
   return request.GetThreadHistory().FindLookup(location);
+}
+
+bool IsRetryPending(const Request& request, const NodeLocation& target) {
+  auto& deadlines = request.GetThreadHistory().retry_deadlines;
+  absl::erase_if(deadlines, [now = request.adapter.scheduler.GetTime()](const auto& each) {
+    return each.second <= now;
+  });
+  return deadlines.contains(target);
+}
+
+void ExpectRetry(const Request& request, const NodeLocation& target) {
+  request.GetThreadHistory().retry_deadlines[target] = request.adapter.scheduler.GetTime() + kRetryTimeout;
 }
 
 // Only the guard shows a removal that has not been settled. Fails with EAGAIN after it has decided an intent.
@@ -82,8 +96,14 @@ Task<bool> MayHideLostSource(Request& request, LookupRecord source, FoundLink fo
 }
 
 Task<bool> IsRetriedTarget(Request& request, NodeLocation location) {
-  if (request.GetThreadHistory().retried_target != location) co_return false;
-  co_return (co_await IsChangingName(request)).value_or(false);
+  if (!IsRetryPending(request, location)) co_return false;
+  co_return (co_await IsChangingName(request)).value_or(true);
+}
+
+void RecordFailedLookup(const Request& request, const NodeLocation& location) {
+  // Only the target of a rename may be absent.
+  if (request.GetThreadId() != LeaseExport::kUnknownThreadId && !IsRetryPending(request, location))
+    request.GetThreadHistory().retry_deadlines.clear();
 }
 
 NodeLink FindKernelLink(const Request& request, const NodeLocation& location) {
@@ -97,16 +117,22 @@ NodeLink FindKernelLink(const Request& request, const NodeLocation& location) {
 Task<Result<bool>> ChangeTarget(Request& request, NodeLocation target,
                                 absl::FunctionRef<Task<Result<>>()> change) {
   NodeTable& nodes = request.adapter.nodes;
-  const LookupRecord* lookup = FindOwnLookup(request, target);
-  std::vector<FileId> directory_ids =
-      nodes.ListDirectories(target, lookup != nullptr ? std::optional(lookup->link.node_id) : std::nullopt);
+  const bool is_retry = IsRetryPending(request, target);
+  const bool is_thread_known = request.GetThreadId() != LeaseExport::kUnknownThreadId;
+  std::optional<NodeId> looked_up_id;
+  if (const LookupRecord* lookup = FindOwnLookup(request, target)) looked_up_id = lookup->link.node_id;
+  // Unknown threads share their history, so each of their lookups of the target has got a private alias.
+  if (is_retry && !is_thread_known) looked_up_id = 0;
+  std::vector<FileId> directory_ids = nodes.ListDirectories(target, looked_up_id);
   request.GetThreadHistory().ForgetLookups();
-  const bool is_retry = std::exchange(request.GetThreadHistory().retried_target, {}) == target;
+  if (is_thread_known) request.GetThreadHistory().retry_deadlines.clear();
   Result<> result;
   // Each repetition has fewer directories.
   while (result) {
     request.caller.SetTargetDirectories(directory_ids);
     result = co_await change();
+    // This may have been another thread's call, behind which the repeated one waits in the kernel.
+    if (result && is_retry && !is_thread_known) ExpectRetry(request, target);
     if (!HasErrorCode(result, kIsDisplacementRefused)) co_return result.map([] { return true; });
     result = MarkNotApplied(
         co_await EraseRemovedDirectories(request.session, directory_ids, request.caller.GetDisplacedId()));
@@ -115,7 +141,7 @@ Task<Result<bool>> ChangeTarget(Request& request, NodeLocation target,
   nodes.ForgetDirectories(target, request.caller.GetDisplacedId());
   if (is_retry)
     co_return MakeError(EBUSY, "other clients have moved the target directory twice during the call");
-  request.GetThreadHistory().retried_target = target;
+  ExpectRetry(request, target);
   fuse_reply_err(request.handle, ESTALE);
   co_return false;
 }

@@ -12,8 +12,12 @@ namespace mendfs::fuse {
 // file and has been removed since. The kernel would then report success without a request.
 Task<bool> MayHideLostSource(Request& request, LookupRecord source, FoundLink found);
 
-// Returns true if the lookup is that of the target of a call that ChangeTarget has made the kernel repeat.
+// Returns true if the lookup may be that of the target of a call that ChangeTarget has made the kernel
+// repeat.
 Task<bool> IsRetriedTarget(Request& request, NodeLocation location);
+
+// A failed lookup ends such a call without a request.
+void RecordFailedLookup(const Request& request, const NodeLocation& location);
 
 // Returns the link that the kernel has found at `location` for this request.
 NodeLink FindKernelLink(const Request& request, const NodeLocation& location);

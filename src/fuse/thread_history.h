@@ -1,6 +1,8 @@
 // What a thread's earlier requests reveal about the system call that it is in.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <optional>
 #include <string>
@@ -60,8 +62,8 @@ class ThreadHistory {
   std::shared_ptr<const Truncation> truncation;
   // Until then, a lookup continues the system call whose previous lookup was refused.
   TimePoint repeated_lookup_deadline = TimePoint::min();
-  // The target of the thread's previous RENAME or RMDIR, if that got ESTALE to make the kernel repeat it.
-  NodeLocation retried_target;
+  // By the target of a RENAME or RMDIR that got ESTALE: the time until which the kernel may be repeating it.
+  absl::flat_hash_map<NodeLocation, TimePoint> retry_deadlines;
 
  private:
   LookupRecord latest_lookup_;

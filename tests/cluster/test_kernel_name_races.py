@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import get_error_code, run_command
+from local_cluster import get_error_code, run_command, run_until_exit
 from posix_support import expect_errno, open_descriptor, requires_shared_mappings
 
 RACE_SECONDS = 5
@@ -64,24 +64,21 @@ def test_directory_that_moves_away_from_the_target_stays_usable(mounts, operatio
             os.close(descriptor)
 
 
-def test_rename_onto_a_directory_that_keeps_moving_away_gives_no_transient_error(cluster):
-    local, other = cluster.mounts
-    stop_event = threading.Event()
+def test_rename_onto_a_directory_that_keeps_moving_away_gives_no_transient_error(mounts):
+    local, other = mounts
 
-    def rotate_directories():
+    def rotate_directories(stop_event):
         while not stop_event.is_set():
             get_error_code((other / "current").mkdir)
             os.rename(other / "current", other / f"previous-{time.monotonic_ns()}")
 
-    with ThreadPoolExecutor(1) as executor:
-        rotation = executor.submit(rotate_directories)
-        try:
-            for name in generate_rounds():
-                (local / name).mkdir()
-                os.rename(local / name, local / "current")
-        finally:
-            stop_event.set()
-        rotation.result()
+    def replace_directory(prefix):
+        for name in generate_rounds():
+            (local / f"{prefix}{name}").mkdir()
+            os.rename(local / f"{prefix}{name}", local / "current")
+
+    with run_until_exit([rotate_directories]), ThreadPoolExecutor(2) as executor:
+        list(executor.map(replace_directory, "ab"))
 
 
 def test_only_one_rename_succeeds_if_the_winner_links_the_file_to_the_other_target(cluster):
