@@ -1,8 +1,10 @@
 #include "fuse/page_saves.h"
 
+#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -237,6 +239,24 @@ Task<Result<>> WaitForSavedPages(Adapter& adapter, NodeId node_id, ByteRange ran
        has_unsaved_page() && writers->finished_save_count < save_count; co_await adapter.node_progress.Wait())
     CO_RETURN_IF_ERROR(outage.CheckRefusal());
   co_return has_unsaved_page() ? writers->save_result : Result<>();
+}
+
+Task<Result<>> WaitForPublishedPages(Adapter& adapter, NodeId node_id) {
+  if (adapter.unsaved_page_token.use_count() == 1) co_return {};
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  const bool is_directory = absl::c_linear_search(adapter.nodes.GetNodeIds(file_id), node_id) &&
+                            adapter.nodes.GetState(node_id).directory_attributes != nullptr;
+  for (const auto& [mapped_id, writers] : std::map(adapter.mapped_nodes)) {
+    if (writers.expired()) continue;
+    // A file that has not been looked up since its creation may be anywhere.
+    const std::vector<FileId> ancestor_ids = adapter.nodes.ListAncestors(mapped_id);
+    const bool may_be_below =
+        is_directory && (ancestor_ids.empty() || absl::c_linear_search(ancestor_ids, file_id));
+    if (!may_be_below && adapter.nodes.GetFileId(mapped_id) != file_id) continue;
+    const NodeReference reference(adapter.nodes, mapped_id);
+    CO_RETURN_IF_ERROR(co_await WaitForSavedPages(adapter, mapped_id));
+  }
+  co_return {};
 }
 
 Result<> GetWritebackResult(const NodeState& node) {

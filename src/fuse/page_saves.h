@@ -14,6 +14,8 @@ namespace mendfs::fuse {
 Task<> WritePages(Adapter& adapter, NodeId node_id, uint64_t offset, Buffer bytes);
 // Waits for the pages that have been written back. After an error they stay unsaved, and the attempts go on.
 Task<Result<>> WaitForSavedPages(Adapter& adapter, NodeId node_id, ByteRange range = {0, kMaxFileBytes});
+// Must precede a new name of the node, which publishes its file and, for a directory, the files below it.
+Task<Result<>> WaitForPublishedPages(Adapter& adapter, NodeId node_id);
 Result<> GetWritebackResult(const NodeState& node);
 // For fsync and close. EROFS would promise that the pages are never applied.
 Result<> ConvertSaveResult(Result<> result);

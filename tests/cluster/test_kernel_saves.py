@@ -51,6 +51,32 @@ def restore_capacity(cluster):
         wait_until(lambda: get_error_code(lambda: (mount / "probe").write_bytes(b"x")) == 0, "space is free")
 
 
+@requires_shared_mappings
+@pytest.mark.parametrize("publish, source, destination", [
+    (os.rename, "shot/frame", "final"), (os.link, "shot/frame", "final"), (os.rename, "shot", "final")],
+    ids=["rename", "link", "rename_directory"])
+def test_new_name_publishes_no_unsaved_page(cluster, publish, source, destination):
+    def store_and_publish():
+        (mount / "shot").mkdir()
+        with open_descriptor(mount / "shot/frame") as descriptor:
+            os.ftruncate(descriptor, 4 * MIB)
+            mapping = map_file(descriptor, 4 * MIB)
+        mapping[:] = b"x" * 4 * MIB
+        yield "stored"
+        unmap_file(mapping)
+        yield get_error_code(lambda: publish(mount / source, mount / destination))
+        yield get_error_code(lambda: publish(mount / source, mount / destination))
+
+    mount, other_mount = cluster.mounts
+    with start_steps(store_and_publish()) as run_step:
+        run_step()
+        make_servers_full(cluster)
+        assert run_step() == errno.ENOSPC and not (other_mount / "final").exists()
+        restore_capacity(cluster)
+        assert run_step() == 0
+    assert (other_mount / ("final/frame" if source == "shot" else "final")).read_bytes() == b"x" * 4 * MIB
+
+
 def get_resident_bytes(cluster):
     status = Path(f"/proc/{cluster.get_process_id('mount', 0)}/status").read_text()
     return int(re.search(r"RssAnon:\s*(\d+)", status)[1]) << 10
