@@ -8,4 +8,7 @@
 
 **Tests.** `EarlierFormatVersionIsRaised`; `test_released_format_opens` checks the version of each converted fixture.
 
-**Cost.** No downgrade once a server has started. The first start needs one free block.
+**A regression of the first version.** The new superblock needed a free block, so an independent model-run test saw an upgraded set without a quorum on full disks. It is now
+overwritten in place then (`test_superblock_is_rewritten_without_a_free_block`).
+
+**Cost.** No downgrade once a server has started.

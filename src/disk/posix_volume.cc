@@ -97,12 +97,19 @@ class PosixVolume final : public Volume {
   }
 
   Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>& encode) override {
+    const std::filesystem::path path = directory_ / kSuperblockName;
     const std::filesystem::path temporary_path = directory_ / "superblock.tmp";
-    ASSIGN_OR_RETURN(const File file, File::Open(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
-    ASSIGN_OR_RETURN(const FileIdentity identity, file.GetIdentity());
-    RETURN_IF_ERROR(file.Write(0, encode(identity)));
-    RETURN_IF_ERROR(file.Sync());
-    return RenameDurably(temporary_path, directory_ / kSuperblockName);
+    const auto write = [&](const std::filesystem::path& target, int flags) -> Result<> {
+      ASSIGN_OR_RETURN(const File file, File::Open(target, O_WRONLY | flags));
+      ASSIGN_OR_RETURN(const FileIdentity identity, file.GetIdentity());
+      RETURN_IF_ERROR(file.Write(0, encode(identity)));
+      return file.Sync();
+    };
+    Result<> written = write(temporary_path, O_CREAT | O_TRUNC);
+    // The content is within one sector, so an overwrite is atomic too.
+    if (HasErrorCode(written, ENOSPC) && write(path, 0)) return {};
+    RETURN_IF_ERROR(written);
+    return RenameDurably(temporary_path, path);
   }
 
   Result<IdentifiedFile> ReadWatermark() override { return ReadIdentifiedFile(directory_ / kWatermarkName); }

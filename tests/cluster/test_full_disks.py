@@ -12,7 +12,7 @@ import pytest
 
 from local_cluster import get_error_code, parse_report, run_command, run_mendfs, wait_until
 from loop_disks import MEBIBYTE, format_on_loop_disks, keep_disks_full, replace_disk, unmount_disks_at_exit
-from store_files import read_server_log, write_zeros
+from store_files import flip_bit, get_store_path, read_server_log, write_zeros
 
 CONTENT = os.urandom(MEBIBYTE)
 
@@ -209,3 +209,16 @@ def test_server_with_a_detached_disk_waits_for_the_other_holder(start_on_disks):
     assert get_error_code(frame.read_bytes) != 0 and not is_voting(cluster, 0)
     cluster.check_consistency()
     assert frame.read_bytes() == b"new"
+
+
+def test_superblock_is_rewritten_without_a_free_block(start_on_disks):
+    """The conversion of disk format 1 takes the same path."""
+    cluster = start_on_disks(128, 128, 128)
+    cluster.terminate_server(0)
+    superblock = get_store_path(cluster, 0, "superblock")
+    content = superblock.read_bytes()
+    flip_bit(superblock, 17)
+    with keep_disks_full(cluster, [0]):
+        cluster.control_server("start", 0)
+        wait_until(lambda: is_voting(cluster, 0), "the vote")
+        assert superblock.read_bytes() == content
