@@ -89,8 +89,10 @@ Task<Result<>> CheckNotExecuted(Session& session, FileId file_id) {
   return WaitUntilUnreported(session, MakeExecutionMarker(file_id), "executing");
 }
 
-ExecutableUse StartWritingNewFile(Session& session, FileId file_id) {
-  return session.KeepOpen(MakeWriterMarker(file_id), ReportMode::kDeferred);
+Task<ExecutableUse> StartWritingNewFile(Session& session, FileId file_id) {
+  const ExecutableUse use = session.KeepOpen(MakeWriterMarker(file_id), ReportMode::kMarker);
+  co_await session.open_files.WaitUntilReported(MakeWriterMarker(file_id));
+  co_return use;
 }
 
 }  // namespace mendfs

@@ -25,7 +25,7 @@ Task<Result<ExecutableUse>> StartExecuting(Session& session, FileId file_id);
 Task<Result<ExecutableUse>> StartWriting(Session& session, FileId file_id);
 Task<Result<>> CheckNotExecuted(Session& session, FileId file_id);
 
-// Costs no message unless the use outlasts ReportMode::kDeferred.
-ExecutableUse StartWritingNewFile(Session& session, FileId file_id);
+// Never fails, since the file has been created. Without a quorum, its writes fail instead.
+Task<ExecutableUse> StartWritingNewFile(Session& session, FileId file_id);
 
 }  // namespace mendfs

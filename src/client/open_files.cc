@@ -9,6 +9,8 @@ namespace {
 constexpr int kReportsPerOrphanLifetime = 20;
 // Each report carries a whole bucket.
 constexpr size_t kMaxRetainedFileCount = 1024;
+// Within the margin of kMaxBucketFileCount.
+constexpr size_t kMaxSpecialFileCount = kMaxOpenFileCount / 10;
 
 }  // namespace
 
@@ -21,7 +23,7 @@ void OpenFiles::State::MarkChanged(FileId file_id) {
 }
 
 Result<> OpenFiles::CheckLimit() const {
-  if (state_->handle_counts.size() < kMaxOpenFileCount) return {};
+  if (state_->handle_counts.size() < kMaxOpenFileCount + state_->special_file_count) return {};
   return MakeError(ENFILE, "this client has {} files open, which is its limit", kMaxOpenFileCount);
 }
 
@@ -45,6 +47,16 @@ std::shared_ptr<void> OpenFiles::Add(FileId file_id, ReportMode mode) {
             state->handle_counts.erase(file);
             state->MarkChanged(file_id);
           }};
+}
+
+std::shared_ptr<void> OpenFiles::AddSpecialFile(FileId file_id) {
+  if (state_->special_file_count >= kMaxSpecialFileCount) return nullptr;
+  ++state_->special_file_count;
+  // The creation of a special file does not open it.
+  const ReportMode mode =
+      session_.local_creations.contains(file_id) ? ReportMode::kDeferred : ReportMode::kImmediate;
+  return {state_.get(),
+          [state = state_, handle = Add(file_id, mode)](State*) { --state->special_file_count; }};
 }
 
 Task<> OpenFiles::EndRetention(FileId file_id) {

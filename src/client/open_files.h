@@ -34,6 +34,9 @@ class OpenFiles {
   Result<> CheckLimit() const;
   // The handle may outlive the session.
   std::shared_ptr<void> Add(FileId file_id, ReportMode mode);
+  // For a FIFO, socket or device, whose opens a kernel does not report. These have a limit of their own,
+  // above which the result is null.
+  std::shared_ptr<void> AddSpecialFile(FileId file_id);
   // Reports the file now if it is open and its report has been deferred.
   void ReportIfOpen(FileId file_id);
   // Also waits until a quorum has that report, but for at most Timing::round_timeout.
@@ -55,6 +58,7 @@ class OpenFiles {
     void MarkChanged(FileId file_id);
 
     absl::flat_hash_map<FileId, size_t> handle_counts;
+    size_t special_file_count = 0;
     std::vector<FileId> changed_file_ids;  // First opened or last closed.
     Signal changed;
   };

@@ -108,10 +108,7 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
     if (node.directory_attributes == nullptr) node.directory_attributes = std::make_unique<Attributes>();
     *node.directory_attributes = attributes;
   } else if (!S_ISLNK(attributes.mode) && node.keep_open == nullptr) {
-    // The creation of a special file does not open it.
-    const bool is_new = adapter.session.local_creations.contains(attributes.file_id);
-    node.keep_open =
-        adapter.session.KeepOpen(attributes.file_id, is_new ? ReportMode::kDeferred : ReportMode::kImmediate);
+    node.keep_open = adapter.session.open_files.AddSpecialFile(attributes.file_id);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <iterator>
 #include <type_traits>
 
+#include "client/executables.h"
 #include "client/stale_names.h"
 #include "library/file_operations.h"
 
@@ -69,6 +70,12 @@ auto ApplyToPath(const ClientCall& call, const std::string& path, SymlinkMode mo
       });
 }
 
+std::shared_ptr<void> JoinHandles(std::shared_ptr<void> keep_open, ExecutableUse use) {
+  if (use == nullptr) return keep_open;
+  return std::make_shared<std::pair<std::shared_ptr<void>, ExecutableUse>>(std::move(keep_open),
+                                                                           std::move(use));
+}
+
 Task<Result<FileHandle>> OpenExisting(const ClientCall& call, const DirectoryEntry& entry, int flags) {
   const bool is_read = (flags & O_ACCMODE) != O_WRONLY;
   const bool is_written = (flags & O_ACCMODE) != O_RDONLY;
@@ -80,13 +87,18 @@ Task<Result<FileHandle>> OpenExisting(const ClientCall& call, const DirectoryEnt
 
   Session& session = call.GetSession();
   std::shared_ptr<void> keep_open = session.KeepOpen(entry.file_id);
-  CO_RETURN_IF_ERROR(co_await CheckAccess(session, call.credentials, entry.file_id,
-                                          (is_read ? R_OK : 0) | (is_written ? W_OK : 0)));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await CheckAccess(session, call.credentials, entry.file_id,
+                                           (is_read ? R_OK : 0) | (is_written ? W_OK : 0)));
+  ExecutableUse use;
+  if (is_written && IsExecutable(attributes.mode)) {
+    CO_ASSIGN_OR_RETURN(use, co_await StartWriting(session, entry.file_id));
+  }
   if ((flags & O_TRUNC) != 0) {
     CO_RETURN_IF_ERROR(co_await SetAttributes(session, call.credentials, entry.file_id, {.size = 0},
                                               /*is_open_for_writing=*/true));
   }
-  co_return call.client.RegisterFile(entry.file_id, flags, std::move(keep_open));
+  co_return call.client.RegisterFile(entry.file_id, flags, JoinHandles(std::move(keep_open), std::move(use)));
 }
 
 Task<Result<FileHandle>> OpenOnce(const ClientCall& call, const std::string& path, int flags,
@@ -108,7 +120,12 @@ Task<Result<FileHandle>> OpenOnce(const ClientCall& call, const std::string& pat
   const Result<Attributes> created = co_await Create(call.GetSession(), call.credentials, location, file);
   if (HasErrorCode(created, EEXIST) && !must_create) co_return MakeError(ESTALE);
   if (!created) co_return tl::unexpected(created.error());
-  co_return call.client.RegisterFile(created->file_id, flags, call.GetSession().KeepOpen(created->file_id));
+  std::shared_ptr<void> keep_open = call.GetSession().KeepOpen(created->file_id);
+  ExecutableUse use;
+  if ((flags & O_ACCMODE) != O_RDONLY && IsExecutable(created->mode))
+    use = co_await StartWritingNewFile(call.GetSession(), created->file_id);
+  co_return call.client.RegisterFile(created->file_id, flags,
+                                     JoinHandles(std::move(keep_open), std::move(use)));
 }
 
 Task<Result<Buffer>> RequestPiece(const ClientCall& call, const ByteSource& source) {
@@ -192,9 +209,17 @@ Task<Result<Attributes>> StatPath(const ClientCall& call, std::string path, Syml
 
 Task<Result<Attributes>> SetPathAttributes(const ClientCall& call, std::string path, AttributeChanges changes,
                                            SymlinkMode mode) {
-  co_return co_await ApplyToPath(call, path, mode, [&](const DirectoryEntry& entry) {
-    return SetAttributes(call.GetSession(), call.credentials, entry.file_id, changes);
-  });
+  co_return co_await ApplyToPath(
+      call, path, mode, [&](const DirectoryEntry& entry) -> Task<Result<Attributes>> {
+        Session& session = call.GetSession();
+        if (changes.size && entry.type == S_IFREG) {
+          CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                              co_await CheckAccess(session, call.credentials, entry.file_id, W_OK));
+          if (IsExecutable(attributes.mode))
+            CO_RETURN_IF_ERROR(co_await CheckNotExecuted(session, entry.file_id));
+        }
+        co_return co_await SetAttributes(session, call.credentials, entry.file_id, changes);
+      });
 }
 
 Task<Result<Attributes>> CreatePath(const ClientCall& call, std::string path, NewFile file) {

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import pytest
 
-from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, run_command, run_until_exit
 from posix_support import expect_errno, open_descriptor
 
@@ -65,13 +64,12 @@ def test_a_file_that_is_being_created_cannot_be_executed(views):
             subprocess.run([views[1] / "program"])
 
 
-@expect_failure("the writer of a new file reports itself only after a delay", is_race=True)
 def test_a_new_file_cannot_be_executed_in_its_first_second(cluster):
     with open(os.open(cluster.mounts[0] / "program", os.O_WRONLY | os.O_CREAT, 0o755), "wb", 0) as file:
         file.write(Path("/bin/true").read_bytes())
-        error_code = get_error_code(lambda: subprocess.run([cluster.mounts[1] / "program"]))
-    assert error_code in (0, errno.ETXTBSY)
-    check_promise(error_code == errno.ETXTBSY, "a file that is open for writing was executed")
+        with expect_errno(errno.ETXTBSY):
+            subprocess.run([cluster.mounts[1] / "program"])
+    subprocess.run([cluster.mounts[1] / "program"], check=True)
 
 
 def test_a_running_script_can_be_changed(views):

@@ -2,17 +2,14 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include <tuple>
-
 #include "client/executables.h"
 #include "mendfs/blocking_client.h"
 #include "thread_cluster.h"
-#include "unit/known_issues.h"
 
 namespace mendfs {
 namespace {
 
-TEST(LibraryExecutablesTest, KnownIssueRunningExecutableCannotBeChanged) {
+TEST(LibraryExecutablesTest, FileIsEitherExecutedOrChanged) {
   const ThreadCluster cluster;
   const BlockingClient client = BlockingClient::Connect(cluster.GetConfigPath(), {UserIdentity{}}).value();
   ASSERT_TRUE(client.PublishFile("/program", "binary"));
@@ -22,10 +19,15 @@ TEST(LibraryExecutablesTest, KnownIssueRunningExecutableCannotBeChanged) {
   EventLoop loop;
   TcpNetwork network(loop, config.MakeNetworkOptions(Role::kClient).value());
   Session executor(loop, network, config.cluster_map, Timing());
-  const ExecutableUse use = loop.RunUntilComplete(StartExecuting(executor, file_id)).value();
+  const FileHandle new_file = client.Open("/new", O_WRONLY | O_CREAT, 0755).value();
+  const FileId new_file_id = client.Stat(new_file).value().file_id;
+  ASSERT_TRUE(client.Write(new_file, 0, "binary"));
+  EXPECT_TRUE(HasErrorCode(loop.RunUntilComplete(StartExecuting(executor, new_file_id)), ETXTBSY));
 
-  ExpectBrokenPromise(HasErrorCode(client.Open("/program", O_WRONLY), ETXTBSY), "Open gives no ETXTBSY");
-  ExpectBrokenPromise(HasErrorCode(client.Truncate("/program", 0), ETXTBSY), "Truncate gives no ETXTBSY");
+  const ExecutableUse use = loop.RunUntilComplete(StartExecuting(executor, file_id)).value();
+  EXPECT_TRUE(HasErrorCode(client.Open("/program", O_WRONLY), ETXTBSY));
+  EXPECT_TRUE(HasErrorCode(client.Truncate("/program", 0), ETXTBSY));
+  EXPECT_TRUE(client.Open("/program", O_RDONLY));
 }
 
 }  // namespace
