@@ -84,9 +84,10 @@ Result<std::optional<RestoredBlock>> RestoreZeroedSector(SegmentReader& reader, 
        begin += kSectorBytes) {
     if (!IsAllZeros(stored.substr(begin, kSectorBytes))) continue;
     std::ranges::copy(missing, &batch[begin]);
-    if (!FindDamage(batch, address))
+    if (!FindDamage(batch, address)) {
       return RestoredBlock{offset + RoundDownToBlock(begin),
                            batch.substr(RoundDownToBlock(begin), kBlockBytes)};
+    }
     std::fill_n(&batch[begin], kSectorBytes, '\0');
   }
   return std::nullopt;

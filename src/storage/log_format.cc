@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
 #include <limits>
 
 namespace mendfs {
@@ -85,8 +84,9 @@ Result<std::vector<LogRecord>> ParseRecords(std::string_view records) {
 
 void AddToParity(std::string_view sectors, Sector& parity) {
   Sector sum = parity;  // It cannot alias `sectors`, so the compiler vectorizes the loop.
-  for (; !sectors.empty(); sectors.remove_prefix(kSectorBytes))
-    std::transform(sum.begin(), sum.end(), sectors.begin(), sum.begin(), std::bit_xor<char>());
+  for (; !sectors.empty(); sectors.remove_prefix(kSectorBytes)) {
+    for (size_t index = 0; index < kSectorBytes; ++index) sum[index] ^= sectors[index];
+  }
   parity = sum;
 }
 

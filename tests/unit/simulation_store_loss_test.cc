@@ -36,8 +36,7 @@ class StoreLossTest : public ::testing::Test, public DirectedRun {
     const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
       co_return std::exchange(remainder, {});
     };
-    co_return co_await PublishFile(session_, {}, std::move(location), 0644, RenameMode::kReplace,
-                                   read_content);
+    co_return co_await PublishFile(session_, {}, location, 0644, RenameMode::kReplace, read_content);
   }
 
   Task<std::vector<FileId>> PublishFrames(std::string prefix, size_t frame_count, size_t size) {
