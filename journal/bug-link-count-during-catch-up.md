@@ -11,3 +11,5 @@
 **Test.** `LinkCountTest`. One of its four cases, a `mkdir` that one replica has missed, passes without the fix too.
 
 **Cost.** One byte in each reply. Scans happen only in shards with subdirectories, while the replicas lag behind each other.
+
+**A regression, found by the promise check.** After a restart of all servers, a mount returned the link count 1 after its own `mkdir`, until the next publication. A `stat` now counts the entries in that case.

@@ -113,7 +113,8 @@ class SummaryPublisher {
       shards.push_back(*shard);
     }
     for (size_t index = 0; index < keys.size(); ++index) {
-      if (!shards[index].is_count_known) co_await RecountWithinBudget(keys[index], shards[index]);
+      if (!shards[index].is_count_known && !co_await RecountWithinBudget(keys[index], shards[index]))
+        co_return false;
       const DirectorySummary summary = SummarizeShard(GetSlot(keys[index]), shards[index], read_clock);
       Publication& publication = publications[GetDestination(keys[index])];
       publication.request.updates.push_back(
@@ -124,14 +125,17 @@ class SummaryPublisher {
     co_return true;
   }
 
-  // The count is published as unknown if the scan would delay the other shards.
-  Task<> RecountWithinBudget(const Key& guard_key, QuorumShard& shard) {
+  // The count is published as unknown if the scan would delay the other shards. Returns false without a
+  // quorum.
+  Task<bool> RecountWithinBudget(const Key& guard_key, QuorumShard& shard) {
     const TimePoint deadline = context_.scheduler.GetTime() + recount_budget_;
-    if (!co_await RecountIfUnknown(context_.GetSession(), guard_key, shard, deadline)) {
+    const Result<> result = co_await RecountIfUnknown(context_.GetSession(), guard_key, shard, deadline);
+    if (!result) {
       shard.is_agreed = false;
       marks_.Mark(guard_key);
     }
     recount_budget_ = deadline - context_.scheduler.GetTime();
+    co_return !HasErrorCode(result, EROFS);
   }
 
   // Three replicas with the same entries can have three different lists, which no repair of a record changes.

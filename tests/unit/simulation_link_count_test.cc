@@ -96,6 +96,8 @@ TEST_P(LinkCountTest, TwoReplicasHaveEachMissedAChange) {
     co_await Sleep(3s);
     co_await CreateFilesWithoutServer2();
     EXPECT_EQ(co_await OpenAndGetLinkCount(), GetParam() == kMakeDirectory ? 5 : 3);
+    co_await MakeDirectory({directory_id_, "own"});
+    EXPECT_EQ(co_await GetLinkCount(client_), GetParam() == kMakeDirectory ? 6 : 4);
     GetServer(2).Start();
     for (const size_t index : {0, 1}) Unblock(GetServer(index).host, {1 - index, 2});
   };
