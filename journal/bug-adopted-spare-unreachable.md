@@ -8,6 +8,6 @@
 
 **Fix.** A peer that cannot reach the member, and gets its hello with a cleared address, connects to the address in its own file. Once both vote, the adopted member proposes its address in a new epoch. The proposal alone failed: the survivor does not vote until it has reached a peer.
 
-**Test.** `RetiredServerTest.TheAdoptedDiskOfAFormerSpareRestoresTheQuorumAtANewAddress`.
+**Test.** `MovedServerTest.TheAdoptedDiskOfAFormerSpareRestoresTheQuorumAtANewAddress`.
 
 **Cost.** One epoch.

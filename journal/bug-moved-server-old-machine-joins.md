@@ -10,4 +10,6 @@
 
 **Test.** `test_old_machine_of_a_moved_spare_exits` in `tests/cluster/test_moved_servers.py`.
 
-**Cost.** The command needs one set with a quorum. A new store does not inherit the list, so it is lost once all members of a set have been replaced.
+**Cost.** The command needs one set with a quorum. A new store does not inherit the list.
+
+**A regression, found by a model-run test of this fix.** A spare that was moved back while one member was down exited at every start. Two members must now refuse an address (`MovedServerTest.ASpareRunsAfterAMoveBackThatAMemberHasMissed`). The old machine therefore still joins once two members of a set, or one of the two that it asks, have new stores. A move counter that the members exchange would end that.

@@ -6,8 +6,8 @@
 
 **Cause.** The set's data was compared with the size of the spare's file system.
 
-**Fix.** It is compared with the free bytes plus those of the spare's own store. A member with an empty disk still compares with the size, because the store that it has set aside must not block its rebuild.
+**Fix.** It is compared with the free bytes plus those of the spare's own store. A test of this fix showed the same for a member with an empty disk, which now compares in the same way, unless it has set a store aside: that must not block its rebuild.
 
-**Test.** `ClaimTest.ASpareWhoseDiskAnotherProgramHasFilledReplacesNobody`.
+**Test.** `ClaimTest.ASpareWhoseDiskAnotherProgramHasFilledReplacesNobody` and `AnEmptyStoreWhoseDiskAnotherProgramHasFilledDoesNotJoin`.
 
 **Cost.** None.

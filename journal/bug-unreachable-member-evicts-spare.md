@@ -6,8 +6,8 @@
 
 **Cause.** The server took its outgoing requests as proof that it was back, while its peers judged by their connections to it.
 
-**Fix.** Before any automatic claim, both peers must connect to the claimant.
+**Fix.** Before any claim of another server's index, both peers must connect to the claimant. The first version left out an operator's claim, which a test of this fix found.
 
-**Test.** `ClaimTest.AServerThatAcceptsNoConnectionsDoesNotEvictItsSuccessor`.
+**Test.** `ClaimTest.AServerThatAcceptsNoConnectionsDoesNotEvictItsSuccessor` and `ASpareThatAPeerCannotReachRefusesAnOperator`.
 
 **Cost.** Two round trips before a claim.

@@ -65,7 +65,9 @@ std::string DescribeChange(const Membership& previous, const Membership& current
   std::vector<std::string> changes;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const Member& member = current.members[index];
-    if (previous.members[index].id != member.id) {
+    const bool is_move =
+        member.cause == JoinCause::kOperator && previous.members[index].server_index == member.server_index;
+    if (previous.members[index].id != member.id && !is_move) {
       changes.push_back(DescribeReplacement(previous.members[index], member));
     } else if (!member.address.empty() && member.address != previous.members[index].address) {
       changes.push_back(

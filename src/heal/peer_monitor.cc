@@ -69,10 +69,11 @@ Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) 
   if (!headers_[peer_index] && request.header.membership.epoch == identity.GetEpoch() &&
       request.header.member_id == member.id &&
       request.header.membership.members[peer_index].address.empty() && !member.address.empty() &&
-      member.server_index < context_.GetMap().GetServerCount())
+      member.server_index < context_.GetMap().GetServerCount()) {
     context_.GetPeers()
         .GetChannel(peer_index)
         .SetAddress(context_.GetMap().GetServerAddress(member.server_index));
+  }
   const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back,
                          identity.GetMetadata().peer_positions[peer_index]};
   const MemberId voter_id = reply.known_position.member_id;

@@ -45,6 +45,13 @@ uint64_t ComputeRequiredBytes(const ClusterSurvey& survey, size_t member_index, 
   return data_bytes + space.reserve_bytes / 2;
 }
 
+uint64_t ComputePossibleBytes(const Store& store) {
+  const StoreSpace space = store.GetSpace();
+  const StoreStatistics statistics = store.GetStatistics();
+  return std::min(space.capacity_bytes,
+                  statistics.free_bytes + std::max(statistics.log_bytes, space.data_bytes));
+}
+
 Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, const Store& store,
                           const std::string& failure_domain) {
   const size_t set_index = member_index / kReplicaCount;
@@ -56,12 +63,8 @@ Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, cons
     return MakeError(EINVAL, "server {} of set {} is in the same failure domain {:?}",
                      survey.GetMember(index).server_index, set_index, failure_domain);
   }
-  const StoreSpace space = store.GetSpace();
-  const StoreStatistics statistics = store.GetStatistics();
-  // Other files may share the file system.
-  const uint64_t possible_bytes = std::min(
-      space.capacity_bytes, statistics.free_bytes + std::max(statistics.log_bytes, space.data_bytes));
-  if (const uint64_t required_bytes = ComputeRequiredBytes(survey, member_index, space);
+  const uint64_t possible_bytes = ComputePossibleBytes(store);
+  if (const uint64_t required_bytes = ComputeRequiredBytes(survey, member_index, store.GetSpace());
       required_bytes > possible_bytes) {
     return MakeError(ENOSPC, "its disk has space for {} bytes, and the data of set {} needs {} bytes",
                      possible_bytes, set_index, required_bytes);

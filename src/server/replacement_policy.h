@@ -22,6 +22,8 @@ bool IsAbsent(const ClusterSurvey& survey, size_t member_index);
 bool HasLostKeys(const ClusterSurvey& survey, size_t set_index);
 // The capacity that a disk with `space` needs for the data of the member's set.
 uint64_t ComputeRequiredBytes(const ClusterSurvey& survey, size_t member_index, const StoreSpace& space);
+// The part of the capacity that other files leave to `store`.
+uint64_t ComputePossibleBytes(const Store& store);
 // Fails with the reason why a server with `store` in `failure_domain` cannot replace the member now.
 Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, const Store& store,
                           const std::string& failure_domain);

@@ -14,6 +14,7 @@
 #include "server/replacement_policy.h"
 #include "server/request_rules.h"
 #include "server/retired_store.h"
+#include "storage/disk.h"
 
 namespace mendfs {
 namespace {
@@ -104,7 +105,7 @@ class Standby {
     CO_RETURN_IF_ERROR(co_await CheckNotMoved());
     for (const Replacement& replacement : ListCandidates()) {
       if (metadata_.claim || !CheckCandidate(survey_, replacement.member_index)) continue;
-      const Result<> reachable = co_await CheckReachability(replacement.member_index);
+      const Result<> reachable = co_await CheckReachability(survey_, replacement.member_index);
       if (!reachable && !std::exchange(has_logged_reachability_, true))
         spdlog::warn("this server replaces no member, because {}", reachable.error().message);
       // An operator's claim may have arrived meanwhile.
@@ -130,14 +131,18 @@ class Standby {
       }
       co_return;
     }
-    if (required_bytes <= space.capacity_bytes) {
+    // A store that was set aside must not block its own replacement.
+    const bool has_old_stores =
+        (co_await disk_.ReadOwnerLabels()).value_or(std::vector<std::string>()).size() > 1;
+    const uint64_t possible_bytes = has_old_stores ? space.capacity_bytes : ComputePossibleBytes(store_);
+    if (required_bytes <= possible_bytes) {
       required_capacity_bytes_ = 0;
       co_await StoreClaim({member_index, JoinCause::kEmptyDisk});
     } else if (std::exchange(required_capacity_bytes_, required_bytes) == 0) {
       CountBranch("replacement disk is too small");
       spdlog::error(
           "this server does not join its set: its disk has {} bytes, and the data of the set needs {} bytes",
-          space.capacity_bytes, required_bytes);
+          possible_bytes, required_bytes);
     }
   }
 
@@ -186,25 +191,37 @@ class Standby {
                         member.server_index, request.address);
   }
 
-  // The peers would otherwise count this server as silent from the moment that it has joined.
-  Task<Result<>> CheckReachability(size_t member_index) {
-    for (const size_t index : GetPeerServerIndexes(member_index)) {
-      if (survey_.IsVoting(index)) CO_RETURN_IF_ERROR(co_await RequestConnection(index));
+  // Asks the voters among `member_indexes`. One member may have missed a move back, so EIDRM needs two.
+  Task<Result<>> RequestConnections(const ClusterSurvey& survey, std::span<const size_t> member_indexes) {
+    Result<> result;
+    size_t abandoned_count = 0;
+    for (const size_t index : member_indexes) {
+      if (!survey.IsVoting(index)) continue;
+      Result<> reply = co_await RequestConnection(index);
+      if (HasErrorCode(reply, EIDRM)) {
+        if (++abandoned_count == kQuorumSize) co_return reply;
+      } else if (!reply) {
+        result = std::move(reply);
+      }
     }
-    co_return {};
+    co_return result;
+  }
+
+  // The peers would otherwise count this server as silent from the moment that it has joined.
+  Task<Result<>> CheckReachability(const ClusterSurvey& survey, size_t member_index) {
+    const std::array<size_t, 2> peer_indexes = GetPeerServerIndexes(member_index);
+    co_return co_await RequestConnections(survey, peer_indexes);
   }
 
   // Asks the members of one complete set, once. A retired server supplies its data until its own set is one.
   Task<Result<>> CheckNotMoved() {
-    const size_t set_index = metadata_.member_index / kReplicaCount;
-    if (has_checked_move_ || !survey_.IsSetComplete(set_index)) co_return {};
+    if (has_checked_move_ || !survey_.IsSetComplete(metadata_.member_index / kReplicaCount)) co_return {};
     has_checked_move_ = true;
-    for (size_t index = 0; index < kReplicaCount; ++index) {
-      if (const Result<> result = co_await RequestConnection(set_index * kReplicaCount + index);
-          HasErrorCode(result, EIDRM))
-        co_return result;
-    }
-    co_return {};
+    const auto [next_index, previous_index] = GetPeerServerIndexes(metadata_.member_index);
+    const std::array<size_t, kReplicaCount> member_indexes{metadata_.member_index, next_index,
+                                                           previous_index};
+    const Result<> result = co_await RequestConnections(survey_, member_indexes);
+    co_return HasErrorCode(result, EIDRM) ? result : Result<>();
   }
 
   Task<> StoreClaim(Replacement replacement) {
@@ -302,11 +319,14 @@ class Standby {
     const size_t index = request.member_index;
     ClusterSurvey survey(cluster_);
     co_await survey.Refresh();
+    Result<> reachable;
+    if (index < survey.GetMemberCount()) reachable = co_await CheckReachability(survey, index);
     if (metadata_.claim || metadata_.IsMember() || IsNamed())
       co_return MakeError(EBUSY, "it is joining a set");
     if (index >= survey_.GetMemberCount() || survey_.GetMember(index).id != request.member_id)
       co_return MakeError(EAGAIN, "the members of the set have changed");
     CO_RETURN_IF_ERROR(CheckCandidate(survey, index));
+    CO_RETURN_IF_ERROR(reachable);
     co_await StoreClaim({index, JoinCause::kOperator});
     wake_.NotifyAll();
     co_return {};

@@ -1,4 +1,5 @@
 // A server claims a member only if that helps the set.
+#include "admin/replace_server.h"
 #include "base/task_group.h"
 #include "unit/spares_fixture.h"
 
@@ -44,6 +45,39 @@ TEST_F(ClaimTest, AServerThatAcceptsNoConnectionsDoesNotEvictItsSuccessor) {
     EXPECT_EQ(co_await FetchEpoch(), 1);
     EXPECT_THAT(co_await ListMembers(), ElementsAre(0, 1, 3));
     GetServer(2).Crash(CrashType::kProcess);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(ClaimTest, AnEmptyStoreWhoseDiskAnotherProgramHasFilledDoesNotJoin) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFiles(100);
+    GetServer(3).Crash(CrashType::kProcess);
+    LoseDisk(2);
+    Block(GetServer(2).host, {0, 1});
+    GetServer(2).Start();
+    co_await Sleep(1s);
+    GetServer(2).disk.SetFilledByOtherProgram(true);
+    co_await Sleep(3s);
+    Unblock(GetServer(2).host, {0, 1});
+    co_await Sleep(10s);
+    EXPECT_EQ(branch_counts_["member claimed"], 0);
+    co_await Publish(client_, "new");
+    GetServer(2).disk.SetFilledByOtherProgram(false);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(ClaimTest, ASpareThatAPeerCannotReachRefusesAnOperator) {
+  const auto scenario = [&]() -> Task<> {
+    // Only the spare's own file has this address.
+    GetServer(3).Crash(CrashType::kProcess);
+    GetServer(3).GetOptions().listen_address = GetServer(3).GetOptions().GetAdvertisedAddress();
+    GetServer(3).GetOptions().cluster_map.SetServerAddress(3, "closed:1");
+    GetServer(3).Start();
+    co_await Sleep(2s);
+    const Result<size_t> result = co_await ReplaceBySpare(client_.GetSession(), 2, 3);
+    EXPECT_THAT(result ? "" : result.error().message, testing::HasSubstr("can connect to closed:1"));
   };
   ExpectCorrectRun(scenario());
 }

@@ -13,6 +13,7 @@ TEST_F(DisputedKeyTest, ARebuildOverASlowLinkSendsFewCopiesOfTheLastWrites) {
   constexpr size_t kFileCount = 40;
   const auto scenario = [&]() -> Task<> {
     std::vector<FileId> file_ids;
+    file_ids.reserve(kFileCount);
     for (size_t index = 0; index < kFileCount; ++index)
       file_ids.push_back(co_await MakeFile({kRootId, std::to_string(index)}, ""));
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));

@@ -84,8 +84,10 @@ class SparesRun : public DirectedRun, public TestHooks {
     const ServerStatus member = (co_await FetchStatus(server_index)).value();
     handle_join_ = std::move(handle_join);
     ServerConnection spare = Connect(spare_index);
-    while ((co_await spare.Call(ClaimMemberRequest{member.member_index, member.member_id.value_or(0)}, 1s)) !=
-           std::string())
+    // A call that has timed out may have taken effect.
+    while (handle_join_ &&
+           (co_await spare.Call(ClaimMemberRequest{member.member_index, member.member_id.value_or(0)}, 1s)) !=
+               std::string())
       co_await Sleep(10ms);
     while (handle_join_) co_await Sleep(1ms);
   }

@@ -1,0 +1,90 @@
+// What `server replace --address` leaves to the old machine and to the old disk.
+#include <gtest/gtest-spi.h>
+
+#include "admin/replace_server.h"
+#include "server/offline_changes.h"
+#include "unit/spares_fixture.h"
+
+namespace mendfs {
+namespace {
+
+class MovedServerTest : public testing::Test, public SparesRun {
+ protected:
+  MovedServerTest() : SparesRun(1, 1) {}
+
+  Task<> Move(size_t server_index, std::string old_address, std::string address) {
+    EXPECT_TRUE(
+        co_await RecordMove(client_.GetSession(), server_index, std::move(old_address), std::move(address)));
+  }
+
+  // `mendfs server adopt` on a machine at `address`. REQUIRES: the server is stopped.
+  Task<> Adopt(size_t server_index, std::string address) {
+    SimulatedServer& server = GetServer(server_index);
+    server.GetOptions().cluster_map.SetServerAddress(server_index, std::move(address));
+    const auto store = (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
+    EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
+    co_await store->WaitUntilDurable(store->GetPosition());
+  }
+
+  Task<> RestartMember(size_t server_index) {
+    GetServer(server_index).Start();
+    EXPECT_TRUE(co_await WaitForState(server_index, ReplicaState::kVoting));
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+  }
+};
+
+TEST_F(MovedServerTest, TheAdoptedDiskOfAFormerSpareRestoresTheQuorumAtANewAddress) {
+  const auto scenario = [&]() -> Task<> {
+    co_await Publish(client_, "file");
+    co_await Replace(1, 3);
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    GetServer(1).Crash(CrashType::kProcess);
+    LoseDisk(2);
+    co_await GetServer(3).ShutDown();
+    co_await Adopt(3, "new:1");
+    GetServer(3).Start();
+    GetServer(0).Crash(CrashType::kProcess);
+    GetServer(0).GetOptions().cluster_map.SetServerAddress(3, "new:1");
+    GetServer(0).Start();
+    co_await Sleep(5s);
+    EXPECT_EQ(co_await ReadFile("file"), 0);
+    GetServer(2).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(MovedServerTest, ASpareRunsAfterAMoveBackThatAMemberHasMissed) {
+  const auto scenario = [&]() -> Task<> {
+    GetServer(3).Crash(CrashType::kProcess);
+    co_await Move(3, "s3:1", "new:1");
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Move(3, "new:1", "s3:1");
+    co_await RestartMember(1);
+    GetServer(3).Start();
+    co_await Sleep(10s);
+    EXPECT_TRUE(GetServer(3).IsRunning());
+    GetServer(2).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await WaitForState(3, ReplicaState::kVoting));
+    GetServer(2).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(MovedServerTest, KnownIssueRebuiltMembersRefuseTheOldMachine) {
+  const auto scenario = [&]() -> Task<> {
+    GetServer(3).Crash(CrashType::kProcess);
+    co_await Move(3, "s3:1", "new:1");
+    for (const size_t index : {0, 1}) {
+      LoseDisk(index);
+      co_await RestartMember(index);
+    }
+    GetServer(2).Crash(CrashType::kProcess);
+    GetServer(3).Start();
+    const bool is_voting = co_await WaitForState(3, ReplicaState::kVoting);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_voting), "is_voting");
+  };
+  ExpectCorrectRun(scenario());
+}
+
+}  // namespace
+}  // namespace mendfs
