@@ -13,3 +13,10 @@ and the size must not rise before an own append's page has been dropped.
 **Test.** `test_growing_file_shows_no_zeros_beside_stat`, and for the first trap `test_access_to_a_growing_open_file_follows_a_foreign_chmod`.
 
 **Cost.** The `stat` calls on one open file take turns unless it has a lease.
+
+An independent model-run test of that fix still saw zeros, or SIGBUS, beside `fallocate`, `link` and `chmod`. The `stat` during a resize, the reply to LINK and the reload each gave the kernel a
+newer size without an update. The first two now update the node, and the reload reports no more than the updated size. The kernel applies the replies to SETATTR and LINK even if they are old,
+so an update that finds a larger size waits for them, until the thread's next request or for 0.25 s. Raising the size again afterwards still gave zeros once in 1,412 checks. Test: `test_growing_file_shows_no_zeros_beside_another_reply_with_a_size`.
+
+Still open: beside `link`, one of two later runs of that script saw zeros in 4 of 1,414 checks, on an overloaded machine. The likely cause is a reply that the kernel applied after those 0.25 s;
+that was not confirmed. The same can happen after `chmod`, which passed both runs. These two cases of the test are marked as known issues.

@@ -1,12 +1,17 @@
 #include "fuse/caller_transfers.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/aio_abi.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <chrono>
 #include <climits>
@@ -120,7 +125,42 @@ struct Mapping {
   FileId file_id = 0;
 };
 
-std::vector<Mapping> ListWritableMappings(pid_t thread_id, dev_t device_number) {
+// The argument of PROCMAP_QUERY, which Debian 12's headers lack.
+struct MappingQuery {
+  uint64_t size = sizeof(MappingQuery);
+  uint64_t flags = 0x3a;  // The next mapping that is writable, shared and of a file.
+  uint64_t address = 0;
+  uint64_t begin_address = 0;
+  uint64_t end_address = 0;
+  uint64_t mapping_flags = 0;
+  uint64_t page_bytes = 0;
+  uint64_t file_offset = 0;
+  uint64_t inode_number = 0;
+  uint32_t major_number = 0;
+  uint32_t minor_number = 0;
+  std::array<uint64_t, 3> name_fields{};
+};
+
+// Empty before Linux 6.11. Unlike the text of the file, this formats none of the other mappings.
+std::optional<std::vector<Mapping>> QueryWritableMappings(pid_t thread_id, dev_t device_number,
+                                                          ByteRange addresses) {
+  const int descriptor = open(fmt::format("/proc/{}/maps", thread_id).c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return std::nullopt;
+  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  std::vector<Mapping> mappings;
+  for (MappingQuery query{.address = addresses.begin};
+       ioctl(descriptor, _IOWR('f', 17, MappingQuery), &query) == 0; query = {.address = query.end_address}) {
+    if (query.begin_address >= addresses.end) return mappings;
+    if (makedev(query.major_number, query.minor_number) == device_number)
+      mappings.push_back({{query.begin_address, query.end_address}, query.file_offset, query.inode_number});
+  }
+  if (errno != ENOENT) return std::nullopt;
+  return mappings;
+}
+
+// Includes at least those that overlap `addresses`.
+std::vector<Mapping> ListWritableMappings(pid_t thread_id, dev_t device_number, ByteRange addresses) {
+  if (auto queried = QueryWritableMappings(thread_id, device_number, addresses)) return std::move(*queried);
   const std::string device = fmt::format(" {:02x}:{:02x} ", major(device_number), minor(device_number));
   std::vector<Mapping> mappings;
   std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
@@ -165,11 +205,15 @@ std::optional<bool> IsAppending(pid_t thread_id, FileId file_id, uint64_t offset
 
 std::vector<MappedSegment> ListMappedSegments(pid_t thread_id, dev_t device_number, FileId file_id,
                                               ByteRange range) {
-  const std::vector<Mapping> mappings = ListWritableMappings(thread_id, device_number);
-  if (mappings.empty()) return {};
   std::vector<Transfer> reads = ListFileTransfers(thread_id, file_id, /*is_write=*/false);
   std::erase_if(reads, [&](const Transfer& read) { return !CoversOffset(read, range.begin); });
   if (reads.size() != 1) return {};
+  ByteRange addresses{UINT64_MAX, 0};
+  for (const iovec& buffer : reads.front().buffers) {
+    const auto address = std::bit_cast<uint64_t>(buffer.iov_base);
+    addresses = {std::min(addresses.begin, address), std::max(addresses.end, address + buffer.iov_len)};
+  }
+  const std::vector<Mapping> mappings = ListWritableMappings(thread_id, device_number, addresses);
   std::vector<MappedSegment> segments;
   for (uint64_t offset = reads.front().offset; const iovec& buffer : reads.front().buffers) {
     const auto address = std::bit_cast<uint64_t>(buffer.iov_base);

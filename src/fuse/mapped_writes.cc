@@ -71,8 +71,9 @@ Task<Result<>> ExcludeOtherMounts(Adapter& adapter, NodeId node_id, WriterState&
   if (writers.mapping_lock_range && Contains(held, range)) co_return {};
   // One range, because the number of a file's locked ranges is limited.
   const ByteRange hull{std::min(held.begin, range.begin), std::max(held.end, range.end)};
+  // EAGAIN makes the request evict the holders that have expired.
   const auto refuse_wait = [range]() -> Result<> {
-    return MakeError(EDEADLK, "another mount holds a lock on the mapped bytes {} to {}", range.begin,
+    return MakeError(EAGAIN, "another mount holds a lock on the mapped bytes {} to {}", range.begin,
                      range.end);
   };
   CO_RETURN_IF_ERROR(co_await adapter.session.file_locks.SetLock(

@@ -7,7 +7,7 @@
 
 namespace mendfs::fuse {
 
-// Takes the mapping lock if a save of `range` needs it. Fails with EDEADLK if another mount's lock conflicts.
+// Takes the mapping lock if a save of `range` needs it. Fails with EAGAIN if another mount's lock conflicts.
 Task<Result<>> ExcludeOtherMounts(Adapter& adapter, NodeId node_id, WriterState& writers, ByteRange range);
 
 // Makes the kernel write back the node's dirty pages, and waits for that.

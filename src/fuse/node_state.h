@@ -87,17 +87,20 @@ struct SizeBounds {
 struct Truncation {
   uint64_t size = 0;
   std::optional<TimePoint> applied_time;  // The kernel has applied the reply by then. Empty until the reply.
+  bool keeps_size = false;                // See PrepareAppliedReply.
 };
 
 struct NodeState {
   // The kernel applies replies in any order, so its i_size can become any size that it has been told since
   // the last update.
   SizeBounds kernel_sizes;
-  SizeBounds updated_sizes;  // While `is_updating`: the bounds from before the update.
+  SizeBounds updated_sizes;               // While `is_updating`: the bounds from before the update.
+  std::optional<uint64_t> reloaded_size;  // During a reload: the size for which the pages are current.
   uint64_t latest_size = 0;
   TimePoint latest_applied_time = TimePoint::min();  // The kernel has processed the latest reply by then,
   TimePoint larger_applied_time = TimePoint::min();  // and by then those with a larger size.
-  bool is_executable = false;                        // In the latest attributes.
+  bool has_had_several_links = false;
+  bool is_executable = false;  // In the latest attributes.
 
   size_t resize_request_count = 0;  // See resizes.h.
   TimePoint resize_end_time = TimePoint::min();

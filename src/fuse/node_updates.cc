@@ -15,7 +15,7 @@ namespace mendfs::fuse {
 namespace {
 
 constexpr size_t kMaxVersionCount = 64;
-constexpr Duration kMergePollInterval = 1ms;
+constexpr Duration kPollInterval = 1ms;
 
 bool HasPages(const NodeState& node) { return !node.page_versions.empty() || node.page_read_count > 0; }
 
@@ -57,7 +57,7 @@ Task<Result<InodePointer>> UpdatePages(Adapter& adapter, NodeId node_id, bool& h
         adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
     while (HasOutdatedPages(node, *inode) && adapter.session.merging_files.contains(file_id) &&
            adapter.scheduler.GetTime() < deadline)
-      co_await adapter.scheduler.Sleep(kMergePollInterval);
+      co_await adapter.scheduler.Sleep(kPollInterval);
     if (!HasOutdatedPages(node, *inode)) co_return inode;
     // A READ that ends during the invalidation sets these again.
     node.page_versions.clear();
@@ -76,7 +76,8 @@ void RecordLatestSize(NodeState& node, uint64_t size) {
 }
 
 // Returns false if the notification process cannot reach the node.
-Task<Result<bool>> ReloadAttributes(Request& request, NodeId node_id) {
+Task<Result<bool>> ReloadAttributes(Request& request, NodeId node_id, uint64_t size) {
+  request.GetNode(node_id).reloaded_size = size;
   const FileId file_id = request.GetFileId(node_id);
   const Result<> result = co_await request.adapter.notifier.Send(
       {.kind = Notification::Kind::kReloadAttributes,
@@ -85,8 +86,30 @@ Task<Result<bool>> ReloadAttributes(Request& request, NodeId node_id) {
        .file_id = file_id,
        .device_number = request.adapter.device_number,
        .thread_ids = {static_cast<pid_t>(request.GetThreadId()), request.GetNode(node_id).opener_thread_id}});
+  request.GetNode(node_id).reloaded_size.reset();
   if (!HasErrorCode(result, EPERM)) CO_RETURN_IF_ERROR(result);
   co_return result.has_value();
+}
+
+// If such a reply followed a raise of i_size, the kernel would zero the cached bytes beyond its older size.
+bool HasUnappliedReplyBelow(const Adapter& adapter, const NodeState& node, uint64_t size) {
+  const std::shared_ptr<const Truncation> reply = node.truncation.lock();
+  return reply != nullptr && reply->keeps_size && reply->size < size &&
+         adapter.scheduler.GetTime() < reply->applied_time;
+}
+
+// The kernel checks callers against its copy of the mode. It also refuses a link once its own unlinks have
+// lowered its copy of the link count to 0.
+Task<Result<>> ReloadDiscardedFields(Request& request, NodeId node_id, Attributes attributes,
+                                     bool has_notified) {
+  const NodeState& node = request.GetNode(node_id);
+  const bool has_new_permissions = node.permissions != GetPermissions(attributes) ||
+                                   request.adapter.scheduler.GetTime() < node.permissions_current_time;
+  if (!has_new_permissions && !node.has_had_several_links && attributes.link_count <= 1) co_return {};
+  CO_ASSIGN_OR_RETURN(const bool is_reloaded, co_await ReloadAttributes(request, node_id, attributes.size));
+  if (is_reloaded || !has_notified || !has_new_permissions) co_return {};
+  // The kernel repeats the call.
+  co_return MakeError(ESTALE, "the kernel would discard the mode of file {}", attributes.file_id);
 }
 
 }  // namespace
@@ -103,6 +126,7 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
     RecordLatestSize(node, attributes.size);
     node.latest_applied_time =
         adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+    node.has_had_several_links |= attributes.link_count > 1;
     node.is_executable = IsExecutable(attributes.mode);
   } else if (S_ISDIR(attributes.mode)) {
     if (node.directory_attributes == nullptr) node.directory_attributes = std::make_unique<Attributes>();
@@ -198,10 +222,12 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
   // A larger i_size would expose the zeros at the end of a page that an own write has outdated.
   while (node.own_invalidation_count > 0) co_await adapter.node_progress.Wait();
   const Attributes attributes = MakeAttributes(file_id, *inode);
+  while (HasUnappliedReplyBelow(adapter, node, attributes.size))
+    co_await adapter.scheduler.Sleep(kPollInterval);
   RecordLatestSize(node, attributes.size);
   bool is_lowered = sizes.max <= attributes.size;
   if (!is_lowered) {
-    CO_ASSIGN_OR_RETURN(is_lowered, co_await ReloadAttributes(request, node_id));
+    CO_ASSIGN_OR_RETURN(is_lowered, co_await ReloadAttributes(request, node_id, attributes.size));
   }
   if (node.truncation_count == truncation_count &&
       std::min(sizes.min, node.kernel_sizes.min) < attributes.size) {
@@ -214,13 +240,8 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
   sizes = {attributes.size, is_lowered ? attributes.size : sizes.max};
   if (reply_use == ReplyUse::kSize && !is_lowered)
     co_return MakeError(EIO, "cannot lower the kernel's size of file {} to {}", file_id, attributes.size);
-  if (reply_use == ReplyUse::kPermissions && (node.permissions != GetPermissions(attributes) ||
-                                              adapter.scheduler.GetTime() < node.permissions_current_time)) {
-    CO_ASSIGN_OR_RETURN(const bool is_reloaded, co_await ReloadAttributes(request, node_id));
-    // The kernel repeats the call.
-    if (!is_reloaded && has_notified)
-      co_return MakeError(ESTALE, "the kernel would discard the mode of file {}", file_id);
-  }
+  if (reply_use == ReplyUse::kPermissions)
+    CO_RETURN_IF_ERROR(co_await ReloadDiscardedFields(request, node_id, attributes, has_notified));
   co_return attributes;
 }
 

@@ -109,7 +109,7 @@ Task<Result<>> SavePageRun(Adapter& adapter, NodeId node_id, WriterState& writer
   const uint64_t offset = run.GetOffset();
   Result<> result =
       co_await ExcludeOtherMounts(adapter, node_id, writers, {offset, offset + run.GetLength()});
-  bool has_conflict = HasErrorCode(result, EDEADLK);
+  bool has_conflict = HasErrorCode(result, EAGAIN);
   if (has_conflict) result.error().code = EIO;
   // The request names whichever handle mapped the file last, so the fence covers the whole mount.
   const LockFence fence = adapter.session.file_locks.MakeFileFence(file_id);

@@ -59,14 +59,18 @@ bool MayBeResizing(const Adapter& adapter, const NodeState& node) {
   return node.resize_request_count > 0 || adapter.scheduler.GetTime() < node.resize_end_time;
 }
 
-Task<Result<Attributes>> GetAttributesDuringResize(Adapter& adapter, NodeId node_id) {
+Task<Result<Attributes>> GetAttributesDuringResize(Request& request, NodeId node_id) {
+  Adapter& adapter = request.adapter;
   const NodeState& node = adapter.nodes.GetState(node_id);
   const FileId file_id = adapter.nodes.GetFileId(node_id);
   // The size of any later truncation is a right answer, because the file has it during this request.
   const std::weak_ptr<const Truncation> truncation = node.truncation;
   for (;;) {
     const uint64_t truncation_count = node.truncation_count;
-    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetAttributes(adapter.session, file_id));
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await (NeedsUpdateBeforeReply(request, node_id)
+                                      ? UpdateNode(request, node_id, ReplyUse::kPermissions)
+                                      : GetAttributes(adapter.session, file_id)));
     if (node.truncation_count != truncation_count) continue;
     if (MayLowerSize(adapter, node, truncation, attributes.size)) {
       while (MayLowerSize(adapter, node, truncation, attributes.size))
@@ -77,6 +81,15 @@ Task<Result<Attributes>> GetAttributesDuringResize(Adapter& adapter, NodeId node
       CO_RETURN_IF_ERROR(co_await RaiseSize(adapter, node_id, attributes.size));
     co_return attributes;
   }
+}
+
+Task<Attributes> PrepareAppliedReply(Request& request, NodeId node_id, Attributes attributes,
+                                     std::optional<ResizeRequest>& resize) {
+  if (!NeedsUpdateBeforeReply(request, node_id)) co_return attributes;
+  // The change has been applied, so a failed update must not fail the call.
+  attributes = (co_await UpdateNode(request, node_id)).value_or(attributes);
+  resize.emplace(request, node_id, attributes.size).MarkSizeKept();
+  co_return attributes;
 }
 
 }  // namespace mendfs::fuse

@@ -22,6 +22,8 @@ class ResizeRequest {
   ResizeRequest& operator=(const ResizeRequest&) = delete;
   ~ResizeRequest();
 
+  void MarkSizeKept() { truncation_->keeps_size = true; }
+
  private:
   Adapter& adapter_;
   NodeState& node_;
@@ -31,6 +33,11 @@ class ResizeRequest {
 bool MayBeResizing(const Adapter& adapter, const NodeState& node);
 
 // Returns the attributes for a GETATTR reply, once stat would report their size.
-Task<Result<Attributes>> GetAttributesDuringResize(Adapter& adapter, NodeId node_id);
+Task<Result<Attributes>> GetAttributesDuringResize(Request& request, NodeId node_id);
+
+// The kernel applies the size in the reply to a SETATTR or LINK whatever it has learned since, as for a
+// truncation. Returns the attributes for that reply. `resize` must exist until it has been sent.
+Task<Attributes> PrepareAppliedReply(Request& request, NodeId node_id, Attributes attributes,
+                                     std::optional<ResizeRequest>& resize);
 
 }  // namespace mendfs::fuse

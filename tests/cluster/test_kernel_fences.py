@@ -77,6 +77,24 @@ def test_evicted_posix_holder_changes_no_file(cluster):
         assert run_step() == 0
 
 
+@requires_shared_mappings
+def test_expired_lock_of_another_mount_fails_no_writeback(cluster):
+    def hold_lock():
+        fcntl.flock(os.open(cluster.mounts[0] / "file", os.O_RDONLY), fcntl.LOCK_SH)
+        yield "locked"
+
+    (cluster.mounts[0] / "file").write_bytes(b"old")
+    with start_steps(hold_lock()) as run_step:
+        run_step()
+        with pause_first_mount(cluster), open_descriptor(cluster.mounts[1] / "file") as descriptor:
+            time.sleep(20)  # Twice the timeout of a lock.
+            fcntl.flock(descriptor, fcntl.LOCK_SH)
+            with mmap.mmap(descriptor, 3) as mapping:
+                mapping[:] = b"new"
+                mapping.flush()
+            assert os.pread(descriptor, 3, 0) == b"new"
+
+
 def connect_to_database(mount):
     return closing(sqlite3.connect(mount / "assets.db", isolation_level=None, timeout=0))
 

@@ -1,6 +1,7 @@
 """The mount, and not the kernel, decides when the pages and the size of an open file change."""
 
 import errno
+import itertools
 import json
 import mmap
 import os
@@ -15,6 +16,7 @@ import pytest
 
 from kernel_support import (UNMAPPED_ADDRESS, map_file, poll_attributes, read_with_sendfile,
                             start_mount, start_steps, submit_aio, unmap_file)
+from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, list_child_ids, run_command, run_mendfs, run_until_exit, wait_until
 from posix_support import MIB, open_descriptor, requires_shared_mappings, switch_user
 
@@ -54,6 +56,49 @@ def test_growing_file_shows_no_zeros_beside_stat(cluster, writer_index):
             for _ in range(10):
                 content = read_with_sendfile(descriptor, 4096, size - 100)
                 assert len(content) >= min(100, 4096 - (size - 100) % 4096) and set(content) == set(b"x")
+
+
+@pytest.mark.parametrize("call", ["allocate"] + [
+    pytest.param(call, marks=expect_failure("the kernel applies the size in an old reply", is_race=True))
+    for call in ("link", "chmod")])
+def test_growing_file_shows_no_zeros_beside_another_reply_with_a_size(cluster, call):
+    def append_records(stop_event):
+        with open_descriptor(cluster.mounts[1] / "file", os.O_APPEND) as writer:
+            while not stop_event.is_set():
+                os.write(writer, b"x" * 30)
+
+    def repeat_call(stop_event):
+        for index in itertools.takewhile(lambda _: not stop_event.wait(0.002), itertools.count()):
+            {"allocate": lambda: os.posix_fallocate(descriptor, 0, 10),
+             "link": lambda: os.link(path, path.with_name(str(index))),
+             "chmod": lambda: os.fchmod(descriptor, (0o600, 0o644)[index % 2])}[call]()
+
+    def read_tail(stop_event):
+        while not stop_event.is_set():
+            size = os.fstat(descriptor).st_size
+            for _ in range(10):
+                content = read_with_sendfile(descriptor, 4096, size - 1)
+                check_promise(set(content) == set(b"x"), "the tail is missing or has zeros")
+
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"x" * 100)
+    with open_descriptor(path) as descriptor, run_until_exit([append_records, repeat_call] + [read_tail] * 3):
+        time.sleep(6)
+
+
+def test_link_of_a_growing_open_file_follows_a_foreign_link(cluster):
+    path, other_path = (mount / "file" for mount in cluster.mounts)
+    with open_descriptor(path), open_descriptor(other_path, os.O_APPEND) as writer:
+        def append_records(stop_event):
+            while not stop_event.is_set():
+                os.write(writer, b"x")
+
+        with run_until_exit([append_records]):
+            for _ in range(100):
+                os.link(other_path, other_path.with_name("latest"))
+                os.unlink(path.with_name("latest"))
+                os.link(path, path.with_name("latest"))
+                os.unlink(other_path.with_name("latest"))
 
 
 def test_access_to_a_growing_open_file_follows_a_foreign_chmod(cluster):
