@@ -88,6 +88,22 @@ TEST_F(LockFaultTest, ManyWaitersOfAFrozenClientDelayAnotherOneByOneTurn) {
   RunWithFile(scenario());
 }
 
+TEST_F(LockFaultTest, MappingLockEvictsAnExpiredHolder) {
+  const auto lock_mapping = [&]() -> Task<Result<>> {
+    const auto refuse_wait = [] { return Result<>(MakeError(EDEADLK)); };
+    co_return co_await client_.GetSession().file_locks.SetLock(
+        MakeCaller(1), {LockFamily::kMapping, {LockMode::kExclusive}}, refuse_wait);
+  };
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await SetLock(holder_, 1, {LockMode::kShared}));
+    EXPECT_TRUE(HasErrorCode(co_await lock_mapping(), EDEADLK));
+    holder_.Restart(CrashType::kProcess);
+    co_await Sleep(2 * Timing().file_lock_timeout);
+    EXPECT_TRUE(co_await lock_mapping());
+  };
+  RunWithFile(scenario());
+}
+
 // The kernel sends the closes of an exit one by one, and its releases after the exit.
 TEST_F(LockFaultTest, RequestWaitsForTheReleasesOfAProcessThatHeldManyLocks) {
   const auto scenario = [&]() -> Task<> {
