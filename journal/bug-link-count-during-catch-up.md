@@ -12,4 +12,4 @@
 
 **Cost.** One byte in each reply. Scans happen only in shards with subdirectories, while the replicas lag behind each other.
 
-**A regression, found by the promise check.** After a restart of all servers, a mount returned the link count 1 after its own `mkdir`, until the next publication. A `stat` now counts the entries in that case.
+**A regression, found by the promise check.** After a restart of all servers, a mount returned the link count 1 after its own `mkdir`, until the next publication. A `stat` now counts the entries whenever the count is unknown, so only a shard without a quorum, or a concurrent change by the same mount, still gives 1. For a very large directory, each client may therefore scan it while its replicas lag behind each other.

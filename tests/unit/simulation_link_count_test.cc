@@ -1,4 +1,5 @@
 // A directory's link count and summary are right although the replicas of its shard disagree.
+#include "client/directory_summary.h"
 #include "client/operations.h"
 #include "client/read_shards.h"
 #include "unit/spares_fixture.h"
@@ -100,6 +101,22 @@ TEST_P(LinkCountTest, TwoReplicasHaveEachMissedAChange) {
     EXPECT_EQ(co_await GetLinkCount(client_), GetParam() == kMakeDirectory ? 6 : 4);
     GetServer(2).Start();
     for (const size_t index : {0, 1}) Unblock(GetServer(index).host, {1 - index, 2});
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_P(LinkCountTest, StatCountsAShardWhoseCountWasPublishedAsUnknown) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeParent();
+    const uint32_t link_count = co_await GetLinkCount(client_);
+    Session& session = client_.GetSession();
+    const Key guard_key = MakeGuardKey(directory_id_, 0);
+    const QuorumShard shard{.summary = (co_await ReadShard(session, guard_key)).value().summary,
+                            .is_count_known = false};
+    EXPECT_TRUE(co_await StoreSummary(
+        session, directory_id_, SummarizeShard(GetSlot(guard_key), shard, session.cluster.clock.Tick())));
+    EXPECT_EQ(co_await GetLinkCount(cluster_.AddClient("reader")), link_count);
+    co_await MakeFile({directory_id_, "file"}, "");
   };
   ExpectCorrectRun(scenario());
 }
