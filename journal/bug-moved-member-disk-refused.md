@@ -11,3 +11,5 @@
 **Test.** `RetiredServerTest.TheDiskOfAMovedMemberRestoresTheQuorum`.
 
 **Cost.** None.
+
+**A regression, found by a model-run test of this fix.** A member that was moved with a copy of its disk, and then back, voted with the outdated original, and a read returned old data. Only the first move of a store now keeps its id (`MovedServerTest.TheOutdatedDiskOfAMemberThatMovesBackDoesNotVote`). The cause "operator" marks a moved member. A spare that an operator has installed has that cause too, so its disk still cannot follow a move; a cause of its own would end that.

@@ -79,8 +79,11 @@ Task<Result<>> MoveMember(Session& session, size_t member_index, std::string add
   const Membership current = set.GetMembership();
   const size_t replica_index = member_index % kReplicaCount;
   if (current.members[replica_index].address == address) co_return {};
-  // The id stays, so the member's disk may follow it. An empty one draws a new id when it joins.
+  // The id stays, so the member's disk may follow it. After an earlier move, an outdated copy may have it
+  // too.
   Member member = current.members[replica_index];
+  if (std::exchange(member.cause, JoinCause::kOperator) == JoinCause::kOperator)
+    member.id = DrawMemberId(session.scheduler);
   member.address = address;
   const Result<Membership> chosen =
       co_await ProposeMembership(set, current, current.MakeSuccessor(replica_index, member));

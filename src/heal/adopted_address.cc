@@ -10,7 +10,7 @@ Task<> ProposeAdoptedAddress(HealContext& context, const PeerMonitor& monitor) {
   const std::string& address = context.GetMap().GetServerAddress(identity.GetMetadata().server_index);
   while (true) {
     for (const size_t peer_index : identity.GetPeerIndexes()) {
-      const std::optional<PeerHeader> header = monitor.GetHeader(peer_index);
+      const std::optional<PeerHeader>& header = monitor.GetHeader(peer_index);
       if (!header || !identity.IsVoterInSameEpoch(*header)) continue;
       const Membership& current = header->membership;
       Member member = current.members[identity.GetReplicaIndex()];

@@ -53,6 +53,49 @@ TEST_F(MovedServerTest, TheAdoptedDiskOfAFormerSpareRestoresTheQuorumAtANewAddre
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(MovedServerTest, TheOutdatedDiskOfAMemberThatMovesBackDoesNotVote) {
+  const auto scenario = [&]() -> Task<> {
+    for (const size_t index : {2, 3}) GetServer(index).Crash(CrashType::kProcess);
+    const SimulatedDisk::Image snapshot = GetServer(2).disk.TakeSnapshot();
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:1"));
+    co_await Sleep(1s);
+    GetServer(1).Crash(CrashType::kProcess);
+    GetServer(2).GetOptions().cluster_map.SetServerAddress(2, "new:1");
+    GetServer(2).Start();
+    co_await Sleep(3s);
+    co_await Publish(client_, "file");
+    GetServer(2).Crash(CrashType::kPowerLoss);
+    GetServer(2).disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+    GetServer(2).GetOptions().cluster_map.SetServerAddress(2, "s2:1");
+    GetServer(1).Start();
+    EXPECT_TRUE(co_await WaitForState(1, ReplicaState::kVoting));
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "s2:1"));
+    GetServer(0).Crash(CrashType::kProcess);
+    GetServer(2).Start();
+    // Server 1 has never seen the copy vote, so it cannot detect the rollback.
+    EXPECT_FALSE(co_await WaitForState(2, ReplicaState::kVoting, 10s));
+    GetServer(0).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(MovedServerTest, KnownIssueTheDiskOfAMemberThatAnOperatorInstalledFollowsAMove) {
+  const auto scenario = [&]() -> Task<> {
+    co_await Replace(2, 3);
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    for (const size_t index : {2, 3}) GetServer(index).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:1"));
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Adopt(3, "new:1");
+    GetServer(3).Start();
+    co_await Sleep(10s);
+    const int error_code = co_await ReadFile("absent");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, ENOENT), "error_code");
+    GetServer(1).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(MovedServerTest, ASpareRunsAfterAMoveBackThatAMemberHasMissed) {
   const auto scenario = [&]() -> Task<> {
     GetServer(3).Crash(CrashType::kProcess);
