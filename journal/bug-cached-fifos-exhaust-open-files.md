@@ -7,7 +7,8 @@ counted towards the limit of 1,000,000 open files.
 
 **Fix.** They have a limit of their own, 100,000, and do not count towards the other (`OpenFiles::AddSpecialFile`).
 
-**Test.** `OpenFileLimitTest.SpecialFilesDoNotCount`.
+**Test.** `OpenFileLimitTest.SpecialFilesDoNotCount`. On real processes, another user read and created files beside a million FIFOs. A first run of that script
+had no verdict: its final `rm -r` of 20,000 FIFOs exceeded 120 s on the overloaded machine, so the second omitted that step.
 
 **Cost.** While the kernel caches more than 100,000 special files, a further one is not kept after its last unlink: it still carries bytes, but `fstat` and `fchmod` of an open
 descriptor give ESTALE 10 s later. Evicting the oldest from the kernel would avoid that, but invalidating a name also detaches the mounts on it.
