@@ -19,3 +19,8 @@ A lease on cached pages, with a recall that drops them before a foreign write is
 which drops nothing. It has not been built: a fault must leave a cached page, so a file that changes too often to get a lease would need a new kind of lease in the servers.
 
 The only complete measure for mappings is to refuse shared ones, as Linux 6.1 does. That was rejected: mold, SQLite's WAL mode, LMDB and `numpy.memmap` then fail.
+
+## Other kernels
+
+The tests of the fixes to pages ran only in part under emulation, on an overloaded machine. On Linux 6.12, 9 passed and 2 failed; on 6.1, 12 passed and 2 ended with an error.
+Both runs were stopped before they printed the causes. Those four tests passed when run alone on a later commit, so timeouts are likely, but that is unconfirmed.
