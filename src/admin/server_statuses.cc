@@ -13,13 +13,19 @@
 namespace mendfs {
 namespace {
 
+bool IsSlow(const Channel& channel, const Timing& timing) {
+  return channel.GetMinRoundTrip() >= timing.reconnect_interval;
+}
+
 // Behind a saturated link a handshake and a request take seconds, and a new client has no estimate of that.
-bool HasPromptMember(ReplicaSet& set) {
+// One prompt answer can be chance.
+bool IsSetPrompt(ReplicaSet& set) {
+  bool has_answer = false;
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    const Duration round_trip = set.GetChannel(index).GetMinRoundTrip();
-    if (round_trip > Duration() && round_trip < set.GetTiming().reconnect_interval) return true;
+    if (IsSlow(set.GetChannel(index), set.GetTiming())) return false;
+    has_answer |= set.GetChannel(index).GetMinRoundTrip() > Duration();
   }
-  return false;
+  return has_answer;
 }
 
 Task<Result<ServerStatus>> AskMember(Session& session, size_t member_index) {
@@ -35,10 +41,13 @@ Task<Result<ServerStatus>> AskMember(Session& session, size_t member_index) {
   const auto may_answer_later = [&] {
     const int code = channel.GetLastError().code;
     return code == EINPROGRESS ||
-           (code == 0 && (session.cluster.peak_delay.Get() > Duration() || !HasPromptMember(set)));
+           (code == 0 && (session.cluster.peak_delay.Get() > Duration() || !IsSetPrompt(set)));
   };
-  for (Retry retry(session.cluster, session.cluster.timing.quorum_timeout); !status && may_answer_later();) {
-    if (!co_await retry.BackOff()) break;
+  const Timing& timing = session.cluster.timing;
+  Retry retry(session.cluster, timing.quorum_timeout);
+  Retry slow_retry(session.cluster);  // For a server that has answered, but slowly.
+  while (!status && may_answer_later()) {
+    if (!co_await (IsSlow(channel, timing) ? slow_retry : retry).BackOff()) break;
     status = co_await request_status();
   }
   if (status) co_return std::move(*status);
