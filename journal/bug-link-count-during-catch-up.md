@@ -13,3 +13,5 @@
 **Cost.** One byte in each reply. Scans happen only in shards with subdirectories, while the replicas lag behind each other.
 
 **A regression, found by the promise check.** After a restart of all servers, a mount returned the link count 1 after its own `mkdir`, until the next publication. A `stat` now counts the entries whenever the count is unknown, so only a shard without a quorum, or a concurrent change by the same mount, still gives 1. For a very large directory, each client may therefore scan it while its replicas lag behind each other.
+
+**A second regression, found by simulator seed 893.** The reply to a concurrent `mkdir` of the same client made the count unknown again before the `stat` used it. The `stat` then counts those shards itself, so only a shard without a quorum gives 1.

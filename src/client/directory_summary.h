@@ -22,5 +22,8 @@ Task<Result<>> StoreSummary(Session& session, FileId directory_id, const Directo
 void OverrideModificationTime(Session& session, FileId directory_id, Inode& directory);
 // Sets the times and the link count. They show the session's own changes, and the shards that it has read.
 void ApplyDirectorySummary(Session& session, const Inode& directory, Attributes& attributes);
+// Replaces the link count 1, which a concurrent mkdir or rmdir of the session can leave after
+// CompleteSummary, by counting entries. Keeps it if a shard has no quorum.
+Task<> CountUnknownSubdirectories(Session& session, const Inode& directory, Attributes& attributes);
 
 }  // namespace mendfs

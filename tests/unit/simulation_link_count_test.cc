@@ -1,4 +1,5 @@
 // A directory's link count and summary are right although the replicas of its shard disagree.
+#include "base/task_group.h"
 #include "client/directory_summary.h"
 #include "client/operations.h"
 #include "client/read_shards.h"
@@ -99,6 +100,20 @@ TEST_P(LinkCountTest, TwoReplicasHaveEachMissedAChange) {
     EXPECT_EQ(co_await OpenAndGetLinkCount(), GetParam() == kMakeDirectory ? 5 : 3);
     co_await MakeDirectory({directory_id_, "own"});
     EXPECT_EQ(co_await GetLinkCount(client_), GetParam() == kMakeDirectory ? 6 : 4);
+    // The replies to concurrent changes make the count unknown again while a stat establishes it.
+    TaskGroup changes(client_.host);
+    const auto change_subdirectory = [&](std::string name) -> Task<> {
+      for (int count = 0; count < 10; ++count) {
+        co_await MakeDirectory({directory_id_, name});
+        co_await Execute({.type = kRemoveDirectory, .location = {directory_id_, name}});
+      }
+    };
+    for (const char* name : {"a", "b", "c"}) changes.Spawn(change_subdirectory(name));
+    for (int count = 0; count < 40; ++count) {
+      EXPECT_GE(co_await GetLinkCount(client_), GetParam() == kMakeDirectory ? 6 : 4);
+      co_await Sleep(1ms);
+    }
+    co_await changes.WaitForAll();
     GetServer(2).Start();
     for (const size_t index : {0, 1}) Unblock(GetServer(index).host, {1 - index, 2});
   };
