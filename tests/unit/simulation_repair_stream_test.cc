@@ -84,8 +84,10 @@ class RepairStreamTest : public testing::Test, public DirectedRun, public TestHo
     GetServer(0).Start();
   }
 
-  Task<Duration> MeasureListing(size_t expected_count) {
-    const TimePoint start_time = client_.host.GetTime();
+  Task<uint64_t> CountListingRequests(size_t expected_count) {
+    const CallTrace call(session_.cluster.tracer, "listing", directory_id_, {});
+    const OperationCounters& counters = session_.cluster.tracer.GetCountersByOperation().at("listing");
+    const uint64_t initial_count = counters.request_count;
     size_t entry_count = 0;
     for (DirectoryCursor cursor;;) {
       const auto entries = co_await ReadDirectory(session_, directory_id_, cursor);
@@ -93,7 +95,7 @@ class RepairStreamTest : public testing::Test, public DirectedRun, public TestHo
       entry_count += entries->size();
     }
     EXPECT_EQ(entry_count, expected_count);
-    co_return client_.host.GetTime() - start_time;
+    co_return counters.request_count - initial_count;
   }
 
   Task<ServerStatus> GetStatus(size_t server_index) {
@@ -173,10 +175,11 @@ TEST_F(RepairStreamTest, ListingIgnoresTheTombstonesOfAnOutage) {
   const auto scenario = [&]() -> Task<> {
     constexpr int kNameCount = 100;
     co_await PublishFrames(kNameCount);
-    const Duration healthy_duration = co_await MeasureListing(kNameCount);
+    const uint64_t healthy_count = co_await CountListingRequests(kNameCount);
+    EXPECT_EQ(healthy_count, kQuorumSize);
     GetServer(kVictim).Crash(CrashType::kProcess);
     co_await PublishFrames(10'000, "removed", /*unlinks=*/true);
-    EXPECT_LE(co_await MeasureListing(kNameCount), 2 * healthy_duration);
+    EXPECT_LE(co_await CountListingRequests(kNameCount), 2 * healthy_count);
     GetServer(kVictim).Start();
   };
   ExpectConsistentRun(scenario());
