@@ -11,3 +11,6 @@
 **Still possible.** If the command reaches no server of the set, it cannot tell a lost set from an unreachable one.
 
 **Test.** `test_recover_refuses_a_replaced_server_of_a_working_set`. **Cost.** The store is opened twice.
+
+**A moved member.** A later model-run test recovered from the old disk of a member that `server replace --address` had moved, which keeps the server index. That is still open (`test_recover_refuses_the_old_disk_of_a_moved_member`, expected to fail).
+Comparing the stored address with the configured one failed: the old store had not recorded the move, and a retired store was refused wrongly.

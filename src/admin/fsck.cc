@@ -20,15 +20,17 @@ constexpr size_t kMaxConcurrentSets = 16;
 constexpr int kMinPassCountForProblem = 3;
 // Each replica gets a turn to settle a change, and a settled receipt may leave work on another key.
 constexpr int kSettleDelayCount = 6;
+constexpr Duration kMaxAbsence = 30min;
 
 using SetContent = std::array<ReplicaContent, kReplicaCount>;
 
 // One scan of the whole cluster.
 class Pass {
  public:
-  Pass(Session& session, FsckFindings& findings) : session_(session), findings_(findings) {}
+  Pass(Session& session, const ClusterReports& reports, FsckFindings& findings, const LinkBalance* suspects)
+      : session_(session), reports_(reports), findings_(findings), namespace_(suspects) {}
 
-  Task<Result<>> Run() {
+  Task<Result<LinkBalance>> Run() {
     TaskGroup sets(session_.scheduler);
     for (size_t index = 0; index < session_.cluster.GetSetCount(); ++index) {
       co_await sets.WaitUntilBelow(kMaxConcurrentSets);
@@ -36,13 +38,19 @@ class Pass {
     }
     CO_RETURN_IF_ERROR(co_await sets.Join());
     namespace_.ReportProblems(findings_);
-    co_return {};
+    co_return namespace_.TakeBalance();
   }
 
  private:
   Task<Result<>> ScanSet(size_t set_index) {
     ReplicaSet& set = session_.cluster.GetSet(set_index);
-    std::array cursors = {ReplicaCursor(set, 0), ReplicaCursor(set, 1), ReplicaCursor(set, 2)};
+    // A server that voted at the start may reboot, or be replaced, during the hours of a scan.
+    const auto make_cursor = [&](size_t index) {
+      const Result<ServerStatus>& status = reports_.members[set_index * kReplicaCount + index].status;
+      const bool was_voting = status && status->state == ReplicaState::kVoting;
+      return ReplicaCursor(set, index, was_voting ? kMaxAbsence : set.GetTiming().quorum_timeout);
+    };
+    std::array cursors = {make_cursor(0), make_cursor(1), make_cursor(2)};
     for (ReplicaCursor& cursor : cursors)
       CO_RETURN_IF_ERROR(co_await cursor.CollectOpenFiles(open_file_ids_));
     while (true) {
@@ -134,6 +142,7 @@ class Pass {
   }
 
   Session& session_;
+  const ClusterReports& reports_;
   FsckFindings& findings_;
   std::set<FileId> open_file_ids_;
   NamespaceChecker namespace_;
@@ -143,14 +152,20 @@ class Pass {
 
 Task<Result<FsckReport>> RunFsck(Session& session) {
   const Timing& timing = session.cluster.timing;
-  co_await GetClusterReports(session);  // The configuration may name replaced servers.
+  const ClusterReports reports =
+      co_await GetClusterReports(session);  // The configuration may name replaced servers.
   FsckFindings findings;
+  // A lasting problem of a file's links is in every pass, so the later ones need only the suspects of this
+  // one.
+  CO_ASSIGN_OR_RETURN(const LinkBalance suspects, co_await Pass(session, reports, findings, nullptr).Run());
+  if (suspects.IsBalanced() && findings.report.problem_count == 0) co_return findings.FinishPass();
+  findings = {};
   TimePoint confirmation_time = kNoDeadline;
   Duration pause = timing.digest_interval;
   for (int pass_count = 1;; ++pass_count) {
     const bool is_last =
         pass_count >= kMinPassCountForProblem && session.scheduler.GetTime() >= confirmation_time;
-    CO_RETURN_IF_ERROR(co_await Pass(session, findings).Run());
+    CO_RETURN_IF_ERROR(co_await Pass(session, reports, findings, &suspects).Run());
     FsckReport report = findings.FinishPass();
     if (report.problem_count == 0 || is_last) co_return report;
     if (pass_count == 1) {

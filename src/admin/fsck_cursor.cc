@@ -10,7 +10,7 @@ namespace mendfs {
 
 template <typename RequestType>
 Task<Result<typename RequestType::Reply>> ReplicaCursor::AskReplica(RequestType request) {
-  Retry retry(set_.GetCluster(), set_.GetTiming().quorum_timeout);
+  Retry retry(set_.GetCluster(), timeout_);
   do {
     auto reply = co_await CallReplica(set_, replica_index_, request);
     if (reply) co_return std::move(*reply);

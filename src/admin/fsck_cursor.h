@@ -19,7 +19,9 @@ struct ReplicaContent {
 
 class ReplicaCursor {
  public:
-  ReplicaCursor(ReplicaSet& set, size_t replica_index) : set_(set), replica_index_(replica_index) {}
+  // A call fails once the replica has not answered for `timeout`.
+  ReplicaCursor(ReplicaSet& set, size_t replica_index, Duration timeout)
+      : set_(set), replica_index_(replica_index), timeout_(timeout) {}
 
   // Returns the lowest key that has a record or a blob, or nothing at the end.
   Task<Result<std::optional<Key>>> PeekKey();
@@ -35,6 +37,7 @@ class ReplicaCursor {
 
   ReplicaSet& set_;
   size_t replica_index_;
+  Duration timeout_;
   std::deque<ScanRow> rows_;
   std::optional<Key> next_row_key_ = Key();
   std::deque<std::string> blob_keys_;

@@ -1,20 +1,13 @@
 #include "admin/fsck_namespace.h"
 
 namespace mendfs {
-namespace {
-
-// The link of a directory changes its id at each rename, and its inode does not follow.
-uint32_t HashLink(const Link& link) {
-  return link.type + (link.IsDirectory() ? 0 : HashBytes(Encode(link.id)));
-}
-
-}  // namespace
 
 void NamespaceChecker::AddRecord(const Key& key, const Version& version, const Value& value) {
   const FileId file_id = GetFileId(key);
   if (const Inode* inode = value.FindInode()) {
     AddInode(file_id, HashVersion(version), *inode);
   } else if (const std::optional<Link>& link = value.GetEntry().link) {
+    balance_.AddEntry(*link);
     AddLink(file_id, HashVersion(version), *link);
   } else if (std::holds_alternative<Guard>(value.content)) {
     files_[file_id].state_hash += HashVersion(version);
@@ -23,21 +16,25 @@ void NamespaceChecker::AddRecord(const Key& key, const Version& version, const V
 }
 
 void NamespaceChecker::AddInode(FileId file_id, uint64_t state_hash, const Inode& inode) {
+  balance_.AddInode(file_id, inode);
+  if (!S_ISDIR(inode.mode) && !IsSuspect(file_id)) return;
   if (file_id == kRootId) AddLink(kRootId, 0, {kRootId, {}, S_IFDIR});
   FileSummary& file = files_[file_id];
   file.state_hash += state_hash;
   file.has_inode = true;
   file.link_id_count = inode.link_ids.size();
-  for (const OperationId& id : inode.link_ids) file.link_hash -= HashLink({file_id, id, inode.mode & S_IFMT});
+  for (const OperationId& id : inode.link_ids)
+    file.link_hash -= LinkBalance::HashLink({file_id, id, inode.mode & S_IFMT});
   if (S_ISDIR(inode.mode)) directories_[file_id].recorded_parent_id = inode.parent_id;
 }
 
 void NamespaceChecker::AddLink(FileId directory_id, uint64_t state_hash, const Link& link) {
+  directories_[directory_id].has_entries = true;
+  if (!link.IsDirectory() && !IsSuspect(link.file_id)) return;
   FileSummary& file = files_[link.file_id];
   file.state_hash += state_hash;
-  file.link_hash += HashLink(link);
+  file.link_hash += LinkBalance::HashLink(link);
   ++file.entry_count;
-  directories_[directory_id].has_entries = true;
   if (link.IsDirectory()) directories_[link.file_id].actual_parent_id = directory_id;
 }
 

@@ -6,15 +6,21 @@
 #include <cstdint>
 
 #include "admin/fsck_findings.h"
+#include "admin/link_balance.h"
 #include "protocol/value.h"
 
 namespace mendfs {
 
 class NamespaceChecker {
  public:
+  // Checks all directories, and the other files that are suspect in `suspects`. Without it, only the balance
+  // covers those.
+  explicit NamespaceChecker(const LinkBalance* suspects) : suspects_(suspects) {}
+
   void AddRecord(const Key& key, const Version& version, const Value& value);
   // REQUIRES: every record of the cluster has been added.
   void ReportProblems(FsckFindings& findings) const;
+  LinkBalance TakeBalance() { return std::move(balance_); }
 
  private:
   struct FileSummary {
@@ -32,12 +38,15 @@ class NamespaceChecker {
     bool has_entries = false;
   };
 
+  bool IsSuspect(FileId file_id) const { return suspects_ != nullptr && suspects_->IsSuspect(file_id); }
   void AddInode(FileId file_id, uint64_t state_hash, const Inode& inode);
   void AddLink(FileId directory_id, uint64_t state_hash, const Link& link);
   bool IsOwnAncestor(FileId directory_id) const;
   void ReportDirectoryProblems(FileId directory_id, const DirectorySummary& directory,
                                FsckFindings& findings) const;
 
+  const LinkBalance* suspects_;
+  LinkBalance balance_;
   absl::btree_map<FileId, FileSummary> files_;
   absl::btree_map<FileId, DirectorySummary> directories_;
 };

@@ -114,9 +114,15 @@ std::optional<double> EstimateRemainingSeconds(const ServerBacklog& before, cons
   return remaining_seconds;
 }
 
-Task<Result<HealSummary>> FetchStatuses(Session& session) {
+Task<Result<HealSummary>> FetchStatuses(Session& session, const HealSummary* earlier = nullptr) {
+  ServerAddresses addresses;
+  if (earlier != nullptr) {
+    for (const auto* servers : {&earlier->spares, &earlier->servers}) {
+      for (const ServerBacklog& server : *servers) addresses[server.server_index] = server.address;
+    }
+  }
   const TimePoint time = session.scheduler.GetTime();
-  auto [reports, spares] = co_await GetClusterReports(session);
+  auto [reports, spares] = co_await GetClusterReports(session, std::move(addresses));
   if (std::ranges::none_of(reports, &Result<ServerStatus>::has_value, &ServerReport::status)) {
     const auto refusal = std::ranges::find_if(reports, [](const ServerReport& report) {
       return HasErrorCode(report.status, EACCES) || HasErrorCode(report.status, EPROTO);
@@ -225,9 +231,7 @@ const ServerStatus* HealSummary::FindStatus(size_t server_index) const {
 }
 
 size_t HealSummary::CountFreeSpares() const {
-  return std::ranges::count_if(spares, [](const ServerBacklog& spare) {
-    return spare.status && spare.status->state == ReplicaState::kSpare;
-  });
+  return std::ranges::count_if(spares, &ServerBacklog::IsFreeSpare);
 }
 
 bool HealSummary::IsReplacementLimited() const {
@@ -295,8 +299,8 @@ void ComputeRates(const HealSummary& earlier, HealSummary& later) {
   }
 }
 
-Task<Result<HealSummary>> FetchHealSummary(Session& session) {
-  CO_ASSIGN_OR_RETURN(HealSummary summary, co_await FetchStatuses(session));
+Task<Result<HealSummary>> FetchHealSummary(Session& session, const HealSummary* earlier) {
+  CO_ASSIGN_OR_RETURN(HealSummary summary, co_await FetchStatuses(session, earlier));
   co_return co_await AddProbeResults(session, std::move(summary));
 }
 

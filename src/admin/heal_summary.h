@@ -38,6 +38,10 @@ struct ServerBacklog : ServerReport {
 
   bool IsVoting() const { return status && status->state == ReplicaState::kVoting; }
   bool HasUsableStore() const { return status && status->state <= ReplicaState::kVoting; }
+  // The incident of a spare says why it can replace no member.
+  bool IsFreeSpare() const {
+    return status && status->state == ReplicaState::kSpare && status->incidents.empty();
+  }
   bool NeedsRepair() const { return !IsVoting() || is_behind; }
   uint32_t CountFailingClients() const { return client_failure ? client_failure->client_count : 0; }
   std::string_view GetStateName() const;
@@ -91,8 +95,9 @@ std::optional<std::pair<const ServerStatus&, const ServerStatus&>> GetStatusPair
                                                                                  size_t member_index);
 void ComputeRates(const HealSummary& earlier, HealSummary& later);
 
-// Fails if no server accepts the key, which waiting does not fix.
-Task<Result<HealSummary>> FetchHealSummary(Session& session);
+// Fails if no server accepts the key, which waiting does not fix. A server that has left its set is asked at
+// its address in `earlier`, which may be newer than the configuration.
+Task<Result<HealSummary>> FetchHealSummary(Session& session, const HealSummary* earlier = nullptr);
 // Also computes the rates, from a second sample after `interval`, if a server needs repair.
 Task<Result<HealSummary>> SampleHealSummary(Session& session, Duration interval);
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "client/pending_repair.h"
 #include "client/server_probe.h"
 
 namespace mendfs {
@@ -119,6 +120,28 @@ SetAssessment AssessSet(const HealSummary& summary, size_t set_index) {
   return set;
 }
 
+void AddSetNotes(const HealSummary& summary, size_t set_index, std::vector<std::string>& notes) {
+  const auto members = std::span(summary.servers).subspan(set_index * kReplicaCount, kReplicaCount);
+  const auto awaits_repair = [](const ServerBacklog& member) {
+    return member.IsVoting() && AwaitsRepair(member.status->membership);
+  };
+  if (std::ranges::any_of(members, awaits_repair)) {
+    notes.push_back(fmt::format(
+        "set {} has been recovered, and deleted files keep their space until `mendfs repair` has run",
+        set_index));
+  }
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const ServerBacklog& first = members[index];
+    const ServerBacklog& second = members[(index + 1) % kReplicaCount];
+    if (!first.status || !second.status || first.status->failure_domain.empty() ||
+        first.status->failure_domain != second.status->failure_domain)
+      continue;
+    notes.push_back(fmt::format("servers {} and {} of set {} are both in failure domain {:?}",
+                                first.server_index, second.server_index, set_index,
+                                first.status->failure_domain));
+  }
+}
+
 // A set with three members is healthy without a spare.
 std::vector<std::string> DescribeSpares(const HealSummary& summary) {
   std::vector<std::string> notes;
@@ -126,7 +149,10 @@ std::vector<std::string> DescribeSpares(const HealSummary& summary) {
     notes.emplace_back("too many servers have been silent at once, so spares replace only dead disks");
   if (!summary.spares.empty() && summary.CountFreeSpares() == 0) notes.emplace_back("no spare is left");
   for (const ServerBacklog& spare : summary.spares) {
-    if (spare.status && spare.status->state == ReplicaState::kSpare) continue;
+    if (spare.status && spare.status->state == ReplicaState::kSpare) {
+      AddIncidentNotes(*spare.status, spare.server_index, notes);
+      continue;
+    }
     const std::optional<size_t> set_index = spare.status ? spare.status->GetSetIndex() : std::nullopt;
     notes.push_back(fmt::format(
         "{} ({}, {})", spare.DescribeState(),
@@ -147,6 +173,7 @@ Assessment AssessHealth(const HealSummary& summary) {
   Assessment assessment{.notes = DescribeSpares(summary)};
   std::multimap<Health, std::string, std::greater<>> problems;
   for (size_t set_index = 0; set_index < summary.sets.size(); ++set_index) {
+    AddSetNotes(summary, set_index, assessment.notes);
     SetAssessment set = AssessSet(summary, set_index);
     assessment.health = std::max(assessment.health, set.health);
     assessment.set_healths.push_back(set.health);

@@ -4,11 +4,17 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "admin/repair_keys.h"
+#include "admin/repair_summaries.h"
+#include "admin/repair_unnamed.h"
+#include "admin/server_statuses.h"
 #include "admin/tree_repairs.h"
 #include "base/codec.h"
 #include "base/task_group.h"
 #include "client/entries.h"
 #include "client/entry_update.h"
+#include "client/pending_repair.h"
+#include "register/membership_proposer.h"
+#include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
@@ -18,15 +24,17 @@ constexpr size_t kMaxConcurrentChecks = 256;
 class TreeWalk {
  public:
   TreeWalk(Session& session, const TreeRepairOptions& options)
-      : session_(session), repairs_(session, options) {}
+      : session_(session), repairs_(session, options), summaries_(session, options) {}
 
   // Only a hash of each file's link is kept. A second walk finds the names of the hashes that repeat.
   Task<Result<>> Run() {
     CO_RETURN_IF_ERROR(co_await Walk());
-    if (repeated_hashes_.empty()) co_return {};
-    is_second_walk_ = true;
-    kept_names_.clear();
-    co_return co_await Walk();
+    if (!repeated_hashes_.empty()) {
+      is_second_walk_ = true;
+      kept_names_.clear();
+      CO_RETURN_IF_ERROR(co_await Walk());
+    }
+    co_return co_await summaries_.RepairDifferences();
   }
 
  private:
@@ -38,6 +46,7 @@ class TreeWalk {
       if (!is_second_walk_) {
         CO_RETURN_IF_ERROR(co_await repairs_.RestoreGuards(directory));
         CO_RETURN_IF_ERROR(co_await repairs_.RestoreParent(directory));
+        CO_RETURN_IF_ERROR(co_await summaries_.CheckDirectory(directory));
       }
       for (DirectoryCursor cursor;;) {
         CO_ASSIGN_OR_RETURN(const auto entries,
@@ -84,6 +93,7 @@ class TreeWalk {
 
   Session& session_;
   TreeRepairs repairs_;
+  SummaryRepairs summaries_;
   bool is_second_walk_ = false;
   std::vector<ListedFile> directories_;  // Still to be listed.
   absl::flat_hash_set<uint64_t> link_hashes_;
@@ -91,11 +101,44 @@ class TreeWalk {
   absl::flat_hash_map<uint64_t, ListedFile> kept_names_;  // Of directories, and of repeated links.
 };
 
+Task<Result<>> MarkRepaired(ReplicaSet& set) {
+  for (Retry retry(set.GetCluster()); AwaitsRepair(set.GetMembership());) {
+    const Membership current = set.GetMembership();
+    const Result<Membership> chosen =
+        co_await ProposeMembership(set, current, MakeRepairedMembership(current));
+    if (chosen) set.MergeMembership(*chosen);
+    if (!chosen && !co_await retry.BackOff()) co_return tl::unexpected(chosen.error());
+  }
+  co_return {};
+}
+
 }  // namespace
 
+Task<bool> ReportProblem(const TreeRepairOptions& options, std::string path, std::string problem) {
+  options.report_problem(path, problem);
+  if (options.is_dry_run) co_return false;
+  co_return !options.flush_reports || co_await options.flush_reports();
+}
+
 Task<Result<>> RepairTree(Session& session, const TreeRepairOptions& options) {
+  co_await GetClusterReports(session);  // The configuration may name replaced servers.
   CO_RETURN_IF_ERROR(co_await RepairKeys(session, options));
-  co_return co_await TreeWalk(session, options).Run();
+  // A set that is recovered from here on needs another run.
+  std::vector<size_t> recovered_indexes;
+  for (size_t index = 0; index < session.cluster.GetSetCount(); ++index) {
+    if (AwaitsRepair(session.cluster.GetSet(index).GetMembership())) recovered_indexes.push_back(index);
+  }
+  // A directory that gets a name may need repairs, which may leave further files without one.
+  for (bool has_new_names = true; has_new_names;) {
+    CO_RETURN_IF_ERROR(co_await TreeWalk(session, options).Run());
+    CO_ASSIGN_OR_RETURN(has_new_names, co_await RepairUnnamedFiles(session, options));
+  }
+  if (options.flush_reports && !co_await options.flush_reports())
+    co_return MakeError(EIO, "cannot write the list of problems, so some are not repaired");
+  if (options.is_dry_run) co_return {};
+  for (const size_t index : recovered_indexes)
+    CO_RETURN_IF_ERROR(co_await MarkRepaired(session.cluster.GetSet(index)));
+  co_return {};
 }
 
 }  // namespace mendfs

@@ -26,7 +26,8 @@ Task<Result<size_t>> RequestClaim(Session& session, const HealSummary& summary, 
   std::string refusals;
   for (const ServerBacklog& spare : summary.spares) {
     if (spare_index.value_or(spare.server_index) != spare.server_index) continue;
-    if (!spare.status) {
+    if (!spare.status || spare.status->state == ReplicaState::kStalled ||
+        spare.status->state == ReplicaState::kDamaged) {
       refusals += "; " + spare.DescribeState();
       continue;
     }
@@ -44,8 +45,15 @@ Task<Result<size_t>> RequestClaim(Session& session, const HealSummary& summary, 
 
 }  // namespace
 
-Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::string& address) {
+Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::string& address,
+                   const std::string& failure_domain) {
   RETURN_IF_ERROR(CheckPeersVote(summary, member_index));
+  for (const size_t index : GetPeerServerIndexes(member_index)) {
+    const ServerBacklog& peer = summary.servers[index];
+    if (failure_domain.empty() || peer.status->failure_domain != failure_domain) continue;
+    return MakeError(EINVAL, "server {} of set {} is in the same failure_domain {:?}", peer.server_index,
+                     member_index / kReplicaCount, failure_domain);
+  }
   const ServerBacklog& server = summary.servers[member_index];
   if (!server.IsVoting() ||
       server.status->membership.members[member_index % kReplicaCount].address == address)

@@ -8,8 +8,10 @@
 
 namespace mendfs {
 
-// Fails with EBUSY, and names the cause, if a peer of the member does not vote or its old machine still does.
-Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::string& address);
+// Fails with EBUSY, and names the cause, if a peer of the member does not vote or its old machine still does,
+// and with EINVAL if a peer is in `failure_domain`, which must be normalized.
+Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::string& address,
+                   const std::string& failure_domain = {});
 
 // Tells all members to refuse the server at `old_address`, whatever its role. Fails with EAGAIN unless two
 // members of one set confirm that.

@@ -56,7 +56,8 @@ Task<Result<ServerStatus>> AskMember(Session& session, size_t member_index) {
 
 class ReportCollector {
  public:
-  explicit ReportCollector(Session& session) : session_(session) {
+  ReportCollector(Session& session, ServerAddresses addresses)
+      : session_(session), addresses_(std::move(addresses)) {
     reports_.members.resize(session.cluster.map.GetMemberCount());
   }
 
@@ -92,8 +93,9 @@ class ReportCollector {
     }
     for (size_t index = 0; index < cluster.map.GetServerCount(); ++index) {
       if (member_servers.contains(index) || spares_.contains(index)) continue;
-      calls_.Spawn(
-          AskSpare(spares_[index] = {.address = cluster.map.GetServerAddress(index), .server_index = index}));
+      const std::string& address =
+          addresses_.try_emplace(index, cluster.map.GetServerAddress(index)).first->second;
+      calls_.Spawn(AskSpare(spares_[index] = {.address = address, .server_index = index}));
       has_asked = true;
     }
     return has_asked;
@@ -112,6 +114,7 @@ class ReportCollector {
   }
 
   Session& session_;
+  ServerAddresses addresses_;
   ClusterReports reports_;
   std::map<size_t, ServerReport> spares_;  // By server index.
   TaskGroup calls_{session_.scheduler};
@@ -119,8 +122,8 @@ class ReportCollector {
 
 }  // namespace
 
-Task<ClusterReports> GetClusterReports(Session& session) {
-  ReportCollector collector(session);
+Task<ClusterReports> GetClusterReports(Session& session, ServerAddresses addresses) {
+  ReportCollector collector(session, std::move(addresses));
   co_return co_await collector.Collect();
 }
 

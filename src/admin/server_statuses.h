@@ -1,6 +1,7 @@
 // Asks every server for its status.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -19,8 +20,11 @@ struct ClusterReports {
   std::vector<ServerReport> spares;   // The other servers of the configuration, also replaced ones.
 };
 
+using ServerAddresses = std::map<size_t, std::string>;  // By server index.
+
 // Takes about a second at most, or a few if the memberships have changed.
-Task<ClusterReports> GetClusterReports(Session& session);
+// `addresses` overrides the configuration for the servers outside the sets.
+Task<ClusterReports> GetClusterReports(Session& session, ServerAddresses addresses = {});
 // Only the members.
 Task<std::vector<ServerReport>> GetServerStatuses(Session& session);
 

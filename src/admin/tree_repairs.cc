@@ -33,11 +33,6 @@ bool IsNewerName(const Entry& entry, const Entry& other) {
 
 }  // namespace
 
-bool TreeRepairs::ReportProblem(const ListedFile& file, std::string_view problem) const {
-  options_.report_problem(file.path, problem);
-  return !options_.is_dry_run;
-}
-
 // A change whose receipt was lost is still to be rolled back, which can cause a further problem.
 Task<Result<SnapshotPointer>> TreeRepairs::ReadSettled(Key key) {
   CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session_.reader.Read(key));
@@ -70,7 +65,8 @@ Task<Result<>> TreeRepairs::RepairLink(const ListedFile& file) {
   if (inode != nullptr && HasLink(*inode, file.link)) co_return {};
   CO_ASSIGN_OR_RETURN(const bool is_linked, co_await IsStillLinked(file));
   if (!is_linked) co_return {};
-  if (!ReportProblem(file, inode == nullptr ? "the file is lost" : "the file does not count this name"))
+  if (!co_await ReportProblem(options_, file.path,
+                              inode == nullptr ? "the file is lost" : "the file does not count this name"))
     co_return {};
   bool is_lost = false;
   CO_RETURN_IF_ERROR(co_await session_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
@@ -96,7 +92,8 @@ Task<Result<>> TreeRepairs::RestoreGuards(const ListedFile& directory) {
   CO_RETURN_IF_ERROR(co_await checks.Join());
   if (lost_keys.empty()) co_return {};
   CO_ASSIGN_OR_RETURN(const bool is_linked, co_await IsStillLinked(directory));
-  if (!is_linked || !ReportProblem(directory, "some shards of the directory are lost, with their names"))
+  if (!is_linked || !co_await ReportProblem(options_, directory.path,
+                                            "some shards of the directory are lost, with their names"))
     co_return {};
   for (const Key& key : lost_keys) {
     CO_RETURN_IF_ERROR(co_await session_.proposer.Update(key, [](Proposal& proposal) -> Result<> {
@@ -118,7 +115,8 @@ Task<Result<>> TreeRepairs::RestoreParent(const ListedFile& directory) {
   const Inode* inode = snapshot->value.FindInode();
   if (inode == nullptr || inode->parent_id == parent_id) co_return {};
   CO_ASSIGN_OR_RETURN(const bool is_linked, co_await IsStillLinked(directory));
-  if (!is_linked || !ReportProblem(directory, "'..' names another directory")) co_return {};
+  if (!is_linked || !co_await ReportProblem(options_, directory.path, "'..' names another directory"))
+    co_return {};
   co_return co_await session_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
     const Inode* current = proposal.GetValue().FindInode();
     if (current != nullptr && current->move_sequence == inode->move_sequence)
@@ -146,7 +144,9 @@ Task<Result<>> TreeRepairs::RemoveDuplicateName(ListedFile& kept, ListedFile oth
   }
   if (!other.link.IsDirectory() && IsNewerName(other_entry->value.GetEntry(), kept_entry->value.GetEntry()))
     std::swap(kept, other);
-  if (!ReportProblem(other, fmt::format("a lost rename left this name besides {}", kept.path))) co_return {};
+  if (!co_await ReportProblem(options_, other.path,
+                              fmt::format("a lost rename left this name besides {}", kept.path)))
+    co_return {};
   co_return co_await RemoveName(other);
 }
 

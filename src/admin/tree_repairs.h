@@ -28,8 +28,6 @@ class TreeRepairs {
   Task<Result<>> RemoveDuplicateName(ListedFile& kept, ListedFile other);
 
  private:
-  // Returns whether to repair the problem.
-  bool ReportProblem(const ListedFile& file, std::string_view problem) const;
   Task<Result<SnapshotPointer>> ReadSettled(Key key);
   Task<Result<bool>> IsStillLinked(const ListedFile& file);
   Task<Result<>> RemoveName(const ListedFile& file);

@@ -7,6 +7,7 @@
 #include "cli/cluster_creation.h"
 #include "cli/command.h"
 #include "cli/server_directory.h"
+#include "config/failure_domains.h"
 #include "runtime/address.h"
 
 namespace mendfs {
@@ -24,32 +25,53 @@ struct FailureDomain {
   std::deque<std::string> addresses;
 };
 
-Result<std::vector<FailureDomain>> GroupByFailureDomain(const std::vector<std::string>& servers) {
+// Returns the members and then the spares, in the order of the arguments. The addresses are all in
+// spare_addresses.
+Result<Config> ParseServers(const FormatClusterArguments& arguments) {
+  Config config;
+  for (const auto* servers : {&arguments.servers, &arguments.spares}) {
+    for (const std::string& server : *servers) {
+      const size_t separator = server.find('=');
+      config.cluster_map.spare_addresses.push_back(server.substr(0, separator));
+      config.servers.push_back({separator == std::string::npos ? "" : server.substr(separator + 1)});
+      if (separator != std::string::npos &&
+          NormalizeFailureDomain(config.servers.back().failure_domain).empty())
+        return MakeError(EINVAL, "{:?} has an empty failure domain", server);
+    }
+  }
+  for (size_t index = 0; index < config.servers.size(); ++index) {
+    ASSIGN_OR_RETURN(const Address address, ParseAddress(config.GetServerAddress(index)));
+    const std::string domain = GetFailureDomain(config, index);
+    config.servers[index].failure_domain = domain.empty() ? address.host : domain;
+  }
+  return config;
+}
+
+std::vector<FailureDomain> GroupByFailureDomain(const Config& parsed, size_t first_index, size_t end_index) {
   std::vector<FailureDomain> domains;
-  for (const std::string& server : servers) {
-    const size_t separator = server.find('=');
-    const std::string address = server.substr(0, separator);
-    ASSIGN_OR_RETURN(const Address parsed, ParseAddress(address));
-    const std::string name = separator == std::string::npos ? parsed.host : server.substr(separator + 1);
-    auto domain = std::ranges::find(domains, name, &FailureDomain::name);
+  for (size_t index = first_index; index < end_index; ++index) {
+    const std::string& name = parsed.servers[index].failure_domain;
+    auto domain = std::ranges::find(domains, NormalizeFailureDomain(name), [](const FailureDomain& each) {
+      return NormalizeFailureDomain(each.name);
+    });
     if (domain == domains.end()) domain = domains.insert(domain, {name});
-    domain->addresses.push_back(address);
+    domain->addresses.push_back(parsed.GetServerAddress(index));
   }
   return domains;
 }
 
 // Each set takes a server from the three domains that have the most left, which succeeds if any order does.
-Result<Config> AssignReplicaSets(const std::vector<std::string>& servers) {
-  if (servers.size() % kReplicaCount != 0) {
-    return MakeError(EINVAL, "the server count {} is not a multiple of {}", servers.size(), kReplicaCount);
+Result<Config> AssignReplicaSets(const Config& parsed, size_t server_count) {
+  if (server_count % kReplicaCount != 0) {
+    return MakeError(EINVAL, "the server count {} is not a multiple of {}", server_count, kReplicaCount);
   }
-  ASSIGN_OR_RETURN(std::vector<FailureDomain> domains, GroupByFailureDomain(servers));
+  std::vector<FailureDomain> domains = GroupByFailureDomain(parsed, 0, server_count);
   Config config;
-  config.cluster_map.set_addresses.resize(servers.size() / kReplicaCount);
+  config.cluster_map.set_addresses.resize(server_count / kReplicaCount);
   for (const FailureDomain& domain : domains) {
     if (domain.addresses.size() <= config.cluster_map.set_addresses.size()) continue;
     return MakeError(EINVAL, "failure domain \"{}\" has {} of {} servers, but may have at most a third",
-                     domain.name, domain.addresses.size(), servers.size());
+                     domain.name, domain.addresses.size(), server_count);
   }
   for (auto& addresses : config.cluster_map.set_addresses) {
     std::ranges::sort(domains, {}, [](const FailureDomain& domain) {
@@ -67,9 +89,10 @@ Result<Config> AssignReplicaSets(const std::vector<std::string>& servers) {
 Result<> FormatCluster(const FormatClusterArguments& arguments) {
   const std::filesystem::path config_path = arguments.output_directory / "cluster.toml";
   if (exists(config_path)) return MakeError(EEXIST, "{} already describes a cluster", config_path.string());
-  ASSIGN_OR_RETURN(Config config, AssignReplicaSets(arguments.servers));
-  ASSIGN_OR_RETURN(const std::vector<FailureDomain> spare_domains, GroupByFailureDomain(arguments.spares));
-  for (const FailureDomain& domain : spare_domains) {
+  ASSIGN_OR_RETURN(const Config parsed, ParseServers(arguments));
+  ASSIGN_OR_RETURN(Config config, AssignReplicaSets(parsed, arguments.servers.size()));
+  for (const FailureDomain& domain :
+       GroupByFailureDomain(parsed, arguments.servers.size(), parsed.servers.size())) {
     for (const std::string& address : domain.addresses) {
       config.cluster_map.spare_addresses.push_back(address);
       config.servers.push_back({.failure_domain = domain.name});
@@ -109,7 +132,8 @@ void AddFormatCommand(CLI::App& app) {
   cluster.add_option("DIR", arguments->output_directory, "The output directory")->required();
   cluster
       .add_option("SERVER", arguments->servers,
-                  "HOST:PORT[=FAILURE_DOMAIN] of each server. The default failure domain is the host.")
+                  "HOST:PORT[=FAILURE_DOMAIN] of each server. The default is that of the host's other "
+                  "servers, or the host.")
       ->required();
   cluster.add_option("--spare", arguments->spares, "A spare server; may be repeated")
       ->type_name("HOST:PORT[=FAILURE_DOMAIN]")

@@ -1,4 +1,6 @@
 // mendfs repair.
+#include <atomic>
+
 #include "admin/repair_tree.h"
 #include "base/task_group.h"
 #include "cli/command.h"
@@ -18,15 +20,22 @@ Result<> RunRepair(const RepairArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   size_t problem_count = 0;
   // A slow reader of the output must not stop the event loop. One thread keeps the order.
+  std::atomic<bool> has_failed = false;
   WorkerPool printer(client->loop, 1);
   TaskGroup prints(client->loop);
   const auto report_problem = [&](const std::string& path, std::string_view problem) {
     ++problem_count;
     const std::string line = fmt::format("{}: {}\n", EscapeName(path), EscapeName(problem));
-    prints.Spawn(printer.Execute([line] { std::fputs(line.c_str(), stdout); }));
+    prints.Spawn(printer.Execute([line, &has_failed] {
+      if (std::fputs(line.c_str(), stdout) < 0 || std::fflush(stdout) != 0) has_failed = true;
+    }));
   };
-  const Result<> repaired =
-      client->loop.RunUntilComplete(RepairTree(client->session, {arguments.is_dry_run, report_problem}));
+  const auto flush_reports = [&]() -> Task<bool> {
+    co_await printer.Execute([] {});
+    co_return !has_failed;
+  };
+  const TreeRepairOptions options{arguments.is_dry_run, report_problem, flush_reports};
+  const Result<> repaired = client->loop.RunUntilComplete(RepairTree(client->session, options));
   client->loop.RunUntilComplete(prints.WaitForAll());
   RETURN_IF_ERROR(repaired);
   client->loop.RunUntilComplete(client->session.Drain());
@@ -41,7 +50,8 @@ void AddRepairCommand(CLI::App& app) {
   repair.footer(
       "Prints and removes the names of lost files and the duplicate names of lost renames, and restores "
       "lost\n"
-      "links, parents and directory shards. Needs the admin key.");
+      "links, parents and directory shards. Files that have lost their name appear in /lost+found.\n"
+      "Needs the admin key.");
   AddConfigOption(repair, arguments->config_path);
   repair.add_flag("--dry-run", arguments->is_dry_run, "Only print the paths");
   SetAction(repair, [arguments] { return RunRepair(*arguments); });

@@ -8,6 +8,7 @@
 #include "cli/command_client.h"
 #include "cli/server_selection.h"
 #include "cli/server_subcommands.h"
+#include "config/failure_domains.h"
 
 namespace mendfs {
 namespace {
@@ -30,12 +31,15 @@ Result<> MoveServer(CommandClient& client, const ReplaceArguments& arguments, co
   const size_t index = arguments.server_index;
   ASSIGN_OR_RETURN(const HealSummary summary, client.FetchSummary());
   const std::optional<size_t> member_index = summary.FindMemberIndex(index);
-  if (member_index) RETURN_IF_ERROR(CheckMove(summary, *member_index, address));
-
-  // Saving validates the address and the failure domain, so it comes before the irreversible step.
   Config config = client.config;
   config.cluster_map.SetServerAddress(index, address);
-  if (arguments.failure_domain) config.servers[index].failure_domain = *arguments.failure_domain;
+  const std::string domain = arguments.failure_domain.value_or(FindDomainOfHost(config, index));
+  if (!domain.empty()) config.servers[index].failure_domain = domain;
+  if (member_index)
+    RETURN_IF_ERROR(CheckMove(summary, *member_index, address,
+                              NormalizeFailureDomain(config.servers[index].failure_domain)));
+
+  // Saving validates the address and the failure domain, so it comes before the irreversible step.
   RETURN_IF_ERROR(SaveConfig(config, arguments.config_path));
   const std::string& old_address = client.config.cluster_map.GetServerAddress(index);
   if (Result<> result = client.loop.RunUntilComplete(RecordMove(client.session, index, old_address, address));
@@ -107,7 +111,8 @@ void AddMembershipSubcommands(CLI::App& server) {
       replace.add_option("--address", replacement->address, "The address of the new machine")
           ->type_name("HOST:PORT");
   replace
-      .add_option("--failure-domain", replacement->failure_domain, "Its failure domain; default: unchanged")
+      .add_option("--failure-domain", replacement->failure_domain,
+                  "Its failure domain; default: its host's, or unchanged")
       ->needs(address);
   replace
       .add_option("--spare", replacement->spare_index, "The index of the spare; default: the first that fits")

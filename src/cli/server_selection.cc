@@ -1,5 +1,7 @@
 #include "cli/server_selection.h"
 
+#include "config/failure_domains.h"
+
 namespace mendfs {
 
 void AddServerSelectionOptions(CLI::App& command, ServerSelection& selection) {
@@ -24,7 +26,7 @@ Result<SelectedServer> LoadSelectedServer(const ServerSelection& selection) {
                            .server_index = index,
                            .timing = {.replace_after = config.replace_after},
                            .store = config.store,
-                           .failure_domain = config.servers[index].failure_domain};
+                           .failure_domain = NormalizeFailureDomain(GetFailureDomain(config, index))};
   return SelectedServer{std::move(config), std::move(node_options), std::move(directory)};
 }
 

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "client/change_times.h"
 #include "client/materialize.h"
+#include "client/pending_repair.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -28,10 +29,14 @@ Task<Result<>> DeleteGuard(Session& session, Key key) {
   });
 }
 
-Task<Result<>> RemoveLink(Session& session, Link link, const Receipt& receipt) {
+Task<Result<>> RemoveLink(Session& session, const Key& commit_key, Link link, const Receipt& receipt) {
   session.open_files.ReportIfOpen(link.file_id);
   co_return co_await session.proposer.Update(MakeInodeKey(link.file_id), [&](Proposal& proposal) -> Result<> {
+    const bool was_orphan = proposal.GetValue().IsOrphan();
     EraseLink(session, proposal, link, receipt);
+    if (!was_orphan && proposal.GetValue().FindInode() != nullptr &&
+        AwaitsRepair(session.cluster.GetSetOfKey(commit_key).GetMembership()))
+      proposal.Modify().GetOrCreate<Inode>().recovered_name_slot = GetSlot(commit_key);
     return {};
   });
 }
@@ -59,7 +64,7 @@ Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Recei
   TaskGroup steps(session.scheduler);
   for (const Key& key : receipt.intent_keys) steps.Spawn(ClearIntent(session, key, receipt.id, &receipt));
   if (const std::optional<Link>& link = receipt.displaced_link) {
-    steps.Spawn(RemoveLink(session, *link, receipt));
+    steps.Spawn(RemoveLink(session, commit_key, *link, receipt));
     if (link->IsDirectory()) {
       for (const Key& key : MakeGuardKeys(link->file_id)) steps.Spawn(DeleteGuard(session, key));
     }

@@ -3,12 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
 
 #include <algorithm>
-#include <boost/asio/ip/address.hpp>
 #include <sstream>
 
+#include "config/failure_domains.h"
 #include "config/files.h"
 #include "config/toml_table.h"
 #include "runtime/address.h"
@@ -23,16 +22,6 @@ constexpr int64_t kMinMemoryBytes = 1 << 20;
 
 fs::path GetBaseDirectory(const fs::path& config_path) {
   return fs::absolute(config_path).lexically_normal().parent_path();
-}
-
-// Spellings of one host that need no resolver give the same string.
-std::string NormalizeHost(const std::string& host) {
-  namespace ip = boost::asio::ip;
-  boost::system::error_code error;
-  const ip::address_v6 address = ip::make_address_v6(host, error);
-  if (error) return absl::AsciiStrToLower(absl::StripSuffix(host, "."));
-  return address.is_v4_mapped() ? ip::make_address_v4(ip::v4_mapped, address).to_string()
-                                : address.to_string();
 }
 
 class ConfigParser {
@@ -100,10 +89,11 @@ class ConfigParser {
         fmt::format("cluster_id must have at most {} characters from A-Z a-z 0-9 . _ -", kMaxClusterIdBytes));
   }
 
-  Result<> ParsePath(const TomlTable& table, std::string_view key, fs::path& output) const {
+  Result<> ParsePath(const TomlTable& table, std::string_view key, fs::path& output) {
     std::string text = output;
     RETURN_IF_ERROR(table.ReadString(key, text));
     if (!text.empty()) output = base_directory_ / text;
+    if (text.starts_with('/')) config_.absolute_paths.insert(output);
     return {};
   }
 
@@ -147,7 +137,12 @@ class ConfigParser {
                                                       address, first->second, index));
     }
     RETURN_IF_ERROR(table.ReadString("failure_domain", server.failure_domain));
-    if (!server.failure_domain.empty() && !set_failure_domains_.insert(server.failure_domain).second) {
+    if (std::ranges::any_of(server.failure_domain, absl::ascii_iscntrl)) {
+      return table.MakeErrorAt("failure_domain", fmt::format("failure_domain {:?} has a control character",
+                                                             server.failure_domain));
+    }
+    if (!server.failure_domain.empty() &&
+        !set_failure_domains_.insert(NormalizeFailureDomain(server.failure_domain)).second) {
       return table.MakeErrorAt(
           "failure_domain",
           fmt::format("two servers of one set are in failure_domain {:?}", server.failure_domain));
@@ -169,9 +164,10 @@ std::string QuoteString(const std::string& text) {
   return stream.str();
 }
 
-std::string QuotePath(const fs::path& path, const fs::path& base_directory) {
+std::string QuotePath(const Config& config, const fs::path& path, const fs::path& base_directory) {
+  if (config.absolute_paths.contains(path)) return QuoteString(path);
   const fs::path relative_path = path.lexically_relative(base_directory);
-  return QuoteString(relative_path.empty() || *relative_path.begin() == ".." ? path : relative_path);
+  return QuoteString(relative_path.empty() ? path : relative_path);
 }
 
 std::string FormatServerFields(const Config& config, size_t index, const fs::path& base_directory,
@@ -181,7 +177,7 @@ std::string FormatServerFields(const Config& config, size_t index, const fs::pat
   if (!server.failure_domain.empty())
     text += separator + "failure_domain = " + QuoteString(server.failure_domain);
   if (!server.directory.empty())
-    text += separator + "directory = " + QuotePath(server.directory, base_directory);
+    text += separator + "directory = " + QuotePath(config, server.directory, base_directory);
   return text;
 }
 
@@ -195,8 +191,8 @@ std::string FormatConfig(const Config& config, const fs::path& base_directory) {
   std::string text = fmt::format(
       "cluster_id = {}\nclient_key_file = {}\nadmin_key_file = {}\nencryption = {}\n{}\n"
       "[store]\nmemory_bytes = {}\ncapacity_bytes = {}\nscrub_bytes_per_second = {}\n",
-      QuoteString(config.cluster_map.cluster_id), QuotePath(config.client_key_file, base_directory),
-      QuotePath(config.admin_key_file, base_directory), config.encryption, replace_after,
+      QuoteString(config.cluster_map.cluster_id), QuotePath(config, config.client_key_file, base_directory),
+      QuotePath(config, config.admin_key_file, base_directory), config.encryption, replace_after,
       config.store.memory_bytes, config.store.capacity_bytes, config.store.scrub_bytes_per_second);
   for (size_t set_index = 0; set_index < config.cluster_map.set_addresses.size(); ++set_index) {
     text += fmt::format("\n[[sets]]  # set {}\nservers = [\n", set_index);
@@ -225,7 +221,8 @@ Result<> SaveConfig(const Config& config, const fs::path& path, RenameMode mode)
   MENDFS_CHECK(config.servers.size() == config.cluster_map.GetServerCount());
   const std::string text = FormatConfig(config, GetBaseDirectory(path));
   RETURN_IF_ERROR(ConfigParser(path).Parse(text));
-  return WriteFileAtomically(path, text, 0644, mode);
+  // A symbolic link stays, because the file may be managed at its target.
+  return WriteFileAtomically(fs::is_symlink(path) ? fs::weakly_canonical(path) : path, text, 0644, mode);
 }
 
 }  // namespace mendfs

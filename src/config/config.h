@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,8 @@ struct Config {
   Duration replace_after = Timing().replace_after;  // The file holds whole seconds.
   // The file holds memory_bytes, capacity_bytes and scrub_bytes_per_second.
   StoreOptions store;
+  // The paths that the file has in absolute form.
+  std::set<std::filesystem::path> absolute_paths;
 
   const std::string& GetServerAddress(size_t server_index) const {
     return cluster_map.GetServerAddress(server_index);
@@ -48,8 +51,8 @@ struct Config {
 // An error names the file, the line and the cause. Does not read the key files.
 Result<Config> LoadConfig(const std::filesystem::path& path);
 
-// Validates `config` as LoadConfig would, then replaces `path` atomically and durably. An absolute path
-// below the file's directory is written as a relative one, so that the directory can be moved.
+// Validates `config` as LoadConfig would, then replaces `path` atomically and durably. Every path but the
+// absolute_paths is written as a relative one, so that the directory can be moved.
 Result<> SaveConfig(const Config& config, const std::filesystem::path& path,
                     RenameMode mode = RenameMode::kReplace);
 

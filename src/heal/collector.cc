@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "client/pending_repair.h"
 #include "client/settle.h"
 #include "heal/settle_pool.h"
 #include "heal/table_cursor.h"
@@ -35,6 +36,8 @@ Task<Result<>> DeleteOrPark(HealContext& context, Key key, ParkedOrphans& parked
     co_return {};
   }
   CO_ASSIGN_OR_RETURN(const Value value, Decode<Value>(replica.records.LoadRecord(key).value));
+  CO_ASSIGN_OR_RETURN(const bool is_kept, co_await IsKeptForRepair(context.GetSession(), key, value));
+  if (is_kept) co_return {};
   co_return co_await DeleteOrphan(context.GetSession(), key, value.GetLastAuthor());
 }
 

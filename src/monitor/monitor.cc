@@ -32,7 +32,7 @@ Task<Result<>> RunMonitor(Session& session, const Config& config, MonitorOptions
                options.listen_address.substr(0, options.listen_address.rfind(':')), port);
   while (true) {
     co_await session.scheduler.SleepUntil(earlier.time + std::chrono::seconds(options.poll_interval_seconds));
-    CO_ASSIGN_OR_RETURN(HealSummary later, co_await FetchHealSummary(session));
+    CO_ASSIGN_OR_RETURN(HealSummary later, co_await FetchHealSummary(session, &earlier));
     ComputeRates(earlier, later);
     history.AddPoint(session.scheduler.GetWallTime(), earlier, later);
     publish(later);

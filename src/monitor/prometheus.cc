@@ -101,8 +101,9 @@ void AddSpareMetrics(MetricList& metrics, const HealSummary& summary) {
               summary.IsReplacementLimited());
   for (const ServerBacklog& spare : summary.spares) {
     const bool is_usable = spare.status && spare.status->state != ReplicaState::kDamaged &&
-                           spare.status->state != ReplicaState::kStalled;
-    metrics.Add("spare_usable", "1 if the server, which is in no set, answers and has a working disk.",
+                           spare.status->state != ReplicaState::kStalled && spare.status->incidents.empty();
+    metrics.Add("spare_usable",
+                "1 if the server, which is in no set, answers, has a working disk and fits a set.",
                 {{"server", std::to_string(spare.server_index)}}, is_usable);
   }
 }

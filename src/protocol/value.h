@@ -78,6 +78,9 @@ struct Inode {
   // An explicit modification_time holds while no shard has a higher weight than here.
   std::vector<ShardState> overridden_shards;
 
+  // Of a name that was removed while its set awaited `repair`. See client/pending_repair.h.
+  std::optional<uint32_t> recovered_name_slot;
+
   UnknownFields unknown_fields;
 
   uint64_t GetAllocatedBytes() const { return std::min(size, extent_map.CountDataBytes()); }

@@ -50,6 +50,7 @@ inline constexpr auto kFields<Inode> = std::tuple{
     Field{18, &Inode::change_clock},
     Field{19, &Inode::summary},
     Field{20, &Inode::overridden_shards},
+    Field{21, &Inode::recovered_name_slot},
 };
 
 template <>

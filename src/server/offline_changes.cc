@@ -82,6 +82,8 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
   if (metadata.IsRetired())
     members[metadata.member_index % kReplicaCount] = {metadata.member_id.value_or(0), metadata.server_index};
   metadata.claim.reset();
+  // See AwaitsRepair. The other two members get new causes when they join.
+  members[metadata.member_index % kReplicaCount].cause = JoinCause::kRecovery;
   for (Member& member : members) member.address = GetConfiguredAddress(member, options.cluster_map);
   for (const size_t index : GetPeerServerIndexes(metadata.member_index % kReplicaCount)) {
     members[index].id = DrawMemberId(scheduler);

@@ -7,6 +7,7 @@
 
 #include "base/test_hooks.h"
 #include "client/heal_barrier.h"
+#include "cluster/incident_log.h"
 #include "register/membership_proposer.h"
 #include "replica/set_space.h"
 #include "rpc/call.h"
@@ -69,7 +70,20 @@ class Standby {
     co_await store_.WaitUntilDurable(store_.GetPosition());
   }
 
+  Faults FindObstacles() const {
+    if (GetState() != ReplicaState::kSpare) return {};
+    std::string cause = "it reaches no set with two voting members; check its keys and addresses";
+    for (size_t index = 0; index < survey_.GetMemberCount(); ++index) {
+      if (!survey_.HasSources(index)) continue;
+      const Result<> result = CheckCandidate(survey_, index);
+      if (result) return {};
+      cause = result.error().message;
+    }
+    return {{"the spare", "can replace no member, because " + cause}};
+  }
+
   void ObserveSurvey() {
+    incidents_.Update(FindObstacles(), scheduler_.GetTime());
     const bool was_limited = policy_.IsLimited();
     policy_.ObserveSurvey(scheduler_.GetTime());
     if (policy_.IsLimited() && !was_limited) {
@@ -250,14 +264,16 @@ class Standby {
       const bool needs_absence = cause == JoinCause::kSilence || cause == JoinCause::kDeadDisk;
       const bool is_needed = has_sources && (!needs_absence || IsAbsent(survey_, claim.member_index));
       co_await store_.WaitUntilDurable(store_.GetPosition());  // An operator's claim may be new.
-      std::ignore = co_await ProposeMembership(
-          set, claim.base,
-          is_needed ? claim.base.MakeSuccessor(replica_index, claim.successor) : claim.base.MakeSuccessor());
+      std::ignore = co_await ProposeMembership(set, claim.base,
+                                               is_needed && scheduler_.GetTime() <= claim_deadline_
+                                                   ? claim.base.MakeSuccessor(replica_index, claim.successor)
+                                                   : claim.base.MakeSuccessor());
     }
     if (latest.members[replica_index].id == claim.successor.id) {
       co_await JoinSet(claim, latest);
     } else if (latest.epoch > claim.base.epoch) {
       CountBranch("claim ended without a replacement");
+      claim_deadline_ = kNoDeadline;
       metadata_.claim.reset();
       co_await SaveDurably();
     }
@@ -317,6 +333,7 @@ class Standby {
 
   Task<Result<>> HandleClaim(const ClaimMemberRequest& request) {
     const size_t index = request.member_index;
+    const TimePoint deadline = scheduler_.GetTime() + options_.timing.quorum_timeout;
     ClusterSurvey survey(cluster_);
     co_await survey.Refresh();
     Result<> reachable;
@@ -327,8 +344,11 @@ class Standby {
       co_return MakeError(EAGAIN, "the members of the set have changed");
     CO_RETURN_IF_ERROR(CheckCandidate(survey, index));
     CO_RETURN_IF_ERROR(reachable);
+    claim_deadline_ = deadline;
     co_await StoreClaim({index, JoinCause::kOperator});
     wake_.NotifyAll();
+    if (scheduler_.GetTime() > deadline) co_return MakeError(ETIMEDOUT, "its disk hangs");
+    claim_deadline_ = kNoDeadline;
     co_return {};
   }
 
@@ -354,6 +374,11 @@ class Standby {
                         .blob_count = statistics.blob_count,
                         .blob_bytes = statistics.blob_bytes};
     status.space.required_capacity_bytes = required_capacity_bytes_;
+    status.incidents = incidents_.ListIncidents(scheduler_.GetTime());
+    // The members of a cluster that starts do not vote yet.
+    std::erase_if(status.incidents, [this](const Incident& incident) {
+      return Duration(incident.age_nanoseconds) < 2 * options_.timing.quorum_timeout;
+    });
     if (metadata_.member_id) status.membership = GetSet(metadata_.member_index).GetMembership();
     return status;
   }
@@ -395,6 +420,9 @@ class Standby {
   ClusterSurvey survey_{cluster_};
   ReplacementPolicy policy_{survey_, options_.timing.replace_after};
   uint64_t required_capacity_bytes_ = 0;
+  // An operator's claim that is not durable by then is cancelled, because the command has failed.
+  TimePoint claim_deadline_ = kNoDeadline;
+  IncidentLog incidents_{options_.timing};
   bool has_passed_barriers_ = false;
   bool has_checked_move_ = false;
   bool has_logged_address_ = false;

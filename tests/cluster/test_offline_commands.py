@@ -4,11 +4,14 @@ import hashlib
 import itertools
 import os
 import shutil
+from contextlib import ExitStack
 
 import pytest
 
-from local_cluster import parse_report, run_command
-from operator_support import expect_failure, run_on_cluster
+import known_issues
+from frames import publish_frames
+from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs, wait_until
+from operator_support import expect_failure, get_status, run_in_background, run_on_cluster
 
 SERVER_USER_ID = 65534
 
@@ -64,6 +67,7 @@ def test_commands_of_root_leave_the_files_to_their_owner(start_cluster):
     for arguments in (["adopt"], ["recover", "--accept-data-loss"]):
         run_on_cluster(cluster, "server", *arguments, "--index", 0)
         assert list_owners() == {(SERVER_USER_ID, SERVER_USER_ID)}, arguments
+    expect_failure(cluster, "cannot format", "format", "server", "--index", 0)
     cluster.control_server("wipe", 1, 2)
     cluster.start()
     cluster.stop()
@@ -110,3 +114,48 @@ def test_adopted_backup_keeps_moves_in_order(start_cluster, work_directory):
     restore(cluster, range(3), work_directory)
     run_on_cluster(cluster, "mv", shot, show + shot)
     expect_failure(cluster, "Invalid argument", "mv", show, f"{show}{shot}/inner")
+
+
+def test_repair_removes_no_name_that_it_cannot_report(start_cluster):
+    cluster = start_cluster(2, 1)
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 3)
+    publish_frames(cluster.mounts[0], "frame", 40)
+    cluster.stop()
+    cluster.control_server("wipe", 4, 5)
+    run_on_cluster(cluster, "server", "recover", "--index", 3, "--accept-data-loss")
+    cluster.start()
+    names = run_on_cluster(cluster, "ls").stdout
+    result = run_command("sh", "-c", '"$0" repair --config "$1" > /dev/full', MENDFS_BINARY, cluster.config,
+                         check=False)
+    assert result.returncode == 1 and run_on_cluster(cluster, "ls").stdout == names
+    assert any("until `mendfs repair` has run" in note for note in get_status(cluster)["notes"])
+    assert "the file is lost" in run_on_cluster(cluster, "repair").stdout
+    assert not any("mendfs repair" in note for note in get_status(cluster)["notes"])
+
+
+@known_issues.expect_failure("two old replicas alone cannot know of the recovery", is_race=True)
+def test_old_replicas_form_no_second_set(start_cluster, work_directory):
+    def read_old_file():
+        return run_mendfs("get", "--config", old_config, "/file", "-", check=False).stdout
+
+    cluster = start_cluster(1, 0)
+    old_config = shutil.copy(cluster.config, cluster.directory / "old.toml")
+    run_on_cluster(cluster, "put", old_config, "/file")
+    cluster.wait_for_heal()
+    cluster.stop()
+    for index in (1, 2):
+        cluster.get_server_directory(index).rename(work_directory / f"old{index}")
+        host, port = cluster.get_server_address(index)
+        cluster.config.write_text(cluster.config.read_text().replace(f":{port}", f":{port + 1000}"))
+    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+    cluster.start()
+    run_on_cluster(cluster, "rm", "/file")
+    cluster.control_server("kill", 0)
+    with ExitStack() as stack:
+        log_paths = [work_directory / f"old{index}.log" for index in (1, 2)]
+        for index, path in enumerate(log_paths, 1):
+            stack.enter_context(run_in_background(path, "server", "--config", old_config, "--index", index,
+                                                  "--directory", work_directory / f"old{index}"))
+        wait_until(lambda: all("listens on" in path.read_text() for path in log_paths), "the old servers")
+        known_issues.check_promise(not any(read_old_file() for _ in range(3)), "a deleted file was read")

@@ -222,10 +222,7 @@ def test_repair_after_recovery_from_a_stale_survivor(start_cluster):
     for directory in mount.glob("shot*"):
         publish_frames(directory, "frame", 8)
         shutil.rmtree(directory)
-    # No command frees the inodes and directories that have lost their names. Nothing else remains.
-    problems = parse_report(run_on_cluster(cluster, "fsck", "--json", check=False))["problems"]
-    assert [problem for problem in problems
-            if not problem["description"].endswith(("its 0 entries", "guards instead of 0"))] == []
+    run_on_cluster(cluster, "fsck")
 
 
 def test_repair_changes_nothing_in_an_intact_cluster_under_load(start_cluster):

@@ -1,10 +1,12 @@
 """The operator's commands judge the current members of a set, and refuse if they lack evidence."""
 
 import re
+import shutil
 
 import pytest
 
-from local_cluster import Cluster, wait_until
+import known_issues
+from local_cluster import Cluster, run_mendfs, wait_until
 from operator_support import expect_failure, get_status, run_on_cluster
 
 NEVER_SECONDS = 100000
@@ -79,6 +81,45 @@ def test_recover_uses_a_retired_server_whose_successor_has_no_replica(start_with
     run_on_cluster(cluster, *recover)
     cluster.start()
     assert run_on_cluster(cluster, "get", "/file", "-").stdout == cluster.config.read_text()
+
+
+@pytest.mark.unrecoverable
+@known_issues.expect_failure("a move keeps the server index, and the old store does not record it")
+def test_recover_refuses_the_old_disk_of_a_moved_member(start_cluster, work_directory):
+    cluster = start_cluster(1, 0)
+    old_config = shutil.copy(cluster.config, cluster.directory / "old.toml")
+    cluster.control_server("kill", 1)
+    selection = ["--index", 1, "--directory", cluster.get_server_directory(1).rename(work_directory / "old")]
+    address = f"{cluster.get_server_address(0)[0]}:21999"
+    run_on_cluster(cluster, "server", "replace", "--index", 1, "--address", address)
+    cluster.control_server("start", 1)
+    cluster.wait_for_heal()
+    assert "has been replaced" in run_mendfs("server", "--config", old_config, *selection, check=False).stderr
+    cluster.control_server("kill", 0, 2)
+    result = run_mendfs("server", "recover", "--config", old_config, *selection, "--accept-data-loss",
+                        check=False)
+    known_issues.check_promise(result.returncode == 1, result)
+
+
+def test_heal_wait_covers_missing_segment_files(start_cluster):
+    cluster = start_cluster(1, 0)
+    cluster.set_store_option("capacity_bytes", 128 << 20)  # For segments of 1 MiB.
+    cluster.control_server("kill", 2)
+    cluster.control_server("wipe", 2)
+    cluster.control_server("start", 2)
+    cluster.wait_for_heal()
+    run_on_cluster(cluster, "bench", "publish", "--count", 12000, "--size", "4K")
+    cluster.wait_for_heal()
+    cluster.terminate_server(2)
+    segment_paths = sorted(cluster.get_server_directory(2).glob("mendfs-store/segments/*[02468].segment"))
+    for path in segment_paths[:-20]:
+        path.unlink()
+    cluster.control_server("start", 2)
+    cluster.wait_for_heal()
+    lost_count = get_status(cluster)["servers"][2]["damaged_blob_count"]
+    run_on_cluster(cluster, "fsck")
+    assert get_status(cluster)["servers"][2]["damaged_blob_count"] == lost_count > 0
+    assert "will be rebuilt" not in cluster.read_logs()["server-2.log"]
 
 
 def test_numbers_are_decimal(start_cluster):

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "admin/fsck.h"
+#include "admin/link_balance.h"
 #include "admin/wait_for_heal.h"
 #include "client/operations.h"
 #include "simulation/redundancy_check.h"
@@ -103,6 +104,33 @@ TEST_F(FsckTest, CountsAConsistentClusterAcrossSeveralScanPages) {
   EXPECT_EQ(report.file_count, kMaxBatchCount + 1);
   EXPECT_EQ(report.blob_count, kMaxBatchCount + 1);
   EXPECT_EQ(report.directory_count, 2);
+}
+
+TEST_F(FsckTest, WaitsForAServerThatRebootsDuringTheScan) {
+  // The problem makes the check last for several passes.
+  EraseRecord(MakeEntryKey(directory_id_, "file"));
+  const auto reboot = [&]() -> Task<> {
+    co_await session_.scheduler.Sleep(2s);
+    cluster_.servers[1].Crash(CrashType::kPowerLoss);
+    co_await session_.scheduler.Sleep(3min);
+    cluster_.servers[1].Start();
+  };
+  TaskScope tasks;
+  tasks.Spawn(reboot());
+  const Result<FsckReport> report = Await(RunFsck(session_));
+  ASSERT_TRUE(report) << report.error().message;
+  EXPECT_EQ(report->problem_count, 1);
+}
+
+TEST(LinkBalanceTest, KeepsOnlyTheFilesWhoseLinksDiffer) {
+  LinkBalance balance;
+  for (FileId file_id = 1; file_id <= 1000; ++file_id) balance.AddEntry({file_id, {file_id, 1}, S_IFREG});
+  for (FileId file_id = 2; file_id <= 1000; ++file_id)
+    balance.AddInode(file_id, {.mode = S_IFREG, .link_ids = {{file_id, 1}}});
+  EXPECT_TRUE(balance.IsSuspect(1));
+  EXPECT_FALSE(balance.IsSuspect(2));
+  balance.AddInode(1, {.mode = S_IFREG, .link_ids = {{1, 1}}});
+  EXPECT_TRUE(balance.IsBalanced());
 }
 
 TEST_F(FsckTest, FailsWithoutAServerOrTheAdminKey) {

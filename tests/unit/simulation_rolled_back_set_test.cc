@@ -1,6 +1,7 @@
 // A set returns to an older state, while the other sets keep what was derived from the newer one.
 #include <gmock/gmock.h>
 
+#include "admin/fsck.h"
 #include "admin/repair_tree.h"
 #include "client/operations.h"
 #include "unit/simulation_fixture.h"
@@ -68,6 +69,43 @@ class RolledBackSetTest : public testing::Test, public DirectedRun {
       EXPECT_EQ(co_await ReadFile(std::to_string(index)), "old");
   }
 
+  // Recovers set 0 from server 0, which the caller has stopped earlier.
+  Task<> RecoverFromStaleSurvivor() {
+    co_await Sleep(1min);
+    for (const size_t index : {1, 2}) {
+      GetServer(index).Crash(CrashType::kPowerLoss);
+      GetServer(index).disk.Wipe();
+    }
+    EXPECT_TRUE(co_await GetServer(0).RecoverSet());
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+  }
+
+  // Returns a name whose entry belongs to the set.
+  std::string ChooseName(const std::string& prefix, size_t set_index, FileId directory_id = kRootId) {
+    for (int number = 0;; ++number) {
+      std::string name = prefix + std::to_string(number);
+      if (session_.cluster.map.GetSetIndex(GetSlot(MakeEntryKey(directory_id, name))) == set_index)
+        return name;
+    }
+  }
+
+  static Task<> Move(Session& session, std::string source, std::string destination) {
+    EXPECT_TRUE(
+        co_await Rename(session, {}, {kRootId, source}, {kRootId, destination}, RenameMode::kReplace));
+  }
+
+  // Also waits until the orphans are deleted.
+  Task<> ExpectNoProblems() {
+    co_await Sleep(1min);
+    EXPECT_THAT(co_await Repair(), testing::IsEmpty());
+    const FsckReport report = (co_await RunFsck(session_)).value();
+    for (const FsckProblem& problem : report.problems)
+      ADD_FAILURE() << FormatKey(problem.key) << ": " << problem.description;
+    EXPECT_EQ(report.orphan_count, 0);
+  }
+
+  Session& writer_ = cluster_.AddClient("writer").GetSession();
   static constexpr int kFileCount = 40;
   Session& session_ = client_.GetSession();
 };
@@ -132,6 +170,99 @@ TEST_F(RolledBackSetTest, RepairKeepsTheFinalNameAlthoughTheRevivedOneIsStampedA
               unsettled_entry.change_clock);
     EXPECT_THAT(co_await Repair(), Contains("/temporary: a lost rename left this name besides /final"));
     EXPECT_EQ(co_await ReadFile("final"), "frame");
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, FileWhoseLinkWasUnsettledSurvivesUntilRepair) {
+  const auto scenario = [&]() -> Task<> {
+    const std::string temporary_name = ChooseName("temporary", 0);
+    const std::string final_name = ChooseName("final", 1);
+    // The survivor gets the inode with its intent, but not the commit on the entry.
+    const FileId file_id = (co_await Publish(writer_, temporary_name, "frame")).value().file_id;
+    co_await Move(writer_, temporary_name, final_name);
+    co_await Sleep(5s);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    EXPECT_TRUE(co_await writer_.proposer.Update(MakeInodeKey(file_id), [&](Proposal& proposal) -> Result<> {
+      const OperationId link_id = proposal.Modify().GetOrCreate<Inode>().link_ids.front();
+      proposal.Modify().intent = Intent{link_id, MakeEntryKey(kRootId, temporary_name)};
+      return {};
+    }));
+    co_await Sleep(100ms);
+    for (const size_t index : {0, 1, 2}) GetServer(index).Crash(CrashType::kProcess);
+    co_await RecoverFromStaleSurvivor();
+    co_await Sleep(5min);
+    EXPECT_THAT(co_await Repair(), Contains(HasSubstr("the file does not count this name")));
+    co_await ExpectNoProblems();
+    EXPECT_EQ(co_await ReadFile(final_name), "frame");
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RemovalOfARevivedNameKeepsTheFileOnAnotherSet) {
+  const auto scenario = [&]() -> Task<> {
+    const std::string temporary_name = ChooseName("temporary", 0);
+    const std::string final_name = ChooseName("final", 1);
+    const std::string deleted_name = ChooseName("deleted", 0);
+    for (const std::string& name : {temporary_name, deleted_name}) {
+      EXPECT_TRUE(co_await Publish(writer_, ChooseName("first", 1), "frame"));
+      co_await Move(writer_, ChooseName("first", 1), name);
+    }
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    co_await Move(writer_, temporary_name, final_name);
+    co_await RecoverFromStaleSurvivor();
+    for (const std::string& name : {temporary_name, deleted_name})
+      EXPECT_TRUE(co_await Unlink(writer_, {}, {kRootId, name}));
+    co_await Sleep(5min);
+    EXPECT_EQ(co_await ReadFile(final_name), "frame");
+    co_await Repair();
+    co_await ExpectNoProblems();
+    EXPECT_EQ(co_await ReadFile(final_name), "frame");
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RepairNamesWhatALostRenameHasHidden) {
+  const auto scenario = [&]() -> Task<> {
+    const std::string old_name = ChooseName("old", 1);
+    const FileId directory_id = co_await MakeDirectory({kRootId, old_name});
+    const FileId file_id = co_await MakeFile({directory_id, "frame"}, "frame");
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    co_await Move(writer_, old_name, ChooseName("new", 0));
+    co_await RecoverFromStaleSurvivor();
+    const std::string path = fmt::format("/lost+found/{}", directory_id);
+    EXPECT_THAT(co_await Repair(), Contains(path + ": its name is lost"));
+    const FileId lost_id =
+        co_await Execute({.type = OperationType::kLookUp, .location = {kRootId, "lost+found"}});
+    EXPECT_EQ(co_await Execute(
+                  {.type = OperationType::kLookUp, .location = {lost_id, std::to_string(directory_id)}}),
+              directory_id);
+    EXPECT_EQ(co_await Execute({.type = OperationType::kLookUp, .location = {directory_id, "frame"}}),
+              file_id);
+    co_await ExpectNoProblems();
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RepairCorrectsTheLinkCountsOfDirectories) {
+  const auto scenario = [&]() -> Task<> {
+    std::vector<FileId> directory_ids;
+    for (const size_t set_index : {0, 1})
+      directory_ids.push_back(co_await MakeDirectory({kRootId, ChooseName("shot", set_index)}));
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    for (const FileId directory_id : directory_ids) {
+      for (const size_t set_index : {0, 1})
+        co_await MakeDirectory({directory_id, ChooseName("layer", set_index, directory_id)});
+    }
+    co_await RecoverFromStaleSurvivor();
+    co_await Repair();
+    Session& reader = cluster_.AddClient("reader").GetSession();
+    for (const FileId directory_id : directory_ids)
+      EXPECT_EQ((co_await GetAttributes(reader, directory_id)).value().link_count, 3);
+    co_await ExpectNoProblems();
   };
   Run(scenario());
 }

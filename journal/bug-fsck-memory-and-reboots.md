@@ -1,0 +1,10 @@
+# `fsck` needed memory for every file, and ended at a server's reboot
+
+**Found by** a model-run review of the tools.
+
+**Symptom.** About 50 bytes for each file, which is 77 GB for 1.5 billion. A server that was away for 5 s ended the check without a report.
+
+**Fix.** The first pass adds each link to one of 4 million buckets by its entry, and subtracts it by its inode. Later passes keep only the files of the buckets that are not zero. Directories are still kept one by one.
+A server that voted at the start may be away for 30 minutes, and the scan resumes at its key. `heal wait` still waits for a dead server, because it promises three copies.
+
+**Tests.** `FsckTest.WaitsForAServerThatRebootsDuringTheScan`, `LinkBalanceTest`. The memory was not measured on a large cluster. **Cost.** One more pass if the first finds anything.

@@ -1,0 +1,14 @@
+# After `server recover`, servers deleted intact files before `repair` could run
+
+**Found by** a model-run review, and shown on real processes by an independent model-run test of the known bugs.
+
+**Symptom.** About 12 s after a recovery from a stale survivor, 10 to 22 of about 550 intact frames were deleted. Removing a revived temporary name deleted the published frame, also on a healthy set.
+
+**Cause.** Both leave an inode without links that still has a name. The survivor had a first link's intent without its receipt, or a revived name shared its link with the current one. Servers delete such an inode after 10 s.
+
+**Fix.** The survivor's member keeps the cause `kRecovery` until `repair` has finished and proposes the next epoch. Meanwhile the set deletes no orphan, and an inode that loses a name of that set records its slot,
+so that its own set waits too. The membership carries the mark because every client and server already learns it. A flag that all sets poll would have let one set's outage stop all deletions.
+
+**Not covered.** The mark ends if the survivor is replaced before `repair`. It does not follow a revived name that is first renamed to another set. `recover-keys` and `adopt` set none.
+
+**Tests.** `RolledBackSetTest.FileWhoseLinkWasUnsettledSurvivesUntilRepair`, `RemovalOfARevivedNameKeepsTheFileOnAnotherSet`. **Cost.** Those files keep their space until `repair`. One tagged field.

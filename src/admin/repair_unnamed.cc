@@ -1,0 +1,194 @@
+#include "admin/repair_unnamed.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <set>
+
+#include "admin/link_balance.h"
+#include "admin/repair_keys.h"
+#include "client/entry_update.h"
+#include "client/materialize.h"
+#include "client/operations.h"
+
+namespace mendfs {
+namespace {
+
+constexpr std::string_view kDirectoryName = "lost+found";
+constexpr uint32_t kDirectoryMode = S_IFDIR | S_IRWXU;
+
+// A scan is no snapshot, so a rename or an unlink can hide a link from it. But either changes the inode
+// before the link leaves its entry or receipt. Only the first rename of a new file does not, and two scans
+// cover that.
+class UnnamedFileRepair {
+ public:
+  UnnamedFileRepair(Session& session, const TreeRepairOptions& options)
+      : session_(session), options_(options) {}
+
+  Task<Result<bool>> Run() {
+    CO_RETURN_IF_ERROR(co_await Scan([this](const ScanRow& row, const Value& value, bool is_newest) {
+      if (is_newest) AddToBalance(row.key, value);
+    }));
+    for (const FileId directory_id : guarded_ids_) {
+      if (!linked_directory_ids_.contains(directory_id)) suspects_.try_emplace(directory_id);
+    }
+    if (balance_.IsBalanced() && suspects_.empty()) co_return false;
+    CO_RETURN_IF_ERROR(co_await Scan([this](const ScanRow& row, const Value& value, bool is_newest) {
+      const FileId file_id = GetFileId(row.key);
+      if (is_newest && GetKind(row.key) == KeyKind::kInode && file_id != kRootId &&
+          (suspects_.contains(file_id) || (value.HasContent() && balance_.IsSuspect(file_id))))
+        suspects_[file_id].version = row.record.version;
+    }));
+    for (int count = 0; count < 2; ++count)
+      CO_RETURN_IF_ERROR(
+          co_await Scan([this](const ScanRow& row, const Value& value, bool) { AddLinks(row.key, value); }));
+    for (const auto& [file_id, suspect] : suspects_)
+      CO_RETURN_IF_ERROR(co_await RepairFile(file_id, suspect));
+    co_return lost_directory_id_.has_value();
+  }
+
+ private:
+  struct Suspect {
+    Version version;                 // Of the inode, before the scans for its links.
+    std::set<OperationId> link_ids;  // Of the entries and receipts that name it.
+    bool has_entries = false;
+  };
+
+  Task<Result<>> Scan(std::function<void(const ScanRow&, const Value&, bool is_newest)> visit) {
+    co_return co_await ScanAllSets(session_, [&](const ScanRowPair& pair) -> Task<Result<>> {
+      VisitValues(pair, visit);
+      co_return {};
+    });
+  }
+
+  void AddToBalance(const Key& key, const Value& value) {
+    const Inode* inode = value.FindInode();
+    if (inode != nullptr) balance_.AddInode(GetFileId(key), *inode);
+    if (inode != nullptr && S_ISDIR(inode->mode) && !inode->link_ids.empty())
+      linked_directory_ids_.insert(GetFileId(key));
+    const std::optional<Link>& link = value.GetEntry().link;
+    if (link) balance_.AddEntry(*link);
+    if (link || std::holds_alternative<Guard>(value.content)) guarded_ids_.insert(GetFileId(key));
+  }
+
+  void AddLinks(const Key& key, const Value& value) {
+    const auto add_link = [this](const std::optional<Link>& link) {
+      const auto suspect = link ? suspects_.find(link->file_id) : suspects_.end();
+      if (link && suspect != suspects_.end()) suspect->second.link_ids.insert(link->id);
+    };
+    const Entry& entry = value.GetEntry();
+    add_link(entry.link);
+    for (const Receipt& receipt : entry.receipts) add_link(receipt.displaced_link);
+    if (const auto parent = suspects_.find(GetFileId(key)); entry.link && parent != suspects_.end())
+      parent->second.has_entries = true;
+  }
+
+  Task<Result<>> RepairFile(FileId file_id, const Suspect& suspect) {
+    const Key key = MakeInodeKey(file_id);
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session_.reader.Read(key));
+    const Inode* inode = snapshot->value.FindInode();
+    if (snapshot->value.intent || (inode != nullptr && snapshot->version != suspect.version)) co_return {};
+    if (inode == nullptr || inode->link_ids.empty()) {
+      const bool is_abandoned = guarded_ids_.contains(file_id) && suspect.link_ids.empty();
+      co_return is_abandoned ? co_await RepairShards(file_id, suspect) : Result<>();
+    }
+    std::vector<OperationId> lost_ids = inode->link_ids;
+    std::erase_if(lost_ids, [&](OperationId id) { return suspect.link_ids.contains(id); });
+    if (lost_ids.empty() || (S_ISDIR(inode->mode) && !suspect.link_ids.empty())) co_return {};
+    const bool has_name = lost_ids.size() < inode->link_ids.size();
+    if (!co_await ReportProblem(options_, has_name ? FormatKey(key) : FormatPath(file_id),
+                                has_name ? "the file counts a name that is lost" : "its name is lost"))
+      co_return {};
+    if (!has_name) {
+      CO_RETURN_IF_ERROR(co_await AddName({file_id, lost_ids.back(), inode->mode & S_IFMT}));
+      lost_ids.pop_back();
+    }
+    if (lost_ids.empty()) co_return {};
+    co_return co_await session_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+      if (proposal.GetValue().FindInode() == nullptr) return {};
+      for (const OperationId id : lost_ids) std::erase(proposal.Modify().GetOrCreate<Inode>().link_ids, id);
+      return {};
+    });
+  }
+
+  // For a directory without a name and without a linked inode.
+  Task<Result<>> RepairShards(FileId directory_id, const Suspect& suspect) {
+    // A removal in progress deletes its guards before it drops its receipt.
+    std::vector<Key> guard_keys;
+    for (const Key& key : MakeGuardKeys(directory_id)) {
+      CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session_.reader.Read(key));
+      if (guard->value.HasContent()) guard_keys.push_back(key);
+    }
+    if (guard_keys.empty()) co_return {};
+    if (!suspect.has_entries) {
+      if (!co_await ReportProblem(options_, FormatKey(MakeInodeKey(directory_id)),
+                                  "a lost directory has left empty shards"))
+        co_return {};
+      for (const Key& key : guard_keys) {
+        CO_RETURN_IF_ERROR(co_await session_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+          DeleteContent(session_, proposal);
+          return {};
+        }));
+      }
+      co_return {};
+    }
+    if (!co_await ReportProblem(options_, FormatPath(directory_id), "a lost directory has left these names"))
+      co_return {};
+    const Link link{directory_id, session_.proposer.MakeOperationId(), S_IFDIR};
+    CO_RETURN_IF_ERROR(
+        co_await session_.proposer.Update(MakeInodeKey(directory_id), [&](Proposal& proposal) -> Result<> {
+          if (proposal.GetValue().FindInode() == nullptr)
+            proposal.Modify().content = Inode{.mode = kDirectoryMode, .parent_id = kRootId};
+          proposal.Modify().GetOrCreate<Inode>().link_ids = {link.id};
+          return {};
+        }));
+    co_return co_await AddName(link);
+  }
+
+  static std::string FormatPath(FileId file_id) { return fmt::format("/{}/{}", kDirectoryName, file_id); }
+
+  // Every user may create names in the root, and must not get the files of others that way.
+  Task<Result<FileId>> OpenLostDirectory() {
+    const Location location{kRootId, std::string(kDirectoryName)};
+    Result<Attributes> directory = co_await Create(session_, {}, location, {.mode = kDirectoryMode});
+    if (HasErrorCode(directory, EEXIST)) directory = co_await LookUp(session_, {}, location);
+    CO_RETURN_IF_ERROR(directory);
+    if (!S_ISDIR(directory->mode) || directory->user_id != 0)
+      co_return MakeError(EEXIST, "/{} is not a directory of root; rename it", kDirectoryName);
+    CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session_, directory->file_id));
+    co_return directory->file_id;
+  }
+
+  Task<Result<>> AddName(Link link) {
+    if (!lost_directory_id_) {
+      CO_ASSIGN_OR_RETURN(lost_directory_id_, co_await OpenLostDirectory());
+    }
+    const Key key = MakeEntryKey(lost_directory_id_.value_or(kRootId), std::to_string(link.file_id));
+    co_return co_await UpdateEntry(
+        session_, key, {}, [&](Proposal& proposal, const Entry& entry) -> Result<> {
+          if (proposal.IsDirectoryRemoved() || entry.link) {
+            return MakeError(EEXIST, "{} has changed during the repair; run it again",
+                             FormatPath(link.file_id));
+          }
+          ChangeName(session_, proposal).link = link;
+          return {};
+        });
+  }
+
+  Session& session_;
+  const TreeRepairOptions& options_;
+  LinkBalance balance_;
+  absl::flat_hash_set<FileId> guarded_ids_;  // The directories that have a guard or an entry.
+  absl::flat_hash_set<FileId> linked_directory_ids_;
+  std::map<FileId, Suspect> suspects_;
+  std::optional<FileId> lost_directory_id_;
+};
+
+}  // namespace
+
+Task<Result<bool>> RepairUnnamedFiles(Session& session, const TreeRepairOptions& options) {
+  UnnamedFileRepair repair(session, options);
+  co_return co_await repair.Run();
+}
+
+}  // namespace mendfs

@@ -1,0 +1,11 @@
+// Gives a name to the files and directories that have lost theirs, and removes the links of lost names.
+#pragma once
+
+#include "admin/repair_tree.h"
+
+namespace mendfs {
+
+// Links them as /lost+found/FILE_ID. Returns whether it has added a name.
+Task<Result<bool>> RepairUnnamedFiles(Session& session, const TreeRepairOptions& options);
+
+}  // namespace mendfs

@@ -1,0 +1,22 @@
+// The comparison and the default of failure domains.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "config/config.h"
+
+namespace mendfs {
+
+// Spellings of one host that need no resolver give the same string.
+std::string NormalizeHost(const std::string& host);
+// Also ignores outer white space. A domain may be the name of a host.
+std::string NormalizeFailureDomain(std::string_view domain);
+
+// Returns the one domain of the other servers on the host of `server_index`. Empty if they have none or
+// several.
+std::string FindDomainOfHost(const Config& config, size_t server_index);
+// The server's own domain, or else that of its host.
+std::string GetFailureDomain(const Config& config, size_t server_index);
+
+}  // namespace mendfs

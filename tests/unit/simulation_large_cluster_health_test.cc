@@ -1,0 +1,29 @@
+// `mendfs status` in a cluster with many sets, where a client probes each set only now and then.
+#include <gtest/gtest-spi.h>
+
+#include "unit/health_fixture.h"
+
+namespace mendfs {
+namespace {
+
+class LargeClusterHealthTest : public testing::Test, public DirectedRun {
+ protected:
+  LargeClusterHealthTest() : DirectedRun({.set_count = 30}) {}
+};
+
+TEST_F(LargeClusterHealthTest, KnownIssueIdleClientReportsAnUnreachableServerLate) {
+  Health health = Health::kDegraded;
+  const auto scenario = [&]() -> Task<> {
+    SimulatedClient& mount = cluster_.AddClient("mount");
+    mount.tasks.Spawn(ReportReachability(mount.GetSession().cluster, "node7"));
+    co_await Sleep(1s);
+    cluster_.fabric.Block(mount.host, GetServer(2).host);
+    co_await Sleep(10s);
+    health = AssessHealth((co_await FetchHealSummary(client_.GetSession())).value()).health;
+  };
+  ExpectCorrectRun(scenario());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetHealthName(health), "degraded"), "healthy");
+}
+
+}  // namespace
+}  // namespace mendfs
