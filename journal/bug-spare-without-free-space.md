@@ -11,3 +11,5 @@
 **Test.** `ClaimTest.ASpareWhoseDiskAnotherProgramHasFilledReplacesNobody` and `AnEmptyStoreWhoseDiskAnotherProgramHasFilledDoesNotJoin`.
 
 **Cost.** None.
+
+**A changed test.** `test_files_with_one_copy_are_repaired_first` relied on such a disk joining. It now fills the disk just after the join, with the same sizes and checks.

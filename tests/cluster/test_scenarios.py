@@ -35,16 +35,19 @@ def test_files_with_one_copy_are_repaired_first(cluster):
 
     def has_stopped_copying():
         status = cluster.get_heal_status()["servers"][1]
-        return 0 < status["pending_files"] < 1200 and status["bytes_per_second"] == 0
+        return 0 < (status["pending_files"] or 0) < 1200 and status["bytes_per_second"] == 0
 
     with unmount_disks_at_exit(cluster):
         cluster.set_store_option("capacity_bytes", 0)
         filler = cluster.get_server_directory(1) / "filler"
         with cluster.kill_temporarily(1):
-            # A disk of that size would be refused, so another program takes the rest of a larger one.
             replace_disk(cluster, 1, 640)
             free_bytes = shutil.disk_usage(filler.parent).free
-            run_command("fallocate", "--length", free_bytes - 160 * mebibyte, filler)
+        # A disk with less space would be refused, so another program takes the rest once the server has
+        # joined. The copy of the data starts a lease later.
+        wait_until(lambda: "rebuilding from both peers" in cluster.read_logs()["server-1.log"], "the join",
+                   interval_seconds=0.005)
+        run_command("fallocate", "--length", free_bytes - 160 * mebibyte, filler)
         wait_until(has_stopped_copying, "a full disk on server 1")
         cluster.control_server("kill", 0)
         assert all((cluster.mounts[1] / f"new{index}").read_bytes() == content for index in range(20))
