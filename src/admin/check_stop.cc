@@ -59,9 +59,10 @@ Result<std::vector<Stop>> ListStops(const HealSummary& summary, const std::set<s
     for (size_t index = set_index * kReplicaCount; index < (set_index + 1) * kReplicaCount; ++index) {
       const size_t server_index = summary.servers[index].server_index;
       if (!server_indexes.contains(server_index)) continue;
-      if (stop)
+      if (stop) {
         return MakeError(EBUSY, "servers {} and {} are both in set {}", stop->server_index, server_index,
                          set_index);
+      }
       stop = {server_index, index};
     }
     for (const size_t server_index : server_indexes) {
