@@ -16,3 +16,8 @@ becomes durable without an acknowledgment, which is always allowed. A lost heade
 
 **Cost.** Disk format 2, one pass over each batch, and 512 bytes, which add a block to one batch in eight. The speed was not measured. After a power cut a server does not vote until a
 peer's catch-up has ended; the peers are a quorum meanwhile.
+
+**Regression of this fix, found by** an independent model-run test before the release: the repair lost 8 of 10 acknowledged appends. It wrote the restored block with `SegmentFile::Write`,
+which zeroes up to 256 KiB after the range on real files: the rest of the batch, and later batches. The simulated disk zeroed nothing, and the first script's batch had one block.
+Recovery now uses `SegmentFile::Overwrite` for every write but its final empty batch; the log writer and the compactor only append. The simulated disk zeroes the 256 KiB too.
+`ParityRepairKeepsTheRestOfItsBatchAndLaterBatches` runs on real files, and failed for each of its three batches without the change.

@@ -37,6 +37,8 @@ class PosixSegmentFile final : public SegmentFile {
     return file_.Write(offset, bytes, {zeros.data(), zero_bytes});
   }
 
+  Result<> Overwrite(uint64_t offset, std::string_view bytes) override { return file_.Write(offset, bytes); }
+
   Result<> Sync() override { return file_.SyncData(); }
 
   bool CanSubmit(uint64_t offset, uint64_t size) override {

@@ -17,6 +17,7 @@
 #include "disk/worker_pool.h"
 #include "storage/bytes.h"
 #include "storage/damage.h"
+#include "storage/superblock.h"
 
 namespace mendfs {
 namespace {
@@ -216,7 +217,10 @@ class PosixVolume final : public Volume {
     const std::filesystem::path directory = directory_ / name;
     if (is_new) RETURN_IF_ERROR(DeleteTree(directory));
     RETURN_IF_ERROR(CreateDirectories(directory));
-    ASSIGN_OR_RETURN(std::unique_ptr<Index> index, OpenRocksDbIndex(directory, is_new, cache_bytes));
+    // A log of disk format 1 has no kCheckRowCount, so its replay would not detect a lost ingestion.
+    const bool may_truncate_manifest = !is_new && HasCurrentDiskFormat(*this);
+    ASSIGN_OR_RETURN(std::unique_ptr<Index> index,
+                     OpenRocksDbIndex(directory, is_new, cache_bytes, may_truncate_manifest));
     output = MakeDamageDetectingIndex(*this, std::move(index));
     return output.get();
   }

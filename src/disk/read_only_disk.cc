@@ -14,6 +14,7 @@ tl::unexpected<Error> MakeReadOnlyError() {
 class DiscardingSegmentFile final : public SegmentFile {
  public:
   Result<> Write(uint64_t, std::string_view) override { return {}; }
+  Result<> Overwrite(uint64_t, std::string_view) override { return {}; }
   Result<> Sync() override { return {}; }
   bool CanSubmit(uint64_t, uint64_t) override { return false; }
   Task<Result<>> SubmitDurableWrite(uint64_t, Buffer) override { co_return {}; }

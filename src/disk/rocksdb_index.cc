@@ -143,13 +143,13 @@ class RocksDbIndex final : public Index {
   RocksDbIndex(std::filesystem::path directory, bool may_write)
       : directory_(std::move(directory)), may_write_(may_write) {}
 
-  Result<> Open(bool is_new, uint64_t cache_bytes) {
+  Result<> Open(bool is_new, uint64_t cache_bytes, bool may_truncate_manifest) {
     if (may_write_) RETURN_IF_ERROR(DeleteTemporaryFiles(directory_));
     file_options_ = MakeOptions(cache_bytes);
     file_options_.env = environment_.get();
     const OpenMode write_mode = is_new ? OpenMode::kCreate : OpenMode::kReadWrite;
     Result<> result = OpenDatabase(may_write_ ? write_mode : OpenMode::kReadOnly);
-    if (may_write_ && !is_new && HasErrorCode(result, EUCLEAN)) {
+    if (may_truncate_manifest && HasErrorCode(result, EUCLEAN)) {
       ASSIGN_OR_RETURN(const bool was_torn, TruncateTornManifest(directory_));
       if (was_torn) result = OpenDatabase(OpenMode::kReadWrite);
     }
@@ -357,16 +357,16 @@ class RocksDbIndex final : public Index {
 }  // namespace
 
 Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory, bool is_new,
-                                                uint64_t cache_bytes) {
+                                                uint64_t cache_bytes, bool may_truncate_manifest) {
   auto index = std::make_unique<RocksDbIndex>(directory, /*may_write=*/true);
-  RETURN_IF_ERROR(index->Open(is_new, cache_bytes));
+  RETURN_IF_ERROR(index->Open(is_new, cache_bytes, may_truncate_manifest));
   return index;
 }
 
 Result<std::unique_ptr<Index>> OpenReadOnlyRocksDbIndex(const std::filesystem::path& directory,
                                                         uint64_t cache_bytes) {
   auto index = std::make_unique<RocksDbIndex>(directory, /*may_write=*/false);
-  RETURN_IF_ERROR(index->Open(/*is_new=*/false, cache_bytes));
+  RETURN_IF_ERROR(index->Open(/*is_new=*/false, cache_bytes, /*may_truncate_manifest=*/false));
   return index;
 }
 

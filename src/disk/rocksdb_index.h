@@ -9,9 +9,10 @@
 
 namespace mendfs {
 
-// `is_new` creates an index in the empty `directory`. Otherwise a missing file fails with EUCLEAN.
+// `is_new` creates an index in the empty `directory`. Otherwise a missing file fails with EUCLEAN. So does a
+// torn MANIFEST, unless `may_truncate_manifest`.
 Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory, bool is_new,
-                                                uint64_t cache_bytes);
+                                                uint64_t cache_bytes, bool may_truncate_manifest = false);
 // Changes no file. Commit fails with ENOSPC, after which an index stays readable.
 Result<std::unique_ptr<Index>> OpenReadOnlyRocksDbIndex(const std::filesystem::path& directory,
                                                         uint64_t cache_bytes);

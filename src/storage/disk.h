@@ -55,6 +55,8 @@ class SegmentFile {
   virtual ~SegmentFile() = default;
   // Extends the file if necessary. May overwrite what follows the written range with zeros.
   virtual Result<> Write(uint64_t offset, std::string_view bytes) = 0;
+  // Like Write, but changes no byte outside the range.
+  virtual Result<> Overwrite(uint64_t offset, std::string_view bytes) = 0;
   // The writes are durable once the job that called this has completed.
   virtual Result<> Sync() = 0;
 

@@ -48,7 +48,8 @@ Result<> OpenOrCreateStore(Volume& volume, const StoreOptions& options, std::opt
   ASSIGN_OR_RETURN(store.superblock, superblock);
   const auto open_index = [&] { return volume.OpenIndex(/*is_new=*/false, GetCacheBytes(options)); };
   ASSIGN_OR_RETURN(store.index, ReadOrDetectDamage(volume, open_index));
-  return {};
+  // Not before the index has opened, because the current format permits the truncation of its MANIFEST.
+  return HasCurrentDiskFormat(volume) ? Result<>() : SaveSuperblock(volume, store.superblock);
 }
 
 // The log is written over zeros, and sectors are atomic. A torn write therefore damages a range only by
@@ -66,7 +67,7 @@ Result<> WriteBlock(SegmentFile& file, uint64_t offset, std::string_view bytes) 
   AlignedBuffer buffer;
   const std::span<char> block = buffer.Allocate(kBlockBytes);
   std::fill(std::ranges::copy(bytes, block.begin()).out, block.end(), '\0');
-  return file.Write(offset, {block.data(), block.size()});
+  return file.Overwrite(offset, {block.data(), block.size()});
 }
 
 // Returns false for an intact blob, and for one whose damage no torn write explains.
@@ -271,8 +272,10 @@ class LogReplayer {
     const uint64_t size = last_->header.GetBatchSize();
     ASSIGN_OR_RETURN(const std::string_view bytes, reader.ReadBytes(last_->cursor.offset, size));
     if (bytes.size() < size) return DiscardLastBatch();
-    RETURN_IF_ERROR(WriteDurably(last_->cursor, bytes));
-    return {};
+    ASSIGN_OR_RETURN(const auto file,
+                     volume_.OpenSegment(last_->cursor.segment, store_.superblock.segment_bytes));
+    RETURN_IF_ERROR(file->Overwrite(last_->cursor.offset, bytes));
+    return file->Sync();
   }
 
   Result<> DiscardLastBatch() {

@@ -61,19 +61,26 @@ Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy) {
   const bool is_copy = content.identity != file.identity;
   if (is_copy && !adopts_copy)
     return MakeError(ESTALE, "the store is a copy: its superblock is not the original file");
-  if (is_copy || content.version < kDiskFormatVersion) {
-    RETURN_IF_ERROR(SaveSuperblock(volume, content.superblock));
+  if (is_copy) {
+    RETURN_IF_ERROR(SaveSuperblock(volume, content.superblock, content.version));
   } else if (bytes != file.bytes) {
-    const bool is_saved = SaveSuperblock(volume, content.superblock).has_value();
+    const bool is_saved = SaveSuperblock(volume, content.superblock, content.version).has_value();
     spdlog::warn("the superblock has a flipped bit, and {} rewritten", is_saved ? "was" : "cannot be");
   }
   return content.superblock;
 }
 
-Result<> SaveSuperblock(Volume& volume, const Superblock& superblock) {
-  return volume.WriteSuperblock([&superblock](FileIdentity identity) {
+bool HasCurrentDiskFormat(Volume& volume) {
+  const Result<SuperblockContent> content = volume.ReadSuperblock().and_then(
+      [](const IdentifiedFile& file) { return DecodeSuperblock(CorrectFlippedBit(file.bytes)); });
+  return content && content->version == kDiskFormatVersion;
+}
+
+Result<> SaveSuperblock(Volume& volume, const Superblock& superblock, uint64_t version) {
+  return volume.WriteSuperblock([&superblock, version](FileIdentity identity) {
     std::string bytes(kMagic);
-    bytes.append(AsBytes(SuperblockContent{.superblock = superblock, .identity = identity}));
+    bytes.append(
+        AsBytes(SuperblockContent{.version = version, .superblock = superblock, .identity = identity}));
     return bytes.append(AsBytes(ComputeChecksum(bytes, 0)));
   });
 }

@@ -15,11 +15,14 @@ struct Superblock {
 };
 
 // Blocks. Fails with ENOENT if it is missing, EUCLEAN if it is corrupt, ENOTSUP if it has a later format
-// version, and ESTALE if it is a copy, unless `adopts_copy`. Corrects one flipped bit. Raises an earlier
-// format version, so that the releases of that format refuse the store.
+// version, and ESTALE if it is a copy, unless `adopts_copy`. Corrects one flipped bit. Keeps an earlier
+// format version.
 Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy);
 // The same for a store that is only inspected: it accepts a copy, and does not adopt it.
 Result<Superblock> InspectSuperblock(Volume& volume);
-Result<> SaveSuperblock(Volume& volume, const Superblock& superblock);
+// False also if the superblock is unreadable.
+bool HasCurrentDiskFormat(Volume& volume);
+// The releases of an earlier format than `version` then refuse the store.
+Result<> SaveSuperblock(Volume& volume, const Superblock& superblock, uint64_t version = kDiskFormatVersion);
 
 }  // namespace mendfs

@@ -158,7 +158,19 @@ class SimulatedDisk::SimulatedSegmentFile final : public SegmentFile {
     }
   }
 
+  // Like the real file, this zeroes the 256 KiB after the range.
   Result<> Write(uint64_t offset, std::string_view bytes) override {
+    constexpr uint64_t kZeroFillBytes = uint64_t{256} << 10U;
+    RETURN_IF_ERROR(Overwrite(offset, bytes));
+    if (!disk_.image_.segments.contains(number_)) return {};
+    const uint64_t end = offset + bytes.size();
+    const std::string_view tail =
+        std::string_view(disk_.image_.segments[number_].bytes).substr(end, kZeroFillBytes);
+    if (tail.find_first_not_of('\0') == std::string_view::npos) return {};
+    return Overwrite(end, std::string(tail.size() - tail.size() % kBlockBytes, '\0'));
+  }
+
+  Result<> Overwrite(uint64_t offset, std::string_view bytes) override {
     MENDFS_CHECK(offset % kBlockBytes == 0 && bytes.size() % kBlockBytes == 0);
     CompleteSyncs(disk_.image_, std::exchange(job_syncs_, {}));
     // A deleted file accepts writes through an open descriptor.

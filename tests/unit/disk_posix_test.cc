@@ -10,6 +10,8 @@
 
 #include "disk/posix_disk.h"
 #include "runtime/event_loop.h"
+#include "storage/bytes.h"
+#include "storage/offline_read.h"
 #include "storage_model.h"
 #include "storage_salvage_check.h"
 
@@ -40,6 +42,19 @@ struct RealStore {
   std::optional<Error> failure;
   std::unique_ptr<Store> store;
 };
+
+std::string ReadFileBytes(const fs::path& path) {
+  std::string bytes(fs::file_size(path), '\0');
+  std::ifstream(path, std::ios::binary).read(bytes.data(), std::ssize(bytes));
+  return bytes;
+}
+
+// Keeps the identity of the file.
+void OverwriteFileBytes(const fs::path& path, size_t offset, std::string_view bytes) {
+  std::fstream(path, std::ios::in | std::ios::out | std::ios::binary)
+          .seekp(static_cast<std::streamoff>(offset))
+      << bytes;
+}
 
 class DiskPosixTest : public ::testing::Test {
  public:
@@ -284,6 +299,53 @@ TEST_F(DiskPosixTest, MissingIndexFileIsCorruption) {
     for (const fs::path& path : FindIndexFiles(part)) fs::remove(path);
     EXPECT_EQ(RealStore(directory).Reopen(), EUCLEAN) << part;
     fs::remove_all(directory);
+  }
+}
+
+TEST_F(DiskPosixTest, ParityRepairKeepsTheRestOfItsBatchAndLaterBatches) {
+  const std::array<std::string, 3> markers = {"first batch", "second batch", "last batch"};
+  for (const std::string& damaged_marker : markers) {
+    SCOPED_TRACE(damaged_marker);
+    fs::remove_all(directory);
+    RealStore real(directory);
+    real.options = {.segment_bytes = 4U << 20U, .memory_bytes = 4U << 20U};
+    ASSERT_EQ(real.Reopen(), 0);
+    for (const std::string& marker : markers) {
+      real.store->PutBlob(marker, Buffer::Copy(marker + MakeBytes(1, 20'000)));
+      real.Sync();
+    }
+    const StoreModel expected = real.ReadContent();
+    real.store.reset();
+    // As after a power cut, all batches are above the watermark.
+    ASSERT_TRUE(fs::remove(directory / "mendfs-store/watermark"));
+    const fs::path segment = directory / "mendfs-store/segments/000000000000.segment";
+    const size_t offset = ReadFileBytes(segment).find(damaged_marker);
+    ASSERT_NE(offset, std::string::npos);
+    OverwriteFileBytes(segment, offset - offset % kBlockBytes, std::string(kSectorBytes, '\0'));
+    ASSERT_EQ(real.Reopen(), 0);
+    EXPECT_TRUE(real.ReadContent() == expected);
+  }
+}
+
+TEST_F(DiskPosixTest, ZeroedManifestTailOfDiskFormat1IsCorruption) {
+  CreateStore(300);
+  const fs::path superblock_path = directory / "mendfs-store/superblock";
+  std::string superblock = ReadFileBytes(superblock_path);
+  superblock[8] = 1;
+  superblock.resize(superblock.size() - sizeof(uint64_t));
+  superblock.append(AsBytes(ComputeChecksum(superblock, 0)));
+  OverwriteFileBytes(superblock_path, 0, superblock);
+  // The header of a record of 1,024 bytes, and zeros in place of its payload.
+  const fs::path manifest = FindIndexFiles("MANIFEST").at(0);
+  std::ofstream(manifest, std::ios::app) << std::string("\1\0\0\0\0\4\1", 7) << std::string(1024, '\0');
+  fs::copy(directory, root / "copy", fs::copy_options::recursive);
+  for (const fs::path& path : {directory, root / "copy"}) {
+    RealStore real(path);
+    real.options.adopts_copy = true;
+    EXPECT_EQ(real.Reopen(), EUCLEAN);
+    EXPECT_FALSE(FindRowInClosedStore(*real.loop.RunUntilComplete(real.disk.OpenVolume()).value(),
+                                      Table::kRecords, "absent key"));
+    EXPECT_EQ(real.Reopen(), EUCLEAN) << "a restart must not truncate the MANIFEST";
   }
 }
 

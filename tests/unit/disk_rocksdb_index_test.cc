@@ -29,7 +29,8 @@ class RocksDbIndexTest : public ::testing::Test {
 
   Result<> Reopen() {
     index.reset();
-    ASSIGN_OR_RETURN(index, OpenRocksDbIndex(directory, /*is_new=*/false, cache_bytes));
+    ASSIGN_OR_RETURN(
+        index, OpenRocksDbIndex(directory, /*is_new=*/false, cache_bytes, /*may_truncate_manifest=*/true));
     return {};
   }
 
