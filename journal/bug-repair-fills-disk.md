@@ -10,6 +10,6 @@
 
 The pause of the copies alone left 12 of 642 publishes failing in the first case.
 
-**What remains.** If both stores do not fit and a peer is down or lacks blobs, the old store stays and the disk fills: it may hold the second copy.
+**What remains.** If both stores do not fit and a peer is down or lacks blobs, the old store stays and the disk fills: it may hold the second copy. If it holds the last copy, that state does not end (bug-last-copies-set-aside.md).
 
 **Cost.** On a nearly full disk, the copy of blobs starts only 3 s after the catch-up of the records.

@@ -40,7 +40,7 @@ Result<> Watermark::Create(Volume& volume, uint64_t store_id) {
 
 Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, bool adopts_copy) {
   Watermark watermark(volume, store_id);
-  watermark.was_cached_ = volume.IsWatermarkCached();
+  const bool was_cached = volume.IsWatermarkCached();
   const Result<IdentifiedFile> file = volume.ReadWatermark();
   if (!file && (IsDamage(file.error()) || HasDeviceError(file))) return watermark;
   RETURN_IF_ERROR(file);
@@ -49,7 +49,19 @@ Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, bool adopts
   // A restore that skips unchanged files keeps the superblock.
   if (TakeSection<FileIdentity>(bytes, store_id).value_or(file->identity) != file->identity && !adopts_copy)
     return MakeError(ESTALE, "the store is a copy: its watermark is not the original file");
+  if (!was_cached) RETURN_IF_ERROR(watermark.RecordDetachment());
   return watermark;
+}
+
+// A disk that was unplugged or rolled back under a running kernel has been mounted again. The mount's id
+// cannot show that, because a service manager gives each start its own mount namespace.
+Result<> Watermark::RecordDetachment() {
+  ASSIGN_OR_RETURN(const uint64_t boot_id, volume_->ReadBootId());
+  if (content_.boot_id != boot_id) return {};
+  content_.log_state = LogState::kDetached;
+  // Load has cached the page, so the start after a failed replay could not detect the detachment again.
+  Result<> saved = Save();
+  return HasErrorCode(saved, ENOSPC) ? Result<>() : saved;
 }
 
 Result<> Watermark::Reopen(LogPosition last_position, bool has_torn_batch) {
@@ -58,9 +70,7 @@ Result<> Watermark::Reopen(LogPosition last_position, bool has_torn_batch) {
   // A file system can lose its cache without a reboot. The log then shows that the watermark is stale.
   const bool matches_log =
       !has_torn_batch && (last_position == content_.position || last_position == content_.position + 1);
-  // A disk that was unplugged or rolled back under a running kernel has been mounted again. The mount's id
-  // cannot show that, because a service manager gives each start its own mount namespace.
-  const bool was_detached = WasDiskDetached() || (content_.boot_id == boot_id && !was_cached_);
+  const bool was_detached = WasDiskDetached();
   const bool is_log_complete = IsLogComplete() && is_boot_valid && matches_log && !was_detached;
   CountBranch(is_log_complete ? "recovery proves the log complete"
                               : "recovery cannot prove the log complete");

@@ -48,6 +48,8 @@ class Watermark {
 
   Watermark(Volume& volume, uint64_t store_id) : volume_(&volume), store_id_(store_id) {}
 
+  // REQUIRES: the file was not in the page cache before Load.
+  Result<> RecordDetachment();
   Result<> Update();
   Result<> DeleteFile();
 
@@ -55,7 +57,6 @@ class Watermark {
   uint64_t store_id_ = 0;
   Content content_;
   bool has_file_ = false;
-  bool was_cached_ = false;
 };
 
 }  // namespace mendfs

@@ -106,6 +106,71 @@ TEST_F(IncompleteLogTest, PowerCutWithADeadServerEndsWithoutAnOperator) {
   ExpectCorrectRun(run_scenario());
 }
 
+// The peers' barrier needs a rewrite of the unchosen version, and thus the blob of the starting server.
+TEST_F(IncompleteLogTest, StartingServerServesTheBlobThatThePeersBarrierNeeds) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await Sleep(5s);
+    const std::string content = "new" + std::string(20'000, 'x');
+    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = content});
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    GetServer(1).Crash(CrashType::kProcess);
+    client_.Restart(CrashType::kPowerLoss);
+    size_t damaged_count = 0;
+    for (auto& [number, segment] : GetServer(1).disk.GetImage().segments) {
+      const size_t offset = segment.bytes.find(content.substr(0, 64));
+      if (offset == std::string::npos) continue;
+      segment.bytes[offset] ^= 1;
+      ++damaged_count;
+    }
+    EXPECT_EQ(damaged_count, 1);
+    for (const size_t index : {1, 2}) GetServer(index).Start();
+    co_await Sleep(10s);
+    GetServer(0).Start();
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await IsVoting(0));
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
+// Recovery cannot distinguish an eviction of the watermark's page from a new mount.
+TEST_F(IncompleteLogTest, KnownIssueEvictedWatermarkMakesAnIntactServerWaitForADeadPeer) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await Sleep(10s);
+    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
+    GetServer(0).Crash(CrashType::kProcess);
+    GetServer(0).disk.Remount();
+    GetServer(2).Start();
+    co_await Sleep(30s);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+    GetServer(1).Crash(CrashType::kPowerLoss);
+    GetServer(0).Start();
+    co_await Sleep(5min);
+    const bool is_voting = co_await IsVoting(0);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_voting), "is_voting");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
+TEST_F(IncompleteLogTest, KnownIssueDetachedDiskThatLostTheLaggingPeerMarkVotesWithoutItsWrites) {
+  const auto run_scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await CreateFile();
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await WriteAndLoseBatch(CrashType::kProcess);
+    GetServer(1).Crash(CrashType::kProcess);
+    for (const size_t index : {0, 2}) GetServer(index).Start();
+    co_await Sleep(10s);
+    const std::string bytes = (co_await ReadFile())->bytes;
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(bytes, "old") << "stale read", "stale read");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
 TEST_F(IncompleteLogTest, KnownIssueWritesLostInAPowerCutAreNotDetectedWithoutTheOtherHolder) {
   const auto run_scenario = [&]() -> Task<> {
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));

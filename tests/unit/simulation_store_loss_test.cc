@@ -120,6 +120,36 @@ TEST_F(StoreLossTest, LastCopiesAreTakenFromTheStoreThatWasSetAside) {
   RunScenario(scenario());
 }
 
+TEST_F(StoreLossTest, KnownIssueLastCopiesAreNotImportedOnceRepairHasFilledTheDisk) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishFrames("old", 200, kMebibyte);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    GetServer(2).Crash(CrashType::kProcess);
+    const std::vector<FileId> file_ids = co_await PublishFrames("frame", 40, kMebibyte);
+    co_await Sleep(5s);
+    for (const size_t index : {0, 1})
+      cluster_.fabric.GetLink(GetServer(index).host).send_bytes_per_second = kMebibyte / 2;
+    GetServer(2).Start();
+    co_await Sleep(5s);
+    RestartWithEmptyDisk(1);
+    co_await WaitUntilVoting(1);
+    GetServer(0).Crash(CrashType::kProcess);
+    EXPECT_LT((co_await GetStatus(2)).blob_count, 230);
+    SimulatedDisk& disk = GetServer(0).disk;
+    disk.GetImage().superblock.reset();
+    for (const size_t index : {0, 1}) cluster_.fabric.GetLink(GetServer(index).host) = {};
+    GetServer(0).Start();
+    co_await WaitUntilVoting(0);
+    // A simulated store that was set aside takes no space, so the capacity omits its 240 MiB.
+    disk.SetCapacity(120 * kMebibyte);
+    for (int second = 0; second < 120 && disk.HasSetAsideVolume(); ++second) co_await Sleep(1s);
+    if (!disk.HasSetAsideVolume()) disk.SetCapacity(360 * kMebibyte);
+    const size_t unreadable_count = co_await CountUnreadableFiles(file_ids);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_count, 0), "unreadable_count");
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(StoreLossTest, SalvagedRecordsAreRestoredWhileAPeerCatchesUp) {
   const auto scenario = [&]() -> Task<> {
     const std::vector<FileId> file_ids = co_await PublishFrames("old", 300, 100);

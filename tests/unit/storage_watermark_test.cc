@@ -109,6 +109,17 @@ TEST_F(StorageWatermarkTest, ZeroedDurableBatchIsCorruption) {
   EXPECT_TRUE(ReadContent() == model);
 }
 
+TEST_F(StorageWatermarkTest, DetachmentOutlastsAFailedReplay) {
+  WriteLastBatch();
+  disk.Remount();
+  const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
+  ZeroPattern("marker", kBlockBytes);
+  ASSERT_EQ(Reopen(), EUCLEAN);
+  disk.GetImage().segments = snapshot.segments;
+  EXPECT_FALSE(ReopenAndCheckLog());
+  EXPECT_TRUE(store->WasDiskDetached());
+}
+
 TEST_F(StorageWatermarkTest, CorruptionOutlastsTheUnsyncedBatchThatRevealedIt) {
   store->Insert(Table::kRecords, "acknowledged", "pattern");
   Sync();
