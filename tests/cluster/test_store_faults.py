@@ -164,15 +164,39 @@ def test_flipped_bit_in_the_superblock_beside_a_dead_disk(start_cluster):
     assert find_damaged_frames(cluster.mounts[0], names) == []
 
 
+def append_torn_manifest_record(cluster, server_index):
+    with get_store_path(cluster, server_index, "index/MANIFEST-*").open("ab") as manifest:
+        manifest.write(struct.pack("<IHB", 1, 1000, 1) + bytes(1000))  # The checksum, length and type.
+
+
 def test_manifest_with_an_unwritten_tail_keeps_the_store(start_cluster):
     cluster = start_cluster(mount_count=1)
     names = publish_frames(cluster.mounts[0], "frame", 10)
     cluster.control_server("kill", 0)
-    with get_store_path(cluster, 0, "index/MANIFEST-*").open("ab") as manifest:
-        manifest.write(struct.pack("<IHB", 1, 1000, 1) + bytes(1000))  # The checksum, length and type.
+    append_torn_manifest_record(cluster, 0)
     cluster.check_consistency()
     assert "is corrupt" not in read_server_log(cluster, 0)
     assert find_damaged_frames(cluster.mounts[0], names) == []
+
+
+@expect_failure("the read-only pass of server recover does not truncate a torn MANIFEST")
+def test_recover_accepts_a_manifest_with_an_unwritten_tail(start_cluster):
+    cluster = start_cluster(mount_count=0)
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 0, 1, 2)
+    cluster.control_server("wipe", 1, 2)
+    append_torn_manifest_record(cluster, 0)
+    recover_arguments = ["server", "recover", "--index", 0, "--accept-data-loss"]
+    result = run_on_cluster(cluster, *recover_arguments, check=False)
+    if result.returncode != 0:
+        assert "Corruption" in result.stderr, result
+        # `server adopt` opens the index for writing, which truncates the MANIFEST.
+        run_on_cluster(cluster, "server", "adopt", "--index", 0)
+        run_on_cluster(cluster, *recover_arguments)
+    cluster.control_server("start", 0, 1, 2)
+    cluster.wait_for_heal()
+    check_promise(result.returncode == 0, result.stderr)
 
 
 @expect_failure("an unusable store stops its set while the other current member is lost")
