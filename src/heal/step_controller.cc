@@ -12,7 +12,7 @@ constexpr int kStepsPerTargetTurn = 3;
 constexpr double kAcceptsPerDeletion = 4;
 constexpr double kAveragedIntervalCount = 16;
 constexpr int kRepairWeightWhileCleanupMayLag = 15;
-// Cleanup then gets more than the minimum only on a server that is mostly idle.
+// While there is space, cleanup gets more than the minimum only on a server that is mostly idle.
 constexpr int kStepDivisorWhileCleanupMayLag = 2;
 // The pending tables of a healthy set stay below this.
 constexpr uint64_t kDegradedRowCount = 4096;
@@ -44,10 +44,8 @@ Task<> UpdateStepLimits(Replica& replica) {
     StepLimits limits{.step = replica.timing.repair_step,
                       .target_turn = kStepsPerTargetTurn * replica.timing.repair_step,
                       .min_time_ratio = kMinTimeRatio + backlog_ratio * deletion_ratio};
-    if (is_degraded && has_space) {
-      limits.repair_weight = kRepairWeightWhileCleanupMayLag;
-      limits.cleanup_target_turn = limits.step / kStepDivisorWhileCleanupMayLag;
-    }
+    if (is_degraded && has_space) limits.repair_weight = kRepairWeightWhileCleanupMayLag;
+    if (has_space) limits.cleanup_target_turn = limits.step / kStepDivisorWhileCleanupMayLag;
     replica.scheduler.SetStepLimits(limits);
     const auto accept_count = static_cast<double>(replica.counters.accept_count);
     const auto orphan_count = static_cast<double>(replica.records.GetCreatedOrphanCount());
