@@ -8,6 +8,7 @@
 #include "client/inodes.h"
 #include "client/operations.h"
 #include "rpc/call.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -216,6 +217,28 @@ TEST_F(SilentClientTest, NewFileSurvivesAPauseRightAfterItsCreation) {
     EXPECT_TRUE(co_await Rename(session_, {}, location_, location, RenameMode::kReplace));
     co_await Sleep(1min);
     EXPECT_TRUE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
+// The earlier opens exceed the reporter's burst limit, so the last report is delayed by up to hedge_delay.
+TEST_F(SilentClientTest, KnownIssueFileSurvivesAPauseRightAfterABurstOfOpens) {
+  const auto scenario = [&]() -> Task<> {
+    std::vector<FileId> file_ids(13);
+    for (size_t index = 0; index < file_ids.size(); ++index)
+      file_ids[index] = co_await MakeFile({kRootId, std::to_string(index)}, "frame");
+    Session& session = holder_.GetSession();
+    EXPECT_TRUE(co_await ReadInode(session, file_id_));
+    std::vector<std::shared_ptr<void>> handles;
+    for (const FileId file_id : file_ids) {
+      handles.push_back(session.KeepOpen(file_id));
+      co_await Sleep(1ms);
+    }
+    co_await OpenFile();
+    holder_.host.SetFrozen(true);
+    co_await UnlinkFile();
+    co_await Sleep(1min);
+    ExpectBrokenPromise(co_await DoesFileExist(), "an open file was deleted during a pause of 1 min");
   };
   RunWhenIdle(scenario());
 }

@@ -1,0 +1,44 @@
+"""SQLite connections on two mounts make progress on one database."""
+
+import sqlite3
+import time
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing, suppress
+
+from known_issues import check_promise, expect_failure
+from posix_support import requires_shared_mappings
+
+PROCESS_COUNT = 6
+DURATION_SECONDS = 8
+
+
+def connect_to_database(path):
+    return closing(sqlite3.connect(path, timeout=2, isolation_level=None))
+
+
+def count_commits(path):
+    commit_count, deadline = 0, time.monotonic() + DURATION_SECONDS
+    while time.monotonic() < deadline:
+        with suppress(sqlite3.Error), connect_to_database(path) as connection:
+            connection.execute("PRAGMA journal_mode=WAL")
+            for _ in range(5):
+                connection.execute("INSERT INTO frames VALUES(randomblob(3000))")
+                commit_count += 1
+    return commit_count
+
+
+def measure_commit_count(mounts, name):
+    with connect_to_database(mounts[0] / name) as connection:
+        connection.executescript("PRAGMA journal_mode=WAL; CREATE TABLE frames(content)")
+    paths = [mounts[index % len(mounts)] / name for index in range(PROCESS_COUNT)]
+    with ProcessPoolExecutor(PROCESS_COUNT) as executor:
+        return sum(executor.map(count_commits, paths))
+
+
+@requires_shared_mappings
+@expect_failure("connections in WAL mode on two mounts livelock", is_race=True)
+def test_sqlite_wal_makes_progress_on_two_mounts(cluster):
+    one_mount_count = measure_commit_count(cluster.mounts[:1], "one_mount.db")
+    two_mount_count = measure_commit_count(cluster.mounts, "two_mounts.db")
+    check_promise(10 * two_mount_count >= one_mount_count,
+                  f"{two_mount_count} commits on two mounts, and {one_mount_count} on one")
