@@ -4,10 +4,10 @@
 
 **Cause.** The first start read the watermark into the page cache, and stored the detachment only after the replay.
 
-**Fix.** `Watermark::Load` stores it before the replay.
+**Fix.** `Watermark::Load` stores it before the replay, and an uncached watermark is read with `O_DIRECT`, so the page enters the cache only with the stored detachment.
 
-**Test.** `DetachmentOutlastsAFailedReplay` fails without the fix.
+**Tests.** `DetachmentOutlastsAFailedReplay` and `ReadOfTheWatermarkDoesNotCacheIt`; each fails without its half of the fix. The original script passed 5 of 5 runs.
 
-**What remains.** A kill between the read of the watermark and the write that follows it still hides the detachment. The original script aims at that moment, and failed 2 of 3 runs.
+**An attempt that failed.** With the earlier write alone, the script failed 2 of 3 runs, because it kills the server as soon as the page is cached.
 
 **Cost.** One more sync in the start after a detachment.

@@ -56,13 +56,15 @@ Result<IdentifiedFile> ReadIdentifiedFile(const std::filesystem::path& path) {
   return content;
 }
 
-Result<size_t> ReadBlockUncached(const std::filesystem::path& path) {
+Result<IdentifiedFile> ReadBlockUncached(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY | O_DIRECT));
   AlignedBuffer buffer;
   const std::span<char> block = buffer.Allocate(kBlockBytes);
   // One call, because a second one after a short read would be unaligned.
-  if (const ssize_t size = pread(file.GetDescriptor(), block.data(), block.size(), 0); size >= 0) return size;
-  return MakeFileError("read", path, errno);
+  const ssize_t size = pread(file.GetDescriptor(), block.data(), block.size(), 0);
+  if (size < 0) return MakeFileError("read", path, errno);
+  ASSIGN_OR_RETURN(const FileIdentity identity, file.GetIdentity());
+  return IdentifiedFile{std::string(block.data(), size), identity};
 }
 
 Result<> WriteAndReadBlock(const std::filesystem::path& path) {
@@ -113,7 +115,14 @@ class PosixVolume final : public Volume {
     return RenameDurably(temporary_path, path);
   }
 
-  Result<IdentifiedFile> ReadWatermark() override { return ReadIdentifiedFile(directory_ / kWatermarkName); }
+  // A buffered read would change IsWatermarkCached before the caller has stored its result.
+  Result<IdentifiedFile> ReadWatermark() override {
+    const std::filesystem::path path = directory_ / kWatermarkName;
+    if (!IsWatermarkCached()) {
+      if (Result<IdentifiedFile> file = ReadBlockUncached(path)) return file;
+    }
+    return ReadIdentifiedFile(path);
+  }
 
   bool IsWatermarkCached() override {
     return File::Open(directory_ / kWatermarkName, O_RDWR).and_then(&File::IsFirstPageCached).value_or(false);

@@ -59,7 +59,7 @@ Result<> Watermark::RecordDetachment() {
   ASSIGN_OR_RETURN(const uint64_t boot_id, volume_->ReadBootId());
   if (content_.boot_id != boot_id) return {};
   content_.log_state = LogState::kDetached;
-  // Load has cached the page, so the start after a failed replay could not detect the detachment again.
+  // The start after a failed replay may find the page cached, and could not detect the detachment again.
   Result<> saved = Save();
   return HasErrorCode(saved, ENOSPC) ? Result<>() : saved;
 }

@@ -1,4 +1,5 @@
 // The store on real files and RocksDB: SIGKILL, damaged files, copies and the directory lock.
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -8,6 +9,7 @@
 #include <fstream>
 #include <set>
 
+#include "disk/file.h"
 #include "disk/posix_disk.h"
 #include "runtime/event_loop.h"
 #include "storage/bytes.h"
@@ -153,6 +155,19 @@ int64_t RunAndKillWriter(const fs::path& directory, Duration delay) {
   }
   EXPECT_EQ(WEXITSTATUS(pclose(output)), 128 + SIGKILL);
   return step_count;
+}
+
+TEST_F(DiskPosixTest, ReadOfTheWatermarkDoesNotCacheIt) {
+  CreateStore(1);
+  const Result<File> file = File::Open(directory / "mendfs-store/watermark", O_RDONLY);
+  ASSERT_TRUE(file && file->SyncData());
+  RealStore real(directory);
+  const std::unique_ptr<Volume> volume = real.loop.RunUntilComplete(real.disk.OpenVolume()).value();
+  const std::string expected_bytes = volume->ReadWatermark().value().bytes;
+  ASSERT_EQ(posix_fadvise(file->GetDescriptor(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  if (volume->IsWatermarkCached()) GTEST_SKIP() << "the file system did not evict the watermark";
+  EXPECT_EQ(volume->ReadWatermark().value().bytes, expected_bytes);
+  EXPECT_FALSE(volume->IsWatermarkCached());
 }
 
 TEST_F(DiskPosixTest, ScanOfLargeRowsEndsNearItsByteLimit) {
