@@ -21,3 +21,5 @@ peer's catch-up has ended; the peers are a quorum meanwhile.
 which zeroes up to 256 KiB after the range on real files: the rest of the batch, and later batches. The simulated disk zeroed nothing, and the first script's batch had one block.
 Recovery now uses `SegmentFile::Overwrite` for every write but its final empty batch; the log writer and the compactor only append. The simulated disk zeroes the 256 KiB too.
 `ParityRepairKeepsTheRestOfItsBatchAndLaterBatches` runs on real files, and failed for each of its three batches without the change.
+
+**Space.** Until compaction, a batch of 8,000 bytes takes three blocks in place of two: the 4 MiB disk of `SpaceReturnsOnFullDisk` holds about 300 such blobs at first, and over 350 as before once it is compacted.

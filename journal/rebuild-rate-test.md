@@ -8,3 +8,4 @@
 | after the change | 62, 69, 70, 73, 77, 78 |
 
 The released code thus passed with seed 1 by less than 1 MB/s, and fails with another seed. The test now applies the same limit and workload to the total of the seeds 1 to 5, each of which also checks the 200 ms.
+Each seed must also reach 60 MB/s.

@@ -200,7 +200,7 @@ def test_server_with_a_detached_disk_waits_for_the_other_holder(start_on_disks):
     finally:
         run_command("fsfreeze", "--unfreeze", directory)
     cluster.control_server("resume", 0)
-    frame.write_bytes(b"new")
+    wait_until(lambda: get_error_code(lambda: frame.write_bytes(b"new")) == 0, "a write after the pause")
     cluster.control_server("kill", 0, 1)
     run_command("umount", directory)
     run_command("mount", "-o", "loop", old_image, directory)

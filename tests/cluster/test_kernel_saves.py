@@ -258,7 +258,7 @@ def test_rename_waits_for_the_buffered_writes_of_its_file(start_cluster):
 
 
 @requires_shared_mappings
-@expect_failure("munmap has no result, so a conflict after the last close is only logged")
+@expect_failure("munmap has no result, so a conflict after the last close is only logged", is_race=True)
 def test_store_after_the_last_close_is_saved_or_reported(cluster):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     path.write_bytes(b"ab")

@@ -98,8 +98,10 @@ def test_fstab_mount_outlasts_a_boot_before_the_servers(package_root, packaged_c
 def test_failed_mount_leaves_no_writable_directory(package_root, work_directory):
     mount_point = work_directory / "mount"
     mount_point.mkdir()
-    run_in_overlay(package_root, '! mount -t mendfs "$1" "$2"; touch "$2/frame" || true',
-                   work_directory / "absent.toml", mount_point)
+    (work_directory / "wrong.toml").write_text("unknown_key = 1")
+    output = run_in_overlay(package_root, 'mount -t mendfs "$1" "$2" || touch "$2/frame" || true',
+                            work_directory / "wrong.toml", mount_point)
+    assert "unknown_key" in output.stderr
     check_promise(os.listdir(mount_point) == [], "the frame is on the local disk")
 
 
@@ -112,6 +114,7 @@ def test_mount_helper_finds_the_key_beside_a_linked_configuration(package_root, 
     run_mendfs("ls", "--config", packaged_cluster.config)
     output = run_in_overlay(package_root, 'mount -t mendfs "$1" "$2" && umount "$2" || echo failed',
                             packaged_cluster.config, mount_point)
+    assert output.stdout == "" or "client.key" in output.stderr
     check_promise(output.stdout == "", output.stderr)
 
 

@@ -47,7 +47,9 @@ def test_files_with_one_copy_are_repaired_first(cluster):
         # joined. The copy of the data starts a lease later.
         wait_until(lambda: "rebuilding from both peers" in cluster.read_logs()["server-1.log"], "the join",
                    interval_seconds=0.005)
+        cluster.control_server("pause", 1)
         run_command("fallocate", "--length", free_bytes - 160 * mebibyte, filler)
+        cluster.control_server("resume", 1)
         wait_until(has_stopped_copying, "a full disk on server 1")
         cluster.control_server("kill", 0)
         assert all((cluster.mounts[1] / f"new{index}").read_bytes() == content for index in range(20))

@@ -168,7 +168,7 @@ def check_refusal_times(calls: list[Call], faults: list[Fault], asserts_latency:
     """Judges every call that overlaps an interval in which its mount may lack a quorum."""
     client_faults = [fault for fault in faults if fault.kind in ("client", "freeze")]
     longest_wait = 0.0
-    for fault in (fault for fault in faults if fault.kind in ("quorum", "partition", "outage")):
+    for fault in (fault for fault in faults if fault.kind in ("quorum", "partition", "outage", "mtu")):
         for call in calls:
             if not (call.start < fault.end and fault.start < call.end and fault.affects(call)):
                 continue

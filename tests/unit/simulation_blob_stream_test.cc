@@ -405,6 +405,7 @@ TEST(BlobStreamRateTest, BusyHardDisksRebuildFramesInPieces) {
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     SeededRun run(seed);
     run.TestBody();
+    EXPECT_GE(run.rate, 0.375 * kHardDiskSpeed.bytes_per_second) << "seed " << seed;
     total_seconds_per_byte += 1 / run.rate;
   }
   EXPECT_GE(kSeedCount / total_seconds_per_byte, 0.4 * kHardDiskSpeed.bytes_per_second);

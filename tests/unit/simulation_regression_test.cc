@@ -132,7 +132,7 @@ TEST_F(SimulatedRegressionTest, RestartedServerWaitsForItsPeersOnlyAfterAPowerCu
     co_return (co_await CallReplica(client_.GetSession().cluster.GetSet(0), 0, PingRequest{})).has_value();
   };
   const auto scenario = [&]() -> Task<> {
-    co_await WriteWithoutServer2();
+    const FileId file_id = co_await WriteWithoutServer2();
     GetServer(0).Crash(CrashType::kProcess);
     EXPECT_TRUE(co_await restart_and_ping());
     co_await GetServer(0).ShutDown();
@@ -143,8 +143,13 @@ TEST_F(SimulatedRegressionTest, RestartedServerWaitsForItsPeersOnlyAfterAPowerCu
     KillAndUnblock(other_, {2});
     cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
     co_await Sleep(kTiming.operation_timeout);
+    cluster_.fabric.Block(other_.host, GetServer(2).host);
+    cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
+    co_await Execute(other_, {.type = kWrite, .file_id = file_id, .bytes = "again"});
     GetServer(0).Crash(CrashType::kProcess);
     EXPECT_TRUE(co_await restart_and_ping());
+    KillAndUnblock(other_, {2});
+    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
   };
   ExpectCorrectRun(scenario());
 }

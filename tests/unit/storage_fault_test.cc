@@ -286,6 +286,7 @@ TEST_F(StorageFaultTest, SpaceReturnsOnFullDisk) {
   disk.SetCapacity(4U << 20U);
   Sleep(2s);
   int blob_count = FillDisk();
+  EXPECT_GE(blob_count, 290) << "a batch of 8,000 bytes takes three blocks with its parity";
   Sleep(2s);  // Compaction reclaims the parity and the padding of the batches.
   blob_count = FillDisk(blob_count);
   EXPECT_GT(blob_count, 350);
