@@ -12,3 +12,9 @@ A scan is no snapshot, so a finding needs two further scans without the link, du
 **Tests.** `RolledBackSetTest.RepairNamesWhatALostRenameHasHidden`; `test_repair_after_recovery_from_a_stale_survivor` now requires a clean `fsck`.
 
 **Cost.** One more scan of all records in an idle, intact cluster, and up to four otherwise. Files that were deleted during the survivor's absence can appear there too.
+
+**Follow-up: a live file moved to `/lost+found`.** An independent model-run test of `repair` hid a new file from both scans with two renames, on a healthy cluster. A client that reuses the source name erases the link before the inode changes.
+A third scan now looks for the receipts of such renames, and a file that one names is skipped. Test: `RolledBackSetTest.RepairSkipsAFileWithAnUnsettledRename`. Cost: up to five scans instead of four.
+
+**Open: a cycle of directories.** The same test lost the first move of `mv old/new new; mv old new/backup`. Each directory of the cycle has an entry, so `repair` reports nothing, and the trees have no path.
+A fix must tell a cycle from concurrent moves. Test: `RolledBackSetTest.KnownIssueRepairLinksADirectoryCycle`.

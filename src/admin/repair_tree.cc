@@ -1,7 +1,8 @@
 #include "admin/repair_tree.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+
+#include <map>
 
 #include "admin/repair_keys.h"
 #include "admin/repair_summaries.h"
@@ -24,7 +25,7 @@ constexpr size_t kMaxConcurrentChecks = 256;
 class TreeWalk {
  public:
   TreeWalk(Session& session, const TreeRepairOptions& options)
-      : session_(session), repairs_(session, options), summaries_(session, options) {}
+      : session_(session), options_(options), repairs_(session, options), summaries_(session, options) {}
 
   // Only a hash of each file's link is kept. A second walk finds the names of the hashes that repeat.
   Task<Result<>> Run() {
@@ -33,6 +34,7 @@ class TreeWalk {
       is_second_walk_ = true;
       kept_names_.clear();
       CO_RETURN_IF_ERROR(co_await Walk());
+      CO_RETURN_IF_ERROR(co_await RepairKeptLinks());
     }
     co_return co_await summaries_.RepairDifferences();
   }
@@ -54,6 +56,15 @@ class TreeWalk {
         if (entries.empty()) break;
         CO_RETURN_IF_ERROR(co_await VisitPage(directory, entries));
       }
+    }
+    co_return {};
+  }
+
+  // A concurrent unlink of a duplicate name removes the link that the kept name shares from the inode.
+  Task<Result<>> RepairKeptLinks() {
+    if (options_.is_dry_run) co_return {};
+    for (const auto& [hash, file] : kept_names_) {
+      if (!file.link.IsDirectory()) CO_RETURN_IF_ERROR(co_await repairs_.RepairLink(file));
     }
     co_return {};
   }
@@ -92,13 +103,14 @@ class TreeWalk {
   }
 
   Session& session_;
+  const TreeRepairOptions& options_;
   TreeRepairs repairs_;
   SummaryRepairs summaries_;
   bool is_second_walk_ = false;
   std::vector<ListedFile> directories_;  // Still to be listed.
   absl::flat_hash_set<uint64_t> link_hashes_;
   absl::flat_hash_set<uint64_t> repeated_hashes_;
-  absl::flat_hash_map<uint64_t, ListedFile> kept_names_;  // Of directories, and of repeated links.
+  std::map<uint64_t, ListedFile> kept_names_;  // Of directories, and of repeated links.
 };
 
 Task<Result<>> MarkRepaired(ReplicaSet& set) {

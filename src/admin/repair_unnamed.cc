@@ -7,6 +7,8 @@
 
 #include "admin/link_balance.h"
 #include "admin/repair_keys.h"
+#include "admin/tree_repairs.h"
+#include "client/entries.h"
 #include "client/entry_update.h"
 #include "client/materialize.h"
 #include "client/operations.h"
@@ -18,8 +20,10 @@ constexpr std::string_view kDirectoryName = "lost+found";
 constexpr uint32_t kDirectoryMode = S_IFDIR | S_IRWXU;
 
 // A scan is no snapshot, so a rename or an unlink can hide a link from it. But either changes the inode
-// before the link leaves its entry or receipt. Only the first rename of a new file does not, and two scans
-// cover that.
+// before its receipt is dropped. Only the first rename of a new file does not, and two scans cover that. A
+// third scan finds the receipts that the renames during those two have left.
+constexpr int kLinkScanCount = 3;
+
 class UnnamedFileRepair {
  public:
   UnnamedFileRepair(Session& session, const TreeRepairOptions& options)
@@ -39,7 +43,7 @@ class UnnamedFileRepair {
           (suspects_.contains(file_id) || (value.HasContent() && balance_.IsSuspect(file_id))))
         suspects_[file_id].version = row.record.version;
     }));
-    for (int count = 0; count < 2; ++count)
+    for (int count = 0; count < kLinkScanCount; ++count)
       CO_RETURN_IF_ERROR(
           co_await Scan([this](const ScanRow& row, const Value& value, bool) { AddLinks(row.key, value); }));
     for (const auto& [file_id, suspect] : suspects_)
@@ -51,7 +55,9 @@ class UnnamedFileRepair {
   struct Suspect {
     Version version;                 // Of the inode, before the scans for its links.
     std::set<OperationId> link_ids;  // Of the entries and receipts that name it.
+    std::set<Key> entry_keys;        // Of the entries that name it.
     bool has_entries = false;
+    bool has_unsettled_rename = false;
   };
 
   Task<Result<>> Scan(std::function<void(const ScanRow&, const Value&, bool is_newest)> visit) {
@@ -78,15 +84,38 @@ class UnnamedFileRepair {
     };
     const Entry& entry = value.GetEntry();
     add_link(entry.link);
-    for (const Receipt& receipt : entry.receipts) add_link(receipt.displaced_link);
+    if (entry.link && suspects_.contains(entry.link->file_id))
+      suspects_[entry.link->file_id].entry_keys.insert(key);
+    for (const Receipt& receipt : entry.receipts) {
+      add_link(receipt.displaced_link);
+      if (const auto renamed = suspects_.find(receipt.renamed_file_id); renamed != suspects_.end())
+        renamed->second.has_unsettled_rename = true;
+    }
     if (const auto parent = suspects_.find(GetFileId(key)); entry.link && parent != suspects_.end())
       parent->second.has_entries = true;
+  }
+
+  // A duplicate name that is unlinked before the walk lists it removes a link that the walk has already
+  // checked.
+  Task<Result<>> RestoreLinks(FileId file_id, const Suspect& suspect) {
+    if (options_.is_dry_run) co_return {};
+    TreeRepairs repairs(session_, options_);
+    for (const Key& key : suspect.entry_keys) {
+      CO_ASSIGN_OR_RETURN(const std::optional<Link> link, co_await ResolveEntry(session_, key, {}));
+      if (!link || link->file_id != file_id) continue;
+      const ListedFile file{FormatKey(key), key, *link};
+      CO_RETURN_IF_ERROR(co_await repairs.RepairLink(file));
+    }
+    co_return {};
   }
 
   Task<Result<>> RepairFile(FileId file_id, const Suspect& suspect) {
     const Key key = MakeInodeKey(file_id);
     CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session_.reader.Read(key));
     const Inode* inode = snapshot->value.FindInode();
+    if (inode != nullptr && !S_ISDIR(inode->mode))
+      CO_RETURN_IF_ERROR(co_await RestoreLinks(file_id, suspect));
+    if (suspect.has_unsettled_rename) co_return {};
     if (snapshot->value.intent || (inode != nullptr && snapshot->version != suspect.version)) co_return {};
     if (inode == nullptr || inode->link_ids.empty()) {
       const bool is_abandoned = guarded_ids_.contains(file_id) && suspect.link_ids.empty();

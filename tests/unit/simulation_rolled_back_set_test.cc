@@ -1,5 +1,6 @@
 // A set returns to an older state, while the other sets keep what was derived from the newer one.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/fsck.h"
 #include "admin/repair_tree.h"
@@ -93,6 +94,35 @@ class RolledBackSetTest : public testing::Test, public DirectedRun {
   static Task<> Move(Session& session, std::string source, std::string destination) {
     EXPECT_TRUE(
         co_await Rename(session, {}, {kRootId, source}, {kRootId, destination}, RenameMode::kReplace));
+  }
+
+  // Unlinks `locations` when the repair reports its first problem that contains `problem_substring`.
+  Task<> UnlinkDuringRepair(std::string problem_substring, std::vector<Location> locations) {
+    bool is_reported = false;
+    const auto report_problem = [&](const std::string&, std::string_view problem) {
+      is_reported = is_reported || problem.find(problem_substring) != std::string_view::npos;
+    };
+    const auto flush_reports = [&]() -> Task<bool> {
+      if (!is_reported || locations.empty()) co_return true;
+      const std::vector<Location> pending_locations = std::exchange(locations, {});
+      for (const Location& location : pending_locations) EXPECT_TRUE(co_await Unlink(writer_, {}, location));
+      co_await Sleep(5s);
+      co_return true;
+    };
+    const TreeRepairOptions options{.report_problem = report_problem, .flush_reports = flush_reports};
+    EXPECT_TRUE(co_await RepairTree(session_, options));
+    EXPECT_TRUE(is_reported);
+  }
+
+  // Leaves one file with both `temporary` and `published`, whose entries must be on sets 0 and 1.
+  Task<> ReviveTemporaryName(Location temporary, Location published) {
+    const std::string first_name = ChooseName("first", 1);
+    EXPECT_TRUE(co_await Publish(writer_, first_name, "frame"));
+    EXPECT_TRUE(co_await Rename(writer_, {}, {kRootId, first_name}, temporary, RenameMode::kReplace));
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await Rename(writer_, {}, temporary, published, RenameMode::kReplace));
+    co_await RecoverFromStaleSurvivor();
   }
 
   // Also waits until the orphans are deleted.
@@ -221,6 +251,80 @@ TEST_F(RolledBackSetTest, RemovalOfARevivedNameKeepsTheFileOnAnotherSet) {
     EXPECT_EQ(co_await ReadFile(final_name), "frame");
   };
   Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, UnlinkOfARevivedNameDuringTheSecondWalkKeepsTheFile) {
+  const auto scenario = [&]() -> Task<> {
+    const Location temporary{kRootId, ChooseName("temporary", 0)};
+    const Location published{kRootId, ChooseName("final", 1)};
+    co_await ReviveTemporaryName(temporary, published);
+    co_await UnlinkDuringRepair("a lost rename left", std::vector<Location>(1, temporary));
+    co_await ExpectNoProblems();
+    EXPECT_EQ(co_await ReadFile(published.name), "frame");
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, UnlinkOfARevivedNameBeforeTheFirstWalkListsItKeepsTheFile) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId directory_id = co_await MakeDirectory({kRootId, "staging"});
+    const Location temporary{directory_id, ChooseName("temporary", 0, directory_id)};
+    const Location published{kRootId, ChooseName("final", 1)};
+    co_await ReviveTemporaryName(temporary, published);
+    // The walk reports a wrong parent_id after it has listed the root, and before it lists this directory.
+    EXPECT_TRUE(
+        co_await writer_.proposer.Update(MakeInodeKey(directory_id), [&](Proposal& proposal) -> Result<> {
+          proposal.Modify().GetOrCreate<Inode>().parent_id = directory_id;
+          return {};
+        }));
+    co_await UnlinkDuringRepair("names another directory", std::vector<Location>(1, temporary));
+    co_await ExpectNoProblems();
+    EXPECT_EQ(co_await ReadFile(published.name), "frame");
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RepairSkipsAFileWithAnUnsettledRename) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = (co_await Publish(writer_, "frame", "frame")).value().file_id;
+    co_await Sleep(1min);
+    // What the scans see of a file that concurrent renames hide: a receipt, but no link.
+    EXPECT_TRUE(
+        co_await writer_.proposer.Update(MakeEntryKey(kRootId, "frame"), [&](Proposal& proposal) -> Result<> {
+          auto& entry = proposal.Modify().GetOrCreate<Entry>();
+          entry.link.reset();
+          entry.receipts.push_back({.id = writer_.proposer.MakeOperationId(),
+                                    .time = entry.change_time,
+                                    .renamed_file_id = file_id});
+          return {};
+        }));
+    co_await Sleep(1500ms);  // All replicas drop the link within server_settle_delay.
+    EXPECT_THAT(co_await Repair(), testing::Not(Contains(HasSubstr("its name is lost"))));
+    co_await Sleep(1min);
+    EXPECT_THAT(co_await Repair(), Contains(HasSubstr("its name is lost")));
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, KnownIssueRepairLinksADirectoryCycle) {
+  std::vector<std::string> problems;
+  const auto scenario = [&]() -> Task<> {
+    const Location outer{kRootId, ChooseName("old", 1)};
+    const FileId outer_id = co_await MakeDirectory(outer);
+    const Location inner{outer_id, ChooseName("new", 0, outer_id)};
+    const FileId inner_id = co_await MakeDirectory(inner);
+    const Location moved_inner{kRootId, ChooseName("new", 0)};
+    const Location moved_outer{inner_id, ChooseName("backup", 1, inner_id)};
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    // The recovery reverts only the first rename.
+    EXPECT_TRUE(co_await Rename(writer_, {}, inner, moved_inner, RenameMode::kReplace));
+    EXPECT_TRUE(co_await Rename(writer_, {}, outer, moved_outer, RenameMode::kReplace));
+    co_await RecoverFromStaleSurvivor();
+    problems = co_await Repair();
+  };
+  Run(scenario());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, Contains(HasSubstr("/lost+found/"))), "/lost+found/");
 }
 
 TEST_F(RolledBackSetTest, RepairNamesWhatALostRenameHasHidden) {
