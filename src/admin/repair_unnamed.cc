@@ -125,7 +125,7 @@ class UnnamedFileRepair {
     std::erase_if(lost_ids, [&](OperationId id) { return suspect.link_ids.contains(id); });
     if (lost_ids.empty() || (S_ISDIR(inode->mode) && !suspect.link_ids.empty())) co_return {};
     const bool has_name = lost_ids.size() < inode->link_ids.size();
-    if (!co_await ReportProblem(options_, has_name ? FormatKey(key) : FormatPath(file_id),
+    if (!co_await ReportProblem(options_, has_name ? FormatKey(key) : FormatLostPath(file_id),
                                 has_name ? "the file counts a name that is lost" : "its name is lost"))
       co_return {};
     if (!has_name) {
@@ -161,7 +161,8 @@ class UnnamedFileRepair {
       }
       co_return {};
     }
-    if (!co_await ReportProblem(options_, FormatPath(directory_id), "a lost directory has left these names"))
+    if (!co_await ReportProblem(options_, FormatLostPath(directory_id),
+                                "a lost directory has left these names"))
       co_return {};
     const Link link{directory_id, session_.proposer.MakeOperationId(), S_IFDIR};
     CO_RETURN_IF_ERROR(
@@ -173,8 +174,6 @@ class UnnamedFileRepair {
         }));
     co_return co_await AddName(link);
   }
-
-  static std::string FormatPath(FileId file_id) { return fmt::format("/{}/{}", kDirectoryName, file_id); }
 
   // Every user may create names in the root, and must not get the files of others that way.
   Task<Result<FileId>> OpenLostDirectory() {
@@ -197,7 +196,7 @@ class UnnamedFileRepair {
         session_, key, {}, [&](Proposal& proposal, const Entry& entry) -> Result<> {
           if (proposal.IsDirectoryRemoved() || entry.link) {
             return MakeError(EEXIST, "{} has changed during the repair; run it again",
-                             FormatPath(link.file_id));
+                             FormatLostPath(link.file_id));
           }
           ChangeName(session_, proposal).link = link;
           return {};
@@ -214,6 +213,8 @@ class UnnamedFileRepair {
 };
 
 }  // namespace
+
+std::string FormatLostPath(FileId file_id) { return fmt::format("/{}/{}", kDirectoryName, file_id); }
 
 Task<Result<bool>> RepairUnnamedFiles(Session& session, const TreeRepairOptions& options) {
   UnnamedFileRepair repair(session, options);

@@ -5,6 +5,9 @@
 
 namespace mendfs {
 
+// Returns /lost+found/FILE_ID.
+std::string FormatLostPath(FileId file_id);
+
 // Links them as /lost+found/FILE_ID. Returns whether it has added a name.
 Task<Result<bool>> RepairUnnamedFiles(Session& session, const TreeRepairOptions& options);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/repair_unnamed.h"
 #include "base/task_group.h"
 #include "client/entries.h"
 #include "client/entry_update.h"
@@ -142,7 +143,9 @@ Task<Result<>> TreeRepairs::RemoveDuplicateName(ListedFile& kept, ListedFile oth
     if (!other.link.IsDirectory()) kept = std::move(other);
     co_return {};
   }
-  if (!other.link.IsDirectory() && IsNewerName(other_entry->value.GetEntry(), kept_entry->value.GetEntry()))
+  const std::string lost_path = FormatLostPath(other.link.file_id);
+  const bool is_other_newer = IsNewerName(other_entry->value.GetEntry(), kept_entry->value.GetEntry());
+  if (!other.link.IsDirectory() && other.path != lost_path && (kept.path == lost_path || is_other_newer))
     std::swap(kept, other);
   if (!co_await ReportProblem(options_, other.path,
                               fmt::format("a lost rename left this name besides {}", kept.path)))

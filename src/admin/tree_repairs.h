@@ -24,7 +24,8 @@ class TreeRepairs {
   Task<Result<>> RestoreGuards(const ListedFile& directory);
   Task<Result<>> RestoreParent(const ListedFile& directory);
   // Removes one of two names that hold the same link, and leaves the other one in `kept`. A file keeps the
-  // newer name. A directory keeps the name in `kept`, because the other one may be inside it.
+  // newer name, unless that is /lost+found/FILE_ID. A directory keeps the name in `kept`, because the other
+  // one may be inside it.
   Task<Result<>> RemoveDuplicateName(ListedFile& kept, ListedFile other);
 
  private:

@@ -306,6 +306,28 @@ TEST_F(RolledBackSetTest, RepairSkipsAFileWithAnUnsettledRename) {
   Run(scenario());
 }
 
+TEST_F(RolledBackSetTest, RepairRemovesTheDuplicateNameInLostAndFound) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId lost_id = co_await MakeDirectory({kRootId, "lost+found"});
+    const FileId file_id = (co_await Publish(writer_, "frame", "frame")).value().file_id;
+    const Location published{kRootId, "frame"};
+    const Location duplicate{lost_id, std::to_string(file_id)};
+    const Key key = MakeEntryKey(kRootId, published.name);
+    co_await Sleep(5s);
+    const Entry entry = (co_await writer_.reader.Read(key)).value()->value.GetEntry();
+    EXPECT_TRUE(co_await Rename(writer_, {}, published, duplicate, RenameMode::kReplace));
+    co_await Sleep(5s);
+    EXPECT_TRUE(co_await writer_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+      proposal.Modify().content = entry;
+      return {};
+    }));
+    EXPECT_THAT(co_await Repair(), Contains(HasSubstr("a lost rename left this name besides /frame")));
+    co_await Sleep(1min);
+    EXPECT_EQ(co_await ReadFile(published.name), "frame");
+  };
+  Run(scenario());
+}
+
 TEST_F(RolledBackSetTest, KnownIssueRepairLinksADirectoryCycle) {
   std::vector<std::string> problems;
   const auto scenario = [&]() -> Task<> {
