@@ -20,3 +20,5 @@ so an update that finds a larger size waits for them, until the thread's next re
 
 Still open: beside `link`, one of two later runs of that script saw zeros in 4 of 1,414 checks, on an overloaded machine. The likely cause is a reply that the kernel applied after those 0.25 s;
 that was not confirmed. The same can happen after `chmod`, which passed both runs. These two cases of the test are marked as known issues.
+
+The plain case also showed 30 zeros once, under AddressSanitizer at a load average of 65 on 32 cores; the next run passed. Its cause was not traced, and it is marked as a known issue too.

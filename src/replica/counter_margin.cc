@@ -32,7 +32,8 @@ Value AddCounterMargin(Scheduler& scheduler, const Key& key, const Record& recor
     const uint64_t margin = kAllocatorMargin + scheduler.DrawRandom() % kAllocatorMargin;
     count = std::min(count, kMaxIdBlockCount - margin) + margin;
   } else {
-    count = std::max<uint64_t>(count + kMoveSequenceMargin, std::max<WallTime>(scheduler.GetWallTime(), 0));
+    const uint64_t wall_time = std::max<WallTime>(scheduler.GetWallTime(), 0);
+    count = std::max(count + kMoveSequenceMargin, wall_time);
   }
   return value;
 }

@@ -94,6 +94,8 @@ def test_configuration_without_the_key_encrypts_traffic(start_cluster, work_dire
     config = cluster.config.with_name("default.toml")
     config.write_text(cluster.config.read_text().replace("encryption = false\n", ""))
     for path, is_readable in ((cluster.config, True), (config, False)):
-        trace = run_command("strace", "-f", "-s", 10000, "-e", "trace=sendto,sendmsg", MENDFS_BINARY, "put",
-                            "/dev/null", "/confidential", "--config", path).stderr
+        # LeakSanitizer does not work under ptrace.
+        trace = run_command("strace", "-f", "-s", 10000, "-e", "trace=sendto,sendmsg", "-E",
+                            "ASAN_OPTIONS=detect_leaks=0", MENDFS_BINARY, "put", "/dev/null", "/confidential",
+                            "--config", path).stderr
         assert ("confidential" in trace) == is_readable

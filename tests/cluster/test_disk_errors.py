@@ -6,7 +6,6 @@ import os
 import pytest
 
 from frames import find_damaged_frames, generate_content, publish_frame, publish_frames
-from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, get_error_code, run_mendfs, wait_until
 
 MOCK_PREFIX = ["env", f"LD_PRELOAD={MENDFS_BINARY.with_name('libfailing_read.so')}"]
@@ -104,7 +103,6 @@ def test_damaged_index_block_beside_a_dead_disk(start_cluster, error_code):
 
 
 @pytest.mark.unrecoverable
-@expect_failure("repair leaves the inodes of lost names, which fsck reports", is_race=True)
 def test_operator_accepts_the_loss_of_keys_that_the_peer_missed(start_cluster):
     cluster = start_with_frequent_checkpoints(start_cluster)
     with cluster.kill_temporarily(1):
@@ -123,11 +121,13 @@ def test_operator_accepts_the_loss_of_keys_that_the_peer_missed(start_cluster):
     reported_names = {name for name in names if f'"{name}"' in report.stdout}
     # The missed log returns some of the reported names.
     assert reported_names and lost_names <= reported_names
+    # The block may also have held inodes, whose names `repair` removes.
+    lost_names |= {entry.name for entry in os.scandir(cluster.mounts[1])
+                   if f"inode {entry.inode()}" in report.stdout.splitlines()}
     run_mendfs("repair", "--config", cluster.config)
     cluster.wait_for_heal()
     assert set(os.listdir(cluster.mounts[1])) >= set(names) - lost_names
-    fsck = run_mendfs("fsck", "--config", cluster.config, check=False)
-    check_promise(fsck.returncode == 0, fsck.stdout)
+    run_mendfs("fsck", "--config", cluster.config)
 
 
 def test_disk_that_cannot_read_anything_loses_nothing(cluster):
