@@ -88,7 +88,7 @@ TEST_F(OverloadErrorTest, KnownIssueRestartedServerCatchesUpUnderLoad) {
   RunScenario(scenario());
 }
 
-class RepairLatencyTest : public OverloadErrorTest, public testing::WithParamInterface<size_t> {
+class RepairLatencyTest : public OverloadErrorTest {
  protected:
   Task<> MeasureCalls() {
     Session& session = cluster_.AddClient("observer").GetSession();
@@ -103,25 +103,25 @@ class RepairLatencyTest : public OverloadErrorTest, public testing::WithParamInt
   Duration max_latency_{};
 };
 
-TEST_P(RepairLatencyTest, KnownIssueRestartBlocksNoCallFor200Milliseconds) {
+// One restart exceeds the limit only in some schedules.
+TEST_F(RepairLatencyTest, KnownIssueRestartBlocksNoCallFor200Milliseconds) {
   const auto scenario = [&]() -> Task<> {
     co_await StartFarm({.server_costs = kServerCosts});
     TaskScope load;
-    load.Spawn(OfferLoad(/*rate=*/100, 1min));  // Two thirds of the capacity.
+    load.Spawn(OfferLoad(/*rate=*/100, 10min));  // Two thirds of the capacity.
     load.Spawn(MeasureCalls());
     co_await Sleep(20s);
     EXPECT_LT(max_latency_ / 1ms, 200);
-    GetServer(GetParam()).Crash(CrashType::kProcess);
-    co_await Sleep(10s);
-    GetServer(GetParam()).Start();
-    co_await Sleep(20s);
+    for (size_t index = 0; index < 4 * kReplicaCount && max_latency_ <= 200ms; ++index) {
+      GetServer(index % kReplicaCount).Crash(CrashType::kProcess);
+      co_await Sleep(10s);
+      GetServer(index % kReplicaCount).Start();
+      co_await Sleep(20s);
+    }
     ExpectBrokenPromise(max_latency_ <= 200ms, fmt::format("a call took {} ms", max_latency_ / 1ms));
   };
   RunScenario(scenario());
 }
-
-// The restart of server 0 exceeds the limit only in some schedules.
-INSTANTIATE_TEST_SUITE_P(Servers, RepairLatencyTest, testing::Values(2));
 
 }  // namespace
 }  // namespace mendfs
