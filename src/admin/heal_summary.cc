@@ -22,9 +22,17 @@ void AssessBacklogAge(std::span<ServerBacklog> members, size_t replica_index, co
   const Duration uptime(status.uptime_nanoseconds);
   Duration age = blob_age;
   bool was_recently_behind = uptime <= timing.max_backlog_age;
-  for (size_t index = 0; index < kReplicaCount; ++index) {
+  // Both peers hold each acknowledged record that the member lacks, so the evidence of one suffices while the
+  // other has lost its own in a restart.
+  const auto has_history = [&](size_t index) {
+    return members[index].IsVoting() &&
+           Duration(members[index].status->uptime_nanoseconds) > 2 * timing.max_backlog_age;
+  };
+  const std::array<size_t, 2> peer_indexes = GetPeerServerIndexes(replica_index);
+  for (const size_t index : peer_indexes) {
     // A peer that does not vote compares nothing, so its marks only get older.
-    if (index == replica_index || !members[index].IsVoting()) continue;
+    if (!members[index].IsVoting()) continue;
+    if (!has_history(index) && std::ranges::any_of(peer_indexes, has_history)) continue;
     const PeerBacklog& backlog = members[index].status->backlogs[replica_index];
     age = std::max(age, ToDuration(backlog.age_nanoseconds).value_or(Duration::max()));
     was_recently_behind |= backlog.was_recently_behind;

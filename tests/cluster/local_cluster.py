@@ -189,7 +189,11 @@ class Cluster:
         return host, int(port)
 
     def wait_for_heal(self, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> None:
-        run_mendfs("heal", "wait", "--config", self.config, timeout_seconds=timeout_seconds)
+        try:
+            run_mendfs("heal", "wait", "--config", self.config, timeout_seconds=timeout_seconds)
+        except subprocess.TimeoutExpired as error:
+            error.add_note(run_mendfs("heal", "status", "--config", self.config, check=False).stdout)
+            raise
 
     def check_consistency(self) -> None:
         """Starts or resumes the servers that the test stopped, waits for the repair, and runs fsck."""

@@ -5,6 +5,7 @@ import pty
 import random
 import re
 import subprocess
+import time
 
 import pytest
 
@@ -58,6 +59,19 @@ def test_status_reports_health_and_backlog(start_cluster):
     assert process.wait() == 0
     os.close(terminal)
     wait_until(lambda: get_status(cluster)["health"] == "healthy", "healthy status")
+
+
+def test_backlog_of_a_peer_does_not_exceed_its_data(start_cluster):
+    """The missed log holds a version of the file for each append."""
+    cluster = start_cluster(1, 1)
+    cluster.control_server("kill", 1)
+    byte_count = 1 << 20
+    with open(cluster.mounts[0] / "frame", "wb", buffering=0) as output:
+        for _ in range(4):
+            output.write(os.urandom(byte_count // 4))
+            time.sleep(1)
+    backlog = cluster.get_heal_status()["servers"][1]
+    assert [peer["bytes"] for peer in backlog["pending_by_peer"]] == [byte_count, byte_count]
 
 
 def test_heal_wait_draws_the_progress_of_a_copy(start_cluster):

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "admin/heal_summary.h"
-#include "unit/known_issues.h"
 #include "unit/simulation_overload_fixture.h"
 
 namespace mendfs {
@@ -22,7 +21,7 @@ class RebootHealthTest : public SimulatedOverloadTest {
   }
 };
 
-TEST_F(RebootHealthTest, KnownIssueWorkingMembersAreNotBehindAfterTheRebootOfAPeer) {
+TEST_F(RebootHealthTest, WorkingMembersAreNotBehindAfterTheRebootOfAPeer) {
   constexpr int kRebootCount = 3;
   int behind_count = 0;
   const auto scenario = [&]() -> Task<> {
@@ -41,8 +40,7 @@ TEST_F(RebootHealthTest, KnownIssueWorkingMembersAreNotBehindAfterTheRebootOfAPe
     co_await load.WaitForAll();
   };
   RunScenario(scenario());
-  ExpectBrokenPromise(behind_count == 0,
-                      fmt::format("a working member was behind in {} samples", behind_count));
+  EXPECT_EQ(behind_count, 0);
 }
 
 }  // namespace
