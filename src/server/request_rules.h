@@ -18,8 +18,8 @@ template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
               OfferBlobsRequest, ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport,
-              SurveyClientsRequest, CancelRequest, AnnounceChannelRequest, ListBlobWindowRequest,
-              ReadBlobWindowRequest>;
+              SurveyClientsRequest, CancelRequest, AnnounceChannelRequest, ChangePageLeasesRequest,
+              ConfirmPageRecallRequest, ListBlobWindowRequest, ReadBlobWindowRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>
@@ -32,7 +32,8 @@ inline constexpr bool kMayWaitForBackground =
     (kNeedsVotingReplica<RequestType> ||
      kIsAnyOf<RequestType, ListBlobWindowRequest, ReadBlobWindowRequest>) &&
     !kIsAnyOf<RequestType, PingRequest, LockRequest, KeepOpenRequest, ListClientsRequest,
-              FetchOpenFilesRequest, DigestRequest, ProbeRequest, ProposeMembershipRequest>;
+              FetchOpenFilesRequest, DigestRequest, ProbeRequest, RecallPagesRequest,
+              ProposeMembershipRequest>;
 
 // Nearly all Paxos rounds of a healer delete orphans.
 TaskPriority GetBackgroundPriority(const auto& request) {
