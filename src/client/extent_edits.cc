@@ -154,8 +154,10 @@ Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
   co_return result;
 }
 
-Task<Result<>> ApplyEdit(Session& session, FileId file_id,
-                         absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence) {
+}  // namespace
+
+Task<Result<>> EditFile(Session& session, FileId file_id,
+                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence) {
   UpdateLimiter::Permit permit(session.update_limiter, MakeInodeKey(file_id));
   CO_RETURN_IF_ERROR(co_await permit.Acquire(kMaxConcurrentEdits));
   size_t edit_limit = kInitialEditLimit;
@@ -177,16 +179,6 @@ Task<Result<>> ApplyEdit(Session& session, FileId file_id,
       session.background_tasks.Spawn(MergeEditsOnce(session, file_id));
     co_return result;
   });
-}
-
-}  // namespace
-
-Task<Result<>> EditFile(Session& session, FileId file_id,
-                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence) {
-  CO_RETURN_IF_ERROR(co_await ApplyEdit(session, file_id, mutator, std::move(fence)));
-  session.page_recalls.StartRecall(file_id);
-  if (!session.page_recalls.defers_waits) co_await session.page_recalls.WaitForRecalls(file_id);
-  co_return {};
 }
 
 Result<> CheckExtentLimit(const Inode& inode) {

@@ -4,7 +4,6 @@
 
 #include <ctime>
 
-#include "fuse/background_updates.h"
 #include "fuse/node_updates.h"
 
 namespace mendfs::fuse {
@@ -43,16 +42,12 @@ Adapter::Adapter(EventLoop& loop, Session& session, Notifier& notifier)
           },
           GetTimerLag),
       call_inspector(loop, node_progress, is_stopping),
-      page_leases(session, [this](FileId file_id) { return UpdateNodesOfFile(*this, file_id); }),
       requests(loop) {
-  // A change holds its node's PageAccess, which an update needs.
-  session.page_recalls.defers_waits = true;
   session.on_content_change = [this](FileId file_id, ContentVersion old_version, ContentVersion new_version) {
     // A buffered write drops no page, and a change through one node drops none of an alias.
     const NodeTable::NodeIds node_ids = nodes.GetNodeIds(file_id);
     if (node_ids.size() == 1 && !write_buffer.HasWrites(file_id))
       RecordOwnVersion(nodes.GetState(node_ids.front()), old_version, new_version);
-    if (node_ids.size() > 1) page_leases.ScheduleUpdate(file_id);
   };
 }
 

@@ -54,9 +54,8 @@ struct WriterState {
   // By thread id: the announcements of a truncation that no request has used yet.
   absl::flat_hash_map<pid_t, int> announcement_counts;
   std::vector<std::weak_ptr<BufferedWriter>> buffered_writers;
-  bool has_announced_size = false;      // The latest announcement has updated the node.
-  bool has_misplaced_append = false;    // The latest append has not started at the kernel's i_size.
-  std::vector<uint64_t> updated_sizes;  // The results of the latest updates since an announcement.
+  bool has_announced_size = false;    // The latest announcement has updated the node.
+  bool has_misplaced_append = false;  // The latest append has not started at the kernel's i_size.
 
   bool may_be_mapped = false;  // Some handle has also been open for reading, which mmap requires.
   uint64_t read_count = 0;
@@ -80,7 +79,6 @@ struct WriterState {
 
 struct SizeBounds {
   void Include(uint64_t size) { *this = {std::min(min, size), std::max(max, size)}; }
-  bool Contains(uint64_t size) const { return min <= size && size <= max; }
 
   uint64_t min = UINT64_MAX;
   uint64_t max = 0;
@@ -98,12 +96,6 @@ struct NodeState {
   SizeBounds kernel_sizes;
   SizeBounds updated_sizes;               // While `is_updating`: the bounds from before the update.
   std::optional<uint64_t> reloaded_size;  // During a reload: the size for which the pages are current.
-  // What i_size has been around the updates since the latest reply to a write. The kernel may have derived
-  // a request from one of these, which the mount receives only after the update.
-  SizeBounds replaced_sizes;
-  // Of a reply to CREATE, which the kernel applies by `create_applied_time`, also after a notification.
-  uint64_t created_size = 0;
-  TimePoint create_applied_time = TimePoint::min();
   uint64_t latest_size = 0;
   TimePoint latest_applied_time = TimePoint::min();  // The kernel has processed the latest reply by then,
   TimePoint larger_applied_time = TimePoint::min();  // and by then those with a larger size.
@@ -126,7 +118,6 @@ struct NodeState {
   size_t page_read_count = 0;                // The READ requests for pages that await their reply.
   size_t own_invalidation_count = 0;         // The applied own changes whose pages the kernel may still have.
   bool is_updating = false;
-  bool has_skipped_update = false;  // See UpdateNodesOfFile.
 
   std::optional<Permissions> permissions;  // Of the latest reply.
   // Until then the kernel may check callers against earlier permissions, because it can discard a reply.

@@ -75,26 +75,18 @@ void RecordLatestSize(NodeState& node, uint64_t size) {
   if (std::exchange(node.latest_size, size) > size) node.larger_applied_time = node.latest_applied_time;
 }
 
-void RecordUpdatedSize(const NodeState& node, uint64_t size) {
-  const std::shared_ptr<WriterState> writers = node.writers.lock();
-  if (writers == nullptr) return;
-  std::vector<uint64_t>& sizes = writers->updated_sizes;
-  if (sizes.size() == kMaxVersionCount) sizes.erase(sizes.begin());
-  sizes.push_back(size);
-}
-
 // Returns false if the notification process cannot reach the node.
-Task<Result<bool>> ReloadAttributes(Adapter& adapter, NodeId node_id, pid_t thread_id, uint64_t size) {
-  adapter.nodes.GetState(node_id).reloaded_size = size;
-  const FileId file_id = adapter.nodes.GetFileId(node_id);
-  const Result<> result = co_await adapter.notifier.Send(
+Task<Result<bool>> ReloadAttributes(Request& request, NodeId node_id, uint64_t size) {
+  request.GetNode(node_id).reloaded_size = size;
+  const FileId file_id = request.GetFileId(node_id);
+  const Result<> result = co_await request.adapter.notifier.Send(
       {.kind = Notification::Kind::kReloadAttributes,
        .node_id = node_id,
        .generation = GetGeneration(node_id, file_id),
        .file_id = file_id,
-       .device_number = adapter.device_number,
-       .thread_ids = {thread_id, adapter.nodes.GetState(node_id).opener_thread_id}});
-  adapter.nodes.GetState(node_id).reloaded_size.reset();
+       .device_number = request.adapter.device_number,
+       .thread_ids = {static_cast<pid_t>(request.GetThreadId()), request.GetNode(node_id).opener_thread_id}});
+  request.GetNode(node_id).reloaded_size.reset();
   if (!HasErrorCode(result, EPERM)) CO_RETURN_IF_ERROR(result);
   co_return result.has_value();
 }
@@ -108,14 +100,13 @@ bool HasUnappliedReplyBelow(const Adapter& adapter, const NodeState& node, uint6
 
 // The kernel checks callers against its copy of the mode. It also refuses a link once its own unlinks have
 // lowered its copy of the link count to 0.
-Task<Result<>> ReloadDiscardedFields(Adapter& adapter, NodeId node_id, pid_t thread_id, Attributes attributes,
+Task<Result<>> ReloadDiscardedFields(Request& request, NodeId node_id, Attributes attributes,
                                      bool has_notified) {
-  const NodeState& node = adapter.nodes.GetState(node_id);
+  const NodeState& node = request.GetNode(node_id);
   const bool has_new_permissions = node.permissions != GetPermissions(attributes) ||
-                                   adapter.scheduler.GetTime() < node.permissions_current_time;
+                                   request.adapter.scheduler.GetTime() < node.permissions_current_time;
   if (!has_new_permissions && !node.has_had_several_links && attributes.link_count <= 1) co_return {};
-  CO_ASSIGN_OR_RETURN(const bool is_reloaded,
-                      co_await ReloadAttributes(adapter, node_id, thread_id, attributes.size));
+  CO_ASSIGN_OR_RETURN(const bool is_reloaded, co_await ReloadAttributes(request, node_id, attributes.size));
   if (is_reloaded || !has_notified || !has_new_permissions) co_return {};
   // The kernel repeats the call.
   co_return MakeError(ESTALE, "the kernel would discard the mode of file {}", attributes.file_id);
@@ -179,11 +170,11 @@ SizeBounds GetKernelSizes(const NodeState& node) {
 }
 
 bool MayBeKernelSize(const NodeState& node, uint64_t size) {
-  return node.is_updating || node.kernel_sizes.Contains(size) || node.replaced_sizes.Contains(size);
+  return node.is_updating || (node.kernel_sizes.min <= size && size <= node.kernel_sizes.max);
 }
 
-bool MayBeOutdated(const NodeState& node, uint64_t size) {
-  return node.is_updating || HasPages(node) || node.kernel_sizes.min != size || node.kernel_sizes.max != size;
+bool MayBeOutdated(const NodeState& node) {
+  return node.is_updating || HasPages(node) || node.kernel_sizes.min < node.latest_size;
 }
 
 Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size) {
@@ -208,10 +199,7 @@ Task<> RecordTruncation(Adapter& adapter, NodeId node_id) {
 }
 
 Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse reply_use) {
-  return UpdateNode(request.adapter, node_id, reply_use, static_cast<pid_t>(request.GetThreadId()));
-}
-
-Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id, ReplyUse reply_use, pid_t thread_id) {
+  Adapter& adapter = request.adapter;
   NodeState& node = adapter.nodes.GetState(node_id);
   const FileId file_id = adapter.nodes.GetFileId(node_id);
   for (OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress); node.is_updating;
@@ -220,12 +208,9 @@ Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id, ReplyUse r
   node.is_updating = true;
   // The replies that are sent during the update widen the bounds from here.
   SizeBounds& sizes = node.updated_sizes = std::exchange(node.kernel_sizes, {});
-  const SizeBounds old_sizes = sizes;
   const absl::Cleanup finish_update = [&] {
     node.kernel_sizes.Include(sizes.min);
     node.kernel_sizes.Include(sizes.max);
-    for (const uint64_t size : {old_sizes.min, old_sizes.max, node.kernel_sizes.min, node.kernel_sizes.max})
-      node.replaced_sizes.Include(size);
     node.is_updating = false;
     adapter.node_progress.NotifyAll();
   };
@@ -240,10 +225,9 @@ Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id, ReplyUse r
   while (HasUnappliedReplyBelow(adapter, node, attributes.size))
     co_await adapter.scheduler.Sleep(kPollInterval);
   RecordLatestSize(node, attributes.size);
-  RecordUpdatedSize(node, attributes.size);
   bool is_lowered = sizes.max <= attributes.size;
   if (!is_lowered) {
-    CO_ASSIGN_OR_RETURN(is_lowered, co_await ReloadAttributes(adapter, node_id, thread_id, attributes.size));
+    CO_ASSIGN_OR_RETURN(is_lowered, co_await ReloadAttributes(request, node_id, attributes.size));
   }
   if (node.truncation_count == truncation_count &&
       std::min(sizes.min, node.kernel_sizes.min) < attributes.size) {
@@ -257,7 +241,7 @@ Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id, ReplyUse r
   if (reply_use == ReplyUse::kSize && !is_lowered)
     co_return MakeError(EIO, "cannot lower the kernel's size of file {} to {}", file_id, attributes.size);
   if (reply_use == ReplyUse::kPermissions)
-    CO_RETURN_IF_ERROR(co_await ReloadDiscardedFields(adapter, node_id, thread_id, attributes, has_notified));
+    CO_RETURN_IF_ERROR(co_await ReloadDiscardedFields(request, node_id, attributes, has_notified));
   co_return attributes;
 }
 

@@ -30,14 +30,11 @@ Duration ExportUpdatedAttributes(Adapter& adapter, const Attributes& attributes)
 // Also during an update, except for the size that it is about to set.
 SizeBounds GetKernelSizes(const NodeState& node);
 bool MayBeKernelSize(const NodeState& node, uint64_t size);
-// False if the kernel has no pages of the node, and its i_size is `size`.
-bool MayBeOutdated(const NodeState& node, uint64_t size);
+// False if the kernel has no pages of the node, and its i_size is that of the latest reply.
+bool MayBeOutdated(const NodeState& node);
 // Drops the node's pages unless they are current, and corrects its i_size. Returns the current attributes.
 // A truncation must not wait for it, because the kernel suspends the writeback that it may wait for.
 Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse reply_use = ReplyUse::kNone);
-// `thread_id` is that of the caller, or 0 without one.
-Task<Result<Attributes>> UpdateNode(Adapter& adapter, NodeId node_id, ReplyUse reply_use = ReplyUse::kNone,
-                                    pid_t thread_id = 0);
 
 // Serves a READ that fills the page cache.
 Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, uint64_t offset, uint32_t length,

@@ -37,10 +37,8 @@ Task<> PrepareResize(Request& request, NodeId node_id) {
   const std::shared_ptr<WriterState> writers = request.GetNode(node_id).writers.lock();
   if (sizes.min >= sizes.max && writers == nullptr) co_return;
   // The kernel ignores an error in the reply to an announcement.
-  const Result<Attributes> attributes = co_await UpdateNode(request, node_id);
-  if (writers == nullptr) co_return;
-  writers->has_announced_size = attributes.has_value();
-  if (attributes) writers->updated_sizes = {attributes->size};
+  const bool is_updated = (co_await UpdateNode(request, node_id)).has_value();
+  if (writers != nullptr) writers->has_announced_size = is_updated;
 }
 
 ResizeRequest::ResizeRequest(Request& request, NodeId node_id, std::optional<uint64_t> truncated_size)
@@ -62,22 +60,17 @@ bool MayBeResizing(const Adapter& adapter, const NodeState& node) {
 }
 
 Task<Result<Attributes>> GetAttributesDuringResize(Request& request, NodeId node_id) {
-  const auto read_attributes = [&] {
-    return NeedsUpdateBeforeReply(request, node_id)
-               ? UpdateNode(request, node_id, ReplyUse::kPermissions)
-               : GetAttributes(request.session, request.GetFileId(node_id));
-  };
-  co_return co_await GetAttributesDuringResize(request.adapter, node_id, read_attributes);
-}
-
-Task<Result<Attributes>> GetAttributesDuringResize(
-    Adapter& adapter, NodeId node_id, absl::FunctionRef<Task<Result<Attributes>>()> read_attributes) {
+  Adapter& adapter = request.adapter;
   const NodeState& node = adapter.nodes.GetState(node_id);
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
   // The size of any later truncation is a right answer, because the file has it during this request.
   const std::weak_ptr<const Truncation> truncation = node.truncation;
   for (;;) {
     const uint64_t truncation_count = node.truncation_count;
-    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await read_attributes());
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await (NeedsUpdateBeforeReply(request, node_id)
+                                      ? UpdateNode(request, node_id, ReplyUse::kPermissions)
+                                      : GetAttributes(adapter.session, file_id)));
     if (node.truncation_count != truncation_count) continue;
     if (MayLowerSize(adapter, node, truncation, attributes.size)) {
       while (MayLowerSize(adapter, node, truncation, attributes.size))

@@ -34,9 +34,6 @@ bool MayBeResizing(const Adapter& adapter, const NodeState& node);
 
 // Returns the attributes for a GETATTR reply, once stat would report their size.
 Task<Result<Attributes>> GetAttributesDuringResize(Request& request, NodeId node_id);
-// Repeats `read_attributes` until no truncation can set i_size below its result, and raises i_size to that.
-Task<Result<Attributes>> GetAttributesDuringResize(
-    Adapter& adapter, NodeId node_id, absl::FunctionRef<Task<Result<Attributes>>()> read_attributes);
 
 // The kernel applies the size in the reply to a SETATTR or LINK whatever it has learned since, as for a
 // truncation. Returns the attributes for that reply. `resize` must exist until it has been sent.

@@ -31,7 +31,6 @@ struct WriteTarget {
 
 void ReplyWrite(const Request& request, NodeId node_id, uint64_t kernel_offset, size_t length) {
   if (length > 0) RecordWrite(request.GetNode(node_id), kernel_offset + length);
-  request.GetNode(node_id).replaced_sizes = {};
   fuse_reply_write(request.handle, length);
 }
 
@@ -91,10 +90,6 @@ Task<Result<>> WriteAndReply(Request& request, NodeId node_id, FileInfo info, Wr
   const Result<> result = co_await ApplyWrite(request, node_id, info, target, bytes);
   if (!result) DiscardAnnouncements(request, node_id);
   CO_RETURN_IF_ERROR(result);
-  co_await request.session.page_recalls.WaitForRecalls(request.GetFileId(node_id));
-  // The reply leaves i_size at the end of the range that the kernel has asked for.
-  if (request.adapter.open_files.Get(info->fh).writers->has_misplaced_append && target.must_be_end)
-    request.adapter.page_leases.ScheduleUpdate(request.GetFileId(node_id));
   ReplyWrite(request, node_id, target.offset, bytes.GetSize());
   co_return {};
 }
@@ -163,7 +158,6 @@ Task<Result<>> HandleFsync(Request& request, fuse_ino_t node_id, int /*is_data_o
       if (!writer.expired()) CO_RETURN_IF_ERROR(writer.lock()->result);
     }
   }
-  co_await request.session.page_recalls.WaitForRecalls(request.GetFileId(node_id));
   co_return request.ReplyEmpty(GetWritebackResult(request.GetNode(node_id)));
 }
 

@@ -63,7 +63,6 @@ inline constexpr size_t kOpenFileBatchCount = size_t{1} << 15U;
 // Of all clients together, on one server.
 inline constexpr size_t kMaxReportingClientCount = 32'768;
 inline constexpr size_t kMaxReportedFileCount = 8 * kMaxOpenFileCount;
-inline constexpr size_t kMaxPageLeaseCount = kMaxReportedFileCount;
 
 // ---- Any value ----
 

@@ -46,9 +46,8 @@ class Proposer {
   // Takes ownership if two of the replies to a read promised `ballot` on a key without a record.
   void AdoptPromises(const Key& key, Ballot ballot, const ReadReplies& replies);
 
-  void ReportAccept(const Key& key, Version version, const Value& value, const AcceptReplies& replies) const {
+  void ReportAccept(const Key& key, const Value& value, const AcceptReplies& replies) const {
     if (handle_entry_accept && GetKind(key) == KeyKind::kEntry) handle_entry_accept(key, value, replies);
-    if (handle_inode_accept && GetKind(key) == KeyKind::kInode) handle_inode_accept(key, version, replies);
   }
 
   // Called when a guard refuses an entry. Decides the guard and returns true if the directory is removed.
@@ -57,8 +56,6 @@ class Proposer {
   std::function<void(const Key& key)> prepare_accept;
   // Called when an accept of an entry has been chosen, before its update returns.
   std::function<void(const Key& key, const Value& value, const AcceptReplies& replies)> handle_entry_accept;
-  // The same for an inode. `version` is chosen, and includes the accept's change.
-  std::function<void(const Key& key, Version version, const AcceptReplies& replies)> handle_inode_accept;
 
  private:
   Duration GetOwnershipLifetime() const {

@@ -148,7 +148,7 @@ Task<Result<bool>> Round::RunAttempt() {
     }
     if (own_change != value.authors.end() && *own_change == author) {
       CountBranch("preempted change was applied");
-      proposer_.ReportAccept(key_, ownership->version, value, {});
+      proposer_.ReportAccept(key_, value, {});
       co_return true;
     }
   }
@@ -428,12 +428,11 @@ Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& 
   if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
   MENDFS_CHECK(!request.predecessor || *request.predecessor < request.record.version);
   const SpaceNeed space_need = request.space_need;
-  const Version version = request.record.version;
-  const Ballot ballot = version.ballot;
+  const Ballot ballot = request.record.version.ballot;
   Call call(set_, std::move(request));
   if (co_await GatherAcceptances(call, plan, cluster_, key_, ballot)) {
     call.SendLaterToRemainingReplicas();
-    proposer_.ReportAccept(key_, version, value, call.replies);
+    proposer_.ReportAccept(key_, value, call.replies);
     has_lost_replica_ = call.CountStatus(Status::kPreempted) > 0;
     co_return AcceptResult::kChosen;
   }

@@ -37,8 +37,6 @@ class Channel final : public ConnectionHandler {
   void SendLater(OutgoingRequest request);
   // Best effort: sends only on an existing connection.
   void SendOneWay(const Request& request);
-  // Increases with each control connection.
-  uint64_t GetConnectionNumber() const { return announcement_.connection_number; }
   // Pings the replica if it is silent or failing, and replaces connections that make no progress.
   void Probe(bool pings_healthy_replica = false);
   void SendPing();

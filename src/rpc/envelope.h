@@ -13,7 +13,6 @@ namespace mendfs {
 using RequestId = uint64_t;
 
 // A request with this id gets no reply. A reply with this id recalls the lease on the key that follows.
-// If a version follows the key, it recalls the pages instead.
 inline constexpr RequestId kUnsolicitedId = 0;
 inline constexpr RequestId kPingId = 1;
 

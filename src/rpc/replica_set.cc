@@ -144,14 +144,7 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   if (header.id == kUnsolicitedId) {
     Result<Key> key = decoder.DecodeNext<Key>();
     if (key && key->empty() && cluster_.handle_survey) cluster_.handle_survey(set_index_);
-    if (key && IsValidKey(*key)) {
-      const Result<Version> version = decoder.DecodeNext<Version>();
-      if (!version) {
-        StartLeaseRelease(replica_index, std::move(*key));
-      } else if (cluster_.handle_page_recall && GetKind(*key) == KeyKind::kInode) {
-        cluster_.handle_page_recall(replica_index, *key, *version);
-      }
-    }
+    if (key && IsValidKey(*key)) StartLeaseRelease(replica_index, std::move(*key));
   } else if (header.id == kPingId) {
     if (header.status != Status::kOk) return;
     if (const Result<Membership> membership = decoder.DecodeNext<Membership>()) MergeMembership(*membership);

@@ -20,8 +20,7 @@ bool HoldsAnyOf(const Request& request) {
 // end.
 bool IsUrgent(const Request& request) {
   return HoldsAnyOf<PingRequest, StatusRequest, ProbeRequest, ReachabilityReport, RenewLockRequest,
-                    KeepOpenRequest, CancelRequest, AnnounceChannelRequest, ConfirmPageRecallRequest>(
-      request);
+                    KeepOpenRequest, CancelRequest, AnnounceChannelRequest>(request);
 }
 
 }  // namespace

@@ -68,16 +68,6 @@ bool HasValidFields(const PublishSummariesRequest& request) {
          });
 }
 
-bool IsInodeKey(const Key& key) { return IsValidKey(key) && GetKind(key) == KeyKind::kInode; }
-
-bool HasValidFields(const ChangePageLeasesRequest& request) {
-  return request.change <= PageLeaseChange::kRemoveAll && std::ranges::all_of(request.keys, IsInodeKey);
-}
-
-bool HasValidFields(const RecallPagesRequest& request) { return IsInodeKey(request.key); }
-
-bool HasValidFields(const ConfirmPageRecallRequest& request) { return IsInodeKey(request.key); }
-
 bool HasValidFields(const KeepOpenRequest& request) { return AreValidBuckets(request.buckets); }
 
 bool HasValidFields(const ScanRequest& request) {

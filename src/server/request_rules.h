@@ -18,8 +18,8 @@ template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
               OfferBlobsRequest, ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport,
-              SurveyClientsRequest, CancelRequest, AnnounceChannelRequest, ChangePageLeasesRequest,
-              ConfirmPageRecallRequest, ListBlobWindowRequest, ReadBlobWindowRequest>;
+              SurveyClientsRequest, CancelRequest, AnnounceChannelRequest, ListBlobWindowRequest,
+              ReadBlobWindowRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>
@@ -32,8 +32,7 @@ inline constexpr bool kMayWaitForBackground =
     (kNeedsVotingReplica<RequestType> ||
      kIsAnyOf<RequestType, ListBlobWindowRequest, ReadBlobWindowRequest>) &&
     !kIsAnyOf<RequestType, PingRequest, LockRequest, KeepOpenRequest, ListClientsRequest,
-              FetchOpenFilesRequest, DigestRequest, ProbeRequest, RecallPagesRequest,
-              ProposeMembershipRequest>;
+              FetchOpenFilesRequest, DigestRequest, ProbeRequest, ProposeMembershipRequest>;
 
 // Nearly all Paxos rounds of a healer delete orphans.
 TaskPriority GetBackgroundPriority(const auto& request) {

@@ -5,7 +5,6 @@ import errno
 import mmap
 import multiprocessing
 import os
-import signal
 import struct
 import subprocess
 import time
@@ -142,16 +141,6 @@ def make_servers_full(cluster: Cluster) -> None:
     cluster.control_server("start", 0, 1, 2)
     path = cluster.mounts[0] / "probe"
     wait_until(lambda: get_error_code(lambda: path.write_bytes(b"x")) == errno.ENOSPC, "the set is full")
-
-
-@contextmanager
-def pause_first_mount(cluster: Cluster) -> Iterator[None]:
-    process_id = cluster.get_process_id("mount", 0)
-    os.kill(process_id, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(process_id, signal.SIGCONT)
 
 
 @contextmanager

@@ -4,16 +4,27 @@ import errno
 import fcntl
 import mmap
 import os
+import signal
 import sqlite3
 import time
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 
 import pytest
 
-from kernel_support import pause_first_mount, punch_hole, start_steps
+from kernel_support import punch_hole, start_steps
 from local_cluster import get_error_code, wait_until
 from lock_support import EXCLUSIVE, call_fcntl
 from posix_support import open_descriptor, requires_shared_mappings
+
+
+@contextmanager
+def pause_first_mount(cluster):
+    process_id = cluster.get_process_id("mount", 0)
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
 
 
 @requires_shared_mappings

@@ -1,4 +1,4 @@
-"""Calls that the kernel answers without the mount, or whose request omits an argument."""
+"""Known issues: calls that the kernel answers without the mount, or whose request omits an argument."""
 
 import array
 import faulthandler
@@ -34,11 +34,13 @@ def open_outdated_file(cluster, flags=0):
 
 
 @requires_cached_sendfile
+@expect_failure("the kernel uses a cached page without a request")
 def test_sendfile_is_current_without_a_request(cluster):
     with open_outdated_file(cluster) as descriptor:
         check_promise(read_with_sendfile(descriptor, 8) == b"new+tail", "sendfile has returned old bytes")
 
 
+@expect_failure("the kernel uses a cached page without a request")
 def test_mapping_is_current_without_a_request(cluster):
     (cluster.mounts[1] / "file").write_bytes(b"old")
     with open_descriptor(cluster.mounts[0] / "file") as descriptor:
@@ -70,6 +72,7 @@ def lock_from_end(descriptor, directory):
         return 5 if get_error_code(lambda: fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 7)) else 0
 
 
+@expect_failure("the kernel uses its cached size without a request")
 @pytest.mark.parametrize("measure_tail",
                          [read_tail_with_aio, copy_tail, count_unread_tail_bytes, lock_from_end])
 def test_call_sees_the_current_end_of_the_file(cluster, measure_tail):
@@ -90,7 +93,8 @@ def test_lock_lowers_the_size_on_a_mount_that_cannot_inspect_its_caller(cluster)
             check_promise(os.lseek(descriptor, 0, os.SEEK_CUR) == 11, "the offset follows the old size")
 
 
-@pytest.mark.parametrize("submit", [submit_aio, submit_io_uring])
+@pytest.mark.parametrize("submit", [submit_aio, pytest.param(
+    submit_io_uring, marks=expect_failure("the request omits RWF_APPEND, and so does the system call"))])
 def test_asynchronous_append_flag_writes_after_a_foreign_append(cluster, submit):
     with open_outdated_file(cluster) as descriptor:
         buffer = bytearray(b"!")

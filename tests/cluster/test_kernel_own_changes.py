@@ -42,8 +42,8 @@ def test_writeback_after_an_own_change_undoes_no_foreign_write(cluster, change_f
         assert mapping[:1] == b"."
         change_file(descriptor)
         assert mapping[:1] == b"."
-        mapping[:1] = b"A"
         os.pwrite(other, b"foreign", 500)
+        mapping[:1] = b"A"
         with expect_errno(errno.EIO):
             mapping.flush()
         assert os.pread(other, 7, 500) == b"foreign"

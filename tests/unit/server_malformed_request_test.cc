@@ -66,10 +66,7 @@ std::vector<Request> MakeClientRequests() {
           UnlockRequest{
               .key = key, .owner = 1, .transfer = BallotTransfer{version.ballot, {version, Encode(value)}}},
           ReleaseLeasesRequest{.keys = {key}},
-          RecallLeasesRequest{.key = key},
-          ChangePageLeasesRequest{.keys = {key}},
-          RecallPagesRequest{.key = key},
-          ConfirmPageRecallRequest{.key = key}};
+          RecallLeasesRequest{.key = key}};
 }
 
 TEST_F(MalformedRequestTest, RefusesTruncatedRequests) {
