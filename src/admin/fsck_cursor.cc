@@ -15,6 +15,9 @@ Task<Result<typename RequestType::Reply>> ReplicaCursor::AskReplica(RequestType 
     auto reply = co_await CallReplica(set_, replica_index_, request);
     if (reply) co_return std::move(*reply);
     if (reply.error() == Status::kForbidden) co_return MakeError(EACCES, "fsck needs the admin key");
+    // Only the other members can report that a spare has replaced this one.
+    for (const size_t index : GetPeerServerIndexes(replica_index_))
+      set_.GetChannel(index).Probe(/*pings_healthy_replica=*/true);
   } while (co_await retry.BackOff());
   const Channel& channel = set_.GetChannel(replica_index_);
   co_return MakeError(EAGAIN, "cannot scan the server at {}: {}", channel.GetAddress(),

@@ -77,6 +77,7 @@ SetBacklog ComputeBacklogs(std::span<ServerBacklog> members, const Timing& timin
     }
   }
   std::array<uint64_t, kReplicaCount> unavailable_bytes{};
+  uint64_t reachable_bytes = 0;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     ServerBacklog& member = members[index];
     member.is_backlog_known =
@@ -94,14 +95,16 @@ SetBacklog ComputeBacklogs(std::span<ServerBacklog> members, const Timing& timin
     member.bytes = std::min(member.bytes, stored_bytes);
     member.estimated_bytes =
         std::min(member.bytes, stored_bytes - (member.status ? member.status->blob_bytes : 0));
-    unavailable_bytes[index] = member.IsVoting() ? member.bytes : stored_bytes;
+    unavailable_bytes[index] = member.IsVoting() ? member.bytes : 2 * stored_bytes;
+    if (member.IsVoting()) reachable_bytes += member.status->blob_bytes;
   }
   SetBacklog set{static_cast<size_t>(std::ranges::count_if(members, &ServerBacklog::IsVoting))};
-  // A byte has one copy only if two members lack it. Each acknowledged byte is on two members.
+  // A byte has one copy only if two members lack it. One of them is among the two that lack the least.
   std::ranges::sort(unavailable_bytes);
   if (set.voting_count > 0) {
-    set.single_copy_bytes =
-        std::ranges::any_of(members, &ServerBacklog::NeedsRepair) ? unavailable_bytes[1] : 0;
+    set.single_copy_bytes = std::ranges::any_of(members, &ServerBacklog::NeedsRepair)
+                                ? std::min(unavailable_bytes[0] + unavailable_bytes[1], reachable_bytes)
+                                : 0;
   }
   return set;
 }

@@ -68,6 +68,13 @@ TEST(HealthTest, OneLargeFileShowsProgressAndRemainingTime) {
   EXPECT_EQ(SummarizeReports(later, {}).single_copy_bytes, 10 * kGigabyte);
 }
 
+TEST(HealthTest, TwoMembersMayLackDifferentFiles) {
+  auto reports = MakeReports(100);
+  reports[0].status->audit_bytes = reports[1].status->audit_bytes = 8 * kGigabyte;
+  reports[2].status = MakeError(ECONNREFUSED);
+  EXPECT_EQ(SummarizeReports(reports, {}).single_copy_bytes, 16 * kGigabyte);
+}
+
 TEST(HealthTest, ARestartBetweenSamplesGivesNoRate) {
   auto earlier = MakeReports(1);
   earlier[0].status->counters.healed_bytes = kGigabyte;

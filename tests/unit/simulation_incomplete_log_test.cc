@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "rpc/call.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -32,6 +33,18 @@ class IncompleteLogTest : public ::testing::Test, public DirectedRun {
 
   Task<const RecordedOperation*> ReadFile() {
     return Record(client_, {.type = OperationType::kRead, .file_id = file_id_, .length = 3});
+  }
+
+  // Returns the number of segments in which it has flipped a bit of `content`.
+  size_t DamageBlob(size_t server_index, const std::string& content) {
+    size_t damaged_count = 0;
+    for (auto& [number, segment] : GetServer(server_index).disk.GetImage().segments) {
+      const size_t offset = segment.bytes.find(content.substr(0, 64));
+      if (offset == std::string::npos) continue;
+      segment.bytes[offset] ^= 1;
+      ++damaged_count;
+    }
+    return damaged_count;
   }
 
   FileId file_id_ = 0;
@@ -70,6 +83,40 @@ TEST_F(IncompleteLogTest, ServerWaitsForPeersThatCannotReachEachOtherWithoutATim
     cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
   };
   ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, KnownIssueSetResumesAfterAPowerCutBesidePartitionedPeers) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
+    cluster_.fabric.Block(client_.host, GetServer(2).host);
+    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    GetServer(0).Start();
+    co_await Sleep(1min);
+    ExpectBrokenPromise((co_await ReadFile())->bytes == "new", "server 0 does not vote");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
+TEST_F(IncompleteLogTest, KnownIssueDamagedUndecidedWriteDoesNotBlockAnAdmission) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "old"});
+    for (const size_t index : {1, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
+    const std::string content = "new" + std::string(2000, 'x');
+    const RecordedOperation* write =
+        co_await Record(client_, {.type = OperationType::kWrite, .file_id = file_id_, .bytes = content});
+    EXPECT_EQ(write->error_code, EIO);
+    client_.Restart(CrashType::kPowerLoss);
+    EXPECT_EQ(DamageBlob(0, content), 1);
+    for (const size_t index : {1, 2}) {
+      GetServer(index).Start();
+      co_await Sleep(1min);
+    }
+    ExpectBrokenPromise(co_await IsVoting(2), "server 2 does not vote");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
 }
 
 TEST_F(IncompleteLogTest, WaitEndsWhenTheHolderStartsWithAnEmptyDisk) {
@@ -117,14 +164,7 @@ TEST_F(IncompleteLogTest, StartingServerServesTheBlobThatThePeersBarrierNeeds) {
     GetServer(0).Crash(CrashType::kPowerLoss);
     GetServer(1).Crash(CrashType::kProcess);
     client_.Restart(CrashType::kPowerLoss);
-    size_t damaged_count = 0;
-    for (auto& [number, segment] : GetServer(1).disk.GetImage().segments) {
-      const size_t offset = segment.bytes.find(content.substr(0, 64));
-      if (offset == std::string::npos) continue;
-      segment.bytes[offset] ^= 1;
-      ++damaged_count;
-    }
-    EXPECT_EQ(damaged_count, 1);
+    EXPECT_EQ(DamageBlob(1, content), 1);
     for (const size_t index : {1, 2}) GetServer(index).Start();
     co_await Sleep(10s);
     GetServer(0).Start();
