@@ -22,3 +22,6 @@ Still open: beside `link`, one of two later runs of that script saw zeros in 4 o
 that was not confirmed. The same can happen after `chmod`, which passed both runs. These two cases of the test are marked as known issues.
 
 The plain case also showed 30 zeros once, under AddressSanitizer at a load average of 65 on 32 cores; the next run passed. Its cause was not traced, and it is marked as a known issue too.
+
+The kernel's source has a race that fits, and that no mount can close. `filemap_splice_read` takes its references to the pages, and only then reads `i_size`, with no page lock. A thread that is preempted in between
+splices the zeros of a page that has since been dropped, up to the raised size. The mount cannot see such a thread. That this caused the observed cases is not confirmed.

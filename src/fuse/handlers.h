@@ -14,5 +14,7 @@ void AddFileHandlers(fuse_lowlevel_ops& operations);
 void AddReadHandlers(fuse_lowlevel_ops& operations);
 void AddWriteHandlers(fuse_lowlevel_ops& operations);
 void AddDirectoryHandlers(fuse_lowlevel_ops& operations);
+// Must follow AddNameHandlers, whose lookup handler it wraps.
+void AddReloadHandlers(fuse_lowlevel_ops& operations);
 
 }  // namespace mendfs::fuse

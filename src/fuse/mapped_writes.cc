@@ -1,9 +1,11 @@
 #include "fuse/mapped_writes.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "client/detached_task.h"
+#include "client/inodes.h"
 #include "fuse/page_access.h"
 #include "fuse/page_hashes.h"
 #include "fuse/page_saves.h"
@@ -11,8 +13,34 @@
 namespace mendfs::fuse {
 namespace {
 
-bool Contains(ByteRange outer, ByteRange inner) {
-  return outer.begin <= inner.begin && inner.end <= outer.end;
+// The number of a file's locked ranges is limited, so further ranges of the mapping lock are joined.
+constexpr size_t kMaxMappingRangeCount = 64;
+constexpr Duration kConflictPollInterval = 100ms;
+
+// Returns the parts of `range` outside the exclusive ones of `locks`.
+std::vector<ByteRange> ListUncoveredRanges(ByteRange range, std::vector<RangeLock> locks) {
+  std::ranges::sort(locks, {}, [](const RangeLock& lock) { return lock.range.begin; });
+  std::vector<ByteRange> ranges;
+  for (const RangeLock& lock : locks) {
+    if (lock.mode != LockMode::kExclusive || range.begin >= range.end || !lock.range.Overlaps(range))
+      continue;
+    if (range.begin < lock.range.begin) ranges.push_back({range.begin, lock.range.begin});
+    range.begin = lock.range.end;
+  }
+  if (range.begin < range.end) ranges.push_back(range);
+  return ranges;
+}
+
+bool IsCovered(ByteRange range, std::vector<RangeLock> locks) {
+  return ListUncoveredRanges(range, std::move(locks)).empty();
+}
+
+// REQUIRES: `locks` is sorted, and not empty.
+ByteRange ExtendToNeighbor(ByteRange range, const std::vector<RangeLock>& locks) {
+  const auto next = std::ranges::upper_bound(locks, range.begin, {},
+                                             [](const RangeLock& lock) { return lock.range.begin; });
+  if (next == locks.begin()) return {range.begin, std::max(range.end, next->range.begin)};
+  return {std::prev(next)->range.begin, range.end};
 }
 
 // The locks that programs on this mount hold on the node's file.
@@ -30,6 +58,55 @@ LockCaller MakeMappingCaller(Adapter& adapter, NodeId node_id) {
   return {.file_id = adapter.nodes.GetFileId(node_id), .description_id = id, .owner_id = id};
 }
 
+std::vector<RangeLock> ListMappingLocks(Adapter& adapter, NodeId node_id) {
+  return adapter.session.file_locks.ListRanges(MakeMappingCaller(adapter, node_id), LockFamily::kMapping);
+}
+
+// False if all locks on the node were taken through read-only descriptors.
+bool HasLockOfWriter(Adapter& adapter, NodeId node_id, const WriterState& writers) {
+  const auto has_lock = [&](uint64_t handle) {
+    return !adapter.session.file_locks.MakeFence({adapter.nodes.GetFileId(node_id), handle}).grants.empty();
+  };
+  // A deferred release outlasts its handle.
+  return !ListProgramLocks(adapter, node_id).empty() &&
+         (writers.deferred_release_count > 0 || std::ranges::any_of(writers.handles, has_lock));
+}
+
+Task<Result<>> TryLockMapping(Adapter& adapter, NodeId node_id, ByteRange range) {
+  // EAGAIN makes the request evict the holders that have expired.
+  const auto refuse_wait = [range]() -> Result<> {
+    return MakeError(EAGAIN, "another mount holds a lock on the mapped bytes {} to {}", range.begin,
+                     range.end);
+  };
+  co_return co_await adapter.session.file_locks.SetLock(MakeMappingCaller(adapter, node_id),
+                                                        {LockFamily::kMapping, {LockMode::kExclusive, range}},
+                                                        refuse_wait);
+}
+
+// Waits until the conflicting holders are gone, or one of them has shown that it is not abandoned.
+Task<Result<>> LockMapping(Adapter& adapter, NodeId node_id, ByteRange range) {
+  const FileLockRequest request{LockFamily::kMapping, {LockMode::kExclusive, range}};
+  const Duration timeout = adapter.session.cluster.timing.file_lock_timeout;
+  const TimePoint start_time = adapter.scheduler.GetTime();
+  std::map<OperationId, uint32_t> renewal_counts;
+  while (!adapter.is_stopping && adapter.scheduler.GetTime() < start_time + 2 * timeout) {
+    const Result<> result = co_await TryLockMapping(adapter, node_id, range);
+    if (!HasErrorCode(result, EAGAIN)) co_return result;
+    CO_ASSIGN_OR_RETURN(const InodePointer inode,
+                        co_await ReadInode(adapter.session, adapter.nodes.GetFileId(node_id)));
+    for (const LockHolder& holder : inode->lock_holders) {
+      if (!FindLockConflict({holder}, {adapter.session.proposer.GetId()}, request)) continue;
+      // A holder gets a new id with each change of its locks.
+      const auto [seen, is_new] = renewal_counts.try_emplace(holder.id, holder.renewal_count);
+      if (is_new ? adapter.scheduler.GetTime() > start_time + timeout / 5
+                 : seen->second != holder.renewal_count)
+        co_return result;
+    }
+    co_await adapter.scheduler.Sleep(kConflictPollInterval);
+  }
+  co_return co_await TryLockMapping(adapter, node_id, range);
+}
+
 // Returns true if the node has bytes that may be saved only while the program's locks are held.
 bool NeedsProgramLocks(Adapter& adapter, NodeId node_id, const WriterState& writers) {
   if (ListProgramLocks(adapter, node_id).empty()) return false;
@@ -38,7 +115,7 @@ bool NeedsProgramLocks(Adapter& adapter, NodeId node_id, const WriterState& writ
   const auto& [last_index, last_page] = *writers.unsaved_pages.rbegin();
   const ByteRange hull{writers.unsaved_pages.begin()->first * GetPageBytes(),
                        last_index * GetPageBytes() + last_page.bytes.GetSize()};
-  return !writers.mapping_lock_range || !Contains(*writers.mapping_lock_range, hull);
+  return !IsCovered(hull, ListMappingLocks(adapter, node_id));
 }
 
 Task<> ReleaseAfterSave(Adapter& adapter, NodeId node_id, std::shared_ptr<WriterState> writers,
@@ -62,29 +139,25 @@ Task<> ReleaseAfterSave(Adapter& adapter, NodeId node_id, std::shared_ptr<Writer
 // A program that locks a file, and changes mapped bytes outside its exclusive locks, uses the mapping as
 // shared memory, as SQLite's WAL mode does. That works only among the processes of one mount.
 Task<Result<>> ExcludeOtherMounts(Adapter& adapter, NodeId node_id, WriterState& writers, ByteRange range) {
-  const std::vector<RangeLock> locks = ListProgramLocks(adapter, node_id);
-  const auto covers_range = [range](const RangeLock& lock) {
-    return lock.mode == LockMode::kExclusive && Contains(lock.range, range);
-  };
-  const ByteRange held = writers.mapping_lock_range.value_or(range);
-  if (locks.empty() || std::ranges::any_of(locks, covers_range)) co_return {};
-  if (writers.mapping_lock_range && Contains(held, range)) co_return {};
-  // One range, because the number of a file's locked ranges is limited.
-  const ByteRange hull{std::min(held.begin, range.begin), std::max(held.end, range.end)};
-  // EAGAIN makes the request evict the holders that have expired.
-  const auto refuse_wait = [range]() -> Result<> {
-    return MakeError(EAGAIN, "another mount holds a lock on the mapped bytes {} to {}", range.begin,
-                     range.end);
-  };
-  CO_RETURN_IF_ERROR(co_await adapter.session.file_locks.SetLock(
-      MakeMappingCaller(adapter, node_id), {LockFamily::kMapping, {LockMode::kExclusive, hull}},
-      refuse_wait));
-  // Several saves run at once.
-  const ByteRange latest = writers.mapping_lock_range.value_or(hull);
-  writers.mapping_lock_range = hull;
-  if (latest.Overlaps(hull))
-    writers.mapping_lock_range = {std::min(latest.begin, hull.begin), std::max(latest.end, hull.end)};
-  co_return {};
+  const std::vector<RangeLock> held = ListMappingLocks(adapter, node_id);
+  if (!HasLockOfWriter(adapter, node_id, writers) || IsCovered(range, ListProgramLocks(adapter, node_id)) ||
+      IsCovered(range, held))
+    co_return {};
+  if (held.size() >= kMaxMappingRangeCount) {
+    const Result<> result = co_await TryLockMapping(adapter, node_id, ExtendToNeighbor(range, held));
+    if (!HasErrorCode(result, EAGAIN)) co_return result;
+  }
+  co_return co_await LockMapping(adapter, node_id, range);
+}
+
+void RecordStores(Adapter& adapter, NodeId node_id, WriterState& writers, uint64_t offset,
+                  std::string_view old_bytes, std::string_view new_bytes) {
+  if (writers.has_unlocked_stores || ListMappingLocks(adapter, node_id).empty()) return;
+  for (const auto [begin, end] :
+       ListUncoveredRanges({offset, offset + new_bytes.size()}, ListProgramLocks(adapter, node_id))) {
+    writers.has_unlocked_stores |=
+        old_bytes.substr(begin - offset, end - begin) != new_bytes.substr(begin - offset, end - begin);
+  }
 }
 
 Task<Result<>> FlushPages(Adapter& adapter, NodeId node_id) {
@@ -95,10 +168,10 @@ Task<Result<>> FlushPages(Adapter& adapter, NodeId node_id) {
 }
 
 Task<Result<>> PrepareUnlock(Adapter& adapter, NodeId node_id, ByteRange range) {
-  // No other mount can take the released range while the mapping lock covers it.
+  // In shared memory an unlock publishes no bytes, and no other mount can take a range of the mapping lock.
   const std::shared_ptr<WriterState> writers = adapter.nodes.GetState(node_id).writers.lock();
   if (writers == nullptr || ListProgramLocks(adapter, node_id).empty()) co_return {};
-  if (writers->mapping_lock_range && Contains(*writers->mapping_lock_range, range)) co_return {};
+  if (writers->has_unlocked_stores && IsCovered(range, ListMappingLocks(adapter, node_id))) co_return {};
   co_return co_await FlushPages(adapter, node_id);
 }
 
@@ -140,7 +213,7 @@ Task<> FinishUnlock(Adapter& adapter, NodeId node_id) {
       co_return;
     }
     if (!ListProgramLocks(adapter, node_id).empty()) co_return;
-    writers->mapping_lock_range.reset();
+    writers->has_unlocked_stores = false;
   }
   co_await locks.CloseDescription(caller.file_id, caller.description_id);
 }

@@ -9,6 +9,9 @@ namespace mendfs::fuse {
 
 // Takes the mapping lock if a save of `range` needs it. Fails with EAGAIN if another mount's lock conflicts.
 Task<Result<>> ExcludeOtherMounts(Adapter& adapter, NodeId node_id, WriterState& writers, ByteRange range);
+// Must precede the save of `new_bytes` at `offset`. `old_bytes` are the stored ones, and are not shorter.
+void RecordStores(Adapter& adapter, NodeId node_id, WriterState& writers, uint64_t offset,
+                  std::string_view old_bytes, std::string_view new_bytes);
 
 // Makes the kernel write back the node's dirty pages, and waits for that.
 Task<Result<>> FlushPages(Adapter& adapter, NodeId node_id);

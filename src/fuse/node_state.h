@@ -72,7 +72,9 @@ struct WriterState {
   Result<> save_result;       // Of the latest attempt. Its pages stay unsaved after an error.
   Result<> writeback_result;  // The first failure that has discarded a page.
 
-  std::optional<ByteRange> mapping_lock_range;
+  std::vector<uint64_t> handles;  // Those that are open for writing.
+  // A save under the mapping lock has changed bytes outside the programs' exclusive locks.
+  bool has_unlocked_stores = false;
   size_t deferred_release_count = 0;
   bool has_deferred_unlock = false;  // The mapping lock awaits the end of the saves.
 };
@@ -108,6 +110,7 @@ struct NodeState {
   uint64_t truncation_count = 0;               // Those that have committed.
   size_t pending_raise_count = 0;
 
+  uint64_t created_parent_id = 0;  // The directory node of a CREATE, which records no location.
   size_t handle_count = 0;
   pid_t opener_thread_id = 0;      // Of the latest handle.
   std::list<AccessMode> accesses;  // See PageAccess.

@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kMaxVersionCount = 64;
 constexpr Duration kPollInterval = 1ms;
+constexpr Duration kReloadLookupTimeout = 1s;
 
 bool HasPages(const NodeState& node) { return !node.page_versions.empty() || node.page_read_count > 0; }
 
@@ -75,18 +76,40 @@ void RecordLatestSize(NodeState& node, uint64_t size) {
   if (std::exchange(node.latest_size, size) > size) node.larger_applied_time = node.latest_applied_time;
 }
 
+Task<> SendReloadLookup(Adapter& adapter, Notification notification, std::shared_ptr<Result<>> result) {
+  const NodeReference reference(adapter.nodes, notification.node_id);
+  notification.kind = Notification::Kind::kReloadByLookup;
+  *result = co_await adapter.notifier.Send(notification);
+  adapter.reloading_node_ids.erase(notification.node_id);
+  adapter.node_progress.NotifyAll();
+}
+
+// Fails with EPERM after a timeout, because the holder of the root directory's lock may wait for this update.
+Task<Result<>> ReloadByLookup(Adapter& adapter, Notification notification) {
+  const auto result = std::make_shared<Result<>>(MakeError(EPERM));
+  if (!adapter.reloading_node_ids.insert(notification.node_id).second) co_return *result;
+  adapter.SpawnTask(SendReloadLookup(adapter, notification, result));
+  const TimePoint deadline = adapter.scheduler.GetTime() + kReloadLookupTimeout;
+  while (adapter.reloading_node_ids.contains(notification.node_id) && adapter.scheduler.GetTime() < deadline)
+    co_await adapter.node_progress.Wait(deadline);
+  co_return *result;
+}
+
 // Returns false if the notification process cannot reach the node.
 Task<Result<bool>> ReloadAttributes(Request& request, NodeId node_id, uint64_t size) {
-  request.GetNode(node_id).reloaded_size = size;
-  const FileId file_id = request.GetFileId(node_id);
-  const Result<> result = co_await request.adapter.notifier.Send(
-      {.kind = Notification::Kind::kReloadAttributes,
-       .node_id = node_id,
-       .generation = GetGeneration(node_id, file_id),
-       .file_id = file_id,
-       .device_number = request.adapter.device_number,
-       .thread_ids = {static_cast<pid_t>(request.GetThreadId()), request.GetNode(node_id).opener_thread_id}});
-  request.GetNode(node_id).reloaded_size.reset();
+  Adapter& adapter = request.adapter;
+  adapter.nodes.GetState(node_id).reloaded_size = size;
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  const Notification notification{.kind = Notification::Kind::kReloadAttributes,
+                                  .node_id = node_id,
+                                  .generation = GetGeneration(node_id, file_id),
+                                  .file_id = file_id,
+                                  .device_number = adapter.device_number,
+                                  .thread_ids = {static_cast<pid_t>(request.GetThreadId()),
+                                                 adapter.nodes.GetState(node_id).opener_thread_id}};
+  Result<> result = co_await adapter.notifier.Send(notification);
+  if (HasErrorCode(result, EPERM)) result = co_await ReloadByLookup(adapter, notification);
+  adapter.nodes.GetState(node_id).reloaded_size.reset();
   if (!HasErrorCode(result, EPERM)) CO_RETURN_IF_ERROR(result);
   co_return result.has_value();
 }

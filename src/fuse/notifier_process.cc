@@ -82,6 +82,15 @@ bool ReloadByDescriptors(pid_t thread_id, const Notification& notification) {
   return is_reloaded;
 }
 
+// Two lookups, for the reason in ReloadAndClose.
+bool ReloadByLookup(const std::filesystem::path& mount_point, const Notification& notification) {
+  const auto look_up_node = [&] {
+    return FindFileId(mount_point / MakeReloadName(notification.node_id), notification.device_number) ==
+           notification.file_id;
+  };
+  return FindFileId(mount_point, notification.device_number) != 0 && look_up_node() && look_up_node();
+}
+
 // Returns an errno.
 int Perform(int device, const std::filesystem::path& mount_point, const Notification& notification) {
   const uint64_t node_id = notification.node_id;
@@ -98,6 +107,8 @@ int Perform(int device, const std::filesystem::path& mount_point, const Notifica
                         fuse_notify_store_out{.nodeid = node_id, .offset = notification.size - 1, .size = 1},
                         1);
       break;
+    case Notification::Kind::kReloadByLookup:
+      return ReloadByLookup(mount_point, notification) ? 0 : EPERM;
     case Notification::Kind::kReloadAttributes:
       const auto reload = [&](pid_t thread_id) { return ReloadByDescriptors(thread_id, notification); };
       if (!ReloadByHandle(mount_point, notification) && std::ranges::none_of(notification.thread_ids, reload))
@@ -117,6 +128,8 @@ void FailRequests(int device) {
 }
 
 }  // namespace
+
+std::string MakeReloadName(uint64_t node_id) { return fmt::format(".mendfs-reload-{}", node_id); }
 
 void RunNotifierProcess(int socket, int device, const std::filesystem::path& mount_point) {
   prctl(PR_SET_NAME, "mendfs-notify");

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 namespace mendfs::fuse {
 
@@ -19,13 +20,15 @@ struct Notification {
     // Makes the kernel ask for the attributes, because no notification lowers i_size. Without
     // CAP_DAC_READ_SEARCH, or if the mount has been moved, it needs a descriptor of one of `thread_ids`.
     kReloadAttributes,
+    // The same by lookups of MakeReloadName in the mount point. The first needs the root directory's lock.
+    kReloadByLookup,
   };
 
   Kind kind = Kind::kInvalidatePages;
   uint64_t node_id = 0;
   uint64_t size = 0;
   uint64_t offset = 0;
-  // For kReloadAttributes.
+  // For a reload.
   uint64_t generation = 0;
   uint64_t file_id = 0;
   dev_t device_number = 0;
@@ -38,6 +41,9 @@ struct NotificationResult {
   uint64_t id = 0;
   int64_t error_code = 0;
 };
+
+// Names `node_id` in the root directory, for the notification process only.
+std::string MakeReloadName(uint64_t node_id);
 
 // Performs each Notification from `socket`, and then sends its NotificationResult back.
 [[noreturn]] void RunNotifierProcess(int socket, int device, const std::filesystem::path& mount_point);

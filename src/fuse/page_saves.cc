@@ -21,6 +21,7 @@ namespace {
 // A merge of the file's edits makes each running save read its range again.
 constexpr size_t kMaxRunningSaveCount = 8;
 constexpr Duration kSaveRetryInterval = 200ms;
+constexpr Duration kFailedWriterTimeout = 1s;
 // The second half is only for files with few unsaved bytes, so that one large job cannot displace them.
 constexpr size_t kMaxUnsavedBytes = size_t{512} << 20U;
 constexpr size_t kMaxSmallFileBytes = size_t{1} << 20U;
@@ -116,6 +117,7 @@ Task<Result<>> SavePageRun(Adapter& adapter, NodeId node_id, WriterState& writer
   const auto merge_pages = [&](std::string_view stored_bytes) {
     Result<Buffer> bytes = MergePageRun(writers, run, stored_bytes);
     has_conflict = !bytes;
+    if (bytes) RecordStores(adapter, node_id, writers, offset, stored_bytes, bytes->GetView());
     return bytes;
   };
   if (result) {
@@ -248,8 +250,12 @@ Task<Result<>> WaitForPublishedPages(Adapter& adapter, NodeId node_id) {
                             adapter.nodes.GetState(node_id).directory_attributes != nullptr;
   for (const auto& [mapped_id, writers] : std::map(adapter.mapped_nodes)) {
     if (writers.expired()) continue;
-    // A file that has not been looked up since its creation may be anywhere.
-    const std::vector<FileId> ancestor_ids = adapter.nodes.ListAncestors(mapped_id);
+    std::vector<FileId> ancestor_ids = adapter.nodes.ListAncestors(mapped_id);
+    if (ancestor_ids.empty()) {
+      const NodeId parent_id = adapter.nodes.GetState(mapped_id).created_parent_id;
+      ancestor_ids = parent_id == kRootNodeId ? std::vector{kRootId} : adapter.nodes.ListAncestors(parent_id);
+    }
+    // A file without a known location may be anywhere.
     const bool may_be_below =
         is_directory && (ancestor_ids.empty() || absl::c_linear_search(ancestor_ids, file_id));
     if (!may_be_below && adapter.nodes.GetFileId(mapped_id) != file_id) continue;
@@ -257,6 +263,12 @@ Task<Result<>> WaitForPublishedPages(Adapter& adapter, NodeId node_id) {
     CO_RETURN_IF_ERROR(co_await WaitForSavedPages(adapter, mapped_id));
   }
   co_return {};
+}
+
+Task<> WaitForFailedWriters(Adapter& adapter, NodeId node_id) {
+  const TimePoint deadline = adapter.scheduler.GetTime() + kFailedWriterTimeout;
+  while (!GetWritebackResult(adapter.nodes.GetState(node_id)) && adapter.scheduler.GetTime() < deadline)
+    co_await adapter.scheduler.Sleep(kFailedWriterTimeout / 100);
 }
 
 Result<> GetWritebackResult(const NodeState& node) {

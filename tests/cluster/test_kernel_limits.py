@@ -10,14 +10,14 @@ import resource
 import signal
 import termios
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
 from kernel_support import (LIBC, MNT_FORCE, get_address, map_file, read_with_sendfile, start_mount,
                             submit_aio, submit_io_uring)
 from known_issues import check_promise, expect_failure
-from local_cluster import get_error_code, list_child_ids, run_until_exit
+from local_cluster import get_error_code, list_child_ids, run_command, run_until_exit
 from posix_support import KERNEL_VERSION, MIB, open_descriptor, requires_shared_mappings
 
 requires_cached_sendfile = pytest.mark.skipif(KERNEL_VERSION < (7, 3), reason="sendfile reads directly")
@@ -80,12 +80,16 @@ def test_call_sees_the_current_end_of_the_file(cluster, measure_tail):
         check_promise(measure_tail(descriptor, cluster.mounts[0]) == 5, "the call has used the old size")
 
 
-@expect_failure("no notification lowers the cached size, and the mount has no descriptor to reload it")
-def test_lock_lowers_the_size_on_a_mount_that_cannot_inspect_its_caller(cluster):
+@pytest.mark.parametrize("mount_point", ["reachable", pytest.param(
+    "covered", marks=expect_failure("no notification lowers the cached size, and no reload finds the node"))])
+def test_lock_lowers_the_size_on_a_mount_that_cannot_inspect_its_caller(cluster, mount_point):
     (cluster.mounts[1] / "file").write_bytes(b"x" * 100)
     prefix = ["setpriv", "--bounding-set=-dac_read_search,-sys_ptrace"]
     with start_mount(cluster, "restricted", prefix) as mount:
-        with open_descriptor(mount / "file", os.O_APPEND) as descriptor:
+        with open_descriptor(mount / "file", os.O_APPEND) as descriptor, ExitStack() as stack:
+            if mount_point == "covered":
+                run_command("mount", "-t", "tmpfs", "tmpfs", mount)
+                stack.callback(run_command, "umount", mount)
             os.truncate(cluster.mounts[1] / "file", 10)
             fcntl.flock(descriptor, fcntl.LOCK_EX)
             os.write(descriptor, b"y")

@@ -270,3 +270,23 @@ def test_store_after_the_last_close_is_saved_or_reported(cluster):
     unmap_file(mapping)
     time.sleep(1)
     check_promise(other_path.read_bytes() == b"AB", "the store has been lost without an error")
+
+
+@requires_shared_mappings
+def test_unsaved_page_of_a_created_file_fails_only_the_rename_of_its_directory(cluster):
+    def store_page():
+        descriptor = os.open(root / "job" / "file", os.O_CREAT | os.O_RDWR)
+        os.ftruncate(descriptor, 1)
+        yield "created"
+        map_file(descriptor, 1)[0] = b"x"
+        yield get_error_code(lambda: os.fsync(descriptor))
+
+    root = cluster.mounts[0]
+    for name in ("job", "other"):
+        (root / name).mkdir()
+    with start_steps(store_page()) as run_step:
+        run_step()
+        make_servers_full(cluster)
+        assert run_step() == errno.ENOSPC
+        (root / "other").rename(root / "renamed")
+        assert get_error_code(lambda: (root / "job").rename(root / "published")) == errno.ENOSPC

@@ -32,7 +32,11 @@ def measure_commit_count(mounts, name):
         connection.executescript("PRAGMA journal_mode=WAL; CREATE TABLE frames(content)")
     paths = [mounts[index % len(mounts)] / name for index in range(PROCESS_COUNT)]
     with ProcessPoolExecutor(PROCESS_COUNT) as executor:
-        return sum(executor.map(count_commits, paths))
+        commit_count = sum(executor.map(count_commits, paths))
+    with connect_to_database(mounts[0] / name) as connection:
+        assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        assert connection.execute("SELECT count(*) FROM frames").fetchall() == [(commit_count,)]
+    return commit_count
 
 
 @requires_shared_mappings
