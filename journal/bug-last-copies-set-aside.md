@@ -13,8 +13,8 @@ The simulated test passed, and the original script showed it. The deletion now n
 
 **Tests.** `LastCopiesAreTakenFromTheStoreThatWasSetAside`, `AnyFlippedBitOfTheSuperblockIsCorrected`, `test_flipped_bit_in_the_superblock_beside_a_dead_disk`.
 
-**What remains.** The *records* of a store with a damaged log or MANIFEST are not used, so beside a dead disk such damage stops the set (`test_flipped_bit_in_the_log_or_manifest_beside_a_dead_disk`). Not attempted.
-The parity sector could correct any one sector of the log.
+**What remains.** The *records* of a store with a damaged log or MANIFEST are not used, so beside a dead disk such damage stops the set (`test_zeroed_block_in_the_log_or_manifest_beside_a_dead_disk`). Not attempted.
+For one flipped bit, see bug-flipped-bit-stops-set.md.
 On a disk that is over half full, the ordinary repair fills the free space before the import starts. The import then waits for space, and the deletion of the old store for the import,
 so the files stay unreadable and the set refuses writes (`KnownIssueLastCopiesAreNotImportedOnceRepairHasFilledTheDisk`; found by an independent model-run test of this fix).
 

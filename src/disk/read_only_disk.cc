@@ -1,8 +1,11 @@
 #include "disk/read_only_disk.h"
 
+#include <algorithm>
+
 #include "disk/posix_disk.h"
 #include "disk/posix_volume.h"
 #include "disk/rocksdb_index.h"
+#include "storage/superblock.h"
 
 namespace mendfs {
 namespace {
@@ -11,13 +14,30 @@ tl::unexpected<Error> MakeReadOnlyError() {
   return MakeError(EROFS, "the directory is open only for reading");
 }
 
+// Recovery reads the blocks that it has repaired, so its overwrites are kept in memory.
+struct OverwrittenRange {
+  SegmentNumber segment = 0;
+  uint64_t offset = 0;
+  std::string bytes;
+};
+
 class DiscardingSegmentFile final : public SegmentFile {
  public:
+  DiscardingSegmentFile(SegmentNumber number, std::vector<OverwrittenRange>& overwrites)
+      : number_(number), overwrites_(overwrites) {}
+
   Result<> Write(uint64_t, std::string_view) override { return {}; }
-  Result<> Overwrite(uint64_t, std::string_view) override { return {}; }
+  Result<> Overwrite(uint64_t offset, std::string_view bytes) override {
+    overwrites_.push_back({number_, offset, std::string(bytes)});
+    return {};
+  }
   Result<> Sync() override { return {}; }
   bool CanSubmit(uint64_t, uint64_t) override { return false; }
   Task<Result<>> SubmitDurableWrite(uint64_t, Buffer) override { co_return {}; }
+
+ private:
+  SegmentNumber number_;
+  std::vector<OverwrittenRange>& overwrites_;
 };
 
 class ReadOnlyVolume final : public Volume {
@@ -34,21 +54,29 @@ class ReadOnlyVolume final : public Volume {
   Result<std::vector<SegmentNumber>> ListSegments() override { return volume_->ListSegments(); }
   Result<size_t> ReadSegment(SegmentNumber number, uint64_t offset, std::span<char> output,
                              CacheMode mode) override {
-    return volume_->ReadSegment(number, offset, output, mode);
+    ASSIGN_OR_RETURN(const size_t size, volume_->ReadSegment(number, offset, output, mode));
+    for (const OverwrittenRange& range : overwrites_) {
+      const uint64_t begin = std::max(offset, range.offset);
+      const uint64_t end = std::min(offset + size, range.offset + range.bytes.size());
+      if (range.segment == number && begin < end)
+        range.bytes.copy(&output[begin - offset], end - begin, begin - range.offset);
+    }
+    return size;
   }
   Result<DiskSpace> GetSpace() override { return volume_->GetSpace(); }
 
   Result<Index*> OpenIndex(bool is_new, uint64_t cache_bytes) override {
     if (is_new) return MakeError(ENOENT, "the directory holds no replica");
-    ASSIGN_OR_RETURN(index_, OpenReadOnlyRocksDbIndex(index_directory_, cache_bytes));
+    ASSIGN_OR_RETURN(index_,
+                     OpenReadOnlyRocksDbIndex(index_directory_, cache_bytes, HasCurrentDiskFormat(*this)));
     return index_.get();
   }
   Result<> OpenWatermark(const std::function<std::string(FileIdentity)>&) override { return {}; }
   bool IsWatermarkCached() override { return true; }
   bool UpdateWatermark(std::string_view) override { return true; }
   Result<> DeleteWatermark() override { return {}; }
-  Result<std::shared_ptr<SegmentFile>> OpenSegment(SegmentNumber, uint64_t) override {
-    return std::make_shared<DiscardingSegmentFile>();
+  Result<std::shared_ptr<SegmentFile>> OpenSegment(SegmentNumber number, uint64_t) override {
+    return std::make_shared<DiscardingSegmentFile>(number, overwrites_);
   }
   Result<uint64_t> AllocateSegment(SegmentNumber, uint64_t size, bool) override { return size; }
   Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>&) override { return {}; }
@@ -62,6 +90,7 @@ class ReadOnlyVolume final : public Volume {
  private:
   std::filesystem::path index_directory_;
   std::unique_ptr<Index> index_;
+  std::vector<OverwrittenRange> overwrites_;  // Constant after recovery.
   std::unique_ptr<Volume> volume_;  // Its destruction waits for the jobs, which use the members above.
 };
 

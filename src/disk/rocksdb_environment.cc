@@ -3,6 +3,8 @@
 #include <rocksdb/file_system.h>
 #include <unistd.h>
 
+#include "disk/rocksdb_manifest.h"
+
 namespace mendfs {
 namespace {
 
@@ -19,12 +21,47 @@ int ParseErrorCode(std::string_view message) {
   return found_code;
 }
 
+class MemoryFile final : public rocksdb::FSSequentialFile {
+ public:
+  explicit MemoryFile(std::string bytes) : bytes_(std::move(bytes)) {}
+
+  rocksdb::IOStatus Read(size_t size, const rocksdb::IOOptions&, rocksdb::Slice* result, char* scratch,
+                         rocksdb::IODebugContext*) override {
+    *result = {scratch, bytes_.copy(scratch, size, offset_)};
+    return Skip(size);
+  }
+
+  rocksdb::IOStatus Skip(uint64_t size) override {
+    offset_ += std::min(size, bytes_.size() - offset_);
+    return rocksdb::IOStatus::OK();
+  }
+
+ private:
+  std::string bytes_;
+  size_t offset_ = 0;
+};
+
 class IndexFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  explicit IndexFileSystem(std::filesystem::path commit_path)
-      : FileSystemWrapper(rocksdb::FileSystem::Default()), commit_path_(std::move(commit_path)) {}
+  IndexFileSystem(std::filesystem::path commit_path, bool may_truncate_manifest)
+      : FileSystemWrapper(rocksdb::FileSystem::Default()),
+        commit_path_(std::move(commit_path)),
+        may_truncate_manifest_(may_truncate_manifest) {}
 
   const char* Name() const override { return "IndexFileSystem"; }
+
+  // The repair stays in memory. RocksDB never appends to a MANIFEST that it has read, but writes a new one.
+  rocksdb::IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& options,
+                                      std::unique_ptr<rocksdb::FSSequentialFile>* file,
+                                      rocksdb::IODebugContext* context) override {
+    if (!std::filesystem::path(path).filename().native().starts_with("MANIFEST-"))
+      return target()->NewSequentialFile(path, options, file, context);
+    std::string bytes;
+    rocksdb::IOStatus status = rocksdb::ReadFileToString(target(), path, &bytes);
+    if (status.ok())
+      *file = std::make_unique<MemoryFile>(RepairManifest(std::move(bytes), may_truncate_manifest_));
+    return status;
+  }
 
   // RocksDB's own version also reports EACCES as a missing file.
   rocksdb::IOStatus FileExists(const std::string& path, const rocksdb::IOOptions&,
@@ -46,6 +83,7 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
 
  private:
   std::filesystem::path commit_path_;
+  bool may_truncate_manifest_;
 };
 
 }  // namespace
@@ -61,8 +99,9 @@ Result<> ConvertStatus(const rocksdb::Status& status) {
   return MakeError(code == 0 ? EIO : code, "the index failed: {}", status.ToString());
 }
 
-std::unique_ptr<rocksdb::Env> MakeRocksDbEnvironment(const std::filesystem::path& commit_path) {
-  return rocksdb::NewCompositeEnv(std::make_shared<IndexFileSystem>(commit_path));
+std::unique_ptr<rocksdb::Env> MakeRocksDbEnvironment(const std::filesystem::path& commit_path,
+                                                     bool may_truncate_manifest) {
+  return rocksdb::NewCompositeEnv(std::make_shared<IndexFileSystem>(commit_path, may_truncate_manifest));
 }
 
 }  // namespace mendfs

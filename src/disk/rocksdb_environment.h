@@ -15,6 +15,7 @@ namespace mendfs {
 Result<> ConvertStatus(const rocksdb::Status& status);
 
 // `commit_path` is the table file that the index ingests. The caller deletes it before it opens the database.
-std::unique_ptr<rocksdb::Env> MakeRocksDbEnvironment(const std::filesystem::path& commit_path);
+std::unique_ptr<rocksdb::Env> MakeRocksDbEnvironment(const std::filesystem::path& commit_path,
+                                                     bool may_truncate_manifest);
 
 }  // namespace mendfs

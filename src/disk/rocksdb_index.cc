@@ -17,7 +17,6 @@
 #include "disk/file.h"
 #include "disk/key_filter.h"
 #include "disk/rocksdb_environment.h"
-#include "disk/rocksdb_manifest.h"
 
 namespace mendfs {
 namespace {
@@ -146,13 +145,10 @@ class RocksDbIndex final : public Index {
   Result<> Open(bool is_new, uint64_t cache_bytes, bool may_truncate_manifest) {
     if (may_write_) RETURN_IF_ERROR(DeleteTemporaryFiles(directory_));
     file_options_ = MakeOptions(cache_bytes);
+    environment_ = MakeRocksDbEnvironment(directory_ / kCommitFileName, may_truncate_manifest);
     file_options_.env = environment_.get();
     const OpenMode write_mode = is_new ? OpenMode::kCreate : OpenMode::kReadWrite;
     Result<> result = OpenDatabase(may_write_ ? write_mode : OpenMode::kReadOnly);
-    if (may_truncate_manifest && HasErrorCode(result, EUCLEAN)) {
-      ASSIGN_OR_RETURN(const bool was_torn, TruncateTornManifest(directory_));
-      if (was_torn) result = OpenDatabase(OpenMode::kReadWrite);
-    }
     if (!is_new && HasErrorCode(result, ENOSPC)) result = OpenDatabase(OpenMode::kReadOnly);
     RETURN_IF_ERROR(result);
     uint64_t key_count = 0;
@@ -340,7 +336,7 @@ class RocksDbIndex final : public Index {
 
   std::filesystem::path directory_;
   bool may_write_;
-  std::unique_ptr<rocksdb::Env> environment_ = MakeRocksDbEnvironment(directory_ / kCommitFileName);
+  std::unique_ptr<rocksdb::Env> environment_;
   rocksdb::Options file_options_;
   const rocksdb::ReadOptions read_options_ = MakeReadOptions();
   const rocksdb::ReadOptions cache_read_options_ = MakeCacheReadOptions();
@@ -364,9 +360,9 @@ Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& dir
 }
 
 Result<std::unique_ptr<Index>> OpenReadOnlyRocksDbIndex(const std::filesystem::path& directory,
-                                                        uint64_t cache_bytes) {
+                                                        uint64_t cache_bytes, bool may_truncate_manifest) {
   auto index = std::make_unique<RocksDbIndex>(directory, /*may_write=*/false);
-  RETURN_IF_ERROR(index->Open(/*is_new=*/false, cache_bytes, /*may_truncate_manifest=*/false));
+  RETURN_IF_ERROR(index->Open(/*is_new=*/false, cache_bytes, may_truncate_manifest));
   return index;
 }
 

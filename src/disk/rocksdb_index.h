@@ -15,6 +15,6 @@ Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& dir
                                                 uint64_t cache_bytes, bool may_truncate_manifest = false);
 // Changes no file. Commit fails with ENOSPC, after which an index stays readable.
 Result<std::unique_ptr<Index>> OpenReadOnlyRocksDbIndex(const std::filesystem::path& directory,
-                                                        uint64_t cache_bytes);
+                                                        uint64_t cache_bytes, bool may_truncate_manifest);
 
 }  // namespace mendfs

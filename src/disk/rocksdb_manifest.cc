@@ -1,8 +1,11 @@
 #include "disk/rocksdb_manifest.h"
 
-#include <fcntl.h>
+#include <spdlog/spdlog.h>
 
-#include "disk/file.h"
+#include <bit>
+#include <boost/crc.hpp>
+#include <span>
+
 #include "storage/log_format.h"
 
 namespace mendfs {
@@ -12,6 +15,22 @@ namespace {
 constexpr size_t kRecordHeaderBytes = 7;
 constexpr size_t kLengthOffset = 4;
 constexpr size_t kManifestBlockBytes = size_t{32} << 10U;
+constexpr size_t kTypeOffset = 6;
+constexpr uint32_t kCrcPolynomial = 0x1edc6f41;
+constexpr uint32_t kReflectedCrcPolynomial = 0x82f63b78;
+// RocksDB stores a CRC rotated to the right, plus a constant.
+constexpr int kCrcMaskRotation = 15;
+constexpr uint32_t kCrcMaskDelta = 0xa282ead8;
+
+size_t GetRecordSize(std::string_view bytes) {
+  return kRecordHeaderBytes + FromBytes<uint16_t>(bytes.substr(kLengthOffset));
+}
+
+size_t GetNextRecordOffset(std::string_view manifest, size_t offset) {
+  offset += GetRecordSize(manifest.substr(offset));
+  const size_t padding_bytes = kManifestBlockBytes - offset % kManifestBlockBytes;
+  return padding_bytes < kRecordHeaderBytes ? offset + padding_bytes : offset;
+}
 
 // Returns the size of `manifest` if no sector is unwritten.
 size_t FindUnwrittenBytes(std::string_view manifest) {
@@ -24,34 +43,57 @@ size_t FindUnwrittenBytes(std::string_view manifest) {
   // The first sector of an append keeps the records before it.
   for (size_t offset = 0; offset + kRecordHeaderBytes <= end;) {
     if (is_unwritten(offset)) return offset;
-    offset += kRecordHeaderBytes + FromBytes<uint16_t>(manifest.substr(offset + kLengthOffset));
-    const size_t padding_bytes = kManifestBlockBytes - offset % kManifestBlockBytes;
-    if (padding_bytes < kRecordHeaderBytes) offset += padding_bytes;
+    offset = GetNextRecordOffset(manifest, offset);
   }
   return end;
 }
 
-Result<std::string> ReadWholeFile(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
-  ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
-  std::string bytes(size, '\0');
-  RETURN_IF_ERROR(file.Read(0, bytes));
-  return bytes;
+// The XOR of the stored and the computed CRC-32C of the first record. Returns nothing if it exceeds `bytes`.
+std::optional<uint32_t> ComputeSyndrome(std::string_view bytes) {
+  const size_t size = GetRecordSize(bytes);
+  if (size > bytes.size()) return std::nullopt;
+  boost::crc_optimal<32, kCrcPolynomial, UINT32_MAX, UINT32_MAX, true, true> crc;
+  crc.process_bytes(&bytes[kTypeOffset], size - kTypeOffset);
+  return crc.checksum() ^ std::rotl(FromBytes<uint32_t>(bytes) - kCrcMaskDelta, kCrcMaskRotation);
+}
+
+// Returns whether the first record of `bytes` is valid after the change of at most one bit.
+bool CorrectRecord(std::span<char> bytes) {
+  const std::string_view view(bytes.data(), bytes.size());
+  const auto flip_bit = [&](size_t index) { bytes[index / 8] ^= static_cast<char>(1U << (index % 8)); };
+  const auto try_bit = [&](size_t index) {
+    flip_bit(index);
+    if (ComputeSyndrome(view) == 0U) {
+      spdlog::warn("a record of the MANIFEST has a flipped bit, which its checksum corrects");
+      return true;
+    }
+    flip_bit(index);
+    return false;
+  };
+  const std::optional<uint32_t> syndrome = ComputeSyndrome(view);
+  if (syndrome == 0U) return true;
+  for (size_t index = 0; index < 8 * kTypeOffset; ++index) {
+    if (try_bit(index)) return true;
+  }
+  // A CRC is linear, so the syndrome of a bit depends only on its distance from the end of the record.
+  uint32_t bit_syndrome = 1;
+  for (size_t end = 8 * GetRecordSize(view); end > 8 * kTypeOffset; --end) {
+    bit_syndrome = (bit_syndrome >> 1U) ^ ((bit_syndrome & 1U) * kReflectedCrcPolynomial);
+    if (bit_syndrome == syndrome) return try_bit(end - 1);
+  }
+  return false;
 }
 
 }  // namespace
 
-Result<bool> TruncateTornManifest(const std::filesystem::path& directory) {
-  const std::string current = ReadWholeFile(directory / "CURRENT").value_or("");
-  const std::string name = current.substr(0, current.find('\n'));
-  if (!name.starts_with("MANIFEST-") || name.find('/') != std::string::npos) return false;
-  const std::string manifest = ReadWholeFile(directory / name).value_or("");
-  const size_t size = FindUnwrittenBytes(manifest);
-  if (size == manifest.size()) return false;
-  std::error_code error;
-  std::filesystem::resize_file(directory / name, size, error);
-  RETURN_IF_ERROR(MakeFileResult("truncate", directory / name, error));
-  return true;
+std::string RepairManifest(std::string manifest, bool may_truncate) {
+  for (size_t offset = 0; offset + kRecordHeaderBytes <= manifest.size();
+       offset = GetNextRecordOffset(manifest, offset)) {
+    if (CorrectRecord(std::span(manifest).subspan(offset))) continue;
+    if (may_truncate) manifest.resize(std::max(offset, FindUnwrittenBytes(manifest)));
+    break;
+  }
+  return manifest;
 }
 
 }  // namespace mendfs

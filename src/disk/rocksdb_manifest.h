@@ -1,16 +1,15 @@
-// The end of RocksDB's MANIFEST after a power cut.
+// The repair of RocksDB's MANIFEST after a power cut or a flipped bit.
 #pragma once
 
-#include <filesystem>
-
-#include "base/result.h"
+#include <string>
 
 namespace mendfs {
 
+// Corrects one flipped bit in each record of `manifest`.
+//
 // A file system can make the size of an unsynced append durable without all of its sectors, which then read
-// as zeros. RocksDB accepts only a short last record, so this truncates the MANIFEST in `directory` at the
-// first such sector. Returns whether there was one. The replay of the log detects a checkpoint that it cannot
-// repeat.
-Result<bool> TruncateTornManifest(const std::filesystem::path& directory);
+// as zeros. RocksDB accepts only a short last record, so with `may_truncate` a damaged MANIFEST ends at the
+// first such sector. The replay of the log detects a checkpoint that it cannot repeat.
+std::string RepairManifest(std::string manifest, bool may_truncate);
 
 }  // namespace mendfs

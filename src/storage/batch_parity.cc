@@ -22,6 +22,7 @@ struct BatchAddress {
 struct DamagedRange {
   uint64_t offset = 0;
   uint64_t size = 0;
+  bool is_blob = false;
 };
 
 // Without its first sector, the XOR of a whole batch is that sector. Returns nothing if no size fits.
@@ -34,7 +35,7 @@ Result<std::optional<BatchHeader>> FindHeader(SegmentReader& reader, const Batch
     if (block.size() < kBlockBytes) break;
     if (const auto header = address.ParseHeader(block)) return header;
     zero_block_count = IsAllZeros(block) ? zero_block_count + 1 : 0;
-    AddToParity(block, parity);
+    AddToParity(block.substr(size == kBlockBytes ? kSectorBytes : 0), parity);
     const auto header = address.ParseHeader({parity.data(), parity.size()});
     if (header && header->GetBatchSize() == size) return header;
   }
@@ -59,17 +60,31 @@ std::optional<DamagedRange> FindDamage(std::string_view batch, const BatchAddres
     for (uint64_t begin = 0; begin < stored.size(); begin += kStoredChunkBytes) {
       const std::string_view chunk = stored.substr(begin, kStoredChunkBytes);
       if (!DecodeBlobChunks(key, begin / kStoredChunkBytes, chunk, nullptr))
-        return DamagedRange{offset + begin, chunk.size()};
+        return DamagedRange{offset + begin, chunk.size(), true};
     }
+  }
+  return std::nullopt;
+}
+
+// Returns nothing unless one flipped bit makes the header at the start of `block` valid.
+std::optional<RestoredBlock> CorrectHeaderBit(std::string block, const BatchAddress& address) {
+  if (block.size() < kBlockBytes) return std::nullopt;
+  for (size_t bit_index = 0; bit_index < 8 * sizeof(BatchHeader); ++bit_index) {
+    const auto mask = static_cast<char>(1U << (bit_index % 8));
+    block[bit_index / 8] ^= mask;
+    if (address.ParseHeader(block)) return RestoredBlock{address.offset, std::move(block)};
+    block[bit_index / 8] ^= mask;
   }
   return std::nullopt;
 }
 
 }  // namespace
 
-Result<std::optional<RestoredBlock>> RestoreZeroedSector(SegmentReader& reader, uint64_t store_id,
-                                                         uint64_t offset) {
+Result<std::optional<RestoredBlock>> RestoreDamagedSector(SegmentReader& reader, uint64_t store_id,
+                                                          uint64_t offset) {
   const BatchAddress address{store_id, reader.GetNumber(), offset};
+  ASSIGN_OR_RETURN(const std::string_view first_block, reader.ReadBytes(offset, kBlockBytes));
+  if (auto block = CorrectHeaderBit(std::string(first_block), address)) return block;
   ASSIGN_OR_RETURN(const std::optional<BatchHeader> header, FindHeader(reader, address));
   if (!header || header->has_parity == 0) return std::nullopt;
   ASSIGN_OR_RETURN(const std::string_view stored, reader.ReadBytes(offset, header->GetBatchSize()));
@@ -82,13 +97,16 @@ Result<std::optional<RestoredBlock>> RestoreZeroedSector(SegmentReader& reader, 
   // Some of the zeros may be content.
   for (uint64_t begin = damage->offset - damage->offset % kSectorBytes; begin < damage->offset + damage->size;
        begin += kSectorBytes) {
-    if (!IsAllZeros(stored.substr(begin, kSectorBytes))) continue;
-    std::ranges::copy(missing, &batch[begin]);
+    const bool is_zeroed = IsAllZeros(stored.substr(begin, kSectorBytes));
+    if (damage->is_blob && !is_zeroed) continue;
+    Sector sector = missing;
+    AddToParity(stored.substr(begin, kSectorBytes), sector);
+    std::ranges::copy(sector, &batch[begin]);
     if (!FindDamage(batch, address)) {
       return RestoredBlock{offset + RoundDownToBlock(begin),
-                           batch.substr(RoundDownToBlock(begin), kBlockBytes)};
+                           batch.substr(RoundDownToBlock(begin), kBlockBytes), is_zeroed};
     }
-    std::fill_n(&batch[begin], kSectorBytes, '\0');
+    stored.copy(&batch[begin], kSectorBytes, begin);
   }
   return std::nullopt;
 }

@@ -11,10 +11,12 @@ namespace mendfs {
 struct RestoredBlock {
   uint64_t offset = 0;  // In the segment.
   std::string bytes;
+  bool was_zeroed = false;
 };
 
-// Blocks. Returns the block to write if the batch at `offset` is intact apart from one sector of zeros.
-Result<std::optional<RestoredBlock>> RestoreZeroedSector(SegmentReader& reader, uint64_t store_id,
-                                                         uint64_t offset);
+// Blocks. Returns the block to write if the batch at `offset` is intact apart from one sector of zeros, or
+// one wrong sector of its header or records. Without parity, it corrects one flipped bit of the header.
+Result<std::optional<RestoredBlock>> RestoreDamagedSector(SegmentReader& reader, uint64_t store_id,
+                                                          uint64_t offset);
 
 }  // namespace mendfs

@@ -189,11 +189,10 @@ class LogReplayer {
 
   // Above the watermark, a batch with one sector of zeros may be torn, or acknowledged and then damaged.
   Result<> RestoreBatch(const LogCursor& cursor) {
-    if (cursor.position <= store_.watermark.GetPosition()) return {};
     ASSIGN_OR_RETURN(
         const std::optional<RestoredBlock> block,
-        RestoreZeroedSector(GetReader(cursor.segment), store_.superblock.store_id, cursor.offset));
-    if (!block) return {};
+        RestoreDamagedSector(GetReader(cursor.segment), store_.superblock.store_id, cursor.offset));
+    if (!block || (block->was_zeroed && cursor.position <= store_.watermark.GetPosition())) return {};
     CountBranch("recovery restores a sector from its parity");
     has_restored_sector_ = true;
     reader_.reset();

@@ -151,13 +151,19 @@ def test_server_survives_a_watermark_that_it_cannot_write(start_cluster):
     assert find_damaged_frames(cluster.mounts[0], names) == []
 
 
-def test_flipped_bit_in_the_superblock_beside_a_dead_disk(start_cluster):
-    cluster = start_cluster(mount_count=1)
+def publish_frames_with_one_copy(cluster):
+    """Stops all servers. Only server 0 has the frames."""
     cluster.terminate_server(2)
     names = publish_frames(cluster.mounts[0], "frame", 10)
     cluster.control_server("kill", 1)
     cluster.control_server("wipe", 1)
     cluster.terminate_server(0)
+    return names
+
+
+def test_flipped_bit_in_the_superblock_beside_a_dead_disk(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
     flip_bit(get_store_path(cluster, 0, "superblock"), 17)
     cluster.control_server("start", 0, 1, 2)
     cluster.wait_for_heal(60)
@@ -179,7 +185,6 @@ def test_manifest_with_an_unwritten_tail_keeps_the_store(start_cluster):
     assert find_damaged_frames(cluster.mounts[0], names) == []
 
 
-@expect_failure("the read-only pass of server recover does not truncate a torn MANIFEST")
 def test_recover_accepts_a_manifest_with_an_unwritten_tail(start_cluster):
     cluster = start_cluster(mount_count=0)
     run_on_cluster(cluster, "put", cluster.config, "/file")
@@ -187,29 +192,49 @@ def test_recover_accepts_a_manifest_with_an_unwritten_tail(start_cluster):
     cluster.control_server("kill", 0, 1, 2)
     cluster.control_server("wipe", 1, 2)
     append_torn_manifest_record(cluster, 0)
-    recover_arguments = ["server", "recover", "--index", 0, "--accept-data-loss"]
-    result = run_on_cluster(cluster, *recover_arguments, check=False)
-    if result.returncode != 0:
-        assert "Corruption" in result.stderr, result
-        # `server adopt` opens the index for writing, which truncates the MANIFEST.
-        run_on_cluster(cluster, "server", "adopt", "--index", 0)
-        run_on_cluster(cluster, *recover_arguments)
+    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
     cluster.control_server("start", 0, 1, 2)
     cluster.wait_for_heal()
-    check_promise(result.returncode == 0, result.stderr)
+
+
+def test_recover_restores_a_zeroed_log_sector(start_cluster, work_directory):
+    cluster = start_cluster(mount_count=0)
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 0, 1, 2)
+    cluster.control_server("wipe", 1, 2)
+    write_zeros(get_store_path(cluster, 0, "watermark"), 0, 32)  # A power cut leaves only a lower bound.
+    segment = get_store_path(cluster, 0, "segments/*")
+    write_zeros(segment, segment.read_bytes().index(cluster.config.read_bytes()) // 512 * 512, 512)
+    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+    cluster.control_server("start", 0, 1, 2)
+    cluster.wait_for_heal()
+    run_on_cluster(cluster, "get", "/file", work_directory / "copy")
+    assert (work_directory / "copy").read_bytes() == cluster.config.read_bytes()
+
+
+@pytest.mark.parametrize("pattern, offset", [
+    ("index/MANIFEST-*", 1), ("index/MANIFEST-*", 5), ("index/MANIFEST-*", 17), ("index/MANIFEST-*", 50),
+    ("segments/*", 17), ("segments/*", None)])
+def test_flipped_bit_in_the_log_or_manifest_beside_a_dead_disk(start_cluster, pattern, offset):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    path = get_store_path(cluster, 0, pattern)
+    flip_bit(path, offset or path.read_bytes().rindex(b"replica"))
+    cluster.control_server("start", 0, 1, 2)
+    wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
+    assert "is unusable" not in read_server_log(cluster, 0)
+    cluster.wait_for_heal(60)
+    assert find_damaged_frames(cluster.mounts[0], names) == []
 
 
 @expect_failure("an unusable store stops its set while the other current member is lost")
 @pytest.mark.unrecoverable
 @pytest.mark.parametrize("pattern", ["index/MANIFEST-*", "segments/*"])
-def test_flipped_bit_in_the_log_or_manifest_beside_a_dead_disk(start_cluster, pattern):
+def test_zeroed_block_in_the_log_or_manifest_beside_a_dead_disk(start_cluster, pattern):
     cluster = start_cluster(mount_count=1)
-    cluster.terminate_server(2)
-    publish_frames(cluster.mounts[0], "frame", 10)
-    cluster.control_server("kill", 1)
-    cluster.control_server("wipe", 1)
-    cluster.terminate_server(0)
-    flip_bit(get_store_path(cluster, 0, pattern), 17)
+    publish_frames_with_one_copy(cluster)
+    write_zeros(get_store_path(cluster, 0, pattern), 0, 4096)
     cluster.control_server("start", 0, 1, 2)
     wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
     check_promise(get_status(cluster)["servers"][0]["state"] == "voting", read_server_log(cluster, 0))

@@ -16,10 +16,18 @@ class StorageFaultTest : public ::testing::Test, public SimulatedStore {
 
   void SetUp() override { ASSERT_EQ(Reopen(), 0); }
 
-  // Returns the number of blobs that fit, with the `blob_count` of an earlier call.
-  int FillDisk(int blob_count = 0) {
+  // Flips two bits in each of `sector_count` consecutive sectors, `offset` bytes into the block of "marker".
+  void CorruptSectors(size_t offset, size_t sector_count) {
+    std::string& bytes = disk.GetImage().segments[0].bytes;
+    offset += RoundDownToBlock(bytes.find("marker"));
+    for (size_t index = 0; index < sector_count; ++index) bytes[offset + index * kSectorBytes] ^= 3;
+  }
+
+  // Returns the number of blobs that fit.
+  int FillDisk(size_t blob_bytes = 8000) {
+    int blob_count = 0;
     for (; store->GetSpaceLevel() == SpaceLevel::kAvailable; ++blob_count) {
-      PutDurableBlob(std::to_string(blob_count), MakeBytes(blob_count, 8000));
+      PutDurableBlob(std::to_string(blob_count), MakeBytes(blob_count, blob_bytes));
     }
     return blob_count;
   }
@@ -60,7 +68,7 @@ TEST_F(StorageFaultTest, DeletedSegmentIsFoundBetweenScrubPasses) {
 TEST_F(StorageFaultTest, RotInSealedLastBatchIsCorruption) {
   store->Insert(Table::kRecords, "key", "marker");
   Sleep(200ms);
-  CorruptPattern("marker");
+  CorruptSectors(sizeof(BatchHeader), 2);
   EXPECT_EQ(Reopen(), EUCLEAN);
 }
 
@@ -69,7 +77,7 @@ TEST_F(StorageFaultTest, RotInRecordsOfUnsealedLastBatchIsCorruption) {
   store->Insert(Table::kRecords, "key", "marker" + std::string(kSectorBytes, '\0'));
   Sync();
   CutPower();
-  CorruptPattern("marker");
+  CorruptSectors(sizeof(BatchHeader), 2);
   EXPECT_EQ(Reopen(), EUCLEAN);
   options.discards_corrupt_tail = true;
   ASSERT_EQ(Reopen(), 0);
@@ -79,9 +87,23 @@ TEST_F(StorageFaultTest, RotInRecordsOfUnsealedLastBatchIsCorruption) {
 TEST_F(StorageFaultTest, RotInHeaderOfUnsealedLastBatchIsCorruption) {
   PutDurableBlob("blob", "marker");
   CutPower();
-  std::string& bytes = disk.GetImage().segments[0].bytes;
-  bytes[RoundDownToBlock(bytes.find("marker"))] ^= 1;
+  CorruptSectors(0, 2);
   EXPECT_EQ(Reopen(), EUCLEAN);
+}
+
+TEST_F(StorageFaultTest, RotInOneSectorOfHeaderOrRecordsIsCorrected) {
+  store->Insert(Table::kRecords, "key", "marker" + std::string(2 * kBlockBytes, 'r'));
+  Sleep(200ms);
+  const StoreModel expected = ReadContent();
+  store.reset();
+  const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
+  for (size_t offset = 0; offset < 2 * kBlockBytes; offset += 100) {
+    disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+    CorruptSectors(offset, 1);
+    ASSERT_EQ(Reopen(), 0) << offset;
+    EXPECT_TRUE(ReadContent() == expected) << offset;
+    store.reset();
+  }
 }
 
 TEST_F(StorageFaultTest, RotInBlobOfUnsealedLastBatchLosesOnlyThatBlob) {
@@ -285,10 +307,7 @@ TEST_F(StorageFaultTest, FailedSyncIsNeverAcknowledged) {
 TEST_F(StorageFaultTest, SpaceReturnsOnFullDisk) {
   disk.SetCapacity(4U << 20U);
   Sleep(2s);
-  int blob_count = FillDisk();
-  EXPECT_GE(blob_count, 290) << "a batch of 8,000 bytes takes three blocks with its parity";
-  Sleep(2s);  // Compaction reclaims the parity and the padding of the batches.
-  blob_count = FillDisk(blob_count);
+  const int blob_count = FillDisk(8000 - kSectorBytes);  // Two blocks with the parity sector.
   EXPECT_GT(blob_count, 350);
   for (int index = 0; index < blob_count; index += 2) {
     store->EraseBlob(std::to_string(index));
