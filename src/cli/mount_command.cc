@@ -5,6 +5,7 @@
 #include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -22,6 +23,7 @@ namespace {
 struct MountArguments {
   MountOptions options;
   bool is_foreground = false;
+  bool checks_remount = false;
 };
 
 constexpr std::string_view kOutageTimeoutName = "outage_timeout";
@@ -53,6 +55,35 @@ Result<> ExtractOwnOptions(MountOptions& options) {
   options.uses_leases = std::erase(options.fuse_options, "no_leases") == 0;
   options.is_never_paused = std::erase(options.fuse_options, "never_paused") > 0;
   return ExtractOutageTimeout(options);
+}
+
+// The kernel does not pass the options of a remount to the mount, so those of mendfs must be in effect
+// already.
+Result<> CheckRemount(MountOptions options) {
+  const bool requests_no_leases = std::ranges::count(options.fuse_options, "no_leases") > 0;
+  std::array<char, 256> current_list{};
+  MountOptions current;
+  if (getxattr(options.mount_point.c_str(), kOptionsAttributeName, current_list.data(),
+               current_list.size() - 1) >= 0) {
+    current.fuse_options = CLI::detail::split(current_list.data(), ',');
+  } else if (errno != EOPNOTSUPP) {  // A mount of an earlier release counts as having the defaults.
+    return MakeError(errno, "cannot read the options of the mount at {}", options.mount_point.string());
+  }
+  options.fuse_options.insert(options.fuse_options.begin(), current.fuse_options.begin(),
+                              current.fuse_options.end());
+  RETURN_IF_ERROR(ExtractOwnOptions(current));
+  RETURN_IF_ERROR(ExtractOwnOptions(options));
+  const auto refuse_option = [&](std::string_view option) {
+    return MakeError(EINVAL, "a remount cannot apply {}; unmount {} and mount it again", option,
+                     options.mount_point.string());
+  };
+  if (options.outage_timeout != current.outage_timeout)
+    return refuse_option(fmt::format("{}={}", kOutageTimeoutName, options.outage_timeout.count()));
+  if (options.buffers_writes != current.buffers_writes) return refuse_option("buffered_writes");
+  if (options.uses_leases != current.uses_leases) return refuse_option("no_leases");
+  if (options.is_never_paused != current.is_never_paused && !requests_no_leases)
+    return refuse_option("never_paused");
+  return {};
 }
 
 // A daemon that has stalled costs log lines, and blocks no call. Starts a thread, so it follows the last
@@ -131,7 +162,10 @@ void AddMountCommand(CLI::App& app) {
       ->allow_extra_args(false);
   mount.add_flag("-f,--foreground", arguments->is_foreground,
                  "Run until unmounted, and log to stderr instead of syslog");
+  // Only mount.mendfs uses it. The empty group hides it from the help.
+  mount.add_flag("--check-remount", arguments->checks_remount)->group("");
   SetAction(mount, [arguments]() -> Result<> {
+    if (arguments->checks_remount) return CheckRemount(arguments->options);
     RETURN_IF_ERROR(ExtractOwnOptions(arguments->options));
     return arguments->is_foreground ? RunMount(arguments->options) : MountInBackground(arguments->options);
   });

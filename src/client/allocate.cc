@@ -6,6 +6,7 @@
 #include "client/change_times.h"
 #include "client/extent_edits.h"
 #include "client/get_capacity.h"
+#include "client/guarded_change.h"
 #include "client/operations.h"
 #include "client/permissions.h"
 
@@ -35,6 +36,7 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
                         co_await GetSetCapacity(session.cluster.GetSetOfKey(MakeInodeKey(file_id))));
   }
   const auto allocate = [&](Proposal& proposal, const Inode& current) -> Result<> {
+    RETURN_IF_ERROR(CheckLockIntent(credentials, proposal));
     RETURN_IF_ERROR(CheckRegularFile(current));
     if (capacity) RETURN_IF_ERROR(CheckRangeFits(current, range, capacity->free_bytes));
     RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kInPlaceChange));

@@ -4,6 +4,7 @@
 #include "client/change_times.h"
 #include "client/close_directory.h"
 #include "client/entry_update.h"
+#include "client/guarded_change.h"
 #include "client/overtaken_changes.h"
 #include "client/permissions.h"
 #include "client/settle.h"
@@ -126,6 +127,7 @@ class Commit {
       CountBranch("commit was fenced");
       return MakeError(ECANCELED);
     }
+    RETURN_IF_ERROR(CheckLockIntent(credentials_, proposal));
     if (entry.link && change_.mode == RenameMode::kNoReplace) return MakeError(EEXIST);
     RETURN_IF_ERROR(MakeResult(change_.error_code));
     receipt.displaced_link = entry.link;

@@ -60,10 +60,11 @@ struct Credentials {
   std::function<bool(uint32_t group_id)> has_supplementary_group;
   KernelCaller* caller = nullptr;
   bool accepts_kernel_check = true;
+  std::optional<uint64_t> lock_intent_clock;  // Set during ApplyGuardedChange.
 
   // For a file other than the one that the kernel has checked.
   Credentials IgnoreKernelCheck() const {
-    return {user_id, group_id, has_supplementary_group, caller, false};
+    return {user_id, group_id, has_supplementary_group, caller, false, lock_intent_clock};
   }
 };
 

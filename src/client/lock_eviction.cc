@@ -7,8 +7,10 @@
 #include "base/logger.h"
 #include "base/test_hooks.h"
 #include "client/inodes.h"
+#include "client/settle.h"
 #include "cluster/quorum_clock.h"
 #include "rpc/call.h"
+#include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
@@ -65,11 +67,25 @@ Task<bool> WaitForSilence(Session& session, const Key& inode_key, const LockHold
 
 Task<Result<bool>> EvictHolders(Session& session, Key inode_key, LockHolders holders) {
   size_t evicted_count = 0;
+  std::optional<Intent> intent;
   // A replica's record may be outdated, so only the chosen value decides whether a holder has renewed.
-  CO_RETURN_IF_ERROR(co_await session.proposer.Update(inode_key, [&](Proposal& proposal) -> Result<> {
+  const auto evict = [&](Proposal& proposal) -> Result<> {
     evicted_count = CountUnrenewedHolders(proposal, holders);
-    if (evicted_count > 0) EraseHolders(ModifyInode(proposal).lock_holders, holders);
+    if (evicted_count == 0) return {};
+    // The intent may announce a change of another file under the lock. See client/guarded_change.h.
+    intent = proposal.GetValue().intent;
+    const auto owns_intent = [&](const LockHolder& holder) {
+      return holder.id.proposer == intent->id.proposer;
+    };
+    if (intent && std::ranges::any_of(holders, owns_intent)) return MakeError(EAGAIN);
+    EraseHolders(ModifyInode(proposal).lock_holders, holders);
     return {};
+  };
+  CO_RETURN_IF_ERROR(co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
+    const Result<> result = co_await session.proposer.Update(inode_key, evict);
+    if (HasErrorCode(result, EAGAIN) && intent)
+      CO_RETURN_IF_ERROR(co_await ResolveIntent(session, inode_key, *intent, FencePolicy::kFenceAtOnce));
+    co_return result;
   }));
   if (evicted_count == 0) co_return false;
   CountBranch("lock holder evicted");

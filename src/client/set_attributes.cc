@@ -2,6 +2,7 @@
 #include "client/change_times.h"
 #include "client/directory_summary.h"
 #include "client/extent_edits.h"
+#include "client/guarded_change.h"
 #include "client/operations.h"
 #include "client/permissions.h"
 #include "client/read_shards.h"
@@ -100,6 +101,7 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
   bool has_read_shards = false;
   Attributes attributes;
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {
+    RETURN_IF_ERROR(CheckLockIntent(credentials, proposal));
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
     if (S_ISDIR(inode.mode) && !has_read_shards &&
         (changes.modification_time || NeedsShardRead(session, file_id, inode)))

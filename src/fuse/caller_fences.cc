@@ -7,6 +7,8 @@
 #include <iterator>
 #include <utility>
 
+#include "client/guarded_change.h"
+
 namespace mendfs::fuse {
 namespace {
 
@@ -68,6 +70,12 @@ Task<Result<>> CheckLockGuards(Adapter& adapter, std::vector<LockGuard> guards) 
     if (checks.HasFailed()) break;
   }
   co_return co_await checks.Join();
+}
+
+Task<Result<>> ChangeUnderLocks(Request& request, Key key, absl::FunctionRef<Task<Result<>>()> change) {
+  std::vector<LockGuard> guards =
+      ListLockGuards(request, GetKind(key) == KeyKind::kInode ? GetFileId(key) : 0);
+  return ApplyGuardedChange(request.session, request.credentials, std::move(guards), std::move(key), change);
 }
 
 }  // namespace mendfs::fuse

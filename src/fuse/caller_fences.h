@@ -1,6 +1,8 @@
 // Makes a request conditional on the locks of its caller, also on those of other files.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "fuse/request.h"
@@ -12,8 +14,11 @@ namespace mendfs::fuse {
 LockFence MakeLockFence(const Request& request, NodeId node_id, const FileInfo& info);
 // The caller's locks on other files than `file_id` that may guard a change. See FileLocks::ListGuards.
 std::vector<LockGuard> ListLockGuards(const Request& request, FileId file_id = 0, const FileInfo& info = {});
-// Fails with EIO if one of `guards` has been lost. No set can check another file's lock atomically.
+// Fails with EIO if one of `guards` has been lost.
 Task<Result<>> CheckLockGuards(Adapter& adapter, std::vector<LockGuard> guards);
+// Runs `change`, an update of `key` with the request's credentials. It takes effect only while the caller has
+// its locks on other files.
+Task<Result<>> ChangeUnderLocks(Request& request, Key key, absl::FunctionRef<Task<Result<>>()> change);
 // For a read, which depends on no lock of a process that it does not name.
 LockFence MakeReadFence(const Request& request, NodeId node_id, const fuse_file_info& info);
 

@@ -11,6 +11,9 @@
 
 namespace mendfs {
 
+// An extended attribute of a mount: the comma-separated options of mendfs that are in effect.
+inline constexpr const char* kOptionsAttributeName = "system.mendfs.options";
+
 struct MountOptions {
   std::filesystem::path config_path;
   std::filesystem::path mount_point;

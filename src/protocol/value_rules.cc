@@ -164,7 +164,9 @@ Result<> CheckAttributeBytes(std::span<const ExtendedAttribute> attributes) {
 
 bool IsValidIntent(std::string_view key, const Intent& intent) {
   const Key& commit_key = intent.commit_key;
-  if (GetKind(key) == KeyKind::kAllocator || GetKind(commit_key) != KeyKind::kEntry || commit_key == key ||
+  const bool has_valid_kind = GetKind(commit_key) == KeyKind::kEntry ||
+                              (GetKind(commit_key) == KeyKind::kInode && GetKind(key) == KeyKind::kInode);
+  if (GetKind(key) == KeyKind::kAllocator || !has_valid_kind || commit_key == key ||
       !IsCanonicalKey(commit_key))
     return false;
   if (GetKind(key) != KeyKind::kGuard) return !intent.required_link_id;

@@ -10,7 +10,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from kernel_support import mount_in_pid_namespaces, poll_attributes
+from kernel_support import mount_in_pid_namespaces, poll_attributes, start_mount
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, run_command, wait_until
 from posix_support import switch_user
@@ -75,9 +75,7 @@ def test_member_of_the_new_group_can_set_the_setgid_bit_through_an_idle_descript
         check_promise(os.fstat(descriptor).st_mode & stat.S_ISGID, "the set-gid bit was dropped")
 
 
-@expect_failure("the kernel discards a reply beside another stat, and uses the previous mode", is_race=True)
-def test_search_beside_stat_calls_is_checked_against_the_latest_mode(cluster):
-    mount, other = cluster.mounts
+def check_searches_beside_stat_calls(mount, other, changed_name):
     path = mount / "directory/child/file"
     path.parent.mkdir(parents=True)
     path.touch()
@@ -85,10 +83,21 @@ def test_search_beside_stat_calls_is_checked_against_the_latest_mode(cluster):
     with poll_attributes(path, 4):
         while time.monotonic() < deadline:
             for mode, expected_code in ((0o777, 0), (0o700, errno.EACCES)):
-                os.chmod(other / "directory", mode)
+                os.chmod(other / changed_name, mode)
                 with switch_user(USER_ID):
                     code = get_error_code(lambda: os.close(os.open(path, os.O_RDONLY)))
                 check_promise(code == expected_code, f"errno {code} with mode {mode:o}")
+
+
+@pytest.mark.parametrize("changed_name", ["directory", "."])
+def test_search_beside_stat_calls_is_checked_against_the_latest_mode(cluster, changed_name):
+    check_searches_beside_stat_calls(*cluster.mounts, changed_name)
+
+
+@expect_failure("the kernel discards a reply beside another stat, and the mount cannot reload", is_race=True)
+def test_search_is_checked_against_the_latest_mode_on_an_unprivileged_mount(cluster):
+    with start_mount(cluster, "restricted", ["setpriv", "--bounding-set=-dac_read_search"]) as mount:
+        check_searches_beside_stat_calls(mount, cluster.mounts[1], "directory")
 
 
 @expect_failure("a bind mount holds a file without an open, so the servers delete it")

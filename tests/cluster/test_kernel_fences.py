@@ -7,6 +7,7 @@ import os
 import signal
 import sqlite3
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
 import pytest
@@ -145,3 +146,49 @@ def test_lock_test_reports_a_mapping_in_use_until_all_its_locks_are_gone(cluster
         with pause_first_mount(cluster):
             fcntl.lockf(successor, fcntl.LOCK_SH, 1, 0)
             assert call_fcntl(successor, fcntl.F_GETLK, EXCLUSIVE, 128, 1)[0] == fcntl.F_UNLCK
+
+
+def replace_file(path):
+    path.with_name("source").touch()
+    path.with_name("source").rename(path)
+
+
+def punch_first_byte(path):
+    with open_descriptor(path) as descriptor:
+        punch_hole(descriptor, 0, 1)
+
+
+@pytest.mark.sanitized
+def test_change_in_progress_is_not_applied_after_the_eviction_of_its_lock(cluster):
+    def repeat_change(name):
+        (mount / name / "file").touch()
+        while (error_code := get_error_code(lambda: changes[name](mount / name / "file"))) == 0:
+            started_names.add(name)
+            (mount / name / "file").touch()
+        return error_code
+
+    def change_files():
+        fcntl.lockf(os.open(mount / "locked", os.O_RDWR), fcntl.LOCK_EX)
+        with ThreadPoolExecutor(len(changes)) as pool:
+            error_codes = pool.map(repeat_change, changes)
+            wait_until(lambda: len(started_names) == len(changes), "each thread has made a change")
+            yield "running"
+            yield set(error_codes)
+
+    mount, other_mount = cluster.mounts
+    calls = {"unlink": os.unlink, "rename": replace_file, "truncate": lambda path: os.truncate(path, 0),
+             "fallocate": punch_first_byte}
+    changes = {f"{kind}{index}": call for kind, call in calls.items() for index in range(16)}
+    started_names = set()
+    (mount / "locked").touch()
+    for name in changes:
+        (mount / name).mkdir()
+    with start_steps(change_files()) as run_step, open_descriptor(other_mount / "locked") as successor:
+        run_step()
+        with pause_first_mount(cluster):
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+            for name in changes:
+                (other_mount / name / "file").write_text("successor")
+        assert run_step() == {errno.EIO}
+    paths = [other_mount / name / "file" for name in changes]
+    assert [path.parent.name for path in paths if not path.exists() or path.read_text() != "successor"] == []

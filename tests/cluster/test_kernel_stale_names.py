@@ -11,7 +11,7 @@ import pytest
 from actors import CAP_FOWNER, Actor, start_actor
 from kernel_support import LIBC, mount_in_pid_namespaces
 from known_issues import check_promise, expect_failure
-from local_cluster import get_error_code, run_command
+from local_cluster import get_error_code, run_command, wait_until
 from posix_support import open_descriptor
 
 AT_FDCWD = -100
@@ -59,21 +59,53 @@ def test_a_replaced_name_is_not_stale_through_overlayfs(cluster, work_directory)
     check_promise(error_code == 0, "ESTALE by name")
 
 
-@expect_failure("a file handle resolves only while the kernel caches its inode")
-def test_the_file_handle_of_a_live_file_is_not_stale(cluster):
-    other, mount = cluster.mounts
-    (other / "frame").touch()
+def get_file_handle(path):
     handle = ctypes.create_string_buffer(struct.pack("I", MAX_HANDLE_BYTES), 8 + MAX_HANDLE_BYTES)
-    assert LIBC.name_to_handle_at(AT_FDCWD, bytes(mount / "frame"), handle, ctypes.pointer(ctypes.c_int()),
-                                  0) == 0
+    assert LIBC.name_to_handle_at(AT_FDCWD, bytes(path), handle, ctypes.pointer(ctypes.c_int()), 0) == 0
+    return handle
+
+
+def open_after_eviction(stack, mount, handle, flags=os.O_RDONLY):
+    """Returns None for ESTALE."""
     # Evicts the unused inodes of this mount only.
     run_command("mount", "-o", "remount,ro", "--internal-only", mount)
+    stack.callback(os.close, root := os.open(mount, os.O_RDONLY))
+    descriptor = LIBC.open_by_handle_at(root, handle, flags)
+    if descriptor < 0:
+        assert ctypes.get_errno() == errno.ESTALE
+        return None
+    stack.callback(os.close, descriptor)
+    return descriptor
+
+
+def test_the_file_handle_of_a_live_file_is_not_stale(cluster):
+    other, mount = cluster.mounts
+    (other / "frame").write_text("pixels")
+    (other / "shots/take").mkdir(parents=True)
+    (other / "removed").touch()
+    frame, take, removed = (get_file_handle(mount / name) for name in ("frame", "shots/take", "removed"))
+    (other / "removed").unlink()
     with ExitStack() as stack:
-        stack.callback(os.close, root := os.open(mount, os.O_RDONLY))
-        descriptor = LIBC.open_by_handle_at(root, handle, os.O_RDONLY)
-        assert descriptor >= 0 or ctypes.get_errno() == errno.ESTALE
-        check_promise(descriptor >= 0, "ESTALE for a file that has a name")
-        os.close(descriptor)
+        assert os.read(open_after_eviction(stack, mount, frame), 100) == b"pixels"
+        descriptor = open_after_eviction(stack, mount, take)
+        assert os.readlink(f"/proc/self/fd/{descriptor}") == str(mount / "shots/take")
+
+    def is_removed_handle_stale():
+        with ExitStack() as stack:
+            return open_after_eviction(stack, mount, removed, os.O_PATH) is None
+
+    wait_until(is_removed_handle_stale, "the servers have deleted the file")
+
+
+@expect_failure("the kernel looks a handle up by its node id, and that of an alias does not name the file")
+def test_the_file_handle_of_a_moved_directory_is_not_stale(cluster):
+    other, mount = cluster.mounts
+    (other / "shots/take").mkdir(parents=True)
+    (mount / "shots/take").stat()
+    (other / "shots/take").rename(other / "take")
+    with ExitStack() as stack:
+        descriptor = open_after_eviction(stack, mount, get_file_handle(mount / "take"))
+        check_promise(descriptor is not None, "ESTALE for a directory that has a name")
 
 
 def change_mode_on_both_mounts(path, other_path, refreshes_mode):

@@ -94,52 +94,91 @@ def test_fstab_mount_outlasts_a_boot_before_the_servers(package_root, packaged_c
     assert {"nosuid", "nodev", "nosymfollow"} <= set(result.stdout.split()[3].split(","))
 
 
-@expect_failure("a failed mount leaves the local directory writable")
 def test_failed_mount_leaves_no_writable_directory(package_root, work_directory):
     mount_point = work_directory / "mount"
     mount_point.mkdir()
     (work_directory / "wrong.toml").write_text("unknown_key = 1")
     output = run_in_overlay(package_root, 'mount -t mendfs "$1" "$2" || touch "$2/frame" || true',
                             work_directory / "wrong.toml", mount_point)
+    assert "unknown_key" in output.stderr and "not connected" in output.stderr
+    assert os.listdir(mount_point) == []
+
+
+@expect_failure("only the helper of mount(8) covers the directory, and only for root")
+def test_failed_mount_command_leaves_no_writable_directory(package_root, work_directory):
+    mount_point = work_directory / "mount"
+    mount_point.mkdir()
+    (work_directory / "wrong.toml").write_text("unknown_key = 1")
+    output = run_in_overlay(package_root, 'mendfs mount --config "$1" "$2" || touch "$2/frame" || true',
+                            work_directory / "wrong.toml", mount_point)
     assert "unknown_key" in output.stderr
     check_promise(os.listdir(mount_point) == [], "the frame is on the local disk")
 
 
-@expect_failure("mount(8) resolves the link, and relative paths then start at its target")
+def test_mount_replaces_a_failed_one_and_a_failed_one_hides_no_mount(package_root, packaged_cluster,
+                                                                     work_directory):
+    mount_point, fstab = work_directory / "mount point", work_directory / "fstab"
+    mount_point.mkdir()
+    fstab.write_text(f"{packaged_cluster.config} {work_directory}/mount\\040point mendfs _netdev 0 0\n")
+    output = run_in_overlay(package_root, """
+        trap 'umount "$2"' EXIT
+        for attempt in 1 2; do mount --mkdir -t mendfs "$1" "$2" || echo failed; done
+        mount --all --fstab "$3"
+        mount -t mendfs "$1" "$2" || echo failed
+        echo pixels >"$2/frame"
+        findmnt --noheadings --output FSTYPE "$2"
+        """, work_directory / "absent.toml", mount_point, fstab)
+    assert output.stdout.split() == ["failed"] * 3 + ["fuse.mendfs"]
+    assert (packaged_cluster.mounts[0] / "frame").read_text() == "pixels\n"
+
+
 def test_mount_helper_finds_the_key_beside_a_linked_configuration(package_root, packaged_cluster,
                                                                   work_directory):
-    mount_point = work_directory / "mount"
+    mount_point, fstab = work_directory / "mount", work_directory / "fstab"
     mount_point.mkdir()
     packaged_cluster.config.symlink_to(packaged_cluster.config.rename(work_directory / "managed.toml"))
+    fstab.write_text(f"{packaged_cluster.config} {mount_point} mendfs _netdev 0 0\n")
     run_mendfs("ls", "--config", packaged_cluster.config)
-    output = run_in_overlay(package_root, 'mount -t mendfs "$1" "$2" && umount "$2" || echo failed',
-                            packaged_cluster.config, mount_point)
-    assert output.stdout == "" or "client.key" in output.stderr
-    check_promise(output.stdout == "", output.stderr)
-
-
-@expect_failure("mount(8) does not pass suid and dev to the helper")
-def test_mount_helper_applies_suid_and_dev(package_root, packaged_cluster, work_directory):
-    mount_point = work_directory / "mount"
-    mount_point.mkdir()
-    options = run_in_overlay(package_root, """
-        mount -t mendfs -o suid,dev "$1" "$2"
+    output = run_in_overlay(package_root, """
         trap 'umount "$2"' EXIT
-        findmnt --noheadings --output VFS-OPTIONS "$2"
-        """, packaged_cluster.config, mount_point).stdout
-    check_promise("nosuid" not in options and "nodev" not in options, options)
+        mount -t mendfs "$1" "$2"
+        umount "$2"
+        mount --all --fstab "$3"
+        mount --all --fstab "$3"
+        findmnt --noheadings --output FSTYPE "$2"
+        """, packaged_cluster.config, mount_point, fstab)
+    assert output.stdout == "fuse.mendfs\n"
 
 
-@expect_failure("the kernel ignores the mount's own options in a remount")
+def test_mount_helper_applies_suid_and_dev(package_root, packaged_cluster, work_directory):
+    mount_point, fstab = work_directory / "mount", work_directory / "fstab"
+    mount_point.mkdir()
+    fstab.write_text(f"{packaged_cluster.config} {mount_point} mendfs _netdev,suid 0 0\n")
+    options = run_in_overlay(package_root, """
+        trap 'umount "$2" || true' EXIT
+        print_and_unmount() { findmnt --noheadings --output VFS-OPTIONS "$1"; umount "$1"; }
+        mount -t mendfs -o suid,dev "$1" "$2"; print_and_unmount "$2"
+        mount "$1" "$2" -nodev,suid,nosuid --types=mendfs; print_and_unmount "$2"
+        mount --all --fstab "$3"; print_and_unmount "$2"
+        mount --fstab "$3" -t mendfs "$1" "$2"; print_and_unmount "$2"
+        mount -t mendfs "$1" "$2"; mount -o remount,suid "$2"; print_and_unmount "$2"
+        """, packaged_cluster.config, mount_point, fstab).stdout
+    assert options.split() == ["rw,noatime", "rw,nosuid,noatime", "rw,nodev,noatime",
+                               "rw,nosuid,nodev,noatime", "rw,nodev,noatime"]
+
+
 def test_remount_refuses_an_option_that_it_cannot_apply(package_root, packaged_cluster, work_directory):
     mount_point = work_directory / "mount"
     mount_point.mkdir()
     output = run_in_overlay(package_root, """
-        mount -t mendfs "$1" "$2"
+        mount -t mendfs -o outage_timeout=30,never_paused "$1" "$2"
         trap 'umount "$2"' EXIT
-        mount -o remount,outage_timeout=60 "$2" || echo refused
-        """, packaged_cluster.config, mount_point).stdout
-    check_promise(output == "refused\n", "the remount exits with 0, and changes nothing")
+        for option in outage_timeout={0,30,60} buffered_writes never_paused no_leases; do
+            mount -o "remount,$option" "$2" || echo "$option"
+        done
+        """, packaged_cluster.config, mount_point)
+    assert output.stdout.split() == ["outage_timeout=0", "outage_timeout=60", "buffered_writes", "no_leases"]
+    assert "a remount cannot apply outage_timeout=60" in output.stderr
 
 
 def test_mount_in_another_namespace_with_user_options(package_root, packaged_cluster, work_directory):
