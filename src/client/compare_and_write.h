@@ -11,10 +11,20 @@
 
 namespace mendfs {
 
+// Each merge of the file's edits fails a write with a required version, and a near client merges many times
+// within a round trip of a distant one. Later attempts therefore reserve the inode.
+inline constexpr int kMaxUnreservedAttemptCount = 2;
+
 struct WriteCondition {
   std::optional<ContentVersion> version;  // The written range has not changed since.
   std::optional<uint64_t> size;           // Of the file.
+  // Keeps other clients from changing the file since the read of `version`. See Proposal::ReserveKey.
+  std::shared_ptr<CompletionSignal> reservation;
 };
+
+// Returns the current value of the inode's register, and keeps its FIFO lock for `reservation`.
+Task<Result<Snapshot>> ReserveInode(Session& session, FileId file_id, LockFence fence,
+                                    std::shared_ptr<CompletionSignal> reservation);
 
 // Write, which fails with ECANCELED unless the file meets `condition`.
 Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& credentials, FileId file_id,

@@ -157,7 +157,8 @@ Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
 }  // namespace
 
 Task<Result<>> EditFile(Session& session, FileId file_id,
-                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence) {
+                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence,
+                        std::shared_ptr<CompletionSignal> reservation) {
   UpdateLimiter::Permit permit(session.update_limiter, MakeInodeKey(file_id));
   CO_RETURN_IF_ERROR(co_await permit.Acquire(kMaxConcurrentEdits));
   size_t edit_limit = kInitialEditLimit;
@@ -170,7 +171,9 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
       edit_count = map.edits.size();
       return {};
     };
-    const Result<> result = co_await UpdateInode(session, file_id, edit, fence);
+    const UpdateMode mode = reservation ? UpdateMode::kReserved : UpdateMode::kCombined;
+    reservation.reset();
+    const Result<> result = co_await UpdateInodeInMode(session, file_id, edit, fence, mode);
     if (HasErrorCode(result, EAGAIN)) {
       if (session.proposer.IsContended(MakeInodeKey(file_id))) edit_limit = kMaxEditCount;
       CO_RETURN_IF_ERROR(co_await MergeEditsOnce(session, file_id));

@@ -6,8 +6,10 @@
 namespace mendfs {
 
 // Like UpdateInode for a mutator that may add one edit. Keeps the number of unmerged edits bounded.
+// Its first attempt uses and ends `reservation`, which must have no other owner.
 Task<Result<>> EditFile(Session& session, FileId file_id,
-                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence = {});
+                        absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence = {},
+                        std::shared_ptr<CompletionSignal> reservation = {});
 
 // Fails with EFBIG if the file is too fragmented to take more data.
 Result<> CheckExtentLimit(const Inode& inode);

@@ -115,7 +115,8 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
     ApplyDirectorySummary(session, inode, attributes);
     return {};
   };
-  Result<> result = co_await (changes.size ? EditFile : UpdateInode)(session, file_id, update, fence);
+  Result<> result = co_await (changes.size ? EditFile(session, file_id, update, fence)
+                                           : UpdateInode(session, file_id, update, fence));
   if (HasErrorCode(result, kNeedsSummary)) {
     if (changes.modification_time) {
       // The time of a skipped shard would later replace the new one.

@@ -38,7 +38,8 @@ Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& c
   };
   UploadGate::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadGate());
   co_await permit.Acquire(bytes.GetSize());
-  CO_RETURN_IF_ERROR(co_await EditFile(session, file_id, write, std::move(fence)));
+  CO_RETURN_IF_ERROR(
+      co_await EditFile(session, file_id, write, std::move(fence), std::move(condition.reservation)));
   co_return written_offset;
 }
 

@@ -45,18 +45,26 @@ Task<Result<uint64_t>> WriteUnderLocks(Request& request, NodeId node_id, FileInf
   const FileId file_id = request.GetFileId(node_id);
   const std::vector<LockGuard> guards = ListLockGuards(request, file_id, info);
   const auto required_size = target.must_be_end ? std::optional(target.offset) : std::nullopt;
-  while (true) {
+  for (int attempt_count = 1;; ++attempt_count) {
     std::optional<ContentVersion> version;
-    if (!guards.empty()) {
+    std::shared_ptr<CompletionSignal> reservation;
+    if (attempt_count > kMaxUnreservedAttemptCount) {
+      reservation = std::make_shared<CompletionSignal>(request.session.scheduler);
+      CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
+                          co_await ReserveInode(request.session, file_id, {}, reservation));
+      version = GetContentVersion(*snapshot.value.FindInode());
+    } else if (!guards.empty()) {
       CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(request.session, file_id));
       version = GetContentVersion(*inode);
+    }
+    if (version) {
       if (required_size.value_or(version->size) != version->size) co_return MakeError(ECANCELED);
       CO_RETURN_IF_ERROR(co_await CheckLockGuards(request.adapter, guards));
     }
-    const Result<uint64_t> result =
-        co_await WriteConditionally(request.session, request.credentials, file_id,
-                                    target.is_append ? std::nullopt : std::optional(target.offset), bytes,
-                                    MakeLockFence(request, node_id, info), {version, required_size});
+    const Result<uint64_t> result = co_await WriteConditionally(
+        request.session, request.credentials, file_id,
+        target.is_append ? std::nullopt : std::optional(target.offset), bytes,
+        MakeLockFence(request, node_id, info), {version, required_size, std::move(reservation)});
     if (version && HasErrorCode(result, ECANCELED)) continue;
     if (result && version && !co_await CheckLockGuards(request.adapter, guards)) {
       co_return MakeError(EIO, "a lock of the writer of file {} may have been lost during the write",

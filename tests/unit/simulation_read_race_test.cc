@@ -1,6 +1,7 @@
 // A read that finds a blob missing tells a replaced blob from a lost one.
 #include <gtest/gtest.h>
 
+#include "client/compare_and_write.h"
 #include "client/pages.h"
 #include "register/blob_fetch.h"
 #include "unit/known_issues.h"
@@ -81,6 +82,36 @@ TEST_F(SimulatedReadRaceTest, KnownIssueOverwritesDoNotStarveADistantReader) {
   };
   ASSERT_TRUE(simulation_.Run(scenario(), 1h));
 }
+
+class SimulatedDistantSaveTest : public SimulatedReadRaceTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SimulatedDistantSaveTest, WritesToAnotherRangeDoNotStarveCompareAndWrite) {
+  const auto scenario = [&]() -> Task<> {
+    Session& writer = client_.GetSession();
+    EXPECT_TRUE(co_await WaitForHeal(writer));
+    const FileId file_id = co_await MakeFile({kRootId, "file"}, "aaaa");
+    SimulatedClient& saver = cluster_.AddClient("distant saver");
+    cluster_.fabric.GetLink(saver.host).send_delay = std::chrono::milliseconds(GetParam());
+    EXPECT_TRUE(co_await Read(saver.GetSession(), file_id, 0, 1));
+    const auto increment_byte = [&](uint64_t offset) -> Task<> {
+      const auto increment = [](std::string_view bytes) -> Result<Buffer> {
+        return Buffer::Adopt(std::string(1, static_cast<char>(bytes.at(0) + 1)));
+      };
+      co_await Sleep(1s);
+      EXPECT_TRUE(co_await CompareAndWrite(saver.GetSession(), file_id, {offset, offset + 1}, increment, {}));
+    };
+    for (const uint64_t offset : {0, 1, 1}) saver.tasks.Spawn(increment_byte(offset));
+    const TimePoint deadline = writer.scheduler.GetTime() + 30s;
+    while (writer.scheduler.GetTime() < deadline && !saver.tasks.IsEmpty())
+      EXPECT_TRUE(co_await Write(writer, {}, file_id, 3, Buffer::Copy("z")));
+    EXPECT_TRUE(saver.tasks.IsEmpty());
+    co_await Sleep(60s);
+    EXPECT_EQ((co_await Read(writer, file_id, 0, 4)).value_or(Buffer()).GetView(), "bcaz");
+  };
+  ASSERT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+INSTANTIATE_TEST_SUITE_P(DelayMilliseconds, SimulatedDistantSaveTest, testing::Values(30, 100, 400));
 
 class SimulatedLostBlobTest : public SimulatedReadRaceTest, public testing::WithParamInterface<bool> {};
 
