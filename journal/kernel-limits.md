@@ -11,12 +11,12 @@ Each case has an expected-failure test, in `tests/cluster/test_kernel_limits.py`
 | `RWF_APPEND` by io_uring | The request equals that of a `pwrite` at the cached size, and the flags are not among the arguments of the caller's system call. |
 | A caught signal does not end `sendfile` in an outage | `filemap_splice_read` waits for a page, not for a request. |
 | A conflict after the last `close` is not reported | `fuse_vma_close` has no result. The mount logs it. |
-| `syncfs` does not wait for buffered writes | The mount received no request, and `syncfs` returned 0 during an outage. |
+| `syncfs` does not wait for buffered writes | `fuse_sync_fs` returns 0 unless `fc->sync_fs` is set, which only virtiofs and fuseblk get. The opt-in flag `FUSE_HAS_SYNCFS` belongs to protocol 7.47, and Linux 7.3 has 7.46. The mount received no request, and `syncfs` returned 0 during an outage. |
 | A call of over 256 pages tears before Linux 6.13, or without root | The kernel splits it, and the requests do not show that they belong together. |
 | Callers hang if the mount and its notifier are killed together | The notifier's thread waits uninterruptibly inside a write to the device, which keeps the connection alive. A third process can be killed with them. The notifier now has its own session, so a signal to a process group no longer does that. |
 
 A lease on cached pages, with a recall that drops them before a foreign write is acknowledged, would end the first two cases for a running mount. It cannot cover a frozen one,
-which drops nothing. It has not been built: a fault must leave a cached page, so a file that changes too often to get a lease would need a new kind of lease in the servers.
+which drops nothing. One was built and reverted: see `bug-cached-pages-outlive-foreign-write.md`.
 
 The only complete measure for mappings is to refuse shared ones, as Linux 6.1 does. That was rejected: mold, SQLite's WAL mode, LMDB and `numpy.memmap` then fail.
 

@@ -15,6 +15,9 @@ namespace {
 
 // The number of a file's locked ranges is limited, so further ranges of the mapping lock are joined.
 constexpr size_t kMaxMappingRangeCount = 64;
+// Each connection holds a lock on this byte of the index. See https://www.sqlite.org/walformat.html.
+constexpr ByteRange kWalIndexUseRange{128, 129};
+constexpr std::string_view kWalIndexSuffix = "-shm";
 constexpr Duration kConflictPollInterval = 100ms;
 
 // Returns the parts of `range` outside the exclusive ones of `locks`.
@@ -158,6 +161,18 @@ void RecordStores(Adapter& adapter, NodeId node_id, WriterState& writers, uint64
     writers.has_unlocked_stores |=
         old_bytes.substr(begin - offset, end - begin) != new_bytes.substr(begin - offset, end - begin);
   }
+}
+
+void RecordFileName(NodeState& node, std::string_view name) {
+  node.is_wal_index = name.ends_with(kWalIndexSuffix);
+}
+
+Task<Result<>> LockWalIndex(Adapter& adapter, NodeId node_id, FileLockRequest lock) {
+  const NodeState& node = adapter.nodes.GetState(node_id);
+  if (!node.is_wal_index || node.writers.expired() || lock.family != LockFamily::kFcntl ||
+      lock.lock.range.begin != kWalIndexUseRange.begin || lock.lock.range.end != kWalIndexUseRange.end)
+    co_return {};
+  co_return co_await TryLockMapping(adapter, node_id, kWalIndexUseRange);
 }
 
 Task<Result<>> FlushPages(Adapter& adapter, NodeId node_id) {

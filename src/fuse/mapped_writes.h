@@ -13,6 +13,13 @@ Task<Result<>> ExcludeOtherMounts(Adapter& adapter, NodeId node_id, WriterState&
 void RecordStores(Adapter& adapter, NodeId node_id, WriterState& writers, uint64_t offset,
                   std::string_view old_bytes, std::string_view new_bytes);
 
+// Must precede each reply that gives the kernel a node under `name`.
+void RecordFileName(NodeState& node, std::string_view name);
+// Must follow each granted lock. Takes the mapping lock at once if `lock` opens the index of a SQLite
+// database in WAL mode. At the first save, connections on another mount could be using their copy of the
+// index already. Fails with EAGAIN if another mount has the index open.
+Task<Result<>> LockWalIndex(Adapter& adapter, NodeId node_id, FileLockRequest lock);
+
 // Makes the kernel write back the node's dirty pages, and waits for that.
 Task<Result<>> FlushPages(Adapter& adapter, NodeId node_id);
 // Must precede a request that may give up a lock on `range`.

@@ -104,6 +104,8 @@ struct NodeState {
   bool has_had_several_links = false;
   bool is_executable = false;  // In the latest attributes.
 
+  // The unused announcements of unknown threads, also those that precede the current WriterState.
+  int unknown_announcement_count = 0;
   size_t resize_request_count = 0;  // See resizes.h.
   TimePoint resize_end_time = TimePoint::min();
   std::weak_ptr<const Truncation> truncation;  // The latest. Expires once its thread sends another request.
@@ -112,6 +114,7 @@ struct NodeState {
 
   uint64_t created_parent_id = 0;  // The directory node of a CREATE, which records no location.
   size_t handle_count = 0;
+  bool is_wal_index = false;       // See LockWalIndex.
   pid_t opener_thread_id = 0;      // Of the latest handle.
   std::list<AccessMode> accesses;  // See PageAccess.
   // Of the cached pages, advanced by this mount's own changes. More than one means that some are outdated.

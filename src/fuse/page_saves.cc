@@ -21,7 +21,6 @@ namespace {
 // A merge of the file's edits makes each running save read its range again.
 constexpr size_t kMaxRunningSaveCount = 8;
 constexpr Duration kSaveRetryInterval = 200ms;
-constexpr Duration kFailedWriterTimeout = 1s;
 // The second half is only for files with few unsaved bytes, so that one large job cannot displace them.
 constexpr size_t kMaxUnsavedBytes = size_t{512} << 20U;
 constexpr size_t kMaxSmallFileBytes = size_t{1} << 20U;
@@ -263,12 +262,6 @@ Task<Result<>> WaitForPublishedPages(Adapter& adapter, NodeId node_id) {
     CO_RETURN_IF_ERROR(co_await WaitForSavedPages(adapter, mapped_id));
   }
   co_return {};
-}
-
-Task<> WaitForFailedWriters(Adapter& adapter, NodeId node_id) {
-  const TimePoint deadline = adapter.scheduler.GetTime() + kFailedWriterTimeout;
-  while (!GetWritebackResult(adapter.nodes.GetState(node_id)) && adapter.scheduler.GetTime() < deadline)
-    co_await adapter.scheduler.Sleep(kFailedWriterTimeout / 100);
 }
 
 Result<> GetWritebackResult(const NodeState& node) {

@@ -17,9 +17,6 @@ Task<Result<>> WaitForSavedPages(Adapter& adapter, NodeId node_id, ByteRange ran
 // Must precede a new name of the node, which publishes its file and, for a directory, the files below it.
 Task<Result<>> WaitForPublishedPages(Adapter& adapter, NodeId node_id);
 Result<> GetWritebackResult(const NodeState& node);
-// Must precede a new writable handle, because overlapping ones would keep that error forever. Gives the
-// current ones a limited time to be released.
-Task<> WaitForFailedWriters(Adapter& adapter, NodeId node_id);
 // For fsync and close. EROFS would promise that the pages are never applied.
 Result<> ConvertSaveResult(Result<> result);
 

@@ -10,7 +10,7 @@ namespace mendfs::fuse {
 
 void AddAnnouncement(const Request& request, NodeId node_id);
 // For each request that the kernel announces. Returns false if the calling thread has announced none.
-bool TakeAnnouncement(const Request& request, NodeId node_id);
+bool TakeAnnouncement(const Request& request, NodeId node_id, bool has_handle = true);
 // For a failed write. A call that the kernel refused after its announcement must not admit the rollback.
 void DiscardAnnouncements(const Request& request, NodeId node_id);
 

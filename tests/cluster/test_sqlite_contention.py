@@ -1,12 +1,17 @@
 """SQLite connections on two mounts make progress on one database."""
 
+import errno
+import fcntl
 import sqlite3
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, suppress
 
-from known_issues import check_promise, expect_failure
-from posix_support import requires_shared_mappings
+import pytest
+
+from known_issues import check_promise
+from local_cluster import get_error_code
+from posix_support import open_descriptor, requires_shared_mappings
 
 PROCESS_COUNT = 6
 DURATION_SECONDS = 8
@@ -40,9 +45,22 @@ def measure_commit_count(mounts, name):
 
 
 @requires_shared_mappings
-@expect_failure("connections in WAL mode on two mounts livelock", is_race=True)
 def test_sqlite_wal_makes_progress_on_two_mounts(cluster):
     one_mount_count = measure_commit_count(cluster.mounts[:1], "one_mount.db")
     two_mount_count = measure_commit_count(cluster.mounts, "two_mounts.db")
     check_promise(10 * two_mount_count >= one_mount_count,
                   f"{two_mount_count} commits on two mounts, and {one_mount_count} on one")
+
+
+@pytest.mark.parametrize("name, offset, expected_error_code",
+                         [("a.db-shm", 128, errno.EAGAIN), ("a.db-shm", 127, 0), ("a.db", 128, 0)])
+def test_only_one_mount_opens_a_wal_index(cluster, name, offset, expected_error_code):
+    def lock_byte(descriptor):
+        return get_error_code(lambda: fcntl.lockf(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, offset))
+
+    with open_descriptor(cluster.mounts[0] / name) as first:
+        with open_descriptor(cluster.mounts[1] / name) as second:
+            for holder, contender in ((first, second), (second, first)):
+                assert lock_byte(holder) == 0
+                assert lock_byte(contender) == expected_error_code
+                fcntl.lockf(holder, fcntl.LOCK_UN)
