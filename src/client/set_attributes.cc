@@ -12,6 +12,8 @@ namespace {
 
 // An internal result of the mutator: the file is a directory, whose shards must be read first.
 constexpr int kNeedsSummary = EINPROGRESS;
+// As for chown. The kernel refuses to change or remove a file with this id.
+constexpr auto kUnchangedId = static_cast<uint32_t>(-1);
 
 // chown(-1, -1) changes nothing but the set-id bits and the change time.
 bool IsChown(const AttributeChanges& changes) {
@@ -52,6 +54,7 @@ Result<> CheckOwnership(const Credentials& credentials, const Inode& inode, cons
 Result<> CheckChanges(const Credentials& credentials, const Inode& inode, const AttributeChanges& changes,
                       bool is_open_for_writing) {
   RETURN_IF_ERROR(CheckOwnership(credentials, inode, changes));
+  if (changes.mode && S_ISLNK(inode.mode)) return MakeError(EOPNOTSUPP, "a symbolic link has no mode to set");
   if (changes.size) {
     RETURN_IF_ERROR(CheckRegularFile(inode));
     if (*changes.size > kMaxFileBytes) return MakeError(EFBIG);
@@ -98,6 +101,8 @@ void ApplyChanges(const Credentials& credentials, Proposal& proposal, const Attr
 
 Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& credentials, FileId file_id,
                                        AttributeChanges changes, bool is_open_for_writing, LockFence fence) {
+  if (changes.user_id == kUnchangedId) changes.user_id.reset();
+  if (changes.group_id == kUnchangedId) changes.group_id.reset();
   bool has_read_shards = false;
   Attributes attributes;
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {

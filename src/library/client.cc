@@ -96,9 +96,8 @@ Result<BasicClient<Reply>> BasicClient<Reply>::Connect(const std::filesystem::pa
   RETURN_IF_ERROR(CheckTiming({}));
   ASSIGN_OR_RETURN(const Config config, LoadConfig(config_path));
   ASSIGN_OR_RETURN(const NetworkOptions network_options, config.MakeNetworkOptions(Role::kClient));
-  return BasicClient(
-      ClientSession::Create(std::make_shared<ClientThread>(config.cluster_map, network_options), options,
-                            /*reports_reachability=*/true));
+  ASSIGN_OR_RETURN(const auto thread, StartClientThread(config.cluster_map, network_options));
+  return BasicClient(ClientSession::Create(thread, options, /*reports_reachability=*/true));
 }
 
 template <template <typename> class Reply>

@@ -1,8 +1,11 @@
 #include "library/client_thread.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
+#include <boost/system/system_error.hpp>
 #include <csignal>
+#include <system_error>
 #include <utility>
 
 #include "base/logger.h"
@@ -33,18 +36,28 @@ ClientThread::ClientThread(ClusterMap cluster_map, NetworkOptions options)
   sigfillset(&blocked_signals);
   for (const int fault : {SIGBUS, SIGFPE, SIGILL, SIGSEGV}) sigdelset(&blocked_signals, fault);
   pthread_sigmask(SIG_SETMASK, &blocked_signals, &previous_mask);
+  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
   thread_ = std::thread([this, logger = MakeLogger()] {
     thread_logger = logger.get();
     loop_.Run();
     ReleaseTlsThreadState();
   });
-  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   pthread_setname_np(thread_.native_handle(), "mendfs-client");
 }
 
 ClientThread::~ClientThread() {
   loop_.Stop();
   thread_.join();
+}
+
+Result<std::shared_ptr<ClientThread>> StartClientThread(ClusterMap cluster_map, NetworkOptions options) {
+  try {
+    return std::make_shared<ClientThread>(std::move(cluster_map), std::move(options));
+  } catch (const boost::system::system_error& error) {
+    return MakeError(error.code().value(), "cannot create the client's event loop");
+  } catch (const std::system_error& error) {
+    return MakeError(error.code().value(), "cannot start the client's thread");
+  }
 }
 
 }  // namespace mendfs

@@ -27,4 +27,7 @@ class ClientThread {
   std::thread thread_;
 };
 
+// Fails if the process is at its limit of descriptors or threads.
+Result<std::shared_ptr<ClientThread>> StartClientThread(ClusterMap cluster_map, NetworkOptions options);
+
 }  // namespace mendfs

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <new>
 
 #include "base/task_group.h"
 #include "client/operations.h"
@@ -31,6 +32,15 @@ Task<Result<>> ReadPiece(Session& session, const FileHandle& file, uint64_t offs
   CO_ASSIGN_OR_RETURN(
       piece, co_await Read(session, file.state->file_id, offset, length, MakeLockFence(session, file)));
   co_return {};
+}
+
+Result<> AppendPiece(std::string_view piece, std::string& output) {
+  try {
+    output.append(piece);
+  } catch (const std::bad_alloc&) {
+    return MakeError(ENOMEM, "no memory for more than {} bytes of the file", output.size());
+  }
+  return {};
 }
 
 // The pieces are written one after another: if a later one overtook, readers would see a hole.
@@ -85,7 +95,7 @@ Task<Result<std::string>> ReadRange(const ClientCall& call, FileHandle file, uin
     }
     CO_RETURN_IF_ERROR(co_await reads.Join());
     for (size_t index = 0; index < window; ++index) {
-      output.append(pieces[index].GetView());
+      CO_RETURN_IF_ERROR(AppendPiece(pieces[index].GetView(), output));
       if (pieces[index].GetSize() < kMaxAtomicBytes) co_return output;
     }
   }

@@ -14,6 +14,10 @@ uint64_t GetForkGeneration();
 // wait.
 [[nodiscard]] std::shared_lock<std::shared_mutex> DeferFork();
 
+// The same for a holder that waits, for a bounded time. A waiting fork delays the next holder, so that
+// overlapping ones cannot starve it.
+[[nodiscard]] std::shared_lock<std::shared_mutex> DeferForkAcrossWait();
+
 // Children close their copy of `socket`, which would keep the connection open after this process closes it
 // or dies. REQUIRES: DeferFork has been held since before the socket was opened.
 void CloseSocketInChildren(int socket);

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/logger.h"
+#include "runtime/fork_safety.h"
 
 namespace mendfs {
 namespace {
@@ -33,6 +34,16 @@ int GetAddressList(const std::string& host, addrinfo** list) {
     if (status != EAI_AGAIN) return status;
   }
   return getaddrinfo(host.c_str(), nullptr, &hints, list);
+}
+
+// glibc's resolver takes global locks, which would stay locked in a child of fork. So does the exit of a
+// thread that still has a resolver state.
+Result<HostAddresses> LookUpHostBetweenForks(const std::string& host) {
+  const auto fork_lock = DeferForkAcrossWait();
+  Result<HostAddresses> addresses = LookUpHost(host);
+  if (_res.nscount > 0) res_nclose(&_res);
+  _res.nscount = 0;
+  return addresses;
 }
 
 }  // namespace
@@ -86,7 +97,7 @@ void HostResolver::StartLookup(const std::string& name, Host& host) {
   host.is_lookup_running = true;
   ++running_count_;
   const auto look_up = [mailbox = mailbox_, name] {
-    Result<HostAddresses> addresses = LookUpHost(name);
+    Result<HostAddresses> addresses = LookUpHostBetweenForks(name);
     const std::scoped_lock lock(mailbox->mutex);
     if (mailbox->resolver == nullptr) return;
     mailbox->resolver->loop_.Post([mailbox, name, addresses = std::move(addresses)]() mutable {

@@ -1,7 +1,9 @@
 """The library in programs that exit, fork, pause, change their identity or queue many calls."""
 
 import fcntl
+import ipaddress
 import os
+import re
 import signal
 import subprocess
 import time
@@ -22,9 +24,21 @@ def start_scenario(cluster, scenario):
 
 
 @pytest.mark.parametrize("scenario", ["identity", "fork", "queued_writes", "queued_publishes",
-                                      "queued_renames", "queued_links"])
+                                      "queued_renames", "queued_links", "memory_limit", "descriptor_limit",
+                                      "special_attributes"])
 def test_scenario_has_no_failed_call(start_cluster, scenario):
     assert run_command(PROGRAM, start_cluster(1, 0).config, scenario, timeout_seconds=240).stdout[:200] == ""
+
+
+def test_fork_beside_host_lookups(start_cluster):
+    """Only getaddrinfo parses an address that is written as one number."""
+    cluster = start_cluster(1, 0)
+    text, count = re.subn(r"127(\.\d+){3}", lambda match: str(int(ipaddress.ip_address(match[0]))),
+                          cluster.config.read_text())
+    assert count >= 3
+    config = cluster.config.with_name("host_names.toml")
+    config.write_text(text)
+    run_command(PROGRAM, config, "fork", timeout_seconds=240)
 
 
 def test_exit_beside_a_publish_does_not_abort(start_cluster):

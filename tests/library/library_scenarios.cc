@@ -1,5 +1,6 @@
 // Programs that use the library. tests/cluster/test_library_programs.py runs them: library_scenarios CONFIG
 // SCENARIO.
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -84,6 +85,40 @@ void ForkBesideDestruction(const char* config_path) {
   }
 }
 
+void ReadBeyondMemoryLimit(const char* config_path) {
+  constexpr uint64_t kSpareBytes = uint64_t{256} << 20U;
+  const BlockingClient client = BlockingClient::Connect(config_path).value();
+  MENDFS_CHECK(client.PublishFile("/sparse", "x") && client.Truncate("/sparse", 400 * kSpareBytes));
+  const rlimit limit{kSpareBytes, kSpareBytes};
+  MENDFS_CHECK(setrlimit(RLIMIT_DATA, &limit) == 0);
+  MENDFS_CHECK(HasErrorCode(client.ReadFile("/sparse"), ENOMEM));
+  MENDFS_CHECK(client.PublishFile("/frame", "content") && client.ReadFile("/frame") == "content");
+}
+
+void ConnectAtDescriptorLimit(const char* config_path) {
+  for (rlim_t descriptor_count = STDERR_FILENO + 1;; ++descriptor_count) {
+    rlimit limit{};
+    MENDFS_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+    limit.rlim_cur = descriptor_count;
+    MENDFS_CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+    const Result<BlockingClient> client = BlockingClient::Connect(config_path);
+    if (client) return;
+    MENDFS_CHECK(HasErrorCode(client, EMFILE));
+  }
+}
+
+void SetSpecialAttributes(const char* config_path) {
+  constexpr auto kUnchangedId = static_cast<uint32_t>(-1);
+  const BlockingClient client = BlockingClient::Connect(config_path).value();
+  MENDFS_CHECK(client.PublishFile("/frame", "content"));
+  MENDFS_CHECK(client.SetAttributes("/frame", {.user_id = kUserId, .group_id = kUnchangedId}));
+  const Attributes attributes = client.SetAttributes("/frame", {.user_id = kUnchangedId}).value();
+  MENDFS_CHECK(attributes.user_id == kUserId && attributes.group_id == getegid());
+  MENDFS_CHECK(client.CreateSymlink("frame", "/link"));
+  MENDFS_CHECK(
+      HasErrorCode(client.SetAttributes("/link", {.mode = 0600}, SymlinkMode::kNoFollow), EOPNOTSUPP));
+}
+
 // Repeats calls through the symbolic link /latest until the standard input ends.
 void CallThroughLink(const char* config_path) {
   constexpr int kThreadCount = 32;
@@ -157,6 +192,9 @@ int main(int argc, char** argv) {
       {"slow_call", mendfs::LogSlowCall},
       {"identity", mendfs::CheckIdentityOfEachCall},
       {"fork", mendfs::ForkBesideDestruction},
+      {"memory_limit", mendfs::ReadBeyondMemoryLimit},
+      {"descriptor_limit", mendfs::ConnectAtDescriptorLimit},
+      {"special_attributes", mendfs::SetSpecialAttributes},
       {"call_through_link", mendfs::CallThroughLink},
       {"queued_writes", mendfs::QueueWrites},
       {"queued_publishes", mendfs::QueuePublishes},
