@@ -216,8 +216,12 @@ Task<Result<>> BlobAuditor::AuditInBackground(Key key, CopyMode mode) {
     }
   } else if (row) {
     Audit audit = co_await CopyReferencedBlobs(key, mode);
-    const bool has_no_garbage =
-        !row->may_have_garbage || (audit.has_all_pages && co_await FreeUnreferencedBlobs(audit));
+    bool has_no_garbage = !row->may_have_garbage;
+    if (!has_no_garbage && audit.has_all_pages && co_await WaitUntilChosen(key, audit.version)) {
+      co_await FreeUnreferencedBlobs(audit);
+      has_no_garbage = true;
+    }
+    if (!has_no_garbage && audit.has_all_pages) co_await FreeGarbageOfOvertakenAudit(audit);
     if (has_no_garbage && audit.has_all_blobs) table.Clear(key, *row);
     co_await WaitWhileFileChanges(audit);
   }
@@ -259,19 +263,40 @@ Task<Result<>> BlobAuditor::CopyUntilComplete(Key key) {
     if (!locked_small_files_.contains(key)) {
       const Audit audit = co_await CopyReferencedBlobs(key, CopyMode::kStream);
       // An overwrite that is never chosen would hide an acknowledged blob from the audit.
-      if (audit.has_all_blobs && (!row->may_have_garbage || co_await ConfirmChosen(audit))) co_return {};
+      if (audit.has_all_blobs && (!row->may_have_garbage || co_await HasChosenBlobs(audit))) co_return {};
     }
     co_await context_.scheduler.Sleep(context_.replica.timing.hedge_delay * (1 << attempt_count) / 4);
   }
   co_return MakeError(EAGAIN);
 }
 
-Task<bool> BlobAuditor::ConfirmChosen(const Audit& audit) {
+Task<bool> BlobAuditor::HasChosenBlobs(const Audit& audit) {
   RecordTable& records = context_.replica.records;
   if (records.IsKnownChosen(audit.key, audit.version)) co_return true;
   const Result<SnapshotPointer> snapshot = co_await context_.GetSession().reader.Read(audit.key);
-  co_return (snapshot && (*snapshot)->version == audit.version) ||
-      records.IsKnownChosen(audit.key, audit.version);
+  if (records.IsKnownChosen(audit.key, audit.version)) co_return true;
+  co_return snapshot && ((*snapshot)->version == audit.version ||
+                         (co_await AuditSnapshot(audit, **snapshot)).has_all_blobs);
+}
+
+// A replica that gets the accepts of several writers out of order forgets which of its versions were chosen.
+Task<BlobAuditor::Audit> BlobAuditor::AuditSnapshot(const Audit& previous, const Snapshot& snapshot) {
+  CountBranch("audit repeated with the version of a quorum");
+  Audit audit{previous.key, previous.mode, snapshot.version};
+  co_await CopyBlobsOfValue(audit, snapshot.value);
+  co_return audit;
+}
+
+Task<> BlobAuditor::FreeGarbageOfOvertakenAudit(const Audit& overtaken) {
+  RecordTable& records = context_.replica.records;
+  if (records.LoadState(overtaken.key).version == overtaken.version) co_return;
+  // A repair of the register would preempt the writers.
+  const Result<SnapshotPointer> snapshot =
+      co_await context_.GetSession().reader.Read(overtaken.key, {.is_optional = true, .only_polls = true});
+  if (!snapshot) co_return;
+  Audit audit = co_await AuditSnapshot(overtaken, **snapshot);
+  if (audit.has_all_pages && records.LoadState(audit.key).version >= audit.version)
+    co_await FreeUnreferencedBlobs(audit);
 }
 
 Task<Result<Extents>> BlobAuditor::LoadPage(const Audit& audit, const BlobId& page_id) {
@@ -291,8 +316,16 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key, CopyMode mode
     co_return audit;
   }
   Value value = record.version.HasRecord() ? DecodeTrusted<Value>(record.value) : Value{};
+  if (value.FindInode() == nullptr) co_return audit;
+  co_await CopyBlobsOfValue(audit, std::move(value));
+  if (audit.has_all_blobs) context_.replica.records.GetAudits().MarkComplete(audit.key, start_time);
+  if (audit.has_lost_blob) ExtendBackoff(audit);
+  co_return audit;
+}
+
+Task<> BlobAuditor::CopyBlobsOfValue(Audit& audit, Value value) {
   auto* inode = std::get_if<Inode>(&value.content);
-  if (inode == nullptr) co_return audit;
+  if (inode == nullptr) co_return;
   ExtentMap& map = inode->extent_map;
   map.edits = FlattenEdits(map.edits);
   audit.page_count = map.pages.size();
@@ -305,9 +338,6 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key, CopyMode mode
     pages.Spawn(CopyBlobsOfPage(audit, map, index));
   }
   co_await pages.WaitForAll();
-  if (audit.has_all_blobs) context_.replica.records.GetAudits().MarkComplete(audit.key, start_time);
-  if (audit.has_lost_blob) ExtendBackoff(audit);
-  co_return audit;
 }
 
 Task<bool> BlobAuditor::CopyBlobs(Audit& audit, std::span<const BlobId> blob_ids) {
@@ -362,9 +392,8 @@ Task<bool> BlobAuditor::WaitUntilChosen(const Key& key, Version version) {
   co_return replica.records.IsKnownChosen(key, version);
 }
 
-Task<bool> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
+Task<> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
   Replica& replica = context_.replica;
-  if (!co_await WaitUntilChosen(audit.key, audit.version)) co_return false;
   std::ranges::sort(audit.referenced_ids);
   for (KeyRange range{audit.key, GetPrefixEnd(audit.key)};;) {
     const std::vector<std::string> blob_keys = co_await replica.store.ListBlobs(range, kBatchSize);
@@ -374,7 +403,7 @@ Task<bool> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
       return id.version <= audit.version && !std::ranges::binary_search(audit.referenced_ids, id);
     });
     co_await EraseBlobs(std::move(garbage_keys));
-    if (blob_keys.size() < kBatchSize) co_return true;
+    if (blob_keys.size() < kBatchSize) co_return;
     range.begin = GetSuccessorKey(blob_keys.back());
     co_await context_.scheduler.YieldIfStepOver();
   }

@@ -74,18 +74,21 @@ class BlobAuditor {
   Task<> WaitWhileFileChanges(const Audit& audit);
   Task<Result<>> CopyUntilComplete(Key key);
   Task<Audit> CopyReferencedBlobs(Key key, CopyMode mode);
+  Task<> CopyBlobsOfValue(Audit& audit, Value value);
   // Returns true if the replica then has all of `blob_ids`.
   Task<bool> CopyBlobs(Audit& audit, std::span<const BlobId> blob_ids);
   bool IsBackingOff(const Key& key, Version version);
   void ExtendBackoff(const Audit& audit);
   Task<> CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t page_index);
-  // Asks the set if this replica does not know yet.
-  Task<bool> ConfirmChosen(const Audit& audit);
+  // Whether the version of the complete `audit` is chosen, or else the set's current one is complete here.
+  Task<bool> HasChosenBlobs(const Audit& audit);
+  Task<Audit> AuditSnapshot(const Audit& previous, const Snapshot& snapshot);
+  Task<> FreeGarbageOfOvertakenAudit(const Audit& overtaken);
   Task<Result<Extents>> LoadPage(const Audit& audit, const BlobId& page_id);
   // Returns false if `version` is still not known to be chosen after a short wait.
   Task<bool> WaitUntilChosen(const Key& key, Version version);
-  // Returns false if the audited version is not known to be chosen.
-  Task<bool> FreeUnreferencedBlobs(Audit& audit);
+  // REQUIRES: the audited version is chosen, and the audit has all pages.
+  Task<> FreeUnreferencedBlobs(Audit& audit);
 
   HealContext& context_;
   BlobCopier& copier_;

@@ -84,7 +84,9 @@ void ClientSession::Dispatch(absl::AnyInvocable<void()> function) {
 // An operation never starts inside its caller's callback, which would nest without bound.
 Task<> ClientSession::DeferStart() {
   co_await start_signal_.Wait();
-  if (++started_count_ % kStartsPerYield == 0) co_await loop_.Yield();
+  if (++started_count_ < kStartsPerYield) co_return;
+  co_await loop_.Yield();  // So does every other chain, until the loop has polled.
+  started_count_ = 0;
 }
 
 void ClientSession::Shutdown() {

@@ -6,6 +6,7 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <functional>
 #include <latch>
 #include <map>
 #include <optional>
@@ -119,6 +120,31 @@ void SetSpecialAttributes(const char* config_path) {
       HasErrorCode(client.SetAttributes("/link", {.mode = 0600}, SymlinkMode::kNoFollow), EOPNOTSUPP));
 }
 
+// Calls on a closed handle complete without the network, as those under a lease do.
+void SleepBesideLocalCalls(const char* config_path) {
+  constexpr int kChainCount = 256;
+  constexpr size_t kMaxCallsPerSleep = 50000;
+  const Client client = Client::Connect(config_path).value();
+  std::latch remaining(kChainCount);
+  size_t call_count = 0;
+  int sleep_count = 0;
+  const std::function<void()> continue_chain = [&] {
+    client.Stat(FileHandle()).Start([&](const auto& /*result*/) {
+      MENDFS_CHECK(++call_count < kMaxCallsPerSleep);
+      sleep_count < 10 ? continue_chain() : remaining.count_down();
+    });
+  };
+  const std::function<void()> continue_sleeps = [&] {
+    client.Sleep(std::chrono::nanoseconds(1)).Start([&](const auto& /*result*/) {
+      for (int index = 0; sleep_count == 0 && index < kChainCount; ++index) continue_chain();
+      call_count = 0;
+      if (++sleep_count < 10) continue_sleeps();
+    });
+  };
+  continue_sleeps();
+  remaining.wait();
+}
+
 // Repeats calls through the symbolic link /latest until the standard input ends.
 void CallThroughLink(const char* config_path) {
   constexpr int kThreadCount = 32;
@@ -195,6 +221,7 @@ int main(int argc, char** argv) {
       {"memory_limit", mendfs::ReadBeyondMemoryLimit},
       {"descriptor_limit", mendfs::ConnectAtDescriptorLimit},
       {"special_attributes", mendfs::SetSpecialAttributes},
+      {"local_calls", mendfs::SleepBesideLocalCalls},
       {"call_through_link", mendfs::CallThroughLink},
       {"queued_writes", mendfs::QueueWrites},
       {"queued_publishes", mendfs::QueuePublishes},
