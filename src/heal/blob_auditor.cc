@@ -275,8 +275,8 @@ Task<bool> BlobAuditor::HasChosenBlobs(const Audit& audit) {
   if (records.IsKnownChosen(audit.key, audit.version)) co_return true;
   const Result<SnapshotPointer> snapshot = co_await context_.GetSession().reader.Read(audit.key);
   if (records.IsKnownChosen(audit.key, audit.version)) co_return true;
-  co_return snapshot && ((*snapshot)->version == audit.version ||
-                         (co_await AuditSnapshot(audit, **snapshot)).has_all_blobs);
+  co_return snapshot &&
+      ((*snapshot)->version == audit.version || (co_await AuditSnapshot(audit, **snapshot)).has_all_blobs);
 }
 
 // A replica that gets the accepts of several writers out of order forgets which of its versions were chosen.

@@ -27,7 +27,8 @@ class SharedOverwritesTest : public testing::Test, public DirectedRun {
   Task<> StartWriters(TaskScope& writers) {
     const FileId file_id = co_await MakeFile({kRootId, "image"}, "x");
     for (size_t index = 0; index < kWriterCount; ++index)
-      writers.Spawn(OverwriteBlocks(cluster_.AddClient(fmt::format("writer{}", index)).GetSession(), file_id));
+      writers.Spawn(
+          OverwriteBlocks(cluster_.AddClient(fmt::format("writer{}", index)).GetSession(), file_id));
     GetServer(2).disk.SetMaxLatency(10ms);  // An audit then outlasts many writes.
     while (write_count_ < kBlockCount) co_await Sleep(1s);
   }
