@@ -9,7 +9,7 @@ Each case has an expected-failure test, in `tests/cluster/test_kernel_limits.py`
 | AIO reads, `copy_file_range`, `FIONREAD` and locks relative to `SEEK_END` use the cached size | `fuse_direct_IO` and `generic_copy_file_checks` return 0 from `i_size` before any request, so not even an error is possible. The other two were only observed. |
 | A pinned read into a shared mapping, by io_uring or another file system, beside a second `mmap` | `fuse_file_mmap` calls `invalidate_inode_pages2`, which ignores pins, and the mount never learns the buffer's address. |
 | `RWF_APPEND` by io_uring | The request equals that of a `pwrite` at the cached size, and the flags are not among the arguments of the caller's system call. |
-| A caught signal does not end `sendfile` in an outage | `filemap_splice_read` waits for a page, not for a request. |
+| A caught signal does not end `sendfile` in an outage, if the mount cannot inspect the caller | `filemap_splice_read` waits for a page, not for a request. Only `/proc` shows the signal. |
 | A conflict after the last `close` is not reported | `fuse_vma_close` has no result. The mount logs it. |
 | `syncfs` does not wait for buffered writes | `fuse_sync_fs` returns 0 unless `fc->sync_fs` is set, which only virtiofs and fuseblk get. The opt-in flag `FUSE_HAS_SYNCFS` belongs to protocol 7.47, and Linux 7.3 has 7.46. The mount received no request, and `syncfs` returned 0 during an outage. |
 | A call of over 256 pages tears before Linux 6.13, or without root | The kernel splits it, and the requests do not show that they belong together. |

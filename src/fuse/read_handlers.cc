@@ -1,5 +1,8 @@
 // Requests that read regular files.
+#include <sys/syscall.h>
+
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "client/operations.h"
@@ -9,12 +12,14 @@
 #include "fuse/own_changes.h"
 #include "fuse/page_saves.h"
 #include "fuse/request.h"
+#include "fuse/thread_credentials.h"
 
 namespace mendfs::fuse {
 namespace {
 
 // Bounds the time from the kernel's last page read or writeback for a pinned buffer to its READ request.
 constexpr Duration kMaxPinDuration = 10s;
+constexpr Duration kSignalPollInterval = 100ms;
 
 // A pin makes a page dirty, so the kernel cannot drop it without a writeback.
 bool MayHaveDroppedPinnedPage(const Adapter& adapter, TimePoint request_time) {
@@ -67,11 +72,27 @@ Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, uint64_t off
   co_return bytes;
 }
 
+// sendfile and splice wait for a page, not for its request. Unlike a page fault, they may fail.
+Task<> DetectInterruptedSplice(Request& request) {
+  const pid_t thread_id = request.GetThreadId();
+  for (bool was_pending = false; !request.has_pending_signal;) {
+    co_await request.adapter.scheduler.Sleep(kSignalPollInterval);
+    // Another thread may be about to take a signal that is pending only once.
+    const bool is_pending = HasPendingSignal(thread_id);
+    if (!std::exchange(was_pending, is_pending) || !is_pending) continue;
+    const Result<SystemCall> call = co_await request.adapter.call_inspector.ReadSystemCall(thread_id);
+    request.has_pending_signal = call && (call->number == SYS_sendfile || call->number == SYS_splice);
+  }
+}
+
 Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset, FileInfo info) {
   const LockFence fence = MakeReadFence(request, node_id, *info);
   // Only a direct read has a lock owner. A page fault whose read fails raises SIGBUS.
   const bool is_direct = info->lock_owner != 0;
   request.ignores_caught_signals = !is_direct;
+  TaskScope signal_detection;
+  if (!is_direct && request.session.cluster.timing.WaitsForOutages())
+    signal_detection.Spawn(DetectInterruptedSplice(request));
   CO_ASSIGN_OR_RETURN(const Buffer bytes,
                       co_await (is_direct ? ReadDirectly(request, node_id, offset, length, fence)
                                           : ReadPages(request.adapter, node_id, offset, length, fence)));

@@ -37,7 +37,8 @@ Request::Request(Adapter& adapter, fuse_req_t handle, NodeId node_id, CallContex
 
 // The kernel sends no interrupt for the close of a process that is exiting.
 bool Request::IsInterrupted() const {
-  return (!ignores_caught_signals && fuse_req_interrupted(handle) != 0) || IsThreadDying(GetThreadId());
+  return has_pending_signal || (!ignores_caught_signals && fuse_req_interrupted(handle) != 0) ||
+         IsThreadDying(GetThreadId());
 }
 
 Task<Result<>> Request::FlushBufferedWrites(FileId file_id, std::string_view operation) const {

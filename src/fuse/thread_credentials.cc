@@ -105,6 +105,19 @@ bool IsThreadDying(pid_t thread_id) {
          (std::stoull(fields[kPendingSignalsIndex]) & (1U << (SIGKILL - 1U))) != 0;
 }
 
+bool HasPendingSignal(pid_t thread_id) {
+  if (thread_id == 0 || !IsProcOfOwnNamespace()) return false;
+  uint64_t pending_mask = 0;
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  for (std::string name, line; status >> name && std::getline(status, line);) {
+    uint64_t mask = 0;
+    std::istringstream(line) >> std::hex >> mask;
+    if (name == "SigPnd:" || name == "ShdPnd:") pending_mask |= mask;
+    if (name == "SigBlk:") return (pending_mask & ~mask) != 0;
+  }
+  return false;
+}
+
 SystemCall ReadSystemCall(pid_t thread_id) {
   // Of /proc/PID/syscall: the number, six arguments, the stack pointer and the program counter. See proc(5).
   constexpr size_t kStackPointerIndex = 7;

@@ -34,6 +34,10 @@ bool IsProcOfOwnNamespace();
 // True if the thread has a fatal signal pending, or is exiting. False if the mount cannot see it.
 bool IsThreadDying(pid_t thread_id);
 
+// True if a signal that the thread does not block is pending for it or its process. False if the mount cannot
+// see the thread.
+bool HasPendingSignal(pid_t thread_id);
+
 struct SystemCall {
   bool is_running = false;  // The thread is not asleep yet, so its call is not known.
   // Empty if the mount may not inspect the thread, or if that is a kernel, io_uring or 32-bit thread.

@@ -165,12 +165,12 @@ def poll_attributes(path: Path, process_count: int = 2) -> Iterator[None]:
 
 @contextmanager
 def start_mount(cluster: Cluster, name: str, command_prefix: Sequence[str],
-                config: Path | None = None) -> Iterator[Path]:
+                config: Path | None = None, options: str = "rw") -> Iterator[Path]:
     """Yields a further mount, whose process runs under command_prefix."""
     mount_point = cluster.directory / name
     mount_point.mkdir()
     with subprocess.Popen([*command_prefix, MENDFS_BINARY, "mount", "--foreground", "--config",
-                           config or cluster.config, mount_point]) as process:
+                           config or cluster.config, "-o", options, mount_point]) as process:
         wait_until(lambda: mount_point.is_mount() or process.poll() is not None, "the mount has started")
         try:
             yield mount_point

@@ -141,28 +141,31 @@ def test_write_of_many_buffers_is_atomic_with_small_requests(cluster):
 
 
 @requires_cached_sendfile
-@expect_failure("sendfile waits for a page, and the kernel sends no interrupt for its READ")
-def test_caught_signal_ends_sendfile_in_an_outage(start_cluster):
+@pytest.mark.parametrize("is_caller_visible", [True, pytest.param(
+    False, marks=expect_failure("the kernel sends no interrupt, and the mount cannot see the signal"))])
+def test_caught_signal_ends_sendfile_in_an_outage(start_cluster, is_caller_visible):
     def send_file():
-        descriptor = os.open(cluster.mounts[0] / "file", os.O_RDONLY)
+        descriptor = os.open(mount / "file", os.O_RDONLY)
         signal.signal(signal.SIGALRM, lambda *_: os._exit(0))
         opened_event.set()
         outage_event.wait()
         signal.alarm(3)
         get_error_code(lambda: read_with_sendfile(descriptor, 1))
 
-    cluster = start_cluster(mount_count=1, mount_options="outage_timeout=900")
-    (cluster.mounts[0] / "file").write_bytes(b"x")
-    opened_event, outage_event = multiprocessing.Event(), multiprocessing.Event()
-    caller = multiprocessing.Process(target=send_file)
-    caller.start()
-    assert opened_event.wait(60)
-    with cluster.kill_temporarily(0, 1):
-        time.sleep(2)  # The file's lease ends.
-        outage_event.set()
-        caller.join(12)
-        has_ended = not caller.is_alive()
-    caller.join(60)
+    cluster = start_cluster(mount_count=0)
+    prefix = [] if is_caller_visible else ["unshare", "--pid", "--fork", "--kill-child"]
+    with start_mount(cluster, "waiting", prefix, options="outage_timeout=900") as mount:
+        (mount / "file").write_bytes(b"x")
+        opened_event, outage_event = multiprocessing.Event(), multiprocessing.Event()
+        caller = multiprocessing.Process(target=send_file)
+        caller.start()
+        assert opened_event.wait(60)
+        with cluster.kill_temporarily(0, 1):
+            time.sleep(2)  # The file's lease ends.
+            outage_event.set()
+            caller.join(12)
+            has_ended = not caller.is_alive()
+        caller.join(60)
     check_promise(has_ended, "sendfile still waits")
 
 
