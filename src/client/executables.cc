@@ -42,15 +42,9 @@ Task<Result<>> WaitUntilUnreported(Session& session, FileId marker, std::string_
 }
 
 Task<Result<ExecutableUse>> ReportMarker(Session& session, FileId marker) {
-  ReplicaSet& set = session.cluster.GetSetOfKey(MakeInodeKey(marker));
   const ExecutableUse use = session.KeepOpen(marker, ReportMode::kMarker);
-  Retry retry(session.cluster);
-  do {
-    co_await session.open_files.WaitUntilReported(marker);
-    if (session.open_files.IsReported(marker)) co_return use;
-    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
-  } while (co_await retry.BackOff());
-  co_return set.MakeNoQuorumError();
+  CO_RETURN_IF_ERROR(co_await session.open_files.RequireReport(marker));
+  co_return use;
 }
 
 }  // namespace

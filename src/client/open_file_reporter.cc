@@ -8,6 +8,7 @@ namespace mendfs {
 namespace {
 
 // A replica gets one request per hedge delay, after a burst of this many, and 8 MB of file ids a second.
+// A report that a call waits for is exempt.
 constexpr int kMaxBurstCount = 8;
 constexpr Duration kDelayPerFile = 1us;
 constexpr int kRetriesPerOrphanLifetime = 20;
@@ -31,33 +32,33 @@ void OpenFileReporter::Insert(FileId file_id) {
   if (!index) return;
   buckets_[*index].file_ids.insert(file_id);
   MarkChanged(buckets_[*index]);
+  insertion_versions_[file_id] = buckets_[*index].version;
 }
 
 void OpenFileReporter::Erase(FileId file_id) {
   const std::optional<uint8_t> index = FindBucket(file_id);
   if (!index) return;
   buckets_[*index].file_ids.erase(file_id);
+  insertion_versions_.erase(file_id);
   MarkChanged(buckets_[*index]);
 }
 
 bool OpenFileReporter::IsReported(FileId file_id) const {
   const std::optional<uint8_t> index = FindBucket(file_id);
   if (!index) return false;
-  const auto is_current = [index = *index, this](const BucketVersions& versions) {
-    return versions[index] == buckets_[index].version;
+  const auto is_current = [&](const BucketVersions& versions) {
+    return versions[*index] >= insertion_versions_.at(file_id);
   };
   return std::cmp_greater_equal(std::ranges::count_if(stored_versions_, is_current), kQuorumSize);
 }
 
 Task<> OpenFileReporter::WaitUntilReported(FileId file_id) {
-  const uint8_t index = FindBucket(file_id).value_or(GetBucketIndex(file_id));
-  const auto is_stored = [index, version = buckets_[index].version](const BucketVersions& versions) {
-    return versions[index] >= version;
-  };
+  const std::optional<uint8_t> index = FindBucket(file_id);
+  if (!index) co_return;
+  awaited_versions_[*index] = std::max(awaited_versions_[*index], insertion_versions_.at(file_id));
+  wait_started_.NotifyAll();
   const TimePoint deadline = scheduler_.GetTime() + set_.GetTiming().round_timeout;
-  while (std::cmp_less(std::ranges::count_if(stored_versions_, is_stored), kQuorumSize) &&
-         scheduler_.GetTime() < deadline)
-    co_await stored_.Wait(deadline);
+  while (!IsReported(file_id) && scheduler_.GetTime() < deadline) co_await stored_.Wait(deadline);
 }
 
 void OpenFileReporter::MarkChanged(Bucket& bucket) {
@@ -66,6 +67,7 @@ void OpenFileReporter::MarkChanged(Bucket& bucket) {
 }
 
 Task<> OpenFileReporter::Clear() {
+  insertion_versions_.clear();
   for (Bucket& bucket : buckets_) {
     if (!std::exchange(bucket.file_ids, {}).empty()) MarkChanged(bucket);
   }
@@ -83,6 +85,10 @@ bool OpenFileReporter::IsStoredByQuorum() const {
     return std::ranges::equal(buckets_, versions, {}, &Bucket::version);
   };
   return std::cmp_greater_equal(std::ranges::count_if(stored_versions_, is_current), kQuorumSize);
+}
+
+bool OpenFileReporter::LacksAwaitedVersion(const BucketVersions& versions) const {
+  return !std::ranges::equal(versions, awaited_versions_, std::greater_equal());
 }
 
 Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
@@ -118,10 +124,16 @@ Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
       changed_.NotifyAll();
     }
     stored_.NotifyAll();
-    if (!reply) paced_time = scheduler_.GetTime() + timing.orphan_lifetime / kRetriesPerOrphanLifetime;
+    if (reply) {
+      while (scheduler_.GetTime() < paced_time && !LacksAwaitedVersion(stored_versions))
+        co_await wait_started_.Wait(paced_time);
+      paced_time = std::min(paced_time, scheduler_.GetTime());
+      continue;
+    }
+    paced_time = scheduler_.GetTime() + timing.orphan_lifetime / kRetriesPerOrphanLifetime;
     co_await scheduler_.SleepUntil(paced_time);
     // The replica copies the rest from its peers when it returns, but they forget a client without files.
-    if (!reply && IsStoredByQuorum()) co_await changed_.Wait(now + timing.GetHeartbeatInterval());
+    if (IsStoredByQuorum()) co_await changed_.Wait(now + timing.GetHeartbeatInterval());
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <optional>
@@ -19,9 +20,9 @@ class OpenFileReporter {
   // Both do nothing if the file is already in that state.
   void Insert(FileId file_id);
   void Erase(FileId file_id);
-  // Two replicas have stored the latest version of a bucket that has the file.
+  // Two replicas have stored a version of its bucket that has the file.
   bool IsReported(FileId file_id) const;
-  // Waits until two replicas have the file's bucket as it is now, but for at most Timing::round_timeout.
+  // Waits until IsReported(file_id), but for at most Timing::round_timeout.
   Task<> WaitUntilReported(FileId file_id);
   // Erases all files, and waits until two replicas know, but for at most Timing::round_timeout.
   Task<> Clear();
@@ -36,6 +37,7 @@ class OpenFileReporter {
   void MarkChanged(Bucket& bucket);
   bool HasFiles() const;
   bool IsStoredByQuorum() const;
+  bool LacksAwaitedVersion(const BucketVersions& versions) const;
   Task<> ReportToReplica(size_t replica_index);
 
   ReplicaSet& set_;
@@ -43,7 +45,10 @@ class OpenFileReporter {
   ClientId client_id_;
   uint64_t sequence_ = 0;
   std::array<Bucket, kOpenFileBucketCount> buckets_;
+  absl::flat_hash_map<FileId, uint64_t> insertion_versions_;  // The first bucket version with each file.
   std::array<BucketVersions, kReplicaCount> stored_versions_{};
+  BucketVersions awaited_versions_{};  // The highest versions that WaitUntilReported has waited for.
+  Signal wait_started_{scheduler_};
   Signal changed_{scheduler_};
   Signal stored_{scheduler_};
   TaskScope tasks_;

@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "client/session.h"
+#include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
@@ -81,6 +82,24 @@ Task<> OpenFiles::ConfirmReportIfOpen(FileId file_id) {
   if (!state_->handle_counts.contains(file_id) || IsReported(file_id)) co_return;
   ReportIfOpen(file_id);
   co_await WaitUntilReported(file_id);
+}
+
+Task<Result<>> OpenFiles::RequireReport(FileId file_id) {
+  ReplicaSet& set = session_.cluster.GetSet(GetSetIndex(file_id));
+  Retry retry(session_.cluster);
+  do {
+    co_await WaitUntilReported(file_id);
+    if (IsReported(file_id)) co_return {};
+    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+  } while (co_await retry.BackOff());
+  co_return set.MakeNoQuorumError();
+}
+
+Task<Result<>> OpenFiles::RequireReportAfterChange(FileId file_id) {
+  const Result<> result = co_await RequireReport(file_id);
+  if (result) co_return {};
+  co_return MakeError(EIO, "file {:x} exists, but was not reported as open: {}", file_id,
+                      result.error().message);
 }
 
 bool OpenFiles::IsReported(FileId file_id) const {

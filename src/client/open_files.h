@@ -41,6 +41,10 @@ class OpenFiles {
   void ReportIfOpen(FileId file_id);
   // Also waits until a quorum has that report, but for at most Timing::round_timeout.
   Task<> ConfirmReportIfOpen(FileId file_id);
+  // Waits until IsReported(file_id), and fails if its set has no quorum. The caller holds a handle from Add.
+  Task<Result<>> RequireReport(FileId file_id);
+  // The same for an open that has created or truncated the file, and therefore fails with EIO.
+  Task<Result<>> RequireReportAfterChange(FileId file_id);
   // The file is known to survive a silence of this client.
   bool IsReported(FileId file_id) const;
   // See OpenFileReporter.

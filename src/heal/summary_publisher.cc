@@ -47,6 +47,34 @@ class SummaryPublisher {
     PublishSummariesRequest request;
   };
 
+  // This replica's list of a shard, at a time when the agreed list lacked some of its changes.
+  struct UnconfirmedChanges {
+    RecentChanges changes;
+    TimePoint time;
+  };
+
+  // Both peers hold every record that this replica stored before the returned time.
+  TimePoint GetReplicationTime() const {
+    TimePoint time = TimePoint::max();
+    for (const size_t index : replica_.identity.GetPeerIndexes()) {
+      const std::optional<Duration> age = digests_.GetBacklogAge(index);
+      time = std::min(time, age ? context_.scheduler.GetTime() - *age : TimePoint::min());
+    }
+    return time;
+  }
+
+  // A change that `agreed` lacks may still be chosen, whatever its clock, unless the peers had its record or
+  // a later one when they were read. `replication_time` is from before that read.
+  RecentChanges SelectErasableChanges(const Key& guard_key, const RecentChanges& own,
+                                      const RecentChanges& agreed, TimePoint replication_time) {
+    auto previous = unconfirmed_changes_.extract(guard_key);
+    if (agreed.Includes(own)) return own;
+    if (previous && previous.mapped().time < replication_time) return previous.mapped().changes;
+    unconfirmed_changes_[guard_key] =
+        previous ? previous.mapped() : UnconfirmedChanges{own, context_.scheduler.GetTime()};
+    return {};
+  }
+
   bool HasVotingPeer() const {
     return std::ranges::any_of(replica_.identity.GetPeerIndexes(),
                                [this](size_t index) { return monitor_.IsVoting(index); });
@@ -82,6 +110,7 @@ class SummaryPublisher {
       request.fingerprints.push_back(own_shards.back().ComputeFingerprint());
     }
     const uint8_t own_mask = digests_.GetLaggingPeerMask();
+    const TimePoint replication_time = GetReplicationTime();
     replica_.identity.CoverClock(read_clock);
     co_await replica_.WaitUntilDurable();
     const auto [first_peer, second_peer] = replica_.identity.GetPeerIndexes();
@@ -101,7 +130,10 @@ class SummaryPublisher {
       if (shard->is_agreed) {
         // This replica's list can lack changes whose entries it learned before their guard, and can have
         // unchosen ones that it merged in a rebuild.
-        replica_.records.AdoptShardChanges(keys[index], shard->summary.recent, own_shards[index].recent);
+        const RecentChanges& agreed = shard->summary.recent;
+        replica_.records.AdoptShardChanges(
+            keys[index], agreed,
+            SelectErasableChanges(keys[index], own_shards[index].recent, agreed, replication_time));
       } else if (is_set_current) {
         AdoptOldChanges(keys[index], shard->summary.recent);
       }
@@ -173,6 +205,7 @@ class SummaryPublisher {
   ChangedShards& marks_;
   std::map<size_t, std::set<Key>> pending_keys_;  // By destination set.
   Duration recount_budget_{};                     // What remains in this interval.
+  std::map<Key, UnconfirmedChanges> unconfirmed_changes_;
   TaskScope sends_;
 };
 

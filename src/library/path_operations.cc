@@ -87,6 +87,7 @@ Task<Result<FileHandle>> OpenExisting(const ClientCall& call, const DirectoryEnt
 
   Session& session = call.GetSession();
   std::shared_ptr<void> keep_open = session.KeepOpen(entry.file_id);
+  CO_RETURN_IF_ERROR(co_await session.open_files.RequireReport(entry.file_id));
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await CheckAccess(session, call.credentials, entry.file_id,
                                            (is_read ? R_OK : 0) | (is_written ? W_OK : 0)));
@@ -124,6 +125,7 @@ Task<Result<FileHandle>> OpenOnce(const ClientCall& call, const std::string& pat
   ExecutableUse use;
   if ((flags & O_ACCMODE) != O_RDONLY && IsExecutable(created->mode))
     use = co_await StartWritingNewFile(call.GetSession(), created->file_id);
+  CO_RETURN_IF_ERROR(co_await call.GetSession().open_files.RequireReportAfterChange(created->file_id));
   co_return call.client.RegisterFile(created->file_id, flags,
                                      JoinHandles(std::move(keep_open), std::move(use)));
 }

@@ -3,6 +3,7 @@
 #include "client/directory_summary.h"
 #include "client/operations.h"
 #include "client/read_shards.h"
+#include "rpc/call.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {
@@ -184,6 +185,37 @@ TEST_F(SummaryConvergenceTest, ThreeDifferentListsConverge) {
     co_await MakeFiles(1);
   };
   ExpectCorrectRun(scenario());
+}
+
+// Each accept reaches only server 0, with a stamp older than history_lifetime, at another offset from the
+// next publication.
+TEST_F(SummaryConvergenceTest, ReplicaKeepsAnOldStampWhoseRecordItsPeersLack) {
+  int erased_count = 0;
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeFiles(1);
+    Session& session = writer_.GetSession();
+    ReplicaSet& set = session.cluster.GetSet(0);
+    const ReadShardsRequest read_request{{MakeGuardKey(directory_id_, 0)}};
+    for (int index = 0; index < 10; ++index) {
+      const Entry entry{.change_time = session.scheduler.GetWallTime()};
+      Value value{entry};
+      const Clock clock = value.GetOrCreate<Entry>().change_clock = session.cluster.clock.Tick();
+      co_await Sleep(Timing().history_lifetime + 1050ms);
+      const Key key = MakeEntryKey(directory_id_, std::to_string(name_count_++));
+      const AcceptRequest accept{.key = key,
+                                 .record = {{session.proposer.MakeBallot(key), 1}, Encode(value)}};
+      EXPECT_TRUE(co_await CallReplica(set, 0, accept, session.scheduler.GetTime() + 1s));
+      bool was_erased = false;
+      for (int poll_count = 0; poll_count < 100; ++poll_count) {
+        const auto shards = co_await CallReplica(set, 0, read_request, session.scheduler.GetTime() + 1s);
+        was_erased |= shards.value().front().recent.changes.front().clock != clock;
+        co_await Sleep(10ms);
+      }
+      erased_count += was_erased ? 1 : 0;
+    }
+  };
+  ASSERT_TRUE(simulation_.Run(scenario(), 1h));
+  EXPECT_EQ(erased_count, 0);
 }
 
 TEST_F(SummaryConvergenceTest, TheOutcomeOfARenameIsPublishedAfterALostDisk) {

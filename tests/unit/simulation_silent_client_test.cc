@@ -243,6 +243,31 @@ TEST_F(SilentClientTest, KnownIssueFileSurvivesAPauseRightAfterABurstOfOpens) {
   RunWhenIdle(scenario());
 }
 
+// The earlier opens exceed the reporter's burst limit. The last one is that of the library.
+TEST_F(SilentClientTest, AwaitedReportIsNotDelayedByABurstOfOpens) {
+  const auto scenario = [&]() -> Task<> {
+    std::vector<FileId> file_ids(13);
+    for (size_t index = 0; index < file_ids.size(); ++index)
+      file_ids[index] = co_await MakeFile({kRootId, std::to_string(index)}, "frame");
+    Session& session = holder_.GetSession();
+    EXPECT_TRUE(co_await ReadInode(session, file_id_));
+    std::vector<std::shared_ptr<void>> handles;
+    for (const FileId file_id : file_ids) {
+      handles.push_back(session.KeepOpen(file_id));
+      co_await Sleep(1ms);
+    }
+    const Duration start_time = simulation_.GetTrueTime();
+    handle_ = session.KeepOpen(file_id_);
+    EXPECT_TRUE(co_await session.open_files.RequireReport(file_id_));
+    EXPECT_LT(simulation_.GetTrueTime() - start_time, kTiming.hedge_delay / 4);
+    holder_.host.SetFrozen(true);
+    co_await UnlinkFile();
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
 // The parameter shifts the end of the partition against the heartbeats.
 class PartitionedClientTest : public testing::TestWithParam<int>, public SilentClientRun {};
 
