@@ -57,10 +57,11 @@ struct CreateRequest {
   const Key& key;
   const Inode& directory;
   std::optional<Link>* existing_link;
+  std::shared_ptr<void>* keep_open;
 };
 
 Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file_id) {
-  const auto& [session, credentials, location, file, key, directory, existing_link] = request;
+  const auto& [session, credentials, location, file, key, directory, existing_link, keep_open] = request;
   if (S_ISDIR(file.mode)) {
     // A directory that cannot be materialized is refused before it commits.
     for (const Key& guard_key : MakeGuardKeys(file_id))
@@ -95,6 +96,7 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
         // Another client may rename a contended name first, and would have to fence the prediction.
         if (intent && session.proposer.IsContended(key)) intent.reset();
         proposal.Modify().intent = intent;
+        if (keep_open != nullptr) *keep_open = session.KeepOpen(file_id, ReportMode::kUnretained);
         return {};
       }));
   const Attributes attributes = MakeAttributes(file_id, creation.inode);
@@ -107,12 +109,12 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
 }  // namespace
 
 Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
-                                const NewFile& file, std::optional<Link>* existing_link) {
+                                const NewFile& file, std::optional<Link>* existing_link, std::shared_ptr<void>* keep_open) {
   CO_RETURN_IF_ERROR(CheckNewFile(file));
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) co_return MakeError(EEXIST);
   const Key key = MakeEntryKey(location.directory_id, location.name);
-  const CreateRequest request{session, credentials, location, file, key, *directory, existing_link};
+  const CreateRequest request{session, credentials, location, file, key, *directory, existing_link, keep_open};
   co_return co_await session.file_ids.PlaceFile(
       GetSlot(key), ChooseShardCount(session, location.directory_id, file),
       [&](FileId file_id) { return AttemptCreate(request, file_id); });

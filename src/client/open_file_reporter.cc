@@ -1,6 +1,7 @@
 #include "client/open_file_reporter.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "rpc/call.h"
 
@@ -56,8 +57,9 @@ Task<> OpenFileReporter::WaitUntilReported(FileId file_id) {
   const std::optional<uint8_t> index = FindBucket(file_id);
   if (!index) co_return;
   awaited_versions_[*index] = std::max(awaited_versions_[*index], insertion_versions_.at(file_id));
-  wait_started_.NotifyAll();
   const TimePoint deadline = scheduler_.GetTime() + set_.GetTiming().round_timeout;
+  wait_deadline_ = deadline;
+  wait_started_.NotifyAll();
   while (!IsReported(file_id) && scheduler_.GetTime() < deadline) co_await stored_.Wait(deadline);
 }
 
@@ -89,6 +91,12 @@ bool OpenFileReporter::IsStoredByQuorum() const {
 
 bool OpenFileReporter::LacksAwaitedVersion(const BucketVersions& versions) const {
   return !std::ranges::equal(versions, awaited_versions_, std::greater_equal());
+}
+
+bool OpenFileReporter::IsCallWaiting() const {
+  const auto lacks_version = std::bind_front(&OpenFileReporter::LacksAwaitedVersion, this);
+  return scheduler_.GetTime() < wait_deadline_ &&
+         std::cmp_greater(std::ranges::count_if(stored_versions_, lacks_version), kReplicaCount - kQuorumSize);
 }
 
 Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
@@ -131,7 +139,9 @@ Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
       continue;
     }
     paced_time = scheduler_.GetTime() + timing.orphan_lifetime / kRetriesPerOrphanLifetime;
-    co_await scheduler_.SleepUntil(paced_time);
+    co_await scheduler_.Sleep(timing.hedge_delay);
+    while (scheduler_.GetTime() < paced_time && !IsCallWaiting()) co_await wait_started_.Wait(paced_time);
+    paced_time = scheduler_.GetTime();
     // The replica copies the rest from its peers when it returns, but they forget a client without files.
     if (IsStoredByQuorum()) co_await changed_.Wait(now + timing.GetHeartbeatInterval());
   }

@@ -38,6 +38,7 @@ class OpenFileReporter {
   bool HasFiles() const;
   bool IsStoredByQuorum() const;
   bool LacksAwaitedVersion(const BucketVersions& versions) const;
+  bool IsCallWaiting() const;
   Task<> ReportToReplica(size_t replica_index);
 
   ReplicaSet& set_;
@@ -48,6 +49,7 @@ class OpenFileReporter {
   absl::flat_hash_map<FileId, uint64_t> insertion_versions_;  // The first bucket version with each file.
   std::array<BucketVersions, kReplicaCount> stored_versions_{};
   BucketVersions awaited_versions_{};  // The highest versions that WaitUntilReported has waited for.
+  TimePoint wait_deadline_ = TimePoint::min();  // Of the latest WaitUntilReported.
   Signal wait_started_{scheduler_};
   Signal changed_{scheduler_};
   Signal stored_{scheduler_};

@@ -85,12 +85,13 @@ Task<> OpenFiles::ConfirmReportIfOpen(FileId file_id) {
 }
 
 Task<Result<>> OpenFiles::RequireReport(FileId file_id) {
+  if (IsReported(file_id)) co_return {};
   ReplicaSet& set = session_.cluster.GetSet(GetSetIndex(file_id));
   Retry retry(session_.cluster);
   do {
+    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
     co_await WaitUntilReported(file_id);
     if (IsReported(file_id)) co_return {};
-    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
   } while (co_await retry.BackOff());
   co_return set.MakeNoQuorumError();
 }

@@ -118,10 +118,10 @@ Task<Result<FileHandle>> OpenOnce(const ClientCall& call, const std::string& pat
     if (!may_create) co_return MakeError(ENOENT);
   }
   const NewFile file{.mode = S_IFREG | (permissions & ALLPERMS)};
-  const Result<Attributes> created = co_await Create(call.GetSession(), call.credentials, location, file);
+  std::shared_ptr<void> keep_open;
+  const Result<Attributes> created = co_await Create(call.GetSession(), call.credentials, location, file, nullptr, &keep_open);
   if (HasErrorCode(created, EEXIST) && !must_create) co_return MakeError(ESTALE);
   if (!created) co_return tl::unexpected(created.error());
-  std::shared_ptr<void> keep_open = call.GetSession().KeepOpen(created->file_id);
   ExecutableUse use;
   if ((flags & O_ACCMODE) != O_RDONLY && IsExecutable(created->mode))
     use = co_await StartWritingNewFile(call.GetSession(), created->file_id);

@@ -7,6 +7,8 @@ import os
 import signal
 import time
 
+import pytest
+
 from local_cluster import run_until_exit
 from posix_support import open_descriptor
 
@@ -30,6 +32,27 @@ def test_a_frozen_mount_keeps_its_open_files_and_uncontended_locks(cluster):
                 os.kill(process_id, signal.SIGCONT)
             assert os.pread(replaced, 9, 0) == b"frame"
             assert os.write(locked, b"held") == 4
+
+
+@pytest.mark.parametrize("is_created", [False, True])
+def test_a_mount_that_freezes_right_after_a_burst_of_opens_keeps_its_files(cluster, is_created):
+    first, second = cluster.mounts
+    names = [f"frame{index}" for index in range(64)]
+    if not is_created:
+        for name in names:
+            (first / name).touch()
+    process_id = cluster.get_process_id("mount", 1)
+    with contextlib.ExitStack() as stack:
+        descriptors = [stack.enter_context(open_descriptor(second / name)) for name in names]
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            for name in names:
+                (first / name).write_bytes(b"frame")
+                (first / name).unlink()
+            time.sleep(SILENCE_SECONDS)
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+        assert [os.pread(descriptor, 9, 0) for descriptor in descriptors] == [b"frame"] * len(names)
 
 
 def test_open_creates_a_file_again_that_was_deleted_during_a_pause(start_routed_cluster):

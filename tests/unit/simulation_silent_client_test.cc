@@ -8,7 +8,6 @@
 #include "client/inodes.h"
 #include "client/operations.h"
 #include "rpc/call.h"
-#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -221,29 +220,21 @@ TEST_F(SilentClientTest, NewFileSurvivesAPauseRightAfterItsCreation) {
   RunWhenIdle(scenario());
 }
 
-// The earlier opens exceed the reporter's burst limit, so the last report is delayed by up to hedge_delay.
-TEST_F(SilentClientTest, KnownIssueFileSurvivesAPauseRightAfterABurstOfOpens) {
+TEST_F(SilentClientTest, AwaitedReportIsRetriedSoonAfterAReset) {
   const auto scenario = [&]() -> Task<> {
-    std::vector<FileId> file_ids(13);
-    for (size_t index = 0; index < file_ids.size(); ++index)
-      file_ids[index] = co_await MakeFile({kRootId, std::to_string(index)}, "frame");
     Session& session = holder_.GetSession();
     EXPECT_TRUE(co_await ReadInode(session, file_id_));
-    std::vector<std::shared_ptr<void>> handles;
-    for (const FileId file_id : file_ids) {
-      handles.push_back(session.KeepOpen(file_id));
-      co_await Sleep(1ms);
-    }
-    co_await OpenFile();
-    holder_.host.SetFrozen(true);
-    co_await UnlinkFile();
-    co_await Sleep(1min);
-    ExpectBrokenPromise(co_await DoesFileExist(), "an open file was deleted during a pause of 1 min");
+    const Duration start_time = simulation_.GetTrueTime();
+    handle_ = session.KeepOpen(file_id_);
+    co_await Sleep(20us);
+    cluster_.fabric.ResetConnections(holder_.host);
+    EXPECT_TRUE(co_await session.open_files.RequireReport(file_id_));
+    EXPECT_LT(simulation_.GetTrueTime() - start_time, 200ms);
   };
   RunWhenIdle(scenario());
 }
 
-// The earlier opens exceed the reporter's burst limit. The last one is that of the library.
+// The earlier opens exceed the reporter's burst limit. The last one waits for its report.
 TEST_F(SilentClientTest, AwaitedReportIsNotDelayedByABurstOfOpens) {
   const auto scenario = [&]() -> Task<> {
     std::vector<FileId> file_ids(13);
