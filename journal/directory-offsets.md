@@ -16,9 +16,8 @@ A shard is stored in the order of its names, which must not change. An offset ha
 | stored order; an offset is a prefix of the name | Frames differ only in their last bytes. |
 | **hash order within each shard** | Chosen. An offset is a position, with or without a name at it, as on ext4. |
 
-The offset is the shard, 47 to 54 bits of the name's hash, and an index among the names that agree in both. That index is the only part that depends
-on other names: a read that resumes between two colliding names, after the first was removed, skips the second. A million names in one shard
-have such a pair with a probability of 3 in 100,000.
+The offset is the shard, 47 to 54 bits of the name's hash, and a [selector](bug-listing-skips-colliding-name.md) among the names that agree in both.
+A million names in one shard have such a pair with a probability of 3 in 100,000.
 
 What a descriptor holds is now only a cache, so one budget bounds it. Evicting whole listings would make nine readers of large directories scan a
 shard for each `getdents`. The budget shortens the largest caches instead. Two large loads run at a time, since each holds up to half the budget.

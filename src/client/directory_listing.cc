@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <boost/endian/conversion.hpp>
+#include <climits>
 #include <tuple>
 #include <utility>
 
@@ -14,11 +16,12 @@
 namespace mendfs {
 namespace {
 
-// The offset of a name is kFirstOffset plus 62 bits: its shard, bits of its SHA-256, and its index
-// among the names that agree in both. "." has the offset 0, and ".." has 1.
+// The offset of a name is kFirstOffset plus 62 bits: its shard, bits of its SHA-256, and 8 zero bits.
+// "." has the offset 0, and ".." has 1. The names with one offset are a group. An offset within a group has a
+// selector in those 8 bits, and stands for the names whose selector bit with that index is set.
 constexpr unsigned kOffsetBitCount = 62;
-constexpr uint64_t kMaxCollisionCount = 256;
-constexpr uint64_t kFirstOffset = kMaxCollisionCount;
+constexpr uint64_t kSelectorCount = 256;
+constexpr uint64_t kFirstOffset = kSelectorCount;
 constexpr uint64_t kEndOffset = kFirstOffset + (uint64_t{1} << kOffsetBitCount);
 
 // A load is large if it takes more than this fraction of the budget.
@@ -28,7 +31,50 @@ constexpr Duration kSlotPollInterval = 100ms;
 // The prefetcher learns of this many entries beyond those that were read.
 constexpr size_t kPrefetchLeadCount = 1024;
 
-uint64_t ClearCollisionIndex(uint64_t offset) { return offset & ~(kMaxCollisionCount - 1); }
+using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
+
+Digest ComputeDigest(std::string_view bytes) {
+  Digest digest{};
+  MENDFS_CHECK(SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data()) != nullptr);
+  return digest;
+}
+
+uint64_t ClearSelector(uint64_t offset) { return offset & ~(kSelectorCount - 1); }
+
+// Independent of the bits in the name's offset.
+std::bitset<kSelectorCount> ComputeSelectorBits(const std::string& name) {
+  const Digest digest = ComputeDigest(name + '/');
+  std::bitset<kSelectorCount> bits;
+  for (size_t index = 1; index < kSelectorCount; ++index)
+    bits[index] = ((digest[index / CHAR_BIT] >> (index % CHAR_BIT)) & 1U) != 0;
+  return bits;
+}
+
+// Whether a read at `offset` returns the item. REQUIRES: the item is not in an earlier group.
+bool IsPending(const auto& item, uint64_t offset) {
+  return item.offset >= offset || ComputeSelectorBits(item.entry.name)[offset - item.offset];
+}
+
+// Returns the offset that follows items[index] in a read at `read_offset`. It selects exactly the names of
+// the group that the read has yet to return, whichever of them are removed later.
+Result<uint64_t> ComputeNextOffset(const auto& items, size_t index, uint64_t read_offset) {
+  const uint64_t group_offset = items[index].offset;
+  const auto is_in_group = [&](size_t other) { return other < items.size() && items[other].offset == group_offset; };
+  const auto is_remaining = [&](size_t other) { return other > index && IsPending(items[other], read_offset); };
+  size_t other = index + 1;
+  while (is_in_group(other) && !is_remaining(other)) ++other;
+  if (!is_in_group(other)) return group_offset + kSelectorCount;
+  auto selectors = ~std::bitset<kSelectorCount>();
+  while (other > 0 && is_in_group(other - 1)) --other;
+  for (; is_in_group(other); ++other) {
+    const auto bits = ComputeSelectorBits(items[other].entry.name);
+    selectors &= is_remaining(other) ? bits : ~bits;
+  }
+  for (size_t selector = 1; selector < kSelectorCount; ++selector) {
+    if (selectors[selector]) return group_offset + selector;
+  }
+  return MakeError(EOVERFLOW, "too many names have the offset {:x}", group_offset);
+}
 
 uint64_t GetOffsetsPerShard(FileId directory_id) {
   return (kEndOffset - kFirstOffset) / GetShardCount(directory_id);
@@ -36,13 +82,11 @@ uint64_t GetOffsetsPerShard(FileId directory_id) {
 
 uint64_t ComputeOffset(FileId directory_id, std::string_view name) {
   // A user can choose any number of names with one HashBytes, which selects the shard.
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  MENDFS_CHECK(SHA256(reinterpret_cast<const unsigned char*>(name.data()), name.size(), digest.data()) !=
-               nullptr);
+  const Digest digest = ComputeDigest(name);
   const uint64_t offsets_per_shard = GetOffsetsPerShard(directory_id);
   const uint64_t shard_index = HashBytes(name) % GetShardCount(directory_id);
   return kFirstOffset + (shard_index * offsets_per_shard) +
-         ClearCollisionIndex(boost::endian::load_big_u64(digest.data()) % offsets_per_shard);
+         ClearSelector(boost::endian::load_big_u64(digest.data()) % offsets_per_shard);
 }
 
 size_t CountBytes(const auto& item) { return sizeof(item) + item.entry.name.capacity(); }
@@ -74,16 +118,9 @@ void DirectoryListing::Batch::Truncate(size_t max_bytes) {
   }
 }
 
-Result<> DirectoryListing::Batch::Finish() {
+void DirectoryListing::Batch::Finish() {
   items.shrink_to_fit();
   std::ranges::sort(items, {}, [](const Item& item) { return std::tie(item.offset, item.entry.name); });
-  for (size_t index = 1; index < items.size(); ++index) {
-    if (ClearCollisionIndex(items[index - 1].offset) != items[index].offset) continue;
-    items[index].offset = items[index - 1].offset + 1;
-    if (items[index].offset % kMaxCollisionCount == 0)
-      return MakeError(EOVERFLOW, "more than {} names have the same hash", kMaxCollisionCount);
-  }
-  return {};
 }
 
 DirectoryListing::DirectoryListing(Session& session, ListingBudget& budget, FileId directory_id)
@@ -99,13 +136,16 @@ void DirectoryListing::ReplaceBatch(Batch batch) {
 // Keeps the entries that a sequential reader needs next.
 void DirectoryListing::ShrinkBatch(size_t max_bytes) {
   if (batch_.byte_count <= max_bytes) return;
-  Batch kept{.begin = std::clamp(read_offset_, batch_.begin, batch_.end), .end = batch_.end};
+  Batch kept{.begin = std::clamp(ClearSelector(read_offset_), batch_.begin, batch_.end), .end = batch_.end};
   auto item = std::ranges::lower_bound(batch_.items, kept.begin, {}, &Item::offset);
   for (; item != batch_.items.end() && kept.byte_count + CountBytes(*item) <= max_bytes; ++item) {
     kept.byte_count += CountBytes(*item);
     kept.items.push_back(std::move(*item));
   }
   if (item != batch_.items.end()) kept.end = item->offset;
+  // A batch has whole groups.
+  for (; !kept.items.empty() && kept.items.back().offset == kept.end; kept.items.pop_back())
+    kept.byte_count -= CountBytes(kept.items.back());
   kept.items.shrink_to_fit();
   ReplaceBatch(std::move(kept));
 }
@@ -146,7 +186,7 @@ Task<Result<bool>> DirectoryListing::ScanShards(Batch& batch, size_t max_bytes, 
 
 Task<Result<>> DirectoryListing::LoadBatch(uint64_t offset) {
   ReplaceBatch({});
-  const Batch empty_batch{.begin = ClearCollisionIndex(offset), .end = kEndOffset};
+  const Batch empty_batch{.begin = ClearSelector(offset), .end = kEndOffset};
   Batch batch = empty_batch;
   if (!has_large_batches_) {
     CO_ASSIGN_OR_RETURN(const bool is_complete,
@@ -162,7 +202,7 @@ Task<Result<>> DirectoryListing::LoadBatch(uint64_t offset) {
     };
     CO_RETURN_IF_ERROR(co_await ScanShards(batch, budget_.max_bytes_ / kMaxLargeLoadCount, true));
   }
-  CO_RETURN_IF_ERROR(batch.Finish());
+  batch.Finish();
   ReplaceBatch(std::move(batch));
   co_return {};
 }
@@ -194,11 +234,16 @@ Task<Result<>> DirectoryListing::Read(uint64_t offset, EntryVisitor visit) {
     if (read_offset_ < batch_.begin || read_offset_ >= batch_.end)
       CO_RETURN_IF_ERROR(co_await LoadBatch(read_offset_));
     const std::vector<Item>& items = batch_.items;
-    const size_t begin_index =
-        std::ranges::lower_bound(items, read_offset_, {}, &Item::offset) - items.begin();
+    size_t begin_index =
+        std::ranges::lower_bound(items, ClearSelector(read_offset_), {}, &Item::offset) - items.begin();
+    while (begin_index < items.size() && !IsPending(items[begin_index], read_offset_)) ++begin_index;
     if (begin_index == items.size()) continue;
     size_t index = begin_index;
-    while (index < items.size() && visit(items[index].entry, items[index].offset + 1)) ++index;
+    for (; index < items.size(); ++index) {
+      if (!IsPending(items[index], read_offset_)) continue;
+      CO_ASSIGN_OR_RETURN(const uint64_t next_offset, ComputeNextOffset(items, index, read_offset_));
+      if (!visit(items[index].entry, next_offset)) break;
+    }
     RecordForPrefetch(begin_index, index);
     break;
   }

@@ -43,8 +43,8 @@ class DirectoryListing : public AutoUnlinkHook {
   struct Batch {
     // Lowers `end` until the items take at most `max_bytes`, or all have one hash. Needs no order.
     void Truncate(size_t max_bytes);
-    // Sorts the items, and gives distinct offsets to those with equal hashes.
-    Result<> Finish();
+    // Sorts the items by offset and name.
+    void Finish();
 
     uint64_t begin = 0;
     uint64_t end = 0;

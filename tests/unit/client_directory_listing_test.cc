@@ -7,7 +7,6 @@
 
 #include "base/task_group.h"
 #include "client/directory_listing.h"
-#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -70,10 +69,14 @@ class ListingRun : public DirectedRun {
     co_await ReadToEnd(0, all_names);
     EXPECT_EQ(all_names.size(), 4);
     const auto& [offset, first_name] = *std::next(all_names.begin(), 2);
-    co_await Execute({.type = OperationType::kUnlink, .location = {directory_id_, first_name}});
-    OffsetMap remaining_names;
-    co_await ReadToEnd(offset, remaining_names);
-    ExpectBrokenPromise(remaining_names.size() == 1, "the listing skips the second name");
+    const OffsetMap expected_names = {*all_names.rbegin()};
+    for (const bool is_first_removed : {false, true}) {
+      if (is_first_removed)
+        co_await Execute({.type = OperationType::kUnlink, .location = {directory_id_, first_name}});
+      OffsetMap remaining_names;
+      co_await ReadToEnd(offset, remaining_names);
+      EXPECT_EQ(remaining_names, expected_names);
+    }
   }
 
  private:
@@ -123,7 +126,7 @@ TEST_P(DirectoryListingTest, ConcurrentListingsAreCompleteWithinTheBudget) {
   run_.ExpectCorrectRun(run_.CheckConcurrentListings());
 }
 
-TEST(DirectoryCollisionTest, KnownIssueResumesBetweenNamesWithOneHash) {
+TEST(DirectoryCollisionTest, ResumesBetweenNamesWithOneHash) {
   ListingRun run(128, 128 << 20);
   run.ExpectCorrectRun(run.CheckResumptionBetweenCollidingNames());
 }
