@@ -109,12 +109,14 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
 }  // namespace
 
 Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
-                                const NewFile& file, std::optional<Link>* existing_link, std::shared_ptr<void>* keep_open) {
+                                const NewFile& file, std::optional<Link>* existing_link,
+                                std::shared_ptr<void>* keep_open) {
   CO_RETURN_IF_ERROR(CheckNewFile(file));
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) co_return MakeError(EEXIST);
   const Key key = MakeEntryKey(location.directory_id, location.name);
-  const CreateRequest request{session, credentials, location, file, key, *directory, existing_link, keep_open};
+  const CreateRequest request{session, credentials, location,      file,
+                              key,     *directory,  existing_link, keep_open};
   co_return co_await session.file_ids.PlaceFile(
       GetSlot(key), ChooseShardCount(session, location.directory_id, file),
       [&](FileId file_id) { return AttemptCreate(request, file_id); });

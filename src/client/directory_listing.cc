@@ -35,7 +35,8 @@ using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
 
 Digest ComputeDigest(std::string_view bytes) {
   Digest digest{};
-  MENDFS_CHECK(SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data()) != nullptr);
+  MENDFS_CHECK(SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data()) !=
+               nullptr);
   return digest;
 }
 
@@ -59,8 +60,12 @@ bool IsPending(const auto& item, uint64_t offset) {
 // the group that the read has yet to return, whichever of them are removed later.
 Result<uint64_t> ComputeNextOffset(const auto& items, size_t index, uint64_t read_offset) {
   const uint64_t group_offset = items[index].offset;
-  const auto is_in_group = [&](size_t other) { return other < items.size() && items[other].offset == group_offset; };
-  const auto is_remaining = [&](size_t other) { return other > index && IsPending(items[other], read_offset); };
+  const auto is_in_group = [&](size_t other) {
+    return other < items.size() && items[other].offset == group_offset;
+  };
+  const auto is_remaining = [&](size_t other) {
+    return other > index && IsPending(items[other], read_offset);
+  };
   size_t other = index + 1;
   while (is_in_group(other) && !is_remaining(other)) ++other;
   if (!is_in_group(other)) return group_offset + kSelectorCount;

@@ -96,7 +96,8 @@ bool OpenFileReporter::LacksAwaitedVersion(const BucketVersions& versions) const
 bool OpenFileReporter::IsCallWaiting() const {
   const auto lacks_version = std::bind_front(&OpenFileReporter::LacksAwaitedVersion, this);
   return scheduler_.GetTime() < wait_deadline_ &&
-         std::cmp_greater(std::ranges::count_if(stored_versions_, lacks_version), kReplicaCount - kQuorumSize);
+         std::cmp_greater(std::ranges::count_if(stored_versions_, lacks_version),
+                          kReplicaCount - kQuorumSize);
 }
 
 Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {

@@ -48,7 +48,7 @@ class OpenFileReporter {
   std::array<Bucket, kOpenFileBucketCount> buckets_;
   absl::flat_hash_map<FileId, uint64_t> insertion_versions_;  // The first bucket version with each file.
   std::array<BucketVersions, kReplicaCount> stored_versions_{};
-  BucketVersions awaited_versions_{};  // The highest versions that WaitUntilReported has waited for.
+  BucketVersions awaited_versions_{};           // The highest versions that WaitUntilReported has waited for.
   TimePoint wait_deadline_ = TimePoint::min();  // Of the latest WaitUntilReported.
   Signal wait_started_{scheduler_};
   Signal changed_{scheduler_};

@@ -22,7 +22,7 @@ enum class ReportMode : uint8_t {
   // and a further open needs none. That delays no deletion of a file that had a link at its open.
   kImmediate,
   kUnretained,  // Immediate, for a new file, which is rarely opened again.
-  kMarker,  // Immediate, for a use whose end other clients wait for.
+  kMarker,      // Immediate, for a use whose end other clients wait for.
   // After a twentieth to a tenth of Timing::orphan_lifetime, so that a short use costs no message.
   kDeferred,
 };

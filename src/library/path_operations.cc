@@ -119,7 +119,8 @@ Task<Result<FileHandle>> OpenOnce(const ClientCall& call, const std::string& pat
   }
   const NewFile file{.mode = S_IFREG | (permissions & ALLPERMS)};
   std::shared_ptr<void> keep_open;
-  const Result<Attributes> created = co_await Create(call.GetSession(), call.credentials, location, file, nullptr, &keep_open);
+  const Result<Attributes> created =
+      co_await Create(call.GetSession(), call.credentials, location, file, nullptr, &keep_open);
   if (HasErrorCode(created, EEXIST) && !must_create) co_return MakeError(ESTALE);
   if (!created) co_return tl::unexpected(created.error());
   ExecutableUse use;
