@@ -26,9 +26,11 @@ class ListingRun : public DirectedRun {
     co_await ReadToEnd(0, expected_names);
     EXPECT_EQ(expected_names.size(), kNameCount + 2);
     std::vector<uint64_t> offsets;
+    size_t index = 0;
     for (const auto& [offset, name] : OffsetMap(expected_names)) {
-      if (offset % 97 == 1) offsets.push_back(offset);
-      if (IsDotName(name) || (offset % 97 != 1 && offset % 5 != 0)) continue;
+      const bool is_resumed = index++ % 97 == 0;
+      if (is_resumed) offsets.push_back(offset);
+      if (IsDotName(name) || (!is_resumed && offset % 5 != 0)) continue;
       co_await Execute({.type = OperationType::kUnlink, .location = {directory_id_, name}});
       expected_names.erase(offset);
     }
