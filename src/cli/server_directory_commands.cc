@@ -53,7 +53,8 @@ Result<> UseStore(const SelectedServer& server, StoreAccess access,
                                          loop, *disk, options, {[](std::string_view) {}, handle_failure})));
   // The store of a spare that has never joined a set is empty.
   if (store->GetRowCount(Table::kMetadata) > 0) RETURN_IF_ERROR(use_store(*store, loop));
-  if (!loop.RunUntilStopped(store->WaitUntilDurable(store->GetPosition()))) return tl::unexpected(failure);
+  // As at a shutdown. The next start would otherwise treat the store like that of a crashed server.
+  if (!loop.RunUntilStopped(store->SealLog())) return tl::unexpected(failure);
   return {};
 }
 

@@ -14,6 +14,7 @@
 #include "disk/guarded_copy.h"
 #include "disk/posix_segment_file.h"
 #include "disk/rocksdb_index.h"
+#include "disk/volatile_counter.h"
 #include "disk/worker_pool.h"
 #include "storage/bytes.h"
 #include "storage/damage.h"
@@ -146,6 +147,23 @@ class PosixVolume final : public Volume {
 
   Result<> DeleteWatermark() override { return DeleteTree(directory_ / kWatermarkName); }
 
+  LogPosition ReadVolatileWatermark(uint64_t id) override {
+    return VolatileCounter::Open(id, directory_ / kWatermarkName, /*may_create=*/false)
+        .and_then(&VolatileCounter::GetValue)
+        .value_or(0);
+  }
+
+  Result<> OpenVolatileWatermark(uint64_t id) override {
+    ASSIGN_OR_RETURN(VolatileCounter counter,
+                     VolatileCounter::Open(id, directory_ / kWatermarkName, /*may_create=*/true));
+    volatile_watermark_.emplace(std::move(counter));
+    return {};
+  }
+
+  void UpdateVolatileWatermark(LogPosition position) override {
+    if (volatile_watermark_) std::ignore = volatile_watermark_->SetValue(position);
+  }
+
   Result<uint64_t> ReadBootId() override {
     ASSIGN_OR_RETURN(const std::string text,
                      File::Open("/proc/sys/kernel/random/boot_id", O_RDONLY).and_then(ReadFirstBlock));
@@ -243,6 +261,7 @@ class PosixVolume final : public Volume {
   std::unique_ptr<AsyncWriter> writer_;
   std::optional<File> watermark_file_;
   std::shared_ptr<char> watermark_mapping_;
+  std::optional<VolatileCounter> volatile_watermark_;
   std::mutex probe_mutex_;
   std::unique_ptr<Index> index_;
   std::unique_ptr<Index> replacement_index_;

@@ -75,6 +75,9 @@ class ReadOnlyVolume final : public Volume {
   bool IsWatermarkCached() override { return true; }
   bool UpdateWatermark(std::string_view) override { return true; }
   Result<> DeleteWatermark() override { return {}; }
+  LogPosition ReadVolatileWatermark(uint64_t id) override { return volume_->ReadVolatileWatermark(id); }
+  Result<> OpenVolatileWatermark(uint64_t) override { return {}; }
+  void UpdateVolatileWatermark(LogPosition) override {}
   Result<std::shared_ptr<SegmentFile>> OpenSegment(SegmentNumber number, uint64_t) override {
     return std::make_shared<DiscardingSegmentFile>(number, overwrites_);
   }

@@ -145,6 +145,13 @@ class Volume {
   virtual Result<> SyncWatermark() = 0;
   // The deletion need not be durable.
   virtual Result<> DeleteWatermark() = 0;
+  // The volatile watermark `id` is a position in the machine's memory, which a rollback of the disk does not
+  // revert. Returns 0 if there is none.
+  virtual LogPosition ReadVolatileWatermark(uint64_t id) = 0;
+  // Creates it if necessary. REQUIRES: the watermark is open.
+  virtual Result<> OpenVolatileWatermark(uint64_t id) = 0;
+  // For the scheduler's thread. Does nothing unless one is open. A failure leaves the earlier position.
+  virtual void UpdateVolatileWatermark(LogPosition position) = 0;
   // Changes whenever the machine starts.
   virtual Result<uint64_t> ReadBootId() = 0;
 

@@ -338,7 +338,7 @@ Result<> ReconcileSegments(Volume& volume, const std::vector<SegmentNumber>& fil
 
 Result<> ReplayLog(Volume& volume, const StoreOptions& options, const std::vector<SegmentNumber>& files,
                    RecoveredStore& store) {
-  ASSIGN_OR_RETURN(store.watermark, Watermark::Load(volume, store.superblock.store_id, options.adopts_copy));
+  ASSIGN_OR_RETURN(store.watermark, Watermark::Load(volume, store.superblock.store_id, options));
   store.checkpoint_segment = store.cursor.segment;
   Result<> replayed = LogReplayer(volume, store, files, options.discards_corrupt_tail).Replay();
   // The store stays in place until both peers vote, and must still be corrupt after a power cut. That can

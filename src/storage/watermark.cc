@@ -30,6 +30,10 @@ std::optional<T> TakeSection(std::string_view& bytes, uint64_t store_id) {
   return section.value;
 }
 
+tl::unexpected<Error> MakeRollbackError() {
+  return MakeError(ESTALE, "the store has been rolled back: its log lacks batches that were durable");
+}
+
 }  // namespace
 
 Result<> Watermark::Create(Volume& volume, uint64_t store_id) {
@@ -38,7 +42,7 @@ Result<> Watermark::Create(Volume& volume, uint64_t store_id) {
   return watermark.Save();
 }
 
-Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, bool adopts_copy) {
+Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, const StoreOptions& options) {
   Watermark watermark(volume, store_id);
   const bool was_cached = volume.IsWatermarkCached();
   const Result<IdentifiedFile> file = volume.ReadWatermark();
@@ -47,24 +51,40 @@ Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, bool adopts
   std::string_view bytes = file->bytes;
   watermark.content_ = TakeSection<Content>(bytes, store_id).value_or(Content());
   // A restore that skips unchanged files keeps the superblock.
-  if (TakeSection<FileIdentity>(bytes, store_id).value_or(file->identity) != file->identity && !adopts_copy)
+  if (TakeSection<FileIdentity>(bytes, store_id).value_or(file->identity) != file->identity && !options.adopts_copy)
     return MakeError(ESTALE, "the store is a copy: its watermark is not the original file");
-  if (!was_cached) RETURN_IF_ERROR(watermark.RecordDetachment());
+  const bool accepts_rollback = options.adopts_copy || options.discards_corrupt_tail;
+  if (watermark.content_.log_state == LogState::kRolledBack && !accepts_rollback) return MakeRollbackError();
+  watermark.identity_ = file->identity;
+  ASSIGN_OR_RETURN(const uint64_t boot_id, volume.ReadBootId());
+  const LogPosition volatile_position = volume.ReadVolatileWatermark(watermark.ComputeVolatileId(boot_id));
+  if (!accepts_rollback) watermark.min_last_position_ = volatile_position;
+  // Without a current volatile watermark, as in a new container, only the page cache shows a disk that was
+  // mounted again. The mount's id cannot, because a service manager gives each start its own mount namespace.
+  const bool is_volatile_current = volatile_position > 0 && volatile_position >= watermark.GetPosition();
+  // The start after a failed replay may find the page cached, and could not detect the detachment again.
+  if (!is_volatile_current && !was_cached && watermark.content_.boot_id == boot_id)
+    RETURN_IF_ERROR(watermark.SaveLogState(LogState::kDetached));
   return watermark;
 }
 
-// A disk that was unplugged or rolled back under a running kernel has been mounted again. The mount's id
-// cannot show that, because a service manager gives each start its own mount namespace.
-Result<> Watermark::RecordDetachment() {
-  ASSIGN_OR_RETURN(const uint64_t boot_id, volume_->ReadBootId());
-  if (content_.boot_id != boot_id) return {};
-  content_.log_state = LogState::kDetached;
-  // The start after a failed replay may find the page cached, and could not detect the detachment again.
+Result<> Watermark::SaveLogState(LogState log_state) {
+  content_.log_state = log_state;
   Result<> saved = Save();
   return HasErrorCode(saved, ENOSPC) ? Result<>() : saved;
 }
 
+// The copies of a store have different ids, and other users cannot predict them.
+uint64_t Watermark::ComputeVolatileId(uint64_t boot_id) const {
+  return ComputeChecksum(AsBytes(identity_), ComputeChecksum(AsBytes(boot_id), store_id_));
+}
+
 Result<> Watermark::Reopen(LogPosition last_position, bool has_torn_batch) {
+  if (last_position < min_last_position_) {
+    CountBranch("the volatile watermark reveals a rollback");
+    RETURN_IF_ERROR(SaveLogState(LogState::kRolledBack));
+    return MakeRollbackError();
+  }
   ASSIGN_OR_RETURN(const uint64_t boot_id, volume_->ReadBootId());
   const bool is_boot_valid = content_.boot_id == boot_id || content_.boot_id == kAnyBootId;
   // A file system can lose its cache without a reboot. The log then shows that the watermark is stale.
@@ -76,11 +96,15 @@ Result<> Watermark::Reopen(LogPosition last_position, bool has_torn_batch) {
                               : "recovery cannot prove the log complete");
   content_ = {last_position, boot_id, is_log_complete ? LogState::kComplete : LogState::kIncomplete};
   if (was_detached) content_.log_state = LogState::kDetached;
-  Result<> saved = Save();
-  return HasErrorCode(saved, ENOSPC) ? DeleteFile() : saved;
+  if (Result<> saved = Save(); !saved) return HasErrorCode(saved, ENOSPC) ? DeleteFile() : saved;
+  if (const Result<> opened = volume_->OpenVolatileWatermark(ComputeVolatileId(boot_id)); !opened)
+    spdlog::warn("a rollback of the disk may go undetected: {}", FormatError(opened.error()));
+  volume_->UpdateVolatileWatermark(last_position);
+  return {};
 }
 
 Result<> Watermark::Advance(LogPosition position) {
+  volume_->UpdateVolatileWatermark(position);
   content_.position = position;
   return Update();
 }
@@ -97,6 +121,7 @@ Result<> Watermark::Finalize() {
 
 Result<> Watermark::Save() {
   RETURN_IF_ERROR(volume_->OpenWatermark([this](FileIdentity identity) {
+    identity_ = identity;
     std::string bytes(AsBytes(Section(content_, store_id_)));
     bytes.append(AsBytes(Section(identity, store_id_))).resize(kBlockBytes);
     return bytes;

@@ -8,7 +8,8 @@
 namespace mendfs {
 
 // An update is a store to a shared mapping. After a process crash or a shutdown the position is therefore
-// exact, and after a power cut it is a lower bound.
+// exact, and after a power cut it is a lower bound. A copy in the machine's memory, the volatile watermark,
+// stays exact if the disk is detached or rolled back. See journal/bug-rollback-in-the-same-boot.md.
 class Watermark {
  public:
   Watermark() = default;
@@ -16,10 +17,11 @@ class Watermark {
   // These four block. Create writes the watermark of an empty log. `volume` must outlive the result of Load.
   static Result<> Create(Volume& volume, uint64_t store_id);
   // A missing or damaged file gives the position 0, as a lower bound. Fails with ESTALE if the file is a
-  // copy, unless `adopts_copy`.
-  static Result<Watermark> Load(Volume& volume, uint64_t store_id, bool adopts_copy);
+  // copy, unless `options` adopts it.
+  static Result<Watermark> Load(Volume& volume, uint64_t store_id, const StoreOptions& options);
   // Decides IsLogComplete for a log that ends at `last_position`, and saves that durably. REQUIRES: the log
-  // is durable up to there, and the remains of a torn batch have not been erased yet.
+  // is durable up to there, and the remains of a torn batch have not been erased yet. Fails with ESTALE if
+  // the log has been rolled back, unless the options of Load adopt a copy or discard a corrupt tail.
   Result<> Reopen(LogPosition last_position, bool has_torn_batch);
   Result<> Save();
 
@@ -38,7 +40,8 @@ class Watermark {
  private:
   static constexpr uint64_t kAnyBootId = 0;
 
-  enum class LogState : uint64_t { kIncomplete, kComplete, kDetached };  // NOLINT(performance-enum-size)
+  // NOLINTNEXTLINE(performance-enum-size)
+  enum class LogState : uint64_t { kIncomplete, kComplete, kDetached, kRolledBack };
 
   struct Content {
     LogPosition position = 0;
@@ -48,14 +51,18 @@ class Watermark {
 
   Watermark(Volume& volume, uint64_t store_id) : volume_(&volume), store_id_(store_id) {}
 
-  // REQUIRES: the file was not in the page cache before Load.
-  Result<> RecordDetachment();
+  // Saves `log_state` unless the disk is full.
+  Result<> SaveLogState(LogState log_state);
+  uint64_t ComputeVolatileId(uint64_t boot_id) const;
   Result<> Update();
   Result<> DeleteFile();
 
   Volume* volume_ = nullptr;
   uint64_t store_id_ = 0;
   Content content_;
+  FileIdentity identity_;
+  // The volatile watermark that Load found, which the log must reach.
+  LogPosition min_last_position_ = 0;
   bool has_file_ = false;
 };
 

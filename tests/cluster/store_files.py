@@ -23,3 +23,10 @@ def flip_bit(path: Path, offset: int) -> None:
 def write_zeros(path: Path, offset: int, size: int) -> None:
     with path.open("r+b") as file:
         os.pwrite(file.fileno(), bytes(size), offset)
+
+
+def find_volatile_watermark(cluster, server_index):
+    """The server must be running."""
+    descriptors = Path(f"/proc/{cluster.get_process_id('server', server_index)}/fd").iterdir()
+    targets = (Path(os.path.realpath(descriptor)) for descriptor in descriptors)
+    return next(target for target in targets if target.match("/dev/shm/mendfs-*"))

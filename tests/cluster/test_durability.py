@@ -8,7 +8,7 @@ from contextlib import suppress
 import pytest
 
 from frames import PublishLoad, find_damaged_frames, generate_content, publish_frames
-from local_cluster import MENDFS_BINARY, kill_processes, run_command, wait_until
+from local_cluster import MENDFS_BINARY, kill_processes, run_command, run_mendfs, wait_until
 from sync_trace import classify_acknowledgments, trace_server
 
 MEBIBYTE = 1 << 20
@@ -56,6 +56,13 @@ def test_sigterm_under_load_seals_the_log(cluster):
     assert "stopped by a signal" in cluster.read_logs()["server-0.log"]
     *_, previous_size, last_size = (size for _, _, size in list_batches(cluster.get_server_directory(0)))
     assert previous_size > 0 and last_size == 0
+    _, boot_id, is_log_complete = read_watermark(cluster.get_server_directory(0))
+    assert (boot_id, is_log_complete) == (0, 1)
+
+
+def test_offline_command_leaves_a_final_watermark(cluster):
+    cluster.terminate_server(0)
+    run_mendfs("server", "adopt", "--config", cluster.config, "--index", 0)
     _, boot_id, is_log_complete = read_watermark(cluster.get_server_directory(0))
     assert (boot_id, is_log_complete) == (0, 1)
 

@@ -12,7 +12,7 @@ import pytest
 
 from local_cluster import get_error_code, parse_report, run_command, run_mendfs, wait_until
 from loop_disks import MEBIBYTE, format_on_loop_disks, keep_disks_full, replace_disk, unmount_disks_at_exit
-from store_files import flip_bit, get_store_path, read_server_log, write_zeros
+from store_files import find_volatile_watermark, flip_bit, get_store_path, read_server_log, write_zeros
 
 CONTENT = os.urandom(MEBIBYTE)
 
@@ -34,8 +34,12 @@ def run_status(cluster, *options):
     return run_mendfs("status", "--config", cluster.config, *options, check=False)
 
 
+def get_state(cluster, server_index):
+    return parse_report(run_status(cluster, "--json"))["servers"][server_index]["state"]
+
+
 def is_voting(cluster, server_index):
-    return parse_report(run_status(cluster, "--json"))["servers"][server_index]["state"] == "voting"
+    return get_state(cluster, server_index) == "voting"
 
 
 def append_bytes(path, content):
@@ -180,19 +184,23 @@ def test_store_that_was_set_aside_leaves_space_for_the_rebuild(start_on_disks):
     assert "the disk is full" not in read_server_log(cluster, 2)
 
 
-def test_server_with_a_detached_disk_waits_for_the_other_holder(start_on_disks):
+def stop_server_2_until_it_lags(cluster):
     def is_recorded_as_lagging():
         log = read_server_log(cluster, 0).rpartition("listens on")[2]
         return log.rfind("server 2 may miss changes") > log.rfind("server 2 has caught up")
 
-    cluster = start_on_disks(128, 128, 128)
-    frame, directory = cluster.mounts[0] / "frame", cluster.get_server_directory(0)
-    image, old_image = cluster.directory / "disk0.img", cluster.directory / "old.img"
-    frame.write_bytes(b"old")
     cluster.wait_for_heal()
     wait_until(lambda: not is_recorded_as_lagging(), "the end of the start")
     cluster.terminate_server(2)
     wait_until(is_recorded_as_lagging, "the record of the absence")
+
+
+def lose_write_on_detached_disk(cluster, keeps_volatile_watermark):
+    """Stops all servers. Only server 1 has the content "new" of the returned file."""
+    frame, directory = cluster.mounts[0] / "frame", cluster.get_server_directory(0)
+    image, old_image = cluster.directory / "disk0.img", cluster.directory / "old.img"
+    frame.write_bytes(b"old")
+    stop_server_2_until_it_lags(cluster)
     cluster.control_server("pause", 0)
     run_command("fsfreeze", "--freeze", directory)
     try:
@@ -201,9 +209,43 @@ def test_server_with_a_detached_disk_waits_for_the_other_holder(start_on_disks):
         run_command("fsfreeze", "--unfreeze", directory)
     cluster.control_server("resume", 0)
     wait_until(lambda: get_error_code(lambda: frame.write_bytes(b"new")) == 0, "a write after the pause")
+    if not keeps_volatile_watermark:
+        find_volatile_watermark(cluster, 0).unlink()
     cluster.control_server("kill", 0, 1)
     run_command("umount", directory)
     run_command("mount", "-o", "loop", old_image, directory)
+    return frame
+
+
+def test_detached_disk_that_was_copied_before_the_start_does_not_vote(start_on_disks, work_directory):
+    cluster = start_on_disks(128, 128, 128)
+    frame = lose_write_on_detached_disk(cluster, keeps_volatile_watermark=True)
+    run_command("rsync", "-aS", cluster.get_server_directory(0) / "mendfs-store", work_directory / "backup")
+    cluster.control_server("start", 0, 2)
+    wait_until(lambda: get_state(cluster, 0) in ("damaged", "voting"), "the start")
+    assert get_error_code(frame.read_bytes) != 0, frame.read_bytes()
+    assert "has been rolled back" in read_server_log(cluster, 0)
+    cluster.check_consistency()
+    assert frame.read_bytes() == b"new"
+
+
+def test_evicted_watermark_does_not_make_a_server_wait_for_a_dead_peer(start_on_disks):
+    cluster = start_on_disks(128, 128, 128)
+    stop_server_2_until_it_lags(cluster)
+    frame, directory = cluster.mounts[0] / "frame", cluster.get_server_directory(0)
+    frame.write_bytes(b"new")
+    cluster.control_server("kill", 0, 1)
+    run_command("umount", directory)  # Unlike fadvise, this always evicts the page.
+    run_command("mount", "-o", "loop", cluster.directory / "disk0.img", directory)
+    cluster.control_server("start", 0, 2)
+    wait_until(lambda: is_voting(cluster, 0), "the vote of server 0")
+    wait_until(lambda: get_error_code(frame.read_bytes) == 0, "a read from servers 0 and 2")
+    assert frame.read_bytes() == b"new"
+
+
+def test_server_with_a_detached_disk_waits_for_the_other_holder(start_on_disks):
+    cluster = start_on_disks(128, 128, 128)
+    frame = lose_write_on_detached_disk(cluster, keeps_volatile_watermark=False)
     cluster.control_server("start", 0, 2)
     wait_until(lambda: "waiting for server 1" in read_server_log(cluster, 0), "the wait")
     assert get_error_code(frame.read_bytes) != 0 and not is_voting(cluster, 0)

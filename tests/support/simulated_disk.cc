@@ -287,6 +287,17 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     return {};
   }
 
+  LogPosition ReadVolatileWatermark(uint64_t id) override { return disk_.volatile_watermarks_[id]; }
+
+  Result<> OpenVolatileWatermark(uint64_t id) override {
+    volatile_watermark_id_ = id;
+    return {};
+  }
+
+  void UpdateVolatileWatermark(LogPosition position) override {
+    if (volatile_watermark_id_) disk_.volatile_watermarks_[*volatile_watermark_id_] = position;
+  }
+
   Result<uint64_t> ReadBootId() override { return disk_.boot_id_; }
 
   Result<std::vector<SegmentNumber>> ListSegments() override {
@@ -371,6 +382,7 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
   SimulatedDisk& disk_;
   Image& image_;
   std::unique_ptr<Index> index_;
+  std::optional<uint64_t> volatile_watermark_id_;
   Image replacement_;  // Holds only an index.
   SimulatedIndex replacement_index_{disk_, replacement_};
   std::vector<SegmentNumber> job_syncs_;  // The segments that the running job has synced.
@@ -423,6 +435,7 @@ void SimulatedDisk::Wipe() { RestoreSnapshot({}, RestoreMode::kBlockLevel); }
 void SimulatedDisk::RestoreSnapshot(const Image& snapshot, RestoreMode mode) {
   CrashProcess();
   image_ = snapshot;
+  if (mode != RestoreMode::kDiskOnly) DeleteVolatileWatermarks();
   has_opened_watermark_ = false;  // The snapshot may be of a disk that has just lost power.
   if (mode == RestoreMode::kFileCopy && image_.superblock)
     image_.watermark_identity = image_.superblock->identity = DrawIdentity();

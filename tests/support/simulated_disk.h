@@ -72,7 +72,8 @@ class SimulatedDisk final : public Disk {
 
   enum class RestoreMode : uint8_t {
     kFileCopy,    // The files get new identities, so OpenStore fails with ESTALE.
-    kBlockLevel,  // The store cannot notice.
+    kBlockLevel,  // The store cannot notice, because its volatile watermark is lost too.
+    kDiskOnly,    // At block level. The volatile watermark stays until the next boot.
   };
 
   // The jobs that do not complete. Reads of the index on the scheduler's thread never block.
@@ -96,6 +97,8 @@ class SimulatedDisk final : public Disk {
   void CutPowerBeforeWriteback();
   // Mounts the file system again in the same boot.
   void Remount() { is_remounted_ = true; }
+  // As the restart of a container does.
+  void DeleteVolatileWatermarks() { volatile_watermarks_.clear(); }
   void Wipe();
   void RestoreSnapshot(const Image& snapshot, RestoreMode mode);
 
@@ -178,6 +181,7 @@ class SimulatedDisk final : public Disk {
   std::vector<DeviceAccess> job_accesses_;  // Of the running job.
   Image image_;
   std::string synced_watermark_;
+  std::map<uint64_t, LogPosition> volatile_watermarks_;
   uint64_t boot_id_ = 1;
   uint64_t job_count_ = 0;
   bool has_opened_watermark_ = false;   // In this boot.

@@ -9,6 +9,8 @@
 namespace mendfs {
 namespace {
 
+using RestoreMode = SimulatedDisk::RestoreMode;
+
 class IncompleteLogTest : public ::testing::Test, public DirectedRun {
  protected:
   Task<> CreateFile() {
@@ -17,13 +19,64 @@ class IncompleteLogTest : public ::testing::Test, public DirectedRun {
   }
 
   // The disk of server 0 loses the write, in a power cut or while it is detached.
-  Task<> WriteAndLoseBatch(CrashType crash_type) {
+  Task<> WriteAndLoseBatch(CrashType crash_type, RestoreMode restore_mode = RestoreMode::kBlockLevel) {
     const SimulatedDisk::Image snapshot = GetServer(0).disk.TakeSnapshot();
     co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
     GetServer(0).Crash(crash_type);
     GetServer(0).disk.Remount();
-    GetServer(0).disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+    GetServer(0).disk.RestoreSnapshot(snapshot, restore_mode);
     client_.Restart(CrashType::kPowerLoss);
+  }
+
+  // Server 0 crashes while server 2 lags, and its watermark is evicted. Then server 1 dies.
+  Task<> RestartAfterEviction(bool keeps_volatile_watermark) {
+    co_await CreateFile();
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await Sleep(10s);
+    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
+    GetServer(0).Crash(CrashType::kProcess);
+    GetServer(0).disk.Remount();
+    if (!keeps_volatile_watermark) GetServer(0).disk.DeleteVolatileWatermarks();
+    GetServer(2).Start();
+    co_await Sleep(30s);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+    GetServer(1).Crash(CrashType::kPowerLoss);
+    GetServer(0).Start();
+  }
+
+  // Server 0 loses a write and the mark that server 2 lags. Server 1 stays down.
+  Task<> RestartWithoutLaggingPeerMark(RestoreMode restore_mode) {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await CreateFile();
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await WriteAndLoseBatch(CrashType::kProcess, restore_mode);
+    GetServer(1).Crash(CrashType::kProcess);
+    for (const size_t index : {0, 2}) GetServer(index).Start();
+    co_await Sleep(10s);
+  }
+
+  // Server 0 returns to the image of a shutdown, and server 2 has missed the later write. Server 1 stays down.
+  Task<> RestartFromShutdownImage(RestoreMode restore_mode) {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await CreateFile();
+    for (const size_t index : {2, 0}) co_await GetServer(index).ShutDown();
+    const SimulatedDisk::Image snapshot = GetServer(0).disk.TakeSnapshot();
+    GetServer(0).Start();
+    co_await Sleep(5s);
+    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
+    for (const size_t index : {0, 1}) co_await GetServer(index).ShutDown();
+    GetServer(0).disk.RestoreSnapshot(snapshot, restore_mode);
+    client_.Restart(CrashType::kPowerLoss);
+    for (const size_t index : {0, 2}) GetServer(index).Start();
+    co_await Sleep(10s);
+  }
+
+  Task<> ExpectSetWaitsForServer1() {
+    co_await Sleep(30min);
+    EXPECT_EQ((co_await ReadFile())->error_code, EROFS);
+    GetServer(1).Start();
+    co_await Sleep(10s);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
   }
 
   Task<bool> IsVoting(size_t server_index) {
@@ -127,6 +180,7 @@ TEST_F(IncompleteLogTest, WaitEndsWhenTheHolderStartsWithAnEmptyDisk) {
     co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
     for (const size_t index : {0, 1}) GetServer(index).Crash(CrashType::kProcess);
     GetServer(0).disk.Remount();
+    GetServer(0).disk.DeleteVolatileWatermarks();
     GetServer(1).disk.Wipe();
     for (SimulatedServer& server : cluster_.servers) server.Start();
     co_await Sleep(10s);
@@ -175,20 +229,36 @@ TEST_F(IncompleteLogTest, StartingServerServesTheBlobThatThePeersBarrierNeeds) {
   ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
 }
 
-// Recovery cannot distinguish an eviction of the watermark's page from a new mount.
-TEST_F(IncompleteLogTest, KnownIssueEvictedWatermarkMakesAnIntactServerWaitForADeadPeer) {
+TEST_F(IncompleteLogTest, IntactServerWithAnEvictedWatermarkVotesBesideADeadPeer) {
   const auto run_scenario = [&]() -> Task<> {
-    co_await CreateFile();
-    GetServer(2).Crash(CrashType::kProcess);
-    co_await Sleep(10s);
-    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
-    GetServer(0).Crash(CrashType::kProcess);
-    GetServer(0).disk.Remount();
-    GetServer(2).Start();
-    co_await Sleep(30s);
+    co_await RestartAfterEviction(/*keeps_volatile_watermark=*/true);
+    co_await Sleep(5s);
     EXPECT_EQ((co_await ReadFile())->bytes, "new");
-    GetServer(1).Crash(CrashType::kPowerLoss);
-    GetServer(0).Start();
+    GetServer(1).Start();
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, DetachedDiskThatLostTheLaggingPeerMarkDoesNotVote) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await RestartWithoutLaggingPeerMark(RestoreMode::kDiskOnly);
+    co_await ExpectSetWaitsForServer1();
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, RollbackToAShutdownOfTheSameBootDoesNotVote) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await RestartFromShutdownImage(RestoreMode::kDiskOnly);
+    co_await ExpectSetWaitsForServer1();
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+// Recovery then cannot distinguish an eviction of the watermark's page from a new mount.
+TEST_F(IncompleteLogTest, KnownIssueServerWithoutAVolatileWatermarkWaitsForADeadPeer) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await RestartAfterEviction(/*keeps_volatile_watermark=*/false);
     co_await Sleep(5min);
     const bool is_voting = co_await IsVoting(0);
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_voting), "is_voting");
@@ -196,15 +266,9 @@ TEST_F(IncompleteLogTest, KnownIssueEvictedWatermarkMakesAnIntactServerWaitForAD
   ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
 }
 
-TEST_F(IncompleteLogTest, KnownIssueDetachedDiskThatLostTheLaggingPeerMarkVotesWithoutItsWrites) {
+TEST_F(IncompleteLogTest, KnownIssueDetachedDiskWithoutAVolatileWatermarkVotesWithoutItsWrites) {
   const auto run_scenario = [&]() -> Task<> {
-    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
-    co_await CreateFile();
-    GetServer(2).Crash(CrashType::kProcess);
-    co_await WriteAndLoseBatch(CrashType::kProcess);
-    GetServer(1).Crash(CrashType::kProcess);
-    for (const size_t index : {0, 2}) GetServer(index).Start();
-    co_await Sleep(10s);
+    co_await RestartWithoutLaggingPeerMark(RestoreMode::kBlockLevel);
     const std::string bytes = (co_await ReadFile())->bytes;
     EXPECT_NONFATAL_FAILURE(EXPECT_NE(bytes, "old") << "stale read", "stale read");
   };
@@ -229,18 +293,7 @@ TEST_F(IncompleteLogTest, KnownIssueWritesLostInAPowerCutAreNotDetectedWithoutTh
 // The stores of servers 0 and 2 equal those after a shutdown of all three without the write.
 TEST_F(IncompleteLogTest, KnownIssueRollbackToAShutdownIsNotDetectedWithoutTheOtherHolder) {
   const auto run_scenario = [&]() -> Task<> {
-    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
-    co_await CreateFile();
-    for (const size_t index : {2, 0}) co_await GetServer(index).ShutDown();
-    const SimulatedDisk::Image snapshot = GetServer(0).disk.TakeSnapshot();
-    GetServer(0).Start();
-    co_await Sleep(5s);
-    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
-    for (const size_t index : {0, 1}) co_await GetServer(index).ShutDown();
-    GetServer(0).disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
-    client_.Restart(CrashType::kPowerLoss);
-    for (const size_t index : {0, 2}) GetServer(index).Start();
-    co_await Sleep(10s);
+    co_await RestartFromShutdownImage(RestoreMode::kBlockLevel);
     const std::string bytes = (co_await ReadFile())->bytes;
     EXPECT_NONFATAL_FAILURE(EXPECT_NE(bytes, "old") << "stale read", "stale read");
   };

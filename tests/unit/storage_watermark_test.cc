@@ -89,6 +89,7 @@ TEST_F(StorageWatermarkTest, TornBatchAfterWatermarkLeavesLogIncomplete) {
   const std::string previous = disk.GetImage().watermark;
   WriteLastBatch();
   disk.GetImage().watermark = previous;
+  disk.DeleteVolatileWatermarks();
   ZeroPattern("marker", kSectorBytes);
   EXPECT_FALSE(ReopenAndCheckLog());
 }
@@ -109,9 +110,43 @@ TEST_F(StorageWatermarkTest, ZeroedDurableBatchIsCorruption) {
   EXPECT_TRUE(ReadContent() == model);
 }
 
+TEST_F(StorageWatermarkTest, RollbackInTheSameBootIsStaleUnlessAccepted) {
+  for (bool* const option : {&options.adopts_copy, &options.discards_corrupt_tail}) {
+    const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
+    WriteLastBatch();
+    disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kDiskOnly);
+    EXPECT_EQ(Reopen(), ESTALE);
+    CutPower();
+    EXPECT_EQ(Reopen(), ESTALE) << "the finding must survive a power cut";
+    *option = true;
+    EXPECT_FALSE(ReopenAndCheckLog());
+    *option = false;
+    ASSERT_EQ(Reopen(), 0);
+    EXPECT_TRUE(ReadContent() == model);
+  }
+}
+
+TEST_F(StorageWatermarkTest, AcceptedRollbackLowersTheVolatileWatermark) {
+  const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
+  ApplyDurableSteps(10);
+  store.reset();
+  disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kDiskOnly);
+  options.adopts_copy = true;
+  ASSERT_EQ(Reopen(), 0);
+  options.adopts_copy = false;
+  EXPECT_EQ(Reopen(), 0);
+}
+
+TEST_F(StorageWatermarkTest, RemountWithoutLostBatchesKeepsLogComplete) {
+  WriteLastBatch();
+  disk.Remount();
+  EXPECT_TRUE(ReopenAndCheckLog());
+}
+
 TEST_F(StorageWatermarkTest, DetachmentOutlastsAFailedReplay) {
   WriteLastBatch();
   disk.Remount();
+  disk.DeleteVolatileWatermarks();
   const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
   ZeroPattern("marker", kBlockBytes);
   ASSERT_EQ(Reopen(), EUCLEAN);
