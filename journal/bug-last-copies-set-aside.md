@@ -15,7 +15,6 @@ The simulated test passed, and the original script showed it. The deletion now n
 
 **What remains.** The *records* of a store with a damaged log or MANIFEST are not used, so beside a dead disk such damage stops the set (`test_zeroed_block_in_the_log_or_manifest_beside_a_dead_disk`). Not attempted.
 For one flipped bit, see bug-flipped-bit-stops-set.md.
-On a disk that is over half full, the ordinary repair fills the free space before the import starts. The import then waits for space, and the deletion of the old store for the import,
-so the files stay unreadable and the set refuses writes (`KnownIssueLastCopiesAreNotImportedOnceRepairHasFilledTheDisk`; found by an independent model-run test of this fix).
+For a disk that is over half full, see bug-import-waits-for-space.md.
 
 **Cost.** One read of the old store, only while no peer is complete.

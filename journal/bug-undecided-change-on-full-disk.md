@@ -9,7 +9,7 @@ That also gives such a value two copies while the third replica rebuilds.
 
 **Test.** `FullMemberDecidesAppendsThatFitInItsLog`.
 
-**What remains.** Blobs beyond that allocation, which is 4 to 512 MiB: the key waits, or has one copy during a rebuild. No fixed allocation covers every burst, and unlinks use it up too while
-another program takes every freed block. All three have a `KnownIssue` test in `StoreLossTest`.
+**What remains.** Blobs beyond that allocation, which is 4 to 512 MiB: the key waits (during a rebuild, see bug-omitted-blobs-have-one-copy.md). No fixed allocation covers every burst, and unlinks use it up too while
+another program takes every freed block. Both have a `KnownIssue` test in `StoreLossTest`.
 
 **Cost.** Changes of attributes on such a disk get ENOSPC earlier.

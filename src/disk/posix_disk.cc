@@ -143,6 +143,10 @@ Task<Result<std::string>> PosixDisk::ReadSetAsideSegment(std::string path) {
   co_return std::move(*bytes);
 }
 
+Task<Result<>> PosixDisk::DeleteSetAsideSegment(std::string path) {
+  return RunLocked([path = std::move(path)] { return DeleteTree(path); });
+}
+
 Task<Result<>> PosixDisk::DeleteSetAsideVolumes() {
   return RunLocked([&directory = directory_] { return DeleteTree(directory / kSetAsideName); });
 }

@@ -114,6 +114,7 @@ class ReadOnlyDisk final : public Disk {
   Task<Result<std::string>> ReadSetAsideSegment(std::string path) override {
     return disk_.ReadSetAsideSegment(std::move(path));
   }
+  Task<Result<>> DeleteSetAsideSegment(std::string) override { co_return MakeReadOnlyError(); }
   Task<Result<>> WriteOwnerLabel(std::string) override { co_return MakeReadOnlyError(); }
   Task<Result<std::string>> QuarantineVolume() override { co_return MakeReadOnlyError(); }
   Task<Result<>> SetVolumeAside() override { co_return MakeReadOnlyError(); }

@@ -13,7 +13,8 @@ Result<VolatileCounter> VolatileCounter::Open(uint64_t id, const std::filesystem
   struct stat status{};
   struct stat reference_status{};
   if (fstat(file.GetDescriptor(), &status) < 0) return MakeFileError("stat", path, errno);
-  if (stat(reference_path.c_str(), &reference_status) < 0) return MakeFileError("stat", reference_path, errno);
+  if (stat(reference_path.c_str(), &reference_status) < 0)
+    return MakeFileError("stat", reference_path, errno);
   // Every user may create files in /dev/shm.
   if (status.st_uid != reference_status.st_uid)
     return MakeError(EPERM, "{} and {} have different owners", path.native(), reference_path.native());

@@ -9,6 +9,7 @@
 #include "heal/handover.h"
 #include "heal/incomplete_log.h"
 #include "heal/lost_key_repair.h"
+#include "heal/omitted_blobs.h"
 #include "heal/open_file_exchange.h"
 #include "heal/range_copy.h"
 #include "rpc/call.h"
@@ -99,10 +100,11 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
 
 }  // namespace
 
-Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor) {
+Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor, BlobCopier& copier) {
   Replica& replica = context.replica;
   const bool is_learner = replica.identity.GetMetadata().is_learner;
   co_await (is_learner ? CopyRegisters(context, monitor) : ListAndRestoreLostKeys(context, monitor));
+  if (is_learner) co_await CopyOmittedBlobs(context, copier);
   // The leases that an earlier boot or incarnation granted must expire first.
   if (!is_learner || IsEnabled(SafetyRule::kSuccessorWaitsForLeases))
     co_await context.scheduler.Sleep(replica.timing.lease_duration);

@@ -1,6 +1,7 @@
 // The steps that a replica takes between opening its store and voting.
 #pragma once
 
+#include "heal/blob_copier.h"
 #include "heal/heal_context.h"
 #include "heal/peer_monitor.h"
 
@@ -8,6 +9,6 @@ namespace mendfs {
 
 // A replica with its disk intact votes once a peer has checked it. A learner first copies the registers of
 // both peers, or of its predecessor; its blobs follow in the background.
-Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor);
+Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor, BlobCopier& copier);
 
 }  // namespace mendfs

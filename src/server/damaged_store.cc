@@ -14,6 +14,12 @@ constexpr size_t kStepBlobCount = 256;
 constexpr uint64_t kStepBytes = uint64_t{8} << 20U;
 // Beside the missing blobs, a rebuild needs this share of the capacity for the writes of clients.
 constexpr uint64_t kHeadroomDivisor = 16;
+// Two segments. Repair stops at 50%, so the import of a segment fits, and its deletion returns that space.
+constexpr uint8_t kMinImportReservePercent = 25;
+
+bool NeedsSpace(const ServerStatus& status) {
+  return status.space.available_bytes <= status.audit_bytes + status.capacity_bytes / kHeadroomDivisor;
+}
 
 // The stores that a member has set aside.
 class OldStores {
@@ -40,9 +46,7 @@ class OldStores {
             own_barrier.IsEmpty())
           own_barrier.Spawn(PassOwnBarrier());
       }
-      const bool needs_space =
-          status.space.available_bytes <= status.audit_bytes + status.capacity_bytes / kHeadroomDivisor;
-      if (needs_space && peer_barriers.IsEmpty()) peer_barriers.Spawn(PassPeerBarriers());
+      if (NeedsSpace(status) && peer_barriers.IsEmpty()) peer_barriers.Spawn(PassPeerBarriers());
       co_await scheduler_.Sleep(timing_.digest_interval);
     }
   }
@@ -96,33 +100,55 @@ class OldStores {
     for (std::optional<uint64_t> passed_lost_key_count; passed_lost_key_count != 0;) {
       co_await scheduler_.Sleep(timing_.server_settle_delay);
       const ServerStatus status = server_.GetStatus();
+      const bool has_all_records = status.lost_key_count == 0;
       if (status.state != ReplicaState::kVoting || status.lost_key_count == passed_lost_key_count ||
+          !(HasSpaceForImport(has_all_records) || (has_all_records && may_release_space_)) ||
           !HasLongLackedBlobs(status) || co_await HasCompletePeer())
         continue;
-      if (co_await ImportSegments()) passed_lost_key_count = status.lost_key_count;
+      if (co_await ImportSegments(has_all_records)) passed_lost_key_count = status.lost_key_count;
     }
   }
 
-  Task<Result<>> ImportSegments() {
+  // Only a pass with all records can delete segments.
+  bool HasSpaceForImport(bool has_all_records) const {
+    const Store& store = server_.GetStore();
+    return has_all_records ? store.GetFreeReservePercent() >= kMinImportReservePercent
+                           : store.GetSpaceLevel() != SpaceLevel::kExhausted;
+  }
+
+  // Fails with ENOSPC if it has skipped a segment.
+  Task<Result<>> ImportSegments(bool has_all_records) {
     CO_ASSIGN_OR_RETURN(const std::vector<std::string> paths, co_await disk_.ListSetAsideSegments());
     spdlog::warn("no peer has every blob; searching the {} segments that were set aside", paths.size());
+    if (has_all_records) may_release_space_ = false;
+    Result<> result;
     for (const std::string& path : paths) {
       CO_ASSIGN_OR_RETURN(const std::string segment, co_await disk_.ReadSetAsideSegment(path));
-      for (uint64_t offset = 0; offset < segment.size();) {
-        std::vector<StoredBlob> blobs;
-        for (const uint64_t end = std::min(offset + kStepBytes, segment.size());
-             offset < end && blobs.size() < kStepBlobCount;)
-          std::ranges::move(ListUnverifiedBlobs(segment, offset), std::back_inserter(blobs));
-        while (server_.GetStore().GetSpaceLevel() == SpaceLevel::kExhausted)
-          co_await scheduler_.Sleep(timing_.digest_interval);
-        co_await ImportBlobs(segment, std::move(blobs));
-        co_await scheduler_.YieldIfStepOver();
+      if (!co_await ImportSegment(segment, has_all_records)) {
+        result = MakeError(ENOSPC);
+      } else if (has_all_records && NeedsSpace(server_.GetStatus())) {
+        CountBranch("imported segment deleted");
+        CO_RETURN_IF_ERROR(co_await disk_.DeleteSetAsideSegment(path));
+        may_release_space_ = true;
       }
     }
-    co_return {};
+    co_return result;
   }
 
-  Task<> ImportBlobs(std::string_view segment, std::vector<StoredBlob> candidates) {
+  // Returns true once each blob of `segment` that a file needs is durable, and false without space for one.
+  Task<bool> ImportSegment(std::string_view segment, bool has_all_records) {
+    for (uint64_t offset = 0; offset < segment.size();) {
+      std::vector<StoredBlob> blobs;
+      for (const uint64_t end = std::min(offset + kStepBytes, segment.size());
+           offset < end && blobs.size() < kStepBlobCount;)
+        std::ranges::move(ListUnverifiedBlobs(segment, offset), std::back_inserter(blobs));
+      if (!co_await ImportBlobs(segment, std::move(blobs), has_all_records)) co_return false;
+      co_await scheduler_.YieldIfStepOver();
+    }
+    co_return true;
+  }
+
+  Task<bool> ImportBlobs(std::string_view segment, std::vector<StoredBlob> candidates, bool has_all_records) {
     std::erase_if(candidates, [](const StoredBlob& blob) {
       return !IsValidBlobKey(blob.key) || GetBlobId(blob.key).size != blob.location.size;
     });
@@ -134,12 +160,14 @@ class OldStores {
     for (const uint32_t index : co_await installer.SelectBlobs(keys, /*filter=*/{})) {
       std::optional<BlobBytes> bytes = ExtractBlob(segment, candidates[index]);
       if (!bytes) continue;
+      if (!HasSpaceForImport(has_all_records)) co_return false;
       CountBranch("blob imported from a store that was set aside");
       indexes.push_back(index);
       blobs.push_back(std::move(*bytes));
     }
     co_await installer.StoreBlobs(indexes, std::move(blobs));
     co_await server_.GetStore().WaitUntilDurable(server_.GetStore().GetPosition());
+    co_return true;
   }
 
   Scheduler& scheduler_;
@@ -148,6 +176,7 @@ class OldStores {
   Server& server_;
   ClusterClient cluster_;
   bool are_blobs_redundant_ = false;
+  bool may_release_space_ = true;  // False after a pass with all records that has deleted no segment.
 };
 
 }  // namespace

@@ -204,6 +204,7 @@ class Disk {
   virtual Task<Result<std::vector<std::string>>> ListSetAsideSegments() = 0;
   // Returns the whole file, with zeros for its unreadable blocks.
   virtual Task<Result<std::string>> ReadSetAsideSegment(std::string path) = 0;
+  virtual Task<Result<>> DeleteSetAsideSegment(std::string path) = 0;
   // Like SetVolumeAside, to a location that no method reads or deletes. Returns that location.
   virtual Task<Result<std::string>> QuarantineVolume() = 0;
 };

@@ -51,7 +51,8 @@ Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, const Store
   std::string_view bytes = file->bytes;
   watermark.content_ = TakeSection<Content>(bytes, store_id).value_or(Content());
   // A restore that skips unchanged files keeps the superblock.
-  if (TakeSection<FileIdentity>(bytes, store_id).value_or(file->identity) != file->identity && !options.adopts_copy)
+  if (TakeSection<FileIdentity>(bytes, store_id).value_or(file->identity) != file->identity &&
+      !options.adopts_copy)
     return MakeError(ESTALE, "the store is a copy: its watermark is not the original file");
   const bool accepts_rollback = options.adopts_copy || options.discards_corrupt_tail;
   if (watermark.content_.log_state == LogState::kRolledBack && !accepts_rollback) return MakeRollbackError();

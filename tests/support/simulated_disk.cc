@@ -526,6 +526,8 @@ uint64_t SimulatedDisk::GetUsedBytes() const {
     bytes +=
         std::max<uint64_t>(segment.bytes.size(), options_.counts_allocations ? segment.allocated_bytes : 0);
   }
+  for (const std::string& segment : set_aside_segments_)
+    bytes += counts_set_aside_bytes_ ? segment.size() : 0;
   return bytes;
 }
 
@@ -567,6 +569,12 @@ Task<Result<std::vector<std::string>>> SimulatedDisk::ListSetAsideSegments() {
 Task<Result<std::string>> SimulatedDisk::ReadSetAsideSegment(std::string path) {
   co_await WaitForLatency();
   co_return set_aside_segments_.at(std::stoul(path));
+}
+
+Task<Result<>> SimulatedDisk::DeleteSetAsideSegment(std::string path) {
+  co_await WaitForLatency();
+  set_aside_segments_.at(std::stoul(path)).clear();
+  co_return {};
 }
 
 Task<Result<std::string>> SimulatedDisk::QuarantineVolume() {

@@ -55,7 +55,8 @@ class IncompleteLogTest : public ::testing::Test, public DirectedRun {
     co_await Sleep(10s);
   }
 
-  // Server 0 returns to the image of a shutdown, and server 2 has missed the later write. Server 1 stays down.
+  // Server 0 returns to the image of a shutdown, and server 2 has missed the later write. Server 1 stays
+  // down.
   Task<> RestartFromShutdownImage(RestoreMode restore_mode) {
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
     co_await CreateFile();

@@ -120,7 +120,7 @@ TEST_F(StoreLossTest, LastCopiesAreTakenFromTheStoreThatWasSetAside) {
   RunScenario(scenario());
 }
 
-TEST_F(StoreLossTest, KnownIssueLastCopiesAreNotImportedOnceRepairHasFilledTheDisk) {
+TEST_F(StoreLossTest, LastCopiesAreImportedOnceRepairHasFilledTheDisk) {
   const auto scenario = [&]() -> Task<> {
     co_await PublishFrames("old", 200, kMebibyte);
     EXPECT_TRUE(co_await WaitForHeal(session_));
@@ -138,14 +138,13 @@ TEST_F(StoreLossTest, KnownIssueLastCopiesAreNotImportedOnceRepairHasFilledTheDi
     SimulatedDisk& disk = GetServer(0).disk;
     disk.GetImage().superblock.reset();
     for (const size_t index : {0, 1}) cluster_.fabric.GetLink(GetServer(index).host) = {};
+    disk.CountSetAsideBytes();
+    disk.SetCapacity(360 * kMebibyte);
     GetServer(0).Start();
-    co_await WaitUntilVoting(0);
-    // A simulated store that was set aside takes no space, so the capacity omits its 240 MiB.
-    disk.SetCapacity(120 * kMebibyte);
-    for (int second = 0; second < 120 && disk.HasSetAsideVolume(); ++second) co_await Sleep(1s);
-    if (!disk.HasSetAsideVolume()) disk.SetCapacity(360 * kMebibyte);
-    const size_t unreadable_count = co_await CountUnreadableFiles(file_ids);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_count, 0), "unreadable_count");
+    co_await Sleep(2min);
+    EXPECT_EQ(co_await CountUnreadableFiles(file_ids), 0);
+    EXPECT_FALSE(disk.HasSetAsideVolume());
+    co_await ExpectPublishesSucceed(1s);
   };
   RunScenario(scenario());
 }
@@ -222,7 +221,7 @@ TEST_F(StoreLossTest, KnownIssueAppendsThatExceedTheLogOfAFullMemberBlockReads) 
   RunScenario(scenario());
 }
 
-TEST_F(StoreLossTest, KnownIssueAppendsBesideAFullMemberAndARebuildHaveOneCopy) {
+TEST_F(StoreLossTest, AppendsBesideAFullMemberHaveTwoCopiesOnceARebuiltMemberVotes) {
   const auto scenario = [&]() -> Task<> {
     const std::vector<FileId> file_ids = co_await PublishFrames("log", 8, 4096);
     co_await AppendBesideFullMember(file_ids, kMebibyte);
@@ -230,8 +229,7 @@ TEST_F(StoreLossTest, KnownIssueAppendsBesideAFullMemberAndARebuildHaveOneCopy) 
     GetServer(1).Start();
     co_await WaitUntilVoting(1);
     GetServer(2).Crash(CrashType::kPowerLoss);
-    const size_t unreadable_count = co_await CountUnreadableFiles(file_ids);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_count, 0), "unreadable_count");
+    EXPECT_EQ(co_await CountUnreadableFiles(file_ids), 0);
   };
   RunScenario(scenario());
 }
