@@ -64,10 +64,15 @@ class StopScenarios : public HealthRun {
     GetServer(1).disk.SetCapacity(GetServer(1).disk.GetUsedBytes() + 4 * kWriteBytes);
     GetServer(1).Start();
     co_await Sleep(5s);
+    GetServer(2).Crash(CrashType::kProcess);
+    // Beside a full peer, server 2 would copy the blobs before it votes.
+    cluster_.fabric.Block(GetServer(0).host, GetServer(1).host);
+    GetServer(1).disk.SetCapacity(SimulatedDiskOptions().capacity_bytes);
+    co_await Sleep(2s);
     WipeServer(2);
     while (!(co_await FetchSummary()).AreAllVoting()) co_await Sleep(1ms);
     GetServer(0).Crash(CrashType::kProcess);
-    GetServer(1).disk.SetCapacity(SimulatedDiskOptions().capacity_bytes);
+    cluster_.fabric.Unblock(GetServer(0).host, GetServer(1).host);
     co_await Sleep(5s);
     EXPECT_THAT(co_await FindStopRefusal(0), HasSubstr("still being repaired after 10 s"));
     GetServer(0).Start();
