@@ -25,7 +25,7 @@ def write_zeros(path: Path, offset: int, size: int) -> None:
         os.pwrite(file.fileno(), bytes(size), offset)
 
 
-def find_volatile_watermark(cluster, server_index):
+def find_volatile_watermark(cluster: Cluster, server_index: int) -> Path:
     """The server must be running."""
     descriptors = Path(f"/proc/{cluster.get_process_id('server', server_index)}/fd").iterdir()
     targets = (Path(os.path.realpath(descriptor)) for descriptor in descriptors)
