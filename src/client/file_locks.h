@@ -24,6 +24,7 @@
 
 namespace mendfs {
 
+class DeadlockSearch;
 class Session;
 
 // Nothing here costs a round for a file on which the session holds no lock, except taking or testing one.
@@ -35,8 +36,8 @@ class FileLocks {
 
   // Locks or unlocks a range. After each conflict, waits if `check_may_wait` succeeds, and otherwise returns
   // its error. Fails with ENOLCK past the limits, and with EIO if the caller has lost a lock.
-  // Unlocking the whole range always succeeds. Fails with EDEADLK if the wait would close a cycle in this
-  // session; see LockWaiter for `is_owned_by_process`.
+  // Unlocking the whole range always succeeds. Fails with EDEADLK if the wait closes a cycle of
+  // processes; see LockWaiter for `is_owned_by_process`.
   Task<Result<>> SetLock(LockCaller caller, FileLockRequest request,
                          absl::FunctionRef<Result<>()> check_may_wait,
                          std::function<bool()> is_owned_by_process = nullptr);
@@ -98,6 +99,7 @@ class FileLocks {
     std::vector<FileLockRequest> pending_releases;
     // Set if it has joined a holder: the latest renewal count of that holder that it has seen.
     std::optional<uint32_t> seen_renewal_count;
+    bool has_been_joined = false;  // At its latest renewal.
     std::shared_ptr<ClosingOwner> closing;  // Of the latest close of one of its descriptors.
 
     bool IsFcntlHolderOf(const OwnerFilter& is_selected) const;
@@ -119,6 +121,13 @@ class FileLocks {
   HolderPointer FindHolder(const LockCaller& caller, LockFamily family) const;
   LockRequester MakeRequester(const LockCaller& caller, LockFamily family) const;
   std::vector<BlockingOwner> ListBlockingOwners(const LockWaiter& waiter) const;
+  // Is called after each poll of a request that can deadlock.
+  bool IsDeadlocked(LockWaiters::WaiterId waiter_id, DeadlockSearch& search);
+  LockWait MakeWait(const LockWaiter& waiter) const;
+  std::vector<LockWait> ListWaits(const Holder& holder) const;
+  std::vector<std::pair<FileId, HolderPointer>> ListFcntlHolders(uint64_t owner_id) const;
+  // Gives each fcntl lock of the owner a holder of its own, which can list its waits.
+  Task<> LeaveJoinedHolders(uint64_t owner_id);
   // Returns 0 unless another owner of this session has the lock.
   uint32_t FindProcessId(const LockCaller& caller, const LockConflict& conflict) const;
   // See LockQueue::WaitForPoll.

@@ -4,6 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "protocol/limits.h"
+
 namespace mendfs {
 namespace {
 
@@ -20,6 +22,17 @@ LockWaiters::WaiterId LockWaiters::Add(LockWaiter waiter) {
   const WaiterId waiter_id{waiter.caller.owner_id, ++last_sequence_};
   waiters_.emplace(waiter_id, std::move(waiter));
   return waiter_id;
+}
+
+std::vector<const LockWaiter*> LockWaiters::ListBlockedWaiters(const BlockingOwner& owner) const {
+  std::vector<const LockWaiter*> blocked_waiters;
+  for (auto position = waiters_.upper_bound({owner.owner_id, UINT64_MAX});
+       position != waiters_.begin() && blocked_waiters.size() < kMaxLockWaitCount;) {
+    const auto& [id, waiter] = *--position;
+    if (id.first != owner.owner_id) break;
+    if (waiter.wait_id && IsWaitingProcess(waiter, owner)) blocked_waiters.push_back(&waiter);
+  }
+  return blocked_waiters;
 }
 
 bool LockWaiters::ClosesCycle(WaiterId waiter_id, ListBlockingOwners list_blocking_owners) const {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -25,8 +26,9 @@ struct LockWaiter {
   LockCaller caller;
   FileLockRequest request;
   std::function<bool()> is_interrupted;
-  // Returns true only for a POSIX lock. It is asked only if the request is part of a cycle. May be null.
+  // Returns true only for a POSIX lock. It is asked only if the owner holds a lock. May be null.
   std::function<bool()> is_owned_by_process;
+  std::optional<OperationId> wait_id;  // Set once a request that can deadlock has met a conflict.
 };
 
 // A holder whose lock excludes a waiter's request.
@@ -42,6 +44,9 @@ class LockWaiters {
 
   WaiterId Add(LockWaiter waiter);
   void Remove(WaiterId waiter_id) { waiters_.erase(waiter_id); }
+  LockWaiter& Get(WaiterId waiter_id) { return waiters_.at(waiter_id); }
+  // The owner's latest POSIX requests that have a `wait_id`, at most kMaxLockWaitCount.
+  std::vector<const LockWaiter*> ListBlockedWaiters(const BlockingOwner& owner) const;
 
   // Whether the waiter is the latest of a cycle of processes that wait for each other. An open
   // file description is never part of one, because any thread or process that shares it can unlock it.

@@ -87,6 +87,8 @@ inline constexpr size_t kMaxLockHolderCount = 256;
 // count towards neither of the neighbouring limits.
 inline constexpr size_t kMaxSeparateHolderCount = 8;
 inline constexpr size_t kMaxLockedRangeCount = 1024;
+// Of one holder: the threads of its process whose waits the deadlock search of another client can follow.
+inline constexpr size_t kMaxLockWaitCount = 4;
 // Unmerged edits. A writer waits for a merge.
 inline constexpr size_t kMaxEditCount = 1024;
 inline constexpr size_t kMaxPageExtentCount = 512;

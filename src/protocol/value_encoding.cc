@@ -18,6 +18,7 @@ inline constexpr auto kFields<LockHolder> = std::tuple{
     Field{3, &LockHolder::process_id},   Field{4, &LockHolder::renewal_count},
     Field{5, &LockHolder::close_state},  Field{6, &LockHolder::locks},
     Field{7, &LockHolder::joined_count}, Field{8, &LockHolder::foreign_count},
+    Field{9, &LockHolder::waits},
 };
 
 template <>

@@ -39,6 +39,7 @@ Result<> CheckLockHolders(const LockHolders& holders) {
         Require(holder.family <= LockFamily::kMapping && holder.close_state <= CloseState::kClosing,
                 "a lock holder has an unknown family or close state"));
     RETURN_IF_ERROR(CheckUnknownFields(holder, kMaxUnknownElementFieldBytes));
+    RETURN_IF_ERROR(CheckLimit(holder.waits.size(), kMaxLockWaitCount, "waits of a lock holder"));
     range_count += holder.locks.size();
     uint64_t previous_end = 0;
     for (const auto& [mode, range] : holder.locks) {

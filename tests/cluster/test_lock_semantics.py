@@ -14,7 +14,6 @@ from pathlib import Path
 
 import pytest
 
-from known_issues import check_promise, expect_failure
 from lock_support import EXCLUSIVE, LOCK_APIS, SHARED, UNLOCKED, is_locked, set_lock
 from posix_support import expect_errno, open_descriptor
 
@@ -117,12 +116,13 @@ def test_exactly_one_process_of_a_cycle_gets_edeadlk(views):
         assert exit_codes.count(errno.EDEADLK) == 1 and exit_codes.count(0) == len(lock_pairs) - 1, lock_pairs
 
 
-@expect_failure("a mount knows only its own waiters")
-def test_a_cycle_across_mounts_gets_edeadlk(cluster):
-    exit_codes = run_waiting_processes([[(mount / "file", EXCLUSIVE, offset) for offset in (index, 1 - index)]
-                                        for index, mount in enumerate(cluster.mounts)])
-    assert set(exit_codes) <= {None, 0, errno.EDEADLK}
-    check_promise(set(exit_codes) == {0, errno.EDEADLK}, f"the exit codes are {exit_codes}")
+@pytest.mark.parametrize("names", [["file"] * 2, ["first", "second", "third"]], ids=["ranges", "files"])
+def test_a_cycle_across_mounts_gets_edeadlk(cluster, names):
+    mounts = cluster.mounts * 2
+    locks = list(zip(names, [EXCLUSIVE] * 3, range(3), strict=False))
+    exit_codes = run_waiting_processes([[(mount / name, mode, offset) for name, mode, offset in pair]
+                                        for mount, *pair in zip(mounts, locks, locks[1:] + locks[:1], strict=False)])
+    assert sorted(exit_codes, key=bool) == [0] * (len(names) - 1) + [errno.EDEADLK]
 
 
 def test_a_chain_of_waiting_processes_is_no_deadlock(views):
