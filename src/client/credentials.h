@@ -29,6 +29,7 @@ struct Permissions {
   uint32_t group_id = 0;
 
   bool operator==(const Permissions&) const = default;
+  bool HasSameOwner(const Permissions& other) const { return user_id == other.user_id && group_id == other.group_id; }
 };
 
 // The thread behind a mount's request, which the kernel has already checked. Asking may read /proc, so a
@@ -43,6 +44,8 @@ class KernelCaller {
 
   // True if the kernel's check of the request's file or directories has used exactly `permissions`.
   virtual bool WasCheckedAgainst(const Permissions& permissions) = 0;
+  // True if the thread is unknown, and that check has used the owner and the group of `permissions`.
+  virtual bool ReliesOnOwnerCheck(const Permissions& permissions) = 0;
   // True if the thread is unknown, and that check has used permissions that were current during the call.
   virtual bool ReliesOnKernelCheck() = 0;
   // The same for the file whose name the request removes, replaces or moves.

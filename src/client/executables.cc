@@ -17,23 +17,24 @@ constexpr int kPollsPerReportDelay = 20;
 FileId MakeExecutionMarker(FileId file_id) { return file_id | MakeFileId(0, 2, 0); }
 FileId MakeWriterMarker(FileId file_id) { return file_id | MakeFileId(0, 4, 0); }
 
-Task<Result<bool>> IsReportedByOtherClient(Session& session, FileId marker) {
+Task<Result<bool>> IsReported(Session& session, FileId marker, UserScope scope) {
   ReplicaSet& set = session.cluster.GetSetOfKey(MakeInodeKey(marker));
+  const ClientId excluded_id = scope == UserScope::kOtherClients ? session.proposer.GetId() : 0;
   Retry retry(session.cluster);
   do {
     CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
-    Call call(set, CountOtherUsersRequest{session.proposer.GetId(), marker});
+    Call call(set, CountOtherUsersRequest{excluded_id, marker});
     if (co_await call.GatherQuorum({.order = set.OrderVoters()}))
       co_return std::ranges::any_of(call.replies, [](const auto& count) { return count.value_or(0) > 0; });
   } while (co_await retry.BackOff());
   co_return set.MakeNoQuorumError();
 }
 
-Task<Result<>> WaitUntilUnreported(Session& session, FileId marker, std::string_view use) {
+Task<Result<>> WaitUntilUnreported(Session& session, FileId marker, std::string_view use, UserScope scope, Duration call_age = {}) {
   const Duration report_delay = session.open_files.GetMaxReportDelay();
-  const TimePoint deadline = session.scheduler.GetTime() + 2 * report_delay;
+  const TimePoint deadline = session.scheduler.GetTime() + 2 * report_delay - call_age;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const bool is_reported, co_await IsReportedByOtherClient(session, marker));
+    CO_ASSIGN_OR_RETURN(const bool is_reported, co_await IsReported(session, marker, scope));
     if (!is_reported) co_return {};
     if (session.scheduler.GetTime() >= deadline)
       co_return MakeError(ETXTBSY, "another client is {} the file", use);
@@ -49,27 +50,27 @@ Task<Result<ExecutableUse>> ReportMarker(Session& session, FileId marker) {
 
 }  // namespace
 
-Task<Result<ExecutableUse>> StartExecuting(Session& session, FileId file_id) {
+Task<Result<ExecutableUse>> StartExecuting(Session& session, FileId file_id, UserScope scope) {
   // The kernel closes a script before its interpreter starts, and a marker would outlast that.
   CO_ASSIGN_OR_RETURN(const Buffer prefix, co_await Read(session, file_id, 0, kScriptPrefix.size()));
   ExecutableUse use;
   if (prefix.GetView() != kScriptPrefix) {
     CO_ASSIGN_OR_RETURN(use, co_await ReportMarker(session, MakeExecutionMarker(file_id)));
   }
-  CO_RETURN_IF_ERROR(co_await WaitUntilUnreported(session, MakeWriterMarker(file_id), "writing"));
+  CO_RETURN_IF_ERROR(co_await WaitUntilUnreported(session, MakeWriterMarker(file_id), "writing", scope));
   co_return use;
 }
 
-Task<Result<ExecutableUse>> StartWriting(Session& session, FileId file_id) {
+Task<Result<ExecutableUse>> StartWriting(Session& session, FileId file_id, UserScope scope) {
   const Duration report_delay = session.open_files.GetMaxReportDelay();
   const TimePoint deadline = session.scheduler.GetTime() + 2 * report_delay;
   while (true) {
     // A writer that waits must not delay or fail further executions, so it reports its marker only
     // afterwards.
-    CO_RETURN_IF_ERROR(co_await CheckNotExecuted(session, file_id));
+    CO_RETURN_IF_ERROR(co_await CheckNotExecuted(session, file_id, scope));
     CO_ASSIGN_OR_RETURN(ExecutableUse use, co_await ReportMarker(session, MakeWriterMarker(file_id)));
     CO_ASSIGN_OR_RETURN(const bool is_executed,
-                        co_await IsReportedByOtherClient(session, MakeExecutionMarker(file_id)));
+                        co_await IsReported(session, MakeExecutionMarker(file_id), scope));
     if (!is_executed) co_return use;
     // A rebuilt replica can still have a marker whose removal the first check has seen.
     if (session.scheduler.GetTime() >= deadline)
@@ -79,8 +80,8 @@ Task<Result<ExecutableUse>> StartWriting(Session& session, FileId file_id) {
   }
 }
 
-Task<Result<>> CheckNotExecuted(Session& session, FileId file_id) {
-  return WaitUntilUnreported(session, MakeExecutionMarker(file_id), "executing");
+Task<Result<>> CheckNotExecuted(Session& session, FileId file_id, UserScope scope, Duration call_age) {
+  return WaitUntilUnreported(session, MakeExecutionMarker(file_id), "executing", scope, call_age);
 }
 
 Task<ExecutableUse> StartWritingNewFile(Session& session, FileId file_id) {

@@ -35,11 +35,20 @@ bool MayClearBits(const Credentials& credentials, const Inode& inode, const Attr
          credentials.caller->ReliesOnKernelCheck();
 }
 
+// The kernel's check of a chmod, a chown or an explicit time does not depend on the mode.
+bool WasOwnerCheckedByKernel(const Credentials& credentials, const Inode& inode) {
+  return WasCheckedByKernel(credentials, inode) || (credentials.caller != nullptr && credentials.accepts_kernel_check &&
+          credentials.caller->ReliesOnOwnerCheck(GetPermissions(inode)));
+}
+
+bool SetsExplicitTime(const AttributeChanges& changes) {
+  return changes.access_time.value_or(kCurrentTime) != kCurrentTime || changes.modification_time.value_or(kCurrentTime) != kCurrentTime;
+}
+
 Result<> CheckOwnership(const Credentials& credentials, const Inode& inode, const AttributeChanges& changes) {
   if (!MayClearBits(credentials, inode, changes)) return MakeError(EPERM);
-  if (WasCheckedByKernel(credentials, inode)) return {};
-  const auto is_explicit = [](std::optional<WallTime> time) { return time && *time != kCurrentTime; };
-  if ((changes.mode || is_explicit(changes.access_time) || is_explicit(changes.modification_time)) &&
+  if (WasOwnerCheckedByKernel(credentials, inode)) return {};
+  if ((changes.mode || SetsExplicitTime(changes)) &&
       !IsOwnerOrCapable(credentials, inode))
     return MakeError(EPERM);
   const uint32_t group_id = changes.group_id.value_or(inode.group_id);
@@ -63,7 +72,7 @@ Result<> CheckChanges(const Credentials& credentials, const Inode& inode, const 
   if (WasCheckedByKernel(credentials, inode)) return {};
   if (changes.size) return is_open_for_writing ? Result<>() : CheckPermission(credentials, inode, W_OK);
   const bool sets_times = changes.access_time || changes.modification_time;
-  if (!sets_times || IsOwnerOrCapable(credentials, inode)) return {};
+  if (!sets_times || SetsExplicitTime(changes) || IsOwnerOrCapable(credentials, inode)) return {};
   return CheckPermission(credentials.IgnoreKernelCheck(), inode, W_OK);
 }
 
@@ -74,7 +83,7 @@ void ApplyPermissions(const Credentials& credentials, Inode& inode, const Attrib
   const uint32_t group_id = changes.group_id.value_or(inode.group_id);
   // The kernel has already removed the bit from the mode of a chmod that may not set it.
   if ((mode & S_ISGID) != 0 && (changes.mode || cleared_bits != 0) &&
-      !(changes.mode && WasCheckedByKernel(credentials, inode)) &&
+      !(changes.mode && WasOwnerCheckedByKernel(credentials, inode)) &&
       MayKeepSetgid(credentials, {mode, inode.user_id, group_id}) != true)
     mode &= ~static_cast<uint32_t>(S_ISGID);
   inode.mode = mode;

@@ -140,9 +140,11 @@ Task<Result<>> ReloadDiscardedFields(Request& request, NodeId node_id, Attribute
 void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes) {
   NodeState& node = adapter.nodes.GetState(node_id);
   const Permissions permissions = GetPermissions(attributes);
-  if (std::exchange(node.permissions, permissions).value_or(permissions) != permissions) {
+  const Permissions previous = std::exchange(node.permissions, permissions).value_or(permissions);
+  if (previous != permissions) {
     node.permissions_current_time =
         adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+    if (!previous.HasSameOwner(permissions)) node.owner_current_time = node.permissions_current_time;
   }
   if (S_ISREG(attributes.mode)) {
     node.kernel_sizes.Include(attributes.size);

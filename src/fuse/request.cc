@@ -11,7 +11,7 @@ namespace mendfs::fuse {
 namespace {
 
 constexpr Duration kErrorLogInterval = 1s;
-// Far more than the time between two requests of one system call.
+// Far more than the time between two requests of one system call, apart from an outage.
 constexpr Duration kThreadHistoryLifetime = 1min;
 
 std::string_view MakeThreadKey(const pid_t& thread_id) {
@@ -52,7 +52,7 @@ Task<Result<>> Request::FlushBufferedWrites(FileId file_id, std::string_view ope
 
 ThreadHistory& Request::GetThreadHistory() const {
   const TimePoint now = adapter.scheduler.GetTime();
-  adapter.threads.Evict(now, kThreadHistoryLifetime, SIZE_MAX, kEvictionsPerUse);
+  adapter.threads.Evict(now, kThreadHistoryLifetime + session.cluster.timing.outage_timeout, SIZE_MAX, kEvictionsPerUse);
   return adapter.threads.Touch(MakeThreadKey(GetThreadId()), now);
 }
 

@@ -56,6 +56,11 @@ bool RequestCaller::WasCheckedAgainst(const Permissions& permissions) {
          (GetNodesCurrentTime() == TimePoint::min() || ReliesOnKernelCheck());
 }
 
+bool RequestCaller::ReliesOnOwnerCheck(const Permissions& permissions) {
+  const NodeState& node = adapter_.nodes.GetState(node_ids_.front());
+  return node.permissions && node.permissions->HasSameOwner(permissions) && node.owner_current_time <= arrival_time_ && !GetThread();
+}
+
 bool RequestCaller::ReliesOnKernelCheck() { return !GetThread() && GetNodesCurrentTime() <= arrival_time_; }
 
 bool RequestCaller::ReliesOnEntryCheck(FileId file_id) {

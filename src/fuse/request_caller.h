@@ -33,6 +33,7 @@ class RequestCaller final : public KernelCaller {
   std::optional<bool> HasSupplementaryGroup(uint32_t group_id) override;
   std::optional<bool> HasCapability(Capability capability, std::optional<Permissions> file) override;
   bool WasCheckedAgainst(const Permissions& permissions) override;
+  bool ReliesOnOwnerCheck(const Permissions& permissions) override;
   bool ReliesOnKernelCheck() override;
   bool ReliesOnEntryCheck(FileId file_id) override;
   bool AllowsDisplacement(FileId displaced_id) override;

@@ -60,6 +60,7 @@ class ThreadHistory {
   std::optional<Attributes> created_file;
   // The thread's previous request, if that was a truncation.
   std::shared_ptr<const Truncation> truncation;
+  TimePoint attribute_reply_time = TimePoint::min();  // See call_age.h.
   // Until then, a lookup continues the system call whose previous lookup was refused.
   TimePoint repeated_lookup_deadline = TimePoint::min();
   // By the target of a RENAME or RMDIR that got ESTALE: the time until which the kernel may be repeating it.

@@ -46,7 +46,9 @@ Result<> OutageWait::CheckRefusal() {
   if (!prober_.IsOutageConfirmed(waited_duration)) return {};
   const CallTable& calls = set.GetCluster().tracer.calls;
   if (CallContext* call = calls.FindCurrentCall(); call != nullptr && !call->is_refused) {
-    if (waited_duration < set.GetTiming().outage_timeout && !calls.is_stopping && !set.IsMisconfigured())
+    const Duration total_duration =
+        std::max(waited_duration, std::min(waited_duration + call->queue_duration, prober_.outage_duration_));
+    if (total_duration < set.GetTiming().outage_timeout && !calls.is_stopping && !set.IsMisconfigured())
       return {};
     call->is_refused = true;
   }

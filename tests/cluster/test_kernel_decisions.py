@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import mmap
 import os
 import stat
 import subprocess
@@ -63,16 +64,30 @@ def test_new_owner_can_change_the_mode_through_an_idle_descriptor(cluster):
     check_promise(code == 0, os.strerror(code))
 
 
-@expect_failure("the kernel clears the set-gid bit by its cached group")
-def test_member_of_the_new_group_can_set_the_setgid_bit_through_an_idle_descriptor(cluster):
-    (cluster.mounts[0] / "shot").mkdir()
-    os.chown(cluster.mounts[0] / "shot", USER_ID, 0)
-    with open_for_reading(cluster.mounts[0] / "shot") as descriptor:
-        os.chown(cluster.mounts[1] / "shot", USER_ID, GROUP_ID)
+def set_setgid_bit_after_a_chgrp(mount, other, group_ids):
+    """Returns the resulting bit."""
+    (mount / "shot").mkdir()
+    os.chown(mount / "shot", USER_ID, 0)
+    with open_for_reading(mount / "shot") as descriptor:
+        os.chown(other / "shot", USER_ID, GROUP_ID)
         time.sleep(CACHE_EXPIRY_SECONDS)
-        with switch_user(USER_ID, [GROUP_ID]):
+        with switch_user(USER_ID, group_ids):
             os.fchmod(descriptor, 0o2775)
-        check_promise(os.fstat(descriptor).st_mode & stat.S_ISGID, "the set-gid bit was dropped")
+        return os.fstat(descriptor).st_mode & stat.S_ISGID
+
+
+def test_member_of_the_new_group_can_set_the_setgid_bit_through_an_idle_descriptor(cluster):
+    assert set_setgid_bit_after_a_chgrp(*cluster.mounts, [GROUP_ID])
+
+
+def test_member_of_neither_group_cannot_set_the_setgid_bit(cluster):
+    assert not set_setgid_bit_after_a_chgrp(*cluster.mounts, [GROUP_ID + 1])
+
+
+@expect_failure("the kernel clears the set-gid bit by its cached group, and the mount cannot read the argument")
+def test_member_of_the_new_group_can_set_the_setgid_bit_without_thread_ids(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
+        check_promise(set_setgid_bit_after_a_chgrp(*mounts, [GROUP_ID]), "the set-gid bit was dropped")
 
 
 def check_searches_beside_stat_calls(mount, other, changed_name):
@@ -122,14 +137,27 @@ def test_bind_mounted_file_stays_readable_after_its_replacement(cluster, work_di
     check_promise(code == 0, os.strerror(code))
 
 
-@expect_failure("a mount that cannot identify the caller gives a file a second inode after a foreign rename")
 def test_running_binary_is_protected_after_a_foreign_rename_without_thread_ids(start_cluster):
     with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
         run_command("cp", "/bin/sleep", other / "old")
         with subprocess.Popen([mount / "old", "60"]) as process:
             try:
                 (other / "old").rename(other / "new")
-                code = get_error_code(lambda: os.close(os.open(mount / "new", os.O_WRONLY)))
+                codes = [get_error_code(lambda: os.close(os.open(mount / "new", os.O_WRONLY))),
+                         get_error_code(lambda: os.truncate(mount / "new", 0))]
             finally:
                 process.kill()
-    check_promise(code == errno.ETXTBSY, "the running binary was opened for writing")
+        os.truncate(mount / "new", 0)
+    assert codes == [errno.ETXTBSY] * 2
+
+
+@expect_failure("a mount that cannot identify the caller gives a file a second inode after a foreign rename")
+def test_mappings_share_pages_after_a_foreign_rename_without_thread_ids(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
+        (other / "old").write_bytes(b"0")
+        with open(mount / "old", "r+b") as old_file, mmap.mmap(old_file.fileno(), 1) as old_mapping:
+            (other / "old").rename(other / "new")
+            with open(mount / "new", "r+b") as new_file, mmap.mmap(new_file.fileno(), 1) as new_mapping:
+                assert new_mapping[:] == b"0"
+                old_mapping[:] = b"1"
+                check_promise(new_mapping[:] == b"1", "two mappings on one mount differ")

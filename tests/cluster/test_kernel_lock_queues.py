@@ -18,7 +18,6 @@ def measure_call(function, *arguments, **options):
     return get_error_code(lambda: function(*arguments, **options)), time.monotonic() - start_time
 
 
-@expect_failure("each create starts its timeout only once it has the directory's lock", is_race=True)
 def test_outage_timeouts_in_one_directory_do_not_add_up(start_cluster):
     timeout_seconds, call_count = 8, 3
     cluster = start_cluster(mount_count=1, mount_options=f"outage_timeout={timeout_seconds}")
@@ -32,7 +31,7 @@ def test_outage_timeouts_in_one_directory_do_not_add_up(start_cluster):
         results = list(pool.map(lambda name: measure_call(os.mkdir, str(name), dir_fd=directory),
                                 range(call_count)))
     assert {error_code for error_code, _ in results} <= {errno.EROFS, errno.EIO, errno.ENOMEM}
-    check_promise(max(seconds for _, seconds in results) < 2 * timeout_seconds, results)
+    assert all(timeout_seconds <= seconds < 2 * timeout_seconds for _, seconds in results), results
 
 
 @expect_failure("each refusal of a call in one directory takes its turn", is_race=True)
@@ -56,8 +55,6 @@ def test_late_refusals_of_1024_threads_take_at_most_a_second(start_cluster):
     check_promise(max_seconds <= 1, f"a refusal took {max_seconds:.1f} s")
 
 
-@expect_failure("each truncate holds the inode's lock for 2 s, and a move waits under the rename lock",
-                is_race=True)
 def test_refused_truncates_of_a_running_executable_delay_no_other_rename(cluster):
     mount, other = cluster.mounts
     for name in ("tools", "shots"):
@@ -73,4 +70,4 @@ def test_refused_truncates_of_a_running_executable_delay_no_other_rename(cluster
         time.sleep(0.5)
         error_code, seconds = measure_call(frame.rename, mount / "shots/final/frame")
     assert error_code == 0 and {truncate.result() for truncate in truncates} <= {errno.ETXTBSY, errno.ENOENT}
-    check_promise(seconds < 5, f"the rename of another file took {seconds:.1f} s")
+    assert seconds < 5

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from actors import CAP_FOWNER, Actor, start_actor
+from actors import CAP_CHOWN, CAP_FOWNER, Actor, start_actor
 from kernel_support import LIBC, mount_in_pid_namespaces
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, run_command, wait_until
@@ -108,23 +108,33 @@ def test_the_file_handle_of_a_moved_directory_is_not_stale(cluster):
         check_promise(descriptor is not None, "ESTALE for a directory that has a name")
 
 
-def change_mode_on_both_mounts(path, other_path, refreshes_mode):
+def change_mode_after_a_foreign_change(path, other_path, refreshes_mode, changes_owner):
     with open_descriptor(path) as descriptor:
-        os.chmod(other_path, 0o676)
+        if changes_owner:
+            os.chown(other_path, 60002, -1)
+        else:
+            os.chmod(other_path, 0o676)
         if refreshes_mode:
             os.fstat(descriptor)
         os.fchmod(descriptor, 0o666)
 
 
-@expect_failure("the mount cannot check a caller that it cannot see, and the kernel does not repeat the call",
-                is_race=True)
-@pytest.mark.parametrize("refreshes_mode", [False, True])
-def test_fchmod_after_a_chmod_works_for_a_caller_in_another_pid_namespace(start_cluster, refreshes_mode):
-    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
+def get_error_of_a_privileged_fchmod(cluster, refreshes_mode, changes_owner):
+    with mount_in_pid_namespaces(cluster) as mounts:
         paths = [mount / "file" for mount in mounts]
         paths[0].touch()
         paths[0].chmod(0o666)
-        with start_actor(Actor(60001, capability_mask=CAP_FOWNER)) as call:
-            error_code = call(change_mode_on_both_mounts, *paths, refreshes_mode)
+        with start_actor(Actor(60001, capability_mask=CAP_FOWNER | CAP_CHOWN)) as call:
+            return call(change_mode_after_a_foreign_change, *paths, refreshes_mode, changes_owner)
+
+
+@pytest.mark.parametrize("refreshes_mode", [False, True])
+def test_fchmod_after_a_chmod_works_for_a_caller_in_another_pid_namespace(start_cluster, refreshes_mode):
+    assert get_error_of_a_privileged_fchmod(start_cluster(mount_count=0), refreshes_mode, False) == 0
+
+
+@expect_failure("the mount cannot check a caller that it cannot see, and the kernel does not repeat the call")
+def test_fchmod_after_a_chown_works_for_a_caller_in_another_pid_namespace(start_cluster):
+    error_code = get_error_of_a_privileged_fchmod(start_cluster(mount_count=0), False, True)
     assert error_code in (0, errno.ESTALE, errno.EPERM)
     check_promise(error_code == 0, errno.errorcode.get(error_code))
