@@ -93,16 +93,22 @@ bool ThreadCredentials::HasCapability(Capability capability, std::optional<Permi
 bool IsThreadDying(pid_t thread_id) {
   // Of /proc/PID/stat, counted from the field after the command name. See proc(5).
   constexpr size_t kFlagsIndex = 6;
-  constexpr size_t kPendingSignalsIndex = 28;
   constexpr uint64_t kExitingFlag = 0x4;  // The kernel's PF_EXITING.
   if (thread_id == 0 || !IsProcOfOwnNamespace()) return false;
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
   std::string line;
+  bool has_address_space = false;
+  for (std::string name; status >> name && std::getline(status, line);) {
+    has_address_space |= name == "VmSize:";
+    if (name == "SigPnd:" && (std::stoull(line, nullptr, 16) & (1U << (SIGKILL - 1U))) != 0) return true;
+  }
+  // An exit releases the address space before it closes files. A read of "stat" would wait for a running execve,
+  // which may wait for this mount.
+  if (has_address_space) return false;
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), line, '\0');
   std::istringstream rest(line.substr(line.rfind(')') + 1));
   const std::vector<std::string> fields{std::istream_iterator<std::string>(rest), {}};
-  if (fields.size() <= kPendingSignalsIndex) return false;
-  return (std::stoull(fields[kFlagsIndex]) & kExitingFlag) != 0 ||
-         (std::stoull(fields[kPendingSignalsIndex]) & (1U << (SIGKILL - 1U))) != 0;
+  return fields.size() > kFlagsIndex && (std::stoull(fields[kFlagsIndex]) & kExitingFlag) != 0;
 }
 
 bool HasPendingSignal(pid_t thread_id) {

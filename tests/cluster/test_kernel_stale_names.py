@@ -133,6 +133,22 @@ def test_fchmod_after_a_chmod_works_for_a_caller_in_another_pid_namespace(start_
     assert get_error_of_a_privileged_fchmod(start_cluster(mount_count=0), refreshes_mode, False) == 0
 
 
+def change_group_after_a_write(path):
+    with open_descriptor(path) as descriptor:
+        os.fchmod(descriptor, 0o4755)
+        os.write(descriptor, b"x")
+        os.fstat(descriptor)
+        os.fchown(descriptor, -1, 8)
+
+
+def test_fchown_after_a_write_has_cleared_a_setid_bit_works_in_another_pid_namespace(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, _):
+        mount.chmod(0o777)
+        with start_actor(Actor(60001, group_ids=(8,))) as call:
+            assert call(change_group_after_a_write, mount / "file") == 0
+        assert (mount / "file").stat().st_gid == 8
+
+
 @expect_failure("the mount cannot check a caller that it cannot see, and the kernel does not repeat the call")
 def test_fchmod_after_a_chown_works_for_a_caller_in_another_pid_namespace(start_cluster):
     error_code = get_error_of_a_privileged_fchmod(start_cluster(mount_count=0), False, True)
