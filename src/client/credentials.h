@@ -29,7 +29,9 @@ struct Permissions {
   uint32_t group_id = 0;
 
   bool operator==(const Permissions&) const = default;
-  bool HasSameOwner(const Permissions& other) const { return user_id == other.user_id && group_id == other.group_id; }
+  bool HasSameOwner(const Permissions& other) const {
+    return user_id == other.user_id && group_id == other.group_id;
+  }
 };
 
 // The thread behind a mount's request, which the kernel has already checked. Asking may read /proc, so a

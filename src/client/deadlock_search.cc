@@ -58,7 +58,8 @@ Task<WaitGraph> ReadWaitGraph(Session& session, LockWait first_wait) {
 }
 
 // Follows only waits with lower ids, so that just one wait of a cycle fails.
-bool HasCycle(const WaitGraph& graph, OperationId wait_id, absl::FunctionRef<bool(const WaitEdge&)> is_eligible) {
+bool HasCycle(const WaitGraph& graph, OperationId wait_id,
+              absl::FunctionRef<bool(const WaitEdge&)> is_eligible) {
   std::set<OperationId> visited_ids;
   for (std::vector<OperationId> pending_ids = {wait_id}; !pending_ids.empty();) {
     const std::vector<WaitEdge>& edges = graph.edges.at(pending_ids.back());
@@ -82,7 +83,8 @@ DeadlockSearch::RenewalCounts ListRenewalCounts(const WaitGraph& graph) {
 
 }  // namespace
 
-DeadlockSearch::DeadlockSearch(Session& session) : session_(session), start_time_(session.scheduler.GetTime()) {}
+DeadlockSearch::DeadlockSearch(Session& session)
+    : session_(session), start_time_(session.scheduler.GetTime()) {}
 
 bool DeadlockSearch::TakeTurn() {
   const TimePoint now = session_.scheduler.GetTime();

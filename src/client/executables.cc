@@ -30,7 +30,8 @@ Task<Result<bool>> IsReported(Session& session, FileId marker, UserScope scope) 
   co_return set.MakeNoQuorumError();
 }
 
-Task<Result<>> WaitUntilUnreported(Session& session, FileId marker, std::string_view use, UserScope scope, Duration call_age = {}) {
+Task<Result<>> WaitUntilUnreported(Session& session, FileId marker, std::string_view use, UserScope scope,
+                                   Duration call_age = {}) {
   const Duration report_delay = session.open_files.GetMaxReportDelay();
   const TimePoint deadline = session.scheduler.GetTime() + 2 * report_delay - call_age;
   while (true) {

@@ -25,9 +25,12 @@ enum class UserScope : uint8_t { kOtherClients, kAllClients };
 
 // Each fails with ETXTBSY, after waiting for as long as the report of a close can take. `call_age` counts
 // towards that wait.
-Task<Result<ExecutableUse>> StartExecuting(Session& session, FileId file_id, UserScope scope = UserScope::kOtherClients);
-Task<Result<ExecutableUse>> StartWriting(Session& session, FileId file_id, UserScope scope = UserScope::kOtherClients);
-Task<Result<>> CheckNotExecuted(Session& session, FileId file_id, UserScope scope = UserScope::kOtherClients, Duration call_age = {});
+Task<Result<ExecutableUse>> StartExecuting(Session& session, FileId file_id,
+                                           UserScope scope = UserScope::kOtherClients);
+Task<Result<ExecutableUse>> StartWriting(Session& session, FileId file_id,
+                                         UserScope scope = UserScope::kOtherClients);
+Task<Result<>> CheckNotExecuted(Session& session, FileId file_id, UserScope scope = UserScope::kOtherClients,
+                                Duration call_age = {});
 
 // Never fails, since the file has been created. Without a quorum, its writes fail instead.
 Task<ExecutableUse> StartWritingNewFile(Session& session, FileId file_id);

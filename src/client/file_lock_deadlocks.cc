@@ -1,4 +1,5 @@
-// The part of FileLocks that detects deadlocks: at once within the session, and otherwise by a DeadlockSearch.
+// The part of FileLocks that detects deadlocks: at once within the session, and otherwise by a
+// DeadlockSearch.
 #include "client/deadlock_search.h"
 #include "client/file_locks.h"
 #include "client/session.h"
@@ -25,7 +26,8 @@ bool FileLocks::IsDeadlocked(LockWaiters::WaiterId waiter_id, DeadlockSearch& se
     return true;
   LockWaiter& waiter = waiters_.Get(waiter_id);
   if (!waiter.wait_id) waiter.wait_id = session_.proposer.MakeOperationId();
-  if (search.TakeJoinedHolderFlag()) session_.background_tasks.Spawn(LeaveJoinedHolders(waiter.caller.owner_id));
+  if (search.TakeJoinedHolderFlag())
+    session_.background_tasks.Spawn(LeaveJoinedHolders(waiter.caller.owner_id));
   if (search.TakeTurn() && !ListFcntlHolders(waiter.caller.owner_id).empty()) search.Start(MakeWait(waiter));
   return false;
 }
@@ -38,12 +40,14 @@ LockWait FileLocks::MakeWait(const LockWaiter& waiter) const {
 std::vector<LockWait> FileLocks::ListWaits(const Holder& holder) const {
   std::vector<LockWait> waits;
   if (holder.family != LockFamily::kFcntl || !holder.owner_id || holder.description_ids.empty()) return waits;
-  for (const LockWaiter* waiter : waiters_.ListBlockedWaiters({*holder.owner_id, *holder.description_ids.begin()}))
+  for (const LockWaiter* waiter :
+       waiters_.ListBlockedWaiters({*holder.owner_id, *holder.description_ids.begin()}))
     waits.push_back(MakeWait(*waiter));
   return waits;
 }
 
-std::vector<std::pair<FileId, FileLocks::HolderPointer>> FileLocks::ListFcntlHolders(uint64_t owner_id) const {
+std::vector<std::pair<FileId, FileLocks::HolderPointer>> FileLocks::ListFcntlHolders(
+    uint64_t owner_id) const {
   std::vector<std::pair<FileId, HolderPointer>> found;
   for (const auto& [file_id, holders] : holders_by_file_) {
     for (const HolderPointer& holder : holders) {
@@ -57,8 +61,8 @@ std::vector<std::pair<FileId, FileLocks::HolderPointer>> FileLocks::ListFcntlHol
 
 Task<> FileLocks::LeaveJoinedHolders(uint64_t owner_id) {
   for (const auto& [file_id, holder] : ListFcntlHolders(owner_id)) {
-    if (!(holder->seen_renewal_count || holder->has_been_joined) || holder->state != LockGrant::State::kHeld ||
-        holder->is_updating || !holder->owner_id)
+    if (!(holder->seen_renewal_count || holder->has_been_joined) ||
+        holder->state != LockGrant::State::kHeld || holder->is_updating || !holder->owner_id)
       continue;
     // Any change makes a member leave, also an unlock of no byte. The next search repeats one that fails.
     std::ignore = co_await UpdateHolder(

@@ -99,7 +99,7 @@ class FileLocks {
     std::vector<FileLockRequest> pending_releases;
     // Set if it has joined a holder: the latest renewal count of that holder that it has seen.
     std::optional<uint32_t> seen_renewal_count;
-    bool has_been_joined = false;  // At its latest renewal.
+    bool has_been_joined = false;           // At its latest renewal.
     std::shared_ptr<ClosingOwner> closing;  // Of the latest close of one of its descriptors.
 
     bool IsFcntlHolderOf(const OwnerFilter& is_selected) const;

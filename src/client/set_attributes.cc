@@ -37,19 +37,20 @@ bool MayClearBits(const Credentials& credentials, const Inode& inode, const Attr
 
 // The kernel's check of a chmod, a chown or an explicit time does not depend on the mode.
 bool WasOwnerCheckedByKernel(const Credentials& credentials, const Inode& inode) {
-  return WasCheckedByKernel(credentials, inode) || (credentials.caller != nullptr && credentials.accepts_kernel_check &&
+  return WasCheckedByKernel(credentials, inode) ||
+         (credentials.caller != nullptr && credentials.accepts_kernel_check &&
           credentials.caller->ReliesOnOwnerCheck(GetPermissions(inode)));
 }
 
 bool SetsExplicitTime(const AttributeChanges& changes) {
-  return changes.access_time.value_or(kCurrentTime) != kCurrentTime || changes.modification_time.value_or(kCurrentTime) != kCurrentTime;
+  return changes.access_time.value_or(kCurrentTime) != kCurrentTime ||
+         changes.modification_time.value_or(kCurrentTime) != kCurrentTime;
 }
 
 Result<> CheckOwnership(const Credentials& credentials, const Inode& inode, const AttributeChanges& changes) {
   if (!MayClearBits(credentials, inode, changes)) return MakeError(EPERM);
   if (WasOwnerCheckedByKernel(credentials, inode)) return {};
-  if ((changes.mode || SetsExplicitTime(changes)) &&
-      !IsOwnerOrCapable(credentials, inode))
+  if ((changes.mode || SetsExplicitTime(changes)) && !IsOwnerOrCapable(credentials, inode))
     return MakeError(EPERM);
   const uint32_t group_id = changes.group_id.value_or(inode.group_id);
   const bool needs_capability =

@@ -9,10 +9,12 @@ Duration RecordAttributeTimeout(const Request& request, NodeId node_id, Duration
   const TimePoint now = request.adapter.scheduler.GetTime();
   NodeState& node = request.GetNode(node_id);
   const bool waits_for_outage = cluster.tracer.calls.outage_time > now - cluster.timing.round_timeout;
-  const bool may_have_queue =
-      node.directory_attributes != nullptr ? waits_for_outage : node.is_executable && node.resize_request_count > 0;
+  const bool may_have_queue = node.directory_attributes != nullptr
+                                  ? waits_for_outage
+                                  : node.is_executable && node.resize_request_count > 0;
   if (timeout == Duration::zero() || may_have_queue) return {};
-  node.attribute_expiry = std::max(node.attribute_expiry, now + cluster.timing.GetKernelTimeoutMargin() + timeout);
+  node.attribute_expiry =
+      std::max(node.attribute_expiry, now + cluster.timing.GetKernelTimeoutMargin() + timeout);
   return timeout;
 }
 

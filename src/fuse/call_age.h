@@ -6,7 +6,8 @@
 
 namespace mendfs::fuse {
 
-// Precedes each reply with attributes. Returns the timeout to send, which is zero while calls may be queueing.
+// Precedes each reply with attributes. Returns the timeout to send, which is zero while calls may be
+// queueing.
 Duration RecordAttributeTimeout(const Request& request, NodeId node_id, Duration timeout);
 void RecordAttributeRequest(const Request& request);
 

@@ -52,7 +52,8 @@ Task<Result<>> Request::FlushBufferedWrites(FileId file_id, std::string_view ope
 
 ThreadHistory& Request::GetThreadHistory() const {
   const TimePoint now = adapter.scheduler.GetTime();
-  adapter.threads.Evict(now, kThreadHistoryLifetime + session.cluster.timing.outage_timeout, SIZE_MAX, kEvictionsPerUse);
+  adapter.threads.Evict(now, kThreadHistoryLifetime + session.cluster.timing.outage_timeout, SIZE_MAX,
+                        kEvictionsPerUse);
   return adapter.threads.Touch(MakeThreadKey(GetThreadId()), now);
 }
 

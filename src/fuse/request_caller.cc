@@ -58,7 +58,8 @@ bool RequestCaller::WasCheckedAgainst(const Permissions& permissions) {
 
 bool RequestCaller::ReliesOnOwnerCheck(const Permissions& permissions) {
   const NodeState& node = adapter_.nodes.GetState(node_ids_.front());
-  return node.permissions && node.permissions->HasSameOwner(permissions) && node.owner_current_time <= arrival_time_ && !GetThread();
+  return node.permissions && node.permissions->HasSameOwner(permissions) &&
+         node.owner_current_time <= arrival_time_ && !GetThread();
 }
 
 bool RequestCaller::ReliesOnKernelCheck() { return !GetThread() && GetNodesCurrentTime() <= arrival_time_; }

@@ -102,8 +102,8 @@ bool IsThreadDying(pid_t thread_id) {
     has_address_space |= name == "VmSize:";
     if (name == "SigPnd:" && (std::stoull(line, nullptr, 16) & (1U << (SIGKILL - 1U))) != 0) return true;
   }
-  // An exit releases the address space before it closes files. A read of "stat" would wait for a running execve,
-  // which may wait for this mount.
+  // An exit releases the address space before it closes files. A read of "stat" would wait for a running
+  // execve, which may wait for this mount.
   if (has_address_space) return false;
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), line, '\0');
   std::istringstream rest(line.substr(line.rfind(')') + 1));

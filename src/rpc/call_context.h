@@ -64,7 +64,8 @@ class CallContext {
   bool was_interrupted = false;
   // The call has reached Timing::outage_timeout, so its remaining steps do not wait for that again.
   bool is_refused = false;
-  // For which the call has waited before its start. It counts towards that timeout as far as the outage lasted.
+  // For which the call has waited before its start. It counts towards that timeout as far as the outage
+  // lasted.
   Duration queue_duration{};
   CallTrace* trace = nullptr;  // Null unless the call is traced.
   RetryBudget retry_budget;

@@ -84,7 +84,7 @@ def test_member_of_neither_group_cannot_set_the_setgid_bit(cluster):
     assert not set_setgid_bit_after_a_chgrp(*cluster.mounts, [GROUP_ID + 1])
 
 
-@expect_failure("the kernel clears the set-gid bit by its cached group, and the mount cannot read the argument")
+@expect_failure("the kernel clears the set-gid bit by its cached group, and the mount cannot read the mode")
 def test_member_of_the_new_group_can_set_the_setgid_bit_without_thread_ids(start_cluster):
     with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
         check_promise(set_setgid_bit_after_a_chgrp(*mounts, [GROUP_ID]), "the set-gid bit was dropped")

@@ -120,8 +120,9 @@ def test_exactly_one_process_of_a_cycle_gets_edeadlk(views):
 def test_a_cycle_across_mounts_gets_edeadlk(cluster, names):
     mounts = cluster.mounts * 2
     locks = list(zip(names, [EXCLUSIVE] * 3, range(3), strict=False))
+    requests = zip(mounts, locks, locks[1:] + locks[:1], strict=False)
     exit_codes = run_waiting_processes([[(mount / name, mode, offset) for name, mode, offset in pair]
-                                        for mount, *pair in zip(mounts, locks, locks[1:] + locks[:1], strict=False)])
+                                        for mount, *pair in requests])
     assert sorted(exit_codes, key=bool) == [0] * (len(names) - 1) + [errno.EDEADLK]
 
 

@@ -28,7 +28,8 @@ class DeadlockTest : public testing::Test, public DirectedRun {
     co_await process.client->host.Yield();
     co_return co_await process.client->GetSession().file_locks.SetLock(
         {file_ids_[file_index], 1, 1}, {.lock = {mode}},
-        [&] { return MakeResult(process.is_interrupted ? EINTR : 0); }, [&] { return process.uses_posix_locks; });
+        [&] { return MakeResult(process.is_interrupted ? EINTR : 0); },
+        [&] { return process.uses_posix_locks; });
   }
 
   Task<> AddHolder(size_t file_index, LockMode mode = LockMode::kExclusive) {
