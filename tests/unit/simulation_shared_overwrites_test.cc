@@ -26,9 +26,10 @@ class SharedOverwritesTest : public testing::Test, public DirectedRun {
   // Returns once most blocks have been written.
   Task<> StartWriters(TaskScope& writers) {
     const FileId file_id = co_await MakeFile({kRootId, "image"}, "x");
-    for (size_t index = 0; index < kWriterCount; ++index)
-      writers.Spawn(
-          OverwriteBlocks(cluster_.AddClient(fmt::format("writer{}", index)).GetSession(), file_id));
+    for (size_t index = 0; index < kWriterCount; ++index) {
+      SimulatedClient& writer = cluster_.AddClient(fmt::format("writer{}", index));
+      writers.Spawn(OverwriteBlocks(writer.GetSession(), file_id));
+    }
     GetServer(2).disk.SetMaxLatency(10ms);  // An audit then outlasts many writes.
     while (write_count_ < kBlockCount) co_await Sleep(1s);
   }
