@@ -16,4 +16,4 @@ so that its own set waits too. The membership carries the mark because every cli
 **Follow-up: an unlink during `repair`.** An independent model-run test of `repair` removed revived names after the first walk had checked the final ones, and 32 or 33 of 56 frames were deleted.
 Only that walk restored links. Now the kept name of each shared link is checked again after the second walk, and the scan for unnamed files restores a link that an entry still holds.
 Tests: `RolledBackSetTest.UnlinkOfARevivedName*`, which both failed before. Cost: one more read for each such file.
-By reading, one gap remains: an unlink that precedes the first walk's listing of the name, and stays unsettled until the scans. The manual again says to run `repair` before clients remove or rename anything.
+An unlink that preceded the first walk and stayed unsettled until `repair` had ended still deleted the file. The scan now settles such receipts, and then checks their files (`UnsettledUnlinkOfARevivedNameKeepsTheFile`). The manual still says to run `repair` before clients remove or rename anything.

@@ -16,6 +16,3 @@ A scan is no snapshot, so a finding needs two further scans without the link, du
 **Follow-up: a live file moved to `/lost+found`.** An independent model-run test of `repair` hid a new file from both scans with two renames, on a healthy cluster. A client that reuses the source name erases the link before the inode changes.
 A third scan now looks for the receipts of such renames, and a file that one names is skipped. Test: `RolledBackSetTest.RepairSkipsAFileWithAnUnsettledRename`. Cost: up to five scans instead of four.
 A file with a second name now also loses the one in `/lost+found`, although that is newer (`RepairRemovesTheDuplicateNameInLostAndFound`).
-
-**Open: a cycle of directories.** The same test lost the first move of `mv old/new new; mv old new/backup`. Each directory of the cycle has an entry, so `repair` reports nothing, and the trees have no path.
-A fix must tell a cycle from concurrent moves. Test: `RolledBackSetTest.KnownIssueRepairLinksADirectoryCycle`.

@@ -91,6 +91,14 @@ class Pass {
     const Result<std::set<BlobId>> referenced_ids = co_await ListReferencedBlobs(key, *value);
     if (!referenced_ids) report("a page of the extent map is unreadable");
     if (referenced_ids) findings_.report.blob_count += referenced_ids->size();
+    const auto has_record = [](const ReplicaContent& replica) { return replica.record.version.HasRecord(); };
+    // The other two may have deleted the record and dropped its tombstone.
+    if (!value->IsTombstone() && std::ranges::count_if(content, has_record) == 1) {
+      const auto index = static_cast<size_t>(std::ranges::find_if(content, has_record) - content.begin());
+      report(fmt::format("server {} holds a record that no other server has",
+                         membership.members[index].server_index));
+      co_return;
+    }
     for (size_t index = 0; index < kReplicaCount; ++index) {
       if (const char* difference = FindDifference(content[index], newest, *value, referenced_ids)) {
         report(fmt::format("server {} {}", membership.members[index].server_index, difference));

@@ -5,7 +5,8 @@ namespace mendfs {
 void NamespaceChecker::AddRecord(const Key& key, const Version& version, const Value& value) {
   const FileId file_id = GetFileId(key);
   if (const Inode* inode = value.FindInode()) {
-    AddInode(file_id, HashVersion(version), *inode);
+    AddInode(file_id, S_ISDIR(inode->mode) ? LinkBalance::HashLinkState(*inode) : HashVersion(version),
+             *inode);
   } else if (const std::optional<Link>& link = value.GetEntry().link) {
     balance_.AddEntry(*link);
     AddLink(file_id, HashVersion(version), *link);

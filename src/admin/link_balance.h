@@ -26,6 +26,11 @@ class LinkBalance {
   static uint64_t HashLink(const Link& link) {
     return HashBytes(Encode(Link{link.file_id, link.IsDirectory() ? OperationId() : link.id, link.type}));
   }
+  // Changes with each rename, link and unlink, and with a write, but not with the summary of a directory.
+  static uint64_t HashLinkState(const Inode& inode) {
+    return HashBytes(Encode(inode.link_ids) + Encode(inode.change_clock) + Encode(inode.change_time) +
+                     Encode(inode.move_sequence));
+  }
 
  private:
   static constexpr uint32_t kBucketCount = 1U << 22U;

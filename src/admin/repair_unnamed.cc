@@ -1,10 +1,13 @@
 #include "admin/repair_unnamed.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 
+#include "admin/directory_cycles.h"
 #include "admin/link_balance.h"
 #include "admin/repair_keys.h"
 #include "admin/tree_repairs.h"
@@ -12,6 +15,7 @@
 #include "client/entry_update.h"
 #include "client/materialize.h"
 #include "client/operations.h"
+#include "client/settle.h"
 
 namespace mendfs {
 namespace {
@@ -36,29 +40,77 @@ class UnnamedFileRepair {
     for (const FileId directory_id : guarded_ids_) {
       if (!linked_directory_ids_.contains(directory_id)) suspects_.try_emplace(directory_id);
     }
-    if (balance_.IsBalanced() && suspects_.empty()) co_return false;
+    CO_RETURN_IF_ERROR(co_await SettleUnlinks());
+    if (!balance_.IsBalanced() || !suspects_.empty()) CO_RETURN_IF_ERROR(co_await RepairSuspects());
+    for (const std::vector<DirectoryLink>& cycle : cycles_.ListCycles())
+      CO_RETURN_IF_ERROR(co_await RepairCycle(cycle));
+    if (!lost_directory_id_ && !undecided_ids_.empty()) {
+      co_return MakeError(EBUSY,
+                          "found no name of inode {}, which changed during the scans; stop its writers, and "
+                          "run the command again",
+                          fmt::join(undecided_ids_, ", "));
+    }
+    co_return lost_directory_id_.has_value();
+  }
+
+ private:
+  struct Suspect {
+    // Of the inode before the scans for its links, unless it had an intent.
+    std::optional<uint64_t> link_state_hash;
+    std::vector<OperationId> initial_link_ids;
+    std::set<OperationId> link_ids;  // Of the entries and receipts that name it.
+    std::set<Key> entry_keys;        // Of the entries that name it.
+    std::optional<Key> child_key;    // Of one of its own entries.
+    bool has_unsettled_rename = false;
+  };
+
+  // The unlink of a duplicate name removes the link of the remaining name, which must precede RestoreLinks.
+  Task<Result<>> SettleUnlinks() {
+    if (options_.is_dry_run) co_return {};
+    for (const Key& key : unlinked_keys_) {
+      CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session_.reader.Read(key));
+      const auto& receipts = snapshot->value.GetEntry().receipts;
+      if (!receipts.empty()) CO_RETURN_IF_ERROR(co_await SettleReceipts(session_, key, receipts));
+    }
+    co_return {};
+  }
+
+  // The next walk finds the new name first, and removes the one inside the cycle.
+  Task<Result<>> RepairCycle(const std::vector<DirectoryLink>& cycle) {
+    // A link that has been removed never returns, so all of them existed between the two rounds.
+    for (int round = 0; round < 2; ++round) {
+      for (const auto& [key, scanned_link] : cycle) {
+        CO_ASSIGN_OR_RETURN(const std::optional<Link> link, co_await ResolveEntry(session_, key, {}));
+        if (!link || link->id != scanned_link.id) co_return {};
+      }
+    }
+    const Link& oldest_link =
+        std::ranges::min_element(cycle, {}, [](const DirectoryLink& each) { return each.link.id; })->link;
+    if (!co_await ReportProblem(options_, FormatLostPath(oldest_link.file_id),
+                                "a lost rename left the directory inside itself"))
+      co_return {};
+    co_return co_await AddName(oldest_link);
+  }
+
+  Task<Result<>> RepairSuspects() {
     CO_RETURN_IF_ERROR(co_await Scan([this](const ScanRow& row, const Value& value, bool is_newest) {
       const FileId file_id = GetFileId(row.key);
       if (is_newest && GetKind(row.key) == KeyKind::kInode && file_id != kRootId &&
-          (suspects_.contains(file_id) || (value.HasContent() && balance_.IsSuspect(file_id))))
-        suspects_[file_id].version = row.record.version;
+          (suspects_.contains(file_id) || (value.HasContent() && balance_.IsSuspect(file_id)))) {
+        Suspect& suspect = suspects_[file_id];
+        const Inode* inode = value.FindInode();
+        if (inode == nullptr || value.intent) return;
+        suspect.link_state_hash = LinkBalance::HashLinkState(*inode);
+        suspect.initial_link_ids = inode->link_ids;
+      }
     }));
     for (int count = 0; count < kLinkScanCount; ++count)
       CO_RETURN_IF_ERROR(
           co_await Scan([this](const ScanRow& row, const Value& value, bool) { AddLinks(row.key, value); }));
     for (const auto& [file_id, suspect] : suspects_)
       CO_RETURN_IF_ERROR(co_await RepairFile(file_id, suspect));
-    co_return lost_directory_id_.has_value();
+    co_return {};
   }
-
- private:
-  struct Suspect {
-    Version version;                 // Of the inode, before the scans for its links.
-    std::set<OperationId> link_ids;  // Of the entries and receipts that name it.
-    std::set<Key> entry_keys;        // Of the entries that name it.
-    bool has_entries = false;
-    bool has_unsettled_rename = false;
-  };
 
   Task<Result<>> Scan(std::function<void(const ScanRow&, const Value&, bool is_newest)> visit) {
     co_return co_await ScanAllSets(session_, [&](const ScanRowPair& pair) -> Task<Result<>> {
@@ -74,6 +126,12 @@ class UnnamedFileRepair {
       linked_directory_ids_.insert(GetFileId(key));
     const std::optional<Link>& link = value.GetEntry().link;
     if (link) balance_.AddEntry(*link);
+    if (link && link->IsDirectory()) cycles_.AddEntry(key, *link);
+    for (const Receipt& receipt : value.GetEntry().receipts) {
+      if (!receipt.displaced_link || receipt.displaced_link->IsDirectory()) continue;
+      suspects_.try_emplace(receipt.displaced_link->file_id);
+      unlinked_keys_.insert(key);
+    }
     if (link || std::holds_alternative<Guard>(value.content)) guarded_ids_.insert(GetFileId(key));
   }
 
@@ -92,7 +150,7 @@ class UnnamedFileRepair {
         renamed->second.has_unsettled_rename = true;
     }
     if (const auto parent = suspects_.find(GetFileId(key)); entry.link && parent != suspects_.end())
-      parent->second.has_entries = true;
+      parent->second.child_key = key;
   }
 
   // A duplicate name that is unlinked before the walk lists it removes a link that the walk has already
@@ -116,7 +174,13 @@ class UnnamedFileRepair {
     if (inode != nullptr && !S_ISDIR(inode->mode))
       CO_RETURN_IF_ERROR(co_await RestoreLinks(file_id, suspect));
     if (suspect.has_unsettled_rename) co_return {};
-    if (snapshot->value.intent || (inode != nullptr && snapshot->version != suspect.version)) co_return {};
+    if (snapshot->value.intent) co_return {};
+    if (inode != nullptr && LinkBalance::HashLinkState(*inode) != suspect.link_state_hash) {
+      // A write changes the inode in the same way as a rename that has hidden the name from the scans.
+      if (suspect.link_ids.empty() && !inode->link_ids.empty() && inode->link_ids == suspect.initial_link_ids)
+        undecided_ids_.push_back(file_id);
+      co_return {};
+    }
     if (inode == nullptr || inode->link_ids.empty()) {
       const bool is_abandoned = guarded_ids_.contains(file_id) && suspect.link_ids.empty();
       co_return is_abandoned ? co_await RepairShards(file_id, suspect) : Result<>();
@@ -148,8 +212,13 @@ class UnnamedFileRepair {
       CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session_.reader.Read(key));
       if (guard->value.HasContent()) guard_keys.push_back(key);
     }
-    if (guard_keys.empty()) co_return {};
-    if (!suspect.has_entries) {
+    if (guard_keys.empty()) {
+      // An earlier release could remove a directory that still had entries.
+      if (!suspect.child_key) co_return {};
+      CO_ASSIGN_OR_RETURN(const SnapshotPointer child, co_await session_.reader.Read(*suspect.child_key));
+      if (!child->value.GetEntry().link || child->value.intent) co_return {};
+    }
+    if (!suspect.child_key) {
       if (!co_await ReportProblem(options_, FormatKey(MakeInodeKey(directory_id)),
                                   "a lost directory has left empty shards"))
         co_return {};
@@ -206,9 +275,12 @@ class UnnamedFileRepair {
   Session& session_;
   const TreeRepairOptions& options_;
   LinkBalance balance_;
+  DirectoryCycles cycles_;
+  std::set<Key> unlinked_keys_;              // Of the entries with an unsettled removal of a file's link.
   absl::flat_hash_set<FileId> guarded_ids_;  // The directories that have a guard or an entry.
   absl::flat_hash_set<FileId> linked_directory_ids_;
   std::map<FileId, Suspect> suspects_;
+  std::vector<FileId> undecided_ids_;
   std::optional<FileId> lost_directory_id_;
 };
 

@@ -9,6 +9,7 @@
 
 #include "admin/fsck.h"
 #include "admin/link_balance.h"
+#include "admin/repair_tree.h"
 #include "admin/wait_for_heal.h"
 #include "client/operations.h"
 #include "simulation/redundancy_check.h"
@@ -193,6 +194,96 @@ TEST_F(FsckTest, ReportsDirectoryCycle) {
   const std::vector<std::string> problems = FindProblems();
   EXPECT_THAT(problems, Contains("the directory is its own ancestor"));
   EXPECT_THAT(problems, Contains(HasSubstr("as its parent")));
+}
+
+// The states that a release can have left whose scans of the index ended early.
+class TruncatedScanTest : public FsckTest {
+ protected:
+  // What rmdir deletes if its scan finds no entry.
+  void EraseDirectory() {
+    EditStores(kReplicaCount, [&](Store& store) {
+      store.Erase(Table::kRecords, MakeEntryKey(kRootId, "directory"));
+      store.Erase(Table::kRecords, MakeInodeKey(directory_id_));
+      for (const Key& key : MakeGuardKeys(directory_id_)) store.Erase(Table::kRecords, key);
+    });
+  }
+
+  void ExpectRepairRestoresFile(const std::vector<std::string>& path) {
+    EXPECT_TRUE(Await(RepairTree(session_, {.report_problem = [](const std::string&, std::string_view) {}})));
+    EXPECT_THAT(FindProblems(), testing::IsEmpty());
+    FileId file_id = kRootId;
+    for (const std::string& name : path)
+      file_id = Await(LookUp(session_, {}, {file_id, name})).value_or(Attributes()).file_id;
+    EXPECT_EQ(file_id, file_id_);
+  }
+
+  // Server 0 returns to its rows of `keys` from before `change`, once the peers have dropped all tombstones.
+  void RevertRows(const std::vector<Key>& keys, const std::function<void()>& change) {
+    std::vector<Row> rows;
+    EditStores(1, [&](Store& store) {
+      for (const Key& key : keys) rows.push_back({key, store.Get(Table::kRecords, key).value()});
+    });
+    change();
+    const auto sleep = [&]() -> Task<> { co_await session_.scheduler.Sleep(3min); };
+    EXPECT_TRUE(simulation_.Run(sleep(), 10min));
+    EditStores(1, [&](Store& store) {
+      for (const Row& row : rows)
+        store.InsertOrReplace(Table::kRecords, row.key, row.value,
+                              store.Get(Table::kRecords, row.key).has_value());
+    });
+  }
+};
+
+TEST_F(TruncatedScanTest, ReportsEntriesOfARemovedDirectory) {
+  EraseDirectory();
+  EXPECT_THAT(FindProblems(), ElementsAre("the directory has entries but no name"));
+  ExpectRepairRestoresFile({"lost+found", std::to_string(directory_id_), "file"});
+}
+
+TEST_F(TruncatedScanTest, ReportsAFileOfARemovedDirectory) {
+  EraseDirectory();
+  EraseRecord(MakeEntryKey(directory_id_, "file"));
+  EXPECT_THAT(FindProblems(), ElementsAre("the 1 links of the inode do not match its 0 entries"));
+  ExpectRepairRestoresFile({"lost+found", std::to_string(file_id_)});
+}
+
+TEST_F(TruncatedScanTest, ReportsASubtreeOfARemovedDirectory) {
+  const FileId child_id = CreateFile({directory_id_, "child"}, S_IFDIR);
+  ASSERT_TRUE(Await(Rename(session_, {}, {directory_id_, "file"}, {child_id, "file"}, RenameMode::kReplace)));
+  ASSERT_TRUE(simulation_.Run(session_.Drain(), 1min));
+  WaitUntilIdle();
+  EraseDirectory();
+  EXPECT_THAT(FindProblems(), ElementsAre("the directory has entries but no name"));
+  ExpectRepairRestoresFile({"lost+found", std::to_string(directory_id_), "child", "file"});
+}
+
+TEST_F(TruncatedScanTest, ReportsAReplicaThatLacksAWholeFile) {
+  EraseRecord(MakeEntryKey(directory_id_, "file"), 1);
+  EraseRecord(MakeInodeKey(file_id_), 1);
+  EraseBlobs(1);
+  EXPECT_THAT(FindProblems(),
+              ElementsAre("server 0 lacks the newest version", "server 0 lacks the newest version"));
+}
+
+TEST_F(TruncatedScanTest, ReportsAnOldVersion) {
+  RevertRows({MakeInodeKey(file_id_)},
+             [&] { EXPECT_TRUE(Await(Write(session_, {}, file_id_, 5, Buffer::Copy("tail")))); });
+  EXPECT_THAT(FindProblems(), ElementsAre("server 0 lacks the newest version"));
+}
+
+// A rebuild of server 1 or 2 would copy the row.
+TEST_F(TruncatedScanTest, ReportsTheServerThatHoldsADeletedRecord) {
+  RevertRows({MakeEntryKey(directory_id_, "file"), MakeInodeKey(file_id_)},
+             [&] { EXPECT_TRUE(Await(Unlink(session_, {}, {directory_id_, "file"}))); });
+  const std::vector<std::string> problems = FindProblems();
+  EXPECT_THAT(problems, Contains("server 0 holds a record that no other server has").Times(2));
+  EXPECT_THAT(problems, testing::Each(testing::StartsWith("server 0")));
+}
+
+TEST_F(TruncatedScanTest, ReportsABlobThatNoReplicaHas) {
+  EraseBlobs(kReplicaCount);
+  EXPECT_THAT(FindProblems(),
+              ElementsAre("server 0 lacks a blob", "server 1 lacks a blob", "server 2 lacks a blob"));
 }
 
 }  // namespace

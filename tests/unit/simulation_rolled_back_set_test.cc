@@ -1,6 +1,5 @@
 // A set returns to an older state, while the other sets keep what was derived from the newer one.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/fsck.h"
 #include "admin/repair_tree.h"
@@ -284,6 +283,27 @@ TEST_F(RolledBackSetTest, UnlinkOfARevivedNameBeforeTheFirstWalkListsItKeepsTheF
   Run(scenario());
 }
 
+TEST_F(RolledBackSetTest, UnsettledUnlinkOfARevivedNameKeepsTheFile) {
+  const auto scenario = [&]() -> Task<> {
+    const Location temporary{kRootId, ChooseName("temporary", 0)};
+    const Location published{kRootId, ChooseName("final", 1)};
+    co_await ReviveTemporaryName(temporary, published);
+    // The commit of a client that crashes before it settles.
+    const Key key = MakeEntryKey(kRootId, temporary.name);
+    EXPECT_TRUE(co_await writer_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+      auto& entry = proposal.Modify().GetOrCreate<Entry>();
+      Receipt receipt{.id = writer_.proposer.MakeOperationId(), .time = entry.change_time};
+      receipt.displaced_link = std::exchange(entry.link, std::nullopt);
+      entry.receipts.push_back(std::move(receipt));
+      return {};
+    }));
+    co_await Repair();
+    co_await ExpectNoProblems();
+    EXPECT_EQ(co_await ReadFile(published.name), "frame");
+  };
+  Run(scenario());
+}
+
 TEST_F(RolledBackSetTest, RepairSkipsAFileWithAnUnsettledRename) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = (co_await Publish(writer_, "frame", "frame")).value().file_id;
@@ -328,8 +348,7 @@ TEST_F(RolledBackSetTest, RepairRemovesTheDuplicateNameInLostAndFound) {
   Run(scenario());
 }
 
-TEST_F(RolledBackSetTest, KnownIssueRepairLinksADirectoryCycle) {
-  std::vector<std::string> problems;
+TEST_F(RolledBackSetTest, RepairLinksADirectoryCycle) {
   const auto scenario = [&]() -> Task<> {
     const Location outer{kRootId, ChooseName("old", 1)};
     const FileId outer_id = co_await MakeDirectory(outer);
@@ -343,10 +362,16 @@ TEST_F(RolledBackSetTest, KnownIssueRepairLinksADirectoryCycle) {
     EXPECT_TRUE(co_await Rename(writer_, {}, inner, moved_inner, RenameMode::kReplace));
     EXPECT_TRUE(co_await Rename(writer_, {}, outer, moved_outer, RenameMode::kReplace));
     co_await RecoverFromStaleSurvivor();
-    problems = co_await Repair();
+    EXPECT_THAT(co_await Repair(), Contains(HasSubstr(fmt::format("/lost+found/{}:", inner_id))));
+    const Location lost_directory{kRootId, "lost+found"};
+    const Location restored_inner{
+        (co_await LookUp(session_, {}, lost_directory)).value_or(Attributes()).file_id,
+        std::to_string(inner_id)};
+    EXPECT_TRUE(co_await LookUp(session_, {}, restored_inner));
+    EXPECT_TRUE(co_await LookUp(session_, {}, moved_outer));
+    co_await ExpectNoProblems();
   };
   Run(scenario());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, Contains(HasSubstr("/lost+found/"))), "/lost+found/");
 }
 
 TEST_F(RolledBackSetTest, RepairNamesWhatALostRenameHasHidden) {
@@ -367,6 +392,42 @@ TEST_F(RolledBackSetTest, RepairNamesWhatALostRenameHasHidden) {
               directory_id);
     EXPECT_EQ(co_await Execute({.type = OperationType::kLookUp, .location = {directory_id, "frame"}}),
               file_id);
+    co_await ExpectNoProblems();
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RepairDoesNotIgnoreUnnamedInodesThatAreInUse) {
+  const auto scenario = [&]() -> Task<> {
+    const Location directory{kRootId, ChooseName("job", 1)};
+    const FileId directory_id = co_await MakeDirectory(directory);
+    const FileId file_id = (co_await Publish(writer_, ChooseName("log", 1), "line")).value().file_id;
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    co_await Move(writer_, directory.name, ChooseName("new_job", 0));
+    co_await Move(writer_, ChooseName("log", 1), ChooseName("new_log", 0));
+    co_await RecoverFromStaleSurvivor();
+    const auto change_inodes = [&]() -> Task<> {
+      while (true) {
+        EXPECT_TRUE(co_await Write(writer_, {}, file_id, 0, Buffer::Copy("line")));
+        // A new version, as from a summary.
+        EXPECT_TRUE(
+            co_await writer_.proposer.Update(MakeInodeKey(directory_id), [](Proposal& proposal) -> Result<> {
+              proposal.Modify();
+              return {};
+            }));
+      }
+    };
+    TaskScope tasks;
+    tasks.Spawn(change_inodes());
+    std::vector<std::string> paths;
+    const TreeRepairOptions options{
+        .report_problem = [&](const std::string& path, std::string_view) { paths.push_back(path); }};
+    EXPECT_TRUE(HasErrorCode(co_await RepairTree(session_, options), EBUSY));
+    EXPECT_THAT(paths, Contains(fmt::format("/lost+found/{}", directory_id)));
+    tasks.CancelAll();
+    co_await Sleep(5s);
+    EXPECT_THAT(co_await Repair(), Contains(fmt::format("/lost+found/{}: its name is lost", file_id)));
     co_await ExpectNoProblems();
   };
   Run(scenario());
