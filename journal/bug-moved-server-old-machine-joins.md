@@ -10,6 +10,9 @@
 
 **Test.** `test_old_machine_of_a_moved_spare_exits` in `tests/cluster/test_moved_servers.py`.
 
-**Cost.** The command needs one set with a quorum. A new store does not inherit the list.
+**Cost.** The command needs one set with a quorum.
 
-**A regression, found by a model-run test of this fix.** A spare that was moved back while one member was down exited at every start. Two members must now refuse an address (`MovedServerTest.ASpareRunsAfterAMoveBackThatAMemberHasMissed`). The old machine therefore still joins once two members of a set, or one of the two that it asks, have new stores. A move counter that the members exchange would end that.
+**A regression, found by a model-run test of this fix.** A spare that was moved back while one member was down exited at every start. Two members must now refuse an address (`MovedServerTest.ASpareRunsAfterAMoveBackThatAMemberHasMissed`).
+
+**Members with new stores, or that had missed the move,** still let the old machine join. Each move now has a logical clock, and a member that knows any sends all of them each second to its peers and to a random member of any set.
+One refusal prevents a claim; an exit still needs two. Tests: `RebuiltMembersRefuseTheOldMachine`, `ASetThatHasMissedTheMoveRefusesTheOldMachine`. Cost: those three requests per second.

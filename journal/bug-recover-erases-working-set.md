@@ -12,5 +12,6 @@
 
 **Test.** `test_recover_refuses_a_replaced_server_of_a_working_set`. **Cost.** The store is opened twice.
 
-**A moved member.** A later model-run test recovered from the old disk of a member that `server replace --address` had moved, which keeps the server index. That is still open (`test_recover_refuses_the_old_disk_of_a_moved_member`, expected to fail).
-Comparing the stored address with the configured one failed: the old store had not recorded the move, and a retired store was refused wrongly.
+**A moved member.** A later model-run test recovered from the old disk of a member that `server replace --address` had moved, which keeps the server index. The old server had exited before its store had the move.
+It now waits for that write, and the command refuses a store whose membership names the same server with another address or id (`test_recover_refuses_the_old_disk_of_a_moved_member`).
+Cost: such a store needs `server adopt` first, and after a move back its server needs an empty directory. A store that has not run since the move cannot know of it.

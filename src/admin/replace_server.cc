@@ -63,8 +63,9 @@ Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::s
 
 Task<Result<>> RecordMove(Session& session, size_t server_index, std::string old_address,
                           std::string address) {
-  const RecordMoveRequest request{static_cast<uint32_t>(server_index), std::move(old_address),
-                                  std::move(address)};
+  RecordMoveRequest request;
+  request.moves.push_back({session.cluster.clock.Tick(), static_cast<uint32_t>(server_index),
+                           std::move(old_address), std::move(address)});
   bool is_recorded = false;
   const auto record_in_set = [&](ReplicaSet& set) -> Task<> {
     Call call(set, request);
@@ -90,7 +91,7 @@ Task<Result<>> MoveMember(Session& session, size_t member_index, std::string add
   // The id stays, so the member's disk may follow it. After an earlier move, an outdated copy may have it
   // too.
   Member member = current.members[replica_index];
-  if (std::exchange(member.cause, JoinCause::kOperator) == JoinCause::kOperator)
+  if (std::exchange(member.cause, JoinCause::kMove) == JoinCause::kMove)
     member.id = DrawMemberId(session.scheduler);
   member.address = address;
   const Result<Membership> chosen =

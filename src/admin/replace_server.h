@@ -14,7 +14,7 @@ Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::s
                    const std::string& failure_domain = {});
 
 // Tells all members to refuse the server at `old_address`, whatever its role. Fails with EAGAIN unless two
-// members of one set confirm that.
+// members of one set confirm that. REQUIRES: `session` has observed the clocks of the servers.
 Task<Result<>> RecordMove(Session& session, size_t server_index, std::string old_address,
                           std::string address);
 

@@ -100,6 +100,19 @@ Result<> CheckSetIsLost(const HealSummary& summary, const ReplicaMetadata& metad
       metadata.server_index, successor_index);
 }
 
+// A move keeps the server index, so only the address or the id distinguishes the old store.
+Result<> CheckNotMoved(const ReplicaMetadata& metadata, const std::string& address) {
+  const Member& member = metadata.membership.members[metadata.member_index % kReplicaCount];
+  if (member.server_index != metadata.server_index || member.address.empty() ||
+      (metadata.IsMember() && member.address == address))
+    return {};
+  return MakeError(
+      EBUSY,
+      "server {0} has moved to {1}, where it may have a newer replica; if no such replica is left, "
+      "run `mendfs server adopt` on this directory first",
+      metadata.server_index, member.address);
+}
+
 std::array<size_t, 2> GetPeerServers(const ReplicaMetadata& metadata) {
   const auto [next_index, previous_index] = GetPeerServerIndexes(metadata.member_index % kReplicaCount);
   return {metadata.membership.members[next_index].server_index,
@@ -164,6 +177,7 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
     ASSIGN_OR_RETURN(metadata, LoadMetadata(store, server.config.cluster_map, index));
     RETURN_IF_ERROR(CheckSurvivor(store, metadata));
     RETURN_IF_ERROR(CheckSetIsLost(summary, metadata));
+    RETURN_IF_ERROR(CheckNotMoved(metadata, server.node_options.GetAdvertisedAddress()));
     DescribeLoss(store, metadata);
     return {};
   }));

@@ -11,7 +11,8 @@ bool AwaitsRepair(const Membership& membership) {
 Membership MakeRepairedMembership(const Membership& membership) {
   Membership successor = membership.MakeSuccessor();
   for (Member& member : successor.members) {
-    if (member.cause == JoinCause::kRecovery) member.cause = JoinCause::kOperator;
+    // The recovery may have changed the address, or replaced the cause of an earlier move.
+    if (member.cause == JoinCause::kRecovery) member.cause = JoinCause::kMove;
   }
   return successor;
 }

@@ -21,6 +21,7 @@ std::string DescribeReplacement(const Member& previous, const Member& current) {
     case JoinCause::kReturn:
       return replacement + ", because it has returned with more of the set's data";
     case JoinCause::kOperator:
+    case JoinCause::kMove:
       return replacement + " at the request of an operator";
     case JoinCause::kRecovery:
       return fmt::format("`server recover` has declared server {} lost", current.server_index);
@@ -66,7 +67,7 @@ std::string DescribeChange(const Membership& previous, const Membership& current
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const Member& member = current.members[index];
     const bool is_move =
-        member.cause == JoinCause::kOperator && previous.members[index].server_index == member.server_index;
+        member.cause == JoinCause::kMove && previous.members[index].server_index == member.server_index;
     if (previous.members[index].id != member.id && !is_move) {
       changes.push_back(DescribeReplacement(previous.members[index], member));
     } else if (!member.address.empty() && member.address != previous.members[index].address) {

@@ -16,7 +16,16 @@ using Epoch = uint32_t;
 using MemberId = uint32_t;
 
 // Why a member took its predecessor's index. The values are stored.
-enum class JoinCause : uint8_t { kFormat, kEmptyDisk, kDeadDisk, kSilence, kReturn, kOperator, kRecovery };
+enum class JoinCause : uint8_t {
+  kFormat,
+  kEmptyDisk,
+  kDeadDisk,
+  kSilence,
+  kReturn,
+  kOperator,
+  kRecovery,
+  kMove,  // An outdated copy of the store may exist at another address. See MoveMember.
+};
 
 struct Member {
   MemberId id = 0;

@@ -17,7 +17,7 @@ Task<> ProposeAdoptedAddress(HealContext& context, const PeerMonitor& monitor) {
       if (CheckAddress(member, address)) continue;
       CountBranch("adopted member proposes its address");
       member.address = address;
-      member.cause = JoinCause::kOperator;  // See MoveMember.
+      member.cause = JoinCause::kMove;
       if (const Result<Membership> chosen = co_await ProposeMembership(
               context.GetPeers(), current, current.MakeSuccessor(identity.GetReplicaIndex(), member)))
         identity.MergeMembership(*chosen);

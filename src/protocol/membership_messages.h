@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/membership.h"
 
@@ -54,12 +55,20 @@ struct ConnectBackRequest {
   std::string address;
 };
 
-// An operator has moved a server from `old_address` to `address`. The reply, true, follows the disk write.
-struct RecordMoveRequest {
-  using Reply = bool;
+// An operator has moved a server from `old_address` to `address`. It is stored in this encoding.
+struct ServerMove {
+  uint64_t clock = 0;  // Logical. It orders the moves of one server.
   uint32_t server_index = 0;
   std::string old_address;
   std::string address;
+
+  auto operator<=>(const ServerMove&) const = default;
+};
+
+// The reply, true, follows the disk write.
+struct RecordMoveRequest {
+  using Reply = bool;
+  std::vector<ServerMove> moves;
 };
 
 // How far a peer's log is known to have been synced. It is stored in this encoding.

@@ -8,26 +8,32 @@ namespace mendfs {
 namespace {
 
 // Of a row of Table::kMetadata.
-constexpr std::string_view kAddressesKey = "abandoned addresses";
+constexpr std::string_view kAddressesKey = "addresses";
 
 }  // namespace
 
 AbandonedAddresses::AbandonedAddresses(Store& store) : store_(store) {
   if (const std::optional<std::string> row = store.Get(Table::kMetadata, kAddressesKey))
-    addresses_ = DecodeTrusted<decltype(addresses_)>(*row);
+    moves_ = DecodeTrusted<decltype(moves_)>(*row);
 }
 
 bool AbandonedAddresses::Contains(uint32_t server_index, const std::string& address) const {
-  return std::ranges::count(addresses_, ServerAddress{server_index, address}) > 0;
+  const auto latest = std::find_if(moves_.rbegin(), moves_.rend(), [&](const ServerMove& move) {
+    return move.server_index == server_index && (move.old_address == address || move.address == address);
+  });
+  return latest != moves_.rend() && latest->address != address;
 }
 
-Task<> AbandonedAddresses::RecordMove(const RecordMoveRequest& move) {
+Task<> AbandonedAddresses::RecordMove(const RecordMoveRequest& request) {
+  const size_t previous_count = moves_.size();
+  for (const ServerMove& move : request.moves) {
+    const auto position = std::ranges::lower_bound(moves_, move);
+    if (position == moves_.end() || *position != move) moves_.insert(position, move);
+  }
+  if (moves_.size() == previous_count) co_return;
   std::vector<std::string> keys{std::string(kAddressesKey)};
   const RowPins pins = co_await store_.PinRows(Table::kMetadata, std::move(keys));
-  if (!Contains(move.server_index, move.old_address))
-    addresses_.push_back({move.server_index, move.old_address});
-  std::erase(addresses_, ServerAddress{move.server_index, move.address});
-  store_.InsertOrReplace(Table::kMetadata, kAddressesKey, Encode(addresses_),
+  store_.InsertOrReplace(Table::kMetadata, kAddressesKey, Encode(moves_),
                          store_.Get(Table::kMetadata, kAddressesKey).has_value());
 }
 

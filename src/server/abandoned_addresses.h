@@ -11,24 +11,19 @@
 
 namespace mendfs {
 
+// After each change, the caller waits for the store's position.
 class AbandonedAddresses {
  public:
   explicit AbandonedAddresses(Store& store);
 
   bool Contains(uint32_t server_index, const std::string& address) const;
-  // The caller waits for the store's position.
-  Task<> RecordMove(const RecordMoveRequest& move);
+  // Sorted by clock.
+  const std::vector<ServerMove>& GetMoves() const { return moves_; }
+  Task<> RecordMove(const RecordMoveRequest& request);
 
  private:
-  struct ServerAddress {
-    uint32_t server_index = 0;
-    std::string address;
-
-    bool operator==(const ServerAddress&) const = default;
-  };
-
   Store& store_;
-  std::vector<ServerAddress> addresses_;
+  std::vector<ServerMove> moves_;
 };
 
 }  // namespace mendfs

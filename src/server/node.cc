@@ -111,7 +111,9 @@ class StoreService {
   }
 
   Task<> StopMember(Error reason) {
-    if (reason.code == kRoleChangeCode) co_await store_->WaitUntilDurable(store_->GetPosition());
+    // `server recover` must also know of a move.
+    if (reason.code == kRoleChangeCode || reason.code == EIDRM)
+      co_await store_->WaitUntilDurable(store_->GetPosition());
     Interrupt(std::move(reason), false);
   }
 

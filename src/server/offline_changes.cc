@@ -49,7 +49,9 @@ std::string GetConfiguredAddress(const Member& member, const ClusterMap& map) {
 Result<> AdoptReplica(Scheduler& scheduler, Store& store, const NodeOptions& options) {
   ASSIGN_OR_RETURN(ReplicaMetadata metadata, LoadMetadata(store, options.cluster_map, options.server_index));
   for (Member& member : metadata.membership.members) {
-    if (member.address != GetConfiguredAddress(member, options.cluster_map)) member.address.clear();
+    const bool is_successor = metadata.IsRetired() && member.server_index == metadata.server_index;
+    if (is_successor || member.address != GetConfiguredAddress(member, options.cluster_map))
+      member.address.clear();
   }
   if (metadata.predecessor) metadata.predecessor->address.clear();
   SaveMetadata(store, metadata);

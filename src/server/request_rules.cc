@@ -80,7 +80,10 @@ bool HasValidFields(const ProposeMembershipRequest& request) {
 }
 
 bool HasValidFields(const RecordMoveRequest& request) {
-  return request.old_address.size() <= kMaxAddressBytes;
+  return std::ranges::all_of(request.moves, [](const ServerMove& move) {
+    return move.clock <= kMaxClock &&
+           std::max(move.old_address.size(), move.address.size()) <= kMaxAddressBytes;
+  });
 }
 
 bool HasValidFields(const HealBarrierRequest& request) {

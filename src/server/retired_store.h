@@ -14,11 +14,10 @@ class RetiredStore {
   RetiredStore(Scheduler& scheduler, Store& store, const NodeOptions& options, ReplicaMetadata metadata);
 
   Task<Outcome<HandoverReply>> ReadHandoverPage(const HandoverRequest& request);
-
- private:
   // The records are exactly those with which the member cast its last vote.
   bool CanHandOver(const HandoverRequest& request) const;
 
+ private:
   Replica replica_;
   LeaseTable leases_;  // Stays empty.
   Acceptor acceptor_{replica_, leases_};

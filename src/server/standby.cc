@@ -205,18 +205,15 @@ class Standby {
                         member.server_index, request.address);
   }
 
-  // Asks the voters among `member_indexes`. One member may have missed a move back, so EIDRM needs two.
+  // Asks the voters among `member_indexes`. One member may not know of a move back yet, so EIDRM needs two.
   Task<Result<>> RequestConnections(const ClusterSurvey& survey, std::span<const size_t> member_indexes) {
     Result<> result;
     size_t abandoned_count = 0;
     for (const size_t index : member_indexes) {
       if (!survey.IsVoting(index)) continue;
       Result<> reply = co_await RequestConnection(index);
-      if (HasErrorCode(reply, EIDRM)) {
-        if (++abandoned_count == kQuorumSize) co_return reply;
-      } else if (!reply) {
-        result = std::move(reply);
-      }
+      if (HasErrorCode(reply, EIDRM) && ++abandoned_count == kQuorumSize) co_return reply;
+      if (!reply) result = MakeError(EHOSTUNREACH, "{}", reply.error().message);
     }
     co_return result;
   }
@@ -279,14 +276,49 @@ class Standby {
     }
   }
 
+  // The check of a handover from this store to itself: both peers, in the epoch of `membership`, name it as
+  // the last voter at the claimed index. See RecordLastVoter.
+  Task<bool> IsLastVoter(const MemberClaim& claim, const Membership& membership) {
+    if (!retired_store_ || claim.member_index != metadata_.member_index) co_return false;
+    HelloRequest request;
+    request.header = {.member_index = claim.member_index,
+                      .state = ReplicaState::kRebuilding,
+                      .membership = membership,
+                      .member_id = claim.successor.id};
+    const size_t replica_index = claim.member_index % kReplicaCount;
+    for (const size_t peer_index : GetPeerServerIndexes(replica_index)) {
+      const Outcome<HelloReply> reply =
+          co_await CallReplica(GetSet(claim.member_index), peer_index, request,
+                               scheduler_.GetTime() + options_.timing.round_timeout);
+      if (!reply || reply->header.state > ReplicaState::kVoting ||
+          reply->header.membership.members[replica_index].id != claim.successor.id)
+        co_return false;
+      const PeerPosition& known = reply->known_position;
+      const HandoverRequest handover{
+          .member_id = known.member_id, .min_position = known.position, .member_index = claim.member_index};
+      if (known.boot_id == 0 || !retired_store_->CanHandOver(handover)) co_return false;
+    }
+    co_return true;
+  }
+
   Task<> JoinSet(const MemberClaim& claim, Membership membership) {
     CountBranch("standby joins a set");
     spdlog::info("set {} enters epoch {}: {}", claim.member_index / kReplicaCount, membership.epoch,
                  DescribeChange(claim.base, membership));
     if (metadata_.member_id) {
+      const bool is_last_voter = co_await IsLastVoter(claim, membership);
       CountBranch("retired member rejoins");
       tasks_.CancelAll();
       retired_store_.reset();
+      if (is_last_voter) {
+        spdlog::info("no successor of this server has voted, so it keeps its records");
+        metadata_.member_id = claim.successor.id;
+        metadata_.membership = std::move(membership);
+        metadata_.vote = {};
+        metadata_.claim.reset();
+        metadata_.predecessor.reset();
+        co_return co_await SaveDurably();
+      }
       metadata_.is_learner = true;  // The records are about to be incomplete.
       co_await SaveDurably();
       if (IsEnabled(SafetyRule::kRejoinDiscardsRecords)) co_await DiscardRows(store_);

@@ -159,3 +159,33 @@ def test_old_replicas_form_no_second_set(start_cluster, work_directory):
                                                   "--directory", work_directory / f"old{index}"))
         wait_until(lambda: all("listens on" in path.read_text() for path in log_paths), "the old servers")
         known_issues.check_promise(not any(read_old_file() for _ in range(3)), "a deleted file was read")
+
+
+def test_repair_links_a_directory_cycle(start_cluster, tmp_path):
+    def choose_path(prefix, set_index):
+        for path in (f"{prefix}{number}" for number in itertools.count()):
+            report = parse_report(run_on_cluster(cluster, "locate", path, "--json", check=False))
+            if report["entry"]["set"] == set_index:
+                return path
+
+    cluster = start_cluster(2, 0)
+    outer_path = choose_path("/old", 1)
+    run_on_cluster(cluster, "put", "-r", tmp_path, outer_path)
+    inner_path = choose_path(f"{outer_path}/new", 0)
+    run_on_cluster(cluster, "put", "-r", tmp_path, inner_path)
+    run_on_cluster(cluster, "put", cluster.config, f"{outer_path}/file")
+    inner_id = locate(cluster, inner_path)["file_id"]
+    moved_path = choose_path("/new", 0)
+    backup_name = os.path.basename(choose_path(f"{inner_path}/backup", 1))
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 0)
+    run_on_cluster(cluster, "mv", inner_path, moved_path)
+    run_on_cluster(cluster, "mv", outer_path, f"{moved_path}/{backup_name}")
+    cluster.stop()
+    cluster.control_server("wipe", 1, 2)
+    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+    cluster.start()
+    assert "inside itself" in run_on_cluster(cluster, "repair").stdout
+    content = run_on_cluster(cluster, "get", f"/lost+found/{inner_id}/{backup_name}/file", "-").stdout
+    assert content == cluster.config.read_text()
+    run_on_cluster(cluster, "fsck")

@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 
-import known_issues
 from local_cluster import Cluster, run_mendfs, wait_until
 from operator_support import expect_failure, get_status, run_on_cluster
 
@@ -84,7 +83,6 @@ def test_recover_uses_a_retired_server_whose_successor_has_no_replica(start_with
 
 
 @pytest.mark.unrecoverable
-@known_issues.expect_failure("a move keeps the server index, and the old store does not record it")
 def test_recover_refuses_the_old_disk_of_a_moved_member(start_cluster, work_directory):
     cluster = start_cluster(1, 0)
     old_config = shutil.copy(cluster.config, cluster.directory / "old.toml")
@@ -96,9 +94,13 @@ def test_recover_refuses_the_old_disk_of_a_moved_member(start_cluster, work_dire
     cluster.wait_for_heal()
     assert "has been replaced" in run_mendfs("server", "--config", old_config, *selection, check=False).stderr
     cluster.control_server("kill", 0, 2)
-    result = run_mendfs("server", "recover", "--config", old_config, *selection, "--accept-data-loss",
-                        check=False)
-    known_issues.check_promise(result.returncode == 1, result)
+    recover = ["server", "recover", *selection, "--accept-data-loss"]
+    result = run_mendfs(*recover, "--config", old_config, check=False)
+    assert result.returncode == 1 and f"has moved to {address}" in result.stderr, result
+    cluster.control_server("kill", 1)
+    expect_failure(cluster, f"has moved to {address}", *recover)
+    run_on_cluster(cluster, "server", "adopt", *selection)
+    run_on_cluster(cluster, *recover)
 
 
 def test_heal_wait_covers_missing_segment_files(start_cluster):

@@ -79,7 +79,7 @@ TEST_F(MovedServerTest, TheOutdatedDiskOfAMemberThatMovesBackDoesNotVote) {
   ExpectCorrectRun(scenario());
 }
 
-TEST_F(MovedServerTest, KnownIssueTheDiskOfAMemberThatAnOperatorInstalledFollowsAMove) {
+TEST_F(MovedServerTest, TheDiskOfAMemberThatAnOperatorInstalledFollowsAMove) {
   const auto scenario = [&]() -> Task<> {
     co_await Replace(2, 3);
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
@@ -88,6 +88,25 @@ TEST_F(MovedServerTest, KnownIssueTheDiskOfAMemberThatAnOperatorInstalledFollows
     GetServer(1).Crash(CrashType::kProcess);
     co_await Adopt(3, "new:1");
     GetServer(3).Start();
+    co_await Sleep(10s);
+    EXPECT_EQ(co_await ReadFile("absent"), ENOENT);
+    GetServer(1).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(MovedServerTest, KnownIssueTheDiskOfAMemberFollowsASecondMove) {
+  const auto scenario = [&]() -> Task<> {
+    for (const size_t index : {2, 3}) GetServer(index).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:1"));
+    GetServer(2).GetOptions().cluster_map.SetServerAddress(2, "new:1");
+    GetServer(2).Start();
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    GetServer(2).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:2"));
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Adopt(2, "new:2");
+    GetServer(2).Start();
     co_await Sleep(10s);
     const int error_code = co_await ReadFile("absent");
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, ENOENT), "error_code");
@@ -113,7 +132,7 @@ TEST_F(MovedServerTest, ASpareRunsAfterAMoveBackThatAMemberHasMissed) {
   ExpectCorrectRun(scenario());
 }
 
-TEST_F(MovedServerTest, KnownIssueRebuiltMembersRefuseTheOldMachine) {
+TEST_F(MovedServerTest, RebuiltMembersRefuseTheOldMachine) {
   const auto scenario = [&]() -> Task<> {
     GetServer(3).Crash(CrashType::kProcess);
     co_await Move(3, "s3:1", "new:1");
@@ -123,10 +142,34 @@ TEST_F(MovedServerTest, KnownIssueRebuiltMembersRefuseTheOldMachine) {
     }
     GetServer(2).Crash(CrashType::kProcess);
     GetServer(3).Start();
-    const bool is_voting = co_await WaitForState(3, ReplicaState::kVoting);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_voting), "is_voting");
+    EXPECT_FALSE(co_await WaitForState(3, ReplicaState::kVoting));
+    GetServer(2).Start();
   };
   ExpectCorrectRun(scenario());
+}
+
+class MovedServerOfTwoSetsTest : public testing::Test, public SparesRun {
+ protected:
+  MovedServerOfTwoSetsTest() : SparesRun(2, 1) {}
+};
+
+TEST_F(MovedServerOfTwoSetsTest, ASetThatHasMissedTheMoveRefusesTheOldMachine) {
+  const auto scenario = [&]() -> Task<> {
+    for (const size_t index : {3, 4, 5, 6}) GetServer(index).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await RecordMove(client_.GetSession(), 6, "s6:1", "new:1"));
+    for (const size_t index : {3, 4, 5}) GetServer(index).Start();
+    co_await Sleep(15s);
+    // A complete set 0 would stop the old machine by itself.
+    for (const size_t index : {0, 5}) GetServer(index).Crash(CrashType::kProcess);
+    GetServer(5).disk.FailNextReads(SIZE_MAX);
+    for (const size_t index : {5, 6}) GetServer(index).Start();
+    EXPECT_FALSE(co_await WaitForState(6, ReplicaState::kVoting));
+  };
+  const auto run = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await scenario();
+  };
+  EXPECT_TRUE(simulation_.Run(run(), 1h));
 }
 
 }  // namespace

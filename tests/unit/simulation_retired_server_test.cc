@@ -1,6 +1,4 @@
 // A set uses the records and the blobs that only a replaced server still has.
-#include <gtest/gtest-spi.h>
-
 #include "admin/replace_server.h"
 #include "heal/retired_members.h"
 #include "register/blob_fetch.h"
@@ -185,8 +183,7 @@ TEST_F(ReplacedSuccessorTest, TheSuccessorOfALearnerTakesOverFromTheLastVoter) {
   ExpectCorrectRun(scenario());
 }
 
-// Server 2 discards its records, although its successor has never voted.
-TEST_F(RetiredServerTest, KnownIssueAServerThatReplacesItsDeadLearnerKeepsItsRecords) {
+TEST_F(RetiredServerTest, AServerThatReplacesItsDeadLearnerKeepsItsRecords) {
   const auto scenario = [&]() -> Task<> {
     co_await PublishFiles(200);
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
@@ -199,8 +196,7 @@ TEST_F(RetiredServerTest, KnownIssueAServerThatReplacesItsDeadLearnerKeepsItsRec
     GetServer(0).Crash(CrashType::kProcess);
     LimitReception({2}, 0);
     co_await Sleep(15s);
-    const int error_code = co_await ReadFile("file");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, 0), "error_code");
+    EXPECT_EQ(co_await ReadFile("file"), 0);
     GetServer(0).Start();
   };
   ExpectCorrectRun(scenario());

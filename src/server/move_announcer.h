@@ -1,0 +1,12 @@
+// Sends the known moves to the members that have missed them or have a new store.
+#pragma once
+
+#include "heal/heal_context.h"
+#include "heal/peer_monitor.h"
+#include "server/abandoned_addresses.h"
+
+namespace mendfs {
+
+Task<> AnnounceMoves(HealContext& context, PeerMonitor& monitor, AbandonedAddresses& addresses);
+
+}  // namespace mendfs
