@@ -25,14 +25,14 @@ bool AbandonedAddresses::Contains(uint32_t server_index, const std::string& addr
 }
 
 Task<> AbandonedAddresses::RecordMove(const RecordMoveRequest& request) {
+  std::vector<std::string> keys{std::string(kAddressesKey)};
+  const RowPins pins = co_await store_.PinRows(Table::kMetadata, std::move(keys));
   const size_t previous_count = moves_.size();
   for (const ServerMove& move : request.moves) {
     const auto position = std::ranges::lower_bound(moves_, move);
     if (position == moves_.end() || *position != move) moves_.insert(position, move);
   }
   if (moves_.size() == previous_count) co_return;
-  std::vector<std::string> keys{std::string(kAddressesKey)};
-  const RowPins pins = co_await store_.PinRows(Table::kMetadata, std::move(keys));
   store_.InsertOrReplace(Table::kMetadata, kAddressesKey, Encode(moves_),
                          store_.Get(Table::kMetadata, kAddressesKey).has_value());
 }

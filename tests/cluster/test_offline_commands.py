@@ -5,12 +5,13 @@ import itertools
 import os
 import shutil
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
 import known_issues
 from frames import publish_frames
-from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs, wait_until
+from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs, run_until_exit, wait_until
 from operator_support import expect_failure, get_status, run_in_background, run_on_cluster
 
 SERVER_USER_ID = 65534
@@ -23,6 +24,13 @@ def describe_files(directory):
 
 def locate(cluster, path):
     return parse_report(run_on_cluster(cluster, "locate", path, "--json"))
+
+
+def choose_path(cluster, prefix, set_index):
+    for path in (f"{prefix}{number}" for number in itertools.count()):
+        report = parse_report(run_on_cluster(cluster, "locate", path, "--json", check=False))
+        if report["entry"]["set"] == set_index:
+            return path
 
 
 def back_up(cluster, server_indexes, backup_directory):
@@ -162,21 +170,15 @@ def test_old_replicas_form_no_second_set(start_cluster, work_directory):
 
 
 def test_repair_links_a_directory_cycle(start_cluster, tmp_path):
-    def choose_path(prefix, set_index):
-        for path in (f"{prefix}{number}" for number in itertools.count()):
-            report = parse_report(run_on_cluster(cluster, "locate", path, "--json", check=False))
-            if report["entry"]["set"] == set_index:
-                return path
-
     cluster = start_cluster(2, 0)
-    outer_path = choose_path("/old", 1)
+    outer_path = choose_path(cluster, "/old", 1)
     run_on_cluster(cluster, "put", "-r", tmp_path, outer_path)
-    inner_path = choose_path(f"{outer_path}/new", 0)
+    inner_path = choose_path(cluster, f"{outer_path}/new", 0)
     run_on_cluster(cluster, "put", "-r", tmp_path, inner_path)
     run_on_cluster(cluster, "put", cluster.config, f"{outer_path}/file")
     inner_id = locate(cluster, inner_path)["file_id"]
-    moved_path = choose_path("/new", 0)
-    backup_name = os.path.basename(choose_path(f"{inner_path}/backup", 1))
+    moved_path = choose_path(cluster, "/new", 0)
+    backup_name = os.path.basename(choose_path(cluster, f"{inner_path}/backup", 1))
     cluster.wait_for_heal()
     cluster.control_server("kill", 0)
     run_on_cluster(cluster, "mv", inner_path, moved_path)
@@ -189,3 +191,31 @@ def test_repair_links_a_directory_cycle(start_cluster, tmp_path):
     content = run_on_cluster(cluster, "get", f"/lost+found/{inner_id}/{backup_name}/file", "-").stdout
     assert content == cluster.config.read_text()
     run_on_cluster(cluster, "fsck")
+
+
+def test_repair_does_not_skip_an_unnamed_file_that_is_being_written(start_cluster):
+    def append_lines(stop_event):
+        while not stop_event.is_set():
+            log.write(b"line\n")
+
+    cluster = start_cluster(2, 1)
+    old_path, path = choose_path(cluster, "/old", 1), choose_path(cluster, "/log", 0)
+    Path(f"{cluster.mounts[0]}{old_path}").write_bytes(b"line\n")
+    file_id = locate(cluster, old_path)["file_id"]
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 0)
+    run_on_cluster(cluster, "mv", old_path, path)
+    with open(f"{cluster.mounts[0]}{path}", "ab", buffering=0) as log:
+        with cluster.kill_temporarily(1, 2):
+            cluster.control_server("wipe", 1, 2)
+            run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+            cluster.control_server("start", 0)
+        cluster.wait_for_heal()
+        with run_until_exit([append_lines]):
+            result = run_on_cluster(cluster, "repair", check=False)
+        size = log.tell()
+    if result.returncode != 0:
+        assert f"found no name of inode {file_id}" in result.stderr, result
+        assert any("until `mendfs repair` has run" in note for note in get_status(cluster)["notes"])
+        run_on_cluster(cluster, "repair")
+    assert run_on_cluster(cluster, "get", f"/lost+found/{file_id}", "-").stdout == "line\n" * (size // 5)
