@@ -10,6 +10,7 @@
 #include "admin/referenced_blobs.h"
 #include "admin/server_statuses.h"
 #include "base/task_group.h"
+#include "client/pending_repair.h"
 #include "protocol/value_rules.h"
 
 namespace mendfs {
@@ -24,11 +25,21 @@ constexpr Duration kMaxAbsence = 30min;
 
 using SetContent = std::array<ReplicaContent, kReplicaCount>;
 
+bool AwaitsAnyRepair(ClusterClient& cluster) {
+  for (size_t index = 0; index < cluster.GetSetCount(); ++index) {
+    if (AwaitsRepair(cluster.GetSet(index).GetMembership())) return true;
+  }
+  return false;
+}
+
 // One scan of the whole cluster.
 class Pass {
  public:
   Pass(Session& session, const ClusterReports& reports, FsckFindings& findings, const LinkBalance* suspects)
-      : session_(session), reports_(reports), findings_(findings), namespace_(suspects) {}
+      : session_(session),
+        reports_(reports),
+        findings_(findings),
+        namespace_(suspects, AwaitsAnyRepair(session.cluster)) {}
 
   Task<Result<LinkBalance>> Run() {
     TaskGroup sets(session_.scheduler);

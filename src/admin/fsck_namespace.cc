@@ -5,8 +5,8 @@ namespace mendfs {
 void NamespaceChecker::AddRecord(const Key& key, const Version& version, const Value& value) {
   const FileId file_id = GetFileId(key);
   if (const Inode* inode = value.FindInode()) {
-    AddInode(file_id, S_ISDIR(inode->mode) ? LinkBalance::HashLinkState(*inode) : HashVersion(version),
-             *inode);
+    const uint64_t file_hash = ignores_writes_ ? HashBytes(Encode(inode->link_ids)) : HashVersion(version);
+    AddInode(file_id, S_ISDIR(inode->mode) ? LinkBalance::HashLinkState(*inode) : file_hash, *inode);
   } else if (const std::optional<Link>& link = value.GetEntry().link) {
     balance_.AddEntry(*link);
     AddLink(file_id, HashVersion(version), *link);

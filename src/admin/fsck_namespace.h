@@ -14,8 +14,10 @@ namespace mendfs {
 class NamespaceChecker {
  public:
   // Checks all directories, and the other files that are suspect in `suspects`. Without it, only the balance
-  // covers those.
-  explicit NamespaceChecker(const LinkBalance* suspects) : suspects_(suspects) {}
+  // covers those. With `ignores_writes`, a finding outlasts the writes to its file, and also its renames if
+  // one hides the name from every pass.
+  NamespaceChecker(const LinkBalance* suspects, bool ignores_writes)
+      : suspects_(suspects), ignores_writes_(ignores_writes) {}
 
   void AddRecord(const Key& key, const Version& version, const Value& value);
   // REQUIRES: every record of the cluster has been added.
@@ -46,6 +48,7 @@ class NamespaceChecker {
                                FsckFindings& findings) const;
 
   const LinkBalance* suspects_;
+  bool ignores_writes_;
   LinkBalance balance_;
   absl::btree_map<FileId, FileSummary> files_;
   absl::btree_map<FileId, DirectorySummary> directories_;

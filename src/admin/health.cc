@@ -126,9 +126,10 @@ void AddSetNotes(const HealSummary& summary, size_t set_index, std::vector<std::
     return member.IsVoting() && AwaitsRepair(member.status->membership);
   };
   if (std::ranges::any_of(members, awaits_repair)) {
-    notes.push_back(fmt::format(
-        "set {} has been recovered, and deleted files keep their space until `mendfs repair` has run",
-        set_index));
+    notes.push_back(
+        fmt::format("set {} has been recovered or adopted, and deleted files keep their space until `mendfs "
+                    "repair` has run",
+                    set_index));
   }
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const ServerBacklog& first = members[index];

@@ -8,9 +8,9 @@
 namespace mendfs {
 namespace {
 
-ShardState FindShardState(const DirectorySummary& summary, uint32_t slot) {
-  const auto state = std::ranges::find(summary.shards, slot, &ShardState::slot);
-  return state != summary.shards.end() ? *state : ShardState{slot};
+ShardState FindShardState(const std::vector<ShardState>& states, uint32_t slot) {
+  const auto state = std::ranges::find(states, slot, &ShardState::slot);
+  return state != states.end() ? *state : ShardState{slot};
 }
 
 }  // namespace
@@ -25,10 +25,14 @@ Task<Result<std::vector<SummaryRepairs::Difference>>> SummaryRepairs::FindDiffer
   const DirectorySummary& summary = *inode->summary;
   const auto compare_shard = [&](Key guard_key) -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(const QuorumShard shard, co_await ReadShard(session_, guard_key));
-    const ShardState stored = FindShardState(summary, GetSlot(guard_key));
+    const ShardState stored = FindShardState(summary.shards, GetSlot(guard_key));
     // The read clock stays, so that every later publication replaces the state.
     const ShardState actual = SummarizeShard(GetSlot(guard_key), shard, stored.read_clock).shards.front();
-    if (shard.is_agreed && actual.subdirectory_count != stored.subdirectory_count)
+    // A weight only rises, so one above the shard's would hide the shard's next changes.
+    const uint64_t max_weight =
+        std::max(stored.weight, FindShardState(inode->overridden_shards, stored.slot).weight);
+    if (shard.is_agreed && (actual.subdirectory_count != stored.subdirectory_count ||
+                            max_weight > shard.summary.recent.ComputeWeight()))
       differences.push_back({stored, actual});
     co_return {};
   };
@@ -52,19 +56,27 @@ Task<Result<>> SummaryRepairs::RepairDifferences() {
                         co_await FindDifferences(directory.link.file_id));
     std::erase_if(differences,
                   [&](const Difference& each) { return std::ranges::count(suspect.second, each) == 0; });
-    if (differences.empty() ||
-        !co_await ReportProblem(options_, directory.path + "/", "its link count is wrong"))
-      continue;
+    const bool has_wrong_count = std::ranges::any_of(differences, [](const Difference& each) {
+      return each.actual.subdirectory_count != each.stored.subdirectory_count;
+    });
+    const std::string problem =
+        has_wrong_count ? "its link count is wrong" : "its times include lost changes";
+    if (differences.empty() || !co_await ReportProblem(options_, directory.path + "/", problem)) continue;
     const auto store_states = [&](Proposal& proposal) -> Result<> {
       for (const Difference& difference : differences) {
         const Inode* inode = proposal.GetValue().FindInode();
         if (inode == nullptr || !inode->summary ||
-            FindShardState(*inode->summary, difference.stored.slot) != difference.stored)
+            FindShardState(inode->summary->shards, difference.stored.slot) != difference.stored)
           continue;
         DirectorySummary summary = *inode->summary;
         std::erase(summary.shards, difference.stored);
         MergeSummary(summary, {.shards = {difference.actual}}, ShardOrder::kByReadClock);
-        proposal.Modify().GetOrCreate<Inode>().summary = std::move(summary);
+        auto& repaired = proposal.Modify().GetOrCreate<Inode>();
+        repaired.summary = std::move(summary);
+        for (ShardState& state : repaired.overridden_shards) {
+          if (state.slot == difference.actual.slot)
+            state.weight = std::min(state.weight, difference.actual.weight);
+        }
       }
       return {};
     };

@@ -1,5 +1,6 @@
-// Corrects the subdirectory counts in the summaries of directories. Servers publish a shard only when it
-// changes, so a summary stays wrong after the set of the inode or of a shard has returned to an older state.
+// Corrects the subdirectory counts and weights in the summaries of directories. Servers publish a shard only
+// when it changes, so a summary stays wrong after the set of the inode or of a shard has returned to an older
+// state.
 #pragma once
 
 #include <vector>

@@ -1,5 +1,6 @@
 #include "cli/cluster_creation.h"
 
+#include "config/failure_domains.h"
 #include "disk/posix_disk.h"
 #include "runtime/event_loop.h"
 
@@ -16,6 +17,7 @@ Result<> CreateClusterConfig(Config config, const std::filesystem::path& config_
 
 Result<> FormatServer(const ServerSelection& selection) {
   ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(selection));
+  RETURN_IF_ERROR(CheckInitialDomain(server.config, selection.server_index));
   EventLoop loop;
   PosixDisk disk(loop, server.directory);
   if (const Result<> result = loop.RunUntilComplete(FormatNode(loop, disk, server.node_options)); !result) {

@@ -67,8 +67,17 @@ void AddServerCommand(CLI::App& app) {
 
   for (CLI::App* subcommand : server.get_subcommands({})) {
     // Otherwise $MENDFS_CONFIG would select the group, and make its other options required.
-    if (subcommand != &run_options)
-      subcommand->preparse_callback([&run_options](size_t) { run_options.disabled(); });
+    if (subcommand == &run_options) continue;
+    subcommand->preparse_callback([&run_options, subcommand](size_t) {
+      // The environment has not been read yet.
+      for (const CLI::Option* option : run_options.get_options()) {
+        if (option->count() > 0) {
+          throw CLI::ValidationError(option->get_name(),
+                                     "must follow the subcommand " + subcommand->get_name());
+        }
+      }
+      run_options.disabled();
+    });
   }
 }
 

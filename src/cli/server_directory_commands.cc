@@ -65,7 +65,10 @@ Result<> AdoptDirectory(const ServerSelection& selection) {
   RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
     return AdoptReplica(scheduler, store, server.node_options);
   }));
-  fmt::print("Adopted {} as server {}.\n", server.directory.string(), selection.server_index);
+  fmt::print(
+      "Adopted {} as server {}. Once all members of its set vote, run `mendfs repair`; until then, deleted "
+      "files keep their space.\n",
+      server.directory.string(), selection.server_index);
   return {};
 }
 
@@ -150,9 +153,8 @@ Result<> RecoverKeys(const RecoverArguments& arguments) {
   fmt::print("Server {} has {} lost keys.\n", arguments.selection.server_index, lost_keys.size());
   if (lost_keys.empty()) return {};
   RETURN_IF_ERROR(CheckLossIsAccepted(arguments));
-  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [](Store& store, Scheduler&) -> Result<> {
-    LostKeys(store).AcceptLoss();
-    return {};
+  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler&) {
+    return AcceptKeyLoss(store, server.node_options);
   }));
   fmt::print("Start the server, which then takes them from a peer. Run `mendfs repair` and `mendfs fsck`.\n");
   return {};

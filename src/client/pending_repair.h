@@ -1,5 +1,6 @@
-// From `server recover` until `repair`, an inode without links may still have a name: the set may have lost
-// the receipt of its first link, or revived a name that shares its link with the current one.
+// From `server recover`, `recover-keys` or `adopt` until `repair`, an inode without links may still have a
+// name: the set may have lost the receipt of its first link, or revived a name that shares its link with the
+// current one.
 #pragma once
 
 #include "client/session.h"

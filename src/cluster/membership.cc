@@ -75,7 +75,7 @@ std::string DescribeChange(const Membership& previous, const Membership& current
           fmt::format("an operator moves server {} to {}", member.server_index, member.address));
     }
   }
-  return changes.empty() ? "a replacement was cancelled" : fmt::to_string(fmt::join(changes, "; "));
+  return changes.empty() ? "the members are unchanged" : fmt::to_string(fmt::join(changes, "; "));
 }
 
 }  // namespace mendfs

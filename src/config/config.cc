@@ -1,7 +1,6 @@
 #include "config/config.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -54,11 +53,11 @@ class ConfigParser {
       return table.MakeErrorAt("sets",
                                fmt::format("found {} sets; expected 1 to {}", sets->size(), kSlotCount));
     }
+    has_spares_ = table.Find("spares") != nullptr;
     for (const toml::node& set : *sets) RETURN_IF_ERROR(ParseSet(set));
-    if (table.Find("spares") == nullptr) return {};
+    if (!has_spares_) return {};
     ASSIGN_OR_RETURN(const toml::array* spares, table.GetArray("spares"));
     for (const toml::node& spare : *spares) {
-      set_failure_domains_.clear();
       RETURN_IF_ERROR(ParseServer(spare, config_.cluster_map.spare_addresses.emplace_back(),
                                   config_.servers.emplace_back()));
     }
@@ -114,7 +113,6 @@ class ConfigParser {
           "servers", fmt::format("set {} has {} servers; expected {}",
                                  config_.cluster_map.set_addresses.size(), servers->size(), kReplicaCount));
     }
-    set_failure_domains_.clear();
     auto& addresses = config_.cluster_map.set_addresses.emplace_back();
     for (size_t index = 0; index < kReplicaCount; ++index) {
       RETURN_IF_ERROR(ParseServer((*servers)[index], addresses[index], config_.servers.emplace_back()));
@@ -141,12 +139,9 @@ class ConfigParser {
       return table.MakeErrorAt("failure_domain", fmt::format("failure_domain {:?} has a control character",
                                                              server.failure_domain));
     }
-    if (!server.failure_domain.empty() &&
-        !set_failure_domains_.insert(NormalizeFailureDomain(server.failure_domain)).second) {
-      return table.MakeErrorAt(
-          "failure_domain",
-          fmt::format("two servers of one set are in failure_domain {:?}", server.failure_domain));
-    }
+    // With spares, an entry of `sets` lists only the initial members.
+    if (const Result<> result = CheckInitialDomain(config_, index); !result && !has_spares_)
+      return table.MakeErrorAt("failure_domain", result.error().message);
     return ParsePath(table, "directory", server.directory);
   }
 
@@ -154,7 +149,7 @@ class ConfigParser {
   const fs::path base_directory_;
   Config config_;
   absl::flat_hash_map<std::pair<std::string, uint16_t>, size_t> server_indexes_;  // By host and port.
-  absl::flat_hash_set<std::string> set_failure_domains_;
+  bool has_spares_ = false;
 };
 
 std::string QuoteString(const std::string& text) {

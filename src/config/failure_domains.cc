@@ -42,4 +42,15 @@ std::string GetFailureDomain(const Config& config, size_t server_index) {
   return domain.empty() ? FindDomainOfHost(config, server_index) : domain;
 }
 
+Result<> CheckInitialDomain(const Config& config, size_t server_index) {
+  const std::string& domain = config.servers[server_index].failure_domain;
+  if (domain.empty() || server_index >= config.cluster_map.GetMemberCount()) return {};
+  for (const size_t index : GetPeerServerIndexes(server_index)) {
+    if (index < config.servers.size() &&
+        NormalizeFailureDomain(config.servers[index].failure_domain) == NormalizeFailureDomain(domain))
+      return MakeError(EINVAL, "two servers of one set are in failure_domain {:?}", domain);
+  }
+  return {};
+}
+
 }  // namespace mendfs

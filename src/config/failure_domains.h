@@ -19,4 +19,7 @@ std::string FindDomainOfHost(const Config& config, size_t server_index);
 // The server's own domain, or else that of its host.
 std::string GetFailureDomain(const Config& config, size_t server_index);
 
+// Fails if another server in the same entry of `sets` has the failure_domain of `server_index`.
+Result<> CheckInitialDomain(const Config& config, size_t server_index);
+
 }  // namespace mendfs

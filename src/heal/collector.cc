@@ -37,7 +37,9 @@ Task<Result<>> DeleteOrPark(HealContext& context, Key key, ParkedOrphans& parked
   }
   CO_ASSIGN_OR_RETURN(const Value value, Decode<Value>(replica.records.LoadRecord(key).value));
   CO_ASSIGN_OR_RETURN(const bool is_kept, co_await IsKeptForRepair(context.GetSession(), key, value));
-  if (is_kept) co_return {};
+  // The session learns of a new membership later than this replica.
+  const ReplicaMetadata& metadata = replica.identity.GetMetadata();
+  if (is_kept || metadata.needs_repair_mark || AwaitsRepair(metadata.membership)) co_return {};
   co_return co_await DeleteOrphan(context.GetSession(), key, value.GetLastAuthor());
 }
 

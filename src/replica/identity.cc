@@ -131,6 +131,11 @@ void Identity::MarkOldBlobsSwept() {
   Save();
 }
 
+void Identity::ClearRepairMarkRequest() {
+  metadata_.needs_repair_mark = false;
+  Save();
+}
+
 void Identity::SetPeerLagging(size_t peer_index, bool is_lagging) {
   if (IsPeerLagging(peer_index) == is_lagging) return;
   metadata_.lagging_peers ^= 1U << peer_index;

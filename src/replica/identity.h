@@ -61,6 +61,9 @@ struct ReplicaMetadata {
   bool has_old_blobs = false;         // From an earlier membership. Some may belong to deleted files.
   uint32_t lagging_peers =
       0;  // A mask of the replica indexes that missed changes while the other peer voted.
+  // The next two are set by offline commands. See ProposeOfflineChanges.
+  Epoch min_epoch = 0;
+  bool needs_repair_mark = false;
   UnknownFields unknown_fields;
 
   // The store belongs to its set, as far as it knows.
@@ -112,6 +115,7 @@ class Identity {
   // The reply may be sent once the store's position is durable. REQUIRES: the request is for this epoch.
   ProposeMembershipReply VoteOnMembership(const ProposeMembershipRequest& request);
   void MarkOldBlobsSwept();
+  void ClearRepairMarkRequest();
   bool IsPeerLagging(size_t peer_index) const { return (metadata_.lagging_peers & (1U << peer_index)) != 0; }
   void SetPeerLagging(size_t peer_index, bool is_lagging);
   void StartVoting();

@@ -25,6 +25,8 @@ inline constexpr auto kFields<ReplicaMetadata> = std::tuple{
     Field{17, &ReplicaMetadata::predecessor},
     Field{18, &ReplicaMetadata::has_old_blobs},
     Field{19, &ReplicaMetadata::lagging_peers},
+    Field{20, &ReplicaMetadata::min_epoch},
+    Field{21, &ReplicaMetadata::needs_repair_mark},
 };
 
 namespace {

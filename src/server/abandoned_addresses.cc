@@ -1,6 +1,7 @@
 #include "server/abandoned_addresses.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/codec.h"
 
@@ -18,10 +19,11 @@ AbandonedAddresses::AbandonedAddresses(Store& store) : store_(store) {
 }
 
 bool AbandonedAddresses::Contains(uint32_t server_index, const std::string& address) const {
-  const auto latest = std::find_if(moves_.rbegin(), moves_.rend(), [&](const ServerMove& move) {
+  const std::ranges::reverse_view moves(moves_);
+  const auto latest = std::ranges::find_if(moves, [&](const ServerMove& move) {
     return move.server_index == server_index && (move.old_address == address || move.address == address);
   });
-  return latest != moves_.rend() && latest->address != address;
+  return latest != moves.end() && latest->address != address;
 }
 
 Task<> AbandonedAddresses::RecordMove(const RecordMoveRequest& request) {
@@ -32,7 +34,18 @@ Task<> AbandonedAddresses::RecordMove(const RecordMoveRequest& request) {
     const auto position = std::ranges::lower_bound(moves_, move);
     if (position == moves_.end() || *position != move) moves_.insert(position, move);
   }
-  if (moves_.size() == previous_count) co_return;
+  if (moves_.size() != previous_count) Save();
+}
+
+void AbandonedAddresses::EraseConfiguredAddresses(const ClusterMap& map) {
+  const auto is_configured = [&](const ServerMove& move) {
+    return move.server_index < map.GetServerCount() &&
+           move.old_address == map.GetServerAddress(move.server_index);
+  };
+  if (std::erase_if(moves_, is_configured) > 0) Save();
+}
+
+void AbandonedAddresses::Save() {
   store_.InsertOrReplace(Table::kMetadata, kAddressesKey, Encode(moves_),
                          store_.Get(Table::kMetadata, kAddressesKey).has_value());
 }

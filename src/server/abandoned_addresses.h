@@ -20,8 +20,12 @@ class AbandonedAddresses {
   // Sorted by clock.
   const std::vector<ServerMove>& GetMoves() const { return moves_; }
   Task<> RecordMove(const RecordMoveRequest& request);
+  // Forgets the moves away from the addresses of `map`. REQUIRES: the server is stopped.
+  void EraseConfiguredAddresses(const ClusterMap& map);
 
  private:
+  void Save();
+
   Store& store_;
   std::vector<ServerMove> moves_;
 };

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "replica/counter_margin.h"
 #include "replica/replica.h"
+#include "server/abandoned_addresses.h"
 #include "storage/index_salvage.h"
 
 namespace mendfs {
@@ -10,6 +11,14 @@ namespace {
 
 // The lost replicas may have chosen epochs that the survivor has not seen.
 constexpr Epoch kEpochMargin = 3000;
+
+// Above the epochs that the set may have reached after a backup in `epoch`. The seconds since 2026 separate
+// two restorations of one backup.
+Epoch ComputeAdoptionEpoch(Scheduler& scheduler, Epoch epoch) {
+  constexpr std::chrono::sys_days kOrigin = std::chrono::year(2026) / 1 / 1;
+  const int64_t seconds = (Duration(scheduler.GetWallTime()) - kOrigin.time_since_epoch()) / 1s;
+  return std::max(epoch + kEpochMargin, static_cast<Epoch>(std::clamp<int64_t>(seconds, 0, INT32_MAX)));
+}
 
 // For a store that all other members will copy, so no peer needs a mark.
 void AdvanceCounter(Scheduler& scheduler, Store& store, const Key& key, const Ballot& ballot) {
@@ -54,10 +63,21 @@ Result<> AdoptReplica(Scheduler& scheduler, Store& store, const NodeOptions& opt
       member.address.clear();
   }
   if (metadata.predecessor) metadata.predecessor->address.clear();
+  metadata.min_epoch = ComputeAdoptionEpoch(scheduler, metadata.membership.epoch);
+  metadata.needs_repair_mark = true;
   SaveMetadata(store, metadata);
+  AbandonedAddresses(store).EraseConfiguredAddresses(options.cluster_map);
   // The copy may be a backup. A learner and a lost key take their counters from the peers.
   if (metadata.IsMember() && !metadata.is_learner && !HasLostRanges(store))
     ProposeCounterMargins(scheduler, store, options, metadata);
+  return {};
+}
+
+Result<> AcceptKeyLoss(Store& store, const NodeOptions& options) {
+  ASSIGN_OR_RETURN(ReplicaMetadata metadata, LoadMetadata(store, options.cluster_map, options.server_index));
+  metadata.needs_repair_mark = true;
+  SaveMetadata(store, metadata);
+  LostKeys(store).AcceptLoss();
   return {};
 }
 

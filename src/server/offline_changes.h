@@ -18,4 +18,7 @@ Result<> CheckSurvivor(Store& store, const ReplicaMetadata& metadata);
 // Fails as CheckSurvivor does. See journal/set-recovery.md.
 Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptions& options);
 
+// Lets the older records of a peer replace the lost ones, and makes the set await `repair`.
+Result<> AcceptKeyLoss(Store& store, const NodeOptions& options);
+
 }  // namespace mendfs

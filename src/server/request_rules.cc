@@ -76,7 +76,7 @@ bool HasValidFields(const ScanRequest& request) {
 
 bool HasValidFields(const ProposeMembershipRequest& request) {
   return !request.successor ||
-         (request.successor->epoch == request.epoch + 1 && IsValidMembership(*request.successor));
+         (request.successor->epoch > request.epoch && IsValidMembership(*request.successor));
 }
 
 bool HasValidFields(const RecordMoveRequest& request) {

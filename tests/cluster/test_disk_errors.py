@@ -124,6 +124,8 @@ def test_operator_accepts_the_loss_of_keys_that_the_peer_missed(start_cluster):
     # The block may also have held inodes, whose names `repair` removes.
     lost_names |= {entry.name for entry in os.scandir(cluster.mounts[1])
                    if f"inode {entry.inode()}" in report.stdout.splitlines()}
+    wait_until(lambda: "until `mendfs repair` has run"
+               in run_mendfs("status", "--config", cluster.config, check=False).stdout, "the note")
     run_mendfs("repair", "--config", cluster.config)
     cluster.wait_for_heal()
     assert set(os.listdir(cluster.mounts[1])) >= set(names) - lost_names

@@ -73,3 +73,19 @@ def test_move_keeps_absolute_paths_and_a_symbolic_link(start_cluster):
     run_on_cluster(cluster, "server", "replace", "--index", 1, "--address", address)
     assert cluster.config.is_symlink()
     assert all(text in target.read_text() for text in (address, directory_field, 'directory = "servers/2"'))
+
+
+def test_move_ignores_the_domain_of_a_former_peer(start_with_spares):
+    cluster = start_with_spares(1, 900, mount_count=0)
+    set_domains(cluster, ["rack0", "rack1", "rack2", "rack3"])
+    run_on_cluster(cluster, "server", "replace", "--index", 2)
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 1)
+    move = ["server", "replace", "--index", 1, "--address", make_new_address(cluster), "--failure-domain"]
+    expect_failure(cluster, "server 3 of set 0 is in the same", *move, "rack3")
+    run_on_cluster(cluster, *move, "rack2")
+    cluster.control_server("start", 1)
+    cluster.wait_for_heal()
+    assert not any("failure domain" in note for note in get_status(cluster)["notes"])
+    expect_failure(cluster, 'two servers of one set are in failure_domain "rack2"', "format", "server",
+                   "--index", 1, "--directory", cluster.directory / "new")

@@ -253,6 +253,21 @@ def test_server_with_a_detached_disk_waits_for_the_other_holder(start_on_disks):
     assert frame.read_bytes() == b"new"
 
 
+def test_adopted_disk_that_is_mounted_again_needs_no_third_server(start_on_disks):
+    cluster = start_on_disks(128, 128, 128)
+    frame, directory = cluster.mounts[0] / "frame", cluster.get_server_directory(0)
+    cluster.terminate_server(2)
+    frame.write_bytes(b"new")
+    wait_until(lambda: "server 2 may miss changes" in read_server_log(cluster, 0), "the absence")
+    for index in (0, 1):
+        cluster.terminate_server(index)
+    run_mendfs("server", "adopt", "--config", cluster.config, "--index", 0)
+    run_command("umount", directory)
+    run_command("mount", "-o", "loop", cluster.directory / "disk0.img", directory)
+    cluster.control_server("start", 0, 2)
+    wait_until(lambda: is_voting(cluster, 0), "the vote of server 0")
+
+
 def test_superblock_is_rewritten_without_a_free_block(start_on_disks):
     """The conversion of disk format 1 takes the same path."""
     cluster = start_on_disks(128, 128, 128)

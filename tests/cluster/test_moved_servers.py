@@ -25,3 +25,19 @@ def test_old_machine_of_a_moved_spare_exits(start_cluster, work_directory):
     run_on_cluster(cluster, "server", "replace", "--index", 1, "--address", f"{host}:{port}")
     cluster.control_server("start", 1)
     wait_until(lambda: get_status(cluster)["free_spare_count"] == 1, "the server is a spare again")
+
+
+def test_adopt_makes_an_abandoned_address_usable_again(start_with_spares):
+    cluster = start_with_spares(1, 900, mount_count=0)
+    config_text = cluster.config.read_text()
+    host, port = cluster.get_server_address(3)
+    cluster.control_server("kill", 3)
+    run_on_cluster(cluster, "server", "replace", "--index", 3, "--address", f"{host}:{port + 1000}")
+    cluster.stop()
+    cluster.config.write_text(config_text)
+    for index in range(4):
+        run_on_cluster(cluster, "server", "adopt", "--index", index)
+    cluster.start()
+    wait_until(lambda: get_status(cluster)["free_spare_count"] == 1, "the spare is free")
+    replace = ["server", "replace", "--index", 1]
+    wait_until(lambda: run_on_cluster(cluster, *replace, check=False).returncode == 0, "the spare joins")

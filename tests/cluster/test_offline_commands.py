@@ -212,6 +212,7 @@ def test_repair_does_not_skip_an_unnamed_file_that_is_being_written(start_cluste
             cluster.control_server("start", 0)
         cluster.wait_for_heal()
         with run_until_exit([append_lines]):
+            assert f"inode {file_id}: the 1 links" in run_on_cluster(cluster, "fsck", check=False).stdout
             result = run_on_cluster(cluster, "repair", check=False)
         size = log.tell()
     if result.returncode != 0:
@@ -219,3 +220,22 @@ def test_repair_does_not_skip_an_unnamed_file_that_is_being_written(start_cluste
         assert any("until `mendfs repair` has run" in note for note in get_status(cluster)["notes"])
         run_on_cluster(cluster, "repair")
     assert run_on_cluster(cluster, "get", f"/lost+found/{file_id}", "-").stdout == "line\n" * (size // 5)
+
+
+def test_set_that_is_restored_to_an_older_epoch_gets_spares(start_with_spares, work_directory):
+    def replace_member(spare_index):
+        command = ["server", "replace", "--index", 2, "--spare", spare_index]
+        wait_until(lambda: run_on_cluster(cluster, *command, check=False).returncode == 0,
+                   f"server {spare_index} replaces server 2")
+        cluster.wait_for_heal()
+        wait_until(lambda: get_status(cluster)["free_spare_count"] == 2, "server 2 is a spare")
+
+    cluster = start_with_spares(2, 900, mount_count=0, set_count=2)
+    back_up(cluster, range(3), work_directory)
+    replace_member(6)
+    # The next spare keeps running, so it knows the epoch that the restoration loses.
+    for lost_index, spare_index in [(6, 7), (7, 6)]:
+        with cluster.kill_temporarily(lost_index):
+            cluster.control_server("wipe", lost_index)
+            restore(cluster, range(3), work_directory)
+        replace_member(spare_index)

@@ -138,3 +138,12 @@ def test_numbers_are_decimal(start_cluster):
 def test_empty_and_malformed_option_values_are_refused(work_directory, arguments):
     result = run_on_cluster(Cluster(work_directory), *arguments, check=False)
     assert result.returncode == 2 and re.search("is empty|not a decimal number", result.stderr), result
+
+
+@pytest.mark.parametrize("option", ["--config", "--index", "--directory"])
+def test_option_before_a_subcommand_is_refused(start_cluster, monkeypatch, option):
+    cluster = start_cluster(1, 0)
+    monkeypatch.setenv("MENDFS_CONFIG", str(cluster.config))
+    value = 1 if option == "--index" else cluster.config
+    result = run_mendfs("server", option, value, "check-stop", "--index", 0, check=False)
+    assert result.returncode == 2 and f"{option}: must follow the subcommand" in result.stderr, result

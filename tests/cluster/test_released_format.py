@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from interrupted_changes import check_interrupted_changes
-from local_cluster import Cluster, run_command, run_mendfs
+from local_cluster import Cluster, run_command, run_mendfs, wait_until
 from operator_support import get_status
 from released_format import (FRAME_COUNT, PIECE_STRIDE, REPLACED_SERVER_INDEX, SPARE_INDEX,
                              check_missed_files, check_tree, make_content, write_owed_changes, write_tree)
@@ -60,6 +60,10 @@ def test_released_format_opens(work_directory, fixture_name):
         check_tree(root)
         if fixture_name.endswith("interrupted"):
             check_interrupted_changes(root / "interrupted")
+        # An adopted set deletes no file until `repair`, which must find nothing.
+        wait_until(lambda: sum("mendfs repair" in note for note in get_status(cluster)["notes"])
+                   == cluster.set_count, "each set awaits `repair`")
+        assert run_mendfs("repair", "--config", cluster.config).stdout == "Repaired 0 problems.\n"
         cluster.check_consistency()
         with cluster.kill_temporarily(0):
             check_tree(root)

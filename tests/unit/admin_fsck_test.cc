@@ -227,9 +227,10 @@ class TruncatedScanTest : public FsckTest {
     const auto sleep = [&]() -> Task<> { co_await session_.scheduler.Sleep(3min); };
     EXPECT_TRUE(simulation_.Run(sleep(), 10min));
     EditStores(1, [&](Store& store) {
-      for (const Row& row : rows)
+      for (const Row& row : rows) {
         store.InsertOrReplace(Table::kRecords, row.key, row.value,
                               store.Get(Table::kRecords, row.key).has_value());
+      }
     });
   }
 };

@@ -4,6 +4,7 @@
 #include "admin/fsck.h"
 #include "admin/repair_tree.h"
 #include "client/operations.h"
+#include "server/offline_changes.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -134,6 +135,44 @@ class RolledBackSetTest : public testing::Test, public DirectedRun {
     EXPECT_EQ(report.orphan_count, 0);
   }
 
+  // Server 2 starts long after the other two. REQUIRES: the servers of set 0 are stopped.
+  Task<> AdoptFirstSet() {
+    for (const size_t index : {0, 1, 2}) {
+      SimulatedServer& server = GetServer(index);
+      const auto store =
+          (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
+      EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
+      co_await store->WaitUntilDurable(store->GetPosition());
+    }
+    for (const size_t index : {0, 1}) GetServer(index).Start();
+    co_await Sleep(2min);
+    GetServer(2).Start();
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+  }
+
+  // `restore_set` starts the stopped servers of set 0.
+  Task<> CheckUnsettledLinkSurvives(Task<> restore_set) {
+    const std::string temporary_name = ChooseName("temporary", 0);
+    const std::string final_name = ChooseName("final", 1);
+    // The survivor gets the inode with its intent, but not the commit on the entry.
+    const FileId file_id = (co_await Publish(writer_, temporary_name, "frame")).value().file_id;
+    co_await Move(writer_, temporary_name, final_name);
+    co_await Sleep(5s);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    EXPECT_TRUE(co_await writer_.proposer.Update(MakeInodeKey(file_id), [&](Proposal& proposal) -> Result<> {
+      const OperationId link_id = proposal.Modify().GetOrCreate<Inode>().link_ids.front();
+      proposal.Modify().intent = Intent{link_id, MakeEntryKey(kRootId, temporary_name)};
+      return {};
+    }));
+    co_await Sleep(100ms);
+    for (const size_t index : {0, 1, 2}) GetServer(index).Crash(CrashType::kProcess);
+    co_await restore_set;
+    co_await Sleep(5min);
+    EXPECT_THAT(co_await Repair(), Contains(HasSubstr("the file does not count this name")));
+    co_await ExpectNoProblems();
+    EXPECT_EQ(co_await ReadFile(final_name), "frame");
+  }
+
   Session& writer_ = cluster_.AddClient("writer").GetSession();
   static constexpr int kFileCount = 40;
   Session& session_ = client_.GetSession();
@@ -204,28 +243,11 @@ TEST_F(RolledBackSetTest, RepairKeepsTheFinalNameAlthoughTheRevivedOneIsStampedA
 }
 
 TEST_F(RolledBackSetTest, FileWhoseLinkWasUnsettledSurvivesUntilRepair) {
-  const auto scenario = [&]() -> Task<> {
-    const std::string temporary_name = ChooseName("temporary", 0);
-    const std::string final_name = ChooseName("final", 1);
-    // The survivor gets the inode with its intent, but not the commit on the entry.
-    const FileId file_id = (co_await Publish(writer_, temporary_name, "frame")).value().file_id;
-    co_await Move(writer_, temporary_name, final_name);
-    co_await Sleep(5s);
-    EXPECT_TRUE(co_await WaitForHeal(session_));
-    EXPECT_TRUE(co_await writer_.proposer.Update(MakeInodeKey(file_id), [&](Proposal& proposal) -> Result<> {
-      const OperationId link_id = proposal.Modify().GetOrCreate<Inode>().link_ids.front();
-      proposal.Modify().intent = Intent{link_id, MakeEntryKey(kRootId, temporary_name)};
-      return {};
-    }));
-    co_await Sleep(100ms);
-    for (const size_t index : {0, 1, 2}) GetServer(index).Crash(CrashType::kProcess);
-    co_await RecoverFromStaleSurvivor();
-    co_await Sleep(5min);
-    EXPECT_THAT(co_await Repair(), Contains(HasSubstr("the file does not count this name")));
-    co_await ExpectNoProblems();
-    EXPECT_EQ(co_await ReadFile(final_name), "frame");
-  };
-  Run(scenario());
+  Run(CheckUnsettledLinkSurvives(RecoverFromStaleSurvivor()));
+}
+
+TEST_F(RolledBackSetTest, FileWhoseLinkWasUnsettledInAdoptedBackupsSurvivesUntilRepair) {
+  Run(CheckUnsettledLinkSurvives(AdoptFirstSet()));
 }
 
 TEST_F(RolledBackSetTest, RemovalOfARevivedNameKeepsTheFileOnAnotherSet) {
@@ -449,6 +471,30 @@ TEST_F(RolledBackSetTest, RepairCorrectsTheLinkCountsOfDirectories) {
     Session& reader = cluster_.AddClient("reader").GetSession();
     for (const FileId directory_id : directory_ids)
       EXPECT_EQ((co_await GetAttributes(reader, directory_id)).value().link_count, 3);
+    co_await ExpectNoProblems();
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RepairedDirectoryShowsItsNextChange) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId directory_id = co_await MakeDirectory({kRootId, ChooseName("shot", 1)});
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    for (int index = 0; index < 8 * kFileCount; ++index) {
+      const Location location{directory_id, ChooseName(fmt::format("frame{}_", index), 0, directory_id)};
+      EXPECT_TRUE(co_await Create(writer_, {}, location, {.mode = S_IFREG}));
+    }
+    EXPECT_TRUE(co_await SetAttributes(writer_, {}, directory_id, {.modification_time = 1000}));
+    co_await RecoverFromStaleSurvivor();
+    co_await Repair();
+    Session& client = cluster_.AddClient("remounted").GetSession();
+    EXPECT_EQ((co_await GetAttributes(client, directory_id)).value().modification_time, 1000);
+    const Location location{directory_id, ChooseName("layer", 0, directory_id)};
+    EXPECT_TRUE(co_await Create(client, {}, location, {.mode = S_IFDIR}));
+    const Attributes attributes = (co_await GetAttributes(client, directory_id)).value();
+    EXPECT_EQ(attributes.link_count, 3);
+    EXPECT_GT(attributes.modification_time, 1000);
     co_await ExpectNoProblems();
   };
   Run(scenario());
