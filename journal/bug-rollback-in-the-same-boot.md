@@ -21,6 +21,7 @@ restart-wait.md rejected `/dev/shm` as the only location. As a second one it nee
 
 **Tests.** `test_detached_disk_that_was_copied_before_the_start_does_not_vote` and `test_evicted_watermark_does_not_make_a_server_wait_for_a_dead_peer` failed on real processes without the fix.
 Also `DetachedDiskThatLostTheLaggingPeerMarkDoesNotVote`, `RollbackToAShutdownOfTheSameBootDoesNotVote`, `RollbackInTheSameBootIsStaleUnlessAccepted` and `test_offline_command_leaves_a_final_watermark`.
+A shutdown of all three file systems under load without a flush, 25 times each on ext4 and XFS, was never taken for a rollback.
 
 **What remains.** If `/dev/shm` is emptied within a boot, as in a new container, the page cache decides as before, with both errors (the two `KnownIssue...WithoutAVolatileWatermark...` tests).
 
