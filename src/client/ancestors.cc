@@ -17,9 +17,6 @@ constexpr size_t kMaxDirectoryDepth = 65536;
 constexpr size_t kShallowDepth = 32;
 // The sequential reads under the move lock.
 constexpr size_t kMaxLockedReadCount = 2 * kShallowDepth;
-// The sequential reads of a caller with hints, whose kernel blocks other renames meanwhile. No path of
-// PATH_MAX bytes has more components.
-constexpr size_t kMaxUnhintedCount = 2048;
 constexpr size_t kMaxConcurrentReadCount = 1024;
 
 using ParentIds = absl::flat_hash_map<FileId, FileId>;
@@ -82,13 +79,9 @@ Task<Result<int>> AncestorCheck::CheckMove(FileId moved_id) {
 Task<Result<>> AncestorCheck::SearchAncestors() {
   needs_search_ = false;
   known_ids_.clear();
-  const Result<int> error_code =
-      co_await WalkToRoot(kRootId, get_hints_ ? kShallowDepth + kMaxUnhintedCount : kMaxDirectoryDepth);
-  if (HasErrorCode(error_code, ECANCELED) || error_code == ELOOP) {
-    co_return MakeError(ELOOP,
-                        "directory {} has more than {} ancestors, or {} that this mount has not looked up",
-                        new_parent_id_, kMaxDirectoryDepth, kMaxUnhintedCount);
-  }
+  const Result<int> error_code = co_await WalkToRoot(kRootId, kMaxDirectoryDepth);
+  if (error_code == ELOOP)
+    co_return MakeError(ELOOP, "directory {} has more than {} ancestors", new_parent_id_, kMaxDirectoryDepth);
   co_return error_code.map([](int) {});
 }
 

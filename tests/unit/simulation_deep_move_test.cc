@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/task_group.h"
-#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -69,8 +68,7 @@ class DeepMove : public DirectedRun {
     co_await CreateDirectory({kRootId, "moved"});
     const Result<> result = co_await Rename(mover_.GetSession(), {}, {kRootId, "moved"}, {parent_id, "name"},
                                             RenameMode::kReplace, [&] { return std::vector{parent_id}; });
-    EXPECT_TRUE(result || HasErrorCode(result, ELOOP));
-    ExpectBrokenPromise(result.has_value(), "the move fails with ELOOP");
+    EXPECT_TRUE(result);
   }
 
   SimulatedClient& mover_ = cluster_.AddClient("mover");
@@ -81,7 +79,7 @@ class DeepMove : public DirectedRun {
 TEST(DeepMoveTest, WithoutHintsSearchesOutsideTheMoveLock) { DeepMove().RunMoves(Hints::kNone); }
 TEST(DeepMoveTest, WithHintsTakesFewRounds) { DeepMove().RunMoves(Hints::kCurrent); }
 TEST(DeepMoveTest, OutdatedHintsHideNoCycle) { DeepMove().RunMoves(Hints::kOutdated); }
-TEST(DeepMoveTest, KnownIssueUnknownAncestorsAreNoLoop) { DeepMove().RunMoveBelowUnknownAncestors(); }
+TEST(DeepMoveTest, UnknownAncestorsAreNoLoop) { DeepMove().RunMoveBelowUnknownAncestors(); }
 
 }  // namespace
 }  // namespace mendfs
