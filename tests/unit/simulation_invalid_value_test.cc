@@ -9,7 +9,6 @@
 #include "protocol/value_rules.h"
 #include "replica/key_state.h"
 #include "support/invalid_records.h"
-#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -194,19 +193,21 @@ TEST_F(SimulatedInvalidValueTest, CyclesOfGuardsDelayNeitherOtherKeysNorClientsP
     EXPECT_FALSE(co_await HasContent(unlinked_id));
 
     const Duration start_time = simulation_.GetTrueTime();
-    EXPECT_TRUE(HasErrorCode(co_await session_.proposer.Repair(MakeEntryKey(ids[0], "child")), EROFS));
+    EXPECT_TRUE(co_await session_.proposer.Repair(MakeEntryKey(ids[0], "child")));
     EXPECT_LT(simulation_.GetTrueTime() - start_time, Timing().operation_timeout + 100ms);
   };
   Run(scenario());
 }
 
 // Only a faulty client stores such a cycle.
-TEST_F(SimulatedInvalidValueTest, KnownIssueCycleOfGuardsIsResolved) {
+TEST_F(SimulatedInvalidValueTest, CycleOfGuardsIsResolved) {
   const auto scenario = [&]() -> Task<> {
     const std::array<FileId, 2> ids = co_await StoreGuardCycle(0);
-    co_await Sleep(10min);
-    ExpectBrokenPromise(bool{co_await session_.proposer.Repair(MakeEntryKey(ids[0], "child"))},
-                        "the directory refuses changes after 10 minutes");
+    co_await Sleep(10s);
+    for (const FileId id : ids) {
+      EXPECT_FALSE((co_await session_.reader.Read(MakeGuardKey(id, 0))).value()->value.intent);
+      EXPECT_TRUE(co_await session_.proposer.Repair(MakeEntryKey(id, "new")));
+    }
   };
   Run(scenario());
 }
