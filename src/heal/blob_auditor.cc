@@ -26,6 +26,9 @@ constexpr size_t kPagesPerPauseInterval = 10;
 // The pause after an audit that found a blob lost doubles from one digest interval up to this many.
 constexpr int kMaxBackoffIntervalCount = 256;
 constexpr size_t kMaxBackoffCount = 262144;
+// After a miss, a client reads the inode, its pages and the bytes.
+constexpr int kRetentionRoundCount = 4;
+constexpr size_t kMaxRetentionCount = 4096;
 
 }  // namespace
 
@@ -201,6 +204,23 @@ Task<> BlobAuditor::WaitWhileFileChanges(const Audit& audit) {
   }
 }
 
+void BlobAuditor::RetainGarbage(const Key& key) {
+  const TimePoint now = context_.scheduler.GetTime();
+  const Duration duration = kRetentionRoundCount * context_.replica.timing.round_timeout;
+  retention_ends_.Evict(now, 2 * duration, kMaxRetentionCount, kEvictionsPerUse);
+  if (retention_ends_.Find(key) == nullptr) retention_ends_.Touch(key, now) = now + duration;
+}
+
+bool BlobAuditor::MayFreeGarbage(const Key& key) {
+  const TimePoint* end_time = retention_ends_.Find(key);
+  if (end_time == nullptr) return true;
+  if (context_.scheduler.GetTime() < *end_time &&
+      context_.replica.store.GetSpaceLevel() == SpaceLevel::kAvailable)
+    return false;
+  retention_ends_.Erase(key);
+  return true;
+}
+
 Task<Result<>> BlobAuditor::AuditInBackground(Key key, CopyMode mode) {
   if (locked_small_files_.contains(key) || !background_keys_.insert(key).second) co_return {};
   const RowPins pins = co_await PinFile(key);
@@ -208,8 +228,8 @@ Task<Result<>> BlobAuditor::AuditInBackground(Key key, CopyMode mode) {
   const std::optional<AuditRow> row = table.Find(key);
   if (const std::optional<ReplacedPages> pages = table.FindReplacedPages(key); row && pages) {
     // Any later version is a successor, because another one would have marked the file for a full audit.
-    if (context_.replica.records.LoadState(key).version > pages->version ||
-        co_await WaitUntilChosen(key, pages->version)) {
+    if (MayFreeGarbage(key) && (context_.replica.records.LoadState(key).version > pages->version ||
+                                co_await WaitUntilChosen(key, pages->version))) {
       CountBranch("replaced pages freed without a full audit");
       co_await EraseBlobs(MakeBlobKeys(key, pages->blob_ids));
       table.Clear(key, *row);
@@ -217,11 +237,10 @@ Task<Result<>> BlobAuditor::AuditInBackground(Key key, CopyMode mode) {
   } else if (row) {
     Audit audit = co_await CopyReferencedBlobs(key, mode);
     bool has_no_garbage = !row->may_have_garbage;
-    if (!has_no_garbage && audit.has_all_pages && co_await WaitUntilChosen(key, audit.version)) {
-      co_await FreeUnreferencedBlobs(audit);
-      has_no_garbage = true;
+    if (!has_no_garbage && audit.has_all_pages && MayFreeGarbage(key)) {
+      has_no_garbage = co_await WaitUntilChosen(key, audit.version);
+      co_await (has_no_garbage ? FreeUnreferencedBlobs(audit) : FreeGarbageOfOvertakenAudit(audit));
     }
-    if (!has_no_garbage && audit.has_all_pages) co_await FreeGarbageOfOvertakenAudit(audit);
     if (has_no_garbage && audit.has_all_blobs) table.Clear(key, *row);
     co_await WaitWhileFileChanges(audit);
   }

@@ -24,6 +24,9 @@ class BlobAuditor {
   Task<std::vector<Key>> ListIncompleteFiles(Key begin);
   // See HealStage::kBlobs. Runs as a second healer. Returns false if some blob could not be copied.
   Task<bool> CopyAllMissingBlobs();
+  // A client has asked for a blob of the file that this replica lacks. Overwritten blobs of that file are
+  // then kept for a few round timeouts, so that the client's next attempt finds them.
+  void RetainGarbage(const Key& key);
 
  private:
   enum class CopyMode : uint8_t {
@@ -77,6 +80,8 @@ class BlobAuditor {
   Task<> CopyBlobsOfValue(Audit& audit, Value value);
   // Returns true if the replica then has all of `blob_ids`.
   Task<bool> CopyBlobs(Audit& audit, std::span<const BlobId> blob_ids);
+  // Forgets an expired retention, so that the next one starts after the caller has freed the garbage.
+  bool MayFreeGarbage(const Key& key);
   bool IsBackingOff(const Key& key, Version version);
   void ExtendBackoff(const Audit& audit);
   Task<> CopyBlobsOfPage(Audit& audit, const ExtentMap& map, size_t page_index);
@@ -96,6 +101,7 @@ class BlobAuditor {
   std::set<Key> background_keys_;
   std::set<Key> locked_small_files_;  // Their lock in the heal domain covers the whole file.
   ExpiringMap<Backoff> backoffs_;
+  ExpiringMap<TimePoint> retention_ends_;
   uint64_t started_barrier_count_ = 0;
   uint64_t finished_barrier_count_ = 0;
   bool is_last_barrier_complete_ = false;

@@ -4,7 +4,6 @@
 #include "client/compare_and_write.h"
 #include "client/pages.h"
 #include "register/blob_fetch.h"
-#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -32,8 +31,10 @@ TEST_F(SimulatedReadRaceTest, OverwritesDoNotEndAReadAtItsTimeout) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await MakeFile({kRootId, "file"}, "0");
     const auto load_blobs = [&](const SnapshotPointer& snapshot) -> Task<Result<>> {
-      if (++attempt_count_ < 20)
+      if (++attempt_count_ < 20) {
+        co_await Sleep(10s);  // Exceeds the retention of garbage that the previous miss has started.
         co_await ChangeFile(OperationType::kWrite, file_id, std::to_string(attempt_count_ % 10));
+      }
       co_return co_await LoadFirstByte(file_id, snapshot);
     };
     EXPECT_TRUE(co_await ReadContent(reader_, file_id, {}, load_blobs));
@@ -59,7 +60,7 @@ TEST_F(SimulatedReadRaceTest, BlobThatIsUnreachableAndThenReplacedIsNotLost) {
 }
 
 // The writes are too many for the recorded history.
-TEST_F(SimulatedReadRaceTest, KnownIssueOverwritesDoNotStarveADistantReader) {
+TEST_F(SimulatedReadRaceTest, OverwritesDoNotStarveADistantReader) {
   const auto scenario = [&]() -> Task<> {
     Session& writer = client_.GetSession();
     EXPECT_TRUE(co_await WaitForHeal(writer));
@@ -69,15 +70,15 @@ TEST_F(SimulatedReadRaceTest, KnownIssueOverwritesDoNotStarveADistantReader) {
     EXPECT_TRUE(co_await Read(reader.GetSession(), file_id, 0, 1));
     const auto read_file = [&]() -> Task<> {
       co_await Sleep(2s);
+      const Duration start_time = simulation_.GetTrueTime();
       EXPECT_TRUE(co_await Read(reader.GetSession(), file_id, 0, 1));
+      EXPECT_LT((simulation_.GetTrueTime() - start_time) / 1ms, 10'000);
     };
     reader.tasks.Spawn(read_file());
     for (int count = 0; count < 24'000; ++count) {
       EXPECT_TRUE(co_await Write(writer, {}, file_id, 0, Buffer::Copy("1")));
       co_await Sleep(5ms);
     }
-    ExpectBrokenPromise(reader.tasks.IsEmpty(), "the read has not returned after two minutes");
-    co_await Sleep(30s);
     EXPECT_TRUE(reader.tasks.IsEmpty());
   };
   ASSERT_TRUE(simulation_.Run(scenario(), 1h));
