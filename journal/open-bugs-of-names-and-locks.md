@@ -10,7 +10,6 @@ Independent model-run tests found these. None has a fix; each has an expected-fa
 | A bind-mounted file gives `ESTALE` 10 s after its replacement. | A bind mount sends no request, so the mount would have to report every inode that the kernel caches as open. No replaced frame that any node has looked up would then be deleted. | `test_bind_mounted_file_stays_readable_after_its_replacement` |
 | Without thread ids, a foreign rename gives a file a second kernel inode. | Such a mount cannot tell a rename's second lookup from any other, and a shared node would let two renames succeed. | `test_mappings_share_pages_after_a_foreign_rename_without_thread_ids` |
 | A rename ends in `EIO` if 128 other clients replace its destination while its replies are lost. | The source does not decide it: once its link is gone, a commit looks the same as an abort followed by another client's rename. | `KnownIssueRenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDestination` |
-| An undecided directory move whose destination has no quorum blocks all directory moves. | The next move would have to check its ancestors for both outcomes, and the move lock would have to hold several intents. Not tried. | `KnownIssueDirectoryMoveOnAHealthySetSucceedsBesideAnUndecidedMove` |
 
 ## From the kernel's source
 

@@ -2,6 +2,7 @@
 // ancestors of a deep directory concurrently. See journal/deep-moves.md.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <vector>
 
@@ -20,6 +21,10 @@ class AncestorCheck {
   // Returns the errno that the move must fail with, or 0. Fails with ECANCELED if too many ancestors are
   // unknown, and then NeedsSearch is true. REQUIRES: the caller holds the move lock.
   Task<Result<int>> CheckMove(FileId moved_id);
+  // Whether the result of CheckMove depends on the parent of `directory_id`.
+  bool HasPassed(FileId directory_id) const {
+    return std::ranges::find(known_ids_, directory_id) != known_ids_.end();
+  }
   bool NeedsSearch() const { return needs_search_; }
   // Finds the ancestors one after another, for which the caller should hold no lock. Fails with ELOOP.
   Task<Result<>> SearchAncestors();

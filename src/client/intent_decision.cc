@@ -25,8 +25,8 @@ bool IsPermanentlyAborted(const Key& key, const Intent& intent, const Snapshot& 
   return commit.version.HasRecord() && commit.value.fence >= intent.id.clock;
 }
 
-// Returns the receipt if the intent has committed. Otherwise it never will. On a contended commit key, the
-// fence queues behind a commit that is already waiting.
+}  // namespace
+
 Task<Result<std::optional<Receipt>>> FenceIntent(Session& session, const Intent& intent) {
   CountBranch("intent fenced");
   std::optional<Receipt> receipt;
@@ -37,8 +37,6 @@ Task<Result<std::optional<Receipt>>> FenceIntent(Session& session, const Intent&
   }));
   co_return receipt;
 }
-
-}  // namespace
 
 FencePolicy ChooseFencePolicy(const Intent& intent, std::optional<OperationId> own_id) {
   return own_id && *own_id < intent.id ? FencePolicy::kFenceAtOnce : FencePolicy::kWaitForOwner;

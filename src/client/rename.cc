@@ -5,6 +5,7 @@
 #include "client/entries.h"
 #include "client/entry_update.h"
 #include "client/materialize.h"
+#include "client/move_lock.h"
 #include "client/operations.h"
 #include "client/permissions.h"
 #include "client/settle.h"
@@ -16,17 +17,6 @@ namespace {
 
 // An internal result of the source's mutator.
 constexpr int kNeedsQueueLock = EINPROGRESS;
-
-// Waits until the previous move is decided and settled. Returns the sequence number of the new move.
-Task<Result<uint64_t>> TakeMoveLock(Session& session, const Intent& intent) {
-  uint64_t sequence = 0;
-  CO_RETURN_IF_ERROR(
-      co_await PlaceIntent(session, MakeMoveLockKey(), intent, [&](Proposal& proposal) -> Result<> {
-        sequence = ++proposal.Modify().GetOrCreate<Counter>().count;
-        return {};
-      }));
-  co_return sequence;
-}
 
 // A directory keeps its link and parent until its removal is settled, so only its guard shows that it exists.
 Task<Result<int>> ConfirmCycle(Session& session, const Key& destination_key, OperationId own_id) {
@@ -86,9 +76,15 @@ Task<Result<>> PrepareCommit(RenameRequest& request, const Intent& intent, const
       co_await CheckStickyBit(session, request.credentials, *request.source_directory, link.file_id));
   if (!request.IsMove(link)) co_return {};
   CO_RETURN_IF_ERROR(co_await CheckMovedDirectory(session, request.credentials, link.file_id));
-  CO_ASSIGN_OR_RETURN(change.receipt.move_sequence, co_await TakeMoveLock(session, intent));
+  CO_ASSIGN_OR_RETURN(const MoveTurn turn, co_await TakeMoveLock(session, intent, link.file_id));
+  change.receipt.move_sequence = turn.sequence;
   change.receipt.intent_keys.push_back(MakeMoveLockKey());
   CO_ASSIGN_OR_RETURN(change.error_code, co_await request.ancestors.CheckMove(link.file_id));
+  for (const Intent& move : turn.deferred_moves) {
+    if (!request.ancestors.HasPassed(move.moved_directory_id)) continue;
+    CO_RETURN_IF_ERROR(co_await SettleDeferredMove(session, move));
+    co_return MakeError(ECANCELED);
+  }
   if (change.error_code != EINVAL) co_return {};
   CO_ASSIGN_OR_RETURN(change.error_code, co_await ConfirmCycle(session, request.destination_key, intent.id));
   co_return {};

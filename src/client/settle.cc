@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "client/change_times.h"
 #include "client/materialize.h"
+#include "client/move_lock.h"
 #include "client/pending_repair.h"
 #include "rpc/retry.h"
 
@@ -39,22 +40,6 @@ Task<Result<>> RemoveLink(Session& session, const Key& commit_key, Link link, co
       proposal.Modify().GetOrCreate<Inode>().recovered_name_slot = GetSlot(commit_key);
     return {};
   });
-}
-
-Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id) {
-  co_return co_await session.proposer.Update(
-      MakeInodeKey(receipt.renamed_file_id), [&](Proposal& proposal) -> Result<> {
-        const Inode* inode = proposal.GetValue().FindInode();
-        if (inode == nullptr) return {};
-        if (receipt.id.clock > inode->change_clock || receipt.time > inode->change_time)
-          AdvanceChangeTime(session, proposal.Modify().GetOrCreate<Inode>(), receipt);
-        if (receipt.move_sequence > inode->move_sequence) {
-          auto& moved = proposal.Modify().GetOrCreate<Inode>();
-          moved.move_sequence = receipt.move_sequence;
-          moved.parent_id = parent_id;
-        }
-        return {};
-      });
 }
 
 Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Receipt& receipt) {
@@ -108,6 +93,22 @@ void EraseLink(Session& session, Proposal& proposal, const Link& link, const Rec
   AdvanceChangeTime(session, inode, receipt);
 }
 
+Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id) {
+  co_return co_await session.proposer.Update(
+      MakeInodeKey(receipt.renamed_file_id), [&](Proposal& proposal) -> Result<> {
+        const Inode* inode = proposal.GetValue().FindInode();
+        if (inode == nullptr) return {};
+        if (receipt.id.clock > inode->change_clock || receipt.time > inode->change_time)
+          AdvanceChangeTime(session, proposal.Modify().GetOrCreate<Inode>(), receipt);
+        if (receipt.move_sequence > inode->move_sequence) {
+          auto& moved = proposal.Modify().GetOrCreate<Inode>();
+          moved.move_sequence = receipt.move_sequence;
+          moved.parent_id = parent_id;
+        }
+        return {};
+      });
+}
+
 void EraseIntent(const Key& key, Value& value, const Receipt* receipt) {
   const bool is_committed = receipt != nullptr;
   if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed) {
@@ -141,7 +142,7 @@ Task<Result<>> PlaceIntent(Session& session, const Key& key, const Intent& inten
       proposal.Modify().intent = intent;
       return {};
     });
-    if (HasErrorCode(result, EAGAIN) && holder)
+    if (HasErrorCode(result, EAGAIN) && holder && !co_await TryDeferMove(session, *holder))
       CO_RETURN_IF_ERROR(
           co_await ResolveIntent(session, key, *holder, ChooseFencePolicy(*holder, intent.id)));
     co_return MarkNotApplied(result);

@@ -13,6 +13,9 @@ namespace mendfs {
 // Removes `link` from the inode, if it is still there. REQUIRES: `receipt` has displaced it.
 void EraseLink(Session& session, Proposal& proposal, const Link& link, const Receipt& receipt);
 
+// Advances the change time of receipt.renamed_file_id, and gives a moved directory `parent_id`.
+Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id);
+
 // Removes the intent of the key's value. REQUIRES: DecideIntent has returned `receipt`, or none if it is
 // null.
 void EraseIntent(const Key& key, Value& value, const Receipt* receipt);

@@ -67,6 +67,7 @@ inline constexpr size_t kMaxReportedFileCount = 8 * kMaxOpenFileCount;
 // ---- Any value ----
 
 inline constexpr size_t kMaxAuthorCount = 128;
+inline constexpr size_t kMaxDeferredMoveCount = 16;
 // Of the unknown fields of one structure, and of one that can be in a list: a link, a receipt or a lock
 // holder. A limit on their sum would refuse a valid change that moves a link.
 inline constexpr size_t kMaxUnknownFieldBytes = size_t{64} << 10U;

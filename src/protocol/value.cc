@@ -67,6 +67,8 @@ Clock Value::GetMaxClock() const {
   std::ranges::for_each(authors, include);
   if (intent)
     clock = std::max({clock, intent->id.clock, intent->required_link_id.value_or(OperationId()).clock});
+  if (const auto* counter = std::get_if<Counter>(&content))
+    std::ranges::for_each(counter->deferred_moves, include, &Intent::id);
   const Entry& entry = GetEntry();
   clock = std::max(clock, entry.change_clock);
   if (entry.link) include(entry.link->id);

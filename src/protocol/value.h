@@ -112,6 +112,7 @@ struct Intent {
   Key commit_key;
   // On a guard: the change can commit only while `commit_key` holds this link.
   std::optional<OperationId> required_link_id;
+  FileId moved_directory_id = 0;  // On the move lock.
   UnknownFields unknown_fields;
 };
 
@@ -145,6 +146,8 @@ struct Guard {
 
 struct Counter {
   uint64_t count = 0;
+  // Of the move lock: earlier holders that could not be settled. See client/move_lock.h.
+  std::vector<Intent> deferred_moves;
   UnknownFields unknown_fields;
 };
 

@@ -72,6 +72,7 @@ inline constexpr auto kFields<Intent> = std::tuple{
     Field{1, &Intent::id},
     Field{2, &Intent::commit_key},
     Field{3, &Intent::required_link_id},
+    Field{4, &Intent::moved_directory_id},
 };
 
 template <>
@@ -96,6 +97,7 @@ inline constexpr auto kFields<Guard> = std::tuple{};
 template <>
 inline constexpr auto kFields<Counter> = std::tuple{
     Field{1, &Counter::count},
+    Field{2, &Counter::deferred_moves},
 };
 
 template <>

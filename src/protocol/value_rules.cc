@@ -124,6 +124,11 @@ Result<> CheckValue(std::string_view key, const Value& value) {
   if (const auto* counter = std::get_if<Counter>(&value.content)) {
     if (GetKind(key) == KeyKind::kAllocator)
       RETURN_IF_ERROR(CheckLimit(counter->count, kMaxIdBlockCount, "blocks of file ids"));
+    RETURN_IF_ERROR(CheckLimit(counter->deferred_moves.size(), kMaxDeferredMoveCount, "deferred moves"));
+    for (const Intent& move : counter->deferred_moves) {
+      RETURN_IF_ERROR(Require(IsValidIntent(key, move), "a deferred move cannot commit"));
+      RETURN_IF_ERROR(CheckUnknownFields(move, kMaxUnknownElementFieldBytes));
+    }
     return CheckUnknownFields(*counter);
   }
   return CheckEntry(value.GetEntry());

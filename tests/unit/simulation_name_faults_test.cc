@@ -10,6 +10,7 @@
 #include "base/task_group.h"
 #include "client/directory_listing.h"
 #include "client/operations.h"
+#include "rpc/envelope.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -27,11 +28,11 @@ class NameFaultTest : public testing::Test, public DirectedRun {
     ASSERT_TRUE(simulation_.Run(run(), 2h));
   }
 
-  // Returns a name in the root whose entry is on the set.
-  Location FindLocation(size_t set_index) {
+  // Returns a name in the directory whose entry is on the set.
+  Location FindLocation(size_t set_index, FileId directory_id = kRootId) {
     while (true) {
-      Location location{kRootId, fmt::format("name{}", ++name_count_)};
-      if (session_.cluster.map.GetSetIndex(GetSlot(MakeEntryKey(kRootId, location.name))) == set_index)
+      Location location{directory_id, fmt::format("name{}", ++name_count_)};
+      if (session_.cluster.map.GetSetIndex(GetSlot(MakeEntryKey(directory_id, location.name))) == set_index)
         return location;
     }
   }
@@ -146,7 +147,7 @@ TEST_F(NameOutageWaitTest, LargeListingsThatWaitForAQuorumDelayNoOtherListing) {
   RunScenario(scenario());
 }
 
-TEST_F(NameFaultTest, KnownIssueDirectoryMoveOnAHealthySetSucceedsBesideAnUndecidedMove) {
+TEST_F(NameFaultTest, DirectoryMoveOnAHealthySetSucceedsBesideAnUndecidedMove) {
   Result<> result;
   const auto scenario = [&]() -> Task<> {
     const FileId healthy_id = co_await MakeDirectoryOnSet(0);
@@ -167,7 +168,52 @@ TEST_F(NameFaultTest, KnownIssueDirectoryMoveOnAHealthySetSucceedsBesideAnUndeci
     result = co_await Rename(session_, {}, sources[1], {healthy_id, "moved"}, RenameMode::kReplace);
   };
   RunScenario(scenario());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << FormatError(result.error()), "Read-only");
+  EXPECT_TRUE(result) << FormatError(result.error());
+}
+
+// The move of "first" into "second" has committed on set 1, and its client has died before it was settled.
+TEST_F(NameFaultTest, DeferredMoveStillPreventsACycle) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId healthy_id = co_await MakeDirectoryOnSet(0);
+    const Location first{healthy_id, "first"};
+    const Location second = FindLocation(0);
+    const Location other = FindLocation(0);
+    const FileId first_id = co_await MakeDirectory(first, 1);
+    const FileId second_id = co_await MakeDirectory(second, 2);
+    co_await MakeDirectory(other, 1);
+    const Location below_first = FindLocation(0, co_await MakeDirectory({first_id, "child"}, 2));
+    const Location destination = FindLocation(1, second_id);
+    co_await Sleep(5s);
+    SimulatedClient& mover = cluster_.AddClient("mover");
+    bool is_commit_sent = false;
+    cluster_.fabric.observe_request = [&](const Buffer& message) {
+      const auto decoded = DecodeRequest(message);
+      const auto* accept = decoded ? std::get_if<AcceptRequest>(&decoded->request) : nullptr;
+      if (accept == nullptr || accept->key != MakeEntryKey(second_id, destination.name) ||
+          std::exchange(is_commit_sent, true))
+        return;
+      for (const size_t index : {3, 4, 5}) cluster_.fabric.Block(GetServer(index).host, mover.host);
+    };
+    const auto move = [&]() -> Task<> {
+      std::ignore = co_await Rename(mover.GetSession(), {}, first, destination, RenameMode::kReplace);
+    };
+    mover.tasks.Spawn(move());
+    while (!is_commit_sent) co_await Sleep(1ms);
+    cluster_.fabric.observe_request = nullptr;
+    co_await Sleep(100ms);
+    mover.Restart(CrashType::kProcess);
+    for (const size_t index : {3, 4, 5}) GetServer(index).host.SetFrozen(true);
+    EXPECT_TRUE(co_await Rename(session_, {}, other, {healthy_id, "other"}, RenameMode::kReplace));
+    EXPECT_TRUE(
+        HasErrorCode(co_await Rename(session_, {}, second, below_first, RenameMode::kReplace), EROFS));
+    for (const size_t index : {3, 4, 5}) GetServer(index).host.SetFrozen(false);
+    co_await Sleep(1s);
+    EXPECT_TRUE(
+        HasErrorCode(co_await Rename(session_, {}, second, below_first, RenameMode::kReplace), EINVAL));
+    const SnapshotPointer lock = (co_await session_.reader.Read(MakeMoveLockKey())).value();
+    EXPECT_TRUE(std::get<Counter>(lock->value.content).deferred_moves.empty());
+  };
+  RunScenario(scenario());
 }
 
 TEST_F(NameOutageWaitTest, KnownIssueRenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDestination) {
