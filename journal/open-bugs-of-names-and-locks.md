@@ -9,7 +9,6 @@ Independent model-run tests found these. None has a fix; each has an expected-fa
 | After another mount's `chown`, the new owner gets `EPERM`. | `setattr_prepare` uses the cached owner without a refresh, and a denial sends no request. A fix needs a lease for each idle descriptor, or a mount without `default_permissions` that checks every call itself. Neither was tried. | `test_new_owner_can_change_the_mode_through_an_idle_descriptor` |
 | A bind-mounted file gives `ESTALE` 10 s after its replacement. | A bind mount sends no request, so the mount would have to report every inode that the kernel caches as open. No replaced frame that any node has looked up would then be deleted. | `test_bind_mounted_file_stays_readable_after_its_replacement` |
 | Without thread ids, a foreign rename gives a file a second kernel inode. | Such a mount cannot tell a rename's second lookup from any other, and a shared node would let two renames succeed. | `test_mappings_share_pages_after_a_foreign_rename_without_thread_ids` |
-| A rename ends in `EIO` if 128 other clients replace its destination while its replies are lost. | The source does not decide it: once its link is gone, a commit looks the same as an abort followed by another client's rename. | `KnownIssueRenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDestination` |
 
 ## From the kernel's source
 

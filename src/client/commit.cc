@@ -24,9 +24,16 @@ class Commit {
 
   Task<Result<>> Run() {
     Receipt& receipt = change_.receipt;
-    const Result<> result =
+    Result<> result =
         co_await RetryWhile(session_.cluster, kNeedsDisplacementCheck, [this] { return Attempt(); });
     reservation_.reset();
+    if (HasErrorCode(result, EIO) && !receipt.intent_keys.empty()) {
+      if (const Result<bool> is_committed = co_await FindOutcome()) {
+        CountBranch("outcome of a commit found on its intent key");
+        result = *is_committed ? co_await RestampIfOvertaken(session_, change_.key, receipt.id.clock)
+                               : MakeError(ECANCELED);
+      }
+    }
     if (!result) {
       if (result.error().code == EIO) co_return result;
       closed_guard_keys_.insert(closed_guard_keys_.end(), receipt.intent_keys.begin(),
@@ -65,6 +72,22 @@ class Commit {
   }
 
  private:
+  // Returns whether the change has committed, if the commit key has discarded its author.
+  Task<Result<bool>> FindOutcome() {
+    const Key& key = change_.receipt.intent_keys.front();
+    const Intent intent{change_.receipt.id, change_.key};
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer commit,
+                        co_await session_.reader.Read(change_.key, {.is_optional = true}));
+    if (commit->value.horizon < intent.id.clock) co_return MakeError(EIO);
+    CO_ASSIGN_OR_RETURN(const std::optional<Receipt> receipt, co_await FenceIntent(session_, intent));
+    if (receipt) co_return true;
+    // A receipt stays until its intents are erased.
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer source, co_await session_.reader.Read(key));
+    if (source->value.intent && source->value.intent->id == intent.id) co_return false;
+    if (source->value.erased_intent_clock != intent.id.clock) co_return MakeError(EIO);
+    co_return source->value.is_erased_intent_committed;
+  }
+
   Task<Result<>> Attempt() {
     EntryUpdateOptions options{.uses_max_receipt_limit = checked_link_id_.has_value()};
     if (std::exchange(reservation_, nullptr)) options.mode = UpdateMode::kReserved;

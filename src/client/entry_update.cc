@@ -70,7 +70,7 @@ class EntryUpdate {
     const Value& value = proposal.GetValue();
     // Sharing the accept leaves no gap in which another client could take the name.
     if (value.intent && value.intent->id == decided_id_)
-      EraseIntent(key_, proposal.Modify(), receipt_ ? &*receipt_ : nullptr);
+      EraseIntent(session_, key_, proposal.Modify(), receipt_ ? &*receipt_ : nullptr);
     const Entry& entry = value.GetEntry();
     created_file_id_ = entry.creation && entry.link ? entry.link->file_id : 0;
     const bool is_blocked =

@@ -18,7 +18,7 @@ namespace {
 Task<Result<>> ClearIntent(Session& session, Key key, OperationId id, const Receipt* receipt) {
   co_return co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
     const std::optional<Intent>& intent = proposal.GetValue().intent;
-    if (intent && intent->id == id) EraseIntent(key, proposal.Modify(), receipt);
+    if (intent && intent->id == id) EraseIntent(session, key, proposal.Modify(), receipt);
     return {};
   });
 }
@@ -109,8 +109,12 @@ Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileI
       });
 }
 
-void EraseIntent(const Key& key, Value& value, const Receipt* receipt) {
+void EraseIntent(const Session& session, const Key& key, Value& value, const Receipt* receipt) {
   const bool is_committed = receipt != nullptr;
+  if (value.intent && value.intent->id.proposer != session.proposer.GetId()) {
+    value.erased_intent_clock = value.intent->id.clock;
+    value.is_erased_intent_committed = is_committed;
+  }
   if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed) {
     if (value.intent && entry->link &&
         StampsSource(key, value.intent->commit_key, entry->link->IsDirectory())) {

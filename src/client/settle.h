@@ -18,7 +18,7 @@ Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileI
 
 // Removes the intent of the key's value. REQUIRES: DecideIntent has returned `receipt`, or none if it is
 // null.
-void EraseIntent(const Key& key, Value& value, const Receipt* receipt);
+void EraseIntent(const Session& session, const Key& key, Value& value, const Receipt* receipt);
 
 // Decides the intent found on `key` and removes it.
 Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent, FencePolicy policy);

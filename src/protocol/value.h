@@ -162,6 +162,10 @@ struct Value {
   Clock horizon = 0;
   // The blobs that this value adds to its chosen predecessor. Every accept of the value carries them.
   std::vector<BlobId> new_blobs;
+  // The latest intent that a session other than its owner has erased. It tells the owner its outcome once the
+  // commit key's authors no longer do.
+  Clock erased_intent_clock = 0;
+  bool is_erased_intent_committed = false;
   UnknownFields unknown_fields;
 
   const Inode* FindInode() const { return std::get_if<Inode>(&content); }

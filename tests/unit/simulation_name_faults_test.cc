@@ -1,5 +1,4 @@
 // Names and listings beside outages and other clients, at production timing.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -216,7 +215,7 @@ TEST_F(NameFaultTest, DeferredMoveStillPreventsACycle) {
   RunScenario(scenario());
 }
 
-TEST_F(NameOutageWaitTest, KnownIssueRenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDestination) {
+TEST_F(NameOutageWaitTest, RenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDestination) {
   Result<> result;
   const auto scenario = [&]() -> Task<> {
     SimulatedClient& publisher = cluster_.AddClient("publisher");
@@ -243,7 +242,7 @@ TEST_F(NameOutageWaitTest, KnownIssueRenameLearnsItsOutcomeAfterManyClientsHaveR
     co_await calls.WaitForAll();
   };
   RunScenario(scenario());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << FormatError(result.error()), "has been discarded");
+  EXPECT_TRUE(result) << FormatError(result.error());
 }
 
 }  // namespace
