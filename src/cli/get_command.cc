@@ -49,9 +49,14 @@ class Download {
     co_return co_await ReplaceFile(source, location);
   }
 
-  Task<Result<>> GetTree(FileId directory_id, const fs::path& destination, const std::string& source_name) {
-    CO_ASSIGN_OR_RETURN(const LocalLocation location, co_await ResolveDestination(destination, source_name));
-    const Result<> result = co_await GetDirectory(directory_id, location);
+  // `location` is kept across attempts, because an earlier one may have created `destination`.
+  Task<Result<>> GetTree(FileId directory_id, const fs::path& destination, const std::string& source_name,
+                         std::optional<LocalLocation>& location) {
+    if (!location) {
+      CO_ASSIGN_OR_RETURN(location, co_await ResolveDestination(destination, source_name));
+    }
+    const Result<> result =
+        co_await GetDirectory(directory_id, location.value());  // NOLINT(bugprone-unchecked-optional-access)
     CO_RETURN_IF_ERROR(co_await files_.Join());
     co_return result;
   }
@@ -186,7 +191,8 @@ class Download {
   TaskGroup files_;
 };
 
-Task<Result<>> GetPath(FileClient& client, const GetArguments& arguments) {
+Task<Result<>> GetPath(FileClient& client, const GetArguments& arguments,
+                       std::optional<LocalLocation>& tree_location) {
   CO_ASSIGN_OR_RETURN(const Location location, co_await ResolvePath(client.session, client.credentials,
                                                                     arguments.source, /*follows_last=*/true));
   CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
@@ -196,7 +202,7 @@ Task<Result<>> GetPath(FileClient& client, const GetArguments& arguments) {
   if (!S_ISDIR(entry.type)) co_return co_await download.GetFile(entry.file_id, arguments.destination, name);
   if (!arguments.is_recursive || arguments.destination == "-")
     co_return MakeError(EISDIR, "--recursive and a destination path are required");
-  co_return co_await download.GetTree(entry.file_id, arguments.destination, name);
+  co_return co_await download.GetTree(entry.file_id, arguments.destination, name, tree_location);
 }
 
 void AddGetCommand(CLI::App& app) {
@@ -208,8 +214,10 @@ void AddGetCommand(CLI::App& app) {
                  "A local path or directory, or - for the standard output; default: .");
   get.add_flag("-r,--recursive", arguments->is_recursive, "Copy a directory with its contents");
   SetFileAction(get, [arguments](FileClient& client) -> Task<Result<>> {
-    co_return AddPath(arguments->source, co_await RetryWhileStale(
-                                             arguments->source, [&] { return GetPath(client, *arguments); }));
+    std::optional<LocalLocation> tree_location;
+    co_return AddPath(arguments->source, co_await RetryWhileStale(arguments->source, [&] {
+                        return GetPath(client, *arguments, tree_location);
+                      }));
   });
 }
 

@@ -223,3 +223,18 @@ def test_links_of_other_users_in_sticky_directories_are_not_followed(cluster):
         assert run_on_cluster(cluster, "get", path, "-").stdout == "private"
     run_command("chmod", "-t", mount)
     assert run_on_cluster(cluster, "get", "/file", "-").stdout == "private"
+
+
+def test_get_keeps_its_destination_if_the_source_directory_is_replaced(cluster, tmp_path):
+    source, destination = cluster.mounts[0] / "shot", tmp_path / "copy"
+    source.mkdir()
+    # The delay exceeds the lifetime of the removed directory's inode.
+    tracer = ["strace", "-f", "-o", os.devnull, "-e", "trace=mkdirat", "-e", "inject=mkdirat:delay_exit=25s:when=1"]
+    with subprocess.Popen([*tracer, MENDFS_BINARY, "get", "-r", "/shot", destination, "--config", cluster.config],
+                          env={**os.environ, "ASAN_OPTIONS": "detect_leaks=0"}) as process:
+        wait_until(destination.exists, "get has created the destination")
+        source.rmdir()
+        source.mkdir()
+        (source / "frame").write_bytes(b"frame")
+    assert process.returncode == 0
+    assert os.listdir(destination) == ["frame"]
