@@ -15,6 +15,15 @@ bool MayChangeSubdirectories(const Value& value) {
   return (entry.link && entry.link->IsDirectory()) || std::ranges::any_of(entry.receipts, removes_directory);
 }
 
+// Whether the replicas behind `update` differ only in changes that are known to be chosen: those of `cached`,
+// and `chosen_change`. A later agreement would then alter the directory's times without a change.
+bool HasOnlyChosenChanges(const QuorumShard& update, const QuorumShard& cached,
+                          const std::optional<NameChange>& chosen_change) {
+  RecentChanges chosen = cached.summary.recent;
+  if (chosen_change) chosen.Add(*chosen_change);
+  return cached.is_agreed && chosen == update.summary.recent;
+}
+
 }  // namespace
 
 ShardCache::Directory& ShardCache::TouchDirectory(FileId directory_id) {
@@ -83,12 +92,16 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
       last_store_clock - first_store_clock > max_gap)
     shard.overtaken_clock = std::max(shard.overtaken_clock, clock);
   if (MayChangeSubdirectories(value)) shard.subdirectory_change_clock = cluster_.clock.Tick();
+  const Entry& entry = value.GetEntry();
+  merged->is_agreed |= HasOnlyChosenChanges(*merged, shard.latest,
+                                            MakeNameChange(entry_key, entry.change_clock, entry.change_time));
   UpdateShard(shard, std::move(*merged));
 }
 
 void ShardCache::RecordShardRead(const Key& guard_key, QuorumShard shard, TimePoint start_time) {
   Shard& cached = TouchShard(guard_key);
   if (cached.update_time < start_time) cached.update_time = TimePoint::min();
+  shard.is_agreed |= HasOnlyChosenChanges(shard, cached.latest, std::nullopt);
   UpdateShard(cached, std::move(shard));
 }
 

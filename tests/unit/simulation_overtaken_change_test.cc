@@ -68,6 +68,31 @@ class OvertakenChangeTest : public testing::Test, public DirectedRun {
   SimulatedClient& observer_ = cluster_.AddClient("observer");
 };
 
+// Server 1 lacks the second change when it stores the third, so the two replies to that one differ.
+TEST_F(OvertakenChangeTest, TimesStayAfterOwnChangesThatReachedDifferentReplicas) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    Session& session = writer_.GetSession();
+    const FileId directory_id = co_await MakeDirectory({kRootId, "directory"}, 1);
+    co_await CreateFile(writer_, {directory_id, "first"});
+    co_await Sleep(5s);
+    cluster_.fabric.conditions.retransmit_timeout = 1s;
+    cluster_.fabric.Block(writer_.host, GetServer(1).host);
+    co_await CreateFile(writer_, {directory_id, "second"});
+    cluster_.fabric.ResetConnections(writer_.host);
+    cluster_.fabric.Unblock(writer_.host, GetServer(1).host);
+    cluster_.fabric.Block(writer_.host, GetServer(2).host);
+    co_await CreateFile(writer_, {directory_id, "third"});
+    const Attributes before = (co_await GetAttributes(session, directory_id)).value();
+    cluster_.fabric.Unblock(writer_.host, GetServer(2).host);
+    co_await Sleep(10s);
+    const Attributes after = (co_await GetAttributes(session, directory_id)).value();
+    EXPECT_EQ(after.modification_time, before.modification_time);
+    EXPECT_EQ(after.change_time, before.change_time);
+  };
+  ASSERT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
 TEST_F(OvertakenChangeTest, KnownIssueChangeThatEightOthersOvertakeWithinMillisecondsSetsTheTimes) {
   constexpr int kAttemptCount = 10;
   int missed_count = 0;

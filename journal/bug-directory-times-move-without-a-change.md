@@ -1,0 +1,8 @@
+# A directory's times moved without a change (partly open)
+
+- **Found by** an independent model-run test of the clients, in 2 of 530 jobs beside restarts.
+- **Symptom.** On the mount that had filled a directory, its mtime and ctime moved by 4 to 27 µs within 3 s after the last call.
+- **Cause.** If two replies differ, the client counts the shard as undecided, and the later agreement changes the times. Replies also differ if one replica lacks an earlier, chosen change.
+- **Fix.** The shard counts as decided if its list is the client's previous decided list, plus the change that has just been chosen.
+- **Left.** With concurrent changes, or without a decided list, the client cannot tell that a change on one replica is chosen.
+- **Test.** `OvertakenChangeTest.TimesStayAfterOwnChangesThatReachedDifferentReplicas`. The original script fails too rarely to show the fix.
