@@ -5,5 +5,5 @@
 - **Cause.** The destination lists only 128 authors. On the source, a commit looked the same as an abort followed by another client's rename.
 - **Fix.** Whoever erases another client's intent stores its clock and outcome in that key. The owner fences its commit, and then reads the outcome there.
   It repeats an aborted change. `link` and `PublishFile` use the same code.
-- **Test.** `NameOutageWaitTest.RenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDestination`.
+- **Test.** `LostOutcomeTest.RenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDestination`.
 - **Cost.** Up to 12 bytes in such a value. The outcome is still unknown, and the call gives `EIO`, once the source's tombstone is dropped after 30 s, or another intent on it has been erased.

@@ -215,7 +215,13 @@ TEST_F(NameFaultTest, DeferredMoveStillPreventsACycle) {
   RunScenario(scenario());
 }
 
-TEST_F(NameOutageWaitTest, RenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDestination) {
+// The parameter is true if the commit arrives and its replies are held back, and false if it is held back
+// itself.
+class LostOutcomeTest : public NameOutageWaitTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(CommitArrives, LostOutcomeTest, testing::Bool());
+
+TEST_P(LostOutcomeTest, RenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDestination) {
   Result<> result;
   const auto scenario = [&]() -> Task<> {
     SimulatedClient& publisher = cluster_.AddClient("publisher");
@@ -226,7 +232,13 @@ TEST_F(NameOutageWaitTest, RenameLearnsItsOutcomeAfterManyClientsHaveReplacedIts
     EXPECT_TRUE(co_await Write(session, {}, file_id, 0, Buffer::Copy("frame")));
     // The lookup also prepares, so the rename starts with its commit.
     EXPECT_TRUE(HasErrorCode(co_await LookUp(session, {}, destination, LookupPurpose::kCreate), ENOENT));
-    for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Block(server.host, publisher.host);
+    const auto change_links = [&](auto change) {
+      for (SimulatedServer& server : cluster_.servers) {
+        (cluster_.fabric.*change)(server.host, publisher.host);
+        if (!GetParam()) (cluster_.fabric.*change)(publisher.host, server.host);
+      }
+    };
+    change_links(&NetworkFabric::Block);
     const auto rename = [&]() -> Task<> {
       const CallContext call(session.cluster.tracer.calls);
       result = co_await Rename(session, {}, source, destination, RenameMode::kReplace);
@@ -238,8 +250,10 @@ TEST_F(NameOutageWaitTest, RenameLearnsItsOutcomeAfterManyClientsHaveReplacedIts
       co_await Execute(cluster_.AddClient(fmt::format("c{}", index)),
                        {.type = OperationType::kPublish, .location = destination});
     }
-    for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Unblock(server.host, publisher.host);
+    change_links(&NetworkFabric::Unblock);
     co_await calls.WaitForAll();
+    EXPECT_TRUE(HasErrorCode(co_await LookUp(session_, {}, source), ENOENT));
+    EXPECT_EQ((co_await LookUp(session_, {}, destination)).value().file_id != file_id, GetParam());
   };
   RunScenario(scenario());
   EXPECT_TRUE(result) << FormatError(result.error());

@@ -63,34 +63,41 @@ class OvertakenChangeTest : public testing::Test, public DirectedRun {
     co_return (was_absent && current_time == previous_time);
   }
 
-  SimulatedClient& writer_ = cluster_.AddClient("writer");
-  SimulatedClient& reader_ = cluster_.AddClient("reader");
-  SimulatedClient& observer_ = cluster_.AddClient("observer");
-};
-
-// Server 1 lacks the second change when it stores the third, so the two replies to that one differ.
-TEST_F(OvertakenChangeTest, TimesStayAfterOwnChangesThatReachedDifferentReplicas) {
-  const auto scenario = [&]() -> Task<> {
+  // Server 1 lacks the second change when it stores the third, so the two replies to `last_writer` differ.
+  Task<> CompareTimesAfterDifferentReplies(SimulatedClient& last_writer) {
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
-    Session& session = writer_.GetSession();
     const FileId directory_id = co_await MakeDirectory({kRootId, "directory"}, 1);
-    co_await CreateFile(writer_, {directory_id, "first"});
+    co_await CreateFile(last_writer, {directory_id, "first"});
     co_await Sleep(5s);
     cluster_.fabric.conditions.retransmit_timeout = 1s;
     cluster_.fabric.Block(writer_.host, GetServer(1).host);
     co_await CreateFile(writer_, {directory_id, "second"});
     cluster_.fabric.ResetConnections(writer_.host);
     cluster_.fabric.Unblock(writer_.host, GetServer(1).host);
-    cluster_.fabric.Block(writer_.host, GetServer(2).host);
-    co_await CreateFile(writer_, {directory_id, "third"});
-    const Attributes before = (co_await GetAttributes(session, directory_id)).value();
-    cluster_.fabric.Unblock(writer_.host, GetServer(2).host);
+    cluster_.fabric.Block(last_writer.host, GetServer(2).host);
+    co_await CreateFile(last_writer, {directory_id, "third"});
+    const Attributes before = (co_await GetAttributes(last_writer.GetSession(), directory_id)).value();
+    cluster_.fabric.Unblock(last_writer.host, GetServer(2).host);
     co_await Sleep(10s);
-    const Attributes after = (co_await GetAttributes(session, directory_id)).value();
-    EXPECT_EQ(after.modification_time, before.modification_time);
-    EXPECT_EQ(after.change_time, before.change_time);
-  };
-  ASSERT_TRUE(simulation_.Run(scenario(), 1h));
+    const Attributes after = (co_await GetAttributes(last_writer.GetSession(), directory_id)).value();
+    are_times_stable_ =
+        after.modification_time == before.modification_time && after.change_time == before.change_time;
+  }
+
+  bool are_times_stable_ = false;
+  SimulatedClient& writer_ = cluster_.AddClient("writer");
+  SimulatedClient& reader_ = cluster_.AddClient("reader");
+  SimulatedClient& observer_ = cluster_.AddClient("observer");
+};
+
+TEST_F(OvertakenChangeTest, TimesStayAfterOwnChangesThatReachedDifferentReplicas) {
+  ASSERT_TRUE(simulation_.Run(CompareTimesAfterDifferentReplies(writer_), 1h));
+  EXPECT_TRUE(are_times_stable_);
+}
+
+TEST_F(OvertakenChangeTest, KnownIssueTimesStayAfterChangesOfTwoClientsThatReachedDifferentReplicas) {
+  ASSERT_TRUE(simulation_.Run(CompareTimesAfterDifferentReplies(reader_), 1h));
+  ExpectBrokenPromise(are_times_stable_, "the times have moved without a change");
 }
 
 TEST_F(OvertakenChangeTest, KnownIssueChangeThatEightOthersOvertakeWithinMillisecondsSetsTheTimes) {
