@@ -5,4 +5,8 @@
 - **Cause.** The rename leaves the replaced inode to the settling in the background, unless it has seen the file locked.
 - **Attempt.** Rename and `PublishFile` set `EntryChange::settles_link_count`, as unlink does. Two real mounts then showed the right count for 20 of 20 files.
   But in the simulator a call took up to 122 ms in `HungDiskLatencyTest` (limit 40 ms), and 230 ms beside a frozen server (limit 200 ms). It was reverted.
+- **Second attempt.** The rename prepared the replaced inode beside its commit, and then waited only for the removal of that link. The test below and the 63 contention tests passed.
+  Two of 30 cases of `HungDiskLatencyTest` took 61 and 71 ms, so it was left out. The slow calls were creates and listings, which read the directory's inode just as a server with hung reads began to stall its log.
+  They waited up to 60 ms for that server. If such reads repeat their poll instead, this design may pass.
+- **No fix in the reader.** An inode does not know its names, so a reader cannot find the receipt.
 - **Test.** `LockFaultTest.KnownIssueHolderSeesTheLinkCountAfterARenameOverAnUnlockedFile`.

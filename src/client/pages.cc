@@ -6,6 +6,7 @@
 
 #include "client/inodes.h"
 #include "register/blob_fetch.h"
+#include "rpc/call.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -14,6 +15,14 @@ namespace {
 // Up to about 32 KiB each.
 constexpr size_t kMaxCachedPageCount = 1024;
 constexpr Duration kCachedPageLifetime = 1min;
+constexpr size_t kMissCountBeforeRetention = 3;
+
+// A request without ranges makes a replica keep the file's overwritten blobs for a few round timeouts.
+Task<> RequestRetention(Session& session, FileId file_id) {
+  const Key key = MakeInodeKey(file_id);
+  Call call(session.cluster.GetSetOfKey(key), ReadBlobsRequest{key});
+  std::ignore = co_await call.GatherQuorum({.initial_count = kReplicaCount});
+}
 
 }  // namespace
 
@@ -75,7 +84,11 @@ Task<Result<>> ReadContent(Session& session, FileId file_id, const LockFence& fe
     // not count towards the timeout. The blob is lost only if a map that was read after its ENOENT needs it.
     const auto& [code, message] = result.error();
     const auto [previous, is_new] = previous_error_codes.try_emplace(message, code);
-    if (is_new && code != ETIMEDOUT) continue;
+    if (is_new && code != ETIMEDOUT) {
+      if (previous_error_codes.size() >= kMissCountBeforeRetention)
+        co_await RequestRetention(session, file_id);
+      continue;
+    }
     if (std::exchange(previous->second, code) != EAGAIN || !co_await retry.BackOff())
       co_return MakeError(EIO, "cannot read file {}: {}", file_id, message);
   }

@@ -26,7 +26,7 @@ constexpr size_t kPagesPerPauseInterval = 10;
 // The pause after an audit that found a blob lost doubles from one digest interval up to this many.
 constexpr int kMaxBackoffIntervalCount = 256;
 constexpr size_t kMaxBackoffCount = 262144;
-// After a miss, a client reads the inode, its pages and the bytes.
+// After its request, a client reads the inode, its pages and the bytes.
 constexpr int kRetentionRoundCount = 4;
 constexpr size_t kMaxRetentionCount = 4096;
 

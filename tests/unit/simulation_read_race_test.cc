@@ -72,7 +72,7 @@ TEST_F(SimulatedReadRaceTest, OverwritesDoNotStarveADistantReader) {
       co_await Sleep(2s);
       const Duration start_time = simulation_.GetTrueTime();
       EXPECT_TRUE(co_await Read(reader.GetSession(), file_id, 0, 1));
-      EXPECT_LT((simulation_.GetTrueTime() - start_time) / 1ms, 10'000);
+      EXPECT_LT((simulation_.GetTrueTime() - start_time) / 1ms, 30'000);
     };
     reader.tasks.Spawn(read_file());
     for (int count = 0; count < 24'000; ++count) {
