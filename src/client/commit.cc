@@ -84,7 +84,7 @@ class Commit {
     // A receipt stays until its intents are erased.
     CO_ASSIGN_OR_RETURN(const SnapshotPointer source, co_await session_.reader.Read(key));
     if (source->value.intent && source->value.intent->id == intent.id) co_return false;
-    if (source->value.erased_intent_clock != intent.id.clock) co_return MakeError(EIO);
+    if (source->value.erased_intent_id != intent.id) co_return MakeError(EIO);
     co_return source->value.is_erased_intent_committed;
   }
 

@@ -85,6 +85,10 @@ Task<Result<>> PrepareCommit(RenameRequest& request, const Intent& intent, const
     CO_RETURN_IF_ERROR(co_await SettleDeferredMove(session, move));
     co_return MakeError(ECANCELED);
   }
+  if (change.error_code == 0) co_return {};
+  // A deferred move is not fenced, so later moves may have changed the ancestors during its check.
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer lock, co_await session.reader.Read(MakeMoveLockKey()));
+  if (!lock->value.intent || lock->value.intent->id != intent.id) co_return MakeError(ECANCELED);
   if (change.error_code != EINVAL) co_return {};
   CO_ASSIGN_OR_RETURN(change.error_code, co_await ConfirmCycle(session, request.destination_key, intent.id));
   co_return {};

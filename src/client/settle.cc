@@ -112,7 +112,7 @@ Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileI
 void EraseIntent(const Session& session, const Key& key, Value& value, const Receipt* receipt) {
   const bool is_committed = receipt != nullptr;
   if (value.intent && value.intent->id.proposer != session.proposer.GetId()) {
-    value.erased_intent_clock = value.intent->id.clock;
+    value.erased_intent_id = value.intent->id;
     value.is_erased_intent_committed = is_committed;
   }
   if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed) {

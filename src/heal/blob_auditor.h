@@ -24,8 +24,7 @@ class BlobAuditor {
   Task<std::vector<Key>> ListIncompleteFiles(Key begin);
   // See HealStage::kBlobs. Runs as a second healer. Returns false if some blob could not be copied.
   Task<bool> CopyAllMissingBlobs();
-  // A client has asked for a blob of the file that this replica lacks. Overwritten blobs of that file are
-  // then kept for a few round timeouts, so that the client's next attempt finds them.
+  // Keeps the file's overwritten blobs for a few round timeouts, so that a reader's next attempt finds them.
   void RetainGarbage(const Key& key);
 
  private:

@@ -164,7 +164,7 @@ struct Value {
   std::vector<BlobId> new_blobs;
   // The latest intent that a session other than its owner has erased. It tells the owner its outcome once the
   // commit key's authors no longer do.
-  Clock erased_intent_clock = 0;
+  std::optional<OperationId> erased_intent_id;
   bool is_erased_intent_committed = false;
   UnknownFields unknown_fields;
 

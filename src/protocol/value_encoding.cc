@@ -111,7 +111,7 @@ inline constexpr auto kFields<Value> = std::tuple{
     Field{7, &Value::authors},
     Field{8, &Value::horizon},
     Field{9, &Value::new_blobs},
-    Field{10, &Value::erased_intent_clock},
+    Field{10, &Value::erased_intent_id},
     Field{11, &Value::is_erased_intent_committed},
 };
 
