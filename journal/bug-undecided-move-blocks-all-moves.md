@@ -5,5 +5,6 @@
 - **Cause.** A move takes the move lock only once the previous holder is settled, which needs the sets of its destination and of its directory.
 - **Fix.** The next move shifts such a holder into a list in the lock. An ancestor check that does not pass a listed directory has the same result for both outcomes of that move.
   One that does settles the move first, and starts again. In any cycle, the move with the highest sequence number would have passed the other moved directories, so it cannot commit.
+  A deferred move is not fenced, so it repeats an ancestor check that has failed, unless it still holds the lock.
 - **Tests.** `NameFaultTest.DirectoryMoveOnAHealthySetSucceedsBesideAnUndecidedMove` and `DeferredMoveStillPreventsACycle`.
 - **Cost.** Two new fields in the move lock, and two reads for a move that finds a holder. With 16 deferred moves that cannot be settled, moves fail as before.
