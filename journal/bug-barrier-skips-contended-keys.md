@@ -6,7 +6,7 @@
 
 **Cause.** On a slow set the healer does not repair a key that has just changed, because the accept may still wait in the peer's queue. A contended key has always just changed, and a barrier needs one sweep that leaves no key.
 
-**Fix.** A barrier waits that time once for the version that it has reported, asks the peer again, and then repairs what is left. Background sweeps are unchanged.
+**Fix.** A barrier asks the peer for the version that it has reported until that time has passed, and then repairs what is left. Background sweeps are unchanged.
 
 **Test.** `ContendedBarrierTest.HealWaitReturnsBesideRacersThatCannotReachOneServer`: the wait took 30 s without the fix and 3 s with it. Its limit is 10 s.
 

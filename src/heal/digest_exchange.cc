@@ -277,21 +277,24 @@ Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
   StateBatch batch(context_.replica.records, GetKeys(keys));
   std::vector<BatchItem> targets = batch.ListItems();
   for (BatchItem& target : targets) target.version = keys[target.index].version;
-  const auto repeat_digest = [&](Duration delay) -> Task<bool> {
-    co_await context_.scheduler.Sleep(delay);
+  const auto repeat_digest = [&]() -> Task<bool> {
+    co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval / 2);
     const bool has_answered = co_await SendDigest(sweep.peer_index, batch, targets);
     sweep.has_failed |= !has_answered;
     co_return has_answered;
   };
   for (int digest_count = 0; digest_count < kDigestCountBeforeRepair && !targets.empty(); ++digest_count) {
-    if (!co_await repeat_digest(context_.replica.timing.digest_interval / 2)) co_return;
+    if (!co_await repeat_digest()) co_return;
   }
   TaskGroup repairs(context_.scheduler);
   Duration min_age = ExtendTimeout({}, context_.GetClientDelay(), context_.replica.timing);
   // A barrier skips no key, and a contended one never reaches that age. Its reported version does.
-  if (sweep.change_time_limit == kNoDeadline && min_age > Duration() && !targets.empty()) {
-    CountBranch("barrier waits for queued accepts");
-    if (!co_await repeat_digest(std::exchange(min_age, {}))) co_return;
+  if (sweep.change_time_limit == kNoDeadline) {
+    const TimePoint end_time = context_.scheduler.GetTime() + std::exchange(min_age, {});
+    while (!targets.empty() && context_.scheduler.GetTime() < end_time) {
+      CountBranch("barrier waits for queued accepts");
+      if (!co_await repeat_digest()) co_return;
+    }
   }
   for (const BatchItem& target : targets) {
     const RowPins pins =

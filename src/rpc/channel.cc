@@ -155,8 +155,10 @@ void Channel::CheckSilentConnection() {
   if (std::exchange(incomplete_reply_bytes_, byte_count) < byte_count) {
     long_reply_progress_time_ = silence_start_ = scheduler_.GetTime();
     reconnector_.Reset();
-  } else if (GetSilence() > set_.ScaleSilence(GetTiming().connection_timeout) &&
+  } else if (GetSilence() >
+                 reconnector_.GetBackoffFactor() * set_.ScaleSilence(GetTiming().connection_timeout) &&
              !WaitsForHandshake(*connection_)) {
+    reconnector_.RecordSilentConnection();
     HandleClose({ETIMEDOUT, "the server does not answer"});
   } else {
     reconnector_.Check(*connection_, GetSilence());

@@ -1,5 +1,7 @@
 #include "rpc/reconnector.h"
 
+#include <algorithm>
+
 #include "base/test_hooks.h"
 #include "rpc/channel.h"
 #include "rpc/replica_set.h"
@@ -9,6 +11,8 @@ namespace {
 
 // In reconnect intervals. Lost replies leave nothing unacknowledged at this end, and only show as silence.
 constexpr int kMaxAcknowledgedSilence = 2;
+constexpr int kBackoffBase = 4;
+constexpr int kMaxBackoffFactor = 16;
 
 }  // namespace
 
@@ -25,8 +29,26 @@ void Reconnector::Check(const Connection& connection, Duration silence) {
   for (size_t index = 0; index < kReplicaCount; ++index)
     is_path_suspect |= channel_.set_.GetChannel(index).uses_small_packets_ && !channel_.uses_small_packets_;
   const Duration max_silence = is_path_suspect ? interval : kMaxAcknowledgedSilence * interval;
-  const bool may_have_lost_reply = !attempt_ && progress.is_established && silence >= max_silence;
+  const bool may_have_lost_reply =
+      !attempt_ && progress.is_established && silence >= GetBackoffFactor() * max_silence;
+  if (may_have_lost_reply) RecordSilentConnection();
   if ((progress.awaits_acknowledgment && !has_progress) || may_have_lost_reply) StartAttempt();
+}
+
+void Reconnector::RecordSilentConnection() {
+  const TimePoint now = scheduler_.GetTime();
+  if (now >= backoff_expiry_) backoff_factor_ = 1;
+  backoff_factor_ = std::min(kBackoffBase * backoff_factor_, kMaxBackoffFactor);
+  backoff_expiry_ = now + kMaxBackoffFactor * channel_.GetTiming().connection_timeout;
+}
+
+int Reconnector::GetBackoffFactor() const {
+  if (scheduler_.GetTime() >= backoff_expiry_) return 1;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const Channel& other = channel_.set_.GetChannel(index);
+    if (&other != &channel_ && other.GetFailureTime()) return 1;
+  }
+  return backoff_factor_;
 }
 
 void Reconnector::StartAttempt() {

@@ -21,6 +21,12 @@ class Reconnector final : public ConnectionHandler {
   // The connection has answered or closed.
   void Reset();
 
+  // A connection is replaced or closed because the server's host acknowledges, but nothing answers.
+  void RecordSilentConnection();
+  // Multiplies the limits on silence after that, unless the set needs this server. A server that is busy with
+  // the handshakes of all its clients would otherwise cause as many new ones.
+  int GetBackoffFactor() const;
+
  private:
   void HandleMessage(Buffer message) override;
   void HandleClose(const Error& error) override;
@@ -33,6 +39,8 @@ class Reconnector final : public ConnectionHandler {
   // Of the attempt, or else of the silent connection, at the previous check.
   std::optional<uint64_t> transferred_bytes_;
   std::unique_ptr<Connection> attempt_;
+  int backoff_factor_ = 1;
+  TimePoint backoff_expiry_ = TimePoint::min();
 };
 
 }  // namespace mendfs

@@ -26,6 +26,25 @@ class OverloadErrorTest : public SimulatedOverloadTest {
     co_await tasks.WaitForAll();
   }
 
+  // Returns whether the set heals within two minutes after a restart of server 0.
+  Task<bool> HealsAfterRestartUnderLoad() {
+    TaskScope load;
+    load.Spawn(RunClosedLoops(4 * clients_.size(), 1h));
+    co_await Sleep(2s);
+    GetServer(0).Crash(CrashType::kProcess);
+    co_await Sleep(10s);
+    GetServer(0).Start();
+    bool is_healed = false;
+    const auto wait_for_heal = [&]() -> Task<> {
+      is_healed = bool{co_await WaitForHeal(client_.GetSession())};
+    };
+    TaskScope wait;
+    wait.Spawn(wait_for_heal());
+    const Duration end_time = GetTime() + 2min;
+    while (!wait.IsEmpty() && GetTime() < end_time) co_await Sleep(1s);
+    co_return is_healed;
+  }
+
   void ExpectKnownErrors() const {
     ExpectBrokenPromise(error_count_ == 0,
                         fmt::format("{} publishes failed: {}", error_count_, first_error_));
@@ -67,23 +86,19 @@ TEST_F(OverloadErrorTest, KnownIssueSaturatedClientMachinesGetNoError) {
   ExpectKnownErrors();
 }
 
-TEST_F(OverloadErrorTest, KnownIssueRestartedServerCatchesUpUnderLoad) {
+TEST_F(OverloadErrorTest, RestartedServerCatchesUpUnderLoad) {
   const auto scenario = [&]() -> Task<> {
     co_await StartFarm({.client_count = 1000, .server_costs = kServerCosts});
-    TaskScope load;
-    load.Spawn(RunClosedLoops(4 * clients_.size(), 1h));
-    co_await Sleep(2s);
-    GetServer(0).Crash(CrashType::kProcess);
-    co_await Sleep(10s);
-    GetServer(0).Start();
-    bool is_healed = false;
-    const auto wait_for_heal = [&]() -> Task<> {
-      is_healed = bool{co_await WaitForHeal(client_.GetSession())};
-    };
-    TaskScope wait;
-    wait.Spawn(wait_for_heal());
-    co_await Sleep(2min);
-    ExpectBrokenPromise(is_healed, "the set has not healed two minutes after the restart");
+    EXPECT_TRUE(co_await HealsAfterRestartUnderLoad());
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(OverloadErrorTest, KnownIssueSlowServerCatchesUpUnderLoad) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_count = 20, .server_costs = {.message = 400us, .request = 2ms}});
+    GetServer(0).host.cpu_costs = {.message = 40ms, .request = 200ms};
+    ExpectBrokenPromise(co_await HealsAfterRestartUnderLoad(), "the set has not healed");
   };
   RunScenario(scenario());
 }
