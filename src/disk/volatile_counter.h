@@ -10,7 +10,8 @@ namespace mendfs {
 
 class VolatileCounter {
  public:
-  // A new counter is 0. Fails with EPERM unless the file has the same owner as `reference_path`.
+  // A new counter is 0. Fails with EPERM unless the file has the owner of `reference_path`, or root can give
+  // it to that owner.
   static Result<VolatileCounter> Open(uint64_t id, const std::filesystem::path& reference_path,
                                       bool may_create);
 
