@@ -13,14 +13,15 @@ namespace {
 constexpr size_t kMaxConcurrentFiles = 16;
 
 // The merge of a file's edits needs space too, so no page references an omitted blob.
-Task<> CopyUnpagedBlobs(Replica& replica, BlobCopier& copier, Key key) {
+Task<> CopyEditsAndPages(Replica& replica, BlobCopier& copier, Key key) {
   const RowPins file_pins = co_await replica.records.PinRows({&key, 1}, KeyAccess::kChange);
   const Record record = replica.records.LoadRecord(key);
   if (!record.version.HasRecord()) co_return;
   const auto value = DecodeTrusted<Value>(record.value);
   if (!HasBlobs(value)) co_return;
   CountBranch("learner copies the blobs that a full peer lacks");
-  const std::vector<BlobId> blob_ids = ListUnpagedBlobs(value);
+  std::vector<BlobId> blob_ids = ListBlobIds(ResolveExtents({}, value.FindInode()->extent_map.edits, {}));
+  std::ranges::copy(ListPageIds(value), std::back_inserter(blob_ids));
   const RowPins blob_pins = co_await replica.store.PinRows(Table::kBlobs, MakeBlobKeys(key, blob_ids));
   std::ignore = co_await copier.CopyMissingBlobs(key, record.version, blob_ids);
 }
@@ -42,7 +43,7 @@ Task<> CopyOmittedBlobs(HealContext& context, BlobCopier& copier) {
       for (const Key& key : *keys) {
         co_await copies.WaitUntilBelow(kMaxConcurrentFiles);
         if (context.scheduler.GetTime() >= deadline) break;
-        if (IsValidKey(key)) copies.Spawn(CopyUnpagedBlobs(replica, copier, key));
+        if (IsValidKey(key)) copies.Spawn(CopyEditsAndPages(replica, copier, key));
       }
     }
   }

@@ -234,6 +234,24 @@ TEST_F(StoreLossTest, AppendsBesideAFullMemberHaveTwoCopiesOnceARebuiltMemberVot
   RunScenario(scenario());
 }
 
+TEST_F(StoreLossTest, AppendsToFilesWithPagesHaveTwoCopiesOnceARebuiltMemberVotes) {
+  const auto scenario = [&]() -> Task<> {
+    const std::vector<FileId> file_ids = co_await PublishFrames("log", 8, 4096);
+    for (const FileId file_id : file_ids) {
+      for (size_t index = 0; index < 30; ++index)
+        EXPECT_TRUE(co_await Write(session_, {}, file_id, {}, Buffer::Copy("line")));
+    }
+    co_await Sleep(5s);
+    co_await AppendBesideFullMember(file_ids, kMebibyte);
+    GetServer(1).disk.Wipe();
+    GetServer(1).Start();
+    co_await WaitUntilVoting(1);
+    GetServer(2).Crash(CrashType::kPowerLoss);
+    EXPECT_EQ(co_await CountUnreadableFiles(file_ids), 0);
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(StoreLossTest, KnownIssueUnlinksFailOnceAnotherProgramHasKeptAllDisksFull) {
   const auto scenario = [&]() -> Task<> {
     const std::vector<FileId> file_ids = co_await PublishFrames("frame", 3000, 100);
