@@ -9,7 +9,6 @@ so the header's checksum corrects one bit. The CRC of a MANIFEST record corrects
 
 **Tests.** `test_flipped_bit_in_the_log_or_manifest_beside_a_dead_disk`, `RotInOneSectorOfHeaderOrRecordsIsCorrected`. Three tests that expect a corrupt store now damage two sectors.
 
-**What remains.** Larger damage still stops the set (`test_zeroed_block_in_the_log_or_manifest_beside_a_dead_disk`). So does one zeroed or unreadable sector at or below the watermark,
-although the parity of a batch with records could restore it. That was not attempted.
+**What remains.** For larger damage, see bug-damaged-manifest-stops-set.md.
 
 **Cost.** After a correction of the log the server starts as after a power cut. The MANIFEST is read into memory and checksummed twice. The time was not measured.

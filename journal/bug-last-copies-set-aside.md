@@ -13,7 +13,7 @@ The simulated test passed, and the original script showed it. The deletion now n
 
 **Tests.** `LastCopiesAreTakenFromTheStoreThatWasSetAside`, `AnyFlippedBitOfTheSuperblockIsCorrected`, `test_flipped_bit_in_the_superblock_beside_a_dead_disk`.
 
-**What remains.** The *records* of a store with a damaged log or MANIFEST are not used, so beside a dead disk such damage stops the set (`test_zeroed_block_in_the_log_or_manifest_beside_a_dead_disk`). Not attempted.
+**What remains.** The *records* of a store with a damaged log are not used, so beside a dead disk such damage stops the set (bug-damaged-manifest-stops-set.md).
 For one flipped bit, see bug-flipped-bit-stops-set.md.
 For a disk that is over half full, see bug-import-waits-for-space.md.
 

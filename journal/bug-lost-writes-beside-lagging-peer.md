@@ -16,8 +16,7 @@ With both facts, the server waits for that other peer without a timeout, until i
 
 **What remains, and why no rule closes it.** If a disk loses confirmed writes in a power cut, or returns to the image of a shutdown, its store and the lagging peer's equal those of a run
 without these writes. There the third disk may be dead, and the two must vote. Both cases have a `KnownIssue` test. A program that reads the watermark between the new mount and the start also hides the detachment.
-An independent model-run test of this fix showed a third case: the lost writes can include the mark of the lagging peer, which is in the same log and is set up to 0.5 s after that peer's failure. The server then waits for nobody
-(`KnownIssueDetachedDiskWithoutAVolatileWatermarkVotesWithoutItsWrites`). A wait without the mark would stop the set after each eviction beside a dead peer.
+An independent model-run test of this fix showed a third case: the lost writes can include the mark of the lagging peer, which is in the same log and is set up to 0.5 s after that peer's failure. See bug-detached-disk-without-mark.md.
 See also bug-interrupted-start-hides-detachment.md. Since bug-rollback-in-the-same-boot.md, all of this applies only without the volatile watermark.
 
 **Tests.** `IncompleteLogTest`, `test_server_with_a_detached_disk_waits_for_the_other_holder`.

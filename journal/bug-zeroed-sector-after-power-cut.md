@@ -10,7 +10,7 @@ becomes durable without an acknowledgment, which is always allowed. A lost heade
 
 **Rejected.** A second sync for each batch doubles the latency of a write. A parity block of 4 KiB doubles the smallest batch, and with it the log that a full disk uses for each unlink.
 
-**Tests.** `ZeroSectorInUnsealedLastBatchIsRestoredAfterPowerCut`, `ServerWaitsForPeersThatCannotReachEachOtherWithoutATimeout`.
+**Tests.** `ZeroSectorInUnsealedLastBatchIsRestoredAfterPowerCut`, `ServerRepairsPeersThatCannotReachEachOtherBeforeItVotes`.
 
 **What remains.** Several zeroed sectors, such as a whole block: see bug-lost-writes-beside-lagging-peer.md.
 

@@ -200,7 +200,7 @@ std::string ServerBacklog::DescribeState() const {
 std::string ServerBacklog::DescribeLostKeys() const {
   MENDFS_CHECK(status);
   return fmt::format(
-      "server {} has lost {} records of its damaged index; start both of its peers, or see `mendfs server "
+      "server {} has lost {} records to damage; start both of its peers, or see `mendfs server "
       "recover-keys`",
       server_index, status->lost_key_count);
 }

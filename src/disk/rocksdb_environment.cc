@@ -3,7 +3,7 @@
 #include <rocksdb/file_system.h>
 #include <unistd.h>
 
-#include "disk/rocksdb_manifest.h"
+#include "disk/manifest_copy.h"
 
 namespace mendfs {
 namespace {
@@ -41,6 +41,38 @@ class MemoryFile final : public rocksdb::FSSequentialFile {
   size_t offset_ = 0;
 };
 
+class ManifestFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  ManifestFile(std::unique_ptr<rocksdb::FSWritableFile> file, const std::string& path)
+      : FSWritableFileOwnerWrapper(std::move(file)), copy_(path) {}
+
+  rocksdb::IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& options,
+                           rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status = target()->Append(bytes, options, context);
+    if (status.ok()) unsynced_bytes_.append(bytes.ToStringView());
+    return status;
+  }
+
+  rocksdb::IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& options,
+                           const rocksdb::DataVerificationInfo&, rocksdb::IODebugContext* context) override {
+    return Append(bytes, options, context);
+  }
+
+  rocksdb::IOStatus Sync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status = target()->Sync(options, context);
+    if (status.ok()) copy_.Append(std::exchange(unsynced_bytes_, {}));
+    return status;
+  }
+
+ private:
+  ManifestCopy copy_;
+  std::string unsynced_bytes_;
+};
+
+rocksdb::IOStatus MakeIoStatus(const std::string& path, int code) {
+  return rocksdb::IOStatus::IOError(path, std::generic_category().message(code));
+}
+
 class IndexFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   IndexFileSystem(std::filesystem::path commit_path, bool may_truncate_manifest)
@@ -54,12 +86,24 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& options,
                                       std::unique_ptr<rocksdb::FSSequentialFile>* file,
                                       rocksdb::IODebugContext* context) override {
-    if (!std::filesystem::path(path).filename().native().starts_with("MANIFEST-"))
-      return target()->NewSequentialFile(path, options, file, context);
-    std::string bytes;
-    rocksdb::IOStatus status = rocksdb::ReadFileToString(target(), path, &bytes);
-    if (status.ok())
-      *file = std::make_unique<MemoryFile>(RepairManifest(std::move(bytes), may_truncate_manifest_));
+    if (!IsManifestPath(path)) return target()->NewSequentialFile(path, options, file, context);
+    Result<std::string> bytes = ReadManifest(path, may_truncate_manifest_);
+    // RocksDB has a status of its own for a missing file.
+    if (HasErrorCode(bytes, ENOENT)) return target()->NewSequentialFile(path, options, file, context);
+    if (!bytes) return MakeIoStatus(path, bytes.error().code);
+    *file = std::make_unique<MemoryFile>(std::move(*bytes));
+    return rocksdb::IOStatus::OK();
+  }
+
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                    rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status = target()->NewWritableFile(path, options, file, context);
+    if (!status.ok() || !IsManifestPath(path)) return status;
+    // An interrupted start may have used the same name.
+    if (const Result<> deleted = DeleteManifestCopy(path); !deleted)
+      return MakeIoStatus(path, deleted.error().code);
+    *file = std::make_unique<ManifestFile>(std::move(*file), path);
     return status;
   }
 
@@ -68,7 +112,7 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
                                rocksdb::IODebugContext*) override {
     if (access(path.c_str(), F_OK) == 0) return rocksdb::IOStatus::OK();
     if (errno == ENOENT) return rocksdb::IOStatus::NotFound();
-    return rocksdb::IOStatus::IOError(path, std::generic_category().message(errno));
+    return MakeIoStatus(path, errno);
   }
 
   // A failed ingestion deletes its link to the commit's file, although the MANIFEST may already name it. The
@@ -78,6 +122,7 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
     std::error_code error;
     if (path != commit_path_ && std::filesystem::equivalent(path, commit_path_, error))
       return rocksdb::IOStatus::OK();
+    if (IsManifestPath(path)) std::ignore = DeleteManifestCopy(path);
     return target()->DeleteFile(path, options, context);
   }
 

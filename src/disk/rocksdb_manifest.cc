@@ -84,16 +84,26 @@ bool CorrectRecord(std::span<char> bytes) {
   return false;
 }
 
+// Returns false unless `copy` has a valid record at `offset`.
+bool RestoreRecord(std::string& manifest, std::string_view copy, size_t offset) {
+  if (offset + kRecordHeaderBytes > copy.size() || ComputeSyndrome(copy.substr(offset)) != 0U) return false;
+  spdlog::warn("the record at offset {} of the MANIFEST is damaged, and is taken from its copy", offset);
+  const size_t size = GetRecordSize(copy.substr(offset));
+  manifest.resize(std::max(manifest.size(), offset + size));
+  copy.copy(&manifest[offset], size, offset);
+  return true;
+}
+
 }  // namespace
 
-std::string RepairManifest(std::string manifest, bool may_truncate) {
-  for (size_t offset = 0; offset + kRecordHeaderBytes <= manifest.size();
-       offset = GetNextRecordOffset(manifest, offset)) {
-    if (CorrectRecord(std::span(manifest).subspan(offset))) continue;
-    if (may_truncate) manifest.resize(std::max(offset, FindUnwrittenBytes(manifest)));
-    break;
+bool RepairManifest(std::string& manifest, std::string_view copy, bool may_truncate) {
+  for (size_t offset = 0;; offset = GetNextRecordOffset(manifest, offset)) {
+    const bool has_header = offset + kRecordHeaderBytes <= manifest.size();
+    if (has_header && CorrectRecord(std::span(manifest).subspan(offset))) continue;
+    if (RestoreRecord(manifest, copy, offset)) continue;
+    if (has_header && may_truncate) manifest.resize(std::max(offset, FindUnwrittenBytes(manifest)));
+    return !has_header;
   }
-  return manifest;
 }
 
 }  // namespace mendfs

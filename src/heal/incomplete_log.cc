@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "heal/peer_reconciliation.h"
 #include "rpc/call.h"
 
 namespace mendfs {
@@ -37,8 +38,8 @@ Task<> WaitForHolder(HealContext& context, const PeerMonitor& monitor, size_t ho
   if (!monitor.GetHeader(holder_index)) {
     CountBranch("replica waits for the only other holder of its last writes");
     spdlog::warn(
-        "waiting for server {}, which alone shares the last writes; start it, on an empty directory if its "
-        "disk is lost",
+        "waiting for server {}, which alone may share the last writes; start it, on an empty directory if "
+        "its disk is lost",
         identity.GetMetadata().membership.members[holder_index].server_index);
   }
   const size_t lagging_index = GetOtherPeerIndex(identity, holder_index);
@@ -56,9 +57,12 @@ Task<> WaitForHolder(HealContext& context, const PeerMonitor& monitor, size_t ho
   }
 }
 
-Task<> RequestBarrier(HealContext& context, size_t peer_index) {
+// Sets `is_blocked` if the barrier still fails after Timing::quorum_timeout.
+Task<> RequestBarrier(HealContext& context, size_t peer_index, bool& is_blocked) {
   const HealBarrierRequest request{HealStage::kRecords, context.replica.identity.GetReplicaIndex()};
+  const TimePoint deadline = context.scheduler.GetTime() + context.replica.timing.quorum_timeout;
   while (!co_await CallReplica(context.GetPeers(), peer_index, request)) {
+    is_blocked |= context.scheduler.GetTime() >= deadline;
     // A key that a peer has lost, or has no space to decide, may need this replica's vote.
     for (const size_t index : context.replica.identity.GetPeerIndexes()) {
       const Outcome<ServerStatus> status = co_await FetchStatus(context, index);
@@ -72,10 +76,14 @@ Task<> RequestBarrier(HealContext& context, size_t peer_index) {
 Task<bool> PassBarriers(HealContext& context, const PeerMonitor& monitor) {
   const std::array<size_t, 2> peer_indexes = context.replica.identity.GetPeerIndexes();
   const auto is_voting = [&](size_t peer_index) { return monitor.IsVoting(peer_index); };
+  bool is_blocked = false;
   TaskScope barriers;
-  for (const size_t peer_index : peer_indexes) barriers.Spawn(RequestBarrier(context, peer_index));
-  while (!barriers.IsEmpty()) {
+  for (const size_t peer_index : peer_indexes)
+    barriers.Spawn(RequestBarrier(context, peer_index, is_blocked));
+  std::optional<TaskScope> reconciliation;
+  while (!barriers.IsEmpty() && !(reconciliation && reconciliation->IsEmpty())) {
     if (!std::ranges::all_of(peer_indexes, is_voting)) co_return false;
+    if (is_blocked && !reconciliation) reconciliation.emplace().Spawn(ReconcilePeers(context));
     co_await context.scheduler.Sleep(context.replica.timing.hedge_delay);
   }
   co_return true;
@@ -115,9 +123,11 @@ Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor) {
   const Identity& identity = context.replica.identity;
   const std::array<size_t, 2> peer_indexes = identity.GetPeerIndexes();
   spdlog::info("the log may lack its last batch, as after a power cut; waiting for the peers to agree");
+  // The lost writes may include the mark of the lagging peer.
+  const bool has_mark = identity.IsPeerLagging(peer_indexes[0]) || identity.IsPeerLagging(peer_indexes[1]);
   do {
     for (const size_t peer_index : peer_indexes) {
-      if (context.replica.store.WasDiskDetached() && identity.IsPeerLagging(peer_index) &&
+      if (context.replica.store.WasDiskDetached() && (identity.IsPeerLagging(peer_index) || !has_mark) &&
           !identity.IsSoleSurvivor())
         co_await WaitForHolder(context, monitor, GetOtherPeerIndex(identity, peer_index));
     }

@@ -10,6 +10,7 @@
 #include "heal/lost_key_repair.h"
 #include "heal/range_plan.h"
 #include "heal/repair_job.h"
+#include "heal/unreadable_versions.h"
 #include "rpc/call.h"
 
 namespace mendfs {
@@ -193,6 +194,7 @@ class RangeCopy {
           replica_.records.MergeShardChanges(key, (*snapshot)->shard.recent);
         co_return;
       }
+      if (co_await MarkLostIfUnreadable(context_, key)) co_return;
       co_await context_.scheduler.Sleep(replica_.timing.digest_interval);
     }
   }

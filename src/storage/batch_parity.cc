@@ -104,7 +104,7 @@ Result<std::optional<RestoredBlock>> RestoreDamagedSector(SegmentReader& reader,
     std::ranges::copy(sector, &batch[begin]);
     if (!FindDamage(batch, address)) {
       return RestoredBlock{offset + RoundDownToBlock(begin),
-                           batch.substr(RoundDownToBlock(begin), kBlockBytes), is_zeroed};
+                           batch.substr(RoundDownToBlock(begin), kBlockBytes)};
     }
     stored.copy(&batch[begin], kSectorBytes, begin);
   }

@@ -11,7 +11,6 @@ namespace mendfs {
 struct RestoredBlock {
   uint64_t offset = 0;  // In the segment.
   std::string bytes;
-  bool was_zeroed = false;
 };
 
 // Blocks. Returns the block to write if the batch at `offset` is intact apart from one sector of zeros, or

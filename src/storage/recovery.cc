@@ -187,12 +187,12 @@ class LogReplayer {
     return header && reader.ReadRecords(cursor.offset, *header);
   }
 
-  // Above the watermark, a batch with one sector of zeros may be torn, or acknowledged and then damaged.
+  // A batch with one sector of zeros may be torn, or acknowledged and then damaged.
   Result<> RestoreBatch(const LogCursor& cursor) {
     ASSIGN_OR_RETURN(
         const std::optional<RestoredBlock> block,
         RestoreDamagedSector(GetReader(cursor.segment), store_.superblock.store_id, cursor.offset));
-    if (!block || (block->was_zeroed && cursor.position <= store_.watermark.GetPosition())) return {};
+    if (!block) return {};
     CountBranch("recovery restores a sector from its parity");
     has_restored_sector_ = true;
     reader_.reset();

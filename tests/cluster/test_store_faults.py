@@ -85,6 +85,7 @@ def test_rebuilt_server_detects_a_truncated_manifest(start_cluster):
     cluster.terminate_server(0)
     manifest = get_store_path(cluster, 0, "index/MANIFEST-*")
     os.truncate(manifest, manifest.stat().st_size - 1)
+    get_store_path(cluster, 0, "index/manifest-copy-*").unlink()
     cluster.check_consistency()
 
 
@@ -220,7 +221,22 @@ def test_flipped_bit_in_the_log_or_manifest_beside_a_dead_disk(start_cluster, pa
     cluster = start_cluster(mount_count=1)
     names = publish_frames_with_one_copy(cluster)
     path = get_store_path(cluster, 0, pattern)
+    get_store_path(cluster, 0, "index/manifest-copy-*").unlink()
     flip_bit(path, offset or path.read_bytes().rindex(b"replica"))
+    cluster.control_server("start", 0, 1, 2)
+    wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
+    assert "is unusable" not in read_server_log(cluster, 0)
+    cluster.wait_for_heal(60)
+    assert find_damaged_frames(cluster.mounts[0], names) == []
+
+
+@pytest.mark.parametrize("pattern, marker, size", [
+    ("index/MANIFEST-*", b"leveldb", 4096), ("segments/*", b"replica", 512)])
+def test_zeroed_manifest_block_or_log_sector_is_restored(start_cluster, pattern, marker, size):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    path = get_store_path(cluster, 0, pattern)
+    write_zeros(path, path.read_bytes().rindex(marker) // size * size, size)
     cluster.control_server("start", 0, 1, 2)
     wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
     assert "is unusable" not in read_server_log(cluster, 0)
@@ -230,8 +246,8 @@ def test_flipped_bit_in_the_log_or_manifest_beside_a_dead_disk(start_cluster, pa
 
 @expect_failure("an unusable store stops its set while the other current member is lost")
 @pytest.mark.unrecoverable
-@pytest.mark.parametrize("pattern", ["index/MANIFEST-*", "segments/*"])
-def test_zeroed_block_in_the_log_or_manifest_beside_a_dead_disk(start_cluster, pattern):
+@pytest.mark.parametrize("pattern", ["index/CURRENT", "segments/*", "superblock"])
+def test_zeroed_block_without_redundancy_beside_a_dead_disk(start_cluster, pattern):
     cluster = start_cluster(mount_count=1)
     publish_frames_with_one_copy(cluster)
     write_zeros(get_store_path(cluster, 0, pattern), 0, 4096)

@@ -42,6 +42,12 @@ class RocksDbIndexTest : public ::testing::Test {
     ASSERT_TRUE(index->Commit(changes));
   }
 
+  fs::path FindManifest(const std::string& prefix = "MANIFEST") const {
+    std::string name;
+    std::ifstream(directory / "CURRENT") >> name;
+    return directory / (prefix + name.substr(name.find('-')));
+  }
+
   // The oldest first.
   std::vector<fs::path> ListTableFiles() const {
     std::vector<fs::path> paths;
@@ -91,21 +97,40 @@ TEST_F(RocksDbIndexTest, DamagedFirstBlockOfTheNextTableFileNeverReadsAsAbsence)
   EXPECT_TRUE(HasErrorCode(index->Get(kTable, "c"), EUCLEAN));
 }
 
+TEST_F(RocksDbIndexTest, DamagedOrTruncatedManifestIsRestoredFromItsCopy) {
+  size_t row_count = 0;
+  const auto commit_and_close = [&] {
+    CommitRows({std::to_string(++row_count) + std::string(kBlockBytes, 'k')});
+    index.reset();
+  };
+  for (const char fill_byte : {'\0', 'x'}) {
+    for (const size_t offset : {size_t{0}, kBlockBytes}) {
+      commit_and_close();
+      std::fstream(FindManifest(), std::ios::in | std::ios::out).seekp(static_cast<std::streamoff>(offset))
+          << std::string(kBlockBytes, fill_byte);
+      ASSERT_TRUE(Reopen());
+    }
+  }
+  commit_and_close();
+  const fs::path copy_path = FindManifest("manifest-copy");
+  fs::resize_file(FindManifest(), 0);
+  ASSERT_TRUE(Reopen());
+  EXPECT_EQ(index->Scan(kTable, {}, 10, ScanMode::kComplete).value().rows.size(), row_count);
+  index.reset();
+  EXPECT_FALSE(fs::exists(copy_path));
+}
+
 // The commit of "b" appends records that span three sectors, of which a power cut keeps any subset.
 TEST_F(RocksDbIndexTest, TornManifestOpensAtThePreviousCommit) {
-  const auto find_manifest = [&] {
-    std::string name;
-    std::ifstream(directory / "CURRENT") >> name;
-    return directory / name;
-  };
   CommitRows({"a"});
   for (unsigned lost_sectors = 1; lost_sectors < 8; ++lost_sectors) {
     SCOPED_TRACE(lost_sectors);
-    const size_t synced_size = fs::file_size(find_manifest());
+    const size_t synced_size = fs::file_size(FindManifest());
     CommitRows({std::string(kSectorBytes, 'b')});
     index.reset();
-    const size_t size = fs::file_size(find_manifest());
-    std::fstream manifest(find_manifest(), std::ios::in | std::ios::out);
+    fs::resize_file(FindManifest("manifest-copy"), synced_size);  // It gets only synced records.
+    const size_t size = fs::file_size(FindManifest());
+    std::fstream manifest(FindManifest(), std::ios::in | std::ios::out);
     for (size_t offset = synced_size; offset < size; ++offset) {
       if ((lost_sectors >> (offset / kSectorBytes - synced_size / kSectorBytes)) % 2 != 0)
         manifest.seekp(static_cast<std::streamoff>(offset)).put('\0');

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "replica/lost_keys.h"
 #include "rpc/call.h"
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
@@ -23,7 +24,7 @@ class IncompleteLogTest : public ::testing::Test, public DirectedRun {
     const SimulatedDisk::Image snapshot = GetServer(0).disk.TakeSnapshot();
     co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
     GetServer(0).Crash(crash_type);
-    GetServer(0).disk.Remount();
+    if (!is_watermark_cached_) GetServer(0).disk.Remount();
     GetServer(0).disk.RestoreSnapshot(snapshot, restore_mode);
     client_.Restart(CrashType::kPowerLoss);
   }
@@ -101,7 +102,42 @@ class IncompleteLogTest : public ::testing::Test, public DirectedRun {
     return damaged_count;
   }
 
+  // Only server 0 stores a write, whose blob is then damaged.
+  Task<> DamageUndecidedWrite() {
+    co_await CreateFile();
+    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "old"});
+    for (const size_t index : {1, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
+    const std::string content = "new" + std::string(2000, 'x');
+    const RecordedOperation* write =
+        co_await Record(client_, {.type = OperationType::kWrite, .file_id = file_id_, .bytes = content});
+    EXPECT_EQ(write->error_code, EIO);
+    client_.Restart(CrashType::kPowerLoss);
+    EXPECT_EQ(DamageBlob(0, content), 1);
+  }
+
+  Task<> StartServers1And2() {
+    for (const size_t index : {1, 2}) {
+      GetServer(index).Start();
+      co_await Sleep(1min);
+    }
+  }
+
+  // As `server recover-keys` does.
+  Task<> AcceptLossOfServer2() {
+    SimulatedServer& server = GetServer(2);
+    co_await server.ShutDown();
+    const auto accept_loss = [&]() -> Task<> {
+      const auto store = co_await OpenStore(server.host, server.disk, SimulatedClusterOptions().store, {});
+      LostKeys(*store.value()).AcceptLoss();
+      co_await store.value()->SealLog();
+    };
+    co_await accept_loss();
+    server.Start();
+    co_await Sleep(1min);
+  }
+
   FileId file_id_ = 0;
+  bool is_watermark_cached_ = false;  // A program reads it before server 0 starts.
 };
 
 TEST_F(IncompleteLogTest, ServerWaitsForTheOnlyOtherHolderOfItsLastWrites) {
@@ -123,7 +159,7 @@ TEST_F(IncompleteLogTest, ServerWaitsForTheOnlyOtherHolderOfItsLastWrites) {
   ExpectCorrectRun(run_scenario());
 }
 
-TEST_F(IncompleteLogTest, ServerWaitsForPeersThatCannotReachEachOtherWithoutATimeout) {
+TEST_F(IncompleteLogTest, ServerRepairsPeersThatCannotReachEachOtherBeforeItVotes) {
   const auto run_scenario = [&]() -> Task<> {
     co_await CreateFile();
     cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
@@ -132,14 +168,16 @@ TEST_F(IncompleteLogTest, ServerWaitsForPeersThatCannotReachEachOtherWithoutATim
     cluster_.fabric.ResetConnections(client_.host);
     cluster_.fabric.Unblock(client_.host, GetServer(2).host);
     GetServer(0).Start();
-    co_await Sleep(5min);
-    EXPECT_FALSE(co_await IsVoting(0));
+    while (!co_await IsVoting(0)) co_await Sleep(10ms);
+    GetServer(1).Crash(CrashType::kProcess);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+    GetServer(1).Start();
     cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
   };
   ExpectCorrectRun(run_scenario());
 }
 
-TEST_F(IncompleteLogTest, KnownIssueSetResumesAfterAPowerCutBesidePartitionedPeers) {
+TEST_F(IncompleteLogTest, SetResumesAfterAPowerCutBesidePartitionedPeers) {
   const auto run_scenario = [&]() -> Task<> {
     co_await CreateFile();
     cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
@@ -148,27 +186,67 @@ TEST_F(IncompleteLogTest, KnownIssueSetResumesAfterAPowerCutBesidePartitionedPee
     GetServer(0).Crash(CrashType::kPowerLoss);
     GetServer(0).Start();
     co_await Sleep(1min);
-    ExpectBrokenPromise((co_await ReadFile())->bytes == "new", "server 0 does not vote");
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
   };
   ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
 }
 
-TEST_F(IncompleteLogTest, KnownIssueDamagedUndecidedWriteDoesNotBlockAnAdmission) {
+TEST_F(IncompleteLogTest, ServerRepairsANewDirectoryOfPartitionedPeers) {
   const auto run_scenario = [&]() -> Task<> {
     co_await CreateFile();
-    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "old"});
-    for (const size_t index : {1, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
-    const std::string content = "new" + std::string(2000, 'x');
-    const RecordedOperation* write =
-        co_await Record(client_, {.type = OperationType::kWrite, .file_id = file_id_, .bytes = content});
-    EXPECT_EQ(write->error_code, EIO);
+    for (const size_t index : {0, 1}) cluster_.fabric.Block(GetServer(index).host, GetServer(2).host);
+    cluster_.fabric.Block(GetServer(0).host, GetServer(1).host);
+    cluster_.fabric.Block(client_.host, GetServer(2).host);
+    const SimulatedDisk::Image snapshot = GetServer(0).disk.TakeSnapshot();
+    const FileId directory_id = co_await MakeDirectory({kRootId, "shot"});
+    file_id_ = co_await MakeFile({directory_id, "frame"}, "new");
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    GetServer(0).disk.RestoreSnapshot(snapshot, RestoreMode::kBlockLevel);
     client_.Restart(CrashType::kPowerLoss);
-    EXPECT_EQ(DamageBlob(0, content), 1);
-    for (const size_t index : {1, 2}) {
-      GetServer(index).Start();
-      co_await Sleep(1min);
-    }
-    ExpectBrokenPromise(co_await IsVoting(2), "server 2 does not vote");
+    cluster_.fabric.ResetConnections(client_.host);
+    cluster_.fabric.ResetConnections(GetServer(0).host);
+    cluster_.fabric.Unblock(client_.host, GetServer(2).host);
+    for (const size_t index : {1, 2}) cluster_.fabric.Unblock(GetServer(0).host, GetServer(index).host);
+    GetServer(0).Start();
+    while (!co_await IsVoting(0)) co_await Sleep(10ms);
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Execute({.type = OperationType::kLookUp, .location = {directory_id, "frame"}});
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+    GetServer(1).Start();
+    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, DamagedUndecidedWriteDoesNotBlockAnAdmission) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await DamageUndecidedWrite();
+    co_await StartServers1And2();
+    EXPECT_TRUE(co_await IsVoting(2));
+    co_await AcceptLossOfServer2();
+    EXPECT_EQ((co_await ReadFile())->bytes, "old");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
+TEST_F(IncompleteLogTest, DamagedUndecidedWriteDoesNotBlockARebuild) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await DamageUndecidedWrite();
+    GetServer(2).disk.Wipe();
+    co_await StartServers1And2();
+    EXPECT_TRUE(co_await IsVoting(2));
+    EXPECT_NE((co_await ReadFile())->error_code, 0) << "the lost disk may have acknowledged the write";
+    co_await AcceptLossOfServer2();
+    EXPECT_EQ((co_await ReadFile())->bytes, "old");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
+TEST_F(IncompleteLogTest, KnownIssueDamagedUndecidedWriteDoesNotBlockItsFile) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await DamageUndecidedWrite();
+    co_await StartServers1And2();
+    ExpectBrokenPromise((co_await ReadFile())->bytes == "old", "the file is unreadable");
   };
   ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
 }
@@ -267,7 +345,17 @@ TEST_F(IncompleteLogTest, KnownIssueServerWithoutAVolatileWatermarkWaitsForADead
   ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
 }
 
+TEST_F(IncompleteLogTest, DetachedDiskWithoutAVolatileWatermarkOrAMarkWaitsForBothPeers) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await RestartWithoutLaggingPeerMark(RestoreMode::kBlockLevel);
+    co_await ExpectSetWaitsForServer1();
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+// The store then equals an intact one in a new container.
 TEST_F(IncompleteLogTest, KnownIssueDetachedDiskWithoutAVolatileWatermarkVotesWithoutItsWrites) {
+  is_watermark_cached_ = true;
   const auto run_scenario = [&]() -> Task<> {
     co_await RestartWithoutLaggingPeerMark(RestoreMode::kBlockLevel);
     const std::string bytes = (co_await ReadFile())->bytes;

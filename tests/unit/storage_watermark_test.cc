@@ -94,9 +94,21 @@ TEST_F(StorageWatermarkTest, TornBatchAfterWatermarkLeavesLogIncomplete) {
   EXPECT_FALSE(ReopenAndCheckLog());
 }
 
+TEST_F(StorageWatermarkTest, ZeroedSectorOfADurableBatchIsRestored) {
+  store->Insert(Table::kRecords, "earlier", "pattern");
+  Sync();
+  WriteLastBatch();
+  for (const std::string_view pattern : {"pattern", "marker"}) ZeroPattern(pattern, kSectorBytes);
+  ASSERT_EQ(Reopen(), 0);
+  CutPower();
+  ASSERT_EQ(Reopen(), 0);
+  EXPECT_EQ(store->Get(Table::kRecords, "earlier"), "pattern");
+  EXPECT_EQ(store->Get(Table::kRecords, "key"), "marker");
+}
+
 TEST_F(StorageWatermarkTest, ZeroedDurableBatchIsCorruption) {
   WriteLastBatch();
-  for (const size_t size : {kSectorBytes, kBlockBytes}) {
+  for (const size_t size : {2 * kSectorBytes, kBlockBytes}) {
     const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
     ZeroPattern("marker", size);
     EXPECT_EQ(Reopen(), EUCLEAN);

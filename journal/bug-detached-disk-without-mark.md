@@ -1,0 +1,14 @@
+# A detached disk that had lost the mark of its lagging peer voted
+
+**Found by** an independent model-run test of bug-lost-writes-beside-lagging-peer.md. Without a volatile watermark, server 0 lost a write and the mark that server 2 lagged. With server 1 down, a read returned the old bytes.
+
+**Cause.** Only that mark made a detached disk wait, and it is in the log that the disk may have lost.
+
+**Fix.** A detached disk without a mark waits for both peers.
+
+**Test.** `DetachedDiskWithoutAVolatileWatermarkOrAMarkWaitsForBothPeers` has the scenario of the former expected failure.
+
+**What remains.** If a program reads the watermark between the new mount and the start, nothing shows the detachment (`KnownIssueDetachedDiskWithoutAVolatileWatermarkVotesWithoutItsWrites`). The disk, the page cache and
+`/dev/shm` then equal those of an intact server whose container was killed, which must vote beside a dead peer. The argument of bug-rollback-in-the-same-boot.md applies.
+
+**Cost.** After a crash, an emptied `/dev/shm` and an eviction of the watermark, a server now also waits for a peer that died with it or later. That needs an operator, as docs/operations.md describes.
