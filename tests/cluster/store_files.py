@@ -1,6 +1,7 @@
 """Finds and damages the files of a server's store."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 from local_cluster import Cluster
@@ -27,6 +28,8 @@ def write_zeros(path: Path, offset: int, size: int) -> None:
 
 def find_volatile_watermark(cluster: Cluster, server_index: int) -> Path:
     """The server must be running."""
-    descriptors = Path(f"/proc/{cluster.get_process_id('server', server_index)}/fd").iterdir()
-    targets = (Path(os.path.realpath(descriptor)) for descriptor in descriptors)
-    return next(target for target in targets if target.match("/dev/shm/mendfs-*"))
+    for descriptor in Path(f"/proc/{cluster.get_process_id('server', server_index)}/fd").iterdir():
+        with suppress(FileNotFoundError):  # The server has closed the descriptor since the listing.
+            if (target := descriptor.readlink()).match("/dev/shm/mendfs-*"):
+                return target
+    raise FileNotFoundError(f"server {server_index} has no open volatile watermark")

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from local_cluster import MENDFS_BINARY, run_command, run_until_exit, wait_until
+from local_cluster import MENDFS_BINARY, kill_processes, parse_report, run_command, run_until_exit, wait_until
 from operator_support import expect_failure, run_on_cluster, wait_for_io
 from posix_support import MIB, switch_user
 
@@ -226,16 +226,23 @@ def test_links_of_other_users_in_sticky_directories_are_not_followed(cluster):
 
 
 def test_get_keeps_its_destination_if_the_source_directory_is_replaced(cluster, tmp_path):
+    def is_source_deleted():
+        report = parse_report(run_on_cluster(cluster, "fsck", "--json", check=False))
+        return (report["directory_count"], report["orphan_count"]) == (1, 0)
+
     source, destination = cluster.mounts[0] / "shot", tmp_path / "copy"
     source.mkdir()
-    # The delay exceeds the lifetime of the removed directory's inode.
-    tracer = ["strace", "-f", "-o", os.devnull, "-e", "trace=mkdirat",
-              "-e", "inject=mkdirat:delay_exit=25s:when=1"]
+    # The delay lasts until the tracer is killed. With -D, the command is the child of the test.
+    tracer = ["strace", "-D", "-f", "-o", os.devnull, "-e", "trace=mkdirat",
+              "-e", "inject=mkdirat:delay_exit=200s"]
     command = [MENDFS_BINARY, "get", "-r", "/shot", destination, "--config", cluster.config]
-    with subprocess.Popen([*tracer, *command], env={**os.environ, "ASAN_OPTIONS": "detect_leaks=0"}):
+    with subprocess.Popen([*tracer, *command]) as process:
         wait_until(destination.exists, "get has created the destination")
         source.rmdir()
+        wait_until(is_source_deleted, "the servers have deleted the source's inode", 120, interval_seconds=1)
         source.mkdir()
         (source / "frame").write_bytes(b"frame")
-    # On a saturated machine the removed directory may outlast the delay, and then there is no second attempt.
-    assert os.listdir(destination) in (["frame"], [])
+        with open(f"/proc/{process.pid}/status") as file:
+            kill_processes([int(dict(line.split(":", 1) for line in file)["TracerPid"])])
+    assert process.returncode == 0
+    assert os.listdir(destination) == ["frame"]

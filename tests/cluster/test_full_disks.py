@@ -256,9 +256,8 @@ def test_server_with_a_detached_disk_waits_for_the_other_holder(start_on_disks):
 def test_adopted_disk_that_is_mounted_again_needs_no_third_server(start_on_disks):
     cluster = start_on_disks(128, 128, 128)
     frame, directory = cluster.mounts[0] / "frame", cluster.get_server_directory(0)
-    cluster.terminate_server(2)
+    stop_server_2_until_it_lags(cluster)
     frame.write_bytes(b"new")
-    wait_until(lambda: "server 2 may miss changes" in read_server_log(cluster, 0), "the absence")
     for index in (0, 1):
         cluster.terminate_server(index)
     run_mendfs("server", "adopt", "--config", cluster.config, "--index", 0)
