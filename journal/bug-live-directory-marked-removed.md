@@ -11,7 +11,7 @@
   alias, which may be marked. A mount that cannot identify the caller gives one to every lookup of that name for the next second.
 - **Regression.** The first version gave no private alias without `/proc/TID/syscall`, and kept one pending retry for all unknown threads. An independent
   model-run test then saw 48 `EBUSY` and 20 `ESTALE` in 321 contended renames on a mount in a container. Retries are now kept by name, with a deadline.
-  `EBUSY` remains possible if the name is so busy that the kernel caches it, or if the repetition takes over a second to reach its lookup.
+  A name that the kernel caches [still gave `EBUSY`](bug-rename-onto-a-cached-name-is-busy.md).
 - **Rejected.** The table's latest node at the name: another thread's revalidation takes no lock, and can replace it before the request arrives.
   Committing and giving later lookups an alias: working directories and descriptors would stay dead.
 - **Tests.** `test_directory_that_moves_away_from_the_target_stays_usable`. Its `rename` cases fail on the previous release; its `rmdir` cases

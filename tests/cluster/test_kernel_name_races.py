@@ -10,6 +10,7 @@ import threading
 import time
 from collections import Counter, deque
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
@@ -79,6 +80,33 @@ def test_rename_onto_a_directory_that_keeps_moving_away_gives_no_transient_error
 
     with run_until_exit([rotate_directories]), ThreadPoolExecutor(2) as executor:
         list(executor.map(replace_directory, "ab"))
+
+
+def test_rename_onto_a_cached_name_whose_directories_move_away_succeeds(cluster):
+    directories = [[mount / str(index) for mount in cluster.mounts] for index in range(60)]
+
+    def move_target(directory):
+        time.sleep(random.uniform(0, 0.015))
+        os.rename(directory / "current", directory / "previous")
+
+    with ExitStack() as stack:
+        def cache_and_open_targets():
+            time.sleep(1)  # The name of a new directory is not leased until its creation is settled.
+            for local, _ in directories:
+                for _ in range(50):
+                    (local / "current").stat()
+                stack.callback(os.close, os.open(local / "current", os.O_PATH))
+
+        for _, other in directories:
+            (other / "staging").mkdir(parents=True)
+            (other / "current").mkdir()
+        cache_and_open_targets()
+        for _, other in directories:
+            os.rename(other / "current", other / "oldest")
+            (other / "current").mkdir()
+        cache_and_open_targets()
+        assert [race_calls(lambda: os.rename(local / "staging", local / "current"),
+                           lambda: move_target(other)) for local, other in directories] == 60 * [[0, 0]]
 
 
 def test_only_one_rename_succeeds_if_the_winner_links_the_file_to_the_other_target(cluster):
