@@ -9,7 +9,7 @@
 namespace mendfs {
 namespace {
 
-// In a larger cluster the interval grows, so that a client's rate of probes stays constant.
+// In a larger cluster the interval of the large probes grows, so that a client's rate of them stays constant.
 constexpr size_t kSetsPerInterval = 5;
 // Fractions of Timing::reachability_interval.
 constexpr int kRetryDivisor = 10;
@@ -50,6 +50,8 @@ class SetReporter {
       probe_time_ = start_time;
       next_probe_time_ = start_time + interval * set_count / static_cast<int>(kSetsPerInterval);
     }
+    const bool pings_all = probes_all || start_time >= next_ping_time_;
+    if (pings_all) next_ping_time_ = start_time + interval;
     const auto previous_errors = report_.errors;
     bool has_new_failure = false;
     TaskGroup probes(scheduler_);
@@ -58,8 +60,11 @@ class SetReporter {
       const bool is_new_failure = is_failing && !std::exchange(was_failing_[index], true);
       was_failing_[index] = is_failing;
       has_new_failure |= is_new_failure;
-      if (probes_all || is_new_failure || !report_.errors[index].empty())
+      if (probes_all || is_new_failure || !report_.errors[index].empty()) {
         probes.Spawn(Probe(set, index, probes_all));
+      } else if (pings_all) {
+        probes.Spawn(PingServer(set, index));
+      }
     }
     co_await probes.WaitForAll();
     const size_t reached_count = std::ranges::count_if(report_.errors, &std::string::empty);
@@ -67,6 +72,11 @@ class SetReporter {
     const bool needs_renewal = reached_count == 0 || (reached_count < kReplicaCount &&
                                                       scheduler_.GetTime() >= report_time_ + interval);
     if (probes_all || has_new_failure || needs_renewal || report_.errors != previous_errors) SendReport(set);
+  }
+
+  // Only a failure costs a large probe.
+  Task<> PingServer(ReplicaSet& set, size_t replica_index) {
+    if (!co_await ProbeWithSmallMessage(set, replica_index)) co_await Probe(set, replica_index, false);
   }
 
   Task<> Probe(ReplicaSet& set, size_t replica_index, bool is_regular) {
@@ -111,6 +121,7 @@ class SetReporter {
   std::array<bool, kReplicaCount> was_refused_{};  // The server or its host was down at the latest probe.
   TimePoint probe_time_;                           // The start of the latest probe of all servers.
   TimePoint next_probe_time_ = TimePoint::min();
+  TimePoint next_ping_time_ = TimePoint::min();
   TimePoint report_time_ = TimePoint::min();
   Signal survey_started_{scheduler_};
 };

@@ -1,5 +1,5 @@
-// `mendfs status` in a cluster with many sets, where a client probes each set only now and then.
-#include <gtest/gtest-spi.h>
+// `mendfs status` in a cluster with many sets, where a client sends each set a large probe only now and then.
+#include <gtest/gtest.h>
 
 #include "unit/health_fixture.h"
 
@@ -11,7 +11,7 @@ class LargeClusterHealthTest : public testing::Test, public DirectedRun {
   LargeClusterHealthTest() : DirectedRun({.set_count = 30}) {}
 };
 
-TEST_F(LargeClusterHealthTest, KnownIssueIdleClientReportsAnUnreachableServerLate) {
+TEST_F(LargeClusterHealthTest, IdleClientReportsAnUnreachableServer) {
   Health health = Health::kDegraded;
   const auto scenario = [&]() -> Task<> {
     SimulatedClient& mount = cluster_.AddClient("mount");
@@ -22,7 +22,7 @@ TEST_F(LargeClusterHealthTest, KnownIssueIdleClientReportsAnUnreachableServerLat
     health = AssessHealth((co_await FetchHealSummary(client_.GetSession())).value()).health;
   };
   ExpectCorrectRun(scenario());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetHealthName(health), "degraded"), "healthy");
+  EXPECT_EQ(GetHealthName(health), "degraded");
 }
 
 }  // namespace
