@@ -97,6 +97,9 @@ The two replies describe different moments. Replica A stores a change and replie
 stores the first. A directed test found this with a gap of 9 ms, hence the rule above. Below half a hedge delay it is open. The next step is a fingerprint of the linked
 names in the shard's row, used only for agreement: A and B would then disagree, and the reader's weight would be undecided. Rows of earlier releases need a recount for that.
 
+A read of the shard after every change of a name was tried. The directed test then missed 0 of 10 changes, but six other tests failed, three of them with faults. Three slow disks gave 178 publishes where 200 are
+required, a returning server copied more records, and extracting a file took 6.5 round trips. It was left out. No rule on the two replies can replace that read, because both may precede the eight changes.
+
 ### Five failures in 194,000 seeds
 
 The seeds are those of commit 50725bd. Later commits change their schedules, so unit tests cover the two fixes, with which the first four seeds pass on that commit.
