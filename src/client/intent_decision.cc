@@ -25,7 +25,38 @@ bool IsPermanentlyAborted(const Key& key, const Intent& intent, const Snapshot& 
   return commit.version.HasRecord() && commit.value.fence >= intent.id.clock;
 }
 
+// Each operation ahead in the queue may wait for a quorum during its whole turn.
+Task<bool> AcquireUnlessInterrupted(Session& session, FifoLock& lock) {
+  constexpr Duration kPollInterval = 400ms;
+  Signal finished(session.scheduler);
+  bool is_finished = false;
+  const auto acquire_lock = [&]() -> Task<> {
+    co_await lock.Acquire();
+    is_finished = true;
+    finished.NotifyAll();
+  };
+  TaskScope acquisition;
+  acquisition.Spawn(acquire_lock());
+  while (!is_finished && !co_await finished.Wait(session.scheduler.GetTime() + kPollInterval)) {
+    const CallContext* call = session.cluster.tracer.calls.FindCurrentCall();
+    if (call != nullptr && call->is_interrupted && call->is_interrupted()) break;
+  }
+  co_return is_finished;
+}
+
 }  // namespace
+
+std::optional<Intent> FindBlockingIntent(const Value& value) {
+  const Inode* inode = value.FindInode();
+  if (!value.intent || inode == nullptr) return value.intent;
+  const OperationId id = value.intent->id;
+  const auto may_be_guarded = [id](const LockHolder& holder) {
+    return holder.id.proposer == id.proposer && holder.id < id;
+  };
+  const bool is_needed =
+      std::ranges::count(inode->link_ids, id) > 0 || std::ranges::any_of(inode->lock_holders, may_be_guarded);
+  return is_needed ? value.intent : std::nullopt;
+}
 
 Task<Result<std::optional<Receipt>>> FenceIntent(Session& session, const Intent& intent) {
   CountBranch("intent fenced");
@@ -69,7 +100,11 @@ Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& k
 
 Task<std::unique_ptr<FifoLock>> WaitInOperationQueue(Session& session, Key key) {
   auto lock = std::make_unique<FifoLock>(session.cluster, LockRequest{std::move(key), kOperationLockScope});
-  co_await lock->Acquire();
+  if (!session.cluster.timing.WaitsForOutages()) {
+    co_await lock->Acquire();
+  } else if (!co_await AcquireUnlessInterrupted(session, *lock)) {
+    lock->Release();
+  }
   co_return lock;
 }
 

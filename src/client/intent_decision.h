@@ -25,12 +25,17 @@ FencePolicy ChooseFencePolicy(const Intent& intent, std::optional<OperationId> o
 Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& key, const Intent& intent,
                                                   FencePolicy policy);
 
+// Returns the value's intent, unless a new one may overwrite it: that of a change under file locks which its
+// client has released since.
+std::optional<Intent> FindBlockingIntent(const Value& value);
+
 // Returns the receipt if the intent has committed and is not settled. Otherwise it never commits afterwards.
 // On a contended commit key, the fence queues behind a commit that is already waiting.
 Task<Result<std::optional<Receipt>>> FenceIntent(Session& session, const Intent& intent);
 
 // Waits until the earlier operations in the queue of `key` have finished. Operations that queue neither wait
-// for nor fence each other's intents. REQUIRES: the caller has no intent.
+// for nor fence each other's intents. With an outage timeout, an interrupted call continues without the lock.
+// REQUIRES: the caller has no intent.
 Task<std::unique_ptr<FifoLock>> WaitInOperationQueue(Session& session, Key key);
 
 // While the result exists, other clients know that the owner of `intent` is alive. It costs messages, and so

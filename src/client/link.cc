@@ -12,7 +12,7 @@ Task<Result<Link>> AddPendingLink(Session& session, const LinkRequest& request) 
   std::optional<Intent> other_intent;
   const Result<> result =
       co_await UpdateInode(session, request.file_id, [&](Proposal& proposal, const Inode& inode) -> Result<> {
-        other_intent = proposal.GetValue().intent;
+        other_intent = FindBlockingIntent(proposal.GetValue());
         if (other_intent) return MakeError(ECANCELED);
         if (S_ISDIR(inode.mode)) return MakeError(EPERM, "a directory cannot be hard-linked");
         if (inode.link_ids.empty() && !request.is_first_link)

@@ -140,7 +140,7 @@ Task<Result<>> PlaceIntent(Session& session, const Key& key, const Intent& inten
   co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
     std::optional<Intent> holder;
     const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
-      holder = proposal.GetValue().intent;
+      holder = FindBlockingIntent(proposal.GetValue());
       if (holder) return MakeError(EAGAIN);
       RETURN_IF_ERROR(mutator(proposal));
       proposal.Modify().intent = intent;

@@ -8,8 +8,10 @@
 
 #include "base/task_group.h"
 #include "client/directory_listing.h"
+#include "client/guarded_change.h"
 #include "client/operations.h"
 #include "rpc/envelope.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -55,6 +57,36 @@ class NameFaultTest : public testing::Test, public DirectedRun {
     for (uint64_t previous_offset = 1; std::exchange(previous_offset, offset) != offset;)
       CO_RETURN_IF_ERROR(co_await listing.Read(offset, count_name));
     co_return name_count;
+  }
+
+  Task<FileId> CreateFile(Location location) {
+    co_return (co_await Create(session_, {}, location, {.mode = S_IFREG})).value().file_id;
+  }
+  Task<> SetLock(FileId file_id, LockMode mode) {
+    EXPECT_TRUE(
+        co_await session_.file_locks.SetLock({file_id, 1, 1}, {.lock = {mode}}, [] { return Result<>(); }));
+  }
+  // With `starts_outage`, set 1 loses its quorum once the intent is on the locked file.
+  Task<Result<>> UnlinkUnderLocks(Location location, bool starts_outage) {
+    Credentials credentials;
+    const auto unlink = [&] {
+      if (starts_outage) {
+        for (const size_t index : {3, 4}) GetServer(index).host.SetFrozen(true);
+      }
+      return Unlink(session_, credentials, location);
+    };
+    co_return co_await ApplyGuardedChange(
+        session_, credentials, session_.file_locks.ListGuards(0, [](uint64_t, uint32_t) { return true; }),
+        MakeEntryKey(location.directory_id, location.name), unlink);
+  }
+  // Returns a locked file of set 0 with the intent of a change that set 1 cannot decide.
+  Task<FileId> MakeUndecidedLockIntent() {
+    const FileId locked_id = co_await CreateFile(FindLocation(0));
+    co_await SetLock(locked_id, LockMode::kExclusive);
+    const Location location = FindLocation(1);
+    EXPECT_TRUE(co_await Write(session_, {}, co_await CreateFile(location), 0, Buffer::Copy("frame")));
+    EXPECT_TRUE(HasErrorCode(co_await UnlinkUnderLocks(location, /*starts_outage=*/true), EIO));
+    co_return locked_id;
   }
 
   Session& session_ = client_.GetSession();
@@ -211,6 +243,85 @@ TEST_F(NameFaultTest, DeferredMoveStillPreventsACycle) {
         HasErrorCode(co_await Rename(session_, {}, second, below_first, RenameMode::kReplace), EINVAL));
     const SnapshotPointer lock = (co_await session_.reader.Read(MakeMoveLockKey())).value();
     EXPECT_TRUE(std::get<Counter>(lock->value.content).deferred_moves.empty());
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(NameFaultTest, UndecidedChangeUnderAReleasedLockBlocksNoLaterHolder) {
+  const auto scenario = [&]() -> Task<> {
+    const Location location = FindLocation(0);
+    co_await CreateFile(location);
+    const FileId locked_id = co_await MakeUndecidedLockIntent();
+    co_await SetLock(locked_id, LockMode::kUnlocked);
+    co_await SetLock(locked_id, LockMode::kExclusive);
+    EXPECT_TRUE(co_await UnlinkUnderLocks(location, /*starts_outage=*/false));
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(NameFaultTest, UndecidedChangeUnderAReleasedLockBlocksNoHardLink) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId locked_id = co_await MakeUndecidedLockIntent();
+    co_await SetLock(locked_id, LockMode::kUnlocked);
+    EXPECT_TRUE(co_await CreateHardLink(session_, {}, locked_id, FindLocation(0)));
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(NameFaultTest, KnownIssueUndecidedChangeUnderAHeldLockBlocksNoChangeOnAHealthySet) {
+  const auto scenario = [&]() -> Task<> {
+    const Location location = FindLocation(0);
+    co_await CreateFile(location);
+    co_await MakeUndecidedLockIntent();
+    const Result<> result = co_await UnlinkUnderLocks(location, /*starts_outage=*/false);
+    EXPECT_TRUE(result || HasErrorCode(result, EROFS));
+    ExpectBrokenPromise(result.has_value(), "the unlink on set 0 fails with EROFS");
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(NameOutageWaitTest, InterruptEndsTheWaitBehindOtherChangesUnderALock) {
+  const auto unlink = [&](bool is_interrupted) -> Task<> {
+    CallContext call(session_.cluster.tracer.calls);
+    call.is_interrupted = [is_interrupted] { return is_interrupted; };
+    EXPECT_TRUE(HasErrorCode(co_await UnlinkUnderLocks(FindLocation(1), /*starts_outage=*/true), EROFS));
+  };
+  const auto scenario = [&]() -> Task<> {
+    co_await SetLock(co_await CreateFile(FindLocation(0)), LockMode::kExclusive);
+    TaskScope earlier_calls;
+    for (int count = 0; count < 8; ++count) earlier_calls.Spawn(unlink(false));
+    const Duration start_time = simulation_.GetTrueTime();
+    co_await unlink(true);
+    EXPECT_LT((simulation_.GetTrueTime() - start_time) / 1ms, 8000);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(NameOutageWaitTest, KnownIssueWriteLearnsItsOutcomeAfterManyClientsHaveWrittenItsFile) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await CreateFile(FindLocation(0));
+    SimulatedClient& writer = cluster_.AddClient("writer");
+    const auto write_file = [&](SimulatedClient& client) {
+      return Write(client.GetSession(), {}, file_id, 0, Buffer::Copy("frame"));
+    };
+    EXPECT_TRUE(co_await write_file(client_));
+    // The second write keeps its ballot, so the third starts with its accept.
+    for (int count = 0; count < 2; ++count) {
+      co_await Sleep(2s);
+      EXPECT_TRUE(co_await write_file(writer));
+    }
+    for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Block(server.host, writer.host);
+    const auto write_without_replies = [&]() -> Task<> {
+      const CallContext call(writer.GetSession().cluster.tracer.calls);
+      ExpectBrokenPromise(!HasErrorCode(co_await write_file(writer), EIO), "the write fails with EIO");
+    };
+    TaskGroup calls(client_.host);
+    calls.Spawn(write_without_replies());
+    co_await Sleep(500ms);
+    for (size_t index = 0; index <= kMaxAuthorCount; ++index)
+      EXPECT_TRUE(co_await write_file(cluster_.AddClient(fmt::format("c{}", index))));
+    for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Unblock(server.host, writer.host);
+    co_await calls.WaitForAll();
   };
   RunScenario(scenario());
 }
