@@ -24,14 +24,14 @@ std::string ReadOwnerLabel(const std::filesystem::path& volume_directory) {
   return label;
 }
 
-Result<std::string> ReadAroundDamage(const std::filesystem::path& path) {
+Result<std::string> ReadAroundDamage(const std::filesystem::path& path, bool skips_damage) {
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
   ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
   std::string bytes(size, '\0');
   if (file.Read(0, bytes)) return bytes;
   for (uint64_t offset = 0; offset < size; offset += kBlockBytes) {
     const Result<size_t> result = file.Read(offset, {&bytes[offset], std::min(kBlockBytes, size - offset)});
-    if (!HasDeviceError(result)) RETURN_IF_ERROR(result);
+    if (!skips_damage || !HasDeviceError(result)) RETURN_IF_ERROR(result);
   }
   return bytes;
 }
@@ -134,10 +134,10 @@ Task<Result<std::vector<std::string>>> PosixDisk::ListSetAsideSegments() {
   co_return std::move(*paths);
 }
 
-Task<Result<std::string>> PosixDisk::ReadSetAsideSegment(std::string path) {
+Task<Result<std::string>> PosixDisk::ReadSetAsideSegment(std::string path, bool skips_damage) {
   const auto bytes = std::make_shared<std::string>();
-  CO_RETURN_IF_ERROR(co_await RunLocked([path = std::move(path), bytes]() -> Result<> {
-    ASSIGN_OR_RETURN(*bytes, ReadAroundDamage(path));
+  CO_RETURN_IF_ERROR(co_await RunLocked([path = std::move(path), bytes, skips_damage]() -> Result<> {
+    ASSIGN_OR_RETURN(*bytes, ReadAroundDamage(path, skips_damage));
     return {};
   }));
   co_return std::move(*bytes);

@@ -33,7 +33,7 @@ class PosixDisk final : public Disk {
   Task<Result<>> SetVolumeAside() override;
   Task<Result<>> DeleteSetAsideVolumes() override;
   Task<Result<std::vector<std::string>>> ListSetAsideSegments() override;
-  Task<Result<std::string>> ReadSetAsideSegment(std::string path) override;
+  Task<Result<std::string>> ReadSetAsideSegment(std::string path, bool skips_damage) override;
   Task<Result<>> DeleteSetAsideSegment(std::string path) override;
   Task<Result<std::string>> QuarantineVolume() override;
 

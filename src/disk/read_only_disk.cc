@@ -111,8 +111,8 @@ class ReadOnlyDisk final : public Disk {
   Task<Result<std::vector<std::string>>> ListSetAsideSegments() override {
     return disk_.ListSetAsideSegments();
   }
-  Task<Result<std::string>> ReadSetAsideSegment(std::string path) override {
-    return disk_.ReadSetAsideSegment(std::move(path));
+  Task<Result<std::string>> ReadSetAsideSegment(std::string path, bool skips_damage) override {
+    return disk_.ReadSetAsideSegment(std::move(path), skips_damage);
   }
   Task<Result<>> DeleteSetAsideSegment(std::string) override { co_return MakeReadOnlyError(); }
   Task<Result<>> WriteOwnerLabel(std::string) override { co_return MakeReadOnlyError(); }

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/test_hooks.h"
 #include "heal/table_repair.h"
 #include "rpc/call.h"
+#include "storage/damage.h"
 #include "storage/segment_salvage.h"
 
 namespace mendfs {
@@ -94,18 +97,29 @@ class OldStores {
     co_return false;
   }
 
-  // Ends after a whole pass with all records, since a further one would find nothing.
+  // After a whole pass, a further one serves only to free space, or for records that were lost.
   Task<> ImportLastCopies() {
     co_await scheduler_.SwitchPriority(TaskPriority::kRepair);
-    for (std::optional<uint64_t> passed_lost_key_count; passed_lost_key_count != 0;) {
-      co_await scheduler_.Sleep(timing_.server_settle_delay);
+    // Repair starts with the vote, and can fill the disk within seconds.
+    while (server_.GetStatus().state != ReplicaState::kVoting)
+      co_await scheduler_.Sleep(timing_.digest_interval / 4);
+    Duration pause = NeedsSpace(server_.GetStatus()) ? Duration() : timing_.server_settle_delay;
+    for (std::optional<uint64_t> passed_lost_key_count; has_segments_;) {
+      co_await scheduler_.Sleep(std::exchange(pause, timing_.server_settle_delay));
       const ServerStatus status = server_.GetStatus();
       const bool has_all_records = status.lost_key_count == 0;
-      if (status.state != ReplicaState::kVoting || status.lost_key_count == passed_lost_key_count ||
-          !(HasSpaceForImport(has_all_records) || (has_all_records && may_release_space_)) ||
-          !HasLongLackedBlobs(status) || co_await HasCompletePeer())
+      if (status.state != ReplicaState::kVoting ||
+          !(HasSpaceForImport(has_all_records) || (has_all_records && may_release_space_)))
         continue;
-      if (co_await ImportSegments(has_all_records)) passed_lost_key_count = status.lost_key_count;
+      // PassPeerBarriers frees the space only if both peers are complete.
+      const bool frees_space = has_all_records && NeedsSpace(status);
+      if (!frees_space && (status.lost_key_count == passed_lost_key_count || !HasLongLackedBlobs(status) ||
+                           co_await HasCompletePeer()))
+        continue;
+      const Result<> result = co_await ImportSegments(has_all_records);
+      if (result) passed_lost_key_count = status.lost_key_count;
+      // A disk takes seconds for each failed read.
+      if (HasDeviceError(result)) co_await scheduler_.Sleep(timing_.operation_timeout);
     }
   }
 
@@ -116,22 +130,37 @@ class OldStores {
                            : store.GetSpaceLevel() != SpaceLevel::kExhausted;
   }
 
-  // Fails with ENOSPC if it has skipped a segment.
+  // Fails if it has skipped a segment for lack of space, or a block that it cannot read.
   Task<Result<>> ImportSegments(bool has_all_records) {
     CO_ASSIGN_OR_RETURN(const std::vector<std::string> paths, co_await disk_.ListSetAsideSegments());
-    spdlog::warn("no peer has every blob; searching the {} segments that were set aside", paths.size());
+    spdlog::warn("a peer may lack blobs; searching the {} segments that were set aside", paths.size());
     if (has_all_records) may_release_space_ = false;
     Result<> result;
+    size_t deleted_count = 0;
     for (const std::string& path : paths) {
-      CO_ASSIGN_OR_RETURN(const std::string segment, co_await disk_.ReadSetAsideSegment(path));
-      if (!co_await ImportSegment(segment, has_all_records)) {
-        result = MakeError(ENOSPC);
-      } else if (has_all_records && NeedsSpace(server_.GetStatus())) {
-        CountBranch("imported segment deleted");
-        CO_RETURN_IF_ERROR(co_await disk_.DeleteSetAsideSegment(path));
+      if (imported_paths_.contains(path) && !NeedsSpace(server_.GetStatus())) continue;
+      Result<std::string> segment = co_await disk_.ReadSetAsideSegment(path, /*skips_damage=*/false);
+      // The error may be transient, so the segment stays for the next pass.
+      const bool is_whole = segment.has_value();
+      if (!is_whole) {
+        result = tl::unexpected(segment.error());
         may_release_space_ = true;
+        segment = co_await disk_.ReadSetAsideSegment(path, /*skips_damage=*/true);
+        if (!segment) continue;
       }
+      if (!co_await ImportSegment(*segment, has_all_records)) {
+        if (result) result = MakeError(ENOSPC);
+        continue;
+      }
+      if (!is_whole || !has_all_records) continue;
+      imported_paths_.insert(path);
+      if (!NeedsSpace(server_.GetStatus())) continue;
+      CountBranch("imported segment deleted");
+      CO_RETURN_IF_ERROR(co_await disk_.DeleteSetAsideSegment(path));
+      may_release_space_ = true;
+      ++deleted_count;
     }
+    has_segments_ = deleted_count < paths.size();
     co_return result;
   }
 
@@ -175,6 +204,8 @@ class OldStores {
   const Timing& timing_;
   Server& server_;
   ClusterClient cluster_;
+  std::set<std::string> imported_paths_;  // Of the segments that a pass with all records has read whole.
+  bool has_segments_ = true;
   bool are_blobs_redundant_ = false;
   bool may_release_space_ = true;  // False after a pass with all records that has deleted no segment.
 };

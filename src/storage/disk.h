@@ -202,8 +202,8 @@ class Disk {
   virtual Task<Result<>> DeleteSetAsideVolumes() = 0;
   // The paths of the segments of the volumes that were set aside.
   virtual Task<Result<std::vector<std::string>>> ListSetAsideSegments() = 0;
-  // Returns the whole file, with zeros for its unreadable blocks.
-  virtual Task<Result<std::string>> ReadSetAsideSegment(std::string path) = 0;
+  // Returns the whole file. With `skips_damage`, an unreadable block reads as zeros.
+  virtual Task<Result<std::string>> ReadSetAsideSegment(std::string path, bool skips_damage) = 0;
   virtual Task<Result<>> DeleteSetAsideSegment(std::string path) = 0;
   // Like SetVolumeAside, to a location that no method reads or deletes. Returns that location.
   virtual Task<Result<std::string>> QuarantineVolume() = 0;

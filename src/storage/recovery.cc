@@ -1,6 +1,7 @@
 #include "storage/recovery.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 #include "base/test_hooks.h"
@@ -60,6 +61,12 @@ Result<bool> MayBeTorn(SegmentReader& reader, uint64_t offset, uint64_t size) {
     if (sector.size() < kSectorBytes || IsAllZeros(sector)) return true;
   }
   return false;
+}
+
+size_t CountSetBits(std::string_view bytes) {
+  size_t bit_count = 0;
+  for (const char byte : bytes) bit_count += std::popcount(static_cast<uint8_t>(byte));
+  return bit_count;
 }
 
 // Pads `bytes` with zeros.
@@ -162,7 +169,10 @@ class LogReplayer {
       SegmentReader& reader = GetReader(cursor.segment);
       const Result<BatchHeader> header = reader.ReadHeader(cursor.offset);
       if (HasErrorCode(header, EUCLEAN)) {
-        RETURN_IF_ERROR(CheckIsTorn(reader, cursor.offset, sizeof(BatchHeader)));
+        // A bit may have flipped in the zeros after the end of the log.
+        ASSIGN_OR_RETURN(const std::string_view sector, reader.ReadBytes(cursor.offset, kSectorBytes));
+        if (CountSetBits(sector) > 1)
+          RETURN_IF_ERROR(CheckIsTorn(reader, cursor.offset, sizeof(BatchHeader)));
         return false;
       }
       RETURN_IF_ERROR(header);

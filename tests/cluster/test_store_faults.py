@@ -244,6 +244,18 @@ def test_zeroed_manifest_block_or_log_sector_is_restored(start_cluster, pattern,
     assert find_damaged_frames(cluster.mounts[0], names) == []
 
 
+@expect_failure("an index that does not open is not salvaged")
+@pytest.mark.unrecoverable
+def test_flipped_bit_in_table_metadata_beside_a_dead_disk(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    publish_frames_with_one_copy(cluster)
+    path = get_store_path(cluster, 0, "index/*.sst")
+    flip_bit(path, path.stat().st_size - 1)
+    cluster.control_server("start", 0, 1, 2)
+    wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
+    check_promise(get_status(cluster)["servers"][0]["state"] == "voting", read_server_log(cluster, 0))
+
+
 @expect_failure("an unusable store stops its set while the other current member is lost")
 @pytest.mark.unrecoverable
 @pytest.mark.parametrize("pattern", ["index/CURRENT", "segments/*", "superblock"])

@@ -566,9 +566,12 @@ Task<Result<std::vector<std::string>>> SimulatedDisk::ListSetAsideSegments() {
   co_return paths;
 }
 
-Task<Result<std::string>> SimulatedDisk::ReadSetAsideSegment(std::string path) {
+Task<Result<std::string>> SimulatedDisk::ReadSetAsideSegment(std::string path, bool skips_damage) {
   co_await WaitForLatency();
-  co_return set_aside_segments_.at(std::stoul(path));
+  const std::string& segment = set_aside_segments_.at(std::stoul(path));
+  if (!are_set_aside_segments_unreadable_) co_return segment;
+  if (skips_damage) co_return std::string(segment.size(), '\0');
+  co_return MakeError(read_error_code_, "the simulated disk cannot read");
 }
 
 Task<Result<>> SimulatedDisk::DeleteSetAsideSegment(std::string path) {

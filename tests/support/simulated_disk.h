@@ -130,6 +130,7 @@ class SimulatedDisk final : public Disk {
   void SetCapacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
   // Otherwise a store that was set aside takes no space.
   void CountSetAsideBytes() { counts_set_aside_bytes_ = true; }
+  void FailSetAsideReads(bool is_failing) { are_set_aside_segments_unreadable_ = is_failing; }
   // Another program holds every free block, and at once takes each one that is freed.
   void SetFilledByOtherProgram(bool is_filled) { is_filled_by_other_program_ = is_filled; }
   // The index takes no checkpoint meanwhile, as while it compacts its own files.
@@ -154,7 +155,7 @@ class SimulatedDisk final : public Disk {
   Task<Result<>> SetVolumeAside() override;
   Task<Result<>> DeleteSetAsideVolumes() override;
   Task<Result<std::vector<std::string>>> ListSetAsideSegments() override;
-  Task<Result<std::string>> ReadSetAsideSegment(std::string path) override;
+  Task<Result<std::string>> ReadSetAsideSegment(std::string path, bool skips_damage) override;
   Task<Result<>> DeleteSetAsideSegment(std::string path) override;
   Task<Result<std::string>> QuarantineVolume() override;
 
@@ -194,6 +195,7 @@ class SimulatedDisk final : public Disk {
   std::vector<std::string> set_aside_labels_;
   std::vector<std::string> set_aside_segments_;
   bool counts_set_aside_bytes_ = false;
+  bool are_set_aside_segments_unreadable_ = false;
   int read_error_code_ = EIO;
   size_t failing_read_count_ = 0;
   bool is_filled_by_other_program_ = false;

@@ -92,6 +92,30 @@ class StoreLossTest : public ::testing::Test, public DirectedRun {
     std::ignore = co_await writes.Join();
   }
 
+  // Returns the files of which only the old store of server 0 may have a copy.
+  Task<std::vector<FileId>> SetLastCopiesAsideOnASmallDisk() {
+    co_await PublishFrames("old", 200, kMebibyte);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    GetServer(2).Crash(CrashType::kProcess);
+    const std::vector<FileId> file_ids = co_await PublishFrames("frame", 40, kMebibyte);
+    co_await Sleep(5s);
+    for (const size_t index : {0, 1})
+      cluster_.fabric.GetLink(GetServer(index).host).send_bytes_per_second = kMebibyte / 2;
+    GetServer(2).Start();
+    co_await Sleep(5s);
+    RestartWithEmptyDisk(1);
+    co_await WaitUntilVoting(1);
+    GetServer(0).Crash(CrashType::kProcess);
+    EXPECT_LT((co_await GetStatus(2)).blob_count, 230);
+    SimulatedDisk& disk = GetServer(0).disk;
+    disk.GetImage().superblock.reset();
+    for (const size_t index : {0, 1}) cluster_.fabric.GetLink(GetServer(index).host) = {};
+    disk.CountSetAsideBytes();
+    disk.SetCapacity(360 * kMebibyte);
+    GetServer(0).Start();
+    co_return file_ids;
+  }
+
   Session& session_ = client_.GetSession();
 };
 
@@ -122,28 +146,45 @@ TEST_F(StoreLossTest, LastCopiesAreTakenFromTheStoreThatWasSetAside) {
 
 TEST_F(StoreLossTest, LastCopiesAreImportedOnceRepairHasFilledTheDisk) {
   const auto scenario = [&]() -> Task<> {
-    co_await PublishFrames("old", 200, kMebibyte);
-    EXPECT_TRUE(co_await WaitForHeal(session_));
-    GetServer(2).Crash(CrashType::kProcess);
-    const std::vector<FileId> file_ids = co_await PublishFrames("frame", 40, kMebibyte);
-    co_await Sleep(5s);
-    for (const size_t index : {0, 1})
-      cluster_.fabric.GetLink(GetServer(index).host).send_bytes_per_second = kMebibyte / 2;
-    GetServer(2).Start();
-    co_await Sleep(5s);
-    RestartWithEmptyDisk(1);
-    co_await WaitUntilVoting(1);
-    GetServer(0).Crash(CrashType::kProcess);
-    EXPECT_LT((co_await GetStatus(2)).blob_count, 230);
-    SimulatedDisk& disk = GetServer(0).disk;
-    disk.GetImage().superblock.reset();
-    for (const size_t index : {0, 1}) cluster_.fabric.GetLink(GetServer(index).host) = {};
-    disk.CountSetAsideBytes();
-    disk.SetCapacity(360 * kMebibyte);
-    GetServer(0).Start();
+    const std::vector<FileId> file_ids = co_await SetLastCopiesAsideOnASmallDisk();
+    const SimulatedDisk& disk = GetServer(0).disk;
     co_await Sleep(2min);
     EXPECT_EQ(co_await CountUnreadableFiles(file_ids), 0);
     EXPECT_FALSE(disk.HasSetAsideVolume());
+    co_await ExpectPublishesSucceed(1s);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(StoreLossTest, TransientReadErrorDeletesNoSegmentThatWasSetAside) {
+  const auto scenario = [&]() -> Task<> {
+    const std::vector<FileId> file_ids = co_await SetLastCopiesAsideOnASmallDisk();
+    GetServer(0).disk.FailSetAsideReads(true);
+    co_await Sleep(30s);
+    GetServer(0).disk.FailSetAsideReads(false);
+    co_await Sleep(2min);
+    EXPECT_EQ(co_await CountUnreadableFiles(file_ids), 0);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(StoreLossTest, StoreThatWasSetAsideFreesItsSpaceBesideOneCompletePeer) {
+  const auto scenario = [&]() -> Task<> {
+    const std::vector<FileId> file_ids = co_await PublishFrames("frame", 75, kMebibyte);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    cluster_.fabric.GetLink(GetServer(2).host).receive_bytes_per_second = kMebibyte;
+    RestartWithEmptyDisk(2);
+    co_await WaitUntilVoting(2);
+    GetServer(0).Crash(CrashType::kProcess);
+    SimulatedDisk& disk = GetServer(0).disk;
+    disk.GetImage().superblock.reset();
+    disk.CountSetAsideBytes();
+    disk.SetCapacity(128 * kMebibyte);
+    GetServer(0).Start();
+    co_await WaitUntilVoting(0);
+    GetServer(2).Crash(CrashType::kProcess);
+    co_await Sleep(1min);
+    EXPECT_EQ((co_await GetStatus(0)).blob_count, file_ids.size());
     co_await ExpectPublishesSucceed(1s);
   };
   RunScenario(scenario());

@@ -91,6 +91,19 @@ TEST_F(StorageFaultTest, RotInHeaderOfUnsealedLastBatchIsCorruption) {
   EXPECT_EQ(Reopen(), EUCLEAN);
 }
 
+TEST_F(StorageFaultTest, FlippedBitAfterTheEndOfTheLogIsHarmless) {
+  store->Insert(Table::kRecords, "key", "marker");
+  Sync();
+  CutPower();
+  std::string& bytes = disk.GetImage().segments[0].bytes;
+  const size_t end_offset = RoundDownToBlock(bytes.find("marker")) + kBlockBytes;
+  bytes.resize(std::max(bytes.size(), end_offset + kBlockBytes));
+  ASSERT_TRUE(IsAllZeros(bytes.substr(end_offset)));
+  bytes[end_offset + 17] ^= 1;
+  ASSERT_EQ(Reopen(), 0);
+  EXPECT_EQ(store->Get(Table::kRecords, "key"), "marker");
+}
+
 TEST_F(StorageFaultTest, RotInOneSectorOfHeaderOrRecordsIsCorrected) {
   store->Insert(Table::kRecords, "key", "marker" + std::string(2 * kBlockBytes, 'r'));
   Sleep(200ms);
