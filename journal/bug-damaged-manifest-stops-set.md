@@ -14,7 +14,7 @@ Three tests of the other repairs now delete or truncate the copy, and `ZeroedDur
 
 - A whole block of the log after the checkpoint. It can hold a whole batch, whose only other copy was on the dead disk. Nothing tells which keys that batch changed, so any answer could be outdated.
   Only a second copy of each batch's records would help. That doubles the log of small writes and changes the accounting of full disks, and was not tried. An empty batch has no parity either.
-- The superblock and RocksDB's `CURRENT`, which have no copy. Not tried.
+- The superblock, which has no copy. Not tried.
 - An index that cannot be salvaged (docs/disk-format.md).
 
 **Cost.** One buffered write for each sync of the MANIFEST, and its size again. The time was not measured.

@@ -73,6 +73,17 @@ rocksdb::IOStatus MakeIoStatus(const std::string& path, int code) {
   return rocksdb::IOStatus::IOError(path, std::generic_category().message(code));
 }
 
+// Returns the file name, or nothing unless `directory` has exactly one MANIFEST.
+std::optional<std::string> FindOnlyManifest(const std::filesystem::path& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
+       entry.increment(error)) {
+    if (IsManifestPath(entry->path())) names.push_back(entry->path().filename());
+  }
+  return !error && names.size() == 1 ? std::optional(names[0]) : std::nullopt;
+}
+
 class IndexFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   IndexFileSystem(std::filesystem::path commit_path, bool may_truncate_manifest)
@@ -86,6 +97,15 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& options,
                                       std::unique_ptr<rocksdb::FSSequentialFile>* file,
                                       rocksdb::IODebugContext* context) override {
+    // CURRENT has no checksum, and matters only with several MANIFEST files. An earlier one is as safe as a
+    // truncated one.
+    if (may_truncate_manifest_ && std::filesystem::path(path).filename() == "CURRENT") {
+      if (const std::optional<std::string> name = FindOnlyManifest(commit_path_.parent_path());
+          name && access(path.c_str(), R_OK) == 0) {
+        *file = std::make_unique<MemoryFile>(*name + '\n');
+        return rocksdb::IOStatus::OK();
+      }
+    }
     if (!IsManifestPath(path)) return target()->NewSequentialFile(path, options, file, context);
     Result<std::string> bytes = ReadManifest(path, may_truncate_manifest_);
     // RocksDB has a status of its own for a missing file.

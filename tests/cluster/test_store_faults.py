@@ -231,7 +231,8 @@ def test_flipped_bit_in_the_log_or_manifest_beside_a_dead_disk(start_cluster, pa
 
 
 @pytest.mark.parametrize("pattern, marker, size", [
-    ("index/MANIFEST-*", b"leveldb", 4096), ("segments/*", b"replica", 512)])
+    ("index/MANIFEST-*", b"leveldb", 4096), ("index/CURRENT", b"MANIFEST", 4096),
+    ("segments/*", b"replica", 512)])
 def test_zeroed_manifest_block_or_log_sector_is_restored(start_cluster, pattern, marker, size):
     cluster = start_cluster(mount_count=1)
     names = publish_frames_with_one_copy(cluster)
@@ -258,7 +259,7 @@ def test_flipped_bit_in_table_metadata_beside_a_dead_disk(start_cluster):
 
 @expect_failure("an unusable store stops its set while the other current member is lost")
 @pytest.mark.unrecoverable
-@pytest.mark.parametrize("pattern", ["index/CURRENT", "segments/*", "superblock"])
+@pytest.mark.parametrize("pattern", ["segments/*", "superblock"])
 def test_zeroed_block_without_redundancy_beside_a_dead_disk(start_cluster, pattern):
     cluster = start_cluster(mount_count=1)
     publish_frames_with_one_copy(cluster)
