@@ -19,7 +19,6 @@ class SharedOverwritesTest : public testing::Test, public DirectedRun {
       const uint64_t offset = simulation_.GetRandom().DrawBelow(kBlockCount) * kBlockBytes;
       EXPECT_TRUE(co_await Write(session, {}, file_id, offset, Buffer::Adopt(std::string(kBlockBytes, 'x'))));
       ++write_count_;
-      co_await Sleep(simulation_.GetRandom().DrawDuration({}, 8ms));
     }
   }
 
