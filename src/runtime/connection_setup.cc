@@ -20,6 +20,8 @@ constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kUserTimeoutMilliseconds = 30'000;
 // With its headers, a segment fits the minimum MTU of IPv6.
 constexpr int kSmallSegmentBytes = 1200;
+// A quarter of Timing::failure_silence.
+constexpr Duration kQueueNoticeInterval = 250ms;
 
 // Debian's /etc/hosts maps the machine's own name to this loopback address. Other machines resolve that name
 // to an address that is unknown here, so a listener with such a name binds all addresses.
@@ -147,16 +149,36 @@ bool HasPeerClosed(int socket) {
   return poll(&descriptor, 1, 0) > 0;
 }
 
+// The connector could otherwise not tell a long queue from a frozen process.
+Task<> SendQueueNotices(TransportContext& context, int socket) {
+  for (size_t count = 0; count < kMaxQueueNoticeCount; ++count) {
+    co_await context.loop.Sleep(kQueueNoticeInterval);
+    send(socket, &kQueueNotice, 1, MSG_NOSIGNAL);
+  }
+}
+
 Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::socket socket, TlsSide side,
-                                               const ServerIdentity& identity, TimePoint deadline) {
-  // A peer that sends nothing costs no TLS state.
-  if (side == TlsSide::kAcceptor) CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
+                                               const ServerIdentity& identity, TimePoint deadline,
+                                               size_t* queue_notice_count = nullptr) {
+  TaskScope notices;
+  if (side == TlsSide::kAcceptor) {
+    // A peer that sends nothing costs no TLS state.
+    CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
+    notices.Spawn(SendQueueNotices(context, socket.native_handle()));
+  }
+  const TimePoint queue_time = context.loop.GetTime();
   co_await context.throttle.WaitForAdmission();
+  notices.CancelAll();
+  deadline += context.loop.GetTime() - queue_time;
   // The handshakes of peers that have timed out would make the waiting ones time out too.
   if (side == TlsSide::kAcceptor && HasPeerClosed(socket.native_handle())) co_return MakeError(ECONNRESET);
   auto tls = std::make_unique<TlsStream>(context.tls, context.options, socket.native_handle(), side);
   while (true) {
+    const size_t previous_count = tls->GetQueueNoticeCount();
     CO_ASSIGN_OR_RETURN(const bool is_complete, tls->ContinueHandshake());
+    if (tls->GetQueueNoticeCount() > previous_count)
+      deadline = context.loop.GetTime() + context.options.setup_timeout;
+    if (queue_notice_count != nullptr) *queue_notice_count = tls->GetQueueNoticeCount();
     if (is_complete) break;
     CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
   }
@@ -193,7 +215,8 @@ Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& conte
         co_await ConnectSocket(context, {host_addresses[index], parsed_address.port}, deadline, options);
     if (socket) {
       next_index = index;
-      co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, expected, deadline);
+      co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, expected, deadline,
+                                      options.queue_notice_count);
     }
     last_error = std::move(socket.error());
   }

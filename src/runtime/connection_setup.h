@@ -23,9 +23,11 @@ struct AuthenticatedSocket {
 struct ConnectOptions {
   bool uses_small_packets = false;
   int* descriptor = nullptr;  // If set, receives that of each socket as soon as it starts to connect.
+  size_t* queue_notice_count = nullptr;  // If set, counts each kQueueNotice.
 };
 
-// Both fail with ETIMEDOUT after NetworkOptions::setup_timeout, and as CheckIdentity does.
+// Both fail with ETIMEDOUT after NetworkOptions::setup_timeout without a kQueueNotice, and as
+// CheckIdentity does.
 Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address,
                                                          ServerIdentity expected,
                                                          ConnectOptions options = {});

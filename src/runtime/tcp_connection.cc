@@ -35,7 +35,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
         role_(context.options.admin_key ? Role::kAdmin : Role::kClient) {}
 
   void StartSetup(const ServerIdentity& expected, bool uses_small_packets) {
-    setup_scope_.Spawn(RunSetup(expected, {uses_small_packets, &setup_socket_}));
+    setup_scope_.Spawn(RunSetup(expected, {uses_small_packets, &setup_socket_, &incomplete_message_bytes_}));
   }
 
   void StartTransfer(AuthenticatedSocket socket) {

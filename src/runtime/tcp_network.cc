@@ -24,7 +24,8 @@ constexpr size_t kReservedDescriptorCount = 8192;
 // While connections wait in the backlog, a handshake that has taken this long gives way to them.
 constexpr Duration kMinHandshakeTimeout = 1s;
 constexpr int kExpectedDescriptorCount = 16384;
-constexpr size_t kMaxAcceptsPerTurn = 16;
+// A connection in the backlog gets no kQueueNotice.
+constexpr size_t kMaxAcceptsPerTurn = 128;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kMinWarningInterval = 1s;
 

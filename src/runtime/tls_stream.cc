@@ -88,13 +88,14 @@ TlsStream::TlsStream(const TlsContext& context, const NetworkOptions& options, i
     : options_(options),
       socket_(socket),
       role_(side == TlsSide::kConnector && options.admin_key ? Role::kAdmin : Role::kClient),
+      skips_queue_notices_(side == TlsSide::kConnector),
       ssl_(nullptr, [](SSL* ssl) {
         const auto fork_lock = DeferFork();
         SSL_free(ssl);
       }) {
   const auto fork_lock = DeferFork();
   ssl_.reset(SSL_new(context.context_.get()));
-  BIO* input = BIO_new_socket(socket, BIO_NOCLOSE);
+  BIO* input = skips_queue_notices_ ? BIO_new(BIO_s_mem()) : BIO_new_socket(socket, BIO_NOCLOSE);
   BIO* output = BIO_new(context.append_method_.get());
   MENDFS_CHECK(ssl_ != nullptr && input != nullptr && output != nullptr);
   BIO_set_data(output, &ciphertext_);
@@ -136,8 +137,22 @@ int TlsStream::FindKey(SSL* ssl, const unsigned char* identity, size_t identity_
   return 1;
 }
 
+void TlsStream::SkipQueueNotices() {
+  for (char byte = 0; queue_notice_count_ < kMaxQueueNoticeCount; ++queue_notice_count_) {
+    const ssize_t byte_count = recv(socket_, &byte, 1, MSG_PEEK);
+    if (byte_count < 0 && errno == EAGAIN) return;
+    if (byte_count <= 0 || byte != kQueueNotice) break;
+    recv(socket_, &byte, 1, 0);
+  }
+  BIO* input = BIO_new_socket(socket_, BIO_NOCLOSE);
+  MENDFS_CHECK(input != nullptr);
+  SSL_set0_rbio(ssl_.get(), input);
+  skips_queue_notices_ = false;
+}
+
 Result<bool> TlsStream::ContinueHandshake() {
   const auto fork_lock = DeferFork();
+  if (skips_queue_notices_) SkipQueueNotices();
   const int return_value = SSL_do_handshake(ssl_.get());
   const Result<> status = return_value == 1 ? Result<>() : CheckFailure(return_value);
   Result<bool> is_sent = SendCiphertext();  // After a failure, this sends the alert.

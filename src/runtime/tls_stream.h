@@ -16,6 +16,11 @@ namespace mendfs {
 
 enum class TlsSide : uint8_t { kConnector, kAcceptor };
 
+// An acceptor sends this byte while the handshake waits in its queue. No TLS record starts with it.
+inline constexpr char kQueueNotice = 0;
+// Bounds the time for which an unauthenticated peer can delay a connector.
+inline constexpr size_t kMaxQueueNoticeCount = 480;
+
 // Frees OpenSSL's state of this thread. At the thread's exit that would take a global lock outside DeferFork.
 void ReleaseTlsThreadState();
 
@@ -42,6 +47,7 @@ class TlsStream final : public ByteStream {
   // Returns true when both ends are authenticated, and false if it needs more input. Fails with EACCES on a
   // wrong key or cluster id, and with EPROTO on input that is not TLS 1.3.
   Result<bool> ContinueHandshake();
+  size_t GetQueueNoticeCount() const { return queue_notice_count_; }
   // The key of the handshake.
   Role GetRole() const { return role_; }
   // Until this call, Read takes nothing from the socket beyond the record that it returns.
@@ -57,6 +63,8 @@ class TlsStream final : public ByteStream {
                        SSL_SESSION** session);
   static int FindKey(SSL* ssl, const unsigned char* identity, size_t identity_bytes, SSL_SESSION** session);
 
+  // Passes the socket to OpenSSL once its next input is no kQueueNotice.
+  void SkipQueueNotices();
   Result<> Encrypt(SendQueue& queue);
   Result<bool> SendCiphertext();
   // Interprets the return value of a failed OpenSSL call. Success means that the call needs more input.
@@ -65,6 +73,8 @@ class TlsStream final : public ByteStream {
   const NetworkOptions& options_;
   int socket_;
   Role role_;
+  bool skips_queue_notices_;
+  size_t queue_notice_count_ = 0;
   std::string identity_;          // Empty on the accepting side until the peer has named a known key.
   std::string offered_identity_;  // On the accepting side, for the error of a failed handshake.
   std::string ciphertext_;

@@ -9,6 +9,9 @@ namespace {
 // What one connection has in the queue of a link at a time.
 constexpr size_t kSegmentBytes = size_t{16} << 10U;
 constexpr size_t kSmallPacketBytes = 1280;
+// As in src/runtime.
+constexpr size_t kHandshakesPerTurn = 4;
+constexpr Duration kQueueNoticeInterval = 250ms;
 
 // Queues `byte_count` bytes at `time` on a link that is busy until `end_time`. Returns when they have passed.
 Duration PassLink(Duration time, size_t byte_count, uint64_t bytes_per_second, Duration& end_time) {
@@ -69,7 +72,9 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     return peer == nullptr ? 0 : peer->queued_bytes_;
   }
 
-  size_t GetIncompleteMessageBytes() const { return packets_.empty() ? 0 : packets_.front().received_bytes; }
+  size_t GetIncompleteMessageBytes() const {
+    return queue_notice_count_ + (packets_.empty() ? 0 : packets_.front().received_bytes);
+  }
 
   // A frozen host still acknowledges packets, until its receive buffer is full.
   ConnectionProgress GetProgress() const {
@@ -169,7 +174,9 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
       }
       held_back_since_ = Duration::max();
       retransmit_count_ = 0;
+      if (packets_.front().type == PacketType::kOpen && !AdmitHandshake(packets_.front(), now)) break;
       if (!ReceiveSegment(packets_.front(), now)) break;
+      queue_notice_count_ = 0;
       const Packet packet = std::move(packets_.front());
       packets_.pop_front();
       queued_bytes_ -= packet.message.GetSize();
@@ -177,6 +184,20 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     }
     is_delivery_scheduled_ = false;
     if (!is_closed_ && !packets_.empty()) ScheduleDelivery(packets_.front().arrival_time);
+  }
+
+  // Returns false if the handshake waits for a later turn of the host.
+  bool AdmitHandshake(Packet& packet, Duration now) {
+    if (host_.cpu_costs.handshake == Duration() || !socket_->callback) return true;
+    if (std::exchange(state_.handshake_turn_time, now) != now) state_.handshake_count = 0;
+    if (++state_.handshake_count <= kHandshakesPerTurn) return true;
+    packet.arrival_time = now + 1ns;
+    queue_notice_time_ = std::min(queue_notice_time_, now);
+    if (now >= queue_notice_time_ + kQueueNoticeInterval) {
+      queue_notice_time_ = now;
+      if (const std::shared_ptr<Endpoint> peer = peer_.lock()) ++peer->queue_notice_count_;
+    }
+    return false;
   }
 
   // Counts the segment that has arrived, and queues the next one. Returns true if the packet is complete.
@@ -234,6 +255,8 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
   std::deque<Packet> packets_;
   size_t queued_bytes_ = 0;
   Duration held_back_since_ = Duration::max();
+  Duration queue_notice_time_ = Duration::max();
+  size_t queue_notice_count_ = 0;
   size_t max_packet_bytes_ = SIZE_MAX;
   uint32_t retransmit_count_ = 0;
   uint64_t transferred_bytes_ = 0;

@@ -103,6 +103,8 @@ class NetworkFabric {
     // The true times at which the queues of the link run empty.
     Duration send_end_time{};
     Duration receive_end_time{};
+    Duration handshake_turn_time{};
+    size_t handshake_count = 0;  // In that turn.
   };
 
   Duration DrawDelay();

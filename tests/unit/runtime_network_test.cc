@@ -7,6 +7,7 @@
 
 #include <list>
 #include <random>
+#include <thread>
 #include <vector>
 
 #include "runtime/connection_setup.h"
@@ -340,6 +341,26 @@ TEST_P(TcpNetworkTest, CompletesConcurrentHandshakesWhileOthersAreCancelled) {
     if (clients.size() > 200) clients.pop_back();
     return std::ranges::all_of(clients, [](const Peer& peer) { return peer.messages.size() == 1; });
   }));
+}
+
+TEST_P(TcpNetworkTest, ReportsProgressWhileAHandshakeIsQueued) {
+  StartServer();
+  for (size_t index = 0; index < 64; ++index) Connect(client_options).Send(Buffer::Copy("request"));
+  bool has_notice = false;
+  const auto run_slow_turns = [&]() -> Task<> {
+    while (!has_notice && accepted.size() < clients.size()) {
+      std::this_thread::sleep_for(100ms);
+      co_await loop.Sleep(1us);
+      for (const Peer& client : clients) {
+        has_notice |= !client.connection->GetProgress().is_established &&
+                      client.connection->GetIncompleteMessageBytes() > 0;
+        if (client.close_error) co_return;
+      }
+    }
+  };
+  loop.RunUntilComplete(run_slow_turns());
+  EXPECT_TRUE(has_notice);
+  for (const Peer& client : clients) ASSERT_TRUE(WaitUntil([&] { return !client.messages.empty(); }));
 }
 
 INSTANTIATE_TEST_SUITE_P(Encryption, TcpNetworkTest, testing::Bool());

@@ -53,7 +53,7 @@ class OverloadErrorTest : public SimulatedOverloadTest {
   std::string first_error_;
 };
 
-TEST_F(OverloadErrorTest, KnownIssueSimultaneousConnectionsCauseNoError) {
+TEST_F(OverloadErrorTest, SimultaneousConnectionsCauseNoError) {
   const auto scenario = [&]() -> Task<> {
     co_await StartFarm({.client_count = 0, .server_costs = kServerCosts});
     for (size_t index = 0; index < 2000; ++index)
@@ -61,7 +61,7 @@ TEST_F(OverloadErrorTest, KnownIssueSimultaneousConnectionsCauseNoError) {
     co_await RunClosedLoops(clients_.size(), 0s);
   };
   RunScenario(scenario());
-  ExpectKnownErrors();
+  EXPECT_EQ(error_count_, 0) << first_error_;
 }
 
 TEST_F(OverloadErrorTest, KnownIssueBurstOnASlowLinkCausesNoError) {
