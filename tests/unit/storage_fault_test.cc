@@ -119,6 +119,21 @@ TEST_F(StorageFaultTest, RotInOneSectorOfHeaderOrRecordsIsCorrected) {
   }
 }
 
+TEST_F(StorageFaultTest, RotInOneSectorOfUnsealedLastBatchIsCorrected) {
+  store->Insert(Table::kRecords, "key", "marker" + std::string(kSectorBytes, '\0'));
+  Sync();
+  const StoreModel expected = ReadContent();
+  CutPower();
+  const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
+  for (const size_t offset : {size_t{0}, sizeof(BatchHeader)}) {
+    disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+    CorruptSectors(offset, 1);
+    ASSERT_EQ(Reopen(), 0) << offset;
+    EXPECT_TRUE(ReadContent() == expected) << offset;
+    store.reset();
+  }
+}
+
 TEST_F(StorageFaultTest, RotInBlobOfUnsealedLastBatchLosesOnlyThatBlob) {
   store->Insert(Table::kRecords, "key", "value");
   PutDurableBlob("blob", std::string(kBlobChunkBytes, '\0') + std::string(kSectorBytes, 'a') + "marker");
@@ -331,6 +346,17 @@ TEST_F(StorageFaultTest, SpaceReturnsOnFullDisk) {
   EXPECT_FALSE(failure);
   EXPECT_EQ(store->GetSpaceLevel(), SpaceLevel::kAvailable);
   EXPECT_EQ(ReadContent().blobs.size(), blob_count / 2);
+}
+
+TEST_F(StorageFaultTest, CompactionReclaimsParityAndPadding) {
+  disk.SetCapacity(4U << 20U);
+  Sleep(2s);
+  int blob_count = FillDisk();
+  EXPECT_GE(blob_count, 290) << "a batch of 8,000 bytes takes three blocks with its parity";
+  Sleep(2s);
+  for (; store->GetSpaceLevel() == SpaceLevel::kAvailable; ++blob_count)
+    PutDurableBlob(std::to_string(blob_count), MakeBytes(blob_count, 8000));
+  EXPECT_GT(blob_count, 350);
 }
 
 TEST_F(StorageFaultTest, SpaceLevelFollowsCapacityOptionAndOtherUsers) {
