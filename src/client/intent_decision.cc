@@ -90,7 +90,14 @@ Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& k
         session.cluster.peak_delay.ExtendTimeout(session.cluster.timing.lock_duration) -
         clock.GetAge(intent.id.clock);
     if (remaining_time > Duration::zero() && co_await retry.BackOff(remaining_time)) continue;
-    if (policy == FencePolicy::kIgnoreOwner) break;
+    if (policy == FencePolicy::kIgnoreOwner) {
+      if (!session.proposer.HasRecentlyUsed(intent.commit_key)) break;
+      // The fence would join a round of this session that is already queued, and overtake a waiting commit.
+      CO_RETURN_IF_ERROR(MarkNotApplied(
+          co_await session.proposer.Update(intent.commit_key, [](Proposal&) { return Result<>(); })));
+      policy = FencePolicy::kFenceAtOnce;
+      continue;
+    }
     FifoLock owner_lock(session.cluster, {.key = intent.commit_key, .scope = intent.id, .only_waits = true});
     if ((co_await owner_lock.Acquire()).has_waited) CountBranch("waited for the owner of an intent");
     policy = FencePolicy::kFenceAtOnce;

@@ -257,6 +257,18 @@ std::vector<Conditions> MakeFrozenServerConditions() {
 INSTANTIATE_TEST_SUITE_P(Seeds, SimulatedFrozenServerTest, testing::ValuesIn(MakeFrozenServerConditions()),
                          testing::PrintToStringParamName());
 
+// One pass of the queue takes about 6 s, so the servers find the intent of every waiting rename.
+class SimulatedSlowQueueTest : public SimulatedContentionTest {};
+
+TEST_P(SimulatedSlowQueueTest, FencesOfServersDoNotOvertakeRenames) {
+  RunStickyRace(GetParam().client_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, SimulatedSlowQueueTest,
+                         testing::Values(Conditions{"VerySlow", 25ms, 40ms, Fault::kFreezeClients, 60s,
+                                                    8500ms}),
+                         testing::PrintToStringParamName());
+
 // One pass of the queue takes about 60 s, far longer than Timing::server_settle_delay and round_timeout.
 class SimulatedLongQueueTest : public SimulatedContentionTest {};
 
