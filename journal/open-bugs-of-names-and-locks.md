@@ -23,3 +23,8 @@ Independent model-run tests found these. None has a fix; each has an expected-fa
 
 An offset has 63 bits, so some names share any hash, and after the first has been removed no offset says which of them a listing had returned.
 More hash bits in place of the index would make the skip 256 times rarer, and would not remove it. Not tried.
+
+## ETXTBSY after a mount's death
+
+The servers cannot tell a dead mount from one that is cut off, whose binary still runs. A lock can pass on after 10 s because its holder is fenced, but nothing fences a
+running binary: it would execute a mix of old and new pages. A shorter limit would therefore replace an error by a wrong answer, and was not built. A rename over the binary works at once.

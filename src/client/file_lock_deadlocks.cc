@@ -60,14 +60,8 @@ std::vector<std::pair<FileId, FileLocks::HolderPointer>> FileLocks::ListFcntlHol
 }
 
 Task<> FileLocks::LeaveJoinedHolders(uint64_t owner_id) {
-  for (const auto& [file_id, holder] : ListFcntlHolders(owner_id)) {
-    if (!(holder->seen_renewal_count || holder->has_been_joined) ||
-        holder->state != LockGrant::State::kHeld || holder->is_updating || !holder->owner_id)
-      continue;
-    // Any change makes a member leave, also an unlock of no byte. The next search repeats one that fails.
-    std::ignore = co_await UpdateHolder(
-        file_id, holder, {.lock = {.range = {0, 0}}, .process_id = holder->own_entry.front().process_id});
-  }
+  for (const auto& [file_id, holder] : ListFcntlHolders(owner_id))
+    co_await LeaveJoinedHolder(file_id, holder);
 }
 
 }  // namespace mendfs

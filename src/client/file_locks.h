@@ -100,6 +100,7 @@ class FileLocks {
     // Set if it has joined a holder: the latest renewal count of that holder that it has seen.
     std::optional<uint32_t> seen_renewal_count;
     bool has_been_joined = false;           // At its latest renewal.
+    bool should_leave = false;              // At its latest renewal. See ShouldMembersLeave.
     std::shared_ptr<ClosingOwner> closing;  // Of the latest close of one of its descriptors.
 
     bool IsFcntlHolderOf(const OwnerFilter& is_selected) const;
@@ -128,6 +129,8 @@ class FileLocks {
   std::vector<std::pair<FileId, HolderPointer>> ListFcntlHolders(uint64_t owner_id) const;
   // Gives each fcntl lock of the owner a holder of its own, which can list its waits.
   Task<> LeaveJoinedHolders(uint64_t owner_id);
+  // Does nothing unless the holder is an idle member. The caller repeats an attempt that has failed.
+  Task<> LeaveJoinedHolder(FileId file_id, HolderPointer holder);
   // Returns 0 unless another owner of this session has the lock.
   uint32_t FindProcessId(const LockCaller& caller, const LockConflict& conflict) const;
   // See LockQueue::WaitForPoll.

@@ -147,14 +147,26 @@ TEST_F(SharedLockTest, ADeadMemberExpiresAfterTheLastLiveOne) {
   ExpectCorrectRun(scenario());
 }
 
-TEST_F(SharedLockTest, KnownIssueADeadMemberExpiresBesideLiveOnes) {
+TEST_F(SharedLockTest, ADeadMemberExpiresBesideLiveOnes) {
   const auto scenario = [&]() -> Task<> {
     co_await LeaveOneLiveMember();
     co_await Close(*readers_[10]);
-    ExpectBrokenPromise(bool{co_await SetLock(client_, LockMode::kExclusive)},
-                        "a member that died 30 s ago blocks a writer after the last live one has left");
-    EXPECT_TRUE(co_await SetLock(client_, LockMode::kExclusive, AllowWait));
+    EXPECT_TRUE(co_await SetLock(client_, LockMode::kExclusive));
     co_await Close(client_);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SharedLockTest, KnownIssueADeadMemberExpiresBesideManyLiveOnes) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartReaders(12, LockFamily::kFcntl);
+    for (SimulatedClient* reader : readers_) co_await LockAndRead(*reader);
+    readers_[11]->Restart(CrashType::kProcess);
+    co_await Sleep(3 * Timing().file_lock_timeout);
+    for (SimulatedClient* reader : std::span(readers_).first(11)) co_await Close(*reader);
+    ExpectBrokenPromise(bool{co_await SetLock(client_, LockMode::kExclusive)},
+                        "a member that died 30 s ago blocks a writer after the live ones have left together");
+    co_await ExpectGrantAfterTimeout(client_);
   };
   ExpectCorrectRun(scenario());
 }
