@@ -7,4 +7,4 @@
 - **Test:** `test_the_file_handle_of_a_live_file_is_not_stale`, an expected failure until now.
 - **Cost:** None.
 - **Left:** The lookup carries only the node id, and that of an alias does not name the file: `test_the_file_handle_of_a_moved_directory_is_not_stale`.
-  While the kernel holds only an alias, the file's own id is refused too, because a second inode would have its own pages.
+  While the kernel holds only an alias, the file's own id is refused too, because a second inode would have its own pages: `test_the_file_handle_from_before_a_move_is_not_stale`.

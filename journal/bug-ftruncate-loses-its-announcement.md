@@ -10,4 +10,10 @@ Found by an independent model-run test of the clients.
 
 **Test.** `test_ftruncate_succeeds_beside_truncate_in_another_pid_namespace`. The tester's script had no failure in 915 calls.
 
-**Cost.** None known. By reading, a failed write of an unknown thread still cancels a simultaneous `ftruncate` of another: admitting it could admit that write's rollback.
+**Cost.** None known.
+
+**Left.** A failed write of an unknown thread cancels a simultaneous `ftruncate` of another. Beside two threads whose writes got ENOSPC, 20 of 20 calls gave ECANCELED:
+`test_ftruncate_succeeds_beside_failed_writes_in_another_pid_namespace`.
+
+**Withdrawn attempt.** A change admitted an unannounced truncation whose size is not the kernel's cached one. It was withdrawn after review, without a run: the kernel reads the size of a rollback
+before the mount gets the request, and a `stat` can raise the cached size in between. The rollback would then be admitted, and delete another mount's appends.

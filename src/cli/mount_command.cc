@@ -83,7 +83,7 @@ Result<> CheckRemount(MountOptions options) {
   if (options.uses_leases != current.uses_leases) return refuse_option("no_leases");
   if (options.is_never_paused != current.is_never_paused && !requests_no_leases)
     return refuse_option("never_paused");
-  return {};
+  return CheckFuseOptions(options);
 }
 
 // A daemon that has stalled costs log lines, and blocks no call. Starts a thread, so it follows the last

@@ -26,20 +26,25 @@ LockFence FileLocks::MakeOwnerFence(FileId file_id, const OwnerFilter& is_select
   return fence;
 }
 
-std::vector<LockGuard> FileLocks::ListGuards(FileId excluded_file_id, const OwnerFilter& is_selected) const {
+std::vector<LockGuard> FileLocks::ListGuards(FileId excluded_file_id, const OwnerFilter& is_selected,
+                                             bool is_for_new_lock) const {
   std::vector<LockGuard> guards;
   for (const auto& [file_id, holders] : holders_by_file_) {
     bool has_selected_holder = false;
     for (const HolderPointer& holder : holders) {
-      if (file_id == excluded_file_id || !holder->IsFcntlHolderOf(is_selected)) continue;
+      if (!holder->IsFcntlHolderOf(is_selected)) continue;
       has_selected_holder = true;
-      if (std::ranges::count(holder->own_entry.front().locks, LockMode::kExclusive, &RangeLock::mode) > 0)
-        guards.push_back({file_id, holder});
+      const bool is_shared =
+          std::ranges::count(holder->own_entry.front().locks, LockMode::kExclusive, &RangeLock::mode) == 0;
+      guards.push_back({file_id, holder, is_shared});
     }
     for (const HolderPointer& holder : holders) {
-      if (has_selected_holder && holder->family == LockFamily::kMapping) guards.push_back({file_id, holder});
+      if (has_selected_holder && holder->family == LockFamily::kMapping)
+        guards.push_back({.file_id = file_id, .grant = holder, .is_mapping = true});
     }
   }
+  if (!is_for_new_lock && std::ranges::all_of(guards, &LockGuard::is_shared)) return {};
+  std::erase_if(guards, [&](const LockGuard& guard) { return guard.file_id == excluded_file_id; });
   return guards;
 }
 

@@ -33,6 +33,8 @@ struct LockGrant {
 struct LockGuard {
   FileId file_id = 0;
   std::shared_ptr<LockGrant> grant;
+  bool is_shared = false;
+  bool is_mapping = false;
 };
 
 // The default fence has no grants and admits everything. UpdateInode and ReadContent check it.

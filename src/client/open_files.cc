@@ -1,6 +1,7 @@
 #include "client/open_files.h"
 
 #include "base/task_group.h"
+#include "client/inodes.h"
 #include "client/session.h"
 #include "rpc/retry.h"
 
@@ -96,11 +97,14 @@ Task<Result<>> OpenFiles::RequireReport(FileId file_id) {
   co_return set.MakeNoQuorumError();
 }
 
-Task<Result<>> OpenFiles::RequireReportAfterChange(FileId file_id) {
-  const Result<> result = co_await RequireReport(file_id);
+Task<Result<>> OpenFiles::RequireReportAfterChange(FileId file_id, TimePoint start_time) {
+  Result<> result = co_await RequireReport(file_id);
+  // After a pause, another client may have removed the file long before its report.
+  if (result && session_.scheduler.GetTime() > start_time + session_.cluster.timing.round_timeout)
+    result = (co_await ReadInode(session_, file_id)).map([](const InodePointer&) {});
   if (result) co_return {};
-  co_return MakeError(EIO, "file {:x} exists, but was not reported as open: {}", file_id,
-                      result.error().message);
+  co_return MakeError(EIO, "file {:x} was created, but cannot be kept open: {}", file_id,
+                      FormatError(result.error()));
 }
 
 bool OpenFiles::IsReported(FileId file_id) const {

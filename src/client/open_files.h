@@ -44,8 +44,8 @@ class OpenFiles {
   Task<> ConfirmReportIfOpen(FileId file_id);
   // Waits until IsReported(file_id), and fails if its set has no quorum. The caller holds a handle from Add.
   Task<Result<>> RequireReport(FileId file_id);
-  // The same for an open that has created or truncated the file, and therefore fails with EIO.
-  Task<Result<>> RequireReportAfterChange(FileId file_id);
+  // The same for an open that has created the file since `start_time`, and therefore fails with EIO.
+  Task<Result<>> RequireReportAfterChange(FileId file_id, TimePoint start_time);
   // The file is known to survive a silence of this client.
   bool IsReported(FileId file_id) const;
   // See OpenFileReporter.

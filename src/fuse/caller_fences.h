@@ -16,6 +16,8 @@ LockFence MakeLockFence(const Request& request, NodeId node_id, const FileInfo& 
 std::vector<LockGuard> ListLockGuards(const Request& request, FileId file_id = 0, const FileInfo& info = {});
 // Fails with EIO if one of `guards` has been lost.
 Task<Result<>> CheckLockGuards(Adapter& adapter, std::vector<LockGuard> guards);
+// Fails with EIO if the caller has lost a POSIX lock on another file than `file_id`.
+Task<Result<>> CheckGuardsOfNewLock(const Request& request, FileId file_id, const FileInfo& info);
 // Runs `change`, an update of `key` with the request's credentials. It takes effect only while the caller has
 // its locks on other files.
 Task<Result<>> ChangeUnderLocks(Request& request, Key key, absl::FunctionRef<Task<Result<>>()> change);

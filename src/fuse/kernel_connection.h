@@ -18,6 +18,7 @@ enum class ReceiveOutcome : uint8_t { kStartedRequest, kNoRequest, kUnmounted };
 class KernelConnection {
  public:
   static Result<std::unique_ptr<KernelConnection>> Mount(Adapter& adapter, const MountOptions& options);
+  static Result<> CheckOptions(const MountOptions& options);
   KernelConnection(const KernelConnection&) = delete;
   KernelConnection& operator=(const KernelConnection&) = delete;
   // Unmounts, unless the mount point now leads to another file system. REQUIRES: the adapter's requests are

@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kMaxMappingRangeCount = 64;
 // Each connection holds a lock on this byte of the index. See https://www.sqlite.org/walformat.html.
 constexpr ByteRange kWalIndexUseRange{128, 129};
+// A connection without write permission locks only some of the bytes before it.
+constexpr ByteRange kWalIndexLockRange{120, 129};
 constexpr std::string_view kWalIndexSuffix = "-shm";
 constexpr Duration kConflictPollInterval = 100ms;
 
@@ -172,7 +174,7 @@ Task<Result<>> LockWalIndex(Adapter& adapter, NodeId node_id, FileLockRequest lo
   if (!node.is_wal_index || node.writers.expired() || lock.family != LockFamily::kFcntl ||
       lock.lock.range.begin != kWalIndexUseRange.begin || lock.lock.range.end != kWalIndexUseRange.end)
     co_return {};
-  co_return co_await TryLockMapping(adapter, node_id, kWalIndexUseRange);
+  co_return co_await TryLockMapping(adapter, node_id, kWalIndexLockRange);
 }
 
 Task<Result<>> FlushPages(Adapter& adapter, NodeId node_id) {

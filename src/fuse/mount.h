@@ -35,6 +35,9 @@ struct MountOptions {
   std::function<void()> on_mounted;
 };
 
+// Fails if libfuse rejects one of `options.fuse_options`.
+Result<> CheckFuseOptions(const MountOptions& options);
+
 // Serves the mount on the calling thread until it is unmounted or the process gets SIGTERM or SIGINT.
 Result<> RunMount(const MountOptions& options);
 

@@ -119,6 +119,7 @@ Task<Result<FileHandle>> OpenOnce(const ClientCall& call, const std::string& pat
   }
   const NewFile file{.mode = S_IFREG | (permissions & ALLPERMS)};
   std::shared_ptr<void> keep_open;
+  const TimePoint start_time = call.GetSession().scheduler.GetTime();
   const Result<Attributes> created =
       co_await Create(call.GetSession(), call.credentials, location, file, nullptr, &keep_open);
   if (HasErrorCode(created, EEXIST) && !must_create) co_return MakeError(ESTALE);
@@ -126,7 +127,8 @@ Task<Result<FileHandle>> OpenOnce(const ClientCall& call, const std::string& pat
   ExecutableUse use;
   if ((flags & O_ACCMODE) != O_RDONLY && IsExecutable(created->mode))
     use = co_await StartWritingNewFile(call.GetSession(), created->file_id);
-  CO_RETURN_IF_ERROR(co_await call.GetSession().open_files.RequireReportAfterChange(created->file_id));
+  CO_RETURN_IF_ERROR(
+      co_await call.GetSession().open_files.RequireReportAfterChange(created->file_id, start_time));
   co_return call.client.RegisterFile(created->file_id, flags,
                                      JoinHandles(std::move(keep_open), std::move(use)));
 }

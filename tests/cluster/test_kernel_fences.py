@@ -13,6 +13,7 @@ from contextlib import closing, contextmanager, suppress
 import pytest
 
 from kernel_support import punch_hole, start_steps
+from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, wait_until
 from lock_support import EXCLUSIVE, call_fcntl
 from posix_support import open_descriptor, requires_shared_mappings
@@ -126,6 +127,32 @@ def test_evicted_sqlite_connection_destroys_no_commit(cluster, last_statement):
             run_step()
     with connect_to_database(cluster.mounts[1]) as connection:
         assert connection.execute("SELECT name FROM frames").fetchall() == [("successor",)]
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("mmap_size", [
+    0, pytest.param(65536, marks=expect_failure("a page fault names no lock owner", is_race=True))])
+def test_evicted_sqlite_transaction_reads_no_later_commit(cluster, mmap_size):
+    def read_in_transaction():
+        with connect_to_database(cluster.mounts[0]) as connection:
+            connection.executescript(f"PRAGMA mmap_size={mmap_size}; BEGIN; SELECT * FROM shots")
+            yield "begun"
+            rows = []
+            with suppress(sqlite3.DatabaseError):
+                rows = connection.execute("SELECT name FROM frames").fetchall()
+            yield rows
+
+    with connect_to_database(cluster.mounts[1]) as connection:
+        connection.executescript("PRAGMA journal_mode=WAL; CREATE TABLE frames(name); CREATE TABLE shots(id)")
+    with start_steps(read_in_transaction()) as run_step:
+        run_step()
+        with connect_to_database(cluster.mounts[1]) as connection:
+            with pause_first_mount(cluster):
+                time.sleep(12)
+                wait_until(lambda: insert_row(connection), "a commit succeeds", interval_seconds=1)
+                connection.execute("PRAGMA wal_checkpoint").fetchall()
+            (cluster.mounts[0] / "assets.db").stat()  # Drops the pages that were read ahead.
+            check_promise(run_step() == [], "the transaction has read a later commit")
 
 
 @requires_shared_mappings

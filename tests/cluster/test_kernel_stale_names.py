@@ -108,6 +108,17 @@ def test_the_file_handle_of_a_moved_directory_is_not_stale(cluster):
         check_promise(descriptor is not None, "ESTALE for a directory that has a name")
 
 
+@expect_failure("the handle names the first node, and the kernel holds an alias", is_race=True)
+def test_the_file_handle_from_before_a_move_is_not_stale(cluster):
+    other, mount = cluster.mounts
+    (other / "shots/take").mkdir(parents=True)
+    handle = get_file_handle(mount / "shots/take")
+    (other / "shots/take").rename(other / "take")
+    with ExitStack() as stack:
+        stack.callback(os.close, os.open(mount / "take", os.O_RDONLY))
+        check_promise(open_after_eviction(stack, mount, handle) is not None, "ESTALE for an open directory")
+
+
 def change_mode_after_a_foreign_change(path, other_path, refreshes_mode, changes_owner):
     with open_descriptor(path) as descriptor:
         if changes_owner:

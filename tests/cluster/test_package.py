@@ -132,6 +132,32 @@ def test_mount_replaces_a_failed_one_and_a_failed_one_hides_no_mount(package_roo
     assert (packaged_cluster.mounts[0] / "frame").read_text() == "pixels\n"
 
 
+def test_failed_mount_covers_a_bind_mount_and_is_replaced_by_a_relative_path(package_root, packaged_cluster,
+                                                                             work_directory):
+    output = run_in_overlay(package_root, """
+        cd "$2"
+        mkdir mount
+        mount --bind mount mount
+        trap 'umount mount' EXIT
+        mount -t mendfs -o unknown "$1" mount || touch mount/frame || echo refused
+        mount -t mendfs "$1" mount/
+        echo pixels >mount/frame
+        """, packaged_cluster.config, work_directory)
+    assert output.stdout == "refused\n"
+    assert (packaged_cluster.mounts[0] / "frame").read_text() == "pixels\n"
+
+
+def test_remount_applies_exec_and_refuses_an_unknown_option(package_root, packaged_cluster, work_directory):
+    output = run_in_overlay(package_root, """
+        mount --mkdir -t mendfs -o noexec "$1" "$2"
+        trap 'umount "$2"' EXIT
+        mount -o remount,outage_timout=900 "$2" || echo refused
+        mount -o remount,exec "$2"
+        findmnt --noheadings --output VFS-OPTIONS "$2"
+        """, packaged_cluster.config, work_directory / "mount")
+    assert output.stdout.split() == ["refused", "rw,nosuid,nodev,noatime"]
+
+
 def test_mount_helper_finds_the_key_beside_a_linked_configuration(package_root, packaged_cluster,
                                                                   work_directory):
     mount_point, fstab = work_directory / "mount", work_directory / "fstab"

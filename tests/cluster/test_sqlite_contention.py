@@ -64,3 +64,14 @@ def test_only_one_mount_opens_a_wal_index(cluster, name, offset, expected_error_
                 assert lock_byte(holder) == 0
                 assert lock_byte(contender) == expected_error_code
                 fcntl.lockf(holder, fcntl.LOCK_UN)
+
+
+def test_read_only_reader_keeps_another_mount_from_opening_a_wal_index(cluster):
+    def open_index():
+        return get_error_code(lambda: fcntl.lockf(writer, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 128))
+
+    with open_descriptor(cluster.mounts[0] / "a.db-shm") as writer:
+        with open(cluster.mounts[1] / "a.db-shm", "rb") as reader:
+            fcntl.lockf(reader, fcntl.LOCK_SH, 1, 123)
+            assert open_index() == errno.EAGAIN
+        assert open_index() == 0

@@ -220,6 +220,19 @@ TEST_F(SilentClientTest, NewFileSurvivesAPauseRightAfterItsCreation) {
   RunWhenIdle(scenario());
 }
 
+TEST_F(SilentClientTest, LateReportOfADeletedNewFileFails) {
+  const auto scenario = [&]() -> Task<> {
+    Session& session = holder_.GetSession();
+    const TimePoint start_time = session.scheduler.GetTime();
+    co_await UnlinkFile();
+    co_await Sleep(kMaxDeletionDelay);
+    handle_ = session.KeepOpen(file_id_);
+    const Result<> result = co_await session.open_files.RequireReportAfterChange(file_id_, start_time);
+    EXPECT_TRUE(HasErrorCode(result, EIO));
+  };
+  RunWhenIdle(scenario());
+}
+
 TEST_F(SilentClientTest, AwaitedReportIsRetriedSoonAfterAReset) {
   const auto scenario = [&]() -> Task<> {
     Session& session = holder_.GetSession();

@@ -1,0 +1,84 @@
+"""Which lost locks fail the changes to other files: shared ones, and those of unknown callers."""
+
+import errno
+import fcntl
+import os
+import signal
+from contextlib import contextmanager
+
+import pytest
+
+from kernel_support import start_mount, start_steps
+from known_issues import check_promise, expect_failure
+from local_cluster import get_error_code, list_child_ids
+from posix_support import open_descriptor
+
+
+def evict_lock(mount_process_id, path):
+    with open_descriptor(path) as successor:
+        os.kill(mount_process_id, signal.SIGSTOP)
+        try:
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+        finally:
+            os.kill(mount_process_id, signal.SIGCONT)
+
+
+@pytest.mark.sanitized
+def test_lost_shared_lock_fails_new_locks_and_the_changes_under_them(cluster):
+    """Only a shared lock on a SQLite database keeps another connection from deleting its log."""
+    def change_files():
+        database, index, log = (os.open(mount / name, os.O_RDWR) for name in names)
+        fcntl.lockf(database, fcntl.LOCK_SH)
+        fcntl.lockf(index, fcntl.LOCK_EX)
+        yield "locked"
+        yield [get_error_code(call) for call in (
+            lambda: fcntl.lockf(log, fcntl.LOCK_SH), lambda: os.write(log, b"x"),
+            lambda: os.write(index, b"x"), lambda: os.ftruncate(log, 0), lambda: os.unlink(mount / "log"))]
+        fcntl.lockf(index, fcntl.LOCK_UN)
+        calls = (lambda: os.write(log, b"x"), lambda: fcntl.lockf(index, fcntl.LOCK_EX))
+        yield [get_error_code(call) for call in calls]
+        os.close(database)
+        yield [get_error_code(call) for call in calls]
+
+    (mount, other_mount), names = cluster.mounts, ["database", "index", "log"]
+    for name in names:
+        (mount / name).write_text(name)
+    with start_steps(change_files()) as run_step:
+        run_step()
+        evict_lock(cluster.get_process_id("mount", 0), other_mount / "database")
+        assert run_step() == [errno.EIO] * 5
+        assert [(other_mount / name).read_text() for name in names] == names
+        assert run_step() == [0, errno.EIO]
+        assert run_step() == [0, 0]
+
+
+@contextmanager
+def evict_holder_in_container(cluster):
+    """Yields a mount in its own PID namespace, and a function that makes the evicted holder change files."""
+    def change_files():
+        fcntl.lockf(os.open(mount / "locked", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+        yield "locked"
+        yield [get_error_code(call) for call in (
+            lambda: os.open(mount / "frame", os.O_WRONLY | os.O_TRUNC),
+            lambda: os.rename(mount / "locked", mount / "frame"), lambda: os.unlink(mount / "frame"))]
+
+    (cluster.mounts[0] / "frame").write_text("pixels")
+    id_path = cluster.directory / "container.pid"
+    prefix = ["sh", "-c", 'echo $$ >"$0"; exec unshare --pid --fork --kill-child "$@"', id_path]
+    with start_mount(cluster, "container", prefix) as mount, start_steps(change_files()) as run_step:
+        run_step()
+        [process_id] = list_child_ids(int(id_path.read_text()))
+        evict_lock(process_id, cluster.mounts[0] / "locked")
+        yield mount, run_step
+
+
+def test_evicted_holder_in_another_pid_namespace_changes_no_file(cluster):
+    with evict_holder_in_container(cluster) as (_, change_files):
+        assert change_files() == [errno.EIO] * 3
+    assert (cluster.mounts[0] / "frame").read_text() == "pixels"
+
+
+@expect_failure("the request names neither a lock owner nor a thread")
+def test_lost_lock_in_another_pid_namespace_fails_no_other_process(cluster):
+    with evict_holder_in_container(cluster) as (mount, _):
+        check_promise(get_error_code((mount / "frame").unlink) == 0, "a process without a lock got EIO")
