@@ -35,7 +35,7 @@ ShardReplies SelectCurrentReplies(const ShardReplies& replies, const LaggingPeer
   return current;
 }
 
-// Current replicas differ only in recent changes, so the one with the latest has the others too.
+// Current replicas differ only in recent changes.
 std::optional<int64_t> ChooseSubdirectoryCount(const ShardReplies& replies, const ShardReplies& current) {
   if (std::ranges::all_of(replies, [](const ShardSummary* reply) {
         return reply == nullptr || reply->subdirectory_count == 0;
@@ -50,6 +50,12 @@ std::optional<int64_t> ChooseSubdirectoryCount(const ShardReplies& replies, cons
            reply->subdirectory_count != latest->subdirectory_count;
   };
   if (latest == nullptr || std::ranges::any_of(current, contradicts_latest)) return std::nullopt;
+  // A recent change may be on a lagging replica and on the one that has not replied.
+  const auto has_other_subdirectory_change = [&](const ShardSummary* reply) {
+    return reply != nullptr && reply->subdirectory_count != latest->subdirectory_count &&
+           !latest->recent.Includes(reply->recent);
+  };
+  if (std::ranges::any_of(replies, has_other_subdirectory_change)) return std::nullopt;
   return latest->subdirectory_count;
 }
 
@@ -149,7 +155,8 @@ std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies, const 
     merged.summary.recent.Merge(reply->recent);
     merged.summary.outgoing_count = std::max(merged.summary.outgoing_count, reply->outgoing_count);
   }
-  const std::optional<int64_t> count = ChooseSubdirectoryCount(replies, current);
+  std::optional<int64_t> count = ChooseSubdirectoryCount(replies, current);
+  if (merged.is_agreed && count != merged.summary.subdirectory_count) count.reset();
   merged.summary.subdirectory_count = count.value_or(0);
   merged.is_count_known = count.has_value();
   return merged;

@@ -66,6 +66,19 @@ TEST(ShardSummaryTest, WeightChangesWhenASecondReplicaStoresAChange) {
   EXPECT_LT(undecided.ComputeWeight(), after.ComputeWeight());
 }
 
+TEST(ShardSummaryTest, CountIsUnknownIfTheOnlyCurrentReplicaIsContradicted) {
+  const LaggingPeerMasks masks{0b110, 0b100, 0b010};  // Only replica 0 is current.
+  ShardSummary complete;
+  complete.recent.Add({.clock = 200, .name_hash = 1});
+  complete.subdirectory_count = 1;
+  ShardSummary incomplete;
+  EXPECT_FALSE(
+      MergeShardReplies({&incomplete, nullptr, &complete}, masks).value_or(QuorumShard{}).is_count_known);
+  incomplete.recent = complete.recent;
+  EXPECT_FALSE(
+      MergeShardReplies({&incomplete, &complete, &complete}, masks).value_or(QuorumShard{}).is_count_known);
+}
+
 TEST(ShardSummaryTest, RowOfEarlierFormatKeepsItsTimeUntilTheNextChange) {
   constexpr WallTime kStoredTime = 9000000000;
   ShardSummary shard = DecodeShardRow(Encode(kStoredTime) + Encode(int64_t{3}));
