@@ -118,6 +118,22 @@ class RepairLatencyTest : public OverloadErrorTest {
   Duration max_latency_{};
 };
 
+TEST_F(RepairLatencyTest, KnownIssueSaturatedServerLinksBlockNoSmallCallForASecond) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_count = 100, .frame_bytes = 256U << 10U});
+    TaskScope load;
+    load.Spawn(MeasureCalls());
+    co_await Sleep(100ms);
+    for (SimulatedServer& server : cluster_.servers) {
+      HostLink& link = cluster_.fabric.GetLink(server.host);
+      link.send_bytes_per_second = link.receive_bytes_per_second = 2'500'000;
+    }
+    co_await RunClosedLoops(clients_.size(), 0s);
+    ExpectBrokenPromise(max_latency_ <= 1s, fmt::format("a call took {} ms", max_latency_ / 1ms));
+  };
+  RunScenario(scenario());
+}
+
 // One restart exceeds the limit only in some schedules.
 TEST_F(RepairLatencyTest, KnownIssueRestartBlocksNoCallFor200Milliseconds) {
   const auto scenario = [&]() -> Task<> {
