@@ -4,11 +4,13 @@
 
 **Cause.** Only that mark made a detached disk wait, and it is in the log that the disk may have lost.
 
-**Fix.** A detached disk without a mark waits for both peers.
+**Fix.** A detached disk waits for both peers. The marks now serve only the server's log.
+
+**A mistake on the way.** The first version trusted a mark that was present. An independent model-run test moved the outage to the other peer within the lost writes, and read the old bytes (`DetachedDiskDoesNotTrustAnOutdatedMarkOfALaggingPeer`).
 
 **Test.** `DetachedDiskWithoutAVolatileWatermarkOrAMarkWaitsForBothPeers` has the scenario of the former expected failure.
 
 **What remains.** If a program reads the watermark between the new mount and the start, nothing shows the detachment (`KnownIssueDetachedDiskWithoutAVolatileWatermarkVotesWithoutItsWrites`). The disk, the page cache and
 `/dev/shm` then equal those of an intact server whose container was killed, which must vote beside a dead peer. The argument of bug-rollback-in-the-same-boot.md applies.
 
-**Cost.** After a crash, an emptied `/dev/shm` and an eviction of the watermark, a server now also waits for a peer that died with it or later. That needs an operator, as docs/operations.md describes.
+**Cost.** After a crash, an emptied `/dev/shm` and an eviction of the watermark, a server now waits for any dead peer. That needs an operator, as docs/operations.md describes.

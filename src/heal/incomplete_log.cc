@@ -123,12 +123,10 @@ Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor) {
   const Identity& identity = context.replica.identity;
   const std::array<size_t, 2> peer_indexes = identity.GetPeerIndexes();
   spdlog::info("the log may lack its last batch, as after a power cut; waiting for the peers to agree");
-  // The lost writes may include the mark of the lagging peer.
-  const bool has_mark = identity.IsPeerLagging(peer_indexes[0]) || identity.IsPeerLagging(peer_indexes[1]);
   do {
+    // The lost writes may have changed which peer lags, so either one can be the holder.
     for (const size_t peer_index : peer_indexes) {
-      if (context.replica.store.WasDiskDetached() && (identity.IsPeerLagging(peer_index) || !has_mark) &&
-          !identity.IsSoleSurvivor())
+      if (context.replica.store.WasDiskDetached() && !identity.IsSoleSurvivor())
         co_await WaitForHolder(context, monitor, GetOtherPeerIndex(identity, peer_index));
     }
     const auto is_voting = [&](size_t peer_index) { return monitor.IsVoting(peer_index); };

@@ -353,6 +353,21 @@ TEST_F(IncompleteLogTest, DetachedDiskWithoutAVolatileWatermarkOrAMarkWaitsForBo
   ExpectCorrectRun(run_scenario());
 }
 
+TEST_F(IncompleteLogTest, DetachedDiskDoesNotTrustAnOutdatedMarkOfALaggingPeer) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Sleep(10s);
+    GetServer(2).Crash(CrashType::kProcess);
+    GetServer(1).Start();
+    co_await WriteAndLoseBatch(CrashType::kProcess);
+    GetServer(1).Crash(CrashType::kProcess);
+    for (const size_t index : {0, 2}) GetServer(index).Start();
+    co_await ExpectSetWaitsForServer1();
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
 // The store then equals an intact one in a new container.
 TEST_F(IncompleteLogTest, KnownIssueDetachedDiskWithoutAVolatileWatermarkVotesWithoutItsWrites) {
   is_watermark_cached_ = true;
