@@ -101,6 +101,8 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
 void ShardCache::RecordShardRead(const Key& guard_key, QuorumShard shard, TimePoint start_time) {
   Shard& cached = TouchShard(guard_key);
   if (cached.update_time < start_time) cached.update_time = TimePoint::min();
+  // The count must show the changes that precede this read, which an earlier summary may lack.
+  cached.subdirectory_change_clock = cluster_.clock.Tick();
   shard.is_agreed |= HasOnlyChosenChanges(shard, cached.latest, std::nullopt);
   UpdateShard(cached, std::move(shard));
 }
@@ -153,7 +155,7 @@ Clock ShardCache::MergeInto(FileId directory_id, DirectorySummary& summary, Weig
     merged.summary.recent.Merge(shard.source_changes);
     if (type == WeightType::kDecided)
       merged = {{merged.summary.recent, merged.summary.subdirectory_count}, true, merged.is_count_known};
-    // The servers count the entries, and this session has not changed the count since.
+    // The servers count the entries, and this session has neither changed the count nor read the shard since.
     if (!merged.is_count_known && stored.read_clock > shard.subdirectory_change_clock) {
       merged.summary.subdirectory_count = stored.subdirectory_count;
       merged.is_count_known = true;
