@@ -240,6 +240,8 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
     adapter.node_progress.NotifyAll();
   };
   const uint64_t truncation_count = node.truncation_count;
+  // `sizes` includes the writes that were buffered while the request waited.
+  CO_RETURN_IF_ERROR(co_await adapter.write_buffer.Flush(file_id));
   co_await adapter.session.settle_queue.Flush(file_id);
   bool has_notified = false;
   // Dirty pages are written back first, while i_size still ends them where their reader saw the file end.

@@ -14,7 +14,7 @@ import pytest
 from kernel_support import mount_in_pid_namespaces, poll_attributes, start_mount
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, run_command, wait_until
-from posix_support import switch_user
+from posix_support import requires_shared_mappings, switch_user
 
 USER_ID, GROUP_ID = 61001, 62001
 # Longer than a lease, and than the timeouts of the kernel's attributes.
@@ -151,6 +151,7 @@ def test_running_binary_is_protected_after_a_foreign_rename_without_thread_ids(s
     assert codes == [errno.ETXTBSY] * 2
 
 
+@requires_shared_mappings
 @expect_failure("a mount that cannot identify the caller gives a file a second inode after a foreign rename")
 def test_mappings_share_pages_after_a_foreign_rename_without_thread_ids(start_cluster):
     with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
