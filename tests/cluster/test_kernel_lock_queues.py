@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -32,6 +33,25 @@ def test_outage_timeouts_in_one_directory_do_not_add_up(start_cluster):
                                 range(call_count)))
     assert {error_code for error_code, _ in results} <= {errno.EROFS, errno.EIO, errno.ENOMEM}
     assert all(timeout_seconds <= seconds < 2 * timeout_seconds for _, seconds in results), results
+
+
+@expect_failure("only a lookup counts the wait for the directory's lock", is_race=True)
+def test_outage_timeouts_of_creating_opens_do_not_add_up(start_cluster):
+    def create_file(name):
+        return measure_call(os.open, name, os.O_CREAT | os.O_WRONLY, dir_fd=directory)
+
+    timeout_seconds = 8
+    cluster = start_cluster(mount_count=1, mount_options=f"outage_timeout={timeout_seconds}")
+    (cluster.mounts[0] / "shot").mkdir()
+    with ExitStack() as stack, ThreadPoolExecutor(3) as pool:
+        stack.callback(os.close, directory := os.open(cluster.mounts[0] / "shot", os.O_RDONLY))
+        time.sleep(1)
+        cluster.control_server("kill", 1)
+        os.fstat(directory)
+        os.kill(cluster.get_process_id("server", 2), signal.SIGKILL)
+        results = list(pool.map(create_file, "abc"))
+        cluster.control_server("start", 1, 2)
+    check_promise(all(seconds < 2 * timeout_seconds for _, seconds in results), results)
 
 
 @expect_failure("each refusal of a call in one directory takes its turn", is_race=True)
