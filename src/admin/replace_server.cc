@@ -20,6 +20,14 @@ Result<> CheckPeersVote(const HealSummary& summary, size_t member_index) {
   return {};
 }
 
+// After `server recover`, the survivor alone is the source of the next member index. See
+// ClusterSurvey::HasSources.
+Result<> CheckSourcesVote(const HealSummary& summary, size_t member_index) {
+  const ServerBacklog& previous = summary.servers[GetPeerServerIndexes(member_index).back()];
+  if (previous.IsVoting() && previous.status->is_sole_survivor) return {};
+  return CheckPeersVote(summary, member_index);
+}
+
 // Returns the spare that has stored the claim.
 Task<Result<size_t>> RequestClaim(Session& session, const HealSummary& summary, ClaimMemberRequest request,
                                   std::optional<size_t> spare_index) {
@@ -107,7 +115,7 @@ Task<Result<size_t>> ReplaceBySpare(Session& session, size_t server_index,
   CO_ASSIGN_OR_RETURN(const HealSummary summary, co_await FetchHealSummary(session));
   const std::optional<size_t> member_index = summary.FindMemberIndex(server_index);
   if (!member_index) co_return MakeError(EINVAL, "server {} is no member of a set", server_index);
-  CO_RETURN_IF_ERROR(CheckPeersVote(summary, *member_index));
+  CO_RETURN_IF_ERROR(CheckSourcesVote(summary, *member_index));
   const size_t set_index = *member_index / kReplicaCount;
   ReplicaSet& set = session.cluster.GetSet(set_index);
   const Membership& membership = set.GetMembership();

@@ -22,6 +22,7 @@ struct ServerArguments {
 Result<> RunServer(const ServerArguments& arguments) {
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(arguments.selection));
   ASSIGN_OR_RETURN(NetworkOptions network_options, server.config.MakeNetworkOptions(Role::kAdmin));
+  ASSIGN_OR_RETURN(NetworkOptions client_options, server.config.MakeNetworkOptions(Role::kClient));
   RETURN_IF_ERROR(CheckTiming(server.node_options.timing));
   server.node_options.listen_address = arguments.listen_address;
   const size_t index = arguments.selection.server_index;
@@ -34,6 +35,8 @@ Result<> RunServer(const ServerArguments& arguments) {
   loop.StopOnTerminationSignals();
   loop.MonitorTurns(server.node_options.timing.long_turn_duration);
   TcpNetwork network(loop, std::move(network_options));
+  TcpNetwork client_network(loop, std::move(client_options));
+  server.node_options.client_network = &client_network;
   PosixDisk disk(loop, server.directory);
   Signal shutdown(loop);
   std::optional<Error> error;

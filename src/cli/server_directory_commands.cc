@@ -72,6 +72,22 @@ Result<> AdoptDirectory(const ServerSelection& selection) {
   return {};
 }
 
+// A server that rejects the handshake is running, and may be a member of any set.
+Result<> CheckNoServerRejects(const HealSummary& summary) {
+  for (const auto* servers : {&summary.servers, &summary.spares}) {
+    for (const ServerBacklog& server : *servers) {
+      if (!HasErrorCode(server.status, EACCES) && !HasErrorCode(server.status, EPROTO) &&
+          !HasErrorCode(server.status, kIdentityMismatchCode))
+        continue;
+      return MakeError(EBUSY,
+                       "server {} at {} is running and may have a usable replica, but rejects the connection "
+                       "({}); correct its key, version or configuration, or stop it",
+                       server.server_index, server.address, FormatError(server.status.error()));
+    }
+  }
+  return {};
+}
+
 Result<> CheckPeersAreLost(const HealSummary& summary, size_t member_index, size_t server_index) {
   const size_t first_index = member_index - member_index % kReplicaCount;
   for (const ServerBacklog& member : std::span(summary.servers).subspan(first_index, kReplicaCount)) {
@@ -170,6 +186,7 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
   server.config.store.discards_corrupt_tail = arguments.accepts_data_loss;
   const size_t index = arguments.selection.server_index;
   ASSIGN_OR_RETURN(const HealSummary summary, FetchSummary(arguments.selection.config_path));
+  RETURN_IF_ERROR(CheckNoServerRejects(summary));
   if (const std::optional<size_t> member_index = summary.FindMemberIndex(index))
     RETURN_IF_ERROR(CheckPeersAreLost(summary, *member_index, index));
   if (summary.FindStatus(index) != nullptr)

@@ -36,8 +36,8 @@ Result<> MoveServer(CommandClient& client, const ReplaceArguments& arguments, co
   const std::string domain = arguments.failure_domain.value_or(FindDomainOfHost(config, index));
   if (!domain.empty()) config.servers[index].failure_domain = domain;
   if (member_index)
-    RETURN_IF_ERROR(CheckMove(summary, *member_index, address,
-                              NormalizeFailureDomain(config.servers[index].failure_domain)));
+    RETURN_IF_ERROR(
+        CheckMove(summary, *member_index, address, NormalizeFailureDomain(GetFailureDomain(config, index))));
 
   // Saving validates the address and the failure domain, so it comes before the irreversible step.
   RETURN_IF_ERROR(SaveConfig(config, arguments.config_path));

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 
+#include <algorithm>
 #include <boost/asio/ip/address.hpp>
 
 #include "runtime/address.h"
@@ -39,7 +40,11 @@ std::string FindDomainOfHost(const Config& config, size_t server_index) {
 
 std::string GetFailureDomain(const Config& config, size_t server_index) {
   const std::string& domain = config.servers[server_index].failure_domain;
-  return domain.empty() ? FindDomainOfHost(config, server_index) : domain;
+  if (!domain.empty()) return domain;
+  std::string host_domain = FindDomainOfHost(config, server_index);
+  const auto has_domain = [](const auto& server) { return !server.failure_domain.empty(); };
+  if (!host_domain.empty() || std::ranges::none_of(config.servers, has_domain)) return host_domain;
+  return ParseAddress(config.GetServerAddress(server_index)).value_or(Address{}).host;
 }
 
 Result<> CheckInitialDomain(const Config& config, size_t server_index) {

@@ -16,7 +16,8 @@ std::string NormalizeFailureDomain(std::string_view domain);
 // Returns the one domain of the other servers on the host of `server_index`. Empty if they have none or
 // several.
 std::string FindDomainOfHost(const Config& config, size_t server_index);
-// The server's own domain, or else that of its host.
+// The server's own domain, or else that of its host, or else the host's name. Empty if `config` sets no
+// domain.
 std::string GetFailureDomain(const Config& config, size_t server_index);
 
 // Fails if another server in the same entry of `sets` has the failure_domain of `server_index`.

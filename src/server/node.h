@@ -22,6 +22,8 @@ struct NodeOptions {
   Timing timing;
   StoreOptions store;
   std::string failure_domain;  // Optional.
+  // Optional, and must outlive the node. Connects with the client key, which a spare verifies through it.
+  Network* client_network = nullptr;
 
   const std::string& GetAdvertisedAddress() const { return cluster_map.GetServerAddress(server_index); }
   const std::string& GetListenAddress() const {

@@ -221,7 +221,26 @@ class Standby {
   // The peers would otherwise count this server as silent from the moment that it has joined.
   Task<Result<>> CheckReachability(const ClusterSurvey& survey, size_t member_index) {
     const std::array<size_t, 2> peer_indexes = GetPeerServerIndexes(member_index);
-    co_return co_await RequestConnections(survey, peer_indexes);
+    CO_RETURN_IF_ERROR(co_await RequestConnections(survey, peer_indexes));
+    co_return co_await CheckClientKey(survey, peer_indexes);
+  }
+
+  // Servers connect with the admin key, so this one could otherwise become a voter that no client can use.
+  Task<Result<>> CheckClientKey(const ClusterSurvey& survey, std::span<const size_t> member_indexes) {
+    Result<> result;
+    if (options_.client_network == nullptr) co_return result;
+    ClusterClient client(scheduler_, *options_.client_network, cluster_.map, cluster_.timing);
+    for (const size_t index : member_indexes) {
+      if (!survey.IsVoting(index)) continue;
+      const size_t server_index = survey.GetMember(index).server_index;
+      ServerConnection peer(client, server_index, survey.GetMember(index).GetAddress(cluster_.map));
+      const Result<ServerStatus> status =
+          co_await peer.Call(StatusRequest{}, 2 * options_.timing.round_timeout);
+      if (status) co_return {};
+      result = MakeError(status.error().code, "it cannot connect to server {} with its client key: {}",
+                         server_index, FormatError(status.error()));
+    }
+    co_return result;
   }
 
   // Asks the members of one complete set, once. A retired server supplies its data until its own set is one.
