@@ -65,10 +65,23 @@ struct ServerMove {
   auto operator<=>(const ServerMove&) const = default;
 };
 
+// Where a member of a set runs, according to its peer `observer_index` at `observer_address`. It is stored in
+// this encoding.
+struct ReplicaAddress {
+  uint32_t set_index = 0;
+  uint32_t server_index = 0;
+  std::string address;
+  uint32_t observer_index = 0;
+  std::string observer_address;
+
+  auto operator<=>(const ReplicaAddress&) const = default;
+};
+
 // The reply, true, follows the disk write.
 struct RecordMoveRequest {
   using Reply = bool;
   std::vector<ServerMove> moves;
+  std::vector<ReplicaAddress> lost_replicas;  // As declared by `server recover`.
 };
 
 // How far a peer's log is known to have been synced. It is stored in this encoding.

@@ -11,15 +11,31 @@ namespace {
 // Of a row of Table::kMetadata.
 constexpr std::string_view kAddressesKey = "addresses";
 
+// Returns false if `values` already contains `value`.
+template <typename T>
+bool InsertSorted(std::vector<T>& values, const T& value) {
+  const auto position = std::ranges::lower_bound(values, value);
+  if (position != values.end() && *position == value) return false;
+  values.insert(position, value);
+  return true;
+}
+
+ReplicaAddress MakeReplicaAddress(const ReplicaMetadata& metadata, size_t replica_index,
+                                  const ClusterMap& map) {
+  const Member& member = metadata.membership.members[replica_index];
+  return {static_cast<uint32_t>(metadata.member_index / kReplicaCount), member.server_index,
+          member.GetAddress(map), metadata.server_index, map.GetServerAddress(metadata.server_index)};
+}
+
 }  // namespace
 
 AbandonedAddresses::AbandonedAddresses(Store& store) : store_(store) {
   if (const std::optional<std::string> row = store.Get(Table::kMetadata, kAddressesKey))
-    moves_ = DecodeTrusted<decltype(moves_)>(*row);
+    row_ = DecodeTrusted<AddressRow>(*row);
 }
 
 bool AbandonedAddresses::Contains(uint32_t server_index, const std::string& address) const {
-  const std::ranges::reverse_view moves(moves_);
+  const std::ranges::reverse_view moves(row_.moves);
   const auto latest = std::ranges::find_if(moves, [&](const ServerMove& move) {
     return move.server_index == server_index && (move.old_address == address || move.address == address);
   });
@@ -27,14 +43,30 @@ bool AbandonedAddresses::Contains(uint32_t server_index, const std::string& addr
 }
 
 Task<> AbandonedAddresses::RecordMove(const RecordMoveRequest& request) {
-  std::vector<std::string> keys{std::string(kAddressesKey)};
-  const RowPins pins = co_await store_.PinRows(Table::kMetadata, std::move(keys));
-  const size_t previous_count = moves_.size();
-  for (const ServerMove& move : request.moves) {
-    const auto position = std::ranges::lower_bound(moves_, move);
-    if (position == moves_.end() || *position != move) moves_.insert(position, move);
+  const RowPins pins = co_await PinRow();
+  bool has_changed = false;
+  for (const ServerMove& move : request.moves) has_changed |= InsertSorted(row_.moves, move);
+  for (const ReplicaAddress& replica : request.lost_replicas)
+    has_changed |= InsertSorted(row_.lost_replicas, replica);
+  if (has_changed) Save();
+}
+
+Task<> AbandonedAddresses::RecordPeerAddress(const ReplicaMetadata& metadata, size_t replica_index,
+                                             const ClusterMap& map) {
+  ReplicaAddress peer = MakeReplicaAddress(metadata, replica_index, map);
+  if (row_.peers[replica_index] == peer) co_return;
+  const RowPins pins = co_await PinRow();
+  row_.peers[replica_index] = std::move(peer);
+  Save();
+}
+
+void AbandonedAddresses::RecordLostPeers(const ReplicaMetadata& metadata, const ClusterMap& map) {
+  for (const size_t index : GetPeerServerIndexes(metadata.member_index % kReplicaCount)) {
+    for (const ReplicaAddress& replica : {row_.peers[index], MakeReplicaAddress(metadata, index, map)}) {
+      if (!replica.address.empty()) InsertSorted(row_.lost_replicas, replica);
+    }
   }
-  if (moves_.size() != previous_count) Save();
+  Save();
 }
 
 void AbandonedAddresses::EraseConfiguredAddresses(const ClusterMap& map) {
@@ -42,11 +74,16 @@ void AbandonedAddresses::EraseConfiguredAddresses(const ClusterMap& map) {
     return move.server_index < map.GetServerCount() &&
            move.old_address == map.GetServerAddress(move.server_index);
   };
-  if (std::erase_if(moves_, is_configured) > 0) Save();
+  if (std::erase_if(row_.moves, is_configured) > 0) Save();
+}
+
+Task<RowPins> AbandonedAddresses::PinRow() {
+  std::vector<std::string> keys{std::string(kAddressesKey)};
+  co_return co_await store_.PinRows(Table::kMetadata, std::move(keys));
 }
 
 void AbandonedAddresses::Save() {
-  store_.InsertOrReplace(Table::kMetadata, kAddressesKey, Encode(moves_),
+  store_.InsertOrReplace(Table::kMetadata, kAddressesKey, Encode(row_),
                          store_.Get(Table::kMetadata, kAddressesKey).has_value());
 }
 

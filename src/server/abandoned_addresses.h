@@ -1,12 +1,14 @@
-// The addresses from which an operator has moved a server. A membership names only the address of a member,
-// so nothing else stops the old machine of a server that is in no set.
+// The addresses from which an operator has moved a server, or whose replica `server recover` has declared
+// lost. A membership names only the address of a member, so nothing else stops such an old machine.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <vector>
 
 #include "protocol/membership_messages.h"
+#include "replica/identity.h"
 #include "storage/store.h"
 
 namespace mendfs {
@@ -18,16 +20,30 @@ class AbandonedAddresses {
 
   bool Contains(uint32_t server_index, const std::string& address) const;
   // Sorted by clock.
-  const std::vector<ServerMove>& GetMoves() const { return moves_; }
+  const std::vector<ServerMove>& GetMoves() const { return row_.moves; }
+  const std::vector<ReplicaAddress>& GetLostReplicas() const { return row_.lost_replicas; }
   Task<> RecordMove(const RecordMoveRequest& request);
+  // Stores where the peer at `replica_index` answers, because the configuration of a later recovery may no
+  // longer have that address.
+  Task<> RecordPeerAddress(const ReplicaMetadata& metadata, size_t replica_index, const ClusterMap& map);
+  // Adds both peers in `metadata` to the lost replicas, with their recorded and their current addresses.
+  // REQUIRES: the server is stopped.
+  void RecordLostPeers(const ReplicaMetadata& metadata, const ClusterMap& map);
   // Forgets the moves away from the addresses of `map`. REQUIRES: the server is stopped.
   void EraseConfiguredAddresses(const ClusterMap& map);
 
  private:
+  struct AddressRow {
+    std::vector<ServerMove> moves;
+    std::vector<ReplicaAddress> lost_replicas;        // Sorted.
+    std::array<ReplicaAddress, kReplicaCount> peers;  // By replica index.
+  };
+
+  Task<RowPins> PinRow();
   void Save();
 
   Store& store_;
-  std::vector<ServerMove> moves_;
+  AddressRow row_;
 };
 
 }  // namespace mendfs

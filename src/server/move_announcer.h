@@ -1,4 +1,5 @@
-// Sends the known moves to the members that have missed them or have a new store.
+// Sends the known moves to the members that have missed them or have a new store, and stops the replicas
+// that `server recover` has declared lost.
 #pragma once
 
 #include "heal/heal_context.h"

@@ -118,6 +118,7 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
   const Ballot ballot{metadata.membership.epoch, ++metadata.ceiling};
   for (const Key& key : ListCounterKeys(options.cluster_map, set_index))
     AdvanceCounter(scheduler, store, key, ballot);
+  AbandonedAddresses(store).RecordLostPeers(metadata, options.cluster_map);
   SaveMetadata(store, metadata);
   return {};
 }

@@ -80,10 +80,15 @@ bool HasValidFields(const ProposeMembershipRequest& request) {
 }
 
 bool HasValidFields(const RecordMoveRequest& request) {
-  return std::ranges::all_of(request.moves, [](const ServerMove& move) {
+  const auto is_valid_move = [](const ServerMove& move) {
     return move.clock <= kMaxClock &&
            std::max(move.old_address.size(), move.address.size()) <= kMaxAddressBytes;
-  });
+  };
+  const auto is_valid_replica = [](const ReplicaAddress& replica) {
+    return std::max(replica.address.size(), replica.observer_address.size()) <= kMaxAddressBytes;
+  };
+  return std::ranges::all_of(request.moves, is_valid_move) &&
+         std::ranges::all_of(request.lost_replicas, is_valid_replica);
 }
 
 bool HasValidFields(const HealBarrierRequest& request) {

@@ -4,7 +4,7 @@ import hashlib
 import itertools
 import os
 import shutil
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -142,12 +142,8 @@ def test_repair_removes_no_name_that_it_cannot_report(start_cluster):
     assert not any("mendfs repair" in note for note in get_status(cluster)["notes"])
 
 
-@known_issues.expect_failure("two old replicas alone cannot know of the recovery", is_race=True)
-def test_old_replicas_form_no_second_set(start_cluster, work_directory):
-    def read_old_file():
-        return run_mendfs("get", "--config", old_config, "/file", "-", check=False).stdout
-
-    cluster = start_cluster(1, 0)
+def recover_at_new_addresses(cluster, work_directory):
+    """Deletes /file after the recovery. Returns the old configuration."""
     old_config = shutil.copy(cluster.config, cluster.directory / "old.toml")
     run_on_cluster(cluster, "put", old_config, "/file")
     cluster.wait_for_heal()
@@ -159,14 +155,41 @@ def test_old_replicas_form_no_second_set(start_cluster, work_directory):
     run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
     cluster.start()
     run_on_cluster(cluster, "rm", "/file")
-    cluster.control_server("kill", 0)
+    return old_config
+
+
+@contextmanager
+def run_old_replicas(old_config, work_directory):
     with ExitStack() as stack:
         log_paths = [work_directory / f"old{index}.log" for index in (1, 2)]
-        for index, path in enumerate(log_paths, 1):
+        processes = [
             stack.enter_context(run_in_background(path, "server", "--config", old_config, "--index", index,
                                                   "--directory", work_directory / f"old{index}"))
+            for index, path in enumerate(log_paths, 1)]
         wait_until(lambda: all("listens on" in path.read_text() for path in log_paths), "the old servers")
-        known_issues.check_promise(not any(read_old_file() for _ in range(3)), "a deleted file was read")
+        yield processes
+
+
+def can_read_deleted_file(config):
+    return any(run_mendfs("get", "--config", config, "/file", "-", check=False).stdout for _ in range(3))
+
+
+def test_old_replicas_form_no_second_set(start_cluster, work_directory):
+    cluster = start_cluster(1, 0)
+    old_config = recover_at_new_addresses(cluster, work_directory)
+    cluster.control_server("kill", 0)
+    with run_old_replicas(old_config, work_directory) as processes:
+        wait_until(lambda: all(process.poll() == 1 for process in processes), "the old servers exit")
+        assert not can_read_deleted_file(old_config)
+
+
+@known_issues.expect_failure("two old replicas alone cannot know of the recovery", is_race=True)
+def test_isolated_old_replicas_form_no_second_set(start_cluster, work_directory):
+    cluster = start_cluster(1, 0)
+    old_config = recover_at_new_addresses(cluster, work_directory)
+    cluster.control_server("kill", 0, 1, 2)
+    with run_old_replicas(old_config, work_directory):
+        known_issues.check_promise(not can_read_deleted_file(old_config), "a deleted file was read")
 
 
 def test_repair_links_a_directory_cycle(start_cluster, tmp_path):
