@@ -1,11 +1,20 @@
-# Two old replicas form a second set after `server recover` (open)
+# Two old replicas formed a second set after `server recover`
 
 **Found by** a model-run review, and shown on real processes by an independent model-run test of the known bugs.
 
-**Symptom.** The two replicas that were declared lost boot while the survivor is down. A client with the old configuration reads old data from them, and its writes are lost later.
+**Symptom.** The two replicas that were declared lost booted while the survivor was down. A client with the old configuration read old data from them, and its writes were lost later.
 
-**Why it stays.** To those two servers and that client, the run is identical to one in which the third server is merely down and no recovery has happened: nothing reaches them that the recovery has changed.
-In that run they must serve, because a set survives the loss of any one server. No protocol can therefore refuse in one and serve in the other. Other sets could remember the highest epoch, which would narrow
-the case but not close it, and does nothing for a cluster of one set. The operator must keep the old directories from starting.
+**Cause.** They knew only the survivor's address, and the new members did not contact theirs.
 
-**Test.** `test_old_replicas_form_no_second_set`, expected to fail.
+**Fix.** A member stores the addresses of its peers, and `server recover` records them as lost. The members exchange these records, and send their header four times per lease to each address that no member has.
+An old replica waits one lease before it votes, and stores the later epoch before it exits or retires.
+
+**Two mistakes of the first version.** It covered only changed addresses, and so missed a set that spares had completed. And a backup that was recovered on other machines would have stopped the original servers.
+A record therefore names the survivor's address too, and applies only while the configuration has one of the two.
+
+**Tests.** `LostReplicasTest`, which checks the time, and `test_old_replicas_form_no_second_set`.
+
+**Cost.** A larger metadata row. Each member of a recovered set sends four requests or connection attempts a second to each such address, without an end.
+
+**What cannot be fixed.** If no message of a new member arrives within that lease, the run is, to the old servers and their client, identical to one in which the third server is merely down.
+In that run they must serve, because a set survives the loss of any one server. `test_isolated_old_replicas_form_no_second_set` is expected to fail.

@@ -133,6 +133,7 @@ class Pass {
     if (value.GetEntry().creation) return "an unfinished creation";
     if (!value.GetEntry().receipts.empty()) return "a receipt";
     if (!value.IsOrphan() || open_file_ids_.contains(GetFileId(key))) return nullptr;
+    if (AwaitsAnyRepair(session_.cluster)) return nullptr;  // See IsKeptForRepair.
     const Clock change_clock = value.authors.empty() ? 0 : value.authors.back().clock;
     const bool is_overdue =
         session_.cluster.clock.GetAge(change_clock) > 2 * session_.cluster.timing.orphan_lifetime;

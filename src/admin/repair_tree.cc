@@ -113,6 +113,26 @@ class TreeWalk {
   std::map<uint64_t, ListedFile> kept_names_;  // Of directories, and of repeated links.
 };
 
+// An adopted member proposes its mark only after it has begun to vote, which must not follow MarkRepaired.
+// Also finds the current members, because the configuration may name replaced servers.
+Task<Result<>> WaitForRepairMarks(Session& session) {
+  const auto has_pending_mark = [](const ServerReport& member) {
+    return member.status && member.status->state == ReplicaState::kVoting && member.status->needs_repair_mark;
+  };
+  const TimePoint deadline = session.scheduler.GetTime() + session.cluster.timing.operation_timeout;
+  while (true) {
+    const ClusterReports reports = co_await GetClusterReports(session);
+    const auto member = std::ranges::find_if(reports.members, has_pending_mark);
+    if (member == reports.members.end()) co_return {};
+    if (session.scheduler.GetTime() > deadline) {
+      co_return MakeError(EAGAIN,
+                          "server {} has not yet told its set that it needs a repair; see `mendfs status`",
+                          member->server_index);
+    }
+    co_await session.scheduler.Sleep(session.cluster.timing.digest_interval);
+  }
+}
+
 Task<Result<>> MarkRepaired(ReplicaSet& set) {
   for (Retry retry(set.GetCluster()); AwaitsRepair(set.GetMembership());) {
     const Membership current = set.GetMembership();
@@ -133,7 +153,7 @@ Task<bool> ReportProblem(const TreeRepairOptions& options, std::string path, std
 }
 
 Task<Result<>> RepairTree(Session& session, const TreeRepairOptions& options) {
-  co_await GetClusterReports(session);  // The configuration may name replaced servers.
+  CO_RETURN_IF_ERROR(co_await WaitForRepairMarks(session));
   CO_RETURN_IF_ERROR(co_await RepairKeys(session, options));
   // A set that is recovered from here on needs another run.
   std::vector<size_t> recovered_indexes;

@@ -44,13 +44,16 @@ class UnnamedFileRepair {
     if (!balance_.IsBalanced() || !suspects_.empty()) CO_RETURN_IF_ERROR(co_await RepairSuspects());
     for (const std::vector<DirectoryLink>& cycle : cycles_.ListCycles())
       CO_RETURN_IF_ERROR(co_await RepairCycle(cycle));
-    if (!lost_directory_id_ && !undecided_ids_.empty()) {
+    if (lost_directory_id_) co_return true;
+    CO_ASSIGN_OR_RETURN(const bool has_changed, co_await RepairSkippedNames());
+    if (has_changed) co_return true;
+    if (!undecided_ids_.empty()) {
       co_return MakeError(EBUSY,
                           "found no name of inode {}, which changed during the scans; stop its writers, and "
                           "run the command again",
                           fmt::join(undecided_ids_, ", "));
     }
-    co_return lost_directory_id_.has_value();
+    co_return false;
   }
 
  private:
@@ -94,6 +97,8 @@ class UnnamedFileRepair {
 
   Task<Result<>> RepairSuspects() {
     CO_RETURN_IF_ERROR(co_await Scan([this](const ScanRow& row, const Value& value, bool is_newest) {
+      if (const std::optional<Link>& link = value.GetEntry().link; link && balance_.IsSuspect(link->file_id))
+        suspects_.try_emplace(link->file_id);
       const FileId file_id = GetFileId(row.key);
       if (is_newest && GetKind(row.key) == KeyKind::kInode && file_id != kRootId &&
           (suspects_.contains(file_id) || (value.HasContent() && balance_.IsSuspect(file_id)))) {
@@ -110,6 +115,41 @@ class UnnamedFileRepair {
     for (const auto& [file_id, suspect] : suspects_)
       CO_RETURN_IF_ERROR(co_await RepairFile(file_id, suspect));
     co_return {};
+  }
+
+  // The walk skips a directory that a client moves meanwhile, but its entries keep their keys. Returns true
+  // after any change.
+  Task<Result<bool>> RepairSkippedNames() {
+    if (options_.is_dry_run) co_return false;
+    bool has_problem = false;
+    TreeRepairOptions options = options_;
+    options.report_problem = [&](const std::string& path, std::string_view problem) {
+      has_problem = true;
+      options_.report_problem(path, problem);
+    };
+    TreeRepairs repairs(session_, options);
+    for (const auto& [file_id, suspect] : suspects_) {
+      CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await ListNames(file_id, suspect));
+      std::map<OperationId, ListedFile> kept_names;
+      for (const ListedFile& file : files) {
+        const auto [kept, is_first] = kept_names.try_emplace(file.link.id, file);
+        // Only the walk knows which name of a directory is outside it.
+        if (!is_first && !file.link.IsDirectory())
+          CO_RETURN_IF_ERROR(co_await repairs.RemoveDuplicateName(kept->second, file));
+      }
+      for (const auto& [link_id, file] : kept_names) CO_RETURN_IF_ERROR(co_await repairs.RepairLink(file));
+    }
+    if (!has_problem || !options_.flush_reports) co_return has_problem;
+    co_return co_await options_.flush_reports();
+  }
+
+  Task<Result<std::vector<ListedFile>>> ListNames(FileId file_id, const Suspect& suspect) {
+    std::vector<ListedFile> files;
+    for (const Key& key : suspect.entry_keys) {
+      CO_ASSIGN_OR_RETURN(const std::optional<Link> link, co_await ResolveEntry(session_, key, {}));
+      if (link && link->file_id == file_id) files.push_back({FormatKey(key), key, *link});
+    }
+    co_return files;
   }
 
   Task<Result<>> Scan(std::function<void(const ScanRow&, const Value&, bool is_newest)> visit) {
@@ -158,12 +198,8 @@ class UnnamedFileRepair {
   Task<Result<>> RestoreLinks(FileId file_id, const Suspect& suspect) {
     if (options_.is_dry_run) co_return {};
     TreeRepairs repairs(session_, options_);
-    for (const Key& key : suspect.entry_keys) {
-      CO_ASSIGN_OR_RETURN(const std::optional<Link> link, co_await ResolveEntry(session_, key, {}));
-      if (!link || link->file_id != file_id) continue;
-      const ListedFile file{FormatKey(key), key, *link};
-      CO_RETURN_IF_ERROR(co_await repairs.RepairLink(file));
-    }
+    CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await ListNames(file_id, suspect));
+    for (const ListedFile& file : files) CO_RETURN_IF_ERROR(co_await repairs.RepairLink(file));
     co_return {};
   }
 
@@ -247,7 +283,8 @@ class UnnamedFileRepair {
   // Every user may create names in the root, and must not get the files of others that way.
   Task<Result<FileId>> OpenLostDirectory() {
     const Location location{kRootId, std::string(kDirectoryName)};
-    Result<Attributes> directory = co_await Create(session_, {}, location, {.mode = kDirectoryMode});
+    Result<Attributes> directory = co_await Create(
+        session_, {}, location, {.mode = kDirectoryMode, .max_space_need = SpaceNeed::kInPlaceChange});
     if (HasErrorCode(directory, EEXIST)) directory = co_await LookUp(session_, {}, location);
     CO_RETURN_IF_ERROR(directory);
     if (!S_ISDIR(directory->mode) || directory->user_id != 0)

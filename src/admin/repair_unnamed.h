@@ -8,7 +8,7 @@ namespace mendfs {
 // Returns /lost+found/FILE_ID.
 std::string FormatLostPath(FileId file_id);
 
-// Links them as /lost+found/FILE_ID. Returns whether it has added a name.
+// Links them as /lost+found/FILE_ID. Returns whether the tree needs another walk.
 Task<Result<bool>> RepairUnnamedFiles(Session& session, const TreeRepairOptions& options);
 
 }  // namespace mendfs

@@ -97,10 +97,10 @@ Task<Result<>> MoveMember(Session& session, size_t member_index, std::string add
   const size_t replica_index = member_index % kReplicaCount;
   if (current.members[replica_index].address == address) co_return {};
   // The id stays, so the member's disk may follow it. After an earlier move, an outdated copy may have it
-  // too.
+  // too. The mark of a pending repair may have replaced the cause of such a move.
   Member member = current.members[replica_index];
-  if (std::exchange(member.cause, JoinCause::kMove) == JoinCause::kMove)
-    member.id = DrawMemberId(session.scheduler);
+  const JoinCause cause = std::exchange(member.cause, JoinCause::kMove);
+  if (cause == JoinCause::kMove || cause == JoinCause::kRecovery) member.id = DrawMemberId(session.scheduler);
   member.address = address;
   const Result<Membership> chosen =
       co_await ProposeMembership(set, current, current.MakeSuccessor(replica_index, member));

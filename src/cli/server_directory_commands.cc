@@ -14,6 +14,7 @@
 #include "replica/identity.h"
 #include "replica/lost_keys.h"
 #include "replica/record_store.h"
+#include "server/damaged_store.h"
 #include "server/offline_changes.h"
 #include "server/store_owner.h"
 
@@ -58,13 +59,29 @@ Result<> UseStore(const SelectedServer& server, StoreAccess access,
   return {};
 }
 
+// REQUIRES: UseStore has checked the owner.
+Result<> SalvageDirectory(const SelectedServer& server) {
+  const PrivateUmask private_umask;
+  NodeOptions options = server.node_options;
+  options.store = server.config.store;
+  EventLoop loop;
+  PosixDisk disk(loop, server.directory);
+  return loop.RunUntilComplete(SalvageStore(disk, options));
+}
+
 Result<> AdoptDirectory(const ServerSelection& selection) {
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(selection));
   server.config.store.adopts_copy = true;
   RETURN_IF_ERROR(server.config.MakeNetworkOptions(Role::kAdmin));
-  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
-    return AdoptReplica(scheduler, store, server.node_options);
-  }));
+  const auto adopt_store = [&] {
+    return UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
+      return AdoptReplica(scheduler, store, server.node_options);
+    });
+  };
+  Result<> result = adopt_store();
+  // A server does not salvage a copy.
+  if (HasErrorCode(result, EUCLEAN) && SalvageDirectory(server)) result = adopt_store();
+  RETURN_IF_ERROR(result);
   fmt::print(
       "Adopted {} as server {}. Once all members of its set vote, run `mendfs repair`; until then, deleted "
       "files keep their space.\n",
@@ -138,6 +155,51 @@ std::array<size_t, 2> GetPeerServers(const ReplicaMetadata& metadata) {
           metadata.membership.members[previous_index].server_index};
 }
 
+// Ignores the initial membership that the summary assumes for a set without any answer.
+std::optional<size_t> FindOtherSet(const HealSummary& summary, size_t server_index, size_t set_index) {
+  const ServerStatus* status = summary.FindStatus(server_index);
+  if (status != nullptr && status->GetSetIndex().value_or(set_index) != set_index)
+    return status->GetSetIndex();
+  for (size_t index = 0; index < summary.sets.size(); ++index) {
+    const auto members = std::span(summary.servers).subspan(index * kReplicaCount, kReplicaCount);
+    const auto reports_set = [&](const ServerBacklog& member) {
+      return member.status && member.status->GetSetIndex() == index;
+    };
+    if (index != set_index && std::ranges::any_of(members, reports_set) &&
+        std::ranges::count(members, server_index, &ServerBacklog::server_index) > 0)
+      return index;
+  }
+  return std::nullopt;
+}
+
+// The servers that a backup or a replaced server names may have joined other sets since.
+Result<std::array<size_t, 2>> ChoosePeerServers(const HealSummary& summary, const ReplicaMetadata& metadata,
+                                                size_t server_count) {
+  const size_t set_index = metadata.member_index / kReplicaCount;
+  std::array<size_t, 2> peer_indexes = GetPeerServers(metadata);
+  for (size_t& peer_index : peer_indexes) {
+    if (!FindOtherSet(summary, peer_index, set_index)) continue;
+    std::vector<size_t> candidates;
+    for (size_t index = 0; index < server_count; ++index) {
+      if (index != metadata.server_index && std::ranges::count(peer_indexes, index) == 0 &&
+          !FindOtherSet(summary, index, set_index))
+        candidates.push_back(index);
+    }
+    if (candidates.empty()) {
+      return MakeError(
+          EBUSY, "server {} now belongs to another set, and no server is free to replace it; add a spare",
+          peer_index);
+    }
+    // A server that does not answer may belong to a set that is down.
+    peer_index = std::ranges::min(candidates, {}, [&](size_t index) {
+      return std::pair(
+          summary.FindStatus(index) == nullptr,
+          summary.FindMemberIndex(index).value_or(metadata.member_index) / kReplicaCount != set_index);
+    });
+  }
+  return peer_indexes;
+}
+
 void DescribeLoss(Store& store, const ReplicaMetadata& metadata) {
   const auto [first_peer, second_peer] = GetPeerServers(metadata);
   fmt::print(
@@ -192,20 +254,23 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
   if (summary.FindStatus(index) != nullptr)
     return MakeError(EBUSY, "server {} is running; stop it first", index);
   ReplicaMetadata metadata;
+  std::array<size_t, 2> peer_indexes{};
   RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadOnly, [&](Store& store, Scheduler&) -> Result<> {
     ASSIGN_OR_RETURN(metadata, LoadMetadata(store, server.config.cluster_map, index));
     RETURN_IF_ERROR(CheckSurvivor(store, metadata));
     RETURN_IF_ERROR(CheckSetIsLost(summary, metadata));
     RETURN_IF_ERROR(CheckNotMoved(metadata, server.node_options.GetAdvertisedAddress()));
+    ASSIGN_OR_RETURN(peer_indexes,
+                     ChoosePeerServers(summary, metadata, server.config.cluster_map.GetServerCount()));
     DescribeLoss(store, metadata);
     return {};
   }));
   if (!metadata.member_id) return MakeError(ENOENT, "{} holds no replica", server.directory.string());
   RETURN_IF_ERROR(CheckLossIsAccepted(arguments));
   RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
-    return DeclareSoleSurvivor(scheduler, store, server.node_options);
+    return DeclareSoleSurvivor(scheduler, store, server.node_options, peer_indexes);
   }));
-  const auto [first_peer, second_peer] = GetPeerServers(metadata);
+  const auto [first_peer, second_peer] = peer_indexes;
   fmt::print(
       "\nServer {0} is now the only replica of set {3}. Next:\n"
       "  1. Start server {0}.\n"

@@ -110,6 +110,28 @@ bool ClusterSurvey::HasSources(size_t member_index) const {
          (IsVoting(next_index) || FindMemberStatus(previous_index)->is_sole_survivor);
 }
 
+bool ClusterSurvey::HasRestoredSet() const {
+  std::map<size_t, size_t> outdated_voter_counts;
+  std::set<size_t> current_set_indexes;
+  for (const auto& [address, server] : servers_) {
+    if (!server.status) continue;
+    const size_t set_index = server.status->GetSetIndex().value_or(SIZE_MAX);
+    if (set_index >= cluster_.GetSetCount()) continue;
+    const Membership& reported = server.status->membership;
+    const Membership& known = GetMembership(set_index);
+    // The restored set may have reached the known epoch again, with other members.
+    if (reported.epoch == known.epoch &&
+        std::ranges::equal(reported.members, known.members, {}, &Member::id, &Member::id)) {
+      current_set_indexes.insert(set_index);
+    } else if (server.status->state == ReplicaState::kVoting) {
+      ++outdated_voter_counts[set_index];
+    }
+  }
+  return std::ranges::any_of(outdated_voter_counts, [&](const auto& entry) {
+    return entry.second >= kQuorumSize && !current_set_indexes.contains(entry.first);
+  });
+}
+
 bool ClusterSurvey::IsSetComplete(size_t set_index) const {
   for (size_t index = set_index * kReplicaCount; index < (set_index + 1) * kReplicaCount; ++index) {
     if (!IsVoting(index) || FindMemberStatus(index)->missing_blob_age_nanoseconds.value_or(INT64_MAX) >

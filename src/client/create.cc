@@ -23,13 +23,14 @@ Result<> CheckNewFile(const NewFile& file) {
 }
 
 // Guards are written after the commit, when a lack of space may no longer refuse them.
-Task<Result<>> CheckSetAcceptsGuard(ReplicaSet& set) {
+Task<Result<>> CheckSetAcceptsGuard(ReplicaSet& set, SpaceNeed max_space_need) {
+  const SpaceNeed space_need = std::min(SpaceNeed::kNewName, max_space_need);
   CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
-  if (set.HasSpace(SpaceNeed::kNewName)) co_return {};
+  if (set.HasSpace(space_need)) co_return {};
   // The latest replies may be old.
   Call call(set, PingRequest{});
   std::ignore = co_await call.GatherQuorum({.initial_count = kReplicaCount});
-  if (set.HasSpace(SpaceNeed::kNewName)) co_return {};
+  if (set.HasSpace(space_need)) co_return {};
   co_return MakeError(ENOSPC, "a replica set that would hold a shard of the directory is full");
 }
 
@@ -65,7 +66,8 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
   if (S_ISDIR(file.mode)) {
     // A directory that cannot be materialized is refused before it commits.
     for (const Key& guard_key : MakeGuardKeys(file_id))
-      CO_RETURN_IF_ERROR(co_await CheckSetAcceptsGuard(session.cluster.GetSetOfKey(guard_key)));
+      CO_RETURN_IF_ERROR(
+          co_await CheckSetAcceptsGuard(session.cluster.GetSetOfKey(guard_key), file.max_space_need));
   }
   const Link link{file_id, session.proposer.MakeOperationId(), file.mode & S_IFMT};
   Creation creation{MakeInode(credentials, directory, file.mode, session.scheduler.GetWallTime()),
@@ -89,7 +91,7 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
         RETURN_IF_ERROR(CheckPermission(credentials, directory, W_OK));
         if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsPrivilegedCall(credentials))
           return MakeError(EPERM);
-        RETURN_IF_ERROR(proposal.RequireSpace(space_need));
+        RETURN_IF_ERROR(proposal.RequireSpace(std::min(space_need, file.max_space_need)));
         Entry& created = ChangeName(session, proposal);
         created.link = link;
         created.creation = creation;

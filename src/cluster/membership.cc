@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <vector>
 
 namespace mendfs {
@@ -48,6 +49,10 @@ Membership Membership::MakeSuccessor() const { return {epoch + 1, members}; }
 Membership Membership::MakeSuccessor(size_t replica_index, Member member) const {
   Membership successor = MakeSuccessor();
   successor.members[replica_index] = std::move(member);
+  // A peer inherits the mark of a pending repair. See AwaitsRepair.
+  if (members[replica_index].cause == JoinCause::kRecovery &&
+      std::ranges::count(successor.members, JoinCause::kRecovery, &Member::cause) == 0)
+    successor.members[(replica_index + 1) % kReplicaCount].cause = JoinCause::kRecovery;
   return successor;
 }
 

@@ -48,13 +48,15 @@ Task<> ProposeOfflineChanges(HealContext& context, const PeerMonitor& monitor) {
   const ReplicaMetadata& metadata = identity.GetMetadata();
   while (true) {
     if (metadata.needs_repair_mark && AwaitsRepair(metadata.membership)) identity.ClearRepairMarkRequest();
-    const bool raises_epoch = identity.GetEpoch() < metadata.min_epoch;
-    if (!raises_epoch && !metadata.needs_repair_mark) co_return;
-    // Two outdated copies alone must not supersede the later epoch of a member that still has its disk.
-    const std::optional<Membership> current = FindPeerMembership(identity, monitor, raises_epoch ? 2 : 1);
+    if (identity.GetEpoch() >= metadata.min_epoch && !metadata.needs_repair_mark) co_return;
+    // Two outdated copies alone must not jump past the later epochs of a member that still has its disk. They
+    // serve clients, so the mark cannot wait for it.
+    std::optional<Membership> current = FindPeerMembership(identity, monitor, 2);
+    const Epoch min_epoch = current ? metadata.min_epoch : 0;
+    if (!current && metadata.needs_repair_mark) current = FindPeerMembership(identity, monitor, 1);
     if (current && CheckAddress(current->members[identity.GetReplicaIndex()],
                                 context.GetMap().GetServerAddress(metadata.server_index))) {
-      Membership successor{std::max(current->epoch + 1, metadata.min_epoch), current->members};
+      Membership successor{std::max(current->epoch + 1, min_epoch), current->members};
       if (metadata.needs_repair_mark)
         successor.members[identity.GetReplicaIndex()].cause = JoinCause::kRecovery;
       if (const Result<Membership> chosen =

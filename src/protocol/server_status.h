@@ -83,6 +83,7 @@ struct ServerStatus {
   bool is_disk_dead = false;            // The store fails again whenever the server opens it.
   bool is_replacement_limited = false;  // See ReplacementPolicy::IsLimited.
   bool is_sole_survivor = false;        // See Identity::IsSoleSurvivor.
+  bool needs_repair_mark = false;       // See ProposeOfflineChanges.
   int64_t uptime_nanoseconds = 0;
   int64_t pending_sync_nanoseconds = 0;  // For how long the disk has owed the completion of a write.
   std::array<PeerBacklog, kReplicaCount> backlogs;  // By replica index; the server's own is empty.

@@ -60,6 +60,12 @@ Task<> AbandonedAddresses::RecordPeerAddress(const ReplicaMetadata& metadata, si
   Save();
 }
 
+void AbandonedAddresses::RecordInitialPeers(const ReplicaMetadata& metadata, const ClusterMap& map) {
+  for (const size_t index : GetPeerServerIndexes(metadata.member_index % kReplicaCount))
+    row_.peers[index] = MakeReplicaAddress(metadata, index, map);
+  Save();
+}
+
 void AbandonedAddresses::RecordLostPeers(const ReplicaMetadata& metadata, const ClusterMap& map) {
   for (const size_t index : GetPeerServerIndexes(metadata.member_index % kReplicaCount)) {
     for (const ReplicaAddress& replica : {row_.peers[index], MakeReplicaAddress(metadata, index, map)}) {

@@ -1,6 +1,7 @@
 // Formats one replica of a new cluster, with its share of the root directory.
 #include "base/codec.h"
 #include "replica/identity.h"
+#include "server/abandoned_addresses.h"
 #include "server/node.h"
 #include "server/store_owner.h"
 
@@ -28,6 +29,7 @@ Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options)
   metadata.member_index = metadata.server_index;
   metadata.membership = MakeInitialMembership(options.server_index / kReplicaCount);
   SaveMetadata(*store, metadata);
+  AbandonedAddresses(*store).RecordInitialPeers(metadata, options.cluster_map);
 
   // All replicas write the same records, so those are chosen from the start.
   const auto add_record = [&](const Key& key, const Value& value) {

@@ -12,6 +12,9 @@ namespace {
 // The lost replicas may have chosen epochs that the survivor has not seen.
 constexpr Epoch kEpochMargin = 3000;
 
+// Each adoption that the survivor has missed may have taken the epoch kEpochMargin beyond the clock.
+constexpr Epoch kRecoveryEpochMargin = 10 * kEpochMargin;
+
 // Above the epochs that the set may have reached after a backup in `epoch`. The seconds since 2026 separate
 // two restorations of one backup.
 Epoch ComputeAdoptionEpoch(Scheduler& scheduler, Epoch epoch) {
@@ -95,7 +98,8 @@ Result<> CheckSurvivor(Store& store, const ReplicaMetadata& metadata) {
   return {};
 }
 
-Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptions& options) {
+Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptions& options,
+                             std::optional<std::array<size_t, 2>> peer_server_indexes) {
   ASSIGN_OR_RETURN(ReplicaMetadata metadata, LoadMetadata(store, options.cluster_map, options.server_index));
   RETURN_IF_ERROR(CheckSurvivor(store, metadata));
   const size_t set_index = metadata.member_index / kReplicaCount;
@@ -103,6 +107,10 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
   // A retired server takes its index back.
   if (metadata.IsRetired())
     members[metadata.member_index % kReplicaCount] = {metadata.member_id.value_or(0), metadata.server_index};
+  for (size_t index = 0; peer_server_indexes && index < peer_server_indexes->size(); ++index) {
+    members[GetPeerServerIndexes(metadata.member_index % kReplicaCount)[index]].server_index =
+        static_cast<uint32_t>((*peer_server_indexes)[index]);
+  }
   metadata.claim.reset();
   // See AwaitsRepair. The other two members get new causes when they join.
   members[metadata.member_index % kReplicaCount].cause = JoinCause::kRecovery;
@@ -112,7 +120,8 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
     members[index].cause = JoinCause::kRecovery;
     metadata.recovery_member_id = members[index].id;
   }
-  metadata.membership.epoch += kEpochMargin;
+  metadata.membership.epoch =
+      ComputeAdoptionEpoch(scheduler, metadata.membership.epoch) + kRecoveryEpochMargin;
   metadata.vote = {};
 
   const Ballot ballot{metadata.membership.epoch, ++metadata.ceiling};

@@ -15,8 +15,9 @@ Result<> CheckSurvivor(Store& store, const ReplicaMetadata& metadata);
 
 // Declares this replica the only copy of its set, at the addresses in `options`. The set starts a new epoch,
 // in which the next member is rebuilt from this replica alone. Loses every change that this replica lacks.
-// Fails as CheckSurvivor does. See journal/set-recovery.md.
-Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptions& options);
+// `peer_server_indexes` replaces the stored peers. Fails as CheckSurvivor does. See journal/set-recovery.md.
+Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptions& options,
+                             std::optional<std::array<size_t, 2>> peer_server_indexes = std::nullopt);
 
 // Lets the older records of a peer replace the lost ones, and makes the set await `repair`.
 Result<> AcceptKeyLoss(Store& store, const NodeOptions& options);

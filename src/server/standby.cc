@@ -52,7 +52,7 @@ class Standby {
       if (metadata_.member_id && GetState() != ReplicaState::kStalled) OfferBlobs();
       if (!metadata_.claim) CO_RETURN_IF_ERROR(co_await ChooseAction());
       if (metadata_.claim) co_await AdvanceClaim(*metadata_.claim);
-      if (metadata_.IsMember()) co_return {};
+      if (metadata_.IsMember() || NeedsRestart()) co_return {};
       if (store_.GetSpaceLevel() != SpaceLevel::kExhausted) store_.StartSync();  // Shows a disk that hangs.
       const Timing& timing = options_.timing;
       const Duration interval =
@@ -82,7 +82,14 @@ class Standby {
     return {{"the spare", "can replace no member, because " + cause}};
   }
 
+  // A known epoch never decreases, so a free spare restarts to follow a set that has returned to a backup.
+  bool NeedsRestart() const {
+    return !metadata_.member_id && !metadata_.claim && survey_.HasRestoredSet() &&
+           scheduler_.GetTime() - consistent_survey_time_ > options_.timing.quorum_timeout;
+  }
+
   void ObserveSurvey() {
+    if (!survey_.HasRestoredSet()) consistent_survey_time_ = scheduler_.GetTime();
     incidents_.Update(FindObstacles(), scheduler_.GetTime());
     const bool was_limited = policy_.IsLimited();
     policy_.ObserveSurvey(scheduler_.GetTime());
@@ -467,6 +474,7 @@ class Standby {
   const NodeOptions& options_;
   ReplicaMetadata metadata_;
   const TimePoint start_time_ = scheduler_.GetTime();
+  TimePoint consistent_survey_time_ = start_time_;  // Of the latest survey without a restored set.
   ClusterClient cluster_;
   ClusterSurvey survey_{cluster_};
   ReplacementPolicy policy_{survey_, options_.timing.replace_after};

@@ -10,8 +10,9 @@ namespace mendfs {
 // The set of a retired member has three copies without it, so its store may be erased.
 inline constexpr int kReleaseCode = EALREADY;
 
-// Succeeds once the store has joined a set as a learner. Fails with kReleaseCode, with ESTALE if the store is
-// outdated, or with an error that needs an operator. REQUIRES: `metadata` is durable, and not a member's.
+// Succeeds once the store has joined a set as a learner, or if a free spare must forget the epochs that it
+// knows. Fails with kReleaseCode, with ESTALE if the store is outdated, or with an error that needs an
+// operator. REQUIRES: `metadata` is durable, and not a member's.
 Task<Result<>> RunStandby(Scheduler& scheduler, Network& network, Disk& disk, Store& store,
                           const NodeOptions& options, ReplicaMetadata metadata);
 

@@ -3,12 +3,12 @@
 import re
 import subprocess
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from local_cluster import MENDFS_BINARY, Cluster, parse_report, run_mendfs, wait_until
+from local_cluster import MENDFS_BINARY, Cluster, parse_report, run_command, run_mendfs, wait_until
 
 
 def run_on_cluster(cluster: Cluster, *arguments: object,
@@ -72,3 +72,11 @@ def fetch_url(url: str, body: bytes | None = None) -> str:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(url, body, timeout=30) as response:
         return str(response.read().decode())
+
+
+def back_up(cluster: Cluster, server_indexes: Sequence[int], backup_directory: Path) -> None:
+    cluster.wait_for_heal()
+    with cluster.kill_temporarily(*server_indexes):
+        for index in server_indexes:
+            run_command("cp", "-a", cluster.get_server_directory(index), backup_directory / f"backup{index}")
+    cluster.wait_for_heal()

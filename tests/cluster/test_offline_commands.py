@@ -12,7 +12,7 @@ import pytest
 import known_issues
 from frames import publish_frames
 from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs, run_until_exit, wait_until
-from operator_support import expect_failure, get_status, run_in_background, run_on_cluster
+from operator_support import back_up, expect_failure, get_status, run_in_background, run_on_cluster
 
 SERVER_USER_ID = 65534
 
@@ -31,14 +31,6 @@ def choose_path(cluster, prefix, set_index):
         report = parse_report(run_on_cluster(cluster, "locate", path, "--json", check=False))
         if report["entry"]["set"] == set_index:
             return path
-
-
-def back_up(cluster, server_indexes, backup_directory):
-    cluster.wait_for_heal()
-    with cluster.kill_temporarily(*server_indexes):
-        for index in server_indexes:
-            run_command("cp", "-a", cluster.get_server_directory(index), backup_directory / f"backup{index}")
-    cluster.wait_for_heal()
 
 
 def restore(cluster, server_indexes, backup_directory):

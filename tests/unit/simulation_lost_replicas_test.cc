@@ -53,6 +53,8 @@ TEST_F(LostReplicasTest, FormerSparesRetireThemBeforeTheyVote) {
     for (const size_t index : {0, 3, 4}) GetServer(index).Start();
     for (const size_t index : {3, 4}) EXPECT_TRUE(co_await WaitForState(index, ReplicaState::kVoting, 5min));
     co_await Sleep(5s);
+    // Otherwise their search for the members may find the spares first.
+    for (const size_t index : {1, 2}) GetServer(index).GetOptions().cluster_map.spare_addresses.clear();
     co_await ExpectNoVoteWithoutSurvivor();
   };
   EXPECT_TRUE(simulation_.Run(scenario(), 1h));

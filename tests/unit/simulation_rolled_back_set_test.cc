@@ -3,7 +3,9 @@
 
 #include "admin/fsck.h"
 #include "admin/repair_tree.h"
+#include "admin/server_statuses.h"
 #include "client/operations.h"
+#include "client/pending_repair.h"
 #include "server/offline_changes.h"
 #include "unit/simulation_fixture.h"
 
@@ -135,15 +137,15 @@ class RolledBackSetTest : public testing::Test, public DirectedRun {
     EXPECT_EQ(report.orphan_count, 0);
   }
 
+  static Task<> AdoptStore(SimulatedServer& server) {
+    const auto store = (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
+    EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
+    co_await store->WaitUntilDurable(store->GetPosition());
+  }
+
   // Server 2 starts long after the other two. REQUIRES: the servers of set 0 are stopped.
   Task<> AdoptFirstSet() {
-    for (const size_t index : {0, 1, 2}) {
-      SimulatedServer& server = GetServer(index);
-      const auto store =
-          (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
-      EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
-      co_await store->WaitUntilDurable(store->GetPosition());
-    }
+    for (const size_t index : {0, 1, 2}) co_await AdoptStore(GetServer(index));
     for (const size_t index : {0, 1}) GetServer(index).Start();
     co_await Sleep(2min);
     GetServer(2).Start();
@@ -322,6 +324,160 @@ TEST_F(RolledBackSetTest, UnsettledUnlinkOfARevivedNameKeepsTheFile) {
     co_await Repair();
     co_await ExpectNoProblems();
     EXPECT_EQ(co_await ReadFile(published.name), "frame");
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RepairRemovesARevivedNameInADirectoryThatMovesDuringTheWalk) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId active_id = co_await MakeDirectory({kRootId, "active"});
+    const Location old_location{active_id, "shot"};
+    const Location new_location{kRootId, "shot"};
+    const FileId shot_id = co_await MakeDirectory(old_location);
+    const Location temporary{shot_id, ChooseName("temporary", 0, shot_id)};
+    const Location published{kRootId, ChooseName("final", 1)};
+    co_await ReviveTemporaryName(temporary, published);
+    // The walk reports a wrong parent_id after it has listed the root, and before it lists this directory.
+    EXPECT_TRUE(
+        co_await writer_.proposer.Update(MakeInodeKey(active_id), [&](Proposal& proposal) -> Result<> {
+          proposal.Modify().GetOrCreate<Inode>().parent_id = active_id;
+          return {};
+        }));
+    bool is_reported = false;
+    bool is_moved = false;
+    const auto report_problem = [&](const std::string& path, std::string_view) {
+      is_reported |= path == "/active";
+    };
+    const auto flush_reports = [&]() -> Task<bool> {
+      if (!is_reported || std::exchange(is_moved, true)) co_return true;
+      EXPECT_TRUE(co_await Rename(writer_, {}, old_location, new_location, RenameMode::kReplace));
+      co_return true;
+    };
+    const TreeRepairOptions options{.report_problem = report_problem, .flush_reports = flush_reports};
+    EXPECT_TRUE(co_await RepairTree(session_, options));
+    EXPECT_TRUE(is_moved);
+    EXPECT_TRUE(HasErrorCode(co_await Unlink(writer_, {}, temporary), ENOENT));
+    co_await Sleep(1min);
+    EXPECT_EQ(co_await ReadFile(published.name), "frame");
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, AnAdoptedPairAwaitsRepairAndThenDeletesFiles) {
+  const auto scenario = [&]() -> Task<> {
+    const Location location{kRootId, ChooseName("frame", 0)};
+    const Key key = MakeInodeKey((co_await Publish(writer_, location.name, "frame")).value().file_id);
+    co_await Sleep(5s);
+    for (const size_t index : {0, 1, 2}) co_await GetServer(index).ShutDown();
+    for (const size_t index : {0, 1}) {
+      co_await AdoptStore(GetServer(index));
+      GetServer(index).Start();
+    }
+    co_await Sleep(5s);
+    EXPECT_TRUE(co_await Unlink(writer_, {}, location));
+    EXPECT_TRUE(AwaitsRepair(writer_.cluster.GetSet(0).GetMembership()));
+    EXPECT_THAT(co_await Repair(), testing::IsEmpty());
+    co_await Sleep(1min);
+    EXPECT_FALSE((co_await session_.reader.Read(key)).value()->value.HasContent());
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RepairWaitsForTheMarkOfAnAdoptedMember) {
+  const auto scenario = [&]() -> Task<> {
+    for (int attempt = 0; attempt < 8; ++attempt) {
+      co_await GetServer(0).ShutDown();
+      co_await AdoptStore(GetServer(0));
+      GetServer(0).Start();
+      while ((co_await GetServerStatuses(session_))[0].status.value_or(ServerStatus()).state !=
+             ReplicaState::kVoting)
+        co_await Sleep(1ms);
+      // The proposal of the mark is delayed.
+      const auto delay_proposal = [&]() -> Task<> {
+        for (const size_t index : {1, 2}) cluster_.fabric.Block(GetServer(0).host, GetServer(index).host);
+        co_await Sleep(3s);
+        for (const size_t index : {1, 2}) cluster_.fabric.Unblock(GetServer(0).host, GetServer(index).host);
+      };
+      TaskScope tasks;
+      tasks.Spawn(delay_proposal());
+      EXPECT_THAT(co_await Repair(), testing::IsEmpty());
+      co_await Sleep(20s);
+      EXPECT_FALSE(AwaitsRepair((co_await GetServerStatuses(session_))[0].status.value().membership));
+    }
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, SetAwaitsRepairAfterTheReplacementOfAllDisks) {
+  const auto scenario = [&]() -> Task<> {
+    GetServer(0).Crash(CrashType::kProcess);
+    co_await RecoverFromStaleSurvivor();
+    for (const size_t index : {0, 1, 2}) {
+      GetServer(index).Crash(CrashType::kProcess);
+      GetServer(index).disk.Wipe();
+      GetServer(index).Start();
+      EXPECT_TRUE(co_await WaitForHeal(session_));
+      EXPECT_TRUE(AwaitsRepair(session_.cluster.GetSet(0).GetMembership()));
+    }
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RepairLinksAFileOnAFullCluster) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = (co_await Publish(writer_, ChooseName("old", 1), "frame")).value().file_id;
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    co_await Move(writer_, ChooseName("old", 1), ChooseName("new", 0));
+    co_await RecoverFromStaleSurvivor();
+    for (SimulatedServer& server : cluster_.servers) server.disk.SetCapacity(32U << 20U);
+    co_await Sleep(3s);
+    for (int index = 0, failure_count = 0; failure_count < 30; ++index) {
+      const bool is_saved =
+          (co_await Publish(writer_, std::to_string(index), std::string(256U << 10U, 'x'))).has_value();
+      failure_count = is_saved ? 0 : failure_count + 1;
+      co_await Sleep(100ms);
+    }
+    EXPECT_THAT(co_await Repair(), Contains(fmt::format("/lost+found/{}: its name is lost", file_id)));
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, FsckAcceptsPostponedDeletions) {
+  const auto scenario = [&]() -> Task<> {
+    const Location location{kRootId, ChooseName("frame", 0)};
+    EXPECT_TRUE(co_await Publish(writer_, location.name, "frame"));
+    co_await GetServer(0).ShutDown();
+    co_await AdoptStore(GetServer(0));
+    GetServer(0).Start();
+    co_await Sleep(10s);
+    EXPECT_TRUE(co_await Unlink(writer_, {}, location));
+    co_await Sleep(1min);
+    const FsckReport report = (co_await RunFsck(session_)).value();
+    EXPECT_EQ(report.orphan_count, 1);
+    EXPECT_EQ(report.problem_count, 0);
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RecoveryExceedsTheEpochsOfAdoptionsThatTheSurvivorHasMissed) {
+  const auto scenario = [&]() -> Task<> {
+    co_await GetServer(0).ShutDown();
+    const SimulatedDisk::Image backup = GetServer(0).disk.TakeSnapshot();
+    for (int count = 0; count < 3; ++count) {
+      co_await AdoptStore(GetServer(0));
+      GetServer(0).Start();
+      co_await Sleep(10s);
+      co_await GetServer(0).ShutDown();
+    }
+    const Epoch lost_epoch = (co_await GetServerStatuses(writer_))[1].status.value().membership.epoch;
+    for (const size_t index : {1, 2}) GetServer(index).Crash(CrashType::kProcess);
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    GetServer(0).disk.RestoreSnapshot(backup, SimulatedDisk::RestoreMode::kBlockLevel);
+    EXPECT_TRUE(co_await GetServer(0).RecoverSet());
+    GetServer(0).Start();
+    co_await Sleep(5s);
+    EXPECT_GT((co_await GetServerStatuses(session_))[0].status.value().membership.epoch, lost_epoch);
   };
   Run(scenario());
 }

@@ -1,0 +1,84 @@
+"""Sets that return to a backup while the other servers keep running."""
+
+import re
+import shutil
+
+from local_cluster import wait_until
+from operator_support import back_up, get_status, run_on_cluster
+from store_files import read_server_log, write_zeros
+
+NEVER_SECONDS = 100000
+
+
+def adopt_backup(cluster, server_index, backup_directory):
+    shutil.rmtree(cluster.get_server_directory(server_index))
+    (backup_directory / f"backup{server_index}").rename(cluster.get_server_directory(server_index))
+    run_on_cluster(cluster, "server", "adopt", "--index", server_index)
+
+
+def list_members(cluster):
+    return [server["index"] for server in get_status(cluster)["servers"]]
+
+
+def replace_servers(cluster, *index_pairs):
+    for index, spare_index in index_pairs:
+        wait_until(lambda: get_status(cluster)["free_spare_count"] == 2, "two free spares")
+        command = ["server", "replace", "--index", index, "--spare", spare_index]
+        wait_until(lambda: spare_index in list_members(cluster)
+                   or run_on_cluster(cluster, *command, check=False).returncode == 0,
+                   f"server {spare_index} replaces server {index}")
+        cluster.wait_for_heal()
+
+
+def test_recover_names_no_member_of_another_set(start_with_spares, work_directory):
+    cluster = start_with_spares(2, NEVER_SECONDS, mount_count=0, set_count=2)
+    back_up(cluster, [0], work_directory)
+    replace_servers(cluster, (1, 6), (4, 1))
+    cluster.control_server("kill", 0, 6, 2)
+    cluster.control_server("wipe", 6, 2)
+    adopt_backup(cluster, 0, work_directory)
+    output = run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss").stdout
+    peer_indexes = [int(index) for index in re.findall(r"Start server (\d+) on an empty directory", output)]
+    assert peer_indexes in ([4, 2], [6, 2], [7, 2])
+    cluster.control_server("start", 0, 6, 2)
+    cluster.wait_for_heal()
+    assert list_members(cluster) == [0, *peer_indexes, 3, 1, 5]
+
+
+def test_running_spare_joins_a_restored_pair(start_with_spares, work_directory):
+    cluster = start_with_spares(2, NEVER_SECONDS, mount_count=0)
+    back_up(cluster, [0, 1], work_directory)
+    replace_servers(cluster, (2, 3))
+    wait_until(lambda: get_status(cluster)["free_spare_count"] == 2, "server 2 is a spare")
+    cluster.control_server("kill", 0, 1, 2, 3)
+    cluster.control_server("wipe", 3)
+    for index in (0, 1):
+        adopt_backup(cluster, index, work_directory)
+    cluster.control_server("start", 0, 1, 3)
+    replace_servers(cluster, (2, 4))
+    assert list_members(cluster) == [0, 1, 4]
+    cluster.control_server("start", 2)
+
+
+def test_adopt_salvages_a_copy_with_a_damaged_index(start_cluster, work_directory):
+    cluster = start_cluster(1, 0)
+    cluster.set_store_option("memory_bytes", 1 << 20)  # Causes frequent checkpoints.
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    cluster.wait_for_heal()
+    # This stores all counters, which fill the first index blocks, and which the next adoption reads.
+    with cluster.kill_temporarily(1):
+        run_on_cluster(cluster, "server", "adopt", "--index", 1)
+    cluster.wait_for_heal()
+    run_on_cluster(cluster, "bench", "publish", "--count", 2000, "--size", 100, "--threads", 1)
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 1)
+    backup = shutil.copytree(cluster.get_server_directory(1), work_directory / "backup1")
+    for path in backup.glob("mendfs-store/index/*.sst"):
+        if b"addresses" in path.read_bytes()[:1024] and path.stat().st_size > 32 << 10:
+            write_zeros(path, 12 << 10, 16)  # The first block, of 8 KiB, holds the replica's metadata.
+    adopt_backup(cluster, 1, work_directory)
+    cluster.control_server("start", 1)
+    cluster.wait_for_heal()
+    assert "will be rebuilt" not in read_server_log(cluster, 1)
+    with cluster.kill_temporarily(2):
+        assert run_on_cluster(cluster, "get", "/file", "-").stdout == cluster.config.read_text()
