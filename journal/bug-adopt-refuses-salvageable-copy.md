@@ -6,6 +6,6 @@
 
 **Cause.** Only the server salvaged an index, and it does not salvage a copy.
 
-**Fix.** `server adopt` salvages the index and tries again.
+**Fix.** `server adopt` salvages the index and tries again. As for the original, that fails if the block held the only copy of the replica's metadata.
 
 **Test.** `test_adopt_salvages_a_copy_with_a_damaged_index`. **Cost.** None.

@@ -9,4 +9,4 @@
 **Fix.** Two members choose the mark in the next epoch, and `repair` waits for a voter whose mark is pending. A free spare restarts its survey if, for 5 s, a set votes although no server reports the membership that the spare knows.
 Letting a pair jump was rejected: it would retire a late member that has newer data.
 
-**Test.** `AnAdoptedPairAwaitsRepairAndThenDeletesFiles`, `RepairWaitsForTheMarkOfAnAdoptedMember`, `test_running_spare_joins_a_restored_pair`. **Cost.** One field in the status. The mark and `repair` advance an adopted pair by one epoch each, so an absent member must be more than two epochs ahead to supersede it.
+**Test.** `AnAdoptedPairAwaitsRepairAndThenDeletesFiles`, `RepairWaitsForTheMarkOfAnAdoptedMember`, `test_running_spare_joins_a_restored_pair`. **Cost.** One field in the status. The mark and `repair` advance an adopted pair by one epoch each, so a late member that is at most two epochs ahead no longer supersedes it.

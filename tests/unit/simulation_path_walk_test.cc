@@ -121,15 +121,18 @@ TEST_P(SimulatedPathWalkTest, ExpiredPathIsRenewedInOneRoundTrip) {
     Session& session = cluster_.AddClient("walker").GetSession();
     co_await Walk(session);
     std::vector<Duration> latencies;
-    for (const Duration pause : {1100ms, 1100ms, 1300ms, 2100ms, 5100ms, 5300ms, 10100ms}) {
-      co_await Sleep(pause);
-      const TimePoint start_time = session.scheduler.GetTime();
-      co_await Walk(session);
-      latencies.push_back(session.scheduler.GetTime() - start_time);
+    for (int round = 0; round < 3; ++round) {
+      for (const Duration pause : {1100ms, 1100ms, 1300ms, 2100ms, 5100ms, 5300ms, 10100ms}) {
+        co_await Sleep(pause);
+        const TimePoint start_time = session.scheduler.GetTime();
+        co_await Walk(session);
+        latencies.push_back(session.scheduler.GetTime() - start_time);
+      }
     }
-    // A walk that meets the write of a summary needs a second one.
+    // A walk that meets the write of a summary needs a second one, and about one in eight does. Two pauses
+    // that always cost one exceed the limit.
     std::ranges::sort(latencies);
-    EXPECT_LT(latencies[latencies.size() - 2] / 1us, 4 * kNetworkDelay / 1us);
+    EXPECT_LT(latencies[latencies.size() - 6] / 1us, 4 * kNetworkDelay / 1us);
     EXPECT_LT(latencies.back() / 1us, 8 * kNetworkDelay / 1us);
     co_await StopChanges();
   };
