@@ -25,6 +25,13 @@ bool IsPermanentlyAborted(const Key& key, const Intent& intent, const Snapshot& 
   return commit.version.HasRecord() && commit.value.fence >= intent.id.clock;
 }
 
+bool HasSetWithoutQuorum(ClusterClient& cluster) {
+  for (size_t index = 0; index < cluster.GetSetCount(); ++index) {
+    if (cluster.FindSet(index) != nullptr && !cluster.GetSet(index).HasQuorum()) return true;
+  }
+  return false;
+}
+
 // Each operation ahead in the queue may wait for a quorum during its whole turn.
 Task<bool> AcquireUnlessInterrupted(Session& session, FifoLock& lock) {
   constexpr Duration kPollInterval = 400ms;
@@ -39,7 +46,9 @@ Task<bool> AcquireUnlessInterrupted(Session& session, FifoLock& lock) {
   acquisition.Spawn(acquire_lock());
   while (!is_finished && !co_await finished.Wait(session.scheduler.GetTime() + kPollInterval)) {
     const CallContext* call = session.cluster.tracer.calls.FindCurrentCall();
-    if (call != nullptr && call->is_interrupted && call->is_interrupted()) break;
+    if (call != nullptr && call->is_interrupted && HasSetWithoutQuorum(session.cluster) &&
+        call->is_interrupted())
+      break;
   }
   co_return is_finished;
 }

@@ -34,7 +34,7 @@ std::optional<Intent> FindBlockingIntent(const Value& value);
 Task<Result<std::optional<Receipt>>> FenceIntent(Session& session, const Intent& intent);
 
 // Waits until the earlier operations in the queue of `key` have finished. Operations that queue neither wait
-// for nor fence each other's intents. With an outage timeout, an interrupted call continues without the lock.
+// for nor fence each other's intents. During an outage, an interrupted call continues without the lock.
 // REQUIRES: the caller has no intent.
 Task<std::unique_ptr<FifoLock>> WaitInOperationQueue(Session& session, Key key);
 

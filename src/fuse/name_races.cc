@@ -97,10 +97,7 @@ Task<bool> MayHideLostSource(Request& request, LookupRecord source, FoundLink fo
 
 Task<bool> IsRetriedTarget(Request& request, NodeLocation location) {
   if (!IsRetryPending(request, location)) co_return false;
-  if ((co_await IsChangingName(request)).value_or(true)) co_return true;
-  // The repeated call has ended without a request.
-  request.GetThreadHistory().retry_deadlines.erase(location);
-  co_return false;
+  co_return (co_await IsChangingName(request)).value_or(true);
 }
 
 void RecordFailedLookup(const Request& request, const NodeLocation& location) {
@@ -117,21 +114,16 @@ NodeLink FindKernelLink(const Request& request, const NodeLocation& location) {
   return nodes.FindKernelLink(location, is_current ? lookup->link : NodeLink());
 }
 
-Task<Result<bool>> ChangeTarget(Request& request, NodeLocation target, bool is_rename,
+Task<Result<bool>> ChangeTarget(Request& request, NodeLocation target,
                                 absl::FunctionRef<Task<Result<>>()> change) {
   NodeTable& nodes = request.adapter.nodes;
   const bool is_retry = IsRetryPending(request, target);
   const bool is_thread_known = request.GetThreadId() != LeaseExport::kUnknownThreadId;
   std::optional<NodeId> looked_up_id;
   if (const LookupRecord* lookup = FindOwnLookup(request, target)) looked_up_id = lookup->link.node_id;
-  // A repeated call uses no cached name, so the kernel has found a private alias, a file or nothing. The
-  // lookup was that of an earlier call if its node is forgotten, or if it has failed and this is a removal.
-  const bool has_own_lookup =
-      looked_up_id && (*looked_up_id == 0 ? is_rename : nodes.GetChangeCount(*looked_up_id).has_value());
   // Unknown threads share their history, so each of their lookups of the target has got a private alias.
   if (is_retry && !is_thread_known) looked_up_id = 0;
-  std::vector<FileId> directory_ids;
-  if (!is_retry || !has_own_lookup) directory_ids = nodes.ListDirectories(target, looked_up_id);
+  std::vector<FileId> directory_ids = nodes.ListDirectories(target, looked_up_id);
   request.GetThreadHistory().ForgetLookups();
   if (is_thread_known) request.GetThreadHistory().retry_deadlines.clear();
   Result<> result;
@@ -147,6 +139,8 @@ Task<Result<bool>> ChangeTarget(Request& request, NodeLocation target, bool is_r
   }
   if (!HasErrorCode(result, kIsDisplacementRefused)) co_return tl::unexpected(result.error());
   nodes.ForgetDirectories(target, request.caller.GetDisplacedId());
+  if (is_retry)
+    co_return MakeError(EBUSY, "other clients have moved the target directory twice during the call");
   ExpectRetry(request, target);
   fuse_reply_err(request.handle, ESTALE);
   co_return false;

@@ -24,7 +24,7 @@ NodeLink FindKernelLink(const Request& request, const NodeLocation& location);
 
 // Runs `change`, which removes or replaces `target`, unless the kernel has found a directory there that has
 // moved since: it would mark that one as removed. Returns false after a reply that makes it repeat the call.
-Task<Result<bool>> ChangeTarget(Request& request, NodeLocation target, bool is_rename,
+Task<Result<bool>> ChangeTarget(Request& request, NodeLocation target,
                                 absl::FunctionRef<Task<Result<>>()> change);
 
 }  // namespace mendfs::fuse

@@ -14,6 +14,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from known_issues import BrokenPromiseError, expect_failure
 from local_cluster import get_error_code, run_command, run_until_exit
 from posix_support import expect_errno, open_descriptor, requires_shared_mappings
 
@@ -82,6 +83,7 @@ def test_rename_onto_a_directory_that_keeps_moving_away_gives_no_transient_error
         list(executor.map(replace_directory, "ab"))
 
 
+@expect_failure("the kernel repeats a call only once", is_race=True)
 def test_rename_onto_a_cached_name_whose_directories_move_away_succeeds(cluster):
     directories = [[mount / str(index) for mount in cluster.mounts] for index in range(60)]
 
@@ -105,8 +107,10 @@ def test_rename_onto_a_cached_name_whose_directories_move_away_succeeds(cluster)
             os.rename(other / "current", other / "oldest")
             (other / "current").mkdir()
         cache_and_open_targets()
-        assert [race_calls(lambda: os.rename(local / "staging", local / "current"),
-                           lambda: move_target(other)) for local, other in directories] == 60 * [[0, 0]]
+        codes = [race_calls(lambda: os.rename(local / "staging", local / "current"),
+                            lambda: move_target(other)) for local, other in directories]
+    if codes != 60 * [[0, 0]]:
+        raise BrokenPromiseError(f"the renames gave the errno values {codes}")
 
 
 def test_only_one_rename_succeeds_if_the_winner_links_the_file_to_the_other_target(cluster):
