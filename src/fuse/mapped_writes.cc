@@ -167,6 +167,7 @@ void RecordStores(Adapter& adapter, NodeId node_id, WriterState& writers, uint64
 
 void RecordFileName(NodeState& node, std::string_view name) {
   node.is_wal_index = name.ends_with(kWalIndexSuffix);
+  node.is_wal = name.ends_with("-wal");
 }
 
 Task<Result<>> LockWalIndex(Adapter& adapter, NodeId node_id, FileLockRequest lock) {

@@ -114,7 +114,8 @@ struct NodeState {
 
   uint64_t created_parent_id = 0;  // The directory node of a CREATE, which records no location.
   size_t handle_count = 0;
-  bool is_wal_index = false;       // See LockWalIndex.
+  bool is_wal_index = false;  // See LockWalIndex.
+  bool is_wal = false;
   pid_t opener_thread_id = 0;      // Of the latest handle.
   std::list<AccessMode> accesses;  // See PageAccess.
   // Of the cached pages, advanced by this mount's own changes. More than one means that some are outdated.

@@ -82,3 +82,18 @@ def test_evicted_holder_in_another_pid_namespace_changes_no_file(cluster):
 def test_lost_lock_in_another_pid_namespace_fails_no_other_process(cluster):
     with evict_holder_in_container(cluster) as (mount, _):
         check_promise(get_error_code((mount / "frame").unlink) == 0, "a process without a lock got EIO")
+
+
+def test_lost_mapping_lock_fails_only_reads_of_logs_and_locked_files(cluster):
+    def read_files():
+        index, *descriptors = (os.open(cluster.mounts[0] / name, os.O_RDWR | os.O_CREAT)
+                               for name in ("db-shm", "db", "db-wal", "frame"))
+        fcntl.lockf(descriptors[0], fcntl.LOCK_SH)
+        fcntl.lockf(index, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 128)
+        yield "locked"
+        yield [get_error_code(lambda: os.read(descriptor, 1)) for descriptor in descriptors]
+
+    with start_steps(read_files()) as run_step:
+        run_step()
+        evict_lock(cluster.get_process_id("mount", 0), cluster.mounts[1] / "db-shm")
+        assert run_step() == [errno.EIO, errno.EIO, 0]
