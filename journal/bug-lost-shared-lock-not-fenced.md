@@ -7,3 +7,4 @@
   Changes are not announced on a file with a shared lock: it has one intent, so the renames of thousands of readers would take turns.
 - **Test:** `test_lost_shared_lock_fails_new_locks_and_the_changes_under_them`. In the tester's script, all five inserts now fail.
 - **Cost:** Without leases, each such write reads the inode of each file with a shared lock twice, concurrently with the other locked files. Not timed.
+  During an outage of that file's set, these writes and the process's new POSIX locks fail or wait, also on healthy sets.

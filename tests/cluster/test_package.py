@@ -152,7 +152,7 @@ def test_remount_applies_exec_and_refuses_an_unknown_option(package_root, packag
         mount --mkdir -t mendfs -o noexec "$1" "$2"
         trap 'umount "$2"' EXIT
         mount -o remount,outage_timout=900 "$2" || echo refused
-        mount -o remount,exec "$2"
+        mount -o remount,exec,silent,iversion "$2"
         findmnt --noheadings --output VFS-OPTIONS "$2"
         """, packaged_cluster.config, work_directory / "mount")
     assert output.stdout.split() == ["refused", "rw,nosuid,nodev,noatime"]
