@@ -9,18 +9,19 @@
 namespace mendfs {
 namespace {
 
-// The lost replicas may have chosen epochs that the survivor has not seen.
+// The lost replicas may have chosen epochs that this store has not seen. The smaller margin applies if the
+// wall clock is plausible, because an epoch far beyond it would exceed that of a later command.
 constexpr Epoch kEpochMargin = 3000;
+constexpr Epoch kEpochMarginWithClock = 10;
 
-// Each adoption that the survivor has missed may have taken the epoch kEpochMargin beyond the clock.
-constexpr Epoch kRecoveryEpochMargin = 10 * kEpochMargin;
-
-// Above the epochs that the set may have reached after a backup in `epoch`. The seconds since 2026 separate
-// two restorations of one backup.
+// Above the epochs that the set may have reached after a store in `epoch`. The seconds since 2026 order the
+// adoptions and recoveries of stores that know nothing of each other.
 Epoch ComputeAdoptionEpoch(Scheduler& scheduler, Epoch epoch) {
   constexpr std::chrono::sys_days kOrigin = std::chrono::year(2026) / 1 / 1;
   const int64_t seconds = (Duration(scheduler.GetWallTime()) - kOrigin.time_since_epoch()) / 1s;
-  return std::max(epoch + kEpochMargin, static_cast<Epoch>(std::clamp<int64_t>(seconds, 0, INT32_MAX)));
+  const bool is_clock_plausible = seconds > kEpochMargin && seconds + kEpochMargin > epoch;
+  return std::max(epoch + (is_clock_plausible ? kEpochMarginWithClock : kEpochMargin),
+                  static_cast<Epoch>(std::clamp<int64_t>(seconds, 0, INT32_MAX)));
 }
 
 // For a store that all other members will copy, so no peer needs a mark.
@@ -120,8 +121,7 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
     members[index].cause = JoinCause::kRecovery;
     metadata.recovery_member_id = members[index].id;
   }
-  metadata.membership.epoch =
-      ComputeAdoptionEpoch(scheduler, metadata.membership.epoch) + kRecoveryEpochMargin;
+  metadata.membership.epoch = ComputeAdoptionEpoch(scheduler, metadata.membership.epoch);
   metadata.vote = {};
 
   const Ballot ballot{metadata.membership.epoch, ++metadata.ceiling};

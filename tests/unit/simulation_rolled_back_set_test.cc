@@ -482,6 +482,23 @@ TEST_F(RolledBackSetTest, RecoveryExceedsTheEpochsOfAdoptionsThatTheSurvivorHasM
   Run(scenario());
 }
 
+TEST_F(RolledBackSetTest, AdoptionExceedsTheEpochOfARecoveryThatTheBackupsHaveMissed) {
+  const auto scenario = [&]() -> Task<> {
+    for (const size_t index : {0, 1, 2}) co_await GetServer(index).ShutDown();
+    const SimulatedDisk::Image backup = GetServer(0).disk.TakeSnapshot();
+    EXPECT_TRUE(co_await GetServer(0).RecoverSet());
+    GetServer(0).Start();
+    co_await Sleep(5s);
+    const Epoch lost_epoch = (co_await GetServerStatuses(writer_))[0].status.value().membership.epoch;
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    GetServer(0).disk.RestoreSnapshot(backup, SimulatedDisk::RestoreMode::kBlockLevel);
+    co_await AdoptFirstSet();
+    co_await Sleep(5s);
+    EXPECT_GT((co_await GetServerStatuses(session_))[0].status.value().membership.epoch, lost_epoch);
+  };
+  Run(scenario());
+}
+
 TEST_F(RolledBackSetTest, RepairSkipsAFileWithAnUnsettledRename) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = (co_await Publish(writer_, "frame", "frame")).value().file_id;
