@@ -101,7 +101,10 @@ uint8_t DigestExchange::GetLaggingPeerMask() const {
       context_.scheduler.GetRecentTime() - 2 * context_.replica.timing.max_backlog_age / kConfirmationDivisor;
   uint8_t mask = 0;
   for (const size_t index : context_.replica.identity.GetPeerIndexes()) {
-    if (!tables.GetMissedLog().IsEmpty(index) ||
+    // After an absence, however short, a peer has the newest changes without all earlier ones.
+    const bool was_absent =
+        confirmation_times_[index] < behind_times_[index] && tables.GetBacklog(index).key_count > 0;
+    if (was_absent || !tables.GetMissedLog().IsEmpty(index) ||
         (confirmation_times_[index] < min_time && tables.CountMissedKeys(index) > 0))
       mask |= 1U << index;
   }

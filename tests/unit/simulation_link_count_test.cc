@@ -85,6 +85,18 @@ TEST_P(LinkCountTest, OneReplicaHasMissedAChange) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_P(LinkCountTest, ReplicaIsReportedAsLaggingFromTheStartOfItsAbsence) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeParent();
+    GetServer(0).Crash(CrashType::kProcess);
+    co_await Sleep(700ms);
+    co_await Execute({.type = GetParam(), .location = {directory_id_, "first"}});
+    EXPECT_EQ(client_.GetSession().cluster.GetSet(0).GetLaggingPeerMasks(), (LaggingPeerMasks{0, 1, 1}));
+    GetServer(0).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_P(LinkCountTest, TwoReplicasHaveEachMissedAChange) {
   const auto scenario = [&]() -> Task<> {
     co_await MakeParent();
