@@ -8,3 +8,4 @@
   A deferred move is not fenced, so it repeats an ancestor check that has failed, unless it still holds the lock.
 - **Tests.** `NameFaultTest.DirectoryMoveOnAHealthySetSucceedsBesideAnUndecidedMove` and `DeferredMoveStillPreventsACycle`.
 - **Cost.** Two new fields in the move lock, and two reads for a move that finds a holder. With 16 deferred moves that cannot be settled, moves fail as before.
+- **A regression of the first version**, found by an independent model-run test of it: a move that had been settled stayed in the list, so a second outage of that set failed later moves. The settlement now erases it (`DeferredMoveTest.SettlementErasesTheDeferredMove`).

@@ -50,6 +50,13 @@ Task<bool> TryDeferMove(Session& session, const Intent& holder) {
   co_return result.has_value();
 }
 
+void EraseDeferredMove(Proposal& proposal, OperationId id) {
+  const auto* counter = std::get_if<Counter>(&proposal.GetValue().content);
+  const auto has_id = [id](const Intent& move) { return move.id == id; };
+  if (counter != nullptr && std::ranges::any_of(counter->deferred_moves, has_id))
+    std::erase_if(proposal.Modify().GetOrCreate<Counter>().deferred_moves, has_id);
+}
+
 Task<Result<>> SettleDeferredMove(Session& session, const Intent& move) {
   CountBranch("deferred directory move settled");
   CO_ASSIGN_OR_RETURN(const std::optional<Receipt> receipt,
@@ -59,8 +66,7 @@ Task<Result<>> SettleDeferredMove(Session& session, const Intent& move) {
         MarkNotApplied(co_await UpdateRenamedFile(session, *receipt, GetFileId(move.commit_key))));
   co_return MarkNotApplied(
       co_await session.proposer.Update(MakeMoveLockKey(), [&](Proposal& proposal) -> Result<> {
-        std::erase_if(proposal.Modify().GetOrCreate<Counter>().deferred_moves,
-                      [&](const Intent& other) { return other.id == move.id; });
+        EraseDeferredMove(proposal, move.id);
         return {};
       }));
 }

@@ -17,6 +17,8 @@ struct MoveTurn {
 Task<Result<MoveTurn>> TakeMoveLock(Session& session, Intent intent, FileId moved_directory_id);
 // Returns false, and does nothing, unless `holder` is on the move lock and needs a set without a quorum.
 Task<bool> TryDeferMove(Session& session, const Intent& holder);
+// Does nothing unless the value is the move lock and lists the move.
+void EraseDeferredMove(Proposal& proposal, OperationId id);
 // Afterwards the parent of the move's directory is current, and the move is no longer listed.
 Task<Result<>> SettleDeferredMove(Session& session, const Intent& move);
 

@@ -19,6 +19,8 @@ Task<Result<>> ClearIntent(Session& session, Key key, OperationId id, const Rece
   co_return co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
     const std::optional<Intent>& intent = proposal.GetValue().intent;
     if (intent && intent->id == id) EraseIntent(session, key, proposal.Modify(), receipt);
+    // Without a receipt, a deferred move may still be undecided.
+    if (receipt != nullptr) EraseDeferredMove(proposal, id);
     return {};
   });
 }

@@ -85,11 +85,11 @@ TEST_P(LinkCountTest, OneReplicaHasMissedAChange) {
   ExpectCorrectRun(scenario());
 }
 
-TEST_P(LinkCountTest, ReplicaIsReportedAsLaggingFromTheStartOfItsAbsence) {
+TEST_P(LinkCountTest, AbsentReplicaIsReportedAsLaggingWithItsFirstMissedChange) {
   const auto scenario = [&]() -> Task<> {
     co_await MakeParent();
     GetServer(0).Crash(CrashType::kProcess);
-    co_await Sleep(700ms);
+    co_await Sleep(1400ms);  // The peers greet it once a second.
     co_await Execute({.type = GetParam(), .location = {directory_id_, "first"}});
     EXPECT_EQ(client_.GetSession().cluster.GetSet(0).GetLaggingPeerMasks(), (LaggingPeerMasks{0, 1, 1}));
     GetServer(0).Start();

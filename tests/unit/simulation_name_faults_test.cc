@@ -202,9 +202,11 @@ TEST_F(NameFaultTest, DirectoryMoveOnAHealthySetSucceedsBesideAnUndecidedMove) {
   EXPECT_TRUE(result) << FormatError(result.error());
 }
 
-// The move of "first" into "second" has committed on set 1, and its client has died before it was settled.
-TEST_F(NameFaultTest, DeferredMoveStillPreventsACycle) {
-  const auto scenario = [&]() -> Task<> {
+class DeferredMoveTest : public NameFaultTest {
+ protected:
+  // The move of "first" into "second" has committed on set 1, and its client has died before it was settled.
+  // Returns the source and the destination of a rename that would close a cycle.
+  Task<std::pair<Location, Location>> DeferMoveDuringOutage() {
     const FileId healthy_id = co_await MakeDirectoryOnSet(0);
     const Location first{healthy_id, "first"};
     const Location second = FindLocation(0);
@@ -238,11 +240,31 @@ TEST_F(NameFaultTest, DeferredMoveStillPreventsACycle) {
     EXPECT_TRUE(
         HasErrorCode(co_await Rename(session_, {}, second, below_first, RenameMode::kReplace), EROFS));
     for (const size_t index : {3, 4, 5}) GetServer(index).host.SetFrozen(false);
-    co_await Sleep(1s);
-    EXPECT_TRUE(
-        HasErrorCode(co_await Rename(session_, {}, second, below_first, RenameMode::kReplace), EINVAL));
+    co_return std::pair(second, below_first);
+  }
+
+  Task<> ExpectNoDeferredMove() {
     const SnapshotPointer lock = (co_await session_.reader.Read(MakeMoveLockKey())).value();
     EXPECT_TRUE(std::get<Counter>(lock->value.content).deferred_moves.empty());
+  }
+};
+
+TEST_F(DeferredMoveTest, DeferredMoveStillPreventsACycle) {
+  const auto scenario = [&]() -> Task<> {
+    const auto [source, destination] = co_await DeferMoveDuringOutage();
+    co_await Sleep(1s);
+    EXPECT_TRUE(
+        HasErrorCode(co_await Rename(session_, {}, source, destination, RenameMode::kReplace), EINVAL));
+    co_await ExpectNoDeferredMove();
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(DeferredMoveTest, SettlementErasesTheDeferredMove) {
+  const auto scenario = [&]() -> Task<> {
+    co_await DeferMoveDuringOutage();
+    co_await Sleep(20s);
+    co_await ExpectNoDeferredMove();
   };
   RunScenario(scenario());
 }
