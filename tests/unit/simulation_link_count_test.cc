@@ -4,6 +4,7 @@
 #include "client/operations.h"
 #include "client/read_shards.h"
 #include "rpc/call.h"
+#include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {
@@ -41,6 +42,27 @@ class LinkCountTest : public testing::TestWithParam<OperationType>, public Spare
     SimulatedClient& reader = cluster_.AddClient("reader");
     EXPECT_TRUE(co_await ReadAvailableShards(reader.GetSession(), directory_id_));
     co_return co_await GetLinkCount(reader);
+  }
+
+  // The outage begins while the client has a lease on the inode, and does not know the shard's count.
+  Task<uint32_t> GetLinkCountInOutage(Duration outage_duration) {
+    Session& session = client_.GetSession();
+    const Key guard_key = MakeGuardKey(directory_id_, 0);
+    co_await Execute({.type = GetParam(), .location = {directory_id_, "first"}});
+    QuorumShard shard = (co_await ReadShard(session, guard_key)).value();
+    shard.is_count_known = false;
+    session.shard_cache.RecordShardRead(guard_key, shard, session.scheduler.GetTime());
+    for (const size_t index : {0, 1}) GetServer(index).Crash(CrashType::kProcess);
+    const auto restart_servers = [&]() -> Task<> {
+      co_await Sleep(outage_duration);
+      for (const size_t index : {0, 1}) GetServer(index).Start();
+    };
+    TaskGroup restart(client_.host);
+    restart.Spawn(restart_servers());
+    co_await Sleep(10ms);
+    const uint32_t link_count = co_await GetLinkCount(client_);
+    co_await restart.WaitForAll();
+    co_return link_count;
   }
 
   Location MakeLocation(FileId directory_id) { return {directory_id, std::to_string(name_count_++)}; }
@@ -145,6 +167,23 @@ TEST_P(LinkCountTest, StatCountsAShardWhoseCountWasPublishedAsUnknown) {
         session, directory_id_, SummarizeShard(GetSlot(guard_key), shard, session.cluster.clock.Tick())));
     EXPECT_EQ(co_await GetLinkCount(cluster_.AddClient("reader")), link_count);
     co_await MakeFile({directory_id_, "file"}, "");
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_P(LinkCountTest, StatCountsAShardAfterAShortOutage) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeParent();
+    EXPECT_EQ(co_await GetLinkCountInOutage(100ms), 4);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_P(LinkCountTest, KnownIssueLinkCountIsKnownInALongOutage) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeParent();
+    const uint32_t link_count = co_await GetLinkCountInOutage(10s);
+    ExpectBrokenPromise(link_count != 1, "the link count is 1");
   };
   ExpectCorrectRun(scenario());
 }
