@@ -5,7 +5,6 @@
 - **Cause:** The helper left the mount point as it was.
 - **Fix:** It leaves a FUSE mount whose device is closed, so calls fail with ENOTCONN as after a crash. The next `mount` replaces that, and it never covers
   another mendfs mount or an automount. A read-only tmpfs would show an empty tree to a backup, and an immutable flag would not cover subdirectories.
-  `mendfs mount`, and `mount` by another user than root, only report the failure to their caller.
 - **Tests:** `test_failed_mount_leaves_no_writable_directory`, an expected failure until now, and `test_mount_replaces_a_failed_one_and_a_failed_one_hides_no_mount`.
 - **Cost:** The mount table shows a mount, so by reasoning systemd starts the services that require it, and they get errors. That was not run under systemd.
-- **Left:** `test_failed_mount_command_leaves_no_writable_directory`. No fix was tried, for lack of time, and one is possible: the command would have to leave such a mount itself, and replace it at its next start.
+- **Continued** in `bug-failed-mount-command.md`.

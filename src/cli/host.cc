@@ -39,19 +39,25 @@ bool ProbeAddress(const Address& address, decltype(&connect) operation) {
 bool IsMountPoint(const std::filesystem::path& path) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "r"), endmntent);
   while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
-    if (path == entry->mnt_dir && entry->mnt_type == kMountType) return true;
+    if (path == entry->mnt_dir && (entry->mnt_type == kMountType || entry->mnt_fsname == kFailedSourceName))
+      return true;
   }
   return false;
 }
 
-Result<> DetachMount(const std::filesystem::path& path) {
-  if (!IsMountPoint(path)) return {};
+Result<> RunLazyUnmount(const std::filesystem::path& path) {
   const std::array<const char*, 5> arguments = {"fusermount3", "-u", "-z", path.c_str(), nullptr};
   pid_t child_id = 0;
   const int error_code =
       posix_spawnp(&child_id, arguments[0], nullptr, nullptr, const_cast<char**>(arguments.data()), environ);
   if (error_code != 0) return MakeError(error_code, "cannot run fusermount3");
   waitpid(child_id, nullptr, 0);
+  return {};
+}
+
+Result<> DetachMount(const std::filesystem::path& path) {
+  if (!IsMountPoint(path)) return {};
+  RETURN_IF_ERROR(RunLazyUnmount(path));
   if (IsMountPoint(path)) return MakeError(EBUSY, "fusermount3 did not unmount {}", path.string());
   return {};
 }

@@ -10,8 +10,14 @@
 
 namespace mendfs {
 
-// Whether mendfs is mounted there. Does not access the mount, which may be dead. REQUIRES: `path` is
-// canonical.
+// In the mount table. See failed_mount.h; mount.mendfs uses the same name.
+inline constexpr std::string_view kFailedSourceName = "mendfs-failed";
+
+// Runs fusermount3, and fails only if that cannot be started.
+Result<> RunLazyUnmount(const std::filesystem::path& path);
+
+// Whether mendfs or a failed mount is there. Does not access the mount, which may be dead. REQUIRES: `path`
+// is canonical.
 bool IsMountPoint(const std::filesystem::path& path);
 
 // Detaches a mendfs mount even if it is busy or dead. Leaves any other file system mounted.

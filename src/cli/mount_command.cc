@@ -14,6 +14,7 @@
 
 #include "allocator/background_thread.h"
 #include "cli/command.h"
+#include "cli/failed_mount.h"
 #include "cluster/timing.h"
 #include "fuse/mount.h"
 
@@ -121,6 +122,26 @@ void DetachFromCaller(int ready_pipe, const std::vector<int>& inherited_descript
   close(ready_pipe);
 }
 
+void CoverMountPoint(const std::filesystem::path& mount_point) {
+  if (const Result<> result = AddFailedMount(mount_point); !result)
+    spdlog::warn("the local directory {} stays accessible: {}", mount_point.string(), result.error().message);
+}
+
+// Removes a failed mount as late as possible, because that uncovers the local directory.
+Result<> ReplaceFailedMount(MountOptions options) {
+  RETURN_IF_ERROR(ExtractOwnOptions(options));
+  options.prepare_mount_point = [&] { return RemoveFailedMount(options.mount_point); };
+  return RunMount(options);
+}
+
+Result<> MountInForeground(MountOptions options) {
+  bool was_mounted = false;
+  options.on_mounted = [&] { was_mounted = true; };
+  Result<> result = ReplaceFailedMount(options);
+  if (!result && !was_mounted) CoverMountPoint(options.mount_point);
+  return result;
+}
+
 // Returns in the parent once mounted, and in the child once unmounted. The child prints its own errors.
 Result<> MountInBackground(MountOptions options) {
   options.config_path = absolute(options.config_path);
@@ -141,11 +162,12 @@ Result<> MountInBackground(MountOptions options) {
       for (const auto& line : early_lines->last_raw()) spdlog::log(line.level, line.payload);
       DetachFromCaller(ready_pipe[1], inherited_descriptors);
     };
-    return RunMount(options);
+    return ReplaceFailedMount(options);
   }
   close(ready_pipe[1]);
   if (char ready = 0; read(ready_pipe[0], &ready, 1) == 1) return {};
   waitpid(child_id, nullptr, 0);
+  CoverMountPoint(options.mount_point);
   throw CLI::RuntimeError(1);
 }
 
@@ -166,8 +188,8 @@ void AddMountCommand(CLI::App& app) {
   mount.add_flag("--check-remount", arguments->checks_remount)->group("");
   SetAction(mount, [arguments]() -> Result<> {
     if (arguments->checks_remount) return CheckRemount(arguments->options);
-    RETURN_IF_ERROR(ExtractOwnOptions(arguments->options));
-    return arguments->is_foreground ? RunMount(arguments->options) : MountInBackground(arguments->options);
+    return arguments->is_foreground ? MountInForeground(arguments->options)
+                                    : MountInBackground(arguments->options);
   });
 }
 

@@ -31,12 +31,17 @@ struct MountOptions {
   std::chrono::seconds outage_timeout{};
   // The other values of "-o", for libfuse, such as "ro" and "noexec".
   std::vector<std::string> fuse_options;
+  // Optional. Called immediately before the mount is attached. An error fails the mount.
+  std::function<Result<>()> prepare_mount_point;
   // Optional. Called once, when the mount point serves requests. It must not access the mount point.
   std::function<void()> on_mounted;
 };
 
 // Fails if libfuse rejects one of `options.fuse_options`.
 Result<> CheckFuseOptions(const MountOptions& options);
+
+// Leaves a FUSE mount without a process, in which calls fail with ENOTCONN.
+Result<> MountDisconnected(const std::filesystem::path& mount_point, std::string_view source_name);
 
 // Serves the mount on the calling thread until it is unmounted or the process gets SIGTERM or SIGINT.
 Result<> RunMount(const MountOptions& options);

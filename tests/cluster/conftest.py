@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from kernel_support import mount_in_pid_namespaces
-from local_cluster import Cluster, run_mendfs
+from local_cluster import Cluster, run_command, run_mendfs
 from routed_cluster import RoutedCluster
 
 
@@ -18,6 +18,11 @@ def work_directory():
     directory = Path(tempfile.mkdtemp(prefix="mendfs-test-"))
     directory.chmod(0o755)
     yield directory
+    failed_mounts = run_command("findmnt", "--list", "--noheadings", "--output", "TARGET", "--source",
+                                "mendfs-failed", check=False).stdout
+    for path in map(Path, failed_mounts.splitlines()):
+        if path.is_relative_to(directory):
+            run_command("fusermount3", "-u", "-z", path)
     shutil.rmtree(directory)
 
 

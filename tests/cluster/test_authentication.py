@@ -48,7 +48,8 @@ def test_allow_unavailable_refuses_a_wrong_key(cluster, start_cluster, work_dire
                             mount_point, check=False, timeout_seconds=60)
     assert result.returncode == 1
     assert "different client keys" in result.stderr
-    assert not mount_point.is_mount()
+    with pytest.raises(OSError, match="not connected"):
+        mount_point.stat()
 
 
 def test_malformed_bytes_close_the_connection(cluster):

@@ -43,6 +43,19 @@ def test_mount_whose_child_was_killed_stays_attached(cluster, mount_point):
     assert get_error_code((mount_point / "frame").touch) == errno.ENOTCONN
 
 
+@pytest.mark.parametrize("flags", [[], ["--foreground"]])
+@pytest.mark.parametrize("option", ["unknown", "outage_timeout=x"])
+def test_failed_mount_refuses_calls_until_the_next_mount(cluster, mount_point, flags, option):
+    command = [MENDFS_BINARY, "mount", "--config", cluster.config, mount_point]
+    for expected_code in (errno.ENOTCONN, errno.ENOTCONN, 0):
+        if expected_code == 0:
+            run_command(*command)
+        assert run_command(*command, *flags, "-o", option, check=False).returncode == 1
+        assert get_error_code((mount_point / "frame").touch) == expected_code
+    run_command("umount", mount_point)
+    assert os.listdir(mount_point) == [] and os.listdir(cluster.mounts[0]) == ["frame"]
+
+
 def test_mount_returns_without_standard_streams(cluster, mount_point):
     run_command("sh", "-c", 'exec "$0" mount --config "$1" "$2" <&- >&- 2>&-', MENDFS_BINARY, cluster.config,
                 mount_point, timeout_seconds=60)

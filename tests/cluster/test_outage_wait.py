@@ -229,7 +229,8 @@ def test_mount_stops_while_calls_wait(start_cluster):
 
 
 @pytest.mark.parametrize("option", ["", "=", "=-1", "=1.5", "=10s", "=31536001", "=99999999999999999999"])
-def test_invalid_timeout_is_refused(tmp_path, option):
-    result = run_mendfs("mount", "--config", __file__, "-o", f"outage_timeout{option}", tmp_path, check=False)
+def test_invalid_timeout_is_refused(work_directory, option):
+    result = run_mendfs("mount", "--config", __file__, "-o", f"outage_timeout{option}", work_directory,
+                        check=False)
     assert result.returncode == 1
     assert f'outage_timeout is "{option[1:]}", and must be a whole number of seconds' in result.stderr

@@ -6,7 +6,6 @@ import re
 import pytest
 
 import local_cluster
-from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs
 
 
@@ -104,7 +103,6 @@ def test_failed_mount_leaves_no_writable_directory(package_root, work_directory)
     assert os.listdir(mount_point) == []
 
 
-@expect_failure("only the helper of mount(8) covers the directory, and only for root")
 def test_failed_mount_command_leaves_no_writable_directory(package_root, work_directory):
     mount_point = work_directory / "mount"
     mount_point.mkdir()
@@ -112,7 +110,32 @@ def test_failed_mount_command_leaves_no_writable_directory(package_root, work_di
     output = run_in_overlay(package_root, 'mendfs mount --config "$1" "$2" || touch "$2/frame" || true',
                             work_directory / "wrong.toml", mount_point)
     assert "unknown_key" in output.stderr
-    check_promise(os.listdir(mount_point) == [], "the frame is on the local disk")
+    assert os.listdir(mount_point) == []
+
+
+@pytest.mark.parametrize("command", ['mount "$PWD/mount"', "mendfs mount --config keys/cluster.toml mount/"])
+def test_failed_mount_of_a_user_leaves_no_writable_directory(package_root, packaged_cluster, work_directory,
+                                                             command):
+    output = run_in_overlay(package_root, """
+        cd "$2"
+        mkdir mount keys etc devices
+        chown nobody mount
+        echo "$PWD/keys/cluster.toml $PWD/mount mendfs user,noauto 0 0" >etc/fstab
+        mount -t overlay -o "lowerdir=$PWD/etc:/etc" overlay /etc
+        # The device gets Debian's default mode, in this mount namespace only.
+        mount -t tmpfs tmpfs devices
+        mknod --mode 666 devices/fuse c 10 229
+        mount --bind devices/fuse /dev/fuse
+        run_as_user() { setpriv --reuid nobody --regid nogroup --clear-groups sh -c "$1"; }
+        trap 'umount --lazy "$PWD/mount"' EXIT
+        for attempt in 1 2; do run_as_user "$3 || touch mount/frame || echo refused"; done
+        install --owner nobody --mode 600 "$1"/{cluster.toml,client.key} keys
+        run_as_user "$3 && echo pixels >mount/frame"
+        findmnt --noheadings --output FSTYPE --mountpoint "$PWD/mount"
+        """, packaged_cluster.directory, work_directory, command)
+    assert output.stdout.split() == ["refused", "refused", "fuse.mendfs"]
+    assert (packaged_cluster.mounts[0] / "frame").read_text() == "pixels\n"
+    assert os.listdir(work_directory / "mount") == []
 
 
 def test_mount_replaces_a_failed_one_and_a_failed_one_hides_no_mount(package_root, packaged_cluster,
