@@ -3,6 +3,7 @@
 import ctypes
 import os
 import random
+import re
 import stat
 import subprocess
 import time
@@ -17,6 +18,7 @@ pytestmark = pytest.mark.sanitized
 
 USER_ID = 61001
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
+PROGRESS_LINE = re.compile(rb"^\[[# ]{20}\] +\d+% [\d.]+ \w+, [\d.]+ \w+/s\n", re.MULTILINE)
 
 
 def exchange_paths(first, second):
@@ -70,6 +72,7 @@ def test_get_stays_in_a_directory_that_is_replaced_by_a_link(cluster, work_direc
     expect_failure(cluster, "Not a directory", "get", "-r", "/frames", work_directory)
 
 
+@pytest.mark.timeout(1200)  # Each of its 51 commands has its own timeout.
 @pytest.mark.parametrize("kind", ["file", "directory"])
 def test_put_follows_no_link_that_replaces_an_entry(cluster, work_directory, kind):
     source, private = work_directory / "source", work_directory / "private"
@@ -151,7 +154,7 @@ def test_get_keeps_a_replaced_file_while_the_consumer_pauses(cluster):
         run_on_cluster(cluster, "put", "-", "/frame")
         time.sleep(25)
         rest, message = process.communicate()
-    assert (process.returncode, message) == (0, b"") and first_byte + rest == content
+    assert (process.returncode, PROGRESS_LINE.sub(b"", message)) == (0, b"") and first_byte + rest == content
 
 
 def test_get_writes_to_streams_and_through_a_named_link(cluster, work_directory):

@@ -208,8 +208,10 @@ TEST_F(DiskPosixTest, ReserveCoversACompactionOfTheWholeSmallIndex) {
 TEST_F(DiskPosixTest, SurvivesSigkill) {
   Random random(1);
   StoreModel model;
-  for (int round = 0; round < 30; ++round) {
-    const int64_t acknowledged_step_count = RunAndKillWriter(directory, random.DrawDuration(10ms, 1s));
+  // On a slow machine no writer may start within a second. Further rounds then last up to 30 s.
+  for (int round = 0; round < (model.GetStepCount() > 0 ? 30 : 40); ++round) {
+    const Duration delay = round < 30 ? random.DrawDuration(10ms, 1s) : (round - 29) * 3s;
+    const int64_t acknowledged_step_count = RunAndKillWriter(directory, delay);
     RealStore real(directory);
     ASSERT_EQ(real.Reopen(), 0);
     ASSERT_GE(real.store->GetCounter(0), std::max(acknowledged_step_count, model.GetStepCount()));
