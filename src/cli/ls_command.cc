@@ -9,6 +9,7 @@
 #include "cli/file_client.h"
 #include "cli/local_file.h"
 #include "cli/terminal.h"
+#include "client/exact_attributes.h"
 #include "client/inodes.h"
 
 namespace mendfs {
@@ -36,7 +37,7 @@ std::string FormatMode(uint32_t mode) {
 }
 
 Task<Result<>> FormatLongLine(Session& session, const DirectoryEntry& entry, std::string& line) {
-  const Result<Attributes> attributes = co_await GetAttributes(session, entry.file_id);
+  const Result<Attributes> attributes = co_await GetExactAttributes(session, entry.file_id);
   CO_RETURN_IF_ERROR(attributes);
   std::string target;
   if (S_ISLNK(entry.type)) {

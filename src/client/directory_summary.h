@@ -10,6 +10,7 @@ namespace mendfs {
 // change, so that the times of consecutive changes keep their order.
 inline constexpr WallTime kMaxTimeOffset = 65536;
 
+bool HasCompleteSummary(const Inode& directory);
 // True if the inode has no complete summary, and the session has not just read the shards.
 bool NeedsShardRead(Session& session, FileId directory_id, const Inode& directory);
 // Reads the shards, and completes the inode's summary in the background.

@@ -6,6 +6,7 @@
 #include <new>
 
 #include "base/task_group.h"
+#include "client/exact_attributes.h"
 #include "client/operations.h"
 
 namespace mendfs::library {
@@ -134,7 +135,7 @@ Task<Result<>> SetFileLock(const ClientCall& call, FileHandle file, LockMode mod
 
 Task<Result<Attributes>> StatFile(const ClientCall& call, FileHandle file) {
   CO_ASSIGN_OR_RETURN(const auto pin, call.client.PinFile(file));
-  co_return co_await GetAttributes(call.GetSession(), file.state->file_id);
+  co_return co_await GetExactAttributes(call.GetSession(), file.state->file_id);
 }
 
 Task<Result<Attributes>> SetFileAttributes(const ClientCall& call, FileHandle file,

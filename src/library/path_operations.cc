@@ -6,6 +6,7 @@
 #include <iterator>
 #include <type_traits>
 
+#include "client/exact_attributes.h"
 #include "client/executables.h"
 #include "client/stale_names.h"
 #include "library/file_operations.h"
@@ -208,7 +209,7 @@ Task<Result<Attributes>> PublishStream(const ClientCall& call, std::string path,
 
 Task<Result<Attributes>> StatPath(const ClientCall& call, std::string path, SymlinkMode mode) {
   co_return co_await ApplyToPath(call, path, mode, [&](const DirectoryEntry& entry) {
-    return GetAttributes(call.GetSession(), entry.file_id);
+    return GetExactAttributes(call.GetSession(), entry.file_id);
   });
 }
 

@@ -1,10 +1,10 @@
 // A directory's link count and summary are right although the replicas of its shard disagree.
 #include "base/task_group.h"
 #include "client/directory_summary.h"
+#include "client/exact_attributes.h"
 #include "client/operations.h"
 #include "client/read_shards.h"
 #include "rpc/call.h"
-#include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {
@@ -45,7 +45,7 @@ class LinkCountTest : public testing::TestWithParam<OperationType>, public Spare
   }
 
   // The outage begins while the client has a lease on the inode, and does not know the shard's count.
-  Task<uint32_t> GetLinkCountInOutage(Duration outage_duration) {
+  Task<Result<uint32_t>> GetLinkCountInOutage(Duration outage_duration) {
     Session& session = client_.GetSession();
     const Key guard_key = MakeGuardKey(directory_id_, 0);
     co_await Execute({.type = GetParam(), .location = {directory_id_, "first"}});
@@ -60,9 +60,11 @@ class LinkCountTest : public testing::TestWithParam<OperationType>, public Spare
     TaskGroup restart(client_.host);
     restart.Spawn(restart_servers());
     co_await Sleep(10ms);
-    const uint32_t link_count = co_await GetLinkCount(client_);
+    const TimePoint start_time = session.scheduler.GetTime();
+    const Result<Attributes> attributes = co_await GetExactAttributes(session, directory_id_);
+    EXPECT_LT(session.scheduler.GetTime() - start_time, 8s);
     co_await restart.WaitForAll();
-    co_return link_count;
+    co_return attributes.map([](const Attributes& value) { return value.link_count; });
   }
 
   Location MakeLocation(FileId directory_id) { return {directory_id, std::to_string(name_count_++)}; }
@@ -174,16 +176,15 @@ TEST_P(LinkCountTest, StatCountsAShardWhoseCountWasPublishedAsUnknown) {
 TEST_P(LinkCountTest, StatCountsAShardAfterAShortOutage) {
   const auto scenario = [&]() -> Task<> {
     co_await MakeParent();
-    EXPECT_EQ(co_await GetLinkCountInOutage(100ms), 4);
+    EXPECT_EQ(co_await GetLinkCountInOutage(100ms), 4U);
   };
   ExpectCorrectRun(scenario());
 }
 
-TEST_P(LinkCountTest, KnownIssueLinkCountIsKnownInALongOutage) {
+TEST_P(LinkCountTest, StatFailsIfTheCountStaysUnknownInALongOutage) {
   const auto scenario = [&]() -> Task<> {
     co_await MakeParent();
-    const uint32_t link_count = co_await GetLinkCountInOutage(10s);
-    ExpectBrokenPromise(link_count != 1, "the link count is 1");
+    EXPECT_TRUE(HasErrorCode(co_await GetLinkCountInOutage(10s), EROFS));
   };
   ExpectCorrectRun(scenario());
 }
