@@ -7,4 +7,5 @@
   A first version covered all files. An independent test showed that an idle connection on a failed set then failed reads on healthy sets: `test_lost_mapping_lock_fails_only_reads_of_logs_and_locked_files`.
 - **Test:** `test_evicted_sqlite_transaction_reads_no_later_commit`.
 - **Cost:** Without leases, one more round trip for each such `read` of a process that has a WAL database open. Not timed.
-- **Left:** A connection with `mmap_size`, the test's other case. A refused page fault would kill the process with SIGBUS, and a page that another process has loaded needs no request.
+- **With `mmap_size`:** At first page faults were exempt, because a refused one raises SIGBUS. That gave a wrong answer in 3 of 3 runs of the test's other case, so page reads now have the same check.
+  A page that a process without locks has loaded needs no request: see `kernel-limits.md`.

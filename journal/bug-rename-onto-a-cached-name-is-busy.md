@@ -5,5 +5,5 @@
 - **Cause.** The [repeated call](bug-live-directory-marked-removed.md) still counted each directory with a cached name as a possible target of the kernel, and cannot be repeated again.
 - **Attempt.** A repeated call uses no cached name, so it needs no condition after a lookup of its own. Any other call is a first attempt.
 - **Reverted.** In an independent model-run test, mounts in another PID namespace then gave `ESTALE` instead, and an earlier call's failed lookup could pass for that of the repetition.
-- **Also.** A repetition that takes over a second to finish its lookup, and loses the race again, gives `ESTALE`.
+- **Also.** For a caller in another PID namespace, see `bug-queued-rename-is-stale.md`.
 - **Test.** `test_rename_onto_a_cached_name_whose_directories_move_away_succeeds`, on real mounts. It failed in 3 of 3 runs without the fix.

@@ -7,5 +7,4 @@
   The root's handle had a wrong generation, which is corrected too.
 - **Test:** `test_search_beside_stat_calls_is_checked_against_the_latest_mode`. Without the fix it failed within 2 s.
 - **Cost:** One reload, and one more read of the inode for each waiting request, after each foreign change of a directory's permissions.
-- **Left:** Without `CAP_DAC_READ_SEARCH`, or after the mount has been moved, the notifier cannot open the directory:
-  `test_search_is_checked_against_the_latest_mode_on_an_unprivileged_mount`.
+- **Continued** in `bug-search-passes-with-old-mode.md`.

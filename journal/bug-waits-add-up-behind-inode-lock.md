@@ -8,4 +8,4 @@
   both waits. While calls may be queueing, the mount lets the kernel cache no attributes, so that a `stat` loop does not hide the age. Sharing one refusal among the queue would have cut short a call that had just begun.
 - **Tests:** `test_outage_timeouts_in_one_directory_do_not_add_up` and `test_refused_truncates_of_a_running_executable_delay_no_other_rename`, both expected failures until now.
 - **Cost:** More `GETATTR` requests for directories during an outage. A move of a binary beside a refused truncate still delays other renames once, by about 2 s.
-- **Left:** Those of `open(O_CREAT)` still add up: `test_outage_timeouts_of_creating_opens_do_not_add_up`. Probably its first request under the lock is a `GETATTR`, which counts no age. No fix was tried.
+- **Continued** in `bug-creating-opens-add-up.md`.

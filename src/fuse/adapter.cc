@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "fuse/node_updates.h"
+#include "fuse/permission_reloads.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -15,6 +16,8 @@ Duration QueryClock(int (*query)(clockid_t, timespec*), clockid_t clock_id) {
   return std::chrono::seconds(value.tv_sec) + Duration(value.tv_nsec);
 }
 
+}  // namespace
+
 // The kernel's timeouts count timer ticks, as the coarse clock does. It rounds a timeout up to a tick, and
 // uses the entry until the end of that tick.
 Duration GetTimerLag() {
@@ -23,8 +26,6 @@ Duration GetTimerLag() {
          2 * QueryClock(clock_getres, CLOCK_MONOTONIC_COARSE);
 }
 
-}  // namespace
-
 Adapter::Adapter(EventLoop& loop, Session& session, Notifier& notifier)
     : scheduler(loop),
       session(session),
@@ -32,11 +33,9 @@ Adapter::Adapter(EventLoop& loop, Session& session, Notifier& notifier)
       leases(
           session,
           [this](FileId file_id) {
-            // A negative offset skips the pages, whose locks a request may hold.
             bool is_invalidated = true;
             for (const NodeId node_id : nodes.GetNodeIds(file_id)) {
-              if (kernel != nullptr && fuse_lowlevel_notify_inval_inode(kernel, node_id, -1, 0) != 0)
-                is_invalidated = false;
+              if (kernel != nullptr && !InvalidateAttributes(*this, node_id)) is_invalidated = false;
             }
             return is_invalidated;
           },

@@ -16,7 +16,7 @@ namespace mendfs::fuse {
 namespace {
 
 constexpr Duration kSystemCallPollInterval = 100us;
-// From a reply with ESTALE to the lookups of the repeated call.
+// From the first lookup of a repeated call to its request. For an unknown thread, from the reply with ESTALE.
 constexpr Duration kRetryTimeout = 1s;
 
 #ifdef SYS_rename
@@ -54,6 +54,12 @@ bool IsRetryPending(const Request& request, const NodeLocation& target) {
 
 void ExpectRetry(const Request& request, const NodeLocation& target) {
   request.GetThreadHistory().retry_deadlines[target] = request.adapter.scheduler.GetTime() + kRetryTimeout;
+}
+
+void ForgetRetries(const Request& request) {
+  ThreadHistory& history = request.GetThreadHistory();
+  history.retry_deadlines.clear();
+  history.awaited_retry_target = {};
 }
 
 // Only the guard shows a removal that has not been settled. Fails with EAGAIN after it has decided an intent.
@@ -95,6 +101,12 @@ Task<bool> MayHideLostSource(Request& request, LookupRecord source, FoundLink fo
   co_return !link || !*link || (*link)->id != source.link.link_id;
 }
 
+void RecordTargetLookup(const Request& request, const NodeLocation& location) {
+  if (request.GetThreadHistory().awaited_retry_target != location) return;
+  request.GetThreadHistory().awaited_retry_target = {};
+  ExpectRetry(request, location);
+}
+
 Task<bool> IsRetriedTarget(Request& request, NodeLocation location) {
   if (!IsRetryPending(request, location)) co_return false;
   co_return (co_await IsChangingName(request)).value_or(true);
@@ -103,7 +115,7 @@ Task<bool> IsRetriedTarget(Request& request, NodeLocation location) {
 void RecordFailedLookup(const Request& request, const NodeLocation& location) {
   // Only the target of a rename may be absent.
   if (request.GetThreadId() != LeaseExport::kUnknownThreadId && !IsRetryPending(request, location))
-    request.GetThreadHistory().retry_deadlines.clear();
+    ForgetRetries(request);
 }
 
 NodeLink FindKernelLink(const Request& request, const NodeLocation& location) {
@@ -125,7 +137,7 @@ Task<Result<bool>> ChangeTarget(Request& request, NodeLocation target,
   if (is_retry && !is_thread_known) looked_up_id = 0;
   std::vector<FileId> directory_ids = nodes.ListDirectories(target, looked_up_id);
   request.GetThreadHistory().ForgetLookups();
-  if (is_thread_known) request.GetThreadHistory().retry_deadlines.clear();
+  if (is_thread_known) ForgetRetries(request);
   Result<> result;
   // Each repetition has fewer directories.
   while (result) {
@@ -142,6 +154,7 @@ Task<Result<bool>> ChangeTarget(Request& request, NodeLocation target,
   if (is_retry)
     co_return MakeError(EBUSY, "other clients have moved the target directory twice during the call");
   ExpectRetry(request, target);
+  if (is_thread_known) request.GetThreadHistory().awaited_retry_target = target;
   fuse_reply_err(request.handle, ESTALE);
   co_return false;
 }

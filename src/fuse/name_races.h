@@ -12,6 +12,9 @@ namespace mendfs::fuse {
 // file and has been removed since. The kernel would then report success without a request.
 Task<bool> MayHideLostSource(Request& request, LookupRecord source, FoundLink found);
 
+// Must follow each lookup. A repeated call can wait for any time for the kernel's locks before it.
+void RecordTargetLookup(const Request& request, const NodeLocation& location);
+
 // Returns true if the lookup may be that of the target of a call that ChangeTarget has made the kernel
 // repeat.
 Task<bool> IsRetriedTarget(Request& request, NodeLocation location);

@@ -131,6 +131,7 @@ struct NodeState {
   TimePoint permissions_current_time = TimePoint::min();
   TimePoint owner_current_time = TimePoint::min();  // The same for the owner and the group alone.
   TimePoint attribute_expiry = TimePoint::min();    // Of the kernel's cached attributes. See call_age.h.
+  TimePoint refusal_time = TimePoint::min();        // Of the latest request that an outage ended.
   // Of a directory: the same for the files that its names stand for. The flag is a change that has no time
   // yet.
   TimePoint entries_current_time = TimePoint::min();

@@ -76,38 +76,23 @@ void RecordLatestSize(NodeState& node, uint64_t size) {
   if (std::exchange(node.latest_size, size) > size) node.larger_applied_time = node.latest_applied_time;
 }
 
-Task<> SendReloadLookup(Adapter& adapter, Notification notification, std::shared_ptr<Result<>> result) {
+Task<> SendReloadLookup(Adapter& adapter, Notification notification, std::string path,
+                        std::shared_ptr<Result<>> result) {
   const NodeReference reference(adapter.nodes, notification.node_id);
-  notification.kind = Notification::Kind::kReloadByLookup;
-  *result = co_await adapter.notifier.Send(notification);
+  *result = co_await adapter.notifier.Send(notification, std::move(path));
   adapter.reloading_node_ids.erase(notification.node_id);
   adapter.node_progress.NotifyAll();
-}
-
-// Fails with EPERM after a timeout, because the holder of the root directory's lock may wait for this update.
-Task<Result<>> ReloadByLookup(Adapter& adapter, Notification notification) {
-  const auto result = std::make_shared<Result<>>(MakeError(EPERM));
-  if (!adapter.reloading_node_ids.insert(notification.node_id).second) co_return *result;
-  adapter.SpawnTask(SendReloadLookup(adapter, notification, result));
-  const TimePoint deadline = adapter.scheduler.GetTime() + kReloadLookupTimeout;
-  while (adapter.reloading_node_ids.contains(notification.node_id) && adapter.scheduler.GetTime() < deadline)
-    co_await adapter.node_progress.Wait(deadline);
-  co_return *result;
 }
 
 // Returns false if the notification process cannot reach the node.
 Task<Result<bool>> ReloadAttributes(Request& request, NodeId node_id, uint64_t size) {
   Adapter& adapter = request.adapter;
   adapter.nodes.GetState(node_id).reloaded_size = size;
-  const FileId file_id = adapter.nodes.GetFileId(node_id);
-  const Notification notification{.kind = Notification::Kind::kReloadAttributes,
-                                  .node_id = node_id,
-                                  .generation = GetGeneration(node_id, file_id),
-                                  .file_id = file_id,
-                                  .device_number = adapter.device_number,
-                                  .thread_ids = {static_cast<pid_t>(request.GetThreadId()),
-                                                 adapter.nodes.GetState(node_id).opener_thread_id}};
+  Notification notification = MakeReloadNotification(adapter, node_id);
+  notification.thread_ids = {static_cast<pid_t>(request.GetThreadId()),
+                             adapter.nodes.GetState(node_id).opener_thread_id};
   Result<> result = co_await adapter.notifier.Send(notification);
+  notification.kind = Notification::Kind::kReloadByLookup;
   if (HasErrorCode(result, EPERM)) result = co_await ReloadByLookup(adapter, notification);
   adapter.nodes.GetState(node_id).reloaded_size.reset();
   if (!HasErrorCode(result, EPERM)) CO_RETURN_IF_ERROR(result);
@@ -136,6 +121,25 @@ Task<Result<>> ReloadDiscardedFields(Request& request, NodeId node_id, Attribute
 }
 
 }  // namespace
+
+Notification MakeReloadNotification(const Adapter& adapter, NodeId node_id) {
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  return {.kind = Notification::Kind::kReloadAttributes,
+          .node_id = node_id,
+          .generation = GetGeneration(node_id, file_id),
+          .file_id = file_id,
+          .device_number = adapter.device_number};
+}
+
+Task<Result<>> ReloadByLookup(Adapter& adapter, Notification notification, std::string path) {
+  const auto result = std::make_shared<Result<>>(MakeError(EPERM));
+  if (!adapter.reloading_node_ids.insert(notification.node_id).second) co_return *result;
+  adapter.SpawnTask(SendReloadLookup(adapter, notification, std::move(path), result));
+  const TimePoint deadline = adapter.scheduler.GetTime() + kReloadLookupTimeout;
+  while (adapter.reloading_node_ids.contains(notification.node_id) && adapter.scheduler.GetTime() < deadline)
+    co_await adapter.node_progress.Wait(deadline);
+  co_return *result;
+}
 
 void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes) {
   NodeState& node = adapter.nodes.GetState(node_id);

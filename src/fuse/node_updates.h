@@ -5,6 +5,11 @@
 
 namespace mendfs::fuse {
 
+Notification MakeReloadNotification(const Adapter& adapter, NodeId node_id);
+// Sends a reload that needs a directory's lock. Fails with EPERM after a timeout, because the holder of that
+// lock may wait for the caller.
+Task<Result<>> ReloadByLookup(Adapter& adapter, Notification notification, std::string path = {});
+
 // Must precede each reply that carries attributes.
 void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes);
 // Must precede the reply to a write, which raises i_size to the end of the range that the kernel asked for.

@@ -50,9 +50,11 @@ Result<> Notifier::Stop() {
   return previous_state;
 }
 
-Task<Result<>> Notifier::Send(Notification notification) {
+Task<Result<>> Notifier::Send(Notification notification, std::string path) {
   notification.id = ++last_id_;
-  while (state_ && send(socket_, &notification, sizeof(notification), MSG_NOSIGNAL) < 0)
+  const std::string message =
+      std::string(reinterpret_cast<const char*>(&notification), sizeof(notification)) + path;
+  while (state_ && send(socket_, message.data(), message.size(), MSG_NOSIGNAL) < 0)
     co_await scheduler_->Sleep(1ms);
   Completion completion{Signal(*scheduler_)};
   completions_[notification.id] = &completion;

@@ -35,7 +35,7 @@ class Notifier {
   Result<> Stop();
 
   // Fails with EPERM if a reload cannot reach the node.
-  Task<Result<>> Send(Notification notification);
+  Task<Result<>> Send(Notification notification, std::string path = {});
   // True for a thread of the child, whose requests must not wait for a notification.
   bool HasThread(pid_t thread_id) const;
 

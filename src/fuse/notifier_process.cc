@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <csignal>
 #include <memory>
 #include <vector>
@@ -25,6 +26,12 @@ namespace {
 
 // A user's other processes can exhaust its limit of threads later.
 constexpr size_t kMinThreadCount = 4;
+constexpr int kMaxReloadCount = 8;
+
+struct Message {
+  Notification notification;
+  std::array<char, PATH_MAX> path{};
+};
 
 // The kernel reads `payload_size` more bytes from address 0, which fails with EFAULT.
 template <typename Fields>
@@ -44,14 +51,25 @@ FileId FindFileId(const std::filesystem::path& path, dev_t device_number) {
   return makedev(status.stx_dev_major, status.stx_dev_minor) == device_number ? status.stx_ino : 0;
 }
 
+// False if the kernel's copy has other permissions or a larger size than `reply`.
+bool HasAppliedReply(int descriptor, const struct statx& reply) {
+  struct statx cached = {};
+  return statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &cached) == 0 &&
+         cached.stx_mode == reply.stx_mode && cached.stx_uid == reply.stx_uid &&
+         cached.stx_gid == reply.stx_gid && cached.stx_size <= reply.stx_size;
+}
+
 // Closes `descriptor`, which may be invalid.
 bool ReloadAndClose(int descriptor) {
   // The kernel discards the first reply if it applies an older one meanwhile. Whichever reply then overtakes
-  // the second was requested after that, and is current too.
+  // the second was requested after that, and is current too. The invalidation for a recall can discard
+  // either.
   bool is_reloaded = descriptor >= 0;
   struct statx status = {};
-  for (int count = 0; count < 2 && is_reloaded; ++count)
-    is_reloaded = statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) == 0;
+  for (int count = 0; count < kMaxReloadCount && is_reloaded; ++count) {
+    is_reloaded = statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) == 0;
+    if (count > 0 && HasAppliedReply(descriptor, status)) break;
+  }
   close(descriptor);
   return is_reloaded;
 }
@@ -69,16 +87,19 @@ bool ReloadByHandle(const std::filesystem::path& mount_point, const Notification
   return ReloadAndClose(file);
 }
 
+bool ReloadByPath(const std::filesystem::path& path, const Notification& notification) {
+  return FindFileId(path, notification.device_number) == notification.file_id &&
+         ReloadAndClose(open(path.c_str(), O_PATH));
+}
+
 // Uses all the thread's descriptors of the file, because they may belong to different nodes.
 bool ReloadByDescriptors(pid_t thread_id, const Notification& notification) {
   if (thread_id == 0 || !IsProcOfOwnNamespace()) return false;
   bool is_reloaded = false;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
-       !error && entry != end; entry.increment(error)) {
-    if (FindFileId(entry->path(), notification.device_number) == notification.file_id)
-      is_reloaded |= ReloadAndClose(open(entry->path().c_str(), O_PATH));
-  }
+       !error && entry != end; entry.increment(error))
+    is_reloaded |= ReloadByPath(entry->path(), notification);
   return is_reloaded;
 }
 
@@ -92,7 +113,8 @@ bool ReloadByLookup(const std::filesystem::path& mount_point, const Notification
 }
 
 // Returns an errno.
-int Perform(int device, const std::filesystem::path& mount_point, const Notification& notification) {
+int Perform(int device, const std::filesystem::path& mount_point, const Notification& notification,
+            const std::string& path) {
   const uint64_t node_id = notification.node_id;
   switch (notification.kind) {
     case Notification::Kind::kInvalidatePages:
@@ -109,6 +131,11 @@ int Perform(int device, const std::filesystem::path& mount_point, const Notifica
       break;
     case Notification::Kind::kReloadByLookup:
       return ReloadByLookup(mount_point, notification) ? 0 : EPERM;
+    case Notification::Kind::kReloadByPath:
+      return FindFileId(mount_point, notification.device_number) != 0 &&
+                     ReloadByPath(mount_point / path, notification)
+                 ? 0
+                 : EPERM;
     case Notification::Kind::kReloadAttributes:
       const auto reload = [&](pid_t thread_id) { return ReloadByDescriptors(thread_id, notification); };
       if (!ReloadByHandle(mount_point, notification) && std::ranges::none_of(notification.thread_ids, reload))
@@ -146,14 +173,14 @@ void RunNotifierProcess(int socket, int device, const std::filesystem::path& mou
   std::shared_ptr<void> exit_guard(nullptr, [](void*) { _exit(0); });
   // One file whose set is unreachable must not delay the notifications of the others.
   ThreadPool threads(kMinThreadCount);
-  for (Notification notification; recv(socket, &notification, sizeof(notification), 0) > 0;) {
+  for (Message message; recv(socket, &message, sizeof(message), 0) > 0; message = {}) {
+    const Notification notification = message.notification;
     const auto reply = [socket, id = notification.id](int error_code) {
       const NotificationResult result{id, error_code};
       send(socket, &result, sizeof(result), MSG_NOSIGNAL);
     };
-    if (!threads.Run([reply, device, &mount_point, notification, exit_guard] {
-          reply(Perform(device, mount_point, notification));
-        }))
+    if (!threads.Run([reply, device, &mount_point, notification, path = std::string(message.path.data()),
+                      exit_guard] { reply(Perform(device, mount_point, notification, path)); }))
       reply(ENOMEM);
   }
   exit_guard.reset();

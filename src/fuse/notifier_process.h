@@ -22,6 +22,10 @@ struct Notification {
     kReloadAttributes,
     // The same by lookups of MakeReloadName in the mount point. The first needs the root directory's lock.
     kReloadByLookup,
+    // The same for a directory, whose path below the mount point follows in the message. It may need the
+    // locks
+    // of the ancestors.
+    kReloadByPath,
   };
 
   Kind kind = Kind::kInvalidatePages;

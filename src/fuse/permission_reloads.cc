@@ -1,5 +1,8 @@
 #include "fuse/permission_reloads.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "client/permissions.h"
 #include "fuse/node_updates.h"
 
@@ -8,6 +11,33 @@ namespace {
 
 bool HasOtherPermissions(const NodeState& node, const Attributes& attributes) {
   return node.permissions && *node.permissions != GetPermissions(attributes);
+}
+
+// The replies that have waited are the first with the new permissions, so their delay starts afterwards.
+Task<> WaitForNameExpiry(Adapter& adapter, NodeId node_id, TimePoint& covered_time) {
+  PermissionReload& reload = adapter.nodes.GetPermissionReload(node_id);
+  const Timing& timing = adapter.session.cluster.timing;
+  while (adapter.scheduler.GetTime() < reload.name_expiry + GetTimerLag())
+    co_await adapter.scheduler.Sleep(timing.hedge_delay);
+  NodeState& node = adapter.nodes.GetState(node_id);
+  const TimePoint current_time = adapter.scheduler.GetTime() + timing.permission_check_delay;
+  if (node.owner_current_time > reload.covered_time) node.owner_current_time = current_time;
+  if (std::exchange(node.permissions_current_time, current_time) == covered_time) covered_time = current_time;
+  reload.name_export_time = current_time + timing.permission_check_timeout;
+}
+
+Task<> ResetAttributeTimeout(Adapter& adapter, NodeId node_id) {
+  const NodeReference reference(adapter.nodes, node_id);
+  PermissionReload& reload = adapter.nodes.GetPermissionReload(node_id);
+  const uint64_t invalidated_count = reload.invalidated_count;
+  Notification notification = MakeReloadNotification(adapter, node_id);
+  Result<> result = co_await adapter.notifier.Send(notification);
+  if (HasErrorCode(result, EPERM) && adapter.nodes.GetNodeIds(notification.file_id).size() == 1) {
+    notification.kind = Notification::Kind::kReloadByPath;
+    if (const std::optional<std::string> path = adapter.nodes.FindDirectoryPath(node_id))
+      result = co_await adapter.notifier.Send(notification, *path);
+  }
+  if (result && reload.invalidated_count == invalidated_count) reload.invalidated_expiry = TimePoint::min();
 }
 
 }  // namespace
@@ -28,18 +58,53 @@ Task<Result<>> ReloadPermissions(Request& request, NodeId node_id, Attributes at
   const TimePoint required_time = node.permissions_current_time;
   while (reload.is_running && reload.covered_time < required_time) co_await adapter.node_progress.Wait();
   if (reload.covered_time >= required_time) co_return {};
-  const TimePoint covered_time = node.permissions_current_time;
+  TimePoint covered_time = node.permissions_current_time;
   reload.is_running = true;
-  Result<> result = co_await adapter.notifier.Send({.kind = Notification::Kind::kReloadAttributes,
-                                                    .node_id = node_id,
-                                                    .generation = GetGeneration(node_id, attributes.file_id),
-                                                    .file_id = attributes.file_id,
-                                                    .device_number = adapter.device_number});
+  Notification notification = MakeReloadNotification(adapter, node_id);
+  Result<> result = co_await adapter.notifier.Send(notification);
+  if (HasErrorCode(result, EPERM)) {
+    notification.kind = Notification::Kind::kReloadByPath;
+    if (const std::optional<std::string> path = adapter.nodes.FindDirectoryPath(node_id))
+      std::ignore = co_await ReloadByLookup(adapter, notification, *path);
+    // The path may have led to another node of the directory.
+    co_await WaitForNameExpiry(adapter, node_id, covered_time);
+    result = {};
+  }
   reload.is_running = false;
-  if (HasErrorCode(result, EPERM)) result = {};
   if (result) reload.covered_time = covered_time;
   adapter.node_progress.NotifyAll();
   co_return result;
+}
+
+bool InvalidateAttributes(Adapter& adapter, NodeId node_id) {
+  const NodeState& node = adapter.nodes.GetState(node_id);
+  PermissionReload& reload = adapter.nodes.GetPermissionReload(node_id);
+  const auto needs_reset = [&] {
+    return adapter.scheduler.GetTime() - GetTimerLag() <
+           std::min(reload.invalidated_expiry, reload.name_expiry);
+  };
+  // A needless invalidation would make the kernel discard the reply that resets the timeout.
+  if (node.directory_attributes != nullptr && reload.invalidated_count == reload.timeout_count)
+    return !needs_reset();
+  // A negative offset skips the pages, whose locks a request may hold.
+  if (fuse_lowlevel_notify_inval_inode(adapter.kernel, node_id, -1, 0) != 0) return false;
+  reload.invalidated_count = reload.timeout_count;
+  reload.invalidated_expiry = node.attribute_expiry;
+  if (!needs_reset()) return true;
+  adapter.SpawnTask(ResetAttributeTimeout(adapter, node_id));
+  return false;
+}
+
+bool MayExportName(Adapter& adapter, NodeId directory_id) {
+  const PermissionReload& reload = adapter.nodes.GetPermissionReload(directory_id);
+  return !reload.is_running &&
+         adapter.scheduler.GetTime() >= std::max(reload.name_export_time, reload.invalidated_expiry);
+}
+
+void RecordExportedName(Adapter& adapter, NodeId directory_id, Duration timeout) {
+  TimePoint& expiry = adapter.nodes.GetPermissionReload(directory_id).name_expiry;
+  expiry = std::max(expiry, adapter.scheduler.GetTime() +
+                                adapter.session.cluster.timing.GetKernelTimeoutMargin() + timeout);
 }
 
 }  // namespace mendfs::fuse

@@ -96,7 +96,7 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
   CO_ASSIGN_OR_RETURN(const Buffer bytes,
                       co_await (is_direct ? ReadDirectly(request, node_id, offset, length, fence)
                                           : ReadPages(request.adapter, node_id, offset, length, fence)));
-  if (is_direct && (!fence.grants.empty() || request.GetNode(node_id).is_wal)) {
+  if (!fence.grants.empty() || request.GetNode(node_id).is_wal) {
     // The locks on SQLite's WAL index keep the locked database and its log from changing.
     std::vector<LockGuard> guards = ListLockGuards(request, request.GetFileId(node_id), info);
     std::erase_if(guards, [](const LockGuard& guard) { return !guard.is_mapping; });

@@ -29,9 +29,10 @@ Task<Result<>> HandleReloadLookup(Request& request, fuse_ino_t node_id) {
 void AddReloadHandlers(fuse_lowlevel_ops& operations) {
   static const auto kDispatchLookup = operations.lookup;
   operations.lookup = [](fuse_req_t handle, fuse_ino_t parent, const char* name) {
-    const Adapter& adapter = *static_cast<Adapter*>(fuse_req_userdata(handle));
+    Adapter& adapter = *static_cast<Adapter*>(fuse_req_userdata(handle));
     const auto node_id = std::ranges::find(adapter.reloading_node_ids, name, MakeReloadName);
     if (node_id != adapter.reloading_node_ids.end() &&
+        adapter.nodes.GetState(*node_id).directory_attributes == nullptr &&
         adapter.notifier.HasThread(fuse_req_ctx(handle)->pid)) {
       DispatchRequest<HandleReloadLookup, RequestKind::kWrite>(handle, *node_id);
     } else {

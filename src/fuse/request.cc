@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "fuse/call_age.h"
 #include "fuse/thread_credentials.h"
 
 namespace mendfs::fuse {
@@ -31,7 +32,10 @@ Request::Request(Adapter& adapter, fuse_req_t handle, NodeId node_id, CallContex
   if (ThreadHistory* history = adapter.threads.Find(MakeThreadKey(GetThreadId()))) {
     created_file = std::exchange(history->created_file, std::nullopt);
     if (GetThreadId() != LeaseExport::kUnknownThreadId) history->truncation.reset();
+    call.is_refused =
+        adapter.scheduler.GetTime() < std::exchange(history->refused_call_deadline, TimePoint::min());
   }
+  call.skips_refusal_delay = true;
   call.is_interrupted = [this] { return IsInterrupted(); };
 }
 
@@ -68,6 +72,7 @@ void Request::LogError(const Error& error) const {
 void Request::ReplyError(const Error& error, RequestKind kind, fuse_ino_t node_id) const {
   LogError(error);
   int code = error.code;
+  if (call.is_refused || call.was_interrupted) RecordRefusal(*this, node_id);
   if (code == EROFS && call.was_interrupted) code = EINTR;
   if (code == EROFS && kind == RequestKind::kRead) code = EIO;
   // A path that starts in a removed directory cannot be resolved again.

@@ -1,6 +1,7 @@
 #include "fuse/resizes.h"
 
 #include "client/operations.h"
+#include "client/permissions.h"
 #include "fuse/node_updates.h"
 
 namespace mendfs::fuse {
@@ -35,10 +36,18 @@ Task<> PrepareResize(Request& request, NodeId node_id) {
   const ResizeRequest announcement(request, node_id);
   const SizeBounds sizes = request.GetNode(node_id).kernel_sizes;
   const std::shared_ptr<WriterState> writers = request.GetNode(node_id).writers.lock();
-  if (sizes.min >= sizes.max && writers == nullptr) co_return;
+  if (sizes.min >= sizes.max && writers == nullptr && request.GetNode(node_id).handle_count == 0) co_return;
   // The kernel ignores an error in the reply to an announcement.
-  const bool is_updated = (co_await UpdateNode(request, node_id)).has_value();
-  if (writers != nullptr) writers->has_announced_size = is_updated;
+  const Result<Attributes> attributes = co_await UpdateNode(request, node_id);
+  if (writers != nullptr) writers->has_announced_size = attributes.has_value();
+  // fchown announces itself too, and the kernel then checks it against its copy of the owner.
+  const std::optional<Permissions> permissions = request.GetNode(node_id).permissions;
+  if (attributes && permissions && !permissions->HasSameOwner(GetPermissions(*attributes)))
+    std::ignore = co_await UpdateNode(request, node_id, ReplyUse::kPermissions);
+  if (request.call.is_refused && request.GetThreadId() != LeaseExport::kUnknownThreadId) {
+    request.GetThreadHistory().refused_call_deadline =
+        request.adapter.scheduler.GetTime() + request.session.cluster.timing.GetRefusalGap();
+  }
 }
 
 ResizeRequest::ResizeRequest(Request& request, NodeId node_id, std::optional<uint64_t> truncated_size)

@@ -20,6 +20,14 @@ struct LookupRecord {
   NodeLink link;                     // Empty unless the lookup has succeeded.
 };
 
+// See ProbeQueuedOpen.
+struct OpenProbe {
+  enum class State : uint8_t { kNone, kSent, kRepeated, kSpent };
+
+  State state = State::kNone;
+  NodeId directory_id = 0;
+};
+
 class ThreadHistory {
  public:
   // A rename looks up its source, and then its target once or twice. Returns the latest lookup of another
@@ -65,6 +73,11 @@ class ThreadHistory {
   TimePoint repeated_lookup_deadline = TimePoint::min();
   // By the target of a RENAME or RMDIR that got ESTALE: the time until which the kernel may be repeating it.
   absl::flat_hash_map<NodeLocation, TimePoint> retry_deadlines;
+  // The latest such target of a known thread, until the repeated call has looked it up.
+  NodeLocation awaited_retry_target;
+  // Until then, the next request continues the system call whose announcement was refused.
+  TimePoint refused_call_deadline = TimePoint::min();
+  OpenProbe open_probe;
 
  private:
   LookupRecord latest_lookup_;

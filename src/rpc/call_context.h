@@ -64,6 +64,8 @@ class CallContext {
   bool was_interrupted = false;
   // The call has reached Timing::outage_timeout, so its remaining steps do not wait for that again.
   bool is_refused = false;
+  // The caller cannot retry within one turn of the event loop, so its first refusal needs no delay.
+  bool skips_refusal_delay = false;
   // For which the call has waited before its start. It counts towards that timeout as far as the outage
   // lasted.
   Duration queue_duration{};

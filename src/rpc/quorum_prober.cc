@@ -1,6 +1,7 @@
 #include "rpc/quorum_prober.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/test_hooks.h"
 #include "rpc/cluster_client.h"
@@ -91,7 +92,9 @@ Task<Result<>> QuorumProber::WaitForQuorum() {
     if (WaitsForOutages() ? !wait.CheckRefusal()
                           : IsOutageConfirmed(probed_duration_ - initial_probed_duration)) {
       // A caller that retries at once must not keep the event loop from the replies to the probes.
-      co_await scheduler_.Sleep(set_.GetTiming().GetRefusalDelay());
+      CallContext* call = set_.GetCluster().tracer.calls.FindCurrentCall();
+      if (call == nullptr || !std::exchange(call->skips_refusal_delay, false))
+        co_await scheduler_.Sleep(set_.GetTiming().GetRefusalDelay());
       if (!set_.HasQuorum()) co_return set_.MakeNoQuorumError();
     } else {
       co_await interval_ended_.Wait();

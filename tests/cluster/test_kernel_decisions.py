@@ -7,7 +7,8 @@ import os
 import stat
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import chdir, contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -64,6 +65,15 @@ def test_new_owner_can_change_the_mode_through_an_idle_descriptor(cluster):
     check_promise(code == 0, os.strerror(code))
 
 
+def test_new_owner_can_change_the_group_through_an_idle_descriptor(cluster):
+    (cluster.mounts[0] / "frame").touch()
+    with open_for_reading(cluster.mounts[0] / "frame") as descriptor:
+        os.chown(cluster.mounts[1] / "frame", USER_ID, 0)
+        with switch_user(USER_ID, [GROUP_ID]):
+            os.fchown(descriptor, -1, GROUP_ID)
+    assert (cluster.mounts[1] / "frame").stat().st_gid == GROUP_ID
+
+
 def set_setgid_bit_after_a_chgrp(mount, other, group_ids):
     """Returns the resulting bit."""
     (mount / "shot").mkdir()
@@ -90,7 +100,7 @@ def test_member_of_the_new_group_can_set_the_setgid_bit_without_thread_ids(start
         check_promise(set_setgid_bit_after_a_chgrp(*mounts, [GROUP_ID]), "the set-gid bit was dropped")
 
 
-def check_searches_beside_stat_calls(mount, other, changed_name):
+def check_searches_beside_stat_calls(mount, other, changed_name, checked_modes=(0o777, 0o700)):
     path = mount / "directory/child/file"
     path.parent.mkdir(parents=True)
     path.touch()
@@ -101,7 +111,8 @@ def check_searches_beside_stat_calls(mount, other, changed_name):
                 os.chmod(other / changed_name, mode)
                 with switch_user(USER_ID):
                     code = get_error_code(lambda: os.close(os.open(path, os.O_RDONLY)))
-                check_promise(code == expected_code, f"errno {code} with mode {mode:o}")
+                check_promise(code == expected_code or mode not in checked_modes,
+                              f"errno {code} with mode {mode:o}")
 
 
 @pytest.mark.parametrize("changed_name", ["directory", "."])
@@ -109,10 +120,27 @@ def test_search_beside_stat_calls_is_checked_against_the_latest_mode(cluster, ch
     check_searches_beside_stat_calls(*cluster.mounts, changed_name)
 
 
-@expect_failure("the kernel discards a reply beside another stat, and the mount cannot reload", is_race=True)
 def test_search_is_checked_against_the_latest_mode_on_an_unprivileged_mount(cluster):
     with start_mount(cluster, "restricted", ["setpriv", "--bounding-set=-dac_read_search"]) as mount:
         check_searches_beside_stat_calls(mount, cluster.mounts[1], "directory")
+
+
+def check_searches_on_a_covered_mount(cluster, checked_mode):
+    with chdir(cluster.mounts[0]):
+        run_command("mount", "-t", "tmpfs", "tmpfs", cluster.mounts[0])
+        try:
+            check_searches_beside_stat_calls(Path(), cluster.mounts[1], "directory", [checked_mode])
+        finally:
+            run_command("umount", "--lazy", cluster.mounts[0])
+
+
+def test_search_is_denied_by_the_latest_mode_on_a_covered_mount(cluster):
+    check_searches_on_a_covered_mount(cluster, 0o700)
+
+
+@expect_failure("the kernel discards a reply beside another stat, and the mount cannot reload", is_race=True)
+def test_search_is_allowed_by_the_latest_mode_on_a_covered_mount(cluster):
+    check_searches_on_a_covered_mount(cluster, 0o777)
 
 
 @expect_failure("a bind mount holds a file without an open, so the servers delete it")

@@ -1,19 +1,20 @@
 """An evicted lock holder changes nothing: not through a mapping, another descriptor or another file."""
 
 import errno
+import faulthandler
 import fcntl
 import mmap
 import os
+import resource
 import signal
 import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 
 import pytest
 
 from kernel_support import punch_hole, start_steps
-from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, wait_until
 from lock_support import EXCLUSIVE, call_fcntl
 from posix_support import open_descriptor, requires_shared_mappings
@@ -130,10 +131,11 @@ def test_evicted_sqlite_connection_destroys_no_commit(cluster, last_statement):
 
 
 @requires_shared_mappings
-@pytest.mark.parametrize("mmap_size", [
-    0, pytest.param(65536, marks=expect_failure("a page fault names no lock owner", is_race=True))])
+@pytest.mark.parametrize("mmap_size", [0, 65536])
 def test_evicted_sqlite_transaction_reads_no_later_commit(cluster, mmap_size):
     def read_in_transaction():
+        faulthandler.disable()
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         with connect_to_database(cluster.mounts[0]) as connection:
             connection.executescript(f"PRAGMA mmap_size={mmap_size}; BEGIN; SELECT * FROM shots")
             yield "begun"
@@ -152,7 +154,9 @@ def test_evicted_sqlite_transaction_reads_no_later_commit(cluster, mmap_size):
                 wait_until(lambda: insert_row(connection), "a commit succeeds", interval_seconds=1)
                 connection.execute("PRAGMA wal_checkpoint").fetchall()
             (cluster.mounts[0] / "assets.db").stat()  # Drops the pages that were read ahead.
-            check_promise(run_step() == [], "the transaction has read a later commit")
+            # The refused page fault ends the reader with SIGBUS.
+            with pytest.raises(EOFError) if mmap_size else nullcontext():
+                assert run_step() == [], "the transaction has read a later commit"
 
 
 @requires_shared_mappings

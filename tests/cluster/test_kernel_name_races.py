@@ -66,9 +66,7 @@ def test_directory_that_moves_away_from_the_target_stays_usable(mounts, operatio
             os.close(descriptor)
 
 
-def test_rename_onto_a_directory_that_keeps_moving_away_gives_no_transient_error(mounts):
-    local, other = mounts
-
+def rename_onto_a_moving_directory(local, other, thread_prefixes):
     def rotate_directories(stop_event):
         while not stop_event.is_set():
             get_error_code((other / "current").mkdir)
@@ -79,8 +77,16 @@ def test_rename_onto_a_directory_that_keeps_moving_away_gives_no_transient_error
             (local / f"{prefix}{name}").mkdir()
             os.rename(local / f"{prefix}{name}", local / "current")
 
-    with run_until_exit([rotate_directories]), ThreadPoolExecutor(2) as executor:
-        list(executor.map(replace_directory, "ab"))
+    with run_until_exit([rotate_directories]), ThreadPoolExecutor(len(thread_prefixes)) as executor:
+        list(executor.map(replace_directory, thread_prefixes))
+
+
+def test_rename_onto_a_directory_that_keeps_moving_away_gives_no_transient_error(mounts):
+    rename_onto_a_moving_directory(*mounts, "ab")
+
+
+def test_renames_that_queue_for_seconds_onto_a_moving_directory_give_no_transient_error(cluster):
+    rename_onto_a_moving_directory(*cluster.mounts, [f"{index}-" for index in range(256)])
 
 
 @expect_failure("the kernel repeats a call only once", is_race=True)
