@@ -150,10 +150,8 @@ std::vector<std::string> DescribeSpares(const HealSummary& summary) {
     notes.emplace_back("too many servers have been silent at once, so spares replace only dead disks");
   if (!summary.spares.empty() && summary.CountFreeSpares() == 0) notes.emplace_back("no spare is left");
   for (const ServerBacklog& spare : summary.spares) {
-    if (spare.status && spare.status->state == ReplicaState::kSpare) {
-      AddIncidentNotes(*spare.status, spare.server_index, notes);
-      continue;
-    }
+    if (spare.status) AddIncidentNotes(*spare.status, spare.server_index, notes);
+    if (spare.status && spare.status->state == ReplicaState::kSpare) continue;
     const std::optional<size_t> set_index = spare.status ? spare.status->GetSetIndex() : std::nullopt;
     notes.push_back(fmt::format(
         "{} ({}, {})", spare.DescribeState(),

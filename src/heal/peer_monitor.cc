@@ -1,5 +1,7 @@
 #include "heal/peer_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -17,6 +19,7 @@ constexpr int kSteadyHelloInterval = 5;
 Task<> PeerMonitor::Run(size_t peer_index) {
   Replica& replica = context_.replica;
   Identity& identity = replica.identity;
+  bool has_logged_refusal = false;
   while (true) {
     // Otherwise only digests announce a position, and an idle replica could be rolled back to an earlier boot
     // unnoticed. Both peers check this boot first, because the new position could hide a lost batch from
@@ -25,7 +28,8 @@ Task<> PeerMonitor::Run(size_t peer_index) {
                             std::ranges::all_of(identity.GetPeerIndexes(),
                                                 [&](size_t index) { return GetHeader(index).has_value(); });
     const bool announces = is_checked && !std::exchange(has_announced_, true);
-    HelloRequest request{announces ? identity.AnnouncePosition() : identity.MakeHeader()};
+    HelloRequest request{announces ? identity.AnnouncePosition() : identity.MakeHeader(),
+                         TrailingAdoptions(identity.GetMetadata().adoptions)};
     if (is_copy_complete_ && request.header.state == ReplicaState::kRebuilding)
       request.header.state = ReplicaState::kStarting;
     co_await replica.WaitUntilDurable();
@@ -34,8 +38,16 @@ Task<> PeerMonitor::Run(size_t peer_index) {
                              context_.scheduler.GetTime() + replica.timing.round_timeout);
     headers_[peer_index].reset();
     if (reply && reply->header.member_index == identity.GetSetIndex() * kReplicaCount + peer_index) {
-      const bool is_peer_current = identity.ObserveHeader(reply->header);
-      if (reply->is_sender_rolled_back) {
+      const bool has_older_history =
+          !identity.GetMetadata().FindOutdatedAdoptions(reply->adoptions.values).empty();
+      const bool is_peer_current =
+          identity.ObserveHello(reply->header, reply->adoptions.values) == PeerHistory::kCurrent;
+      if (has_older_history && !is_peer_current) {
+        if (!std::exchange(has_logged_refusal, true)) {
+          spdlog::error("server {} is refused, because its state is from an outdated backup that was adopted",
+                        reply->header.membership.members[peer_index].server_index);
+        }
+      } else if (reply->is_sender_rolled_back) {
         CountBranch("rollback detected");
         identity.Stop(
             {ESTALE, fmt::format("server {} has seen a later state of this directory",
@@ -60,7 +72,8 @@ Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) 
   Identity& identity = context_.replica.identity;
   if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
   const Epoch epoch = identity.GetEpoch();
-  const bool is_sender_rolled_back = !identity.ObserveHeader(request.header);
+  const bool is_sender_rolled_back =
+      identity.ObserveHello(request.header, request.adoptions.values) == PeerHistory::kRolledBack;
   if (identity.GetEpoch() != epoch) wake_.NotifyAll();
   if (identity.IsStalled()) co_return tl::unexpected(Status::kStalled);
   const size_t peer_index = request.header.member_index % kReplicaCount;
@@ -75,7 +88,8 @@ Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) 
         .SetAddress(context_.GetMap().GetServerAddress(member.server_index));
   }
   const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back,
-                         identity.GetMetadata().peer_positions[peer_index]};
+                         identity.GetMetadata().peer_positions[peer_index],
+                         TrailingAdoptions(identity.GetMetadata().adoptions)};
   const MemberId voter_id = reply.known_position.member_id;
   if (std::exchange(saved_voter_ids_[peer_index], voter_id) != voter_id) identity.Save();
   co_await context_.replica.WaitUntilDurable();

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/adoption.h"
 #include "cluster/incident_log.h"
 #include "cluster/membership.h"
 #include "protocol/latency_histogram.h"
@@ -113,6 +114,7 @@ struct ServerStatus {
   ReplicaCounters counters;
   uint32_t client_count = 0;  // The connected clients that send a ReachabilityReport.
   std::vector<ClientFailure> client_failures;
+  TrailingAdoptions adoptions;
 
   std::optional<size_t> GetSetIndex() const {
     return member_id ? std::optional(member_index / kReplicaCount) : std::nullopt;

@@ -15,7 +15,32 @@ namespace {
 // past it, which ages every history, so it leads by a small part of their lifetime.
 constexpr int kCeilingLeadsPerHistory = 30;
 
+constexpr unsigned kAdoptionIdShift = 32;
+
+uint64_t DrawBootId(Scheduler& scheduler, uint64_t adoption_id) {
+  const uint64_t random = scheduler.DrawRandom();
+  return adoption_id == 0 ? random : (adoption_id << kAdoptionIdShift) | (random >> kAdoptionIdShift);
+}
+
 }  // namespace
+
+std::vector<Adoption> ReplicaMetadata::FindOutdatedAdoptions(const std::vector<Adoption>& reported) const {
+  if (is_learner) return {};
+  std::vector<Adoption> unknown = reported;
+  std::erase_if(unknown, [this](const Adoption& each) { return std::ranges::count(adoptions, each) > 0; });
+  const Membership& verified = verified_membership ? *verified_membership : membership;
+  std::vector<Adoption> outdated;
+  std::ranges::copy_if(unknown, std::back_inserter(outdated), [&](const Adoption& adoption) {
+    const size_t index = adoption.replica_index % kReplicaCount;
+    const PeerPosition& known = peer_positions[index];
+    if (known.boot_id == 0 || known.member_id != adoption.member_id)
+      return verified.epoch > adoption.epoch && verified.members[index].id != adoption.member_id;
+    // A position from a boot after the adoption is no evidence.
+    return known.position > adoption.announced_position &&
+           std::ranges::count(unknown, known.boot_id >> kAdoptionIdShift, &Adoption::id) == 0;
+  });
+  return outdated;
+}
 
 Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t server_index) {
   ReplicaMetadata expected{.cluster_id = map.cluster_id,
@@ -67,7 +92,7 @@ Identity::Identity(Scheduler& scheduler, Store& store, const Timing& timing, Rep
       handle_stop_(std::move(handle_stop)),
       clock_(scheduler),
       state_(metadata_.is_learner ? ReplicaState::kRebuilding : ReplicaState::kStarting),
-      boot_id_(scheduler.DrawRandom()),
+      boot_id_(DrawBootId(scheduler, metadata_.own_adoption_id)),
       boot_position_(metadata_.announced_position),
       durable_ceiling_(metadata_.ceiling),
       ceiling_lead_(timing.history_lifetime.count() / kCeilingLeadsPerHistory) {
@@ -99,6 +124,7 @@ void Identity::MergeMembership(const Membership& membership) {
   if (membership.epoch > GetEpoch()) {
     spdlog::info("set {} enters epoch {}: {}", GetSetIndex(), membership.epoch,
                  DescribeChange(metadata_.membership, membership));
+    if (!metadata_.verified_membership) metadata_.verified_membership = metadata_.membership;
     metadata_.membership = membership;
     metadata_.vote = {};
     Save();
@@ -111,7 +137,7 @@ void Identity::MergeMembership(const Membership& membership) {
     Stop(std::move(result.error()));
   } else if (!metadata_.IsMember()) {
     CountBranch("superseded store detected");
-    Stop({ESTALE, "the replica has been rebuilt since this directory was written"});
+    Stop({kRoleChangeCode});  // RunStandby decides whether the store may be discarded.
   }
 }
 
@@ -200,6 +226,42 @@ bool Identity::ObserveHeader(const PeerHeader& header) {
     voting_epochs_[peer_index] = header.membership.epoch;
   }
   return true;
+}
+
+PeerHistory Identity::ObserveHello(const PeerHeader& header, const std::vector<Adoption>& adoptions) {
+  const size_t peer_index = header.member_index % kReplicaCount;
+  const std::vector<Adoption> outdated = metadata_.FindOutdatedAdoptions(adoptions);
+  if (!outdated.empty()) {
+    if (header.membership.members[GetReplicaIndex()].id != metadata_.member_id &&
+        header.membership.epoch > GetEpoch()) {
+      MergeMembership(header.membership);
+      return PeerHistory::kDiverged;
+    }
+    const auto is_of_sender = [&](const Adoption& adoption) {
+      return adoption.replica_index == peer_index && adoption.member_id == header.member_id;
+    };
+    if (std::ranges::any_of(outdated, is_of_sender)) return PeerHistory::kRolledBack;
+    if (metadata_.verified_membership.value_or(metadata_.membership).members[peer_index].id !=
+        header.member_id)
+      return PeerHistory::kDiverged;
+  }
+  if (!ObserveHeader(header)) return PeerHistory::kRolledBack;
+  const std::array<Member, kReplicaCount>& members = metadata_.membership.members;
+  if (header.member_id != members[peer_index].id || !metadata_.IsMember()) return PeerHistory::kCurrent;
+  bool has_changed = false;
+  for (const Adoption& adoption : adoptions) {
+    // An outdated store must be refused until it has been rebuilt.
+    const bool is_refused = members[adoption.replica_index % kReplicaCount].id == adoption.member_id &&
+                            std::ranges::count(outdated, adoption) > 0;
+    if (is_refused || std::ranges::count(metadata_.adoptions, adoption) > 0) continue;
+    metadata_.adoptions.push_back(adoption);
+    has_changed = true;
+  }
+  // A learner may not have all adoptions yet. The next Save stores this.
+  if (header.membership.epoch == GetEpoch() && header.state <= ReplicaState::kVoting)
+    metadata_.verified_membership.reset();
+  if (has_changed) Save();
+  return PeerHistory::kCurrent;
 }
 
 bool Identity::IsVoterInSameEpoch(const PeerHeader& header) const {

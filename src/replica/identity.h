@@ -64,11 +64,18 @@ struct ReplicaMetadata {
   // The next two are set by offline commands. See ProposeOfflineChanges.
   Epoch min_epoch = 0;
   bool needs_repair_mark = false;
+  std::vector<Adoption> adoptions;  // Of all members in this store's history of the set.
+  uint32_t own_adoption_id = 0;     // Of the latest adoption of this store, or 0.
+  // An earlier value of `membership`, until a peer's adoptions have shown that the current one follows from
+  // it.
+  std::optional<Membership> verified_membership;
   UnknownFields unknown_fields;
 
   // The store belongs to its set, as far as it knows.
   bool IsMember() const { return member_id == membership.members[member_index % kReplicaCount].id; }
   bool IsRetired() const { return member_id && !IsMember(); }
+  // Those of `reported` that have returned the set to a state before one that this store has seen.
+  std::vector<Adoption> FindOutdatedAdoptions(const std::vector<Adoption>& reported) const;
 };
 
 // Returns metadata without a member id if the store is empty. Fails if it belongs to another server.
@@ -83,10 +90,16 @@ Result<> CheckAddress(const Member& member, const std::string& address);
 // The server has retired from its set, or has joined one.
 inline constexpr int kRoleChangeCode = EREMCHG;
 
+enum class PeerHistory : uint8_t {
+  kCurrent,
+  kRolledBack,  // The peer's store is older than this replica has seen it.
+  kDiverged,    // The peer has copied such stores.
+};
+
 class Identity {
  public:
   // `handle_stop` receives ESTALE if the store must be rebuilt, EIDRM if this server has moved to another
-  // machine, and kRoleChangeCode if another server has replaced it.
+  // machine, and kRoleChangeCode if another store has replaced it.
   Identity(Scheduler& scheduler, Store& store, const Timing& timing, ReplicaMetadata metadata,
            std::string address, std::function<void(Error)> handle_stop);
 
@@ -130,6 +143,8 @@ class Identity {
   bool IsFromPeer(const PeerHeader& header) const;
   // Learns from a peer's header. Returns false if the peer's disk is older than this replica has seen it.
   bool ObserveHeader(const PeerHeader& header);
+  // The same for a header with its sender's `adoptions`.
+  PeerHistory ObserveHello(const PeerHeader& header, const std::vector<Adoption>& adoptions);
   // The peer votes in this replica's epoch, and so does this replica.
   bool IsVoterInSameEpoch(const PeerHeader& header) const;
   // Both peers have been seen voting in the current epoch, so no rebuild is copying this replica.

@@ -27,6 +27,9 @@ inline constexpr auto kFields<ReplicaMetadata> = std::tuple{
     Field{19, &ReplicaMetadata::lagging_peers},
     Field{20, &ReplicaMetadata::min_epoch},
     Field{21, &ReplicaMetadata::needs_repair_mark},
+    Field{22, &ReplicaMetadata::adoptions},
+    Field{23, &ReplicaMetadata::own_adoption_id},
+    Field{24, &ReplicaMetadata::verified_membership},
 };
 
 namespace {

@@ -69,6 +69,13 @@ Result<> AdoptReplica(Scheduler& scheduler, Store& store, const NodeOptions& opt
   if (metadata.predecessor) metadata.predecessor->address.clear();
   metadata.min_epoch = ComputeAdoptionEpoch(scheduler, metadata.membership.epoch);
   metadata.needs_repair_mark = true;
+  if (metadata.IsMember() && !metadata.is_learner) {
+    metadata.own_adoption_id = static_cast<uint32_t>(scheduler.DrawRandom()) | 1U;
+    const auto replica_index = static_cast<uint32_t>(metadata.member_index % kReplicaCount);
+    metadata.adoptions.push_back({metadata.own_adoption_id, replica_index,
+                                  metadata.membership.members[replica_index].id, metadata.membership.epoch,
+                                  metadata.min_epoch, metadata.announced_position});
+  }
   SaveMetadata(store, metadata);
   AbandonedAddresses(store).EraseConfiguredAddresses(options.cluster_map);
   // The copy may be a backup. A learner and a lost key take their counters from the peers.
@@ -123,6 +130,7 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
   }
   metadata.membership.epoch = ComputeAdoptionEpoch(scheduler, metadata.membership.epoch);
   metadata.vote = {};
+  metadata.verified_membership.reset();
 
   const Ballot ballot{metadata.membership.epoch, ++metadata.ceiling};
   for (const Key& key : ListCounterKeys(options.cluster_map, set_index))

@@ -70,7 +70,23 @@ class Standby {
     co_await store_.WaitUntilDurable(store_.GetPosition());
   }
 
+  // The members continue from a backup, so only this store may have the changes that followed it.
+  bool IsNewerThanMembers() const {
+    const size_t first_index = metadata_.member_index - metadata_.member_index % kReplicaCount;
+    return std::ranges::any_of(std::views::iota(first_index, first_index + kReplicaCount), [&](size_t index) {
+      const ServerStatus* status = survey_.FindMemberStatus(index);
+      return status != nullptr && !metadata_.FindOutdatedAdoptions(status->adoptions.values).empty();
+    });
+  }
+
   Faults FindObstacles() const {
+    if (IsNewerThanMembers()) {
+      return {
+          {"its store",
+           fmt::format("is newer than the adopted backup from which set {} continues; recover the set "
+                       "from it with `mendfs server recover`, or empty its directory to give up its changes",
+                       metadata_.member_index / kReplicaCount)}};
+    }
     if (GetState() != ReplicaState::kSpare) return {};
     std::string cause = "it reaches no set with two voting members; check its keys and addresses";
     for (size_t index = 0; index < survey_.GetMemberCount(); ++index) {
@@ -107,6 +123,7 @@ class Standby {
   }
 
   Task<Result<>> ChooseAction() {
+    if (IsNewerThanMembers()) co_return {};
     if (const std::optional<size_t> member_index = survey_.FindMemberIndex(options_.server_index)) {
       // The survey may be outdated, or `server replace` may not have been run yet, so the server waits.
       const Result<> at_address =
@@ -119,7 +136,10 @@ class Standby {
         co_return {};
       }
       // Otherwise the survey may only assume the initial membership.
-      if (survey_.HasSources(*member_index))
+      const Member& successor = metadata_.membership.members[metadata_.member_index % kReplicaCount];
+      if (successor.server_index == metadata_.server_index
+              ? survey_.CountVoters(*member_index / kReplicaCount) > 0
+              : survey_.HasSources(*member_index))
         co_return MakeError(ESTALE, "the server has joined a set since this directory was written");
     }
     required_capacity_bytes_ = 0;
@@ -190,6 +210,8 @@ class Standby {
     if (metadata_.member_id && member_index / kReplicaCount != own_set_index)
       return MakeError(EBUSY, "it keeps its data until set {} has three copies again", own_set_index);
     // A rejoin would discard the records.
+    if (IsNewerThanMembers())
+      return MakeError(EBUSY, "its store is newer than the adopted backup of set {}", own_set_index);
     if (retired_store_ && HasLostKeys(survey, own_set_index))
       return MakeError(EBUSY, "it may have the only records of the keys that set {} has lost", own_set_index);
     return CheckReplacement(survey, member_index, store_, options_.failure_domain);

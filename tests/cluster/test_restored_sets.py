@@ -3,8 +3,10 @@
 import re
 import shutil
 
+import pytest
+
 from local_cluster import wait_until
-from operator_support import back_up, get_status, run_on_cluster
+from operator_support import back_up, get_status, run_on_cluster, wait_for_states
 from store_files import read_server_log, write_zeros
 
 NEVER_SECONDS = 100000
@@ -58,6 +60,59 @@ def test_running_spare_joins_a_restored_pair(start_with_spares, work_directory):
     replace_servers(cluster, (2, 4))
     assert list_members(cluster) == [0, 1, 4]
     cluster.control_server("start", 2)
+
+
+def restore_pair_without_newer_file(cluster, late_index, backup_directory):
+    run_on_cluster(cluster, "put", cluster.config, "/newer")
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 0, 1, late_index)
+    for index in (0, 1):
+        adopt_backup(cluster, index, backup_directory)
+    cluster.control_server("start", 0, 1)
+    wait_for_states(cluster, "voting", "voting")
+    run_on_cluster(cluster, "repair")
+
+
+def check_recovery_of_newer_file(cluster, late_index, other_indexes):
+    with cluster.kill_temporarily(late_index, *other_indexes):
+        cluster.control_server("wipe", *other_indexes)
+    with cluster.kill_temporarily(late_index):
+        command = ["server", "recover", "--index", late_index, "--accept-data-loss"]
+        wait_until(lambda: run_on_cluster(cluster, *command, check=False).returncode == 0, "the recovery")
+    cluster.wait_for_heal()
+    assert run_on_cluster(cluster, "get", "/newer", "-").stdout == cluster.config.read_text()
+
+
+@pytest.mark.parametrize("cause", ["spare", "rebuild"])
+def test_late_member_that_an_adopted_pair_supersedes_keeps_its_store(start_with_spares, work_directory,
+                                                                     cause):
+    cluster = start_with_spares(2, NEVER_SECONDS, mount_count=0)
+    back_up(cluster, [0, 1], work_directory)
+    if cause == "rebuild":
+        cluster.control_server("kill", 3, 4)
+        with cluster.kill_temporarily(2):
+            cluster.control_server("wipe", 2)
+        cluster.wait_for_heal()
+    restore_pair_without_newer_file(cluster, 2, work_directory)
+    if cause == "spare":
+        replace_servers(cluster, (2, 3))
+    cluster.control_server("start", 2)
+    decision = re.compile("is newer than the adopted backup|erases its store|will be rebuilt")
+    wait_until(lambda: decision.search(read_server_log(cluster, 2)), "server 2 decides on its store")
+    assert decision.findall(read_server_log(cluster, 2)) == ["is newer than the adopted backup"]
+    wait_until(lambda: any(map(decision.search, get_status(cluster)["notes"])), "a note in the status")
+    check_recovery_of_newer_file(cluster, 2, [0, 1, 3] if cause == "spare" else [0, 1])
+
+
+def test_late_member_refuses_an_adopted_pair_whose_logs_have_grown(start_cluster, work_directory):
+    cluster = start_cluster(1, 0)
+    back_up(cluster, [0, 1], work_directory)
+    restore_pair_without_newer_file(cluster, 2, work_directory)
+    run_on_cluster(cluster, "bench", "publish", "--count", 500, "--size", 100, "--threads", 1)
+    cluster.control_server("kill", 0, 1)
+    cluster.control_server("start", 0, 1, 2)
+    wait_for_states(cluster, "damaged", "damaged", "starting")
+    check_recovery_of_newer_file(cluster, 2, [0, 1])
 
 
 def test_adopt_salvages_a_copy_with_a_damaged_index(start_cluster, work_directory):
