@@ -14,6 +14,15 @@ namespace {
 // In digest intervals, while both replicas vote.
 constexpr int kSteadyHelloInterval = 5;
 
+// A server of another set remembers a membership for ever, also one that a restoration has given up.
+void MergeRelayedMembership(Identity& identity, const PeerHeader& header) {
+  const ReplicaMetadata& metadata = identity.GetMetadata();
+  Epoch min_epoch = metadata.min_epoch;
+  for (const Adoption& adoption : metadata.adoptions) min_epoch = std::max(min_epoch, adoption.min_epoch);
+  if (header.member_index / kReplicaCount == identity.GetSetIndex() && header.membership.epoch >= min_epoch)
+    identity.MergeMembership(header.membership);
+}
+
 }  // namespace
 
 Task<> PeerMonitor::Run(size_t peer_index) {
@@ -70,6 +79,10 @@ Task<> PeerMonitor::Run(size_t peer_index) {
 
 Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) {
   Identity& identity = context_.replica.identity;
+  if (request.header.state == ReplicaState::kDamaged && request.header.boot_id == 0) {
+    MergeRelayedMembership(identity, request.header);
+    co_return tl::unexpected(Status::kWrongSet);
+  }
   if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
   const Epoch epoch = identity.GetEpoch();
   const bool is_sender_rolled_back =

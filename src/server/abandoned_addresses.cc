@@ -1,5 +1,7 @@
 #include "server/abandoned_addresses.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -30,8 +32,23 @@ ReplicaAddress MakeReplicaAddress(const ReplicaMetadata& metadata, size_t replic
 }  // namespace
 
 AbandonedAddresses::AbandonedAddresses(Store& store) : store_(store) {
-  if (const std::optional<std::string> row = store.Get(Table::kMetadata, kAddressesKey))
-    row_ = DecodeTrusted<AddressRow>(*row);
+  const std::optional<std::string> row = store.Get(Table::kMetadata, kAddressesKey);
+  if (!row) return;
+  Decoder decoder(*row);
+  row_ = decoder.DecodeNext<AddressRow>().value();
+  while (!decoder.IsAtEnd()) {
+    RecoveredSet set = decoder.DecodeNext<RecoveredSet>().value();
+    recovered_sets_[set.set_index] = std::move(set.membership);
+  }
+}
+
+Task<> AbandonedAddresses::RecordRecoveredSet(uint32_t set_index, Membership membership) {
+  const auto known = recovered_sets_.find(set_index);
+  if (membership.epoch <= (known != recovered_sets_.end() ? known->second.epoch : 0)) co_return;
+  if (known == recovered_sets_.end())
+    spdlog::info("this server will stop the lost replicas of set {}", set_index);
+  const RowPins pins = co_await PinRow();
+  if (recovered_sets_[set_index].Merge(membership)) Save();
 }
 
 bool AbandonedAddresses::Contains(uint32_t server_index, const std::string& address) const {
@@ -89,7 +106,10 @@ Task<RowPins> AbandonedAddresses::PinRow() {
 }
 
 void AbandonedAddresses::Save() {
-  store_.InsertOrReplace(Table::kMetadata, kAddressesKey, Encode(row_),
+  std::string row = Encode(row_);
+  for (const auto& [set_index, membership] : recovered_sets_)
+    row += Encode(RecoveredSet{set_index, membership});
+  store_.InsertOrReplace(Table::kMetadata, kAddressesKey, row,
                          store_.Get(Table::kMetadata, kAddressesKey).has_value());
 }
 

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,9 @@ class AbandonedAddresses {
   // Sorted by clock.
   const std::vector<ServerMove>& GetMoves() const { return row_.moves; }
   const std::vector<ReplicaAddress>& GetLostReplicas() const { return row_.lost_replicas; }
+  // The latest known memberships of the other sets that have lost replicas, by set index.
+  const std::map<uint32_t, Membership>& GetRecoveredSets() const { return recovered_sets_; }
+  Task<> RecordRecoveredSet(uint32_t set_index, Membership membership);
   Task<> RecordMove(const RecordMoveRequest& request);
   // Stores where the peer at `replica_index` answers, because the configuration of a later recovery may no
   // longer have that address.
@@ -41,11 +45,18 @@ class AbandonedAddresses {
     std::array<ReplicaAddress, kReplicaCount> peers;  // By replica index.
   };
 
+  // Any number of these follow the AddressRow. Release 0.2.0 ignores them.
+  struct RecoveredSet {
+    uint32_t set_index = 0;
+    Membership membership;
+  };
+
   Task<RowPins> PinRow();
   void Save();
 
   Store& store_;
   AddressRow row_;
+  std::map<uint32_t, Membership> recovered_sets_;
 };
 
 }  // namespace mendfs

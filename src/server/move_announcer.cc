@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "rpc/call.h"
 #include "rpc/server_connection.h"
@@ -28,24 +29,55 @@ Task<> SendMoves(HealContext& context, const AbandonedAddresses& addresses,
   }
 }
 
-bool NeedsFence(const ReplicaAddress& lost, const Identity& identity, const ClusterMap& map) {
+// Stores the memberships of the other sets that have lost replicas, whose members may all be down when those
+// start.
+Task<> FollowRecoveredSets(HealContext& context, AbandonedAddresses& addresses) {
+  Replica& replica = context.replica;
+  ClusterClient& cluster = context.GetPeers().GetCluster();
+  while (true) {
+    std::set<uint32_t> set_indexes;
+    for (const ReplicaAddress& lost : addresses.GetLostReplicas()) {
+      if (lost.set_index != replica.identity.GetSetIndex() && lost.set_index < cluster.GetSetCount())
+        set_indexes.insert(lost.set_index);
+    }
+    for (const uint32_t set_index : set_indexes) {
+      ReplicaSet& set = cluster.GetSet(set_index);
+      for (size_t index = 0; index < kReplicaCount; ++index) set.GetChannel(index).SendPing();
+      if (replica.identity.IsVoting() && replica.store.GetLogSpace() != LogSpace::kExhausted)
+        co_await addresses.RecordRecoveredSet(set_index, set.GetMembership());
+    }
+    co_await context.scheduler.Sleep(replica.timing.survey_interval);
+  }
+}
+
+// For another set, the header has only the membership. See PeerMonitor::HandleHello.
+std::optional<PeerHeader> MakeFenceHeader(Identity& identity, const AbandonedAddresses& addresses,
+                                          uint32_t set_index) {
+  if (set_index == identity.GetSetIndex()) return identity.MakeHeader();
+  const auto recovered = addresses.GetRecoveredSets().find(set_index);
+  if (recovered == addresses.GetRecoveredSets().end()) return std::nullopt;
+  return PeerHeader{.member_index = static_cast<uint32_t>(set_index * kReplicaCount),
+                    .state = ReplicaState::kDamaged,
+                    .membership = recovered->second};
+}
+
+bool NeedsFence(const ReplicaAddress& lost, const Membership& membership, const ClusterMap& map) {
   const auto is_configured = [&](size_t server_index, const std::string& address) {
     return server_index < map.GetServerCount() && map.GetServerAddress(server_index) == address;
   };
   const auto has_address = [&](const Member& member) { return member.GetAddress(map) == lost.address; };
   // A backup that runs on other machines has neither address, and must not stop the original servers.
-  return lost.set_index == identity.GetSetIndex() &&
-         (is_configured(lost.server_index, lost.address) ||
+  return (is_configured(lost.server_index, lost.address) ||
           is_configured(lost.observer_index, lost.observer_address)) &&
-         std::ranges::none_of(identity.GetMetadata().membership.members, has_address);
+         std::ranges::none_of(membership.members, has_address);
 }
 
 // Two lost replicas are a quorum of their epoch. Each waits for lease_duration before it votes, and stops
 // once it has received a header with a later epoch.
 Task<> FenceLostReplicas(HealContext& context, const AbandonedAddresses& addresses) {
   Replica& replica = context.replica;
-  const auto send_header = [&](ServerConnection& server) -> Task<> {
-    const HelloRequest request{replica.identity.MakeHeader()};
+  const auto send_header = [&](ServerConnection& server, PeerHeader header) -> Task<> {
+    const HelloRequest request{std::move(header)};
     co_await replica.WaitUntilDurable();
     std::ignore = co_await server.Call(request, replica.timing.lease_duration / 2);
   };
@@ -53,11 +85,13 @@ Task<> FenceLostReplicas(HealContext& context, const AbandonedAddresses& address
   TaskScope calls;
   while (true) {
     for (const ReplicaAddress& lost : addresses.GetLostReplicas()) {
-      if (replica.identity.IsStalled() || !NeedsFence(lost, replica.identity, context.GetMap())) continue;
+      const std::optional<PeerHeader> header = MakeFenceHeader(replica.identity, addresses, lost.set_index);
+      if (replica.identity.IsStalled() || !header || !NeedsFence(lost, header->membership, context.GetMap()))
+        continue;
       const auto entry =
           connections.try_emplace({lost.server_index, lost.address}, context.GetPeers().GetCluster(),
                                   lost.server_index, lost.address);
-      calls.Spawn(send_header(entry.first->second));
+      calls.Spawn(send_header(entry.first->second, *header));
     }
     co_await context.scheduler.Sleep(replica.timing.lease_duration / 4);
   }
@@ -74,6 +108,7 @@ Task<> AnnounceMoves(HealContext& context, PeerMonitor& monitor, AbandonedAddres
         senders.Spawn(SendMoves(context, addresses, peer_index));
       senders.Spawn(SendMoves(context, addresses, std::nullopt));
       senders.Spawn(FenceLostReplicas(context, addresses));
+      senders.Spawn(FollowRecoveredSets(context, addresses));
     }
     co_await monitor.WaitForHeader();
     for (const size_t peer_index : identity.GetPeerIndexes()) {

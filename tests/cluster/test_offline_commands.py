@@ -13,6 +13,7 @@ import known_issues
 from frames import publish_frames
 from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs, run_until_exit, wait_until
 from operator_support import back_up, expect_failure, get_status, run_in_background, run_on_cluster
+from store_files import read_server_log
 
 SERVER_USER_ID = 65534
 
@@ -171,6 +172,18 @@ def test_old_replicas_form_no_second_set(start_cluster, work_directory):
     old_config = recover_at_new_addresses(cluster, work_directory)
     cluster.control_server("kill", 0)
     with run_old_replicas(old_config, work_directory) as processes:
+        wait_until(lambda: all(process.poll() == 1 for process in processes), "the old servers exit")
+        assert not can_read_deleted_file(old_config)
+
+
+def test_another_set_stops_old_replicas(start_cluster, work_directory):
+    def has_stored_recovery(server_index):
+        return "will stop the lost replicas of set 0" in read_server_log(cluster, server_index)
+
+    cluster = start_cluster(2, 0)
+    old_config = recover_at_new_addresses(cluster, work_directory)
+    wait_until(lambda: any(map(has_stored_recovery, (3, 4, 5))), "set 1 knows of the recovery")
+    with cluster.kill_temporarily(0, 1, 2), run_old_replicas(old_config, work_directory) as processes:
         wait_until(lambda: all(process.poll() == 1 for process in processes), "the old servers exit")
         assert not can_read_deleted_file(old_config)
 

@@ -1,4 +1,5 @@
 // Replicas that start again after `server recover` has declared them lost.
+#include "server/offline_changes.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {
@@ -6,6 +7,8 @@ namespace {
 
 class LostReplicasTest : public testing::Test, public SparesRun {
  protected:
+  explicit LostReplicasTest(size_t set_count = 1) : SparesRun(set_count) {}
+
   Task<> CrashAllServers() {
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
     co_await Sleep(2s);
@@ -14,16 +17,16 @@ class LostReplicasTest : public testing::Test, public SparesRun {
 
   // Recovers from server 0, with new machines for servers 1 and 2.
   Task<> RecoverAtNewAddresses(std::string survivor_address) {
-    const std::array servers{&GetServer(0), &cluster_.AddReplacement(1, "new:1"),
-                             &cluster_.AddReplacement(2, "new:2")};
-    for (SimulatedServer* server : servers) {
+    new_members_ = {&GetServer(0), &cluster_.AddReplacement(1, "new:1"),
+                    &cluster_.AddReplacement(2, "new:2")};
+    for (SimulatedServer* server : new_members_) {
       server->Crash(CrashType::kProcess);
       server->GetOptions().cluster_map.SetServerAddress(0, survivor_address);
       server->GetOptions().cluster_map.SetServerAddress(1, "new:1");
       server->GetOptions().cluster_map.SetServerAddress(2, "new:2");
     }
     EXPECT_TRUE(co_await GetServer(0).RecoverSet());
-    for (SimulatedServer* server : servers) server->Start();
+    for (SimulatedServer* server : new_members_) server->Start();
     co_await Sleep(30s);
   }
 
@@ -33,6 +36,12 @@ class LostReplicasTest : public testing::Test, public SparesRun {
     EXPECT_FALSE(co_await WaitForState(1, ReplicaState::kVoting, 10s));
     EXPECT_FALSE(co_await WaitForState(2, ReplicaState::kVoting, 1s));
   }
+
+  void CrashNewMembers() {
+    for (SimulatedServer* server : new_members_) server->Crash(CrashType::kProcess);
+  }
+
+  std::array<SimulatedServer*, kReplicaCount> new_members_{};
 };
 
 TEST_F(LostReplicasTest, MembersAtNewAddressesStopThemBeforeTheyVote) {
@@ -66,6 +75,68 @@ TEST_F(LostReplicasTest, ARecoveryOnOtherMachinesDoesNotStopTheOriginalServers) 
     for (const size_t index : {1, 2}) GetServer(index).Start();
     co_await RecoverAtNewAddresses("new:3");
     for (const size_t index : {1, 2}) EXPECT_TRUE(co_await WaitForState(index, ReplicaState::kVoting));
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+TEST_F(LostReplicasTest, AClientThatHasSeenTheRecoveryRefusesThem) {
+  const auto scenario = [&]() -> Task<> {
+    co_await CrashAllServers();
+    co_await RecoverAtNewAddresses("s0:1");
+    co_await Publish(client_, "file");
+    CrashNewMembers();
+    for (const size_t index : {1, 2}) GetServer(index).Start();
+    co_await Sleep(10s);
+    for (const OperationType type : {OperationType::kLookUp, OperationType::kCreate}) {
+      const RecordedOperation* operation =
+          co_await Record(client_, {.type = type, .location = {kRootId, "file"}});
+      EXPECT_THAT(operation->error_code, testing::AnyOf(EROFS, EIO, EBUSY, ETIMEDOUT));
+    }
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+class LostReplicasOfTwoSetsTest : public LostReplicasTest {
+ protected:
+  LostReplicasOfTwoSetsTest() : LostReplicasTest(2) {}
+
+  // Afterwards only set 1 runs, and it has been restarted since the recovery.
+  Task<> RecoverAndCutPower() {
+    for (const size_t index : {3, 4, 5}) GetServer(index).Start();
+    co_await RecoverAtNewAddresses("s0:1");
+    CrashNewMembers();
+    for (const size_t index : {3, 4, 5}) {
+      GetServer(index).Crash(CrashType::kPowerLoss);
+      GetServer(index).Start();
+    }
+  }
+};
+
+TEST_F(LostReplicasOfTwoSetsTest, AnotherSetStopsThemBeforeTheyVote) {
+  const auto scenario = [&]() -> Task<> {
+    co_await CrashAllServers();
+    co_await RecoverAndCutPower();
+    co_await ExpectNoVoteWithoutSurvivor();
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+TEST_F(LostReplicasOfTwoSetsTest, AnotherSetDoesNotStopThemAfterAnAdoption) {
+  const auto scenario = [&]() -> Task<> {
+    co_await CrashAllServers();
+    co_await RecoverAndCutPower();
+    for (const size_t index : {1, 2}) {
+      SimulatedServer& server = GetServer(index);
+      {
+        const auto store =
+            (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
+        EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
+        co_await store->WaitUntilDurable(store->GetPosition());
+      }
+      server.Start();
+    }
+    co_await Sleep(10s);
+    for (const size_t index : {1, 2}) EXPECT_TRUE(co_await WaitForState(index, ReplicaState::kVoting, 1s));
   };
   EXPECT_TRUE(simulation_.Run(scenario(), 1h));
 }
