@@ -1,6 +1,7 @@
 #include "admin/repair_tree.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
 
 #include <map>
 
@@ -9,6 +10,7 @@
 #include "admin/repair_unnamed.h"
 #include "admin/server_statuses.h"
 #include "admin/tree_repairs.h"
+#include "admin/walk_coverage.h"
 #include "base/codec.h"
 #include "base/task_group.h"
 #include "client/entries.h"
@@ -21,11 +23,16 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxConcurrentChecks = 256;
+constexpr int kMaxPassCount = 5;
 
 class TreeWalk {
  public:
-  TreeWalk(Session& session, const TreeRepairOptions& options)
-      : session_(session), options_(options), repairs_(session, options), summaries_(session, options) {}
+  TreeWalk(Session& session, const TreeRepairOptions& options, WalkCoverage& coverage)
+      : session_(session),
+        options_(options),
+        coverage_(coverage),
+        repairs_(session, options),
+        summaries_(session, options) {}
 
   // Only a hash of each file's link is kept. A second walk finds the names of the hashes that repeat.
   Task<Result<>> Run() {
@@ -49,6 +56,7 @@ class TreeWalk {
         CO_RETURN_IF_ERROR(co_await repairs_.RestoreGuards(directory));
         CO_RETURN_IF_ERROR(co_await repairs_.RestoreParent(directory));
         CO_RETURN_IF_ERROR(co_await summaries_.CheckDirectory(directory));
+        coverage_.AddVisitedName(directory.entry_key, directory.link);
       }
       for (DirectoryCursor cursor;;) {
         CO_ASSIGN_OR_RETURN(const auto entries,
@@ -104,6 +112,7 @@ class TreeWalk {
 
   Session& session_;
   const TreeRepairOptions& options_;
+  WalkCoverage& coverage_;
   TreeRepairs repairs_;
   SummaryRepairs summaries_;
   bool is_second_walk_ = false;
@@ -133,6 +142,17 @@ Task<Result<>> WaitForRepairMarks(Session& session) {
   }
 }
 
+Task<Result<>> RunRepairPass(Session& session, const TreeRepairOptions& options, WalkCoverage& coverage) {
+  // A directory that gets a name may need repairs, which may leave further files without one.
+  for (bool has_new_names = true; has_new_names;) {
+    CO_RETURN_IF_ERROR(co_await TreeWalk(session, options, coverage).Run());
+    CO_ASSIGN_OR_RETURN(has_new_names, co_await RepairUnnamedFiles(session, options));
+  }
+  if (options.flush_reports && !co_await options.flush_reports())
+    co_return MakeError(EIO, "cannot write the list of problems, so some are not repaired");
+  co_return {};
+}
+
 Task<Result<>> MarkRepaired(ReplicaSet& set) {
   for (Retry retry(set.GetCluster()); AwaitsRepair(set.GetMembership());) {
     const Membership current = set.GetMembership();
@@ -160,14 +180,21 @@ Task<Result<>> RepairTree(Session& session, const TreeRepairOptions& options) {
   for (size_t index = 0; index < session.cluster.GetSetCount(); ++index) {
     if (AwaitsRepair(session.cluster.GetSet(index).GetMembership())) recovered_indexes.push_back(index);
   }
-  // A directory that gets a name may need repairs, which may leave further files without one.
-  for (bool has_new_names = true; has_new_names;) {
-    CO_RETURN_IF_ERROR(co_await TreeWalk(session, options).Run());
-    CO_ASSIGN_OR_RETURN(has_new_names, co_await RepairUnnamedFiles(session, options));
+  WalkCoverage coverage(session);
+  for (int pass_count = 1;; ++pass_count) {
+    CO_RETURN_IF_ERROR(co_await RunRepairPass(session, options, coverage));
+    if (options.is_dry_run || recovered_indexes.empty()) co_return {};
+    CO_ASSIGN_OR_RETURN(const std::vector<FileId> directory_ids,
+                        co_await coverage.ListUnverifiedDirectories());
+    if (directory_ids.empty()) break;
+    if (pass_count == kMaxPassCount) {
+      co_return MakeError(EBUSY,
+                          "directory inode {} was renamed or changed during each of {} passes; stop those "
+                          "clients, and run the command again",
+                          fmt::join(directory_ids, ", "), kMaxPassCount);
+    }
+    co_await session.scheduler.Sleep(session.cluster.timing.server_settle_delay);
   }
-  if (options.flush_reports && !co_await options.flush_reports())
-    co_return MakeError(EIO, "cannot write the list of problems, so some are not repaired");
-  if (options.is_dry_run) co_return {};
   for (const size_t index : recovered_indexes)
     CO_RETURN_IF_ERROR(co_await MarkRepaired(session.cluster.GetSet(index)));
   co_return {};

@@ -363,6 +363,99 @@ TEST_F(RolledBackSetTest, RepairRemovesARevivedNameInADirectoryThatMovesDuringTh
   Run(scenario());
 }
 
+// The directories below /active/shot, which a client moves out of the way of the walk.
+class MovedDuringRepairTest : public RolledBackSetTest {
+ protected:
+  Task<> MakeShot() {
+    active_name_ = ChooseName("active", 1);
+    active_id_ = co_await MakeDirectory({kRootId, active_name_});
+    shot_location_ = {active_id_, ChooseName("shot", 1, active_id_)};
+    shot_id_ = co_await MakeDirectory(shot_location_);
+  }
+
+  Task<> SetParent(FileId directory_id, FileId parent_id) {
+    EXPECT_TRUE(
+        co_await writer_.proposer.Update(MakeInodeKey(directory_id), [&](Proposal& proposal) -> Result<> {
+          proposal.Modify().GetOrCreate<Inode>().parent_id = parent_id;
+          return {};
+        }));
+  }
+
+  Task<> MoveShotDuringRepair() {
+    // The walk reports this after it has listed the root, and before it lists the directory.
+    co_await SetParent(active_id_, active_id_);
+    bool is_reported = false;
+    bool is_moved = false;
+    const auto report_problem = [&](const std::string& path, std::string_view) {
+      is_reported |= path == "/" + active_name_;
+    };
+    const auto flush_reports = [&]() -> Task<bool> {
+      if (!is_reported || std::exchange(is_moved, true)) co_return true;
+      EXPECT_TRUE(co_await Rename(writer_, {}, shot_location_, {kRootId, "shot"}, RenameMode::kReplace));
+      co_return true;
+    };
+    const TreeRepairOptions options{.report_problem = report_problem, .flush_reports = flush_reports};
+    EXPECT_TRUE(co_await RepairTree(session_, options));
+    EXPECT_TRUE(is_moved);
+  }
+
+  std::string active_name_;
+  FileId active_id_ = 0;
+  Location shot_location_;
+  FileId shot_id_ = 0;
+};
+
+TEST_F(MovedDuringRepairTest, RepairRestoresTheShardsAndTheParent) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeShot();
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    const FileId layer_id = co_await MakeDirectory({shot_id_, ChooseName("layer", 1, shot_id_)});
+    co_await RecoverFromStaleSurvivor();
+    co_await SetParent(layer_id, kRootId);
+    co_await MoveShotDuringRepair();
+    co_await ExpectNoProblems();
+  };
+  Run(scenario());
+}
+
+TEST_F(MovedDuringRepairTest, RepairRemovesTheSecondNameOfADirectory) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeShot();
+    const Location old_location{shot_id_, ChooseName("layer", 0, shot_id_)};
+    co_await MakeDirectory(old_location);
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    EXPECT_TRUE(
+        co_await Rename(writer_, {}, old_location, {kRootId, ChooseName("layer", 1)}, RenameMode::kReplace));
+    co_await RecoverFromStaleSurvivor();
+    co_await MoveShotDuringRepair();
+    co_await ExpectNoProblems();
+  };
+  Run(scenario());
+}
+
+TEST_F(MovedDuringRepairTest, RepairFailsWhileADirectoryKeepsMoving) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeShot();
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    co_await RecoverFromStaleSurvivor();
+    const auto move_repeatedly = [&]() -> Task<> {
+      while (true) {
+        co_await Move(writer_, active_name_, "moved");
+        co_await Move(writer_, "moved", active_name_);
+      }
+    };
+    TaskScope mover;
+    mover.Spawn(move_repeatedly());
+    const TreeRepairOptions options{.report_problem = [](const std::string&, std::string_view) {}};
+    EXPECT_TRUE(HasErrorCode(co_await RepairTree(session_, options), EBUSY));
+    EXPECT_TRUE(AwaitsRepair(session_.cluster.GetSet(0).GetMembership()));
+  };
+  Run(scenario());
+}
+
 TEST_F(RolledBackSetTest, AnAdoptedPairAwaitsRepairAndThenDeletesFiles) {
   const auto scenario = [&]() -> Task<> {
     const Location location{kRootId, ChooseName("frame", 0)};
