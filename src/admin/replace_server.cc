@@ -1,5 +1,7 @@
 #include "admin/replace_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/task_group.h"
@@ -51,6 +53,26 @@ Task<Result<size_t>> RequestClaim(Session& session, const HealSummary& summary, 
                       refusals.empty() ? ", because the configuration has none left" : refusals);
 }
 
+// Gives the member of `moved` at `replica_index`, whose id no store has, its earlier `member_id`. Each peer
+// first gets the other's records, so no quorum needs a vote that an outdated copy of the store lacks.
+Task<bool> RestoreMemberId(ReplicaSet& set, const Membership& moved, uint8_t replica_index,
+                           MemberId member_id) {
+  Scheduler& scheduler = set.GetCluster().scheduler;
+  const TimePoint deadline = scheduler.GetTime() + set.GetTiming().operation_timeout;
+  const HealBarrierRequest barrier{HealStage::kRecords, replica_index};
+  for (const size_t peer_index : GetPeerServerIndexes(replica_index)) {
+    // In the earlier epoch, a peer could still form a quorum with the old machine after its barrier.
+    while (!co_await CallReplica(set, peer_index, MergeMembershipRequest{moved}, deadline) ||
+           !co_await CallReplica(set, peer_index, barrier, deadline)) {
+      if (scheduler.GetTime() >= deadline) co_return false;
+      co_await scheduler.Sleep(set.GetTiming().digest_interval);
+    }
+  }
+  Membership restored = moved.MakeSuccessor();
+  restored.members[replica_index].id = member_id;
+  co_return co_await ProposeMembership(set, moved, restored) == restored;
+}
+
 }  // namespace
 
 Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::string& address,
@@ -97,14 +119,23 @@ Task<Result<>> MoveMember(Session& session, size_t member_index, std::string add
   const size_t replica_index = member_index % kReplicaCount;
   if (current.members[replica_index].address == address) co_return {};
   // The id stays, so the member's disk may follow it. After an earlier move, an outdated copy may have it
-  // too. The mark of a pending repair may have replaced the cause of such a move.
+  // too, so it is withdrawn until RestoreMemberId. The mark of a pending repair may have replaced the cause
+  // of such a move.
   Member member = current.members[replica_index];
   const JoinCause cause = std::exchange(member.cause, JoinCause::kMove);
   if (cause == JoinCause::kMove || cause == JoinCause::kRecovery) member.id = DrawMemberId(session.scheduler);
   member.address = address;
   const Result<Membership> chosen =
       co_await ProposeMembership(set, current, current.MakeSuccessor(replica_index, member));
-  if (chosen && chosen->members[replica_index].address == address) co_return {};
+  if (chosen && chosen->members[replica_index].address == address) {
+    const MemberId member_id = current.members[replica_index].id;
+    if (member.id != member_id && chosen->members[replica_index].id == member.id &&
+        !co_await RestoreMemberId(set, *chosen, replica_index, member_id)) {
+      spdlog::warn("set {} did not confirm that server {} may keep its disk, so the server will be rebuilt",
+                   member_index / kReplicaCount, member.server_index);
+    }
+    co_return {};
+  }
   if (HasErrorCode(chosen, EACCES)) co_return tl::unexpected(chosen.error());
   co_return MakeError(EAGAIN, "set {} did not confirm the replacement; run the command again",
                       member_index / kReplicaCount);

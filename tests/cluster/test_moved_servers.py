@@ -1,4 +1,4 @@
-"""`server replace --address` for a server that is in no set."""
+"""`server replace --address`: what becomes of the old machine and of its disk."""
 
 import shutil
 
@@ -41,3 +41,18 @@ def test_adopt_makes_an_abandoned_address_usable_again(start_with_spares):
     wait_until(lambda: get_status(cluster)["free_spare_count"] == 1, "the spare is free")
     replace = ["server", "replace", "--index", 1]
     wait_until(lambda: run_on_cluster(cluster, *replace, check=False).returncode == 0, "the spare joins")
+
+
+def test_disk_of_a_member_follows_two_moves(start_cluster):
+    cluster = start_cluster(1, 0)
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    host, port = cluster.get_server_address(2)
+    for new_port in (port + 1000, port + 1001):
+        cluster.wait_for_heal()
+        cluster.control_server("kill", 2)
+        run_on_cluster(cluster, "server", "replace", "--index", 2, "--address", f"{host}:{new_port}")
+        run_on_cluster(cluster, "server", "adopt", "--index", 2)
+        with cluster.kill_temporarily(1):
+            cluster.control_server("start", 2)
+            wait_until(lambda: get_status(cluster)["servers"][2]["state"] == "voting", "server 2 votes")
+            assert "file" in run_on_cluster(cluster, "ls").stdout

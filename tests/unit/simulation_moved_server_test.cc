@@ -1,6 +1,4 @@
 // What `server replace --address` leaves to the old machine and to the old disk.
-#include <gtest/gtest-spi.h>
-
 #include "admin/replace_server.h"
 #include "server/offline_changes.h"
 #include "unit/spares_fixture.h"
@@ -24,6 +22,24 @@ class MovedServerTest : public testing::Test, public SparesRun {
     const auto store = (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
     EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
     co_await store->WaitUntilDurable(store->GetPosition());
+  }
+
+  // Leaves "file" on server 0 and on a lost copy of the disk of server 2, which is stopped.
+  Task<> PublishThroughMovedCopy() {
+    for (const size_t index : {2, 3}) GetServer(index).Crash(CrashType::kProcess);
+    const SimulatedDisk::Image snapshot = GetServer(2).disk.TakeSnapshot();
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:1"));
+    co_await Sleep(1s);
+    GetServer(1).Crash(CrashType::kProcess);
+    GetServer(2).GetOptions().cluster_map.SetServerAddress(2, "new:1");
+    GetServer(2).Start();
+    co_await Sleep(3s);
+    co_await Publish(client_, "file");
+    GetServer(2).Crash(CrashType::kPowerLoss);
+    GetServer(2).disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
+    GetServer(2).GetOptions().cluster_map.SetServerAddress(2, "s2:1");
+    GetServer(1).Start();
+    EXPECT_TRUE(co_await WaitForState(1, ReplicaState::kVoting));
   }
 
   Task<> RestartMember(size_t server_index) {
@@ -53,27 +69,31 @@ TEST_F(MovedServerTest, TheAdoptedDiskOfAFormerSpareRestoresTheQuorumAtANewAddre
   ExpectCorrectRun(scenario());
 }
 
-TEST_F(MovedServerTest, TheOutdatedDiskOfAMemberThatMovesBackDoesNotVote) {
+TEST_F(MovedServerTest, TheOutdatedDiskOfAMemberThatMovesBackHidesNoFile) {
   const auto scenario = [&]() -> Task<> {
-    for (const size_t index : {2, 3}) GetServer(index).Crash(CrashType::kProcess);
-    const SimulatedDisk::Image snapshot = GetServer(2).disk.TakeSnapshot();
-    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:1"));
-    co_await Sleep(1s);
-    GetServer(1).Crash(CrashType::kProcess);
-    GetServer(2).GetOptions().cluster_map.SetServerAddress(2, "new:1");
-    GetServer(2).Start();
-    co_await Sleep(3s);
-    co_await Publish(client_, "file");
-    GetServer(2).Crash(CrashType::kPowerLoss);
-    GetServer(2).disk.RestoreSnapshot(snapshot, SimulatedDisk::RestoreMode::kBlockLevel);
-    GetServer(2).GetOptions().cluster_map.SetServerAddress(2, "s2:1");
-    GetServer(1).Start();
-    EXPECT_TRUE(co_await WaitForState(1, ReplicaState::kVoting));
+    co_await PublishThroughMovedCopy();
     EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "s2:1"));
     GetServer(0).Crash(CrashType::kProcess);
     GetServer(2).Start();
     // Server 1 has never seen the copy vote, so it cannot detect the rollback.
+    EXPECT_TRUE(co_await WaitForState(2, ReplicaState::kVoting, 10s));
+    EXPECT_EQ(co_await ReadFile("file"), 0);
+    GetServer(0).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(MovedServerTest, AnOutdatedDiskDoesNotVoteUnlessThePeersHaveAllRecords) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PublishThroughMovedCopy();
+    Block(GetServer(0).host, {1});
+    Block(GetServer(1).host, {0});
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "s2:1"));
+    GetServer(0).Crash(CrashType::kProcess);
+    GetServer(2).Start();
     EXPECT_FALSE(co_await WaitForState(2, ReplicaState::kVoting, 10s));
+    Unblock(GetServer(0).host, {1});
+    Unblock(GetServer(1).host, {0});
     GetServer(0).Start();
   };
   ExpectCorrectRun(scenario());
@@ -95,7 +115,7 @@ TEST_F(MovedServerTest, TheDiskOfAMemberThatAnOperatorInstalledFollowsAMove) {
   ExpectCorrectRun(scenario());
 }
 
-TEST_F(MovedServerTest, KnownIssueTheDiskOfAMemberFollowsASecondMove) {
+TEST_F(MovedServerTest, TheDiskOfAMemberFollowsASecondMove) {
   const auto scenario = [&]() -> Task<> {
     for (const size_t index : {2, 3}) GetServer(index).Crash(CrashType::kProcess);
     EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:1"));
@@ -108,8 +128,7 @@ TEST_F(MovedServerTest, KnownIssueTheDiskOfAMemberFollowsASecondMove) {
     co_await Adopt(2, "new:2");
     GetServer(2).Start();
     co_await Sleep(10s);
-    const int error_code = co_await ReadFile("absent");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, ENOENT), "error_code");
+    EXPECT_EQ(co_await ReadFile("absent"), ENOENT);
     GetServer(1).Start();
   };
   ExpectCorrectRun(scenario());
