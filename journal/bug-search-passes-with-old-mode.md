@@ -15,7 +15,8 @@ Three traces then showed that the caller had sent no `GETATTR`, each time just a
 **Tests.** That one, `test_search_is_checked_against_the_latest_mode_on_an_unprivileged_mount` and `test_search_is_denied_by_the_latest_mode_on_a_covered_mount`. The last two failed 8 of 8 runs of d216006.
 A 20 s version of the first failed 3 of 18 runs before the second fix, and 0 of 66 after.
 
-**Cost.** `utimes` of a directory with a busy subdirectory took 13 and 15 ms instead of 6 (medians of two alternating runs). By the timeouts, that is 0.3 s beside a moved mount,
+**Cost.** `utimes` of a directory with a busy subdirectory took 13 and 15 ms instead of 6 (medians of two alternating runs). By the timeouts, that is 0.3 s beside a covered mount,
 and without root its searches wait up to 0.3 s after a foreign `chmod`. An `rsync` of a tree took 8.6 and 14.0 s instead of 8.5 and 9.0, on a loaded machine.
 
-**Left.** No path reaches a moved or covered mount, so the kernel can still deny by the old mode, which sends no request: `test_search_is_allowed_by_the_latest_mode_on_a_covered_mount`.
+**Left.** The notifier finds a moved mount in the mount table: `test_search_is_checked_against_the_latest_mode_on_a_moved_mount`. That also serves the reloads of sizes.
+No path reaches a covered or detached one, and a kept descriptor would make `umount` fail, so the kernel can still deny by the old mode, which sends no request: `test_search_is_allowed_by_the_latest_mode_on_a_covered_mount`.

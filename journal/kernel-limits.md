@@ -28,3 +28,10 @@ A later run, with its failures, is in `docs/verification.md`.
 
 `test_exit_with_locks_on_many_mapped_files_blocks_nothing` had exceeded its 120 s twice on Linux 6.12. A third run, of d216006, sampled the kernel stacks every 17 s.
 Each sample showed a later step of the test, with the mount and the three servers busy, and it passed in 103 s. So the emulator's speed explains the timeouts.
+
+## Options that were rejected by reasoning
+
+| case | option | why not |
+|---|---|---|
+| a conflict after the last `close` | merge the bytes that differ from what the kernel had read | A store of the old value over another mount's byte equals no store, so it would be lost, now also with `msync` and without an error. |
+| `RWF_APPEND` by io_uring | refuse every uninspectable write at an outdated cached size | That is also the ordinary request of containers that write their own ranges of one file. |

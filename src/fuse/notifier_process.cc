@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <mntent.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -20,6 +21,7 @@
 #include "fuse/thread_credentials.h"
 #include "fuse/thread_pool.h"
 #include "mendfs/types.h"
+#include "protocol/keys.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -49,6 +51,19 @@ FileId FindFileId(const std::filesystem::path& path, dev_t device_number) {
   struct statx status = {};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return 0;
   return makedev(status.stx_dev_major, status.stx_dev_minor) == device_number ? status.stx_ino : 0;
+}
+
+// Returns the mount's current path if it has been moved from `mount_point`.
+std::filesystem::path FindMountPoint(const std::filesystem::path& mount_point, dev_t device_number) {
+  if (FindFileId(mount_point, device_number) != 0) return mount_point;
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "r"), endmntent);
+  std::array<char, size_t{4} * PATH_MAX> line{};
+  for (mntent entry{}; table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr;) {
+    if (std::string_view(entry.mnt_type) == "fuse.mendfs" &&
+        FindFileId(entry.mnt_dir, device_number) == kRootId)
+      return entry.mnt_dir;
+  }
+  return mount_point;
 }
 
 // False if the kernel's copy has other permissions or a larger size than `reply`.
@@ -113,9 +128,12 @@ bool ReloadByLookup(const std::filesystem::path& mount_point, const Notification
 }
 
 // Returns an errno.
-int Perform(int device, const std::filesystem::path& mount_point, const Notification& notification,
+int Perform(int device, const std::filesystem::path& initial_mount_point, const Notification& notification,
             const std::string& path) {
   const uint64_t node_id = notification.node_id;
+  std::filesystem::path mount_point;  // Only a reload needs it, and may allocate memory.
+  if (notification.device_number != 0)
+    mount_point = FindMountPoint(initial_mount_point, notification.device_number);
   switch (notification.kind) {
     case Notification::Kind::kInvalidatePages:
       WriteNotification(device, FUSE_NOTIFY_INVAL_INODE,

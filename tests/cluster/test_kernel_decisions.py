@@ -74,7 +74,7 @@ def test_new_owner_can_change_the_group_through_an_idle_descriptor(cluster):
     assert (cluster.mounts[1] / "frame").stat().st_gid == GROUP_ID
 
 
-def set_setgid_bit_after_a_chgrp(mount, other, group_ids):
+def set_setgid_bit_after_a_chgrp(mount, other, group_ids, may_repeat=False):
     """Returns the resulting bit."""
     (mount / "shot").mkdir()
     os.chown(mount / "shot", USER_ID, 0)
@@ -82,7 +82,10 @@ def set_setgid_bit_after_a_chgrp(mount, other, group_ids):
         os.chown(other / "shot", USER_ID, GROUP_ID)
         time.sleep(CACHE_EXPIRY_SECONDS)
         with switch_user(USER_ID, group_ids):
-            os.fchmod(descriptor, 0o2775)
+            code = get_error_code(lambda: os.fchmod(descriptor, 0o2775))
+            if may_repeat and code == errno.ESTALE:
+                code = get_error_code(lambda: os.fchmod(descriptor, 0o2775))
+        check_promise(code == 0, os.strerror(code))
         return os.fstat(descriptor).st_mode & stat.S_ISGID
 
 
@@ -92,6 +95,20 @@ def test_member_of_the_new_group_can_set_the_setgid_bit_through_an_idle_descript
 
 def test_member_of_neither_group_cannot_set_the_setgid_bit(cluster):
     assert not set_setgid_bit_after_a_chgrp(*cluster.mounts, [GROUP_ID + 1])
+
+
+def test_setgid_bit_is_not_dropped_silently_without_thread_ids(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
+        assert set_setgid_bit_after_a_chgrp(*mounts, [GROUP_ID], may_repeat=True)
+
+
+def test_chmod_right_after_a_foreign_chgrp_sets_the_setgid_bit_without_thread_ids(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
+        (mount / "shot").mkdir()
+        os.chown(other / "shot", USER_ID, GROUP_ID)
+        with switch_user(USER_ID, [GROUP_ID]):
+            os.chmod(mount / "shot", 0o2775)
+        assert stat.S_IMODE((other / "shot").stat().st_mode) == 0o2775
 
 
 @expect_failure("the kernel clears the set-gid bit by its cached group, and the mount cannot read the mode")
@@ -123,6 +140,14 @@ def test_search_beside_stat_calls_is_checked_against_the_latest_mode(cluster, ch
 def test_search_is_checked_against_the_latest_mode_on_an_unprivileged_mount(cluster):
     with start_mount(cluster, "restricted", ["setpriv", "--bounding-set=-dac_read_search"]) as mount:
         check_searches_beside_stat_calls(mount, cluster.mounts[1], "directory")
+
+
+def test_search_is_checked_against_the_latest_mode_on_a_moved_mount(cluster):
+    moved_directory = cluster.mounts[0].parent.rename(cluster.directory / "moved mounts")
+    try:
+        check_searches_beside_stat_calls(moved_directory / "0", moved_directory / "1", "directory")
+    finally:
+        moved_directory.rename(cluster.mounts[0].parent)
 
 
 def check_searches_on_a_covered_mount(cluster, checked_mode):

@@ -1,0 +1,8 @@
+# `chmod` from another PID namespace silently dropped the set-gid bit
+
+- **Found by:** an independent model-run test for `fchmod`, and the project's own test of that fix for `chmod`.
+- **Causes:** After another mount's `chgrp`, the kernel removed the bit by its old group. For 0.25 s after the kernel had learned the new one, the mount removed it, because it knew neither the caller's groups nor which group the kernel had used.
+- **Fix:** In both cases the mount reloads the group, waits 0.25 s and replies with ESTALE. The kernel repeats a call by path.
+- **Tests:** `test_setgid_bit_is_not_dropped_silently_without_thread_ids` and `test_chmod_right_after_a_foreign_chgrp_sets_the_setgid_bit_without_thread_ids`.
+- **Cost:** One read for each such caller's `chmod` of a file outside its primary group. Its first `fchmod` after a foreign `chgrp` fails, with any mode.
+- **Left:** A `stat` between the kernel's decision and the request hides the change.
