@@ -134,7 +134,8 @@ Task<Result<HealSummary>> FetchStatuses(Session& session, const HealSummary* ear
   }
   const TimePoint time = session.scheduler.GetTime();
   auto [reports, spares] = co_await GetClusterReports(session, std::move(addresses));
-  if (std::ranges::none_of(reports, &Result<ServerStatus>::has_value, &ServerReport::status)) {
+  if (earlier == nullptr &&
+      std::ranges::none_of(reports, &Result<ServerStatus>::has_value, &ServerReport::status)) {
     const auto refusal = std::ranges::find_if(reports, [](const ServerReport& report) {
       return HasErrorCode(report.status, EACCES) || HasErrorCode(report.status, EPROTO);
     });

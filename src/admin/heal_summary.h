@@ -95,8 +95,8 @@ std::optional<std::pair<const ServerStatus&, const ServerStatus&>> GetStatusPair
                                                                                  size_t member_index);
 void ComputeRates(const HealSummary& earlier, HealSummary& later);
 
-// Fails if no server accepts the key, which waiting does not fix. A server that has left its set is asked at
-// its address in `earlier`, which may be newer than the configuration.
+// Without `earlier`, fails if no server accepts the key, which waiting does not fix. A server that has left
+// its set is asked at its address in `earlier`, which may be newer than the configuration.
 Task<Result<HealSummary>> FetchHealSummary(Session& session, const HealSummary* earlier = nullptr);
 // Also computes the rates, from a second sample after `interval`, if a server needs repair.
 Task<Result<HealSummary>> SampleHealSummary(Session& session, Duration interval);

@@ -59,8 +59,16 @@ Task<Placement> LocateKey(Session& session, Key key) {
     if (replies[index]) highest_version = std::max(highest_version, replies[index]->record.version);
   };
   TaskGroup reads(session.scheduler);
-  for (size_t index = 0; index < kReplicaCount; ++index) reads.Spawn(read_copy(index));
-  co_await reads.WaitForAll();
+  // The replies may reveal other members than those that were asked.
+  for (std::optional<Epoch> asked_epoch; asked_epoch != set.GetMembership().epoch;) {
+    asked_epoch = set.GetMembership().epoch;
+    highest_version = {};
+    for (size_t index = 0; index < kReplicaCount; ++index) reads.Spawn(read_copy(index));
+    co_await reads.WaitForAll();
+    const TimePoint deadline = GetDeadline(session);
+    while (set.GetMembership().epoch < set.GetEpoch() && session.scheduler.GetTime() < deadline)
+      co_await session.scheduler.Sleep(session.cluster.timing.hedge_delay);
+  }
 
   Placement placement{session.cluster.map.GetSetIndex(GetSlot(key)), GetSlot(key)};
   for (size_t index = 0; index < kReplicaCount; ++index) {

@@ -27,6 +27,8 @@ constexpr uint32_t kDirectoryMode = S_IFDIR | S_IRWXU;
 // before its receipt is dropped. Only the first rename of a new file does not, and two scans cover that. A
 // third scan finds the receipts that the renames during those two have left.
 constexpr int kLinkScanCount = 3;
+// A scan misses a name that keeps moving in about one of three cases.
+constexpr int kMaxUnsuccessfulScanCount = 12;
 
 class UnnamedFileRepair {
  public:
@@ -47,6 +49,7 @@ class UnnamedFileRepair {
     if (lost_directory_id_) co_return true;
     CO_ASSIGN_OR_RETURN(const bool has_changed, co_await RepairSkippedNames());
     if (has_changed) co_return true;
+    CO_RETURN_IF_ERROR(co_await SearchUndecidedNames());
     if (!undecided_ids_.empty()) {
       co_return MakeError(EBUSY,
                           "found no name of inode {}, which changed during the scans; stop its writers, and "
@@ -109,12 +112,25 @@ class UnnamedFileRepair {
         suspect.initial_link_ids = inode->link_ids;
       }
     }));
-    for (int count = 0; count < kLinkScanCount; ++count)
-      CO_RETURN_IF_ERROR(
-          co_await Scan([this](const ScanRow& row, const Value& value, bool) { AddLinks(row.key, value); }));
+    for (int count = 0; count < kLinkScanCount; ++count) CO_RETURN_IF_ERROR(co_await ScanLinks());
     for (const auto& [file_id, suspect] : suspects_)
       CO_RETURN_IF_ERROR(co_await RepairFile(file_id, suspect));
     co_return {};
+  }
+
+  Task<Result<>> SearchUndecidedNames() {
+    const auto has_name = [this](FileId file_id) {
+      return !suspects_[file_id].link_ids.empty() || suspects_[file_id].has_unsettled_rename;
+    };
+    for (int count = 0; !undecided_ids_.empty() && count < kMaxUnsuccessfulScanCount;) {
+      CO_RETURN_IF_ERROR(co_await ScanLinks());
+      count = std::erase_if(undecided_ids_, has_name) > 0 ? 0 : count + 1;
+    }
+    co_return {};
+  }
+
+  Task<Result<>> ScanLinks() {
+    return Scan([this](const ScanRow& row, const Value& value, bool) { AddLinks(row.key, value); });
   }
 
   // The walk skips a directory that a client moves meanwhile, but its entries keep their keys. Returns true

@@ -150,6 +150,19 @@ class Download {
     co_return co_await ReplaceFile(source, location);
   }
 
+  // A directory that has moved elsewhere may have left the tree, or belong in a part that is already copied.
+  Task<Result<>> GetSubdirectory(FileId parent_id, FileId directory_id, const LocalLocation& location) {
+    CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, directory_id));
+    if (inode->parent_id != parent_id) {
+      const Result<DirectoryEntry> entry =
+          co_await LookUpEntry(session_, client_.credentials, {parent_id, location.name});
+      if (!HasErrorCode(entry, ENOENT)) CO_RETURN_IF_ERROR(entry);
+      if (!entry || entry->file_id != directory_id)
+        co_return MakeError(ENOENT, "the directory was moved to another one during the copy");
+    }
+    co_return co_await GetDirectory(directory_id, location);
+  }
+
   Task<Result<>> GetDirectory(FileId directory_id, const LocalLocation& location) {
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, directory_id));
     const mode_t permissions = S_IRWXU | (inode->mode & kCopiedDirectoryBits);
@@ -167,7 +180,7 @@ class Download {
         if (S_ISDIR(entry.type)) {
           CO_RETURN_IF_ERROR(
               co_await ApplyToListedName(client_, directory_id, entry, [&](const DirectoryEntry& current) {
-                return S_ISDIR(current.type) ? GetDirectory(current.file_id, child)
+                return S_ISDIR(current.type) ? GetSubdirectory(directory_id, current.file_id, child)
                                              : GetListedFile(current, child);
               }));
         } else {

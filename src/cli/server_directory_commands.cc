@@ -213,6 +213,11 @@ void DescribeLoss(Store& store, const ReplicaMetadata& metadata) {
       metadata.server_index, first_peer, second_peer, CountRecords(store),
       FormatBytes(store.GetStatistics().blob_bytes), AuditTable::GetTotals(store).file_count,
       FormatBytes(AuditTable::GetTotals(store).file_bytes));
+  const LostKeys lost_keys(store);
+  for (const LostKey& lost : lost_keys.List())
+    fmt::print("  - {}, which it has lost to damage.\n", FormatKey(lost.key));
+  if (const size_t range_count = lost_keys.GetUnlistedRanges().size(); range_count > 0)
+    fmt::print("  - the names and files in {} damaged key ranges of its index.\n", range_count);
 }
 
 Result<> CheckLossIsAccepted(const RecoverArguments& arguments) {

@@ -98,9 +98,9 @@ Result<> CheckSurvivor(Store& store, const ReplicaMetadata& metadata) {
     return MakeError(EINVAL, "server {} was being rebuilt and holds only a part of the set's records",
                      metadata.server_index);
   }
-  if (LostKeys(store).GetCount() > 0 || HasLostRanges(store)) {
+  if (store.Get(Table::kMetadata, kLostRangesKey)) {
     return MakeError(EINVAL,
-                     "server {} has lost records to a damaged index, and needs a peer to restore them",
+                     "server {} has not finished the salvage of its index; start it once, and stop it again",
                      metadata.server_index);
   }
   return {};
@@ -133,6 +133,12 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
   metadata.verified_membership.reset();
 
   const Ballot ballot{metadata.membership.epoch, ++metadata.ceiling};
+  if (LostKeys lost_keys(store); !lost_keys.IsEmpty()) {
+    // The keys become absent, like those of dropped tombstones.
+    lost_keys.Clear();
+    metadata.horizon = std::max(metadata.horizon, metadata.ceiling);
+    metadata.has_old_blobs = true;
+  }
   for (const Key& key : ListCounterKeys(options.cluster_map, set_index))
     AdvanceCounter(scheduler, store, key, ballot);
   AbandonedAddresses(store).RecordLostPeers(metadata, options.cluster_map);

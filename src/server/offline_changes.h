@@ -10,7 +10,7 @@ namespace mendfs {
 // and advances the set's counters.
 Result<> AdoptReplica(Scheduler& scheduler, Store& store, const NodeOptions& options);
 
-// Fails with EINVAL unless the store holds all records that it held as a voter. It may have retired since.
+// Fails with EINVAL unless the store has voted, and its tables agree. It may have retired since.
 Result<> CheckSurvivor(Store& store, const ReplicaMetadata& metadata);
 
 // Declares this replica the only copy of its set, at the addresses in `options`. The set starts a new epoch,

@@ -109,6 +109,26 @@ def test_get_copies_a_directory_that_was_renamed_after_the_listing(cluster, work
     assert all(len(glob.glob(f"{copy}/{name}*/*")) >= frame_count for name in names)
 
 
+def test_get_does_not_enter_a_directory_that_was_moved_out_of_the_tree(cluster, work_directory):
+    mount, copy = cluster.mounts[0], work_directory / "copy"
+    names = [f"shot{index}" for index in range(8)]
+    for name in names:
+        write_frames(work_directory / "show" / name, 500)
+    run_on_cluster(cluster, "put", "-r", work_directory / "show", "/")
+    with start_command(cluster, "get", "-r", "/show", copy) as getter:
+        wait_until(lambda: copy.is_dir() and os.listdir(copy), "the first shot", interval_seconds=0)
+        with pause_process(getter):
+            for name in names:
+                (mount / "show" / name).rename(mount / name)
+                (mount / name / "contract").touch()
+            cluster.wait_for_heal()
+            # One more directory may have been checked, but not yet created.
+            entered_count = len(os.listdir(copy)) + 1
+        errors = getter.communicate(timeout=120)[1]
+    assert len(glob.glob(f"{copy}/*/contract")) <= entered_count
+    assert entered_count >= len(names) or b"moved to another" in errors
+
+
 def test_rm_takes_each_argument_as_one_path(cluster):
     mount = cluster.mounts[0]
     for name in ("[shots]", "shots", "[a,b]", "a", "b", "[]", "-c"):

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import parse_report, wait_until
 from operator_support import back_up, get_status, run_on_cluster, wait_for_states
 from store_files import read_server_log, write_zeros
 
@@ -45,6 +45,19 @@ def test_recover_names_no_member_of_another_set(start_with_spares, work_director
     cluster.control_server("start", 0, 6, 2)
     cluster.wait_for_heal()
     assert list_members(cluster) == [0, *peer_indexes, 3, 1, 5]
+
+
+def test_locate_reports_the_current_members(start_with_spares):
+    cluster = start_with_spares(2, NEVER_SECONDS, mount_count=0)
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    replace_servers(cluster, (1, 3))
+
+    def list_copies():
+        report = parse_report(run_on_cluster(cluster, "locate", "/file", "--json"))
+        return [(copy["server"], copy["state"]) for copy in report["entry"]["replicas"]]
+
+    expected_copies = [(index, "current") for index in (0, 3, 2)]
+    wait_until(lambda: all(list_copies() == expected_copies for _ in range(5)), "five correct reports")
 
 
 def test_running_spare_joins_a_restored_pair(start_with_spares, work_directory):

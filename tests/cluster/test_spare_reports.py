@@ -1,5 +1,6 @@
 """`status`, the monitor and `server replace` count only the spares that can take over."""
 
+import json
 import os
 
 import pytest
@@ -41,6 +42,21 @@ def test_monitor_remembers_the_address_of_a_moved_server(start_with_spares, work
         wait_until(lambda: address in fetch_url(url + "metrics"), "the monitor sees the move")
         run_on_cluster(cluster, "server", "replace", "--index", 1)
         wait_until(lambda: 'mendfs_spare_usable{server="1"} 1' in fetch_url(url + "metrics"), "a spare")
+
+
+def test_monitor_outlives_an_outage_beside_a_wrong_key(start_cluster, work_directory):
+    cluster = start_cluster(1, 0)
+    key_path = cluster.directory / "client.key"
+    key = key_path.read_text()
+    with run_monitor(cluster.config, work_directory / "monitor.log") as url:
+        with cluster.kill_temporarily(0):
+            key_path.write_text("ab" * 32)
+        wait_until(lambda: "authentication failed" in fetch_url(url + "status.json"), "the rejection")
+        key_path.write_text(key)
+        with cluster.kill_temporarily(1, 2):
+            wait_until(lambda: json.loads(fetch_url(url + "status.json"))["voting_count"] == 0, "the outage")
+    cluster.control_server("kill", 0)
+    cluster.control_server("start", 0)
 
 
 def test_replace_skips_a_spare_whose_disk_hangs(start_with_spares, work_directory):

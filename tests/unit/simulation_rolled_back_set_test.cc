@@ -3,9 +3,12 @@
 
 #include "admin/fsck.h"
 #include "admin/repair_tree.h"
+#include "admin/repair_unnamed.h"
 #include "admin/server_statuses.h"
+#include "base/key_order.h"
 #include "client/operations.h"
 #include "client/pending_repair.h"
+#include "replica/lost_keys.h"
 #include "server/offline_changes.h"
 #include "unit/simulation_fixture.h"
 
@@ -716,6 +719,52 @@ TEST_F(RolledBackSetTest, RepairDoesNotIgnoreUnnamedInodesThatAreInUse) {
     tasks.CancelAll();
     co_await Sleep(5s);
     EXPECT_THAT(co_await Repair(), Contains(fmt::format("/lost+found/{}: its name is lost", file_id)));
+    co_await ExpectNoProblems();
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, RepairFindsTheNamesOfFilesThatKeepMoving) {
+  const auto move_repeatedly = [&](std::array<std::string, 2> names) -> Task<> {
+    EXPECT_TRUE(co_await Create(writer_, {}, {kRootId, names[0]}, {.mode = S_IFREG}));
+    for (;; std::swap(names[0], names[1])) {
+      co_await Sleep(writer_.scheduler.DrawDuration(2s));
+      co_await Move(writer_, names[0], names[1]);
+    }
+  };
+  const auto scenario = [&]() -> Task<> {
+    TaskScope movers;
+    for (int index = 0; index < 200; ++index) {
+      const std::string prefix = fmt::format("task{}_", index);
+      movers.Spawn(move_repeatedly({ChooseName(prefix, 0), ChooseName(prefix, 1)}));
+    }
+    co_await Sleep(5s);
+    client_.host.cpu_costs.message = 40ms;  // A scan then lasts much longer than a receipt.
+    EXPECT_TRUE(co_await RepairUnnamedFiles(
+        session_,
+        {.report_problem = [](const std::string& path, std::string_view) { ADD_FAILURE() << path; }}));
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, SetIsRecoveredFromASurvivorThatHasLostRecords) {
+  const auto scenario = [&]() -> Task<> {
+    for (int index = 0; index < kFileCount; ++index)
+      EXPECT_TRUE(co_await Publish(writer_, std::to_string(index), "frame"));
+    co_await Sleep(5s);
+    for (const size_t index : {0, 1, 2}) co_await GetServer(index).ShutDown();
+    {
+      // The state after a salvage.
+      SimulatedServer& server = GetServer(0);
+      const auto store =
+          (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
+      const Key key = GetInodeKeyOfBlob((co_await store->ListBlobs({}, 1)).at(0));
+      store->Erase(Table::kRecords, key);
+      LostKeys(*store).SetUnlistedRanges({{key, GetSuccessorKey(key)}});
+      co_await store->WaitUntilDurable(store->GetPosition());
+    }
+    co_await RecoverFromStaleSurvivor();
+    EXPECT_THAT(co_await Repair(), testing::ElementsAre(HasSubstr("the file is lost")));
     co_await ExpectNoProblems();
   };
   Run(scenario());
