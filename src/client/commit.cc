@@ -49,8 +49,9 @@ class Commit {
       // Parent ids and link counts of directories follow before the call returns. Servers cover a failure.
       const Result<> settled = co_await SettleReceipts(session_, change_.key, {&receipt, 1});
       for (const Key& key : receipt.intent_keys) {
-        if (settled && GetKind(key) == KeyKind::kEntry &&
-            !session_.shard_cache.ListsChange(key, receipt.id.clock))
+        if (!settled || GetKind(key) != KeyKind::kEntry) continue;
+        session_.shard_cache.RecordSubdirectoryChange(key);
+        if (!session_.shard_cache.ListsChange(key, receipt.id.clock))
           CO_RETURN_IF_ERROR(co_await RestampIfOvertaken(session_, key, receipt.id.clock));
       }
       if (!settled && receipt.move_sequence != 0) {
@@ -128,12 +129,6 @@ class Commit {
     return MakeResult(needs_check ? kNeedsDisplacementCheck : 0);
   }
 
-  Result<> CheckKernelTarget(FileId displaced_id) const {
-    const bool is_allowed =
-        credentials_.caller == nullptr || credentials_.caller->AllowsDisplacement(displaced_id);
-    return MakeResult(is_allowed ? 0 : kIsDisplacementRefused);
-  }
-
   // In a race, another operation would replace the file while this one reads its owner.
   void ReserveKey(Proposal& proposal, const Link& displaced) {
     // Closing a directory takes many rounds, and a read without a quorum takes until its timeout.
@@ -158,7 +153,7 @@ class Commit {
       const Result<> result = CheckDisplacedLink(*entry.link);
       if (HasErrorCode(result, kNeedsDisplacementCheck)) ReserveKey(proposal, *entry.link);
       if (result || HasErrorCode(result, kIsSameFile))
-        RETURN_IF_ERROR(CheckKernelTarget(entry.link->file_id));
+        RETURN_IF_ERROR(CheckKernelTarget(credentials_, entry.link->file_id));
       RETURN_IF_ERROR(result);
     } else if (!change_.link) {
       return MakeError(ENOENT);
@@ -166,7 +161,7 @@ class Commit {
       return MakeError(ECANCELED);
     } else {
       RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
-      RETURN_IF_ERROR(CheckKernelTarget(0));
+      RETURN_IF_ERROR(CheckKernelTarget(credentials_, 0));
       RETURN_IF_ERROR(proposal.RequireSpace(change_.space_need));
     }
     Entry& changed = ChangeName(session_, proposal);
@@ -190,6 +185,12 @@ class Commit {
 
 Task<Result<>> CommitEntry(Session& session, const Credentials& credentials, EntryChange change) {
   co_return co_await Commit(session, credentials, std::move(change)).Run();
+}
+
+Result<> CheckKernelTarget(const Credentials& credentials, FileId displaced_id) {
+  const bool is_allowed =
+      credentials.caller == nullptr || credentials.caller->AllowsDisplacement(displaced_id);
+  return MakeResult(is_allowed ? 0 : kIsDisplacementRefused);
 }
 
 Task<Result<>> CheckStickyBit(Session& session, const Credentials& credentials, const Inode& directory,

@@ -34,4 +34,7 @@ Task<Result<>> CommitEntry(Session& session, const Credentials& credentials, Ent
 Task<Result<>> CheckStickyBit(Session& session, const Credentials& credentials, const Inode& directory,
                               FileId file_id);
 
+// Fails with kIsDisplacementRefused. See KernelCaller::AllowsDisplacement.
+Result<> CheckKernelTarget(const Credentials& credentials, FileId displaced_id);
+
 }  // namespace mendfs

@@ -52,12 +52,12 @@ Task<Result<ExecutableUse>> ReportMarker(Session& session, FileId marker) {
 }  // namespace
 
 Task<Result<ExecutableUse>> StartExecuting(Session& session, FileId file_id, UserScope scope) {
+  // An execution that is going to fail must not refuse further writers, so it waits without its marker.
+  CO_RETURN_IF_ERROR(co_await WaitUntilUnreported(session, MakeWriterMarker(file_id), "writing", scope));
   // The kernel closes a script before its interpreter starts, and a marker would outlast that.
   CO_ASSIGN_OR_RETURN(const Buffer prefix, co_await Read(session, file_id, 0, kScriptPrefix.size()));
-  ExecutableUse use;
-  if (prefix.GetView() != kScriptPrefix) {
-    CO_ASSIGN_OR_RETURN(use, co_await ReportMarker(session, MakeExecutionMarker(file_id)));
-  }
+  if (prefix.GetView() == kScriptPrefix) co_return ExecutableUse();
+  CO_ASSIGN_OR_RETURN(ExecutableUse use, co_await ReportMarker(session, MakeExecutionMarker(file_id)));
   CO_RETURN_IF_ERROR(co_await WaitUntilUnreported(session, MakeWriterMarker(file_id), "writing", scope));
   co_return use;
 }
@@ -89,6 +89,10 @@ Task<ExecutableUse> StartWritingNewFile(Session& session, FileId file_id) {
   const ExecutableUse use = session.KeepOpen(MakeWriterMarker(file_id), ReportMode::kMarker);
   co_await session.open_files.WaitUntilReported(MakeWriterMarker(file_id));
   co_return use;
+}
+
+Task<> FinishWriting(Session& session, FileId file_id) {
+  return session.open_files.ConfirmClose(MakeWriterMarker(file_id));
 }
 
 }  // namespace mendfs

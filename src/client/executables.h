@@ -34,5 +34,7 @@ Task<Result<>> CheckNotExecuted(Session& session, FileId file_id, UserScope scop
 
 // Never fails, since the file has been created. Without a quorum, its writes fail instead.
 Task<ExecutableUse> StartWritingNewFile(Session& session, FileId file_id);
+// Reports the end of the session's last use as a writer at once, so that the process may exit afterwards.
+Task<> FinishWriting(Session& session, FileId file_id);
 
 }  // namespace mendfs

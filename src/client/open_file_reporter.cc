@@ -46,21 +46,36 @@ void OpenFileReporter::Erase(FileId file_id) {
 
 bool OpenFileReporter::IsReported(FileId file_id) const {
   const std::optional<uint8_t> index = FindBucket(file_id);
-  if (!index) return false;
-  const auto is_current = [&](const BucketVersions& versions) {
-    return versions[*index] >= insertion_versions_.at(file_id);
-  };
+  return index && IsVersionStored(*index, insertion_versions_.at(file_id));
+}
+
+bool OpenFileReporter::IsVersionStored(uint8_t bucket_index, uint64_t version) const {
+  const auto is_current = [&](const BucketVersions& versions) { return versions[bucket_index] >= version; };
   return std::cmp_greater_equal(std::ranges::count_if(stored_versions_, is_current), kQuorumSize);
 }
 
 Task<> OpenFileReporter::WaitUntilReported(FileId file_id) {
   const std::optional<uint8_t> index = FindBucket(file_id);
   if (!index) co_return;
-  awaited_versions_[*index] = std::max(awaited_versions_[*index], insertion_versions_.at(file_id));
-  const TimePoint deadline = scheduler_.GetTime() + set_.GetTiming().round_timeout;
-  wait_deadline_ = deadline;
-  wait_started_.NotifyAll();
+  const TimePoint deadline = StartWait(*index, insertion_versions_.at(file_id));
   while (!IsReported(file_id) && scheduler_.GetTime() < deadline) co_await stored_.Wait(deadline);
+}
+
+Task<> OpenFileReporter::EraseAndWait(FileId file_id) {
+  const std::optional<uint8_t> index = FindBucket(file_id);
+  if (!index) co_return;
+  Erase(file_id);
+  const uint64_t version = buckets_[*index].version;
+  const TimePoint deadline = StartWait(*index, version);
+  while (!IsVersionStored(*index, version) && scheduler_.GetTime() < deadline)
+    co_await stored_.Wait(deadline);
+}
+
+TimePoint OpenFileReporter::StartWait(uint8_t bucket_index, uint64_t version) {
+  awaited_versions_[bucket_index] = std::max(awaited_versions_[bucket_index], version);
+  wait_deadline_ = scheduler_.GetTime() + set_.GetTiming().round_timeout;
+  wait_started_.NotifyAll();
+  return wait_deadline_;
 }
 
 void OpenFileReporter::MarkChanged(Bucket& bucket) {

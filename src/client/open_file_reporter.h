@@ -24,6 +24,8 @@ class OpenFileReporter {
   bool IsReported(FileId file_id) const;
   // Waits until IsReported(file_id), but for at most Timing::round_timeout.
   Task<> WaitUntilReported(FileId file_id);
+  // Waits until two replicas have the result of Erase, but for at most Timing::round_timeout.
+  Task<> EraseAndWait(FileId file_id);
   // Erases all files, and waits until two replicas know, but for at most Timing::round_timeout.
   Task<> Clear();
 
@@ -35,7 +37,10 @@ class OpenFileReporter {
 
   std::optional<uint8_t> FindBucket(FileId file_id) const;
   void MarkChanged(Bucket& bucket);
+  // Exempts the report of that version from pacing. Returns the deadline of the wait.
+  TimePoint StartWait(uint8_t bucket_index, uint64_t version);
   bool HasFiles() const;
+  bool IsVersionStored(uint8_t bucket_index, uint64_t version) const;
   bool IsStoredByQuorum() const;
   bool LacksAwaitedVersion(const BucketVersions& versions) const;
   bool IsCallWaiting() const;

@@ -117,6 +117,12 @@ Task<> OpenFiles::WaitUntilReported(FileId file_id) {
     co_await reporter->second.WaitUntilReported(file_id);
 }
 
+Task<> OpenFiles::ConfirmClose(FileId file_id) {
+  if (state_->handle_counts.contains(file_id) || retention_ends_.contains(file_id)) co_return;
+  if (const auto reporter = reporters_.find(GetSetIndex(file_id)); reporter != reporters_.end())
+    co_await reporter->second.EraseAndWait(file_id);
+}
+
 Duration OpenFiles::GetMaxReportDelay() const {
   return 2 * session_.cluster.timing.orphan_lifetime / kReportsPerOrphanLifetime;
 }

@@ -50,6 +50,8 @@ class OpenFiles {
   bool IsReported(FileId file_id) const;
   // See OpenFileReporter.
   Task<> WaitUntilReported(FileId file_id);
+  // Reports the close of a marker now, unless it has a handle. See OpenFileReporter::EraseAndWait.
+  Task<> ConfirmClose(FileId file_id);
   // Of a deferred report, which includes that of the close of a marker.
   Duration GetMaxReportDelay() const;
   // Never returns.

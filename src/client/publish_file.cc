@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kFirstAcceptChunkCount = 4;
 constexpr size_t kMaxConcurrentWrites = 8;
+constexpr int kMaxAttemptCount = 3;
 
 // Cuts the content into chunks of at most one blob.
 class ChunkReader {
@@ -30,6 +31,12 @@ class ChunkReader {
  private:
   const ContentSource& read_content_;
   Buffer rest_;
+};
+
+// The chunks of the first accept. If they are the whole content, an attempt can be repeated.
+struct FirstChunks {
+  std::vector<Buffer> chunks;
+  bool is_complete = false;
 };
 
 Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileId file_id, Buffer chunk,
@@ -64,19 +71,20 @@ Task<Result<>> OpenDestination(Session& session, const Credentials& credentials,
 
 Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& credentials,
                                       const Location& location, uint32_t permissions, RenameMode mode,
-                                      const ContentSource& read_content,
-                                      const LocationSource& resolve_again) {
+                                      const ContentSource& read_content, const LocationSource& resolve_again,
+                                      FirstChunks& first) {
   LinkRequest request{.mode = mode, .is_first_link = true};
   CO_RETURN_IF_ERROR(co_await OpenDestination(session, credentials, location, request));
 
   ChunkReader reader(read_content);
-  std::vector<Buffer> first_chunks;
-  CO_ASSIGN_OR_RETURN(Buffer chunk, co_await reader.ReadChunk());
-  while (chunk.GetSize() > 0 && first_chunks.size() < kFirstAcceptChunkCount) {
-    first_chunks.push_back(chunk);
+  Buffer chunk;
+  while (!first.is_complete) {
     CO_ASSIGN_OR_RETURN(chunk, co_await reader.ReadChunk());
+    first.is_complete = chunk.GetSize() == 0;
+    if (first.is_complete || first.chunks.size() == kFirstAcceptChunkCount) break;
+    first.chunks.push_back(chunk);
   }
-  const bool is_complete = chunk.GetSize() == 0;
+  const bool is_complete = first.is_complete;
   // The wait precedes the announcement of the link, which servers would fence meanwhile.
   UpdateLimiter::Permit link_permit(session.update_limiter, request.entry_key);
   if (is_complete) {
@@ -92,16 +100,18 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     RETURN_IF_ERROR(proposal.RequireSpace());
     proposal.Modify().content = MakeInode(credentials, *request.directory, S_IFREG | (permissions & ALLPERMS),
                                           session.scheduler.GetWallTime());
-    for (const Buffer& bytes : first_chunks) AddDataEdit(proposal, ModifyInode(proposal).size, bytes);
+    for (const Buffer& bytes : first.chunks) AddDataEdit(proposal, ModifyInode(proposal).size, bytes);
     if (is_complete) link = AnnounceLink(session, proposal, request);
     attributes = MakeAttributes(request.file_id, ModifyInode(proposal));
     return {};
   };
   const auto store_file = [&](FileId file_id) -> Task<Result<>> {
+    handle = session.KeepOpen(file_id, is_complete ? ReportMode::kDeferred : ReportMode::kUnretained);
+    // Later chunks cannot be read again, so the file must survive a pause of this client.
+    if (!is_complete) CO_RETURN_IF_ERROR(co_await session.open_files.RequireReport(file_id));
     UploadGate::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadGate());
-    co_await permit.Acquire(CountBytes(first_chunks));
+    co_await permit.Acquire(CountBytes(first.chunks));
     request.file_id = file_id;
-    handle = session.KeepOpen(file_id, ReportMode::kDeferred);
     const Key inode_key = MakeInodeKey(file_id);
     session.proposer.AssumeOwnership(inode_key, session.proposer.MakeBallot(inode_key));
     co_return co_await session.proposer.Update(inode_key, create_inode);
@@ -132,9 +142,13 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
 Task<Result<Attributes>> PublishFile(Session& session, const Credentials& credentials,
                                      const Location& location, uint32_t permissions, RenameMode mode,
                                      const ContentSource& read_content, LocationSource resolve_again) {
-  Result<Attributes> result =
-      co_await WriteAndLink(session, credentials, location, permissions, mode, read_content, resolve_again);
-  if (!HasErrorCode(result, ESTALE)) co_return result;
+  FirstChunks first;
+  int attempt_count = 0;
+  do {
+    Result<Attributes> result = co_await WriteAndLink(session, credentials, location, permissions, mode,
+                                                      read_content, resolve_again, first);
+    if (!HasErrorCode(result, ESTALE)) co_return result;
+  } while (first.is_complete && ++attempt_count < kMaxAttemptCount);
   co_return MakeError(EROFS, "the unnamed file expired while this client could not reach its replica set");
 }
 

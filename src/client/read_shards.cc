@@ -34,7 +34,10 @@ Task<Result<std::vector<QuorumShard>>> FetchShards(Session& session, const std::
         if (auto shard = MergeShardReplies(SelectShard(call.replies, index), set.GetLaggingPeerMasks()))
           shards.push_back(std::move(*shard));
       }
-      return shards.size() == guard_keys.size() && std::ranges::all_of(shards, &QuorumShard::is_agreed);
+      // The third reply can prove one of two partitioned replicas current, which saves a scan of the shard.
+      return shards.size() == guard_keys.size() && std::ranges::all_of(shards, [](const QuorumShard& shard) {
+               return shard.is_agreed && shard.is_count_known;
+             });
     });
     if (shards.size() == guard_keys.size()) co_return shards;
     if (!co_await retry.BackOff()) break;

@@ -191,7 +191,9 @@ Task<Result<>> Rename(Session& session, const Credentials& credentials, const Lo
   request.destination_key = MakeEntryKey(destination.directory_id, destination.name);
   if (request.source_key == request.destination_key) {
     CO_RETURN_IF_ERROR(co_await LookUpEntry(session, credentials, source));
-    co_return MakeResult(mode == RenameMode::kNoReplace ? EEXIST : 0);
+    if (mode == RenameMode::kNoReplace) co_return MakeError(EEXIST);
+    // A kernel sends this rename if its two lookups have returned different nodes.
+    co_return CheckKernelTarget(credentials, 0);
   }
   UpdateLimiter::Permit permit(session.update_limiter, request.destination_key);
   CO_RETURN_IF_ERROR(co_await permit.Acquire(kMaxConcurrentLinks));

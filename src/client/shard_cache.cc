@@ -111,6 +111,10 @@ void ShardCache::RecordDirectoryRead(FileId directory_id, DirectoryRead read) {
   TouchDirectory(directory_id).read = read;
 }
 
+void ShardCache::RecordSubdirectoryChange(const Key& key) {
+  TouchShard(key).subdirectory_change_clock = cluster_.clock.Tick();
+}
+
 bool ShardCache::RecordSourceChange(const Key& source_key, const NameChange& change) {
   Shard& shard = TouchShard(source_key);
   shard.source_changes.Add(change);

@@ -29,6 +29,8 @@ class ShardCache {
   void RecordAccept(const Key& entry_key, const Value& value, const AcceptReplies& replies);
   void RecordShardRead(const Key& guard_key, QuorumShard shard, TimePoint start_time);
   void RecordDirectoryRead(FileId directory_id, DirectoryRead read);
+  // For the source of a directory's rename, whose last accept does not show what it has removed.
+  void RecordSubdirectoryChange(const Key& key);
   // For the source of a committed rename, which its shard lacks until the rename is settled. Returns false
   // unless the change is known to show in the shard's weight.
   bool RecordSourceChange(const Key& source_key, const NameChange& change);

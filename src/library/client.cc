@@ -73,6 +73,10 @@ Reply<T> MakeReply(const std::shared_ptr<ClientSession>& session,
       RunCall(*session, session->GetCredentials(), coroutine, std::forward<Arguments>(arguments)...)));
   if constexpr (std::is_same_v<Reply<T>, Operation<T>>) {
     return operation;
+  } else if constexpr (std::is_same_v<T, FileHandle>) {
+    Result<FileHandle> file = std::move(operation).Wait();
+    if (file) file->state->is_blocking = true;
+    return file;
   } else {
     return std::move(operation).Wait();
   }

@@ -7,6 +7,7 @@
 #include <future>
 
 #include "client/detached_task.h"
+#include "client/executables.h"
 #include "client/reachability_reporter.h"
 #include "runtime/clock_pause.h"
 #include "runtime/host_name.h"
@@ -30,12 +31,25 @@ Credentials MakeCredentials(UserIdentity identity) {
           }};
 }
 
+Task<Result<>> CloseDroppedFile(ClientSession& client, FileId file_id, uint64_t handle_id) {
+  co_await client.CloseFile(file_id, handle_id);
+  co_return {};
+}
+
 }  // namespace
 
 FileHandleState::~FileHandleState() {
-  if (const auto owner = session.lock()) {
+  const auto owner = session.lock();
+  if (!owner) return;
+  if (!is_blocking || !may_exclude_others || owner->IsOnOwnThread()) {
     owner->Dispatch([owner, file = file_id, handle = handle_id] { owner->StartCloseFile(file, handle); });
+    return;
   }
+  const auto promise = std::make_shared<std::promise<void>>();
+  const std::future<void> future = promise->get_future();
+  owner->StartOperation<void>(CloseDroppedFile(*owner, file_id, handle_id),
+                              [promise](const Result<>&) { promise->set_value(); });
+  future.wait();
 }
 
 std::shared_ptr<ClientSession> ClientSession::Create(std::shared_ptr<ClientThread> thread,
@@ -134,8 +148,9 @@ FileHandle ClientSession::RegisterFile(FileId file_id, int flags, std::shared_pt
 }
 
 Task<> ClientSession::CloseFile(FileId file_id, uint64_t handle_id) {
-  keep_open_by_handle_.erase(handle_id);
+  if (keep_open_by_handle_.erase(handle_id) == 0) co_return;
   co_await DetachInOutage(*session_, file_id, session_->file_locks.CloseDescription(file_id, handle_id));
+  co_await FinishWriting(*session_, file_id);
 }
 
 void ClientSession::StartCloseFile(FileId file_id, uint64_t handle_id) {

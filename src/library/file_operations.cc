@@ -126,6 +126,7 @@ Task<Result<>> SetFileLock(const ClientCall& call, FileHandle file, LockMode mod
                         options.length == 0 ? kWholeLockRange.end : options.offset + options.length};
   const auto check_is_open = [&] { return call.client.PinFile(file).map([](const auto& /*pin*/) {}); };
   const auto check_may_wait = [&] { return options.is_blocking ? check_is_open() : MakeResult(EAGAIN); };
+  file.state->may_exclude_others = true;
   FileLocks& locks = call.GetSession().file_locks;
   CO_RETURN_IF_ERROR(co_await locks.SetLock(MakeLockCaller(file), {.lock = {mode, range}}, check_may_wait));
   // A Close during the wait has not seen this lock.

@@ -77,6 +77,15 @@ std::shared_ptr<void> JoinHandles(std::shared_ptr<void> keep_open, ExecutableUse
                                                                            std::move(use));
 }
 
+FileHandle RegisterFile(const ClientCall& call, FileId file_id, int flags, std::shared_ptr<void> keep_open,
+                        ExecutableUse use) {
+  const bool is_executable = use != nullptr;
+  FileHandle file =
+      call.client.RegisterFile(file_id, flags, JoinHandles(std::move(keep_open), std::move(use)));
+  file.state->may_exclude_others = is_executable;
+  return file;
+}
+
 Task<Result<FileHandle>> OpenExisting(const ClientCall& call, const DirectoryEntry& entry, int flags) {
   const bool is_read = (flags & O_ACCMODE) != O_WRONLY;
   const bool is_written = (flags & O_ACCMODE) != O_RDONLY;
@@ -100,7 +109,7 @@ Task<Result<FileHandle>> OpenExisting(const ClientCall& call, const DirectoryEnt
     CO_RETURN_IF_ERROR(co_await SetAttributes(session, call.credentials, entry.file_id, {.size = 0},
                                               /*is_open_for_writing=*/true));
   }
-  co_return call.client.RegisterFile(entry.file_id, flags, JoinHandles(std::move(keep_open), std::move(use)));
+  co_return RegisterFile(call, entry.file_id, flags, std::move(keep_open), std::move(use));
 }
 
 Task<Result<FileHandle>> OpenOnce(const ClientCall& call, const std::string& path, int flags,
@@ -130,8 +139,7 @@ Task<Result<FileHandle>> OpenOnce(const ClientCall& call, const std::string& pat
     use = co_await StartWritingNewFile(call.GetSession(), created->file_id);
   CO_RETURN_IF_ERROR(
       co_await call.GetSession().open_files.RequireReportAfterChange(created->file_id, start_time));
-  co_return call.client.RegisterFile(created->file_id, flags,
-                                     JoinHandles(std::move(keep_open), std::move(use)));
+  co_return RegisterFile(call, created->file_id, flags, std::move(keep_open), std::move(use));
 }
 
 Task<Result<Buffer>> RequestPiece(const ClientCall& call, const ByteSource& source) {

@@ -23,6 +23,19 @@ RACE_SECONDS = 5
 ATTRIBUTE_LEASE_DELAY_SECONDS = 2.5
 
 
+def test_rename_onto_the_same_name_keeps_a_directory_usable(cluster):
+    """After the other mount's move, the descriptor and the new path are two kernel inodes of one parent."""
+    mount, other_mount = cluster.mounts
+    (mount / "old/parent/shot/frames").mkdir(parents=True)
+    (mount / "new").mkdir()
+    with ExitStack() as stack:
+        stack.callback(os.close, parent := os.open(mount / "old/parent", os.O_RDONLY))
+        (other_mount / "old/parent").rename(other_mount / "new/parent")
+        stack.callback(os.close, shot := os.open(mount / "new/parent/shot", os.O_RDONLY))
+        os.rename("shot", mount / "new/parent/shot", src_dir_fd=parent)
+        assert os.listdir(shot) == os.listdir(mount / "new/parent/shot") == ["frames"]
+
+
 def generate_rounds():
     deadline = time.monotonic() + RACE_SECONDS
     index = 0

@@ -1,6 +1,7 @@
 // ETXTBSY across clients, after a replica has missed the end of an execution.
 #include <gtest/gtest.h>
 
+#include "base/task_group.h"
 #include "client/executables.h"
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
@@ -59,6 +60,26 @@ TEST_P(ExecutableUseTest, PeersCorrectARestartedReplicaAfterTheClientHasEnded) {
       co_await Sleep(1s);
       EXPECT_TRUE(co_await CheckNotExecuted(client_.GetSession(), file_id_));
     }
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_P(ExecutableUseTest, FailingExecutionsRefuseNoWriter) {
+  const auto execute_repeatedly = [&]() -> Task<> {
+    for (int count = 0; count < 3; ++count)
+      EXPECT_TRUE(HasErrorCode(co_await StartExecuting(executor_.GetSession(), file_id_), ETXTBSY));
+  };
+  const auto scenario = [&]() -> Task<> {
+    file_id_ = co_await MakeFile({kRootId, "program"}, "binary");
+    use_ = (co_await StartWriting(client_.GetSession(), file_id_)).value();
+    server_.Crash(CrashType::kProcess);
+    TaskGroup executions(client_.host);
+    executions.Spawn(execute_repeatedly());
+    co_await Sleep(1s);
+    EXPECT_TRUE(co_await StartWriting(client_.GetSession(), file_id_));
+    co_await executions.WaitForAll();
+    server_.Start();
+    use_.reset();
   };
   ExpectCorrectRun(scenario());
 }

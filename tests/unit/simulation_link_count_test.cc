@@ -173,6 +173,27 @@ TEST_P(LinkCountTest, StatCountsAShardWhoseCountWasPublishedAsUnknown) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_P(LinkCountTest, StatScansNoShardWhileTwoServersArePartitioned) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MakeParent();
+    Block(GetServer(0).host, {1});
+    co_await MakeFile({directory_id_, "file"}, "");
+    co_await Sleep(10s);
+    co_await Execute({.type = GetParam(), .location = {directory_id_, "first"}});
+    size_t scan_count = 0;
+    cluster_.fabric.observe_request = [&](const Buffer& message) {
+      const auto decoded = DecodeRequest(message);
+      scan_count += decoded && std::holds_alternative<ScanRequest>(decoded->request) ? 1 : 0;
+    };
+    EXPECT_EQ(co_await GetLinkCount(client_), 4);
+    EXPECT_EQ(co_await OpenAndGetLinkCount(), 4);
+    cluster_.fabric.observe_request = nullptr;
+    EXPECT_EQ(scan_count, 0);
+    Unblock(GetServer(0).host, {1});
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_P(LinkCountTest, StatCountsAShardAfterAShortOutage) {
   const auto scenario = [&]() -> Task<> {
     co_await MakeParent();
@@ -190,6 +211,38 @@ TEST_P(LinkCountTest, StatFailsIfTheCountStaysUnknownInALongOutage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Changes, LinkCountTest, testing::Values(kMakeDirectory, kRemoveDirectory));
+
+class RenamedSubdirectoryTest : public testing::Test, public SparesRun {
+ protected:
+  RenamedSubdirectoryTest() : SparesRun(2, 0) {}
+};
+
+TEST_F(RenamedSubdirectoryTest, LinkCountShowsOwnRenamesWhileTwoServersArePartitioned) {
+  constexpr int kSubdirectoryCount = 11;
+  const auto scenario = [&]() -> Task<> {
+    std::vector<FileId> parent_ids;
+    for (int parent_index = 0; parent_index < 4; ++parent_index) {
+      parent_ids.push_back(co_await MakeDirectory({kRootId, fmt::format("shot{}", parent_index)}));
+      for (int index = 0; index < kSubdirectoryCount; ++index)
+        co_await MakeDirectory({parent_ids.back(), std::to_string(index)});
+    }
+    co_await Sleep(2s);
+    Block(GetServer(0).host, {1});
+    for (int index = 0; index < 12; ++index) co_await MakeFile({kRootId, std::to_string(index)}, "");
+    for (int index = 1; index < kSubdirectoryCount; ++index) {
+      co_await Sleep(3s);
+      for (const FileId parent_id : parent_ids) {
+        co_await Execute({.type = kRename,
+                          .location = {parent_id, std::to_string(index)},
+                          .destination = {parent_id, "0"}});
+        EXPECT_EQ((co_await GetAttributes(client_.GetSession(), parent_id)).value().link_count,
+                  2 + kSubdirectoryCount - index);
+      }
+    }
+    Unblock(GetServer(0).host, {1});
+  };
+  ExpectCorrectRun(scenario());
+}
 
 // The final check fails unless the servers become idle, and the inode has the summary of the shard.
 class SummaryConvergenceTest : public testing::Test, public SparesRun {
