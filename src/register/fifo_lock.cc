@@ -13,6 +13,10 @@ constexpr size_t kMaxRequestCount = 6;
 // A silence is reported from this fraction of the hedge delay.
 constexpr int kMinSilenceDivisor = 5;
 
+// Renewals wait in no queue, so the duration need not cover the holder's rounds. All other clients wait that
+// long for a holder that has failed.
+Duration GetRenewalMargin(const ReplicaSet& set) { return 2 * set.GetMedianLatency(); }
+
 std::vector<SilentServer> ListSilentServers(ClusterClient& cluster) {
   std::vector<SilentServer> servers;
   for (uint32_t index = 0; index < kReplicaCount * cluster.GetSetCount(); ++index) {
@@ -81,7 +85,7 @@ Task<Outcome<LockReply>> FifoLock::SendRequest(size_t replica_index, bool needs_
   const Duration round_trip =
       std::max(set_.GetHedgeDelay(), set_.GetChannel(replica_index).GetMinRoundTrip());
   request_.extra_duration_nanoseconds =
-      set_.ExtendTimeout(min_extra_duration_ + (request_.is_long_poll ? round_trip : Duration::zero()))
+      (min_extra_duration_ + GetRenewalMargin(set_) + (request_.is_long_poll ? round_trip : Duration::zero()))
           .count();
   // Otherwise renewals start with the request, because a round trip may take longer than the lock lasts.
   if (!request_.only_waits && !request_.is_long_poll) renewals_.Spawn(RenewPeriodically(replica_index));
@@ -101,7 +105,7 @@ void FifoLock::AdoptReply(size_t replica_index, const LockReply& reply) {
 
 Task<> FifoLock::RenewPeriodically(size_t replica_index) {
   const Duration interval =
-      std::min(set_.ExtendTimeout(cluster_.timing.lock_duration + min_extra_duration_),
+      std::min(cluster_.timing.lock_duration + min_extra_duration_ + GetRenewalMargin(set_),
                cluster_.timing.lock_duration + Duration(request_.extra_duration_nanoseconds)) /
       kRenewalsPerLockDuration;
   for (int64_t renewal_count = 0;; ++renewal_count) {

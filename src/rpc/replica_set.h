@@ -34,6 +34,8 @@ class ReplicaSet {
   Duration GetHedgeDelay() const;
   // While the replicas that were asked keep answering, another one is not asked before this long.
   Duration GetQueuedHedgeDelay() const;
+  // What a request waits for a quorum. Zero unless the set is overloaded or distant.
+  Duration GetMedianLatency() const;
   // Adds to `timeout` what several rounds wait for a quorum, if the set is overloaded.
   Duration ExtendTimeout(Duration timeout) const;
   // Multiplies a limit on the silence of a replica by up to four, if most of the set is slow.
@@ -93,7 +95,6 @@ class ReplicaSet {
   void HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
   Task<> ReleaseLease(size_t replica_index, Key key);
   void UpdateDelays();
-  Duration GetMedianLatency() const;
   void HandleDisconnect(size_t replica_index, DisconnectType type);
 
   ClusterClient& cluster_;
