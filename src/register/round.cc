@@ -229,6 +229,9 @@ bool Round::RefuseContendedSubmissions() {
 }
 
 Task<> Round::LockKey() {
+  // Clients would otherwise wait for the lock behind a server's whole background queue.
+  if (cluster_.scheduler.GetPriority() != TaskPriority::kForeground)
+    co_await cluster_.scheduler.SwitchPriority(TaskPriority::kForeground);
   // An interrupted turn resumes at the front of the queue. Each turn ahead of it adds an author, and after
   // kMaxAuthorCount of them an attempt can no longer be decided.
   const bool is_interrupted = lock_ || attempt_;

@@ -34,15 +34,20 @@ inline constexpr bool kMayWaitForBackground =
     !kIsAnyOf<RequestType, PingRequest, LockRequest, KeepOpenRequest, ListClientsRequest,
               FetchOpenFilesRequest, DigestRequest, ProbeRequest, ProposeMembershipRequest>;
 
-// Nearly all Paxos rounds of a healer delete orphans.
+// Nearly all Paxos rounds of a healer delete orphans. But clients wait for a round that holds the FIFO lock,
+// and the readers of a directory's inode wait until a new or rewritten summary is chosen.
 TaskPriority GetBackgroundPriority(const auto& request) {
+  if constexpr (requires { request.yields_to_lock; }) {
+    if (request.ballot && !request.yields_to_lock && !request.is_promise_optional)
+      return TaskPriority::kForeground;
+  }
   if constexpr (requires { request.ballot; })
     return request.ballot ? TaskPriority::kCleanup : TaskPriority::kRepair;
-  // The exception writes a directory's summary. Until that is chosen, every reader of the inode asks a third
-  // replica.
   if constexpr (requires { request.space_need; }) {
-    return request.space_need == SpaceNeed::kInPlaceChange ? TaskPriority::kForeground
-                                                           : TaskPriority::kCleanup;
+    const bool may_be_summary =
+        request.space_need == SpaceNeed::kInPlaceChange ||
+        (!request.predecessor && request.blobs.empty() && GetKind(request.key) == KeyKind::kInode);
+    return may_be_summary ? TaskPriority::kForeground : TaskPriority::kCleanup;
   }
   return TaskPriority::kRepair;
 }

@@ -1,4 +1,4 @@
-// How long the FIFO lock of a failed holder delays others while the servers are saturated.
+// How long a failed or background holder of a FIFO lock delays others while the servers are saturated.
 #include <gtest/gtest.h>
 
 #include "register/fifo_lock.h"
@@ -38,6 +38,41 @@ TEST_F(LockExpiryTest, LiveHolderKeepsItsLockAndAFrozenOneLosesItWithin200Millis
     EXPECT_LT((GetTime() - freeze_time) / 1ms, 200);
     holder.tasks.CancelAll();
     for (SimulatedClient* client : clients_) client->tasks.CancelAll();
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(LockExpiryTest, BackgroundBacklogDelaysNoRoundOfAHealerThatHoldsTheLock) {
+  const auto use_processor = [&](SimulatedHost& host, TaskPriority priority) -> Task<> {
+    while (true) {
+      co_await host.SwitchPriority(priority);
+      simulation_.ChargeRequest();
+    }
+  };
+  const auto scenario = [&]() -> Task<> {
+    constexpr CpuCosts kCosts{.request = 400us};
+    co_await StartFarm({.client_count = 1, .server_costs = kCosts});
+    SimulatedClient& healer = cluster_.AddClient("healer", Role::kAdmin);
+    healer.host.cpu_costs = kCosts;
+    const Key key = MakeInodeKey(kRootId);
+    TaskScope backlog;
+    for (SimulatedHost* host : {&GetServer(0).host, &GetServer(1).host, &GetServer(2).host, &healer.host}) {
+      for (size_t index = 0; index < 600; ++index)
+        backlog.Spawn(use_processor(*host, TaskPriority::kCleanup));
+    }
+    std::optional<Duration> lock_time;
+    std::optional<Duration> unlock_time;
+    cluster_.fabric.observe_request = [&](const Buffer& message) {
+      const Request request = DecodeRequest(message).value().request;
+      if (std::holds_alternative<LockRequest>(request) && !lock_time) lock_time = GetTime();
+      if (std::holds_alternative<UnlockRequest>(request)) unlock_time = GetTime();
+    };
+    co_await healer.host.SwitchPriority(TaskPriority::kCleanup);
+    healer.GetSession().proposer.MarkContended(key);
+    EXPECT_TRUE(co_await healer.GetSession().proposer.Repair(key));
+    co_await Sleep(1s);
+    cluster_.fabric.observe_request = {};
+    EXPECT_LT((unlock_time.value_or(1h) - lock_time.value_or(0s)) / 1ms, 50);
   };
   RunScenario(scenario());
 }
