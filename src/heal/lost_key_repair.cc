@@ -19,22 +19,30 @@ namespace {
 constexpr size_t kMaxConcurrentRestores = 128;
 constexpr size_t kMaxLoggedKeyCount = 10;
 
-// Returns false if the peer stops answering.
-Task<bool> ListKeysOnPeer(HealContext& context, size_t peer_index) {
+// A peer that is starting may wait for this replica in turn. It has every record that it has confirmed,
+// because the monitor keeps no header of a peer whose log is older than this replica remembers.
+bool CanListKeys(const PeerMonitor& monitor, size_t peer_index) {
+  const std::optional<PeerHeader>& header = monitor.GetHeader(peer_index);
+  return header && header->state <= ReplicaState::kVoting;
+}
+
+// Returns false if the peer does not answer.
+Task<bool> ListKeysOnPeer(HealContext& context, const PeerMonitor& monitor, size_t peer_index,
+                          KeyRange range) {
   Replica& replica = context.replica;
   std::vector<LostKey> lost_keys;
   const auto add_if_absent = [&](const Key& key) {
     if (!replica.records.LoadRecord(key).version.HasRecord()) lost_keys.push_back({key, {true, true, true}});
   };
-  for (const KeyRange& range : replica.lost_keys.GetUnlistedRanges()) {
-    for (std::optional<Key> begin = range.begin; begin;) {
-      const ScanRequest request{.begin = *begin, .end = range.end, .lists_lost_keys = true};
-      const Outcome<ScanReply> page = co_await CallReplica(context.GetPeers(), peer_index, request);
-      if (!page) co_return false;
-      for (const ScanRow& row : page->rows) add_if_absent(row.key);
-      for (const LostKey& lost : page->lost_keys) add_if_absent(lost.key);
-      begin = page->next_key;
-    }
+  for (std::optional<Key> begin = range.begin; begin;) {
+    const ScanLostRangeRequest request{*begin, range.end};
+    const Outcome<ScanReply> page = co_await (
+        monitor.IsVoting(peer_index) ? CallReplica(context.GetPeers(), peer_index, request.MakeScan())
+                                     : CallReplica(context.GetPeers(), peer_index, request));
+    if (!page) co_return false;
+    for (const ScanRow& row : page->rows) add_if_absent(row.key);
+    for (const LostKey& lost : page->lost_keys) add_if_absent(lost.key);
+    begin = page->next_key;
   }
   if (IsEnabled(SafetyRule::kLostKeysAreRestored)) replica.lost_keys.Add(lost_keys);
   co_return true;
@@ -43,21 +51,29 @@ Task<bool> ListKeysOnPeer(HealContext& context, size_t peer_index) {
 // A key that the peer does not list had no record here either, or a tombstone that the peer has dropped.
 Task<> ListLostKeys(HealContext& context, PeerMonitor& monitor) {
   Identity& identity = context.replica.identity;
-  for (size_t rank = 0; !context.replica.lost_keys.GetUnlistedRanges().empty(); rank = 1 - rank) {
+  LostKeys& lost_keys = context.replica.lost_keys;
+  for (size_t rank = 0; !lost_keys.GetUnlistedRanges().empty(); rank = 1 - rank) {
     const size_t peer_index = identity.GetPeerIndexes()[rank];
-    if (!monitor.IsVoting(peer_index) || context.replica.lost_keys.IsExcluded(peer_index) ||
-        !co_await ListKeysOnPeer(context, peer_index)) {
+    const auto boot_id = monitor.GetHeader(peer_index).value_or(PeerHeader{}).boot_id;
+    const std::vector<KeyRange> ranges = lost_keys.GetUnlistedRanges();
+    std::vector<KeyRange> remaining_ranges;
+    for (const KeyRange& range : ranges) {
+      if (!CanListKeys(monitor, peer_index) || lost_keys.IsExcluded(peer_index) ||
+          !co_await ListKeysOnPeer(context, monitor, peer_index, range))
+        remaining_ranges.push_back(range);
+    }
+    if (remaining_ranges.size() == ranges.size()) {
       co_await context.scheduler.Sleep(context.replica.timing.digest_interval / 4);
       continue;
     }
     context.ObservePeerClocks();
     const Clock scan_clock = identity.GetClock().Tick();
-    while (monitor.IsVoting(peer_index) && monitor.GetHeader(peer_index)->clock <= scan_clock)
+    while (CanListKeys(monitor, peer_index) && monitor.GetHeader(peer_index)->clock <= scan_clock)
       co_await context.scheduler.Sleep(context.replica.timing.digest_interval / 4);
     const std::optional<PeerHeader>& header = monitor.GetHeader(peer_index);
-    if (!header || !monitor.IsVoting(peer_index)) continue;
+    if (!header || !CanListKeys(monitor, peer_index) || header->boot_id != boot_id) continue;
     identity.RaiseHorizon(header->horizon);
-    context.replica.lost_keys.SetUnlistedRanges({});
+    lost_keys.SetUnlistedRanges(std::move(remaining_ranges));
   }
 }
 
@@ -215,7 +231,7 @@ Task<bool> RestoreKeys(HealContext& context, const PeerMonitor& monitor) {
 
 Task<> ListAndRestoreLostKeys(HealContext& context, PeerMonitor& monitor) {
   if (context.replica.lost_keys.IsEmpty()) co_return;
-  spdlog::info("restoring the records that the index has lost; this needs one voting peer");
+  spdlog::info("restoring the records that the index has lost; this needs one peer that has them");
   co_await ListLostKeys(context, monitor);
   // An entry may have to wait for its guard.
   for (bool has_progress = true; has_progress;) has_progress = co_await RestoreKeys(context, monitor);

@@ -6,8 +6,7 @@
 
 namespace mendfs {
 
-// Must precede the vote. Lists the keys of the lost ranges on one voting peer, and restores those that it
-// can.
+// Must precede the vote. Lists the keys of each lost range on a peer, and restores those that it can.
 Task<> ListAndRestoreLostKeys(HealContext& context, PeerMonitor& monitor);
 
 // For a learner. Without one source's record, its copy of the other source's could be outdated.

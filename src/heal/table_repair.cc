@@ -35,10 +35,6 @@ std::vector<Key> ListMissedKeys(const Row& row) {
   return keys;
 }
 
-bool Overlap(const KeyRange& left, const KeyRange& right) {
-  return left.Contains(right.begin) || right.Contains(left.begin);
-}
-
 // Returns the range of all keys that share their first `prefix_bytes` with a key of `range`.
 KeyRange WidenRange(const KeyRange& range, size_t prefix_bytes) {
   return {range.begin.substr(0, prefix_bytes),
@@ -287,7 +283,7 @@ Task<Result<>> RepairTables(Scheduler& scheduler, Store& store, size_t replica_i
   const auto lost_ranges = DecodeTrusted<std::vector<LostRange>>(*row);
   for (const LostRange& records : lost_ranges) {
     const auto has_marks = [&](const LostRange& marks) {
-      return IsPendingTable(marks.table) && Overlap(marks.range, records.range);
+      return IsPendingTable(marks.table) && marks.range.Overlaps(records.range);
     };
     if (IsRecordTable(records.table) && std::ranges::any_of(lost_ranges, has_marks))
       co_return MakeError(ESTALE, "the index has lost records together with their pending marks");

@@ -23,6 +23,9 @@ bool IsWellFormedReply(std::type_identity<FetchOpenFilesRequest> type,
 inline bool IsWellFormedReply(std::type_identity<HandoverRequest> /*type*/, const HandoverReply& reply) {
   return IsWellFormedReply(std::type_identity<ScanRequest>(), reply.page);
 }
+inline bool IsWellFormedReply(std::type_identity<ScanLostRangeRequest> /*type*/, const ScanReply& reply) {
+  return IsWellFormedReply(std::type_identity<ScanRequest>(), reply);
+}
 bool IsWellFormedReply(const auto& /*request_type*/, const auto& /*reply*/) { return true; }
 
 }  // namespace mendfs

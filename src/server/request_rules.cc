@@ -74,6 +74,8 @@ bool HasValidFields(const ScanRequest& request) {
   return request.end.size() <= kMaxScanBoundBytes && (!request.guard_key || IsValidKey(*request.guard_key));
 }
 
+bool HasValidFields(const ScanLostRangeRequest& request) { return HasValidFields(request.MakeScan()); }
+
 bool HasValidFields(const ProposeMembershipRequest& request) {
   return !request.successor ||
          (request.successor->epoch > request.epoch && IsValidMembership(*request.successor));
@@ -135,12 +137,12 @@ bool IsWellFormed(const Request& request) {
 }
 
 bool NeedsAdminKey(const Request& request) {
-  return IsAnyOf<HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest, FetchRequest,
-                 ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest,
-                 SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest, FetchBlobsRequest,
-                 ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest, HandoverRequest,
-                 OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest, ConnectBackRequest,
-                 RecordMoveRequest>(request);
+  return IsAnyOf<ScanLostRangeRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest,
+                 FetchRequest, ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest,
+                 ListBlobsRequest, SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest,
+                 FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest,
+                 HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
+                 ConnectBackRequest, RecordMoveRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

@@ -19,7 +19,7 @@ inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
               OfferBlobsRequest, ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport,
               SurveyClientsRequest, CancelRequest, AnnounceChannelRequest, ListBlobWindowRequest,
-              ReadBlobWindowRequest>;
+              ReadBlobWindowRequest, ScanLostRangeRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>

@@ -71,6 +71,7 @@ struct KeyRange {
   std::string end;
 
   bool Contains(std::string_view key) const { return key >= begin && (end.empty() || key < end); }
+  bool Overlaps(const KeyRange& other) const { return Contains(other.begin) || other.Contains(begin); }
 };
 
 enum class SpaceLevel : uint8_t {

@@ -70,6 +70,24 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
     GetServer(2).Start();
   }
 
+  // Each listed server loses the inodes of its frames, and any other one stays down.
+  Task<> RestartWithDamagedIndexes(std::vector<std::vector<int>> frame_indexes_by_server) {
+    co_await PublishFrames(2500);
+    std::vector<Key> keys;
+    for (int index = 0; index < 3; ++index) keys.push_back(MakeInodeKey(co_await FindFrame(500 * index)));
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    for (size_t server_index = 0; server_index < frame_indexes_by_server.size(); ++server_index) {
+      for (const int index : frame_indexes_by_server[server_index])
+        DamageRow(Table::kRecords, keys[index], /*is_unreadable=*/true, server_index);
+      GetServer(server_index).Start();
+    }
+    co_await Sleep(20s);
+    EXPECT_EQ(branch_counts_["index salvaged"], frame_indexes_by_server.size());
+    for (int index = 0; index < 3; ++index) EXPECT_EQ(co_await ReadFrame(500 * index), "old") << index;
+    EXPECT_EQ(branch_counts_["store replaced"], 0);
+    if (frame_indexes_by_server.size() < kReplicaCount) GetServer(2).Start();
+  }
+
   // Open files and parked orphans have rows in Table::kMetadata, beside those that no salvage can restore.
   Task<> DamageRowsOfOpenOrphanBesideDeadDisk() {
     const FileId file_id = (co_await Publish("open", "old")).value().file_id;
@@ -286,9 +304,8 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
     GetServer(server_index).Start();
   }
 
-  // On server 0.
-  void DamageRow(Table table, const Key& key, bool is_unreadable) {
-    SimulatedDisk::Image& image = GetServer(0).disk.GetImage();
+  void DamageRow(Table table, const Key& key, bool is_unreadable, size_t server_index = 0) {
+    SimulatedDisk::Image& image = GetServer(server_index).disk.GetImage();
     const std::string index_key = static_cast<char>(table) + key;
     EXPECT_TRUE(image.index->contains(index_key));
     image.index_damage.push_back({index_key, index_key, is_unreadable});
@@ -406,6 +423,16 @@ TEST(DiskDamageTest, SetAsideStoreIsKeptOnAFullDiskUntilBothPeersHaveAllBlobs) {
 TEST(DiskDamageTest, TruncateFreesALargeFileRightAfterItsAudit) {
   DiskDamageRun run;
   run.ExpectConsistentRun(run.TruncateLargeFileAfterAudit());
+}
+
+TEST(JointDiskDamageTest, ServersWithDamagedIndexesRestoreEachOther) {
+  using FrameIndexes = std::vector<std::vector<int>>;
+  for (const FrameIndexes& indexes :
+       {FrameIndexes{{0}, {1}}, FrameIndexes{{0}, {1}, {2}}, FrameIndexes{{0, 1}, {1, 2}, {2, 0}}}) {
+    SCOPED_TRACE(testing::PrintToString(indexes));
+    DiskDamageRun run;
+    run.ExpectConsistentRun(run.RestartWithDamagedIndexes(indexes));
+  }
 }
 
 }  // namespace
