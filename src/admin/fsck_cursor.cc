@@ -15,6 +15,8 @@ Task<Result<typename RequestType::Reply>> ReplicaCursor::AskReplica(RequestType 
     auto reply = co_await CallReplica(set_, replica_index_, request);
     if (reply) co_return std::move(*reply);
     if (reply.error() == Status::kForbidden) co_return MakeError(EACCES, "fsck needs the admin key");
+    if (reply.error() == Status::kBusy && std::is_same_v<RequestType, FetchOpenFilesRequest>)
+      co_return MakeError(EBUSY);
     // Only the other members can report that a spare has replaced this one.
     for (const size_t index : GetPeerServerIndexes(replica_index_))
       set_.GetChannel(index).Probe(/*pings_healthy_replica=*/true);
@@ -25,19 +27,34 @@ Task<Result<typename RequestType::Reply>> ReplicaCursor::AskReplica(RequestType 
 }
 
 Task<Result<>> ReplicaCursor::CollectOpenFiles(std::set<FileId>& file_ids) {
-  CO_ASSIGN_OR_RETURN(const auto summaries, co_await AskReplica(ListClientsRequest{}));
-  for (const ClientSummary& summary : summaries) {
-    FetchOpenFilesRequest request{summary.client_id};
-    for (bool has_more = summary.checksum != 0; has_more;) {
-      CO_ASSIGN_OR_RETURN(const auto buckets, co_await AskReplica(request));
-      has_more = !buckets.empty();
-      for (const OpenFileBucket& bucket : buckets) {
-        request.versions[bucket.index] = UINT64_MAX;
-        file_ids.insert(bucket.file_ids.begin(), bucket.file_ids.end());
+  std::set<ClientId> collected_ids;
+  Retry retry(set_.GetCluster());
+  do {
+    bool is_complete = true;
+    CO_ASSIGN_OR_RETURN(const auto summaries, co_await AskReplica(ListClientsRequest{}));
+    for (const ClientSummary& summary : summaries) {
+      if (!collected_ids.insert(summary.client_id).second) continue;
+      FetchOpenFilesRequest request{summary.client_id};
+      for (bool has_more = summary.checksum != 0; has_more;) {
+        const auto buckets = co_await AskReplica(request);
+        // The files may have moved to an aggregate, which the next list has.
+        if (HasErrorCode(buckets, EBUSY)) {
+          collected_ids.erase(summary.client_id);
+          is_complete = false;
+          break;
+        }
+        CO_RETURN_IF_ERROR(buckets);
+        has_more = !buckets->empty();
+        for (const OpenFileBucket& bucket : *buckets) {
+          request.versions[bucket.index] = UINT64_MAX;
+          file_ids.insert(bucket.file_ids.begin(), bucket.file_ids.end());
+        }
       }
     }
-  }
-  co_return {};
+    if (is_complete) co_return {};
+  } while (co_await retry.BackOff());
+  co_return MakeError(EAGAIN, "the server at {} is too busy to list its open files",
+                      set_.GetChannel(replica_index_).GetAddress());
 }
 
 Task<Result<>> ReplicaCursor::Refill() {

@@ -24,7 +24,8 @@ Task<Result<>> CopyClient(HealContext& context, size_t peer_index, ClientSummary
     if (buckets->empty()) break;
     CountBranch("open files copied from a peer");
     // At the limits of the table the clock must keep running, because only that expires other clients.
-    if (!table.Merge(summary.client_id, summary.sequence, Duration(summary.silence_nanoseconds), *buckets))
+    if (!table.Merge(summary.client_id, summary.sequence, Duration(summary.silence_nanoseconds), *buckets,
+                     ReportSource::kPeer))
       break;
   }
   co_return {};
@@ -57,6 +58,7 @@ Task<> ExchangeOpenFiles(HealContext& context, size_t peer_index) {
     if (is_copied && context.replica.identity.IsVoting()) {
       context.quorum_clock.RecordEvidence(start_time, context.scheduler.GetTime());
       context.open_files.EraseSilentClients();
+      context.open_files.AggregateSilentClients();
     }
     co_await context.scheduler.SleepUntil(start_time + interval);
   }

@@ -332,6 +332,94 @@ TEST_F(SilentClientTest, ClientAndServerEnforceTheirLimits) {
   RunWhenIdle(scenario());
 }
 
+class ExitedClientsTest : public SilentClientTest {
+ protected:
+  Task<> FreezeHolderOfOrphan() {
+    co_await OpenFile();
+    EXPECT_TRUE(co_await holder_.GetSession().open_files.RequireReport(file_id_));
+    holder_.host.SetFrozen(true);
+    co_await UnlinkFile();
+  }
+
+  // Each reports one file and then stays silent. Returns the number of refused reports.
+  Task<size_t> ReportExitedClients(size_t client_count) {
+    const FileId asset_id = co_await MakeFile({kRootId, "asset"}, "");
+    size_t refusal_count = 0;
+    const auto report = [&](ClientId client_id, size_t replica_index) -> Task<> {
+      const KeepOpenRequest request{client_id, 1, {{GetBucketIndex(asset_id), 1, {asset_id}}}};
+      if (!co_await CallReplica(session_.cluster.GetSet(0), replica_index, request)) ++refusal_count;
+    };
+    TaskGroup reports(session_.scheduler);
+    for (ClientId client_id = 1; client_id <= client_count; ++client_id) {
+      for (size_t index = 0; index < kReplicaCount; ++index) reports.Spawn(report(client_id, index));
+      if (client_id % 200 == 0) co_await Sleep(100ms);
+    }
+    co_await reports.WaitForAll();
+    co_return refusal_count;
+  }
+
+  Task<> AggregateHolder() {
+    EXPECT_EQ(co_await ReportExitedClients(kMaxReportingClientCount / 2 + 1), 0);
+    co_await Sleep(2s);
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      const auto summaries = co_await CallReplica(session_.cluster.GetSet(0), index, ListClientsRequest{});
+      const ClientId holder_id = holder_.GetSession().proposer.GetId();
+      EXPECT_EQ(std::ranges::count(summaries.value(), holder_id, &ClientSummary::client_id), 0);
+    }
+  }
+};
+
+TEST_F(ExitedClientsTest, MoreThanTheClientLimitBlockNoReport) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_EQ(co_await ReportExitedClients(kMaxReportingClientCount + 2000), 0);
+    const FileId other_id = co_await MakeFile({kRootId, "other"}, "");
+    const std::shared_ptr<void> other_handle = session_.KeepOpen(other_id);
+    EXPECT_TRUE(co_await session_.open_files.RequireReport(other_id));
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(ExitedClientsTest, AggregateExpiresWithItsMembers) {
+  const auto scenario = [&]() -> Task<> {
+    co_await FreezeHolderOfOrphan();
+    const Duration expiry_time = simulation_.GetTrueTime() + kTiming.GetSilenceLimit();
+    co_await Sleep(kTiming.silent_client_lifetime);
+    co_await AggregateHolder();
+    co_await Sleep(expiry_time - simulation_.GetTrueTime());
+    EXPECT_TRUE(co_await DoesFileExist());
+    co_await Sleep(kMaxDeletionDelay);
+    EXPECT_FALSE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(ExitedClientsTest, AggregateSurvivesAPowerLossOfAllServers) {
+  const auto scenario = [&]() -> Task<> {
+    co_await FreezeHolderOfOrphan();
+    co_await Sleep(1min);
+    co_await AggregateHolder();
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    co_await Sleep(kMaxDeletionDelay + 5s);
+    EXPECT_TRUE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
+TEST_F(ExitedClientsTest, OneHeartbeatRenewsAnAggregatedClient) {
+  const auto scenario = [&]() -> Task<> {
+    co_await FreezeHolderOfOrphan();
+    co_await Sleep(kTiming.GetSilenceLimit() - 15s);
+    co_await AggregateHolder();
+    const KeepOpenRequest heartbeat{holder_.GetSession().proposer.GetId(), 1000};
+    for (size_t index = 0; index < kQuorumSize; ++index)
+      EXPECT_TRUE(co_await CallReplica(session_.cluster.GetSet(0), index, heartbeat));
+    co_await Sleep(kMaxDeletionDelay + 5s);
+    EXPECT_TRUE(co_await DoesFileExist());
+  };
+  RunWhenIdle(scenario());
+}
+
 TEST_F(SilentClientTest, FrozenClientKeepsALockThatNobodyAsksFor) {
   const auto scenario = [&]() -> Task<> {
     EXPECT_TRUE(co_await TryLock(holder_.GetSession(), LockMode::kShared));
