@@ -67,6 +67,14 @@ std::vector<RangeLock> ListMappingLocks(Adapter& adapter, NodeId node_id) {
   return adapter.session.file_locks.ListRanges(MakeMappingCaller(adapter, node_id), LockFamily::kMapping);
 }
 
+// Each node of a file has its own pages, but the mapping locks of one mount do not conflict on the servers.
+Result<> CheckOtherNodesUnlocked(Adapter& adapter, NodeId node_id) {
+  for (const NodeId other_id : adapter.nodes.GetNodeIds(adapter.nodes.GetFileId(node_id))) {
+    if (other_id != node_id && !ListMappingLocks(adapter, other_id).empty()) return MakeError(EAGAIN);
+  }
+  return {};
+}
+
 // False if all locks on the node were taken through read-only descriptors.
 bool HasLockOfWriter(Adapter& adapter, NodeId node_id, const WriterState& writers) {
   const auto has_lock = [&](uint64_t handle) {
@@ -175,7 +183,9 @@ Task<Result<>> LockWalIndex(Adapter& adapter, NodeId node_id, FileLockRequest lo
   if (!node.is_wal_index || node.writers.expired() || lock.family != LockFamily::kFcntl ||
       lock.lock.range.begin != kWalIndexUseRange.begin || lock.lock.range.end != kWalIndexUseRange.end)
     co_return {};
-  co_return co_await TryLockMapping(adapter, node_id, kWalIndexLockRange);
+  CO_RETURN_IF_ERROR(CheckOtherNodesUnlocked(adapter, node_id));
+  CO_RETURN_IF_ERROR(co_await TryLockMapping(adapter, node_id, kWalIndexLockRange));
+  co_return CheckOtherNodesUnlocked(adapter, node_id);
 }
 
 Task<Result<>> FlushPages(Adapter& adapter, NodeId node_id) {

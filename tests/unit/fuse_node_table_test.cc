@@ -82,6 +82,19 @@ TEST(NodeTable, GivesEachForeignMoveAnAliasIfTheSourceOfARenameIsUnknown) {
   EXPECT_NE(nodes.AddReference(FindFile("c", NodeLink())), kFileId);
 }
 
+TEST(NodeTable, KeepsTheNodeOfAFileBelowEachAliasOfItsDirectory) {
+  NodeTable nodes;
+  const auto look_up_file = [&](NodeId parent_id) {
+    return nodes.AddReference({kFileId, kLinkId, /*is_directory=*/false, {parent_id, "file"}, std::nullopt});
+  };
+  EXPECT_EQ(look_up_file(nodes.AddReference(FindDirectory({kRootNodeId, "a"}))), kFileId);
+  for (int count = 0; count < 2; ++count) {
+    const NodeId alias_id = nodes.AddReference(FindDirectory({kOtherParentId, "a"}));
+    EXPECT_EQ(look_up_file(alias_id), kFileId);
+    nodes.DropReferences(alias_id, 1);
+  }
+}
+
 TEST(NodeTable, ListsEveryDirectoryThatTheKernelMayHoldAtALocation) {
   NodeTable nodes;
   const NodeLocation location{kRootNodeId, "current"};
