@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**A regression, found by a model-run test of this fix.** A member that was moved with a copy of its disk, and then back, voted with the outdated original, and a read returned old data. Only the first move of a store now keeps its id (`MovedServerTest.TheOutdatedDiskOfAMemberThatMovesBackDoesNotVote`). A moved member has a cause of its own, so the disk of a spare that an operator has installed can follow a move too (`TheDiskOfAMemberThatAnOperatorInstalledFollowsAMove`). A [second move](bug-second-move-refuses-disk.md) was fixed later.
+**A regression, found by a model-run test of this fix.** A member that was moved with a copy of its disk, and then back, voted with the outdated original, and a read returned old data. Only the first move of a store now keeps its id. A moved member has a cause of its own, so the disk of a spare that an operator has installed can follow a move too (`TheDiskOfAMemberThatAnOperatorInstalledFollowsAMove`). A [second move](bug-second-move-refuses-disk.md) was fixed later.

@@ -725,26 +725,35 @@ TEST_F(RolledBackSetTest, RepairDoesNotIgnoreUnnamedInodesThatAreInUse) {
 }
 
 TEST_F(RolledBackSetTest, RepairFindsTheNamesOfFilesThatKeepMoving) {
-  const auto move_repeatedly = [&](std::array<std::string, 2> names) -> Task<> {
-    EXPECT_TRUE(co_await Create(writer_, {}, {kRootId, names[0]}, {.mode = S_IFREG}));
-    for (;; std::swap(names[0], names[1])) {
-      co_await Sleep(writer_.scheduler.DrawDuration(2s));
+  constexpr Duration kSendDelay = 400ms;
+  std::array names{ChooseName("task", 1), ChooseName("task", 0)};
+  Signal scan_received(writer_.scheduler);
+  // Moves the name to the set that has just been scanned, for five scans of both sets.
+  const auto hide_name = [&]() -> Task<> {
+    for (int count = 0; count < 10; ++count, std::swap(names[0], names[1])) {
+      co_await scan_received.Wait();
+      co_await Sleep(20ms);
       co_await Move(writer_, names[0], names[1]);
+      co_await Sleep(kSendDelay - 50ms);  // Skips the requests to the other replicas.
     }
   };
   const auto scenario = [&]() -> Task<> {
-    TaskScope movers;
-    for (int index = 0; index < 200; ++index) {
-      const std::string prefix = fmt::format("task{}_", index);
-      movers.Spawn(move_repeatedly({ChooseName(prefix, 0), ChooseName(prefix, 1)}));
-    }
+    EXPECT_TRUE(co_await Publish(writer_, names[0], "task"));
     co_await Sleep(5s);
-    client_.host.cpu_costs.message = 40ms;  // A scan then lasts much longer than a receipt.
-    EXPECT_TRUE(co_await RepairUnnamedFiles(
-        session_,
-        {.report_problem = [](const std::string& path, std::string_view) { ADD_FAILURE() << path; }}));
+    cluster_.fabric.GetLink(client_.host).send_delay = kSendDelay;
+    cluster_.fabric.observe_request = [&](const Buffer& message) {
+      const Result<RequestEnvelope> envelope = DecodeRequest(message);
+      if (envelope && std::holds_alternative<ScanRequest>(envelope->request)) scan_received.NotifyAll();
+    };
+    TaskScope mover;
+    mover.Spawn(hide_name());
+    const TreeRepairOptions options{
+        .report_problem = [](const std::string& path, std::string_view) { ADD_FAILURE() << path; }};
+    EXPECT_TRUE(co_await RepairUnnamedFiles(session_, options));
+    EXPECT_TRUE(mover.IsEmpty());
   };
   Run(scenario());
+  cluster_.fabric.observe_request = [](const Buffer& /*message*/) {};
 }
 
 TEST_F(RolledBackSetTest, SetIsRecoveredFromASurvivorThatHasLostRecords) {
