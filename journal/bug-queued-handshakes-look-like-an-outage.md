@@ -22,7 +22,9 @@ On real processes, three servers ran for 2 of every 202 ms on a busy machine, an
 
 **Cost.** One system call per queued connection each 0.25 s. A turn can accept eight times as many connections. A client of an earlier release that is queued reports a TLS failure in place of the wire versions.
 
-## What stays open
+## What stayed open
+
+bug-slow-transfers-look-like-an-outage.md continues with both.
 
 - **A queue that sends nothing**: the kernel's backlog, or a link whose queue holds more than 8 s (`KnownIssueBurstOnASlowLinkCausesNoError`). The client observes exactly what it observes in an outage, in which it
   must fail within 8 s. Only admission control before the burst could keep both promises, and that was not attempted.

@@ -24,10 +24,13 @@ enum class Role : uint8_t { kClient, kAdmin };
 // What the transport protocol knows about a connection, below the level of messages.
 struct ConnectionProgress {
   uint64_t transferred_bytes = 0;  // Received, or sent and acknowledged. Includes the setup.
+  uint64_t undelivered_bytes = 0;  // Queued, or sent and not acknowledged.
   // A packet is in flight, also the one that opens the connection. A host acknowledges packets even if the
   // receiving process is busy or frozen.
   bool awaits_acknowledgment = false;
   bool is_established = false;  // The setup is complete.
+  // This process has not yet read input that has arrived, or has not yet begun the handshake.
+  bool awaits_this_process = false;
 };
 
 // Callbacks run on the scheduler's thread, never inside a call to Network or Connection. A callback may

@@ -1,6 +1,7 @@
 // Time, randomness and the run queues of one thread. The event loop and the simulator both derive from it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/intrusive/set.hpp>
 #include <chrono>
@@ -118,6 +119,18 @@ class Scheduler {
   TraceId GetTraceId() const { return trace_id_; }
   void SetTraceId(TraceId trace_id) { trace_id_ = trace_id; }
 
+  // The driver calls these before it handles the input of a turn, and after it has sent the output.
+  void BeginTurn(TimePoint now) { overrun_start_ = std::min(overrun_start_, now + kMaxRegularTurn); }
+  void EndTurn(TimePoint now) {
+    turn_overrun_ = GetTurnOverrun(now);
+    overrun_start_ = kNoDeadline;
+  }
+  // The total time by which turns have exceeded kMaxRegularTurn. The thread can neither send a request nor
+  // receive a reply in that time, so it must not count against a server.
+  Duration GetTurnOverrun(TimePoint now) const {
+    return turn_overrun_ + (now - std::min(now, overrun_start_));
+  }
+
   // The first half of a turn: expires timers, and resumes every foreground task that is or becomes ready.
   void RunReadyTasks();
   // The second half. A step that exceeds its budget shortens the following ones.
@@ -132,6 +145,8 @@ class Scheduler {
   friend class Signal;
   friend class Waiter;
 
+  static constexpr Duration kMaxRegularTurn = 100ms;
+
   void MakeReady(Waiter& waiter, bool is_notified);
   IntrusiveList<Waiter>& GetQueue(TaskPriority priority) { return queues_[static_cast<size_t>(priority)]; }
   bool HasReadyTask(TaskPriority priority) const { return !queues_[static_cast<size_t>(priority)].empty(); }
@@ -142,6 +157,8 @@ class Scheduler {
   mutable std::optional<TimePoint> recent_time_;
   TaskPriority priority_ = TaskPriority::kForeground;  // Of the running task.
   TraceId trace_id_ = kNoTrace;                        // Of the running task.
+  Duration turn_overrun_{};
+  TimePoint overrun_start_ = kNoDeadline;
   StepLimits step_limits_;
   Duration step_debt_{};
   Duration average_foreground_time_{};  // Between two steps.

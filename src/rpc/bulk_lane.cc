@@ -30,6 +30,7 @@ std::optional<TransferNumber> BulkLane::Enqueue(const OutgoingRequest& request) 
   const bool was_idle = sent_.empty();
   if (was_idle) {
     busy_time_ = now;
+    if (!has_small_packets_) channel_.ForgetOldCongestion();
     // The next sample must not take the bytes of earlier requests for progress.
     if (progress_time_ < now - timing_.hedge_delay) progress_ = connection_->GetProgress();
   }
@@ -104,6 +105,12 @@ void BulkLane::ForgetOrderKey(const Transfer& transfer) {
   if (order_key && --order_key_counts_[*order_key] == 0) order_key_counts_.erase(*order_key);
 }
 
+bool BulkLane::HasLargeTransfer() const {
+  return std::ranges::any_of(sent_, [](const Transfer& transfer) {
+    return transfer.request.traffic_class.cost_bytes > kMaxControlCostBytes;
+  });
+}
+
 Duration BulkLane::EstimateLatency(size_t cost_bytes) const {
   const Duration oldest_age = sent_.empty() ? Duration() : scheduler_.GetTime() - sent_.front().enqueue_time;
   return std::max(estimator_.EstimateLatency(cost_bytes), oldest_age);
@@ -117,6 +124,7 @@ bool BulkLane::Poll() {
   const ConnectionProgress previous = std::exchange(progress_, connection_->GetProgress());
   if (progress_.transferred_bytes >= previous.transferred_bytes + kMinProgressBytes) {
     progress_time_ = now;
+    DetectCongestion();
     return false;
   }
   // The reply to a ping tells a slow disk from a stalled connection.
@@ -126,13 +134,20 @@ bool BulkLane::Poll() {
   return true;
 }
 
+// After an outage or a pause the gap is long too, but the reply then follows the first progress at once.
+void BulkLane::DetectCongestion() {
+  if (GetReplyGap() < timing_.reconnect_interval) return;
+  if (slow_progress_time_ <= std::max(reply_time_, busy_time_)) slow_progress_time_ = progress_time_;
+  if (progress_time_ - slow_progress_time_ >= timing_.reconnect_interval) channel_.RecordCongestion();
+}
+
 bool BulkLane::IsStalled() const {
   const TimePoint now = scheduler_.GetTime();
   const Duration timeout = timing_.bulk_stall_timeout;
   // A server admits only a few handshakes at a time.
   const bool waits_for_handshake = !progress_.is_established && !progress_.awaits_acknowledgment;
-  return is_ping_outstanding_ && !waits_for_handshake &&
-         now - std::max(GetSilenceStart(), ping_reply_time_) >= timeout &&
+  return is_ping_outstanding_ && !progress_.awaits_this_process && !waits_for_handshake &&
+         !channel_.IsCongested() && now - std::max(GetSilenceStart(), ping_reply_time_) >= timeout &&
          channel_.GetLastReplyTime() > now - timeout / 2;
 }
 
@@ -156,15 +171,19 @@ Task<> BulkLane::MonitorConnection() {
 
 void BulkLane::CloseAfterStall() {
   CountBranch("stalled bulk connection closed");
-  stall_time_ = scheduler_.GetTime();
   needs_small_packets_ = true;
+  if (channel_.ResumeCongestion() && has_small_packets_) {
+    Close();
+    return;
+  }
+  stall_time_ = scheduler_.GetTime();
   Close(has_small_packets_ ? DisconnectType::kStalledSmallPackets : DisconnectType::kStalledLargePackets);
 }
 
 void BulkLane::CloseIfStalled() {
   if (connection_ == nullptr) return;
   Poll();
-  if (progress_time_ > scheduler_.GetTime() - timing_.reconnect_interval) return;
+  if (channel_.IsCongested() || progress_time_ > scheduler_.GetTime() - timing_.reconnect_interval) return;
   // A path that passes the handshake and nothing after it has no outage. It may block each control connection
   // too, before MonitorConnection can detect the stall.
   if (!sent_.empty() && progress_.is_established && progress_.awaits_acknowledgment &&
@@ -217,6 +236,7 @@ void BulkLane::FinishTransfer(RequestId id, Status status) {
   const size_t cost_bytes = transfer->request.traffic_class.cost_bytes;
   if (status == Status::kOk && cost_bytes > kMaxSinglePacketBytes)
     estimator_.RecordDelivery(cost_bytes, now - transfer->enqueue_time, now);
+  if (!has_small_packets_ && GetReplyGap() < timing_.reconnect_interval) channel_.ForgetOldCongestion();
   reply_time_ = progress_time_ = now;
   last_answered_number_ = std::max(last_answered_number_, transfer->number);
   sent_bytes_ -= cost_bytes;

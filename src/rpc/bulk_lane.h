@@ -41,7 +41,7 @@ class BulkLane final : public ConnectionHandler {
   void Cancel(TransferNumber number);
   // Samples the progress of the connection. Returns true if a reply is due and no bytes have moved.
   bool Poll();
-  // Fails all requests, unless bytes have moved within Timing::reconnect_interval.
+  // Fails all requests, unless the link is congested or bytes have moved within Timing::reconnect_interval.
   void CloseIfStalled();
   // Fails all requests.
   void Close(DisconnectType type = DisconnectType::kBulk);
@@ -51,6 +51,8 @@ class BulkLane final : public ConnectionHandler {
   bool UsesSmallPackets() const { return sent_.empty() ? needs_small_packets_ : has_small_packets_; }
 
   bool HasRequestWithOrderKey(uint64_t order_key) const { return order_key_counts_.contains(order_key); }
+  // A request above kMaxControlCostBytes has been sent and not answered.
+  bool HasLargeTransfer() const;
   // No later request has been answered, so the progress of the lane is progress of this one.
   bool IsInTransit(TransferNumber number) const { return number > last_answered_number_; }
   // When bytes other than those of a ping last moved.
@@ -83,6 +85,7 @@ class BulkLane final : public ConnectionHandler {
   void FinishTransfer(RequestId id, Status status);
   Task<> MonitorConnection();
   TimePoint GetSilenceStart() const { return std::max(progress_time_, busy_time_); }
+  void DetectCongestion();
   bool IsStalled() const;
   void CloseAfterStall();
 
@@ -100,6 +103,7 @@ class BulkLane final : public ConnectionHandler {
   TransferNumber last_answered_number_ = 0;
   ConnectionProgress progress_;
   TimePoint progress_time_ = TimePoint::min();
+  TimePoint slow_progress_time_ = TimePoint::min();  // The first progress in the latest long GetReplyGap.
   TimePoint reply_time_ = TimePoint::min();
   TimePoint busy_time_;  // When the lane last ceased to be idle.
   TimePoint next_poll_time_ = TimePoint::min();

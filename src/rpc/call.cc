@@ -105,7 +105,7 @@ bool CallBase::ProbePendingReplicas() {
     Delivery& delivery = deliveries_[index];
     channel.Probe();
     if (!delivery.transfer) {
-      delivery.progress_time = channel.GetLongReplyProgressTime();
+      delivery.progress_time = channel.GetProgressTime();
     } else if (lane.IsInTransit(*delivery.transfer)) {
       delivery.progress_time = lane.GetProgressTime();
     }
@@ -172,9 +172,18 @@ bool CallBase::IsQueuedAtResponsiveReplicas(Duration elapsed) const {
 
 bool CallBase::HasTimedOut(const GatherPlan& plan, TimePoint start_time) const {
   const Timing& timing = set_.GetTiming();
+  // The slow transfer of an accept to the remaining replica must not delay the refusal.
+  if (request_.traffic_class.order_key &&
+      set_.GetQuorumLossTime() <= scheduler_.GetTime() - timing.quorum_timeout)
+    return true;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     if (statuses_[index] != Status::kPending) continue;
-    const bool waits_for_disk = plan.reads_blobs && !set_.GetChannel(index).GetFailureTime();
+    const Channel& channel = set_.GetChannel(index);
+    const std::optional<TransferNumber> transfer = deliveries_[index].transfer;
+    if (transfer && channel.IsCongested() && channel.GetBulkLane().IsInTransit(*transfer) &&
+        channel.GetFailureTime().value_or(kNoDeadline) > scheduler_.GetTime() - timing.quorum_timeout)
+      return false;
+    const bool waits_for_disk = plan.reads_blobs && !channel.GetFailureTime();
     const Duration timeout = waits_for_disk ? std::max(timing.operation_timeout, GetPendingTimeout(index, {}))
                                             : GetPendingTimeout(index, timing.round_timeout);
     const TimePoint progress_time = std::max(start_time, deliveries_[index].progress_time);
@@ -186,6 +195,7 @@ bool CallBase::HasTimedOut(const GatherPlan& plan, TimePoint start_time) const {
 Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_sufficient) {
   const TraceSpan span(set_.GetCluster().tracer, request_name_, set_.set_index_);
   const TimePoint start_time = scheduler_.GetTime();
+  const Duration initial_turn_overrun = scheduler_.GetTurnOverrun(start_time);
   const Duration hedge_delay = plan.hedge_delay.value_or(set_.GetHedgeDelay());
   TimePoint now = start_time;
   TimePoint send_time = now;
@@ -208,7 +218,9 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
       continue;
     }
     if (pending_count == 0) co_return false;
-    if (now >= start_time + set_.GetTiming().round_timeout && HasTimedOut(plan, start_time)) co_return false;
+    if (now >= start_time + set_.GetTiming().round_timeout &&
+        HasTimedOut(plan, start_time + (scheduler_.GetTurnOverrun(now) - initial_turn_overrun)))
+      co_return false;
     // A retry makes progress with the two other replicas, without the silent one.
     const bool counts_unsent = unsent.empty() && !plan.reads_blobs;
     if (CountAvailableReplicas(counts_unsent) >= kQuorumSize && !ProbePendingReplicas()) co_return false;

@@ -17,6 +17,9 @@ constexpr int kAveragedReplyCount = 4;
 // Of the hedge delay.
 constexpr int kMaxConnectBackoffFactor = 20;
 
+// Outlasts five consecutive retransmissions of TCP.
+Duration GetCongestionLifetime(const Timing& timing) { return 2 * timing.quorum_timeout; }
+
 // A server admits a few handshakes at a time. A new connection would start at the end of that queue, and the
 // setup has its own timeout.
 bool WaitsForHandshake(const Connection& connection) {
@@ -75,12 +78,13 @@ bool Channel::NeedsBulkLane(const TrafficClass& traffic_class) const {
   if (cost_bytes > LimitControlBytes(kMaxControlCostBytes)) return true;
   if (cost_bytes <= kMaxSinglePacketBytes) return false;
   if (traffic_class.is_probe && uses_small_packets_ != bulk_lane_.UsesSmallPackets()) return true;
+  if (scheduler_.GetRecentTime() < bulk_preference_expiry_ && !bulk_lane_.HasLargeTransfer()) return true;
   return control_cost_bytes_ + cost_bytes > kControlWindowBytes;
 }
 
 SendResult Channel::SendNow(const OutgoingRequest& request) {
   if (GetSilence() > set_.GetHedgeDelay()) Probe();
-  if (GetSilence() >= set_.ScaleSilence(GetTiming().failure_silence)) return {};
+  if (GetStallDuration() >= set_.ScaleSilence(GetTiming().failure_silence)) return {};
   // No caller waits for such a replica, so nothing else would bound its queue.
   if (queue_delay_ >= GetTiming().failure_silence && set_.AreRepliesDelayed(replica_index_)) {
     CountBranch("request to a lagging replica dropped");
@@ -130,7 +134,10 @@ bool Channel::Transmit(const Fragments& request) {
     connection_ = OpenConnection(*this);
     AnnounceConnection();
   }
-  if (outstanding_count_++ == 0) first_request_time_ = silence_start_ = scheduler_.GetTime();
+  if (outstanding_count_++ == 0) {
+    RestartSilence();
+    first_request_time_ = silence_start_;
+  }
   connection_->Send(request);
   return true;
 }
@@ -140,7 +147,9 @@ void Channel::Probe(bool pings_healthy_replica) {
   // A later growth of the hedge delay must not make callers return to the replica.
   is_silent_ |= GetSilence() >= set_.GetUnresponsiveSilence();
   // A ping on the control connection tells a server that does not answer from one that is busy.
-  const bool is_lane_silent = bulk_lane_.Poll();
+  const bool is_lane_silent =
+      bulk_lane_.Poll() &&
+      !(IsCongested() && last_reply_time_ > scheduler_.GetTime() - GetTiming().failure_silence / 2);
   // The server is silent while the requests wait in its queue. The ping must still precede is_silent_.
   const Duration max_silence =
       std::clamp(2 * queue_delay_, set_.GetHedgeDelay(), set_.GetUnresponsiveSilence() / 2);
@@ -150,18 +159,34 @@ void Channel::Probe(bool pings_healthy_replica) {
   if ((is_suspect || pings_healthy_replica) && scheduler_.GetTime() >= next_ping_time_) SendPing();
 }
 
+void Channel::RestartSilence() {
+  silence_start_ = scheduler_.GetTime();
+  initial_turn_overrun_ = scheduler_.GetTurnOverrun(silence_start_);
+  progress_sampler_ = {};
+}
+
 void Channel::CheckSilentConnection() {
   const size_t byte_count = connection_->GetIncompleteMessageBytes();
   if (std::exchange(incomplete_reply_bytes_, byte_count) < byte_count) {
-    long_reply_progress_time_ = silence_start_ = scheduler_.GetTime();
+    RestartSilence();
+    progress_time_ = silence_start_;
     reconnector_.Reset();
-  } else if (GetSilence() >
+  } else if (const std::optional<Duration> delay = progress_sampler_.SampleProgress(
+                 *connection_, GetSilence(), GetTiming().reconnect_interval / 2)) {
+    CountBranch("silent connection makes progress");
+    progress_time_ = scheduler_.GetTime() - GetStallDuration();
+    reconnector_.Reset();
+    if (!progress_sampler_.IsUploading()) return;
+    RecordTransitDelay(*delay);
+    // The first progress may be the end of an outage.
+    if (*delay < progress_sampler_.GetExplainedSilence()) RecordCongestion();
+  } else if (GetStallDuration() >
                  reconnector_.GetBackoffFactor() * set_.ScaleSilence(GetTiming().connection_timeout) &&
              !WaitsForHandshake(*connection_)) {
     reconnector_.RecordSilentConnection();
     HandleClose({ETIMEDOUT, "the server does not answer"});
   } else {
-    reconnector_.Check(*connection_, GetSilence());
+    reconnector_.Check(*connection_, GetStallDuration());
   }
 }
 
@@ -177,6 +202,35 @@ void Channel::SendPing() {
   is_ping_outstanding_ = Transmit(EncodeRequest(kPingId, PingRequest{}));
   ping_time_ = scheduler_.GetTime();
   next_ping_time_ = ping_time_ + set_.GetHedgeDelay();
+}
+
+// The bound keeps an outage from counting as latency.
+void Channel::RecordTransitDelay(Duration delay) {
+  const Duration max_latency = std::max(GetTiming().reconnect_interval, 2 * average_latency_);
+  average_latency_ = std::clamp(delay, average_latency_, max_latency);
+  set_.UpdateDelays();
+}
+
+void Channel::RecordCongestion() {
+  CountBranch("congestion detected");
+  congestion_time_ = scheduler_.GetTime();
+  bulk_preference_expiry_ = congestion_expiry_ = congestion_time_ + GetCongestionLifetime(GetTiming());
+}
+
+// A full queue also drops large packets and passes small ones, but not permanently.
+bool Channel::ResumeCongestion() {
+  const TimePoint now = scheduler_.GetTime();
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (set_.GetChannel(index).congestion_time_ < now - GetTiming().operation_timeout) continue;
+    congestion_expiry_ = now + GetCongestionLifetime(GetTiming());
+    return true;
+  }
+  return false;
+}
+
+void Channel::ForgetOldCongestion() {
+  if (congestion_time_ < scheduler_.GetTime() - GetTiming().round_timeout)
+    congestion_expiry_ = TimePoint::min();
 }
 
 void Channel::RecordRoundTrip() {
@@ -246,8 +300,10 @@ bool Channel::IsAnswering() const {
 }
 
 std::optional<TimePoint> Channel::GetFailureTime() const {
-  if (!failure_time_ && GetSilence() >= set_.ScaleSilence(GetTiming().failure_silence)) return silence_start_;
-  return failure_time_;
+  if (failure_time_ || GetStallDuration() < set_.ScaleSilence(GetTiming().failure_silence))
+    return failure_time_;
+  return silence_start_ + progress_sampler_.GetExplainedSilence() +
+         (scheduler_.GetTurnOverrun(scheduler_.GetRecentTime()) - initial_turn_overrun_);
 }
 
 bool Channel::HasQueueSpace() const {
@@ -256,7 +312,8 @@ bool Channel::HasQueueSpace() const {
 
 Duration Channel::GetSilence() const {
   if (outstanding_count_ == 0) return {};
-  return std::max(scheduler_.GetRecentTime(), silence_start_) - silence_start_;
+  const TimePoint now = std::max(scheduler_.GetRecentTime(), silence_start_);
+  return now - silence_start_ - (scheduler_.GetTurnOverrun(now) - initial_turn_overrun_);
 }
 
 void Channel::RecordStatus(Status status) {
@@ -285,7 +342,8 @@ void Channel::HandleMessage(Buffer message) {
   const Duration silence = std::min(GetSilence(), 2 * set_.GetHedgeDelay());
   average_silence_ += (silence - average_silence_) / kAveragedReplyCount;
   if (GetFailureTime()) recovery_expiry_ = scheduler_.GetTime() + set_.GetTiming().round_timeout;
-  last_reply_time_ = silence_start_ = scheduler_.GetTime();
+  RestartSilence();
+  last_reply_time_ = silence_start_;
   RecordDelays(*header);
   is_silent_ = false;
   incomplete_reply_bytes_ = 0;
@@ -345,6 +403,8 @@ void Channel::ReplaceConnection(std::unique_ptr<Connection> connection, Buffer r
   CountBranch("silent connection replaced");
   set_.RecordSilence(replica_index_);
   failure_time_ = GetFailureTime();
+  if (uses_small_packets_ && control_cost_bytes_ > 0)
+    bulk_preference_expiry_ = scheduler_.GetTime() + GetCongestionLifetime(GetTiming());
   DropConnection();
   bulk_lane_.CloseIfStalled();
   connection_ = std::move(connection);

@@ -13,6 +13,7 @@
 #include "base/scheduler.h"
 #include "rpc/bulk_lane.h"
 #include "rpc/envelope.h"
+#include "rpc/progress_sampler.h"
 #include "rpc/reconnector.h"
 
 namespace mendfs {
@@ -51,9 +52,12 @@ class Channel final : public ConnectionHandler {
   bool IsAnswering() const;
   // Callers should wait for the replica: it answers, and neither its disk nor its replies lag.
   bool IsResponsive() const;
+  // A recent transfer advanced only slowly. A silence then means a full queue or TCP's backoff, and a new
+  // connection would only add to the load.
+  bool IsCongested() const { return scheduler_.GetRecentTime() < congestion_expiry_; }
   // Since when the replica has been unreachable or not voting, if it is.
   std::optional<TimePoint> GetFailureTime() const;
-  // For how long a reply has been due.
+  // For how long a reply has been due, without Scheduler::GetTurnOverrun.
   Duration GetSilence() const;
   // How long a due reply has recently taken, counted from the previous message.
   Duration GetAverageSilence() const { return average_silence_; }
@@ -70,8 +74,8 @@ class Channel final : public ConnectionHandler {
   Duration GetMinRoundTrip() const { return min_round_trip_.value_or(Duration::zero()); }
   Duration GetLastPingDuration() const { return last_ping_duration_; }
   TimePoint GetLastReplyTime() const { return last_reply_time_; }
-  // When bytes of an incomplete reply last arrived on the otherwise silent control connection.
-  TimePoint GetLongReplyProgressTime() const { return long_reply_progress_time_; }
+  // When the setup, a request or a reply last advanced on the otherwise silent control connection.
+  TimePoint GetProgressTime() const { return progress_time_; }
   BulkLane& GetBulkLane() { return bulk_lane_; }
   const BulkLane& GetBulkLane() const { return bulk_lane_; }
   bool HasSpace(SpaceNeed need) const { return IsSatisfied(need, free_reserve_percent_); }
@@ -103,11 +107,21 @@ class Channel final : public ConnectionHandler {
 
   bool NeedsBulkLane(const TrafficClass& traffic_class) const;
   bool HasQueueSpace() const;
+  void RestartSilence();
+  // The part of the silence since the connection last made progress.
+  Duration GetStallDuration() const { return GetSilence() - progress_sampler_.GetExplainedSilence(); }
   void CheckSilentConnection();
   SendResult SendNow(const OutgoingRequest& request);
   void SendDeferredRequests();
   Task<> SendDeferredRequestsAfterDelay();
   bool Transmit(const Fragments& request);
+  // Bytes have taken `delay` to advance, while no reply measures the latency.
+  void RecordTransitDelay(Duration delay);
+  void RecordCongestion();
+  // Attributes a stall to congestion, and returns true, if any channel of the set has recently had one.
+  bool ResumeCongestion();
+  // A stall of the next transfers is otherwise taken for a congestion that has ended.
+  void ForgetOldCongestion();
   void RecordRoundTrip();
   void RecordDelays(const ReplyHeader& header);
   void RecordLatency(Duration latency);
@@ -126,6 +140,8 @@ class Channel final : public ConnectionHandler {
   uint8_t free_reserve_percent_ = 100;
   bool is_catching_up_ = false;
   TimePoint silence_start_;
+  Duration initial_turn_overrun_{};  // At silence_start_.
+  ProgressSampler progress_sampler_;
   TimePoint recovery_expiry_ = TimePoint::min();
   Duration average_silence_{};
   Duration queue_delay_{};
@@ -143,9 +159,13 @@ class Channel final : public ConnectionHandler {
   std::optional<TimePoint> failure_time_;
   Error last_error_;
   TimePoint last_reply_time_ = TimePoint::min();
-  TimePoint long_reply_progress_time_ = TimePoint::min();
+  TimePoint progress_time_ = TimePoint::min();
   uint64_t incomplete_reply_bytes_ = 0;
   bool uses_small_packets_ = false;
+  TimePoint congestion_time_ = TimePoint::min();  // Of the latest slow progress.
+  TimePoint congestion_expiry_ = TimePoint::min();
+  // Until then, requests that exceed one packet prefer the bulk lane, because they have blocked this one.
+  TimePoint bulk_preference_expiry_ = TimePoint::min();
   // The unanswered requests on the control connection that exceed one packet.
   absl::flat_hash_map<RequestId, size_t> cost_bytes_by_id_;
   size_t control_cost_bytes_ = 0;

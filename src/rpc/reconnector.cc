@@ -18,21 +18,38 @@ constexpr int kMaxBackoffFactor = 16;
 
 void Reconnector::Check(const Connection& connection, Duration silence) {
   const TimePoint now = scheduler_.GetTime();
+  if (CheckOldestAttempt(connection)) {
+    CountBranch("late connection attempt makes progress");
+    channel_.RestartSilence();
+    channel_.RecordTransitDelay(silence);
+  }
   if (now < next_check_time_) return;
   const Duration interval = channel_.set_.ScaleSilence(channel_.GetTiming().reconnect_interval);
   next_check_time_ = now + interval;
-  const ConnectionProgress progress = (attempt_ ? *attempt_ : connection).GetProgress();
-  const bool has_progress =
-      std::exchange(transferred_bytes_, progress.transferred_bytes) != progress.transferred_bytes;
+  const ConnectionProgress progress = (attempt_.connection ? *attempt_.connection : connection).GetProgress();
+  const uint64_t byte_count = progress.transferred_bytes;
+  const bool has_progress = attempt_.connection
+                                ? std::exchange(attempt_.transferred_bytes, byte_count) != byte_count
+                                : std::exchange(transferred_bytes_, byte_count) != byte_count;
   // The path to another replica has already dropped packets, and a call must not wait for each in turn.
   bool is_path_suspect = false;
   for (size_t index = 0; index < kReplicaCount; ++index)
     is_path_suspect |= channel_.set_.GetChannel(index).uses_small_packets_ && !channel_.uses_small_packets_;
   const Duration max_silence = is_path_suspect ? interval : kMaxAcknowledgedSilence * interval;
   const bool may_have_lost_reply =
-      !attempt_ && progress.is_established && silence >= GetBackoffFactor() * max_silence;
+      !attempt_.connection && progress.is_established && silence >= GetBackoffFactor() * max_silence;
   if (may_have_lost_reply) RecordSilentConnection();
   if ((progress.awaits_acknowledgment && !has_progress) || may_have_lost_reply) StartAttempt();
+}
+
+bool Reconnector::CheckOldestAttempt(const Connection& connection) {
+  const TimePoint now = scheduler_.GetTime();
+  if (!oldest_attempt_.connection || now < next_oldest_check_time_) return false;
+  next_oldest_check_time_ = now + channel_.GetTiming().reconnect_interval;
+  const uint64_t byte_count = oldest_attempt_.connection->GetProgress().transferred_bytes;
+  // The host of a frozen server also accepts connections, but it has acknowledged the silent one's packets.
+  return std::exchange(oldest_attempt_.transferred_bytes, byte_count) < byte_count &&
+         connection.GetProgress().awaits_acknowledgment;
 }
 
 void Reconnector::RecordSilentConnection() {
@@ -53,25 +70,31 @@ int Reconnector::GetBackoffFactor() const {
 
 void Reconnector::StartAttempt() {
   CountBranch("new connection tried beside a silent one");
-  attempt_ = channel_.OpenReplacement(*this);
-  attempt_->Send(EncodeRequest(kPingId, PingRequest{}));
-  transferred_bytes_ = 0;
+  if (attempt_.connection && !oldest_attempt_.connection) {
+    oldest_attempt_.connection = std::move(attempt_.connection);
+    oldest_attempt_.connection->SetHandler(oldest_attempt_);
+    oldest_attempt_.transferred_bytes = attempt_.transferred_bytes;
+  }
+  attempt_.connection = channel_.OpenReplacement(attempt_);
+  attempt_.connection->Send(EncodeRequest(kPingId, PingRequest{}));
+  attempt_.transferred_bytes = 0;
+  transferred_bytes_.reset();
 }
 
 void Reconnector::Reset() {
   next_check_time_ = TimePoint::min();
   transferred_bytes_.reset();
-  attempt_.reset();
+  attempt_.connection.reset();
+  oldest_attempt_.connection.reset();
 }
 
-void Reconnector::HandleMessage(Buffer message) {
-  channel_.ReplaceConnection(std::move(attempt_), std::move(message));
+void Reconnector::Attempt::HandleMessage(Buffer message) {
+  channel.ReplaceConnection(std::move(connection), std::move(message));
 }
 
-void Reconnector::HandleClose(const Error& error) {
-  channel_.RecordCloseCause(error);
-  attempt_.reset();
-  transferred_bytes_.reset();
+void Reconnector::Attempt::HandleClose(const Error& error) {
+  channel.RecordCloseCause(error);
+  connection.reset();
 }
 
 }  // namespace mendfs

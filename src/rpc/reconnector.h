@@ -11,7 +11,7 @@ namespace mendfs {
 class Channel;
 
 // A host that is merely slow or frozen still acknowledges packets, and gets one attempt at most.
-class Reconnector final : public ConnectionHandler {
+class Reconnector {
  public:
   Reconnector(Channel& channel, Scheduler& scheduler) : channel_(channel), scheduler_(scheduler) {}
 
@@ -28,17 +28,29 @@ class Reconnector final : public ConnectionHandler {
   int GetBackoffFactor() const;
 
  private:
-  void HandleMessage(Buffer message) override;
-  void HandleClose(const Error& error) override;
+  struct Attempt final : ConnectionHandler {
+    explicit Attempt(Channel& channel) : channel(channel) {}
 
+    void HandleMessage(Buffer message) override;
+    void HandleClose(const Error& error) override;
+
+    Channel& channel;
+    std::unique_ptr<Connection> connection;
+    uint64_t transferred_bytes = 0;  // At the previous check.
+  };
+
+  // Returns true if it has advanced, and thereby shows that the path to the server is only slow.
+  bool CheckOldestAttempt(const Connection& connection);
   void StartAttempt();
 
   Channel& channel_;
   Scheduler& scheduler_;
   TimePoint next_check_time_ = TimePoint::min();
-  // Of the attempt, or else of the silent connection, at the previous check.
-  std::optional<uint64_t> transferred_bytes_;
-  std::unique_ptr<Connection> attempt_;
+  TimePoint next_oldest_check_time_ = TimePoint::min();
+  std::optional<uint64_t> transferred_bytes_;  // Of the silent connection, at the previous check.
+  Attempt attempt_{channel_};
+  // Stays open beside its successors, none of which lasts for the round trip of a long queue.
+  Attempt oldest_attempt_{channel_};
   int backoff_factor_ = 1;
   TimePoint backoff_expiry_ = TimePoint::min();
 };

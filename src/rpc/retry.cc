@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+
 namespace mendfs {
 namespace {
 
 constexpr int kImmediateRetryCount = 2;
 constexpr int kMaxExponent = 7;
+constexpr int kMaxOverloadExponent = 5;
 
 }  // namespace
 
@@ -53,6 +56,15 @@ Task<bool> Retry::BackOff(Duration max_delay) {
     co_await cluster_.scheduler.Sleep(std::min(delay, max_delay));
   }
   co_return true;
+}
+
+Task<> Retry::ShedLoad() {
+  const Duration delay = std::min(cluster_.peak_delay.Get(), cluster_.timing.server_settle_delay);
+  if (retry_count_ == 0 || delay < cluster_.timing.server_settle_delay / 2) co_return;
+  CountBranch("retry deferred by an overload");
+  const TraceSpan span(cluster_.tracer, "retry");
+  const int exponent = std::min(retry_count_ + 2, kMaxOverloadExponent);
+  co_await cluster_.scheduler.Sleep(cluster_.scheduler.DrawDuration(delay * (1 << exponent)));
 }
 
 }  // namespace mendfs

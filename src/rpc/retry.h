@@ -20,6 +20,9 @@ class Retry {
 
   // Sleeps for a random, growing interval; the first retries are immediate. Returns false at the timeout.
   Task<bool> BackOff(Duration max_delay = Duration::max());
+  // Sleeps for several rounds after repeated failures, if rounds take so long that servers settle a running
+  // change as abandoned. Only fewer concurrent calls end that.
+  Task<> ShedLoad();
 
  private:
   // Returns false at the timeout.
@@ -48,6 +51,7 @@ std::invoke_result_t<Attempt> RetryWhile(ClusterClient& cluster, int retry_code,
   do {
     auto result = co_await attempt();
     if (!HasErrorCode(result, retry_code)) co_return result;
+    co_await retry.ShedLoad();
   } while (co_await retry.BackOff());
   co_return MakeError(EBUSY, "other clients kept preempting the operation until its timeout");
 }

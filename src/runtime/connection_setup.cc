@@ -157,21 +157,16 @@ Task<> SendQueueNotices(TransportContext& context, int socket) {
   }
 }
 
+// Returns the duration of the wait, which does not count towards the timeout of the setup.
+Task<Duration> WaitForAdmission(TransportContext& context) {
+  const TimePoint queue_time = context.loop.GetTime();
+  co_await context.throttle.WaitForAdmission();
+  co_return context.loop.GetTime() - queue_time;
+}
+
 Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::socket socket, TlsSide side,
                                                const ServerIdentity& identity, TimePoint deadline,
                                                size_t* queue_notice_count = nullptr) {
-  TaskScope notices;
-  if (side == TlsSide::kAcceptor) {
-    // A peer that sends nothing costs no TLS state.
-    CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
-    notices.Spawn(SendQueueNotices(context, socket.native_handle()));
-  }
-  const TimePoint queue_time = context.loop.GetTime();
-  co_await context.throttle.WaitForAdmission();
-  notices.CancelAll();
-  deadline += context.loop.GetTime() - queue_time;
-  // The handshakes of peers that have timed out would make the waiting ones time out too.
-  if (side == TlsSide::kAcceptor && HasPeerClosed(socket.native_handle())) co_return MakeError(ECONNRESET);
   auto tls = std::make_unique<TlsStream>(context.tls, context.options, socket.native_handle(), side);
   while (true) {
     const size_t previous_count = tls->GetQueueNoticeCount();
@@ -215,8 +210,9 @@ Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& conte
         co_await ConnectSocket(context, {host_addresses[index], parsed_address.port}, deadline, options);
     if (socket) {
       next_index = index;
-      co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, expected, deadline,
-                                      options.queue_notice_count);
+      const Duration queue_duration = co_await WaitForAdmission(context);
+      co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, expected,
+                                      deadline + queue_duration, options.queue_notice_count);
     }
     last_error = std::move(socket.error());
   }
@@ -224,10 +220,22 @@ Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& conte
 }
 
 Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context, Tcp::socket socket,
-                                                       ServerIdentity identity) {
+                                                       ServerIdentity identity,
+                                                       std::function<void(bool is_queued)> set_queued) {
   CO_RETURN_IF_ERROR(ConfigureSocket(socket.native_handle()));
+  const TimePoint deadline = context.loop.GetTime() + context.options.setup_timeout;
+  // A peer that sends nothing costs no TLS state.
+  CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
+  TaskScope notices;
+  notices.Spawn(SendQueueNotices(context, socket.native_handle()));
+  set_queued(true);
+  const Duration queue_duration = co_await WaitForAdmission(context);
+  set_queued(false);
+  notices.CancelAll();
+  // The handshakes of peers that have timed out would make the waiting ones time out too.
+  if (HasPeerClosed(socket.native_handle())) co_return MakeError(ECONNRESET);
   co_return co_await Authenticate(context, std::move(socket), TlsSide::kAcceptor, identity,
-                                  context.loop.GetTime() + context.options.setup_timeout);
+                                  deadline + queue_duration);
 }
 
 Result<Tcp::acceptor> OpenAcceptor(TransportContext& context, const std::string& address) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -31,8 +32,10 @@ struct ConnectOptions {
 Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& context, std::string address,
                                                          ServerIdentity expected,
                                                          ConnectOptions options = {});
+// Calls `set_queued` before and after the wait in the queue of handshakes.
 Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context, Tcp::socket socket,
-                                                       ServerIdentity identity);
+                                                       ServerIdentity identity,
+                                                       std::function<void(bool is_queued)> set_queued);
 
 // Returns a listening, non-blocking socket.
 Result<Tcp::acceptor> OpenAcceptor(TransportContext& context, const std::string& address);

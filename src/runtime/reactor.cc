@@ -36,6 +36,7 @@ void Reactor::RunHandlers() {
 void Reactor::RequestTurn() {
   if (std::exchange(is_turn_requested_, true)) return;
   turn_start_time_ = scheduler_.GetTime();
+  scheduler_.BeginTurn(turn_start_time_);
   if (turn_monitor_) turn_monitor_->BeginTurn(turn_start_time_);
   asio::post(context_, [this] { RunTurn(); });
 }
@@ -54,12 +55,15 @@ void Reactor::RunTurn() {
   if (!scheduler_.HasBackgroundTask()) flush_queue_.FlushAll();
   if ((*is_finished_)()) {
     flush_queue_.FlushAll();
+    scheduler_.EndTurn(scheduler_.GetTime());
     context_.stop();
     return;
   }
   const TimePoint deadline = scheduler_.GetNextDeadline();
   const TimePoint now = scheduler_.GetTime();
   poll_policy_.RecordTurn(turn_start_time_, now);
+  scheduler_.EndTurn(now);
+  if (is_turn_requested_) scheduler_.BeginTurn(now);
   times.end = now;
   if (turn_monitor_) turn_monitor_->EndTurn(times);
   if (deadline <= now) {

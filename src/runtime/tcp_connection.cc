@@ -54,6 +54,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   ConnectionProgress GetProgress() {
     ConnectionProgress progress =
         ReadSocketProgress(socket_ ? socket_->socket.native_handle() : setup_socket_);
+    progress.undelivered_bytes += GetQueuedBytes();
     progress.is_established = socket_.has_value();
     return progress;
   }

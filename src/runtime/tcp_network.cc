@@ -21,7 +21,7 @@ constexpr size_t kMaxUnauthenticatedCount = 4096;
 constexpr size_t kUnauthenticatedShareDivisor = 8;
 // Connections leave this many descriptors to the store, or half of a lower limit.
 constexpr size_t kReservedDescriptorCount = 8192;
-// While connections wait in the backlog, a handshake that has taken this long gives way to them.
+// While connections wait in the backlog, a handshake whose peer has taken this long gives way to them.
 constexpr Duration kMinHandshakeTimeout = 1s;
 constexpr int kExpectedDescriptorCount = 16384;
 // A connection in the backlog gets no kQueueNotice.
@@ -75,6 +75,10 @@ class TcpListener final : public Listener {
 
   // Returns once the handshake is due for eviction, or some handshake has ended.
   Task<> EvictOldestHandshake() {
+    if (handshakes_.empty()) {
+      co_await handshake_ended_.Wait(context_.loop.GetTime() + kMinHandshakeTimeout);
+      co_return;
+    }
     const Handshake& oldest = handshakes_.front();
     const TimePoint deadline = oldest.start_time + kMinHandshakeTimeout;
     const bool is_overdue = context_.loop.GetTime() >= deadline;
@@ -98,11 +102,16 @@ class TcpListener final : public Listener {
   }
 
   Task<> AuthenticatePeer(Tcp::socket socket, std::string peer_address) {
-    Handshake handshake{.socket = socket.native_handle(), .start_time = context_.loop.GetTime()};
-    handshakes_.push_back(handshake);
+    Handshake handshake{.socket = socket.native_handle()};
+    const auto set_queued = [&](bool is_queued) {
+      handshake.unlink();
+      handshake.start_time = context_.loop.GetTime();
+      if (!is_queued) handshakes_.push_back(handshake);
+    };
+    set_queued(false);
     ++handshake_count_;
     Result<AuthenticatedSocket> result =
-        co_await AuthenticateAccepted(context_, std::move(socket), identity_);
+        co_await AuthenticateAccepted(context_, std::move(socket), identity_, set_queued);
     --handshake_count_;
     handshake_ended_.NotifyAll();
     if (result) {
@@ -128,7 +137,7 @@ class TcpListener final : public Listener {
   size_t descriptor_limit_ = 0;
   size_t max_handshake_count_ = 0;
   size_t handshake_count_ = 0;
-  IntrusiveList<Handshake> handshakes_;  // The oldest first.
+  IntrusiveList<Handshake> handshakes_;  // Those that wait for their peers, the oldest first.
   Signal handshake_ended_;
   TaskScope scope_;
 };

@@ -11,7 +11,6 @@ from contextlib import ExitStack
 
 import pytest
 
-from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code
 
 MIB = 1 << 20
@@ -182,10 +181,8 @@ def test_dropped_large_packets_block_no_small_call(start_routed_cluster, open_fi
     expect_readable(held_descriptors)
 
 
-@pytest.mark.parametrize("lists_directory", [False, pytest.param(True, marks=expect_failure(
-    "the write can take 20 s while the control connections are blocked too", is_race=True))])
+@pytest.mark.parametrize("lists_directory", [False, True])
 def test_write_fails_in_time_if_no_packet_size_works(start_routed_cluster, open_file, lists_directory):
-    """The requests of a listing add up to a full packet, which blocks each control connection too."""
     cluster = start_routed_cluster(mtu=9000)
     frame = open_file(cluster.mounts[0] / "frame")
     directory = cluster.mounts[0] / "directory"
@@ -199,8 +196,7 @@ def test_write_fails_in_time_if_no_packet_size_works(start_routed_cluster, open_
             time.sleep(0.1)
         cluster.drop_packets([])
     error_code, write_seconds = write.result()
-    assert error_code == errno.EIO and write_seconds < 25
-    check_promise(write_seconds < 8, f"the write failed after {write_seconds:.1f} s")
+    assert error_code == errno.EIO and write_seconds < 8
 
 
 def test_connections_that_a_firewall_forgot_are_replaced(start_routed_cluster):

@@ -79,10 +79,11 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
   // A frozen host still acknowledges packets, until its receive buffer is full.
   ConnectionProgress GetProgress() const {
     const std::shared_ptr<Endpoint> peer = peer_.lock();
-    if (peer == nullptr) return {transferred_bytes_, true, is_established_};
+    if (peer == nullptr) return {transferred_bytes_, 0, true, is_established_};
     const bool is_lost =
         !peer->packets_.empty() && (peer->retransmit_count_ > 0 || peer->IsHeldBack(peer->packets_.front()));
-    return {transferred_bytes_, is_lost || fabric_.unpowered_hosts_.contains(&remote_host_), is_established_};
+    return {transferred_bytes_, peer->queued_bytes_,
+            is_lost || fabric_.unpowered_hosts_.contains(&remote_host_), is_established_};
   }
 
   void Forget() {

@@ -79,11 +79,13 @@ Duration SimulatedHost::GetNextTurnTime() {
 void SimulatedHost::RunTurn() {
   const Duration now = simulation_.GetTrueTime();
   busy_until_ = now + kTurnDuration;
+  BeginTurn(GetTime());
   while (!callbacks_.empty() && callbacks_.begin()->first <= now) {
     callbacks_.extract(callbacks_.begin()).mapped()();
   }
   RunReadyTasks();
   RunBackgroundStep();
+  EndTurn(GetTime());
   busy_until_ += std::exchange(turn_cpu_time_, {});
   if (Random& random = simulation_.GetRandom();
       stall_probability_ > 0 && random.DrawChance(stall_probability_)) {

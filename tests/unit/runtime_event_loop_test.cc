@@ -30,6 +30,16 @@ TEST(EventLoopTest, FiresAnEarlierTimerThatIsSetAfterALaterOne) {
   EXPECT_FALSE(scope.IsEmpty());
 }
 
+TEST(EventLoopTest, CountsTheOverrunOfALongTurnButNoTimeBetweenTurns) {
+  EventLoop loop;
+  loop.Post([] { std::this_thread::sleep_for(300ms); });
+  loop.Stop();
+  loop.Run();
+  const Duration overrun = loop.GetTurnOverrun(loop.GetTime());
+  EXPECT_GE(overrun, 200ms);
+  EXPECT_EQ(loop.GetTurnOverrun(loop.GetTime() + 1h), overrun);
+}
+
 TEST(EventLoopTest, RunsPostedFunctionsInOrderBeforeStop) {
   EventLoop loop;
   std::vector<int> values;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <netinet/in.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -361,6 +362,49 @@ TEST_P(TcpNetworkTest, ReportsProgressWhileAHandshakeIsQueued) {
   loop.RunUntilComplete(run_slow_turns());
   EXPECT_TRUE(has_notice);
   for (const Peer& client : clients) ASSERT_TRUE(WaitUntil([&] { return !client.messages.empty(); }));
+}
+
+TEST_P(TcpNetworkTest, BacklogDisplacesNoQueuedHandshake) {
+  // The listener then admits 64 unauthenticated connections.
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit low_limit{512, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  StartServer();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  constexpr std::array<char, 9> kEmptyClientHello{0x16, 3, 1, 0, 4, 1, 0, 0, 0};
+  constexpr char kAlertRecordType = 0x15;
+  const auto run_turns = [&]() -> Task<> {
+    for (int count = 0; count < 6; ++count) co_await loop.Yield();
+  };
+  Tcp::socket oldest = ConnectUnauthenticated();
+  std::list<Tcp::socket> others;
+  while (others.size() < 70) others.push_back(ConnectUnauthenticated());
+  loop.RunUntilComplete(run_turns());
+  for (Tcp::socket& socket : others) socket.send(asio::buffer(kEmptyClientHello, 1));
+  oldest.send(asio::buffer(kEmptyClientHello));
+  loop.RunUntilComplete(run_turns());
+  std::this_thread::sleep_for(1100ms);
+  char byte = kQueueNotice;
+  ASSERT_TRUE(WaitUntil([&] {
+    if (byte != kQueueNotice) return true;
+    const ssize_t count = recv(oldest.native_handle(), &byte, 1, MSG_DONTWAIT);
+    return count == 0 || (count < 0 && errno != EAGAIN);
+  }));
+  EXPECT_EQ(byte, kAlertRecordType);
+}
+
+TEST_P(TcpNetworkTest, ReportsInputThatThisProcessHasNotRead) {
+  StartServer();
+  ExpectEcho(client_options);
+  const Connection& connection = *clients.front().connection;
+  EXPECT_FALSE(connection.GetProgress().awaits_this_process);
+  accepted.front().Send(Buffer::Copy("reply"));
+  loop.Stop();
+  loop.Run();
+  for (int count = 0; count < 60'000 && !connection.GetProgress().awaits_this_process; ++count)
+    std::this_thread::sleep_for(1ms);
+  EXPECT_TRUE(connection.GetProgress().awaits_this_process);
 }
 
 INSTANTIATE_TEST_SUITE_P(Encryption, TcpNetworkTest, testing::Bool());

@@ -125,6 +125,31 @@ TEST_F(SimulatedFlakyLinkTest, LargeCallsFailInTimeIfSmallPacketsAreDroppedToo) 
   RunScenario(scenario());
 }
 
+TEST_F(SimulatedFlakyLinkTest, WriteFailsInTimeWhileOtherRequestsBlockEachControlConnection) {
+  const auto write_repeatedly = [&](FileId file_id) -> Task<> {
+    for (;; co_await mount_.host.Sleep(10ms)) co_await TryWrite(mount_, file_id, MakeContent(2000));
+  };
+  const auto read_repeatedly = [&](FileId file_id) -> Task<> {
+    for (;; co_await mount_.host.Sleep(10ms)) co_await TryRead(mount_, file_id, 4096, 2000);
+  };
+  const auto scenario = [&]() -> Task<> {
+    const FileId readable_id = co_await CreateFile(client_, 1);
+    const FileId other_id = co_await CreateFile(mount_);
+    const FileId file_id = co_await CreateFile(mount_);
+    co_await Sleep(2s);
+    GetLink(mount_.host).max_message_bytes = 1000;
+    TaskScope other_calls;
+    other_calls.Spawn(write_repeatedly(other_id));
+    other_calls.Spawn(read_repeatedly(readable_id));
+    co_await Sleep(300ms);
+    const Duration start_time = GetTime();
+    EXPECT_EQ(co_await TryWrite(mount_, file_id, MakeContent(64 << 10)), EIO);
+    EXPECT_LT((GetTime() - start_time) / 1ms, 8000);
+    GetLink(mount_.host) = {};
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(SimulatedFlakyLinkTest, BulkConnectionReturnsToLargePackets) {
   const auto scenario = [&]() -> Task<> {
     const BulkLane& lane = mount_.GetSession().cluster.GetSet(0).GetChannel(0).GetBulkLane();

@@ -45,6 +45,13 @@ class OverloadErrorTest : public SimulatedOverloadTest {
     co_return is_healed;
   }
 
+  void LimitServerLinks(uint64_t bytes_per_second) {
+    for (SimulatedServer& server : cluster_.servers) {
+      HostLink& link = cluster_.fabric.GetLink(server.host);
+      link.send_bytes_per_second = link.receive_bytes_per_second = bytes_per_second;
+    }
+  }
+
   void ExpectKnownErrors() const {
     ExpectBrokenPromise(error_count_ == 0,
                         fmt::format("{} publishes failed: {}", error_count_, first_error_));
@@ -64,26 +71,61 @@ TEST_F(OverloadErrorTest, SimultaneousConnectionsCauseNoError) {
   EXPECT_EQ(error_count_, 0) << first_error_;
 }
 
-TEST_F(OverloadErrorTest, KnownIssueBurstOnASlowLinkCausesNoError) {
+TEST_F(OverloadErrorTest, BurstOnASlowLinkCausesNoError) {
   const auto scenario = [&]() -> Task<> {
     co_await StartFarm({.client_count = 100, .frame_bytes = 32U << 10U});
-    for (SimulatedServer& server : cluster_.servers) {
-      HostLink& link = cluster_.fabric.GetLink(server.host);
-      link.send_bytes_per_second = link.receive_bytes_per_second = 500'000;
-    }
+    LimitServerLinks(500'000);
     co_await RunClosedLoops(4 * clients_.size(), 0s);
+  };
+  RunScenario(scenario());
+  EXPECT_EQ(error_count_, 0) << first_error_;
+}
+
+// One segment of each client takes 8 s, in which a client observes the same as in an outage.
+TEST_F(OverloadErrorTest, KnownIssueLinkThatQueuesPacketsForSecondsCausesNoError) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_count = 25, .frame_bytes = 32U << 10U});
+    LimitServerLinks(50'000);
+    co_await RunClosedLoops(clients_.size(), 0s);
   };
   RunScenario(scenario());
   ExpectKnownErrors();
 }
 
-TEST_F(OverloadErrorTest, KnownIssueSaturatedClientMachinesGetNoError) {
+class SlowLinkOutageTest : public OverloadErrorTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SlowLinkOutageTest, LossOfTheQuorumIsRefusedInTime) {
+  const bool is_frozen = GetParam();
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_count = 10, .frame_bytes = 1U << 20U});
+    LimitServerLinks(500'000);
+    TaskGroup load(client_.host);
+    load.Spawn(RunClosedLoops(clients_.size(), 0s));
+    co_await Sleep(3s);
+    EXPECT_GT(branch_counts_["congestion detected"], 0);
+    for (const size_t index : {0, 1}) {
+      GetServer(index).host.SetFrozen(is_frozen);
+      for (const SimulatedHost* host : client_hosts_) {
+        if (!is_frozen) cluster_.fabric.Block(*host, GetServer(index).host);
+      }
+    }
+    const Duration start_time = GetTime();
+    co_await load.WaitForAll();
+    EXPECT_LT((GetTime() - start_time) / 1ms, 8000);
+  };
+  RunScenario(scenario());
+  EXPECT_EQ(error_count_, clients_.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(Frozen, SlowLinkOutageTest, testing::Bool());
+
+TEST_F(OverloadErrorTest, SaturatedClientMachinesGetNoError) {
   const auto scenario = [&]() -> Task<> {
     co_await StartFarm({.client_costs = {.message = 5ms}});
     co_await RunClosedLoops(4 * clients_.size(), 30s);
   };
   RunScenario(scenario());
-  ExpectKnownErrors();
+  EXPECT_EQ(error_count_, 0) << first_error_;
 }
 
 TEST_F(OverloadErrorTest, RestartedServerCatchesUpUnderLoad) {
@@ -124,10 +166,7 @@ TEST_F(RepairLatencyTest, KnownIssueSaturatedServerLinksBlockNoSmallCallForASeco
     TaskScope load;
     load.Spawn(MeasureCalls());
     co_await Sleep(100ms);
-    for (SimulatedServer& server : cluster_.servers) {
-      HostLink& link = cluster_.fabric.GetLink(server.host);
-      link.send_bytes_per_second = link.receive_bytes_per_second = 2'500'000;
-    }
+    LimitServerLinks(2'500'000);
     co_await RunClosedLoops(clients_.size(), 0s);
     ExpectBrokenPromise(max_latency_ <= 1s, fmt::format("a call took {} ms", max_latency_ / 1ms));
   };
