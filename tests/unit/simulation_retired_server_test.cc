@@ -59,7 +59,8 @@ TEST_F(RetiredServerTest, SuppliesItsBlobsWhileItRejoinsAtAnotherIndex) {
     EXPECT_TRUE(co_await WaitForBranch("retired member rejoins"));
     EXPECT_EQ(branch_counts_["registers handed over"], 1);
     co_await Sleep(1s);
-    EXPECT_LT((co_await FetchStatus(3)).value().blob_bytes, kMaxAtomicBytes);
+    // Each segment ahead of the request occupies the limited link for 0.8 s.
+    EXPECT_LT((co_await FetchStatus(3, 5s)).value().blob_bytes, kMaxAtomicBytes);
     LimitReception({1, 3}, 0);
     EXPECT_TRUE(co_await WaitForState(2, ReplicaState::kVoting));
   };

@@ -54,9 +54,9 @@ class SparesRun : public DirectedRun, public TestHooks {
     co_return read->error_code == 0 && read->bytes != MakeContent(name) ? EILSEQ : read->error_code;
   }
 
-  Task<Result<ServerStatus>> FetchStatus(size_t server_index) {
+  Task<Result<ServerStatus>> FetchStatus(size_t server_index, Duration timeout = 1s) {
     ServerConnection server = Connect(server_index);
-    co_return co_await server.Call(StatusRequest{}, 1s);
+    co_return co_await server.Call(StatusRequest{}, timeout);
   }
 
   Task<HealSummary> FetchSummary() { co_return (co_await FetchHealSummary(client_.GetSession())).value(); }
