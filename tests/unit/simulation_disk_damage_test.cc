@@ -73,8 +73,8 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
   // Each listed server loses the inodes of its frames, and any other one stays down.
   Task<> RestartWithDamagedIndexes(std::vector<std::vector<int>> frame_indexes_by_server) {
     co_await PublishFrames(2500);
-    std::vector<Key> keys;
-    for (int index = 0; index < 3; ++index) keys.push_back(MakeInodeKey(co_await FindFrame(500 * index)));
+    std::array<Key, 3> keys;
+    for (int index = 0; index < 3; ++index) keys[index] = MakeInodeKey(co_await FindFrame(500 * index));
     for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
     for (size_t server_index = 0; server_index < frame_indexes_by_server.size(); ++server_index) {
       for (const int index : frame_indexes_by_server[server_index])
