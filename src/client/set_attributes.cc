@@ -65,6 +65,10 @@ Result<> CheckChanges(const Credentials& credentials, const Inode& inode, const 
                       bool is_open_for_writing) {
   RETURN_IF_ERROR(CheckOwnership(credentials, inode, changes));
   if (changes.mode && S_ISLNK(inode.mode)) return MakeError(EOPNOTSUPP, "a symbolic link has no mode to set");
+  // Without the caller's groups, only a kernel check against the current group can decide on the bit.
+  if ((changes.mode.value_or(0) & S_ISGID) != 0 && !WasOwnerCheckedByKernel(credentials, inode) &&
+      !MayKeepSetgid(credentials, GetPermissions(inode)).has_value())
+    return MakeError(EPERM);
   if (changes.size) {
     RETURN_IF_ERROR(CheckRegularFile(inode));
     if (*changes.size > kMaxFileBytes) return MakeError(EFBIG);

@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import mmap
+import multiprocessing
 import os
 import stat
 import subprocess
@@ -109,6 +110,26 @@ def test_chmod_right_after_a_foreign_chgrp_sets_the_setgid_bit_without_thread_id
         with switch_user(USER_ID, [GROUP_ID]):
             os.chmod(mount / "shot", 0o2775)
         assert stat.S_IMODE((other / "shot").stat().st_mode) == 0o2775
+
+
+def test_chmod_beside_a_foreign_chgrp_sets_the_setgid_bit_without_thread_ids(start_cluster):
+    def change_group(path, delay_seconds):
+        barrier.wait()
+        time.sleep(delay_seconds)
+        os.chown(path, -1, GROUP_ID + 1)
+
+    barrier = multiprocessing.Barrier(2, timeout=60)
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
+        for index in range(40):
+            (path := other / str(index)).touch()
+            os.chown(path, USER_ID, GROUP_ID)
+            process = multiprocessing.Process(target=change_group, args=(path, index % 10 / 5000))
+            process.start()
+            with switch_user(USER_ID, [GROUP_ID, GROUP_ID + 1]):
+                barrier.wait()
+                os.chmod(mount / path.name, 0o2664)
+            process.join()
+            assert stat.S_IMODE(path.stat().st_mode) == 0o2664
 
 
 @expect_failure("the kernel clears the set-gid bit by its cached group, and the mount cannot read the mode")
