@@ -8,3 +8,5 @@
 - **Test:** `test_lost_shared_lock_fails_new_locks_and_the_changes_under_them`. In the tester's script, all five inserts now fail.
 - **Cost:** Without leases, each such write reads the inode of each file with a shared lock twice, concurrently with the other locked files. Not timed.
   During an outage of that file's set, these writes and the process's new POSIX locks fail or wait, also on healthy sets.
+- **Why that stays.** The mount cannot tell an outage from a partition, in which another mount evicts the shared lock and deletes the log. To grant the new lock would then let SQLite read an outdated database.
+  `test_shared_lock_on_a_failed_set_fails_no_lock_on_a_healthy_one` shows the error.

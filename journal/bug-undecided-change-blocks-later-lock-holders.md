@@ -7,3 +7,4 @@
 - **Left.** While that holder keeps its lock, the intent must stay, and an inode has only one.
 - **Tests.** `NameFaultTest.UndecidedChangeUnderAReleasedLock*`, and `KnownIssueUndecidedChangeUnderAHeldLockBlocksNoChangeOnAHealthySet`. The original script passes on real processes.
 - **Cost.** None.
+- **Not built.** A list of deferred intents in the inode would remove the rest. Release 0.2.0 ignores an unknown field, so it would evict the holder without aborting those changes. That needs a new wire version.

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
@@ -57,6 +58,16 @@ Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Recei
     }
   }
   co_return co_await steps.Join();
+}
+
+// False if ApplyReceipt needs a set that has no quorum, as far as the session knows.
+bool CanApplyReceipt(Session& session, const Receipt& receipt) {
+  const auto has_quorum = [&](const Key& key) { return session.cluster.GetSetOfKey(key).HasQuorum(); };
+  const std::optional<Link>& link = receipt.displaced_link;
+  return (receipt.renamed_file_id == 0 || has_quorum(MakeInodeKey(receipt.renamed_file_id))) &&
+         std::ranges::all_of(receipt.intent_keys, has_quorum) &&
+         (!link || has_quorum(MakeInodeKey(link->file_id))) &&
+         (!link || !link->IsDirectory() || std::ranges::all_of(MakeGuardKeys(link->file_id), has_quorum));
 }
 
 // The caller's round waits for a round on the commit key, which may wait for another guard in turn.
@@ -166,6 +177,28 @@ Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span
   co_return co_await DropReceipts(session, commit_key, receipts);
 }
 
+Task<> SettleReachableReceipts(Session& session, Key commit_key, std::vector<Receipt> receipts) {
+  struct Completion {
+    explicit Completion(Scheduler& scheduler) : signal(scheduler) {}
+
+    Signal signal;
+    bool is_finished = false;
+  };
+  const auto settle = [](Session& session, Key key, std::vector<Receipt> settled,
+                         std::shared_ptr<Completion> completion) -> Task<> {
+    std::ignore = co_await SettleReceipts(session, key, settled);
+    completion->is_finished = true;
+    completion->signal.NotifyAll();
+  };
+  const auto is_blocked = [&](const Receipt& receipt) { return !CanApplyReceipt(session, receipt); };
+  std::erase_if(receipts, is_blocked);
+  if (receipts.empty()) co_return;
+  const auto completion = std::make_shared<Completion>(session.scheduler);
+  session.background_tasks.Spawn(settle(session, std::move(commit_key), receipts, completion));
+  while (!completion->is_finished && std::ranges::none_of(receipts, is_blocked))
+    co_await completion->signal.Wait(session.scheduler.GetTime() + session.cluster.timing.lock_duration);
+}
+
 Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
   TaskGroup steps(session.scheduler);
   for (const Receipt& receipt : receipts) {
@@ -205,10 +238,16 @@ Task<Result<>> FinishCreation(Session& session, const Key& entry_key, FileId fil
 
 Task<Result<>> SettleValue(Session& session, const Key& key, const Value& value) {
   const Entry& entry = value.GetEntry();
+  // A receipt that needs a set without a quorum must not keep the others on the entry.
+  std::array<std::vector<Receipt>, 2> receipt_groups;
+  for (const Receipt& receipt : entry.receipts)
+    receipt_groups[CanApplyReceipt(session, receipt) ? 0 : 1].push_back(receipt);
   TaskGroup steps(session.scheduler);
   if (entry.creation && entry.link)
     steps.Spawn(FinishCreation(session, key, entry.link->file_id, *entry.creation));
-  if (!entry.receipts.empty()) steps.Spawn(SettleReceipts(session, key, entry.receipts));
+  for (const std::vector<Receipt>& receipts : receipt_groups) {
+    if (!receipts.empty()) steps.Spawn(SettleReceipts(session, key, receipts));
+  }
   if (value.intent) steps.Spawn(ResolveIntent(session, key, *value.intent, FencePolicy::kIgnoreOwner));
   co_return MarkNotApplied(co_await steps.Join());
 }

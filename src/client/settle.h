@@ -35,6 +35,8 @@ Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span
 // Its two halves. The second requires that the first has succeeded.
 Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts);
 Task<Result<>> DropReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts);
+// Leaves errors to servers, and returns early if it finds that a receipt needs a set without a quorum.
+Task<> SettleReachableReceipts(Session& session, Key commit_key, std::vector<Receipt> receipts);
 
 // Materializes the file, and then drops the creation from the entry.
 Task<Result<>> FinishCreation(Session& session, const Key& entry_key, FileId file_id,

@@ -4,13 +4,14 @@ import errno
 import fcntl
 import os
 import signal
+import time
 from contextlib import contextmanager
 
 import pytest
 
 from kernel_support import start_mount, start_steps
 from known_issues import check_promise, expect_failure
-from local_cluster import get_error_code, list_child_ids
+from local_cluster import get_error_code, list_child_ids, parse_report, run_mendfs
 from posix_support import open_descriptor
 
 
@@ -82,6 +83,33 @@ def test_evicted_holder_in_another_pid_namespace_changes_no_file(cluster):
 def test_lost_lock_in_another_pid_namespace_fails_no_other_process(cluster):
     with evict_holder_in_container(cluster) as (mount, _):
         check_promise(get_error_code((mount / "frame").unlink) == 0, "a process without a lock got EIO")
+
+
+@expect_failure("the mount cannot tell an outage from a partition, in which the shared lock may be lost")
+def test_shared_lock_on_a_failed_set_fails_no_lock_on_a_healthy_one(start_cluster):
+    def get_set_index(name):
+        report = parse_report(run_mendfs("locate", "--json", f"/{name}", "--config", cluster.config))
+        return report["data"]["set"]
+
+    def lock_files():
+        healthy, failed = (os.open(paths[index], os.O_RDWR) for index in (1 - failed_index, failed_index))
+        fcntl.lockf(failed, fcntl.LOCK_SH)
+        yield "locked"
+        yield get_error_code(lambda: fcntl.lockf(healthy, fcntl.LOCK_SH))
+
+    cluster = start_cluster(set_count=2, mount_count=1)
+    failed_index, paths = 1 - get_set_index(""), {}
+    for name in map(str, range(100)):
+        (cluster.mounts[0] / name).write_text("pixels")
+        paths[get_set_index(name)] = cluster.mounts[0] / name
+        if len(paths) == 2:
+            break
+    with start_steps(lock_files()) as run_step:
+        run_step()
+        with cluster.kill_temporarily(3 * failed_index, 3 * failed_index + 1):
+            time.sleep(6)  # A renewal confirms a lock for 5 s.
+            error_code = run_step()
+    check_promise(error_code == 0, f"the lock on the healthy set fails with errno {error_code}")
 
 
 def test_lost_mapping_lock_fails_only_reads_of_logs_and_locked_files(cluster):

@@ -302,6 +302,32 @@ TEST_F(NameFaultTest, KnownIssueUndecidedChangeUnderAHeldLockBlocksNoChangeOnAHe
   RunScenario(scenario());
 }
 
+TEST_F(NameOutageWaitTest, ReceiptThatNeedsADeadSetBlocksNoRenameOnAHealthyOne) {
+  const auto scenario = [&]() -> Task<> {
+    const Location destination = FindLocation(0);
+    const Location first_source = FindLocation(1);
+    co_await CreateFile(first_source);
+    EXPECT_TRUE(co_await Rename(session_, {}, first_source, destination, RenameMode::kReplace));
+    co_await Sleep(2s);
+    for (const size_t index : {3, 4}) GetServer(index).host.SetFrozen(true);
+    const auto publish = [&](Session& session) -> Task<> {
+      for (int count = 0; count < 4; ++count) {
+        const CallContext call(session.cluster.tracer.calls);
+        const Location source = FindLocation(0);
+        EXPECT_TRUE(co_await Create(session, {}, source, {.mode = S_IFREG}));
+        EXPECT_TRUE(co_await Rename(session, {}, source, destination, RenameMode::kReplace));
+      }
+    };
+    const Duration start_time = simulation_.GetTrueTime();
+    TaskGroup publishers(client_.host);
+    for (int index = 0; index < 100; ++index)
+      publishers.Spawn(publish(cluster_.AddClient(fmt::format("c{}", index)).GetSession()));
+    co_await publishers.WaitForAll();
+    EXPECT_LT((simulation_.GetTrueTime() - start_time) / 1ms, 5000);
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(NameOutageWaitTest, InterruptEndsTheWaitBehindOtherChangesUnderALock) {
   const auto unlink = [&](bool is_interrupted) -> Task<> {
     CallContext call(session_.cluster.tracer.calls);
