@@ -88,8 +88,8 @@ void TombstoneQueue::RecordOverwrite(const Key& key) {
 }
 
 void TombstoneQueue::RecordDrop(const Key& key, const Row& row) {
-  // Another row may list the same version.
-  if (GetBootId(row) == kUnverifiedBootId) RecordOverwrite(key);
+  // Another row may list the same version, also one that was learned again after an earlier drop.
+  if (!IsUnchanged(key, row)) RecordOverwrite(key);
 }
 
 bool TombstoneQueue::IsUnchanged(const Key& key, const Row& row) const {

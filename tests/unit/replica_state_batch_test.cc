@@ -153,5 +153,28 @@ TEST_F(StateBatchTest, TombstoneThatIsOverwrittenBeforeTheFlushIsNotDropped) {
   EXPECT_EQ(ReadStoredSequence(), 2);
 }
 
+TEST_F(StateBatchTest, RowOfATombstoneThatWasLearnedAgainErasesNoLaterRecord) {
+  const Record tombstone = MakeRecord(1, kTombstone);
+  TombstoneQueue& queue = records.GetWorkTables().GetTombstones();
+  const auto scenario = [&]() -> Task<> {
+    const auto drop_first_row = [&]() -> Task<> {
+      records.DropTombstones((co_await store->Scan(Table::kTombstones, {}, 1)).at(0));
+    };
+    queue.Add(key, tombstone.version, TombstoneListing::kUnverified);
+    queue.Flush();
+    for (int count = 0; count < 2; ++count) {
+      records.StoreLearned(key, tombstone, kTombstone, kAllReplicas);
+      co_await drop_first_row();
+      EXPECT_EQ(ReadStoredSequence(), 0);
+    }
+    records.StoreLearned(key, MakeRecord(2, kCounter), kCounter, kAllReplicas);
+    co_await replica.WaitUntilDurable();
+    records.ForgetIfRedundant(key, records.LoadState(key));
+    co_await drop_first_row();
+  };
+  Run(scenario());
+  EXPECT_EQ(ReadStoredSequence(), 2);
+}
+
 }  // namespace
 }  // namespace mendfs
