@@ -168,8 +168,8 @@ TEST_F(StateBatchTest, RowOfATombstoneThatWasLearnedAgainErasesNoLaterRecord) {
       EXPECT_EQ(ReadStoredSequence(), 0);
     }
     records.StoreLearned(key, MakeRecord(2, kCounter), kCounter, kAllReplicas);
-    co_await replica.WaitUntilDurable();
-    records.ForgetIfRedundant(key, records.LoadState(key));
+    co_await host.Sleep(1min);
+    records.EvictStates(100);
     co_await drop_first_row();
   };
   Run(scenario());
