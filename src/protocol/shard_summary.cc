@@ -50,10 +50,13 @@ std::optional<int64_t> ChooseSubdirectoryCount(const ShardReplies& replies, cons
            reply->subdirectory_count != latest->subdirectory_count;
   };
   if (latest == nullptr || std::ranges::any_of(current, contradicts_latest)) return std::nullopt;
-  // A recent change may be on a lagging replica and on the one that has not replied.
+  // A recent change may be on a lagging replica and on the one that has not replied. The list of `latest`
+  // does not prove that it has the entry, because a replica adopts the list of its peers.
+  const bool lacks_reply = std::ranges::count(replies, nullptr) > 0;
   const auto has_other_subdirectory_change = [&](const ShardSummary* reply) {
     return reply != nullptr && reply->subdirectory_count != latest->subdirectory_count &&
-           !latest->recent.Includes(reply->recent);
+           (!latest->recent.Includes(reply->recent) ||
+            (lacks_reply && std::ranges::count(current, reply) == 0));
   };
   if (std::ranges::any_of(replies, has_other_subdirectory_change)) return std::nullopt;
   return latest->subdirectory_count;

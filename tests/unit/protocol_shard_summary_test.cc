@@ -79,6 +79,18 @@ TEST(ShardSummaryTest, CountIsUnknownIfTheOnlyCurrentReplicaIsContradicted) {
       MergeShardReplies({&incomplete, &complete, &complete}, masks).value_or(QuorumShard{}).is_count_known);
 }
 
+TEST(ShardSummaryTest, CountIsUnknownIfANewVoterDiffersFromTheOnlyOtherReply) {
+  // Replica 2 has just begun to vote, and has adopted a list without one of its entries.
+  const LaggingPeerMasks masks{0b100, 0b000, 0b011};
+  ShardSummary adopted;
+  adopted.recent.Add({.clock = 200, .name_hash = 1});
+  const ShardSummary complete{.recent = adopted.recent, .subdirectory_count = 1};
+  EXPECT_FALSE(
+      MergeShardReplies({nullptr, &complete, &adopted}, masks).value_or(QuorumShard{}).is_count_known);
+  EXPECT_EQ(MergeShardReplies({&complete, &complete, &adopted}, masks).value_or(QuorumShard{}).summary,
+            complete);
+}
+
 TEST(ShardSummaryTest, RowOfEarlierFormatKeepsItsTimeUntilTheNextChange) {
   constexpr WallTime kStoredTime = 9000000000;
   ShardSummary shard = DecodeShardRow(Encode(kStoredTime) + Encode(int64_t{3}));
