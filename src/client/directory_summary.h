@@ -11,12 +11,15 @@ namespace mendfs {
 inline constexpr WallTime kMaxTimeOffset = 65536;
 
 bool HasCompleteSummary(const Inode& directory);
-// True if the inode has no complete summary, and the session has not just read the shards.
+// True if the inode's summary is incomplete or may be outdated, and the session has not just read the shards.
 bool NeedsShardRead(Session& session, FileId directory_id, const Inode& directory);
 // Reads the shards, and completes the inode's summary in the background.
 Task<> CompleteSummary(Session& session, FileId directory_id);
 // Merges `summary` into that of the inode. Succeeds also if the directory has been removed.
 Task<Result<>> StoreSummary(Session& session, FileId directory_id, const DirectorySummary& summary);
+// Stores the shard's count as unknown if the inode lacks `change`, so that other clients read the shards.
+// The next summary from a server replaces that.
+Task<Result<>> InvalidateShardState(Session& session, UnpublishedChange change);
 
 // Makes the modification time of `directory` hold until the first change of a name that the session has not
 // seen. REQUIRES: the session has just read all shards.

@@ -16,6 +16,7 @@ Session::Session(Scheduler& scheduler, Network& network, ClusterMap cluster_map,
       settle_queue(*this) {
   proposer.resolve_guard = [this](Key guard_key) { return ResolveGuard(*this, std::move(guard_key)); };
   proposer.handle_entry_accept = std::bind_front(&ShardCache::RecordAccept, &shard_cache);
+  shard_cache.handle_unpublished_change = std::bind_front(&SettleQueue::AddUnpublishedChange, &settle_queue);
   background_tasks.Spawn(open_files.ReportDeferredChanges());
   background_tasks.Spawn(file_locks.RenewPeriodically());
   background_tasks.Spawn(settle_queue.Run());

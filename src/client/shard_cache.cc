@@ -1,6 +1,7 @@
 #include "client/shard_cache.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace mendfs {
 namespace {
@@ -25,6 +26,12 @@ bool HasOnlyChosenChanges(const QuorumShard& update, const QuorumShard& cached,
 }
 
 }  // namespace
+
+bool MayLackServerLinks(const ReplicaSet& set) {
+  const auto has_both_peers = [](uint8_t mask) { return std::popcount(mask) > 1; };
+  return std::cmp_greater_equal(std::ranges::count_if(set.GetLaggingPeerMasks(), has_both_peers),
+                                kQuorumSize);
+}
 
 ShardCache::Directory& ShardCache::TouchDirectory(FileId directory_id) {
   const TimePoint now = cluster_.scheduler.GetTime();
@@ -95,7 +102,12 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
   const Entry& entry = value.GetEntry();
   merged->is_agreed |= HasOnlyChosenChanges(*merged, shard.latest,
                                             MakeNameChange(entry_key, entry.change_clock, entry.change_time));
+  const UnpublishedChange change{GetFileId(entry_key), GetSlot(entry_key), entry.change_clock,
+                                 merged->summary.recent.ComputeWeight()};
   UpdateShard(shard, std::move(*merged));
+  if (handle_unpublished_change && MayLackServerLinks(set) &&
+      &cluster_.GetSetOfKey(MakeInodeKey(change.directory_id)) != &set)
+    handle_unpublished_change(change);
 }
 
 void ShardCache::RecordShardRead(const Key& guard_key, QuorumShard shard, TimePoint start_time) {

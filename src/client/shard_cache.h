@@ -4,6 +4,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
+
 #include "base/expiring_map.h"
 #include "protocol/shard_summary.h"
 #include "register/proposer.h"
@@ -14,6 +16,17 @@ namespace mendfs {
 // Whether a shard's weight is QuorumShard::ComputeWeight, or the one that it has once its changes are
 // decided.
 enum class WeightType : uint8_t { kCurrent, kDecided };
+
+// Two replicas each report both peers as lagging. If they reach no peer, they publish no summary.
+bool MayLackServerLinks(const ReplicaSet& set);
+
+// A chosen change of a name in such a set.
+struct UnpublishedChange {
+  FileId directory_id = 0;
+  Slot slot = 0;
+  Clock clock = 0;
+  uint64_t shard_weight = 0;
+};
 
 class ShardCache {
  public:
@@ -47,6 +60,9 @@ class ShardCache {
   // undecided, and otherwise a value that differs after each of their updates: two undecided states can be
   // equal although a change was chosen in between.
   Clock MergeInto(FileId directory_id, DirectorySummary& summary, WeightType type = WeightType::kCurrent);
+
+  // Optional. Is called if the directory's inode is on another set.
+  std::function<void(UnpublishedChange)> handle_unpublished_change;
 
  private:
   struct Shard {

@@ -5,6 +5,7 @@
 #include "client/operations.h"
 #include "client/read_shards.h"
 #include "rpc/call.h"
+#include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {
@@ -240,6 +241,63 @@ TEST_F(RenamedSubdirectoryTest, LinkCountShowsOwnRenamesWhileTwoServersArePartit
       }
     }
     Unblock(GetServer(0).host, {1});
+  };
+  ExpectCorrectRun(scenario());
+}
+
+// Server 2 is down, and servers 0 and 1 reach only the clients and the other set.
+class UnlinkedServersTest : public testing::Test, public SparesRun {
+ protected:
+  UnlinkedServersTest() : SparesRun(2, 0) {}
+
+  // Makes subdirectories on set 0, from `delay` after the start of the fault. Returns whether another client
+  // sees each in time.
+  Task<bool> CheckChangesAreVisible(size_t inode_set_index, Duration delay) {
+    const ClusterMap& map = client_.GetSession().cluster.map;
+    int name_count = 0;
+    const auto make_directory = [&](FileId parent_id, size_t set_index) -> Task<FileId> {
+      while (map.GetSetIndex(GetSlot(MakeEntryKey(parent_id, std::to_string(name_count)))) != set_index)
+        ++name_count;
+      const Location location{parent_id, std::to_string(name_count++)};
+      co_return co_await MakeDirectory(location, 2);
+    };
+    const FileId directory_id = co_await make_directory(kRootId, inode_set_index);
+    EXPECT_EQ(map.GetSetIndex(GetSlot(MakeInodeKey(directory_id))), inode_set_index);
+    co_await Sleep(3s);
+    Session& reader = cluster_.AddClient("reader").GetSession();
+    Attributes previous = (co_await GetAttributes(reader, directory_id)).value();
+    GetServer(2).Crash(CrashType::kProcess);
+    Block(GetServer(0).host, {1});
+    co_await Sleep(delay);
+    bool are_visible = true;
+    for (uint32_t link_count = 3; link_count < 6; ++link_count) {
+      co_await make_directory(directory_id, 0);
+      co_await Sleep(2s);
+      const Attributes current = (co_await GetAttributes(reader, directory_id)).value();
+      are_visible &=
+          current.link_count == link_count && current.modification_time != previous.modification_time;
+      previous = current;
+    }
+    Unblock(GetServer(0).host, {1});
+    GetServer(2).Start();
+    co_return are_visible;
+  }
+};
+
+TEST_F(UnlinkedServersTest, ChangesShowInADirectoryOfTheSameSet) {
+  const auto scenario = [&]() -> Task<> { EXPECT_TRUE(co_await CheckChangesAreVisible(0, 4s)); };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(UnlinkedServersTest, ChangesShowInADirectoryOfAnotherSet) {
+  const auto scenario = [&]() -> Task<> { EXPECT_TRUE(co_await CheckChangesAreVisible(1, 4s)); };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(UnlinkedServersTest, KnownIssueChangeAtTheLossOfAllServerLinksShowsInItsDirectory) {
+  const auto scenario = [&]() -> Task<> {
+    const bool are_visible = co_await CheckChangesAreVisible(1, 0s);
+    ExpectBrokenPromise(are_visible, "the directory keeps its old link_count or modification_time");
   };
   ExpectCorrectRun(scenario());
 }
