@@ -19,3 +19,9 @@ Quarantining every store that has missed an adoption was rejected: each move of 
 **Tests.** `test_late_member_that_an_adopted_pair_supersedes_keeps_its_store`, `test_late_member_refuses_an_adopted_pair_whose_logs_have_grown`.
 
 **Cost.** 28 bytes for each adoption in the metadata row, the hello and the status. Release 0.2.0 ignores them, and its own adoptions have no record.
+
+**A gap, found by an independent model-run test of this fix.** The header that stops a lost replica has no records. If the adopted disk had since been replaced, that header overwrote the late server's position of it,
+and the server erased its store in 3 of 4 runs. A former member now changes no position (`AFenceLeavesTheEvidenceOfAnOutdatedAdoption`).
+
+**A false report, found by the same test.** A store that had lived through an adoption on release 0.2.0 was later called newer. One that has reached the adoption's minimum epoch no longer is
+(`AStoreThatHasReachedTheMinimumEpochIsNotNewer`). That relies on the wall clocks, as the order of adoptions and recoveries does.

@@ -18,3 +18,5 @@ and one whose file lacks the old addresses never contacts them. What remains is 
 Their disks, files and messages are then the same as in a run without a recovery, in which the other servers are down or cut off. In that run they must serve, because two members of a set are reachable.
 So they serve in both. Waiting for a witness in another set would stop a healthy set whenever its witness is down, and a cluster of one set has none.
 An epoch in `cluster.toml` would inform only the clients that get the new file, as new addresses already do, and release 0.2.0 would refuse that file.
+
+**A regression, found by an independent model-run test of this fix.** A restored set on release 0.2.0 obeyed the relayed membership. The header now has a clock that this release refuses.

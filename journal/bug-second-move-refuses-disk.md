@@ -14,3 +14,6 @@ the new id stays and the disk is rebuilt: nothing then shows that it is current.
 Its scenario now checks the read (`TheOutdatedDiskOfAMemberThatMovesBackHidesNoFile`), and the refusal without the barrier (`AnOutdatedDiskDoesNotVoteUnlessThePeersHaveAllRecords`).
 
 **Cost.** One more epoch and two barriers for such a move.
+
+**A gap, found by an independent model-run test of this fix.** Without `server adopt`, the server compared its address with the stored one and exited. It now does that at the first header of a peer, without which it cannot vote.
+An old machine that reaches no peer therefore stays `starting` instead of exiting.

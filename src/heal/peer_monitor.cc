@@ -68,7 +68,8 @@ Task<> PeerMonitor::Run(size_t peer_index) {
     } else if (std::ranges::none_of(headers_, &std::optional<PeerHeader>::has_value)) {
       // Both peers may have been replaced while this server was away.
       context_.GetPeers().GetDiscovery().StartSearch();
-      identity.MergeMembership(context_.GetPeers().GetMembership());
+      const Membership& found = context_.GetPeers().GetMembership();
+      if (found.epoch > identity.GetEpoch()) identity.MergeMembership(found);
     }
     const bool is_steady = reply && identity.IsVoterInSameEpoch(reply->header);
     const Duration interval = replica.timing.digest_interval;

@@ -33,8 +33,11 @@ std::vector<Adoption> ReplicaMetadata::FindOutdatedAdoptions(const std::vector<A
   std::ranges::copy_if(unknown, std::back_inserter(outdated), [&](const Adoption& adoption) {
     const size_t index = adoption.replica_index % kReplicaCount;
     const PeerPosition& known = peer_positions[index];
-    if (known.boot_id == 0 || known.member_id != adoption.member_id)
-      return verified.epoch > adoption.epoch && verified.members[index].id != adoption.member_id;
+    if (known.boot_id == 0 || known.member_id != adoption.member_id) {
+      // A store of release 0.2.0 reaches `min_epoch` without recording the adoption.
+      return verified.epoch > adoption.epoch && verified.epoch < adoption.min_epoch &&
+             verified.members[index].id != adoption.member_id;
+    }
     // A position from a boot after the adoption is no evidence.
     return known.position > adoption.announced_position &&
            std::ranges::count(unknown, known.boot_id >> kAdoptionIdShift, &Adoption::id) == 0;
@@ -213,7 +216,9 @@ bool Identity::ObserveHeader(const PeerHeader& header) {
   clock_.Observe(header.clock);
   MergeMembership(header.membership);
   if (header.member_id != metadata_.membership.members[peer_index].id) return true;
-  PeerPosition& known = metadata_.peer_positions[peer_index];
+  // A former member keeps the positions of its own history. See FindOutdatedAdoptions.
+  PeerPosition unsaved = metadata_.peer_positions[peer_index];
+  PeerPosition& known = metadata_.IsMember() ? metadata_.peer_positions[peer_index] : unsaved;
   if (known.member_id != header.member_id) {
     // A learner may need the position of its predecessor.
     if (header.state > ReplicaState::kVoting) return true;

@@ -50,7 +50,8 @@ Task<> FollowRecoveredSets(HealContext& context, AbandonedAddresses& addresses) 
   }
 }
 
-// For another set, the header has only the membership. See PeerMonitor::HandleHello.
+// For another set, the header has only the membership. See PeerMonitor::HandleHello. Its clock makes
+// release 0.2.0 refuse it, which would not spare an adopted store.
 std::optional<PeerHeader> MakeFenceHeader(Identity& identity, const AbandonedAddresses& addresses,
                                           uint32_t set_index) {
   if (set_index == identity.GetSetIndex()) return identity.MakeHeader();
@@ -58,7 +59,8 @@ std::optional<PeerHeader> MakeFenceHeader(Identity& identity, const AbandonedAdd
   if (recovered == addresses.GetRecoveredSets().end()) return std::nullopt;
   return PeerHeader{.member_index = static_cast<uint32_t>(set_index * kReplicaCount),
                     .state = ReplicaState::kDamaged,
-                    .membership = recovered->second};
+                    .membership = recovered->second,
+                    .clock = kMaxClock + 1};
 }
 
 bool NeedsFence(const ReplicaAddress& lost, const Membership& membership, const ClusterMap& map) {

@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from local_cluster import run_mendfs, wait_until
 from operator_support import get_status, run_in_background, run_on_cluster
 
@@ -43,7 +45,8 @@ def test_adopt_makes_an_abandoned_address_usable_again(start_with_spares):
     wait_until(lambda: run_on_cluster(cluster, *replace, check=False).returncode == 0, "the spare joins")
 
 
-def test_disk_of_a_member_follows_two_moves(start_cluster):
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_disk_of_a_member_follows_two_moves(start_cluster, is_adopted):
     cluster = start_cluster(1, 0)
     run_on_cluster(cluster, "put", cluster.config, "/file")
     host, port = cluster.get_server_address(2)
@@ -51,7 +54,8 @@ def test_disk_of_a_member_follows_two_moves(start_cluster):
         cluster.wait_for_heal()
         cluster.control_server("kill", 2)
         run_on_cluster(cluster, "server", "replace", "--index", 2, "--address", f"{host}:{new_port}")
-        run_on_cluster(cluster, "server", "adopt", "--index", 2)
+        if is_adopted:
+            run_on_cluster(cluster, "server", "adopt", "--index", 2)
         with cluster.kill_temporarily(1):
             cluster.control_server("start", 2)
             wait_until(lambda: get_status(cluster)["servers"][2]["state"] == "voting", "server 2 votes")

@@ -96,6 +96,35 @@ TEST_F(LostReplicasTest, AClientThatHasSeenTheRecoveryRefusesThem) {
   EXPECT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
+TEST_F(LostReplicasTest, AFenceLeavesTheEvidenceOfAnOutdatedAdoption) {
+  const auto scenario = [&]() -> Task<> {
+    co_await CrashAllServers();
+    SimulatedServer& server = GetServer(2);
+    const NodeOptions& options = server.GetOptions();
+    const auto store = (co_await OpenStore(server.host, server.disk, options.store, {})).value();
+    ReplicaMetadata metadata = LoadMetadata(*store, options.cluster_map, 2).value();
+    metadata.peer_positions[0] = {.boot_id = 1, .position = 20};
+    const std::vector<Adoption> adoptions{{.id = 1, .announced_position = 10}};
+    Identity identity(server.host, *store, options.timing, metadata, "s2:1", [](const Error& /*reason*/) {});
+    identity.ObserveHello({.state = ReplicaState::kVoting,
+                           .membership = {100, {{{7, 0}, {8, 1}, {9, 3}}}},
+                           .member_id = 7,
+                           .boot_id = 2},
+                          {});
+    EXPECT_TRUE(identity.GetMetadata().IsRetired());
+    EXPECT_EQ(identity.GetMetadata().FindOutdatedAdoptions(adoptions), adoptions);
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+TEST(AdoptionTest, AStoreThatHasReachedTheMinimumEpochIsNotNewer) {
+  const std::vector<Adoption> adoptions{{.id = 1, .member_id = 7, .min_epoch = 5000}};
+  ReplicaMetadata metadata{.is_learner = false, .membership = {.epoch = 1}};
+  EXPECT_EQ(metadata.FindOutdatedAdoptions(adoptions), adoptions);
+  metadata.membership.epoch = 5001;
+  EXPECT_THAT(metadata.FindOutdatedAdoptions(adoptions), testing::IsEmpty());
+}
+
 class LostReplicasOfTwoSetsTest : public LostReplicasTest {
  protected:
   LostReplicasOfTwoSetsTest() : LostReplicasTest(2) {}
