@@ -43,6 +43,8 @@ def test_invalid_input_names_the_cause(work_directory, command, exit_status, cau
     result = run_mendfs(*command.format(work_directory).split(), check=False)
     assert result.returncode == exit_status
     assert cause in result.stderr
+    if command.startswith("mount"):
+        run_command("fusermount3", "-u", work_directory)  # A failed mount covers its mount point.
     assert os.listdir(work_directory) == ["invalid.toml"]
 
 
