@@ -10,7 +10,7 @@ name a table file that is not durable. The parity now applies at any position; t
 **Tests.** `test_zeroed_manifest_block_or_log_sector_is_restored`, `DamagedOrTruncatedManifestIsRestoredFromItsCopy`, `ZeroedSectorOfADurableBatchIsRestored`. No test covers a read error in the MANIFEST.
 Three tests of the other repairs now delete or truncate the copy, and `ZeroedDurableBatchIsCorruption` zeroes two sectors instead of one.
 
-**What remains** (`test_zeroed_block_without_redundancy_beside_a_dead_disk`).
+**What remained** until bug-damaged-block-stops-set.md:
 
 - A whole block of the log after the checkpoint. It can hold a whole batch, whose only other copy was on the dead disk. Nothing tells which keys that batch changed, so any answer could be outdated.
   Only a second copy of each batch's records would help. That doubles the log of small writes and changes the accounting of full disks, and was not tried. An empty batch has no parity either.

@@ -13,6 +13,7 @@ from frames import find_damaged_frames, publish_frames
 from local_cluster import MENDFS_BINARY, wait_until
 from scenario import MIB, Scenario
 from sparse_file import CONTENT_POOL
+from store_files import delete_redundancy
 
 VICTIM = 2
 DETECTION_TIMEOUT_SECONDS = 300
@@ -93,8 +94,12 @@ class Damage:
 
     def rot_blob_and_scrub(self) -> None:
         _, marker = self.write_marked_file()
+
+        def damage_blob() -> None:
+            delete_redundancy(self.cluster, VICTIM)
+            self.invert_bytes(marker)
         # A scrub pass begins 10 s after the start.
-        self.expect_log_line("is damaged", lambda: self.restart_server(lambda: self.invert_bytes(marker)))
+        self.expect_log_line("is damaged", lambda: self.restart_server(damage_blob))
 
     def rot_log(self) -> None:
         path, _ = self.write_marked_file()

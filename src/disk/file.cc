@@ -6,7 +6,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+
+#include "storage/damage.h"
 
 namespace mendfs {
 
@@ -103,6 +106,18 @@ Result<bool> File::IsFirstPageCached() const {
   unsigned char flags = 0;
   RETURN_IF_ERROR(CheckStatus("inspect the cache of", mincore(page.get(), 1, &flags)));
   return (flags & 1U) != 0;
+}
+
+Result<std::string> ReadAroundDamage(const std::filesystem::path& path, bool skips_damage) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
+  std::string bytes(size, '\0');
+  if (file.Read(0, bytes)) return bytes;
+  for (uint64_t offset = 0; offset < size; offset += kBlockBytes) {
+    const Result<size_t> result = file.Read(offset, {&bytes[offset], std::min(kBlockBytes, size - offset)});
+    if (!skips_damage || !HasDeviceError(result)) RETURN_IF_ERROR(result);
+  }
+  return bytes;
 }
 
 Result<> SyncDirectory(const std::filesystem::path& directory) {

@@ -58,6 +58,8 @@ class File {
   std::filesystem::path path_;
 };
 
+// Returns the whole file. With `skips_damage`, an unreadable block reads as zeros.
+Result<std::string> ReadAroundDamage(const std::filesystem::path& path, bool skips_damage);
 Result<> SyncDirectory(const std::filesystem::path& directory);
 // Durably creates `directory` and its missing ancestors.
 Result<> CreateDirectories(const std::filesystem::path& directory);

@@ -2,14 +2,12 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
 #include <optional>
 
 #include "disk/file.h"
 #include "disk/posix_volume.h"
 #include "disk/worker_pool.h"
 #include "runtime/event_loop.h"
-#include "storage/damage.h"
 
 namespace mendfs {
 namespace {
@@ -22,18 +20,6 @@ std::string ReadOwnerLabel(const std::filesystem::path& volume_directory) {
   const Result<File> file = File::Open(volume_directory / kOwnerLabelName, O_RDONLY);
   label.resize(file ? file->Read(0, label).value_or(0) : 0);
   return label;
-}
-
-Result<std::string> ReadAroundDamage(const std::filesystem::path& path, bool skips_damage) {
-  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
-  ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
-  std::string bytes(size, '\0');
-  if (file.Read(0, bytes)) return bytes;
-  for (uint64_t offset = 0; offset < size; offset += kBlockBytes) {
-    const Result<size_t> result = file.Read(offset, {&bytes[offset], std::min(kBlockBytes, size - offset)});
-    if (!skips_damage || !HasDeviceError(result)) RETURN_IF_ERROR(result);
-  }
-  return bytes;
 }
 
 }  // namespace

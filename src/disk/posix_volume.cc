@@ -14,8 +14,10 @@
 #include "disk/guarded_copy.h"
 #include "disk/posix_segment_file.h"
 #include "disk/rocksdb_index.h"
+#include "disk/table_parity.h"
 #include "disk/volatile_counter.h"
 #include "disk/worker_pool.h"
+#include "disk/write_behind_file.h"
 #include "storage/bytes.h"
 #include "storage/damage.h"
 #include "storage/superblock.h"
@@ -24,6 +26,8 @@ namespace mendfs {
 namespace {
 
 constexpr std::string_view kSuperblockName = "superblock";
+constexpr std::string_view kSuperblockBackupName = "superblock-backup";
+constexpr std::string_view kLogParityName = "log-parity";
 constexpr std::string_view kWatermarkName = "watermark";
 constexpr std::string_view kSegmentsName = "segments";
 constexpr std::string_view kReplacementIndexName = "index.new";
@@ -114,6 +118,41 @@ class PosixVolume final : public Volume {
     if (HasErrorCode(written, ENOSPC) && write(path, 0)) return {};
     RETURN_IF_ERROR(written);
     return RenameDurably(temporary_path, path);
+  }
+
+  Result<IdentifiedFile> ReadSuperblockBackup() override {
+    ASSIGN_OR_RETURN(IdentifiedFile backup, ReadIdentifiedFile(directory_ / kSuperblockBackupName));
+    ASSIGN_OR_RETURN(backup.identity,
+                     File::Open(directory_ / kSuperblockName, O_RDONLY).and_then(&File::GetIdentity));
+    return backup;
+  }
+
+  Result<> WriteSuperblockBackup(std::string_view bytes) override {
+    // A partial overwrite of an unreadable block would fail.
+    RETURN_IF_ERROR(DeleteTree(directory_ / kSuperblockBackupName));
+    ASSIGN_OR_RETURN(const File file, File::Open(directory_ / kSuperblockBackupName, O_WRONLY | O_CREAT));
+    RETURN_IF_ERROR(file.Write(0, bytes));
+    return file.Sync();
+  }
+
+  Result<std::string> ReadLogParity() override {
+    return ReadAroundDamage(directory_ / kLogParityName, /*skips_damage=*/true);
+  }
+
+  Result<> ReplaceLogParity(std::string_view bytes) override {
+    log_parity_file_.reset();
+    RETURN_IF_ERROR(DeleteTree(directory_ / kLogParityName));
+    RETURN_IF_ERROR(SyncDirectory(directory_));
+    Result<> result = File::Open(directory_ / kLogParityName, O_WRONLY | O_CREAT).and_then([&](File file) {
+      Result<> written = file.Write(0, bytes).and_then([&] { return file.Sync(); });
+      log_parity_file_.emplace(std::move(file));
+      return written;
+    });
+    return HasErrorCode(result, ENOSPC) || HasErrorCode(result, EDQUOT) ? Result<>() : result;
+  }
+
+  void UpdateLogParity(uint64_t offset, std::string bytes) override {
+    if (log_parity_file_) log_parity_file_->QueueWrite(offset, std::move(bytes));
   }
 
   // A buffered read would change IsWatermarkCached before the caller has stored its result.
@@ -214,6 +253,8 @@ class PosixVolume final : public Volume {
     return OpenIndexDirectory(kIndexName, is_new, cache_bytes, index_);
   }
 
+  uint64_t RestoreIndexBlocks() override { return RestoreTableBlocks(directory_ / kIndexName); }
+
   Result<Index*> CreateReplacementIndex(uint64_t cache_bytes) override {
     return OpenIndexDirectory(kReplacementIndexName, /*is_new=*/true, cache_bytes, replacement_index_);
   }
@@ -262,6 +303,7 @@ class PosixVolume final : public Volume {
   std::optional<File> watermark_file_;
   std::shared_ptr<char> watermark_mapping_;
   std::optional<VolatileCounter> volatile_watermark_;
+  std::optional<WriteBehindFile> log_parity_file_;
   std::mutex probe_mutex_;
   std::unique_ptr<Index> index_;
   std::unique_ptr<Index> replacement_index_;

@@ -49,6 +49,8 @@ class ReadOnlyVolume final : public Volume {
     return volume_->Execute(queue, std::move(job));
   }
   Result<IdentifiedFile> ReadSuperblock() override { return volume_->ReadSuperblock(); }
+  Result<IdentifiedFile> ReadSuperblockBackup() override { return volume_->ReadSuperblockBackup(); }
+  Result<std::string> ReadLogParity() override { return volume_->ReadLogParity(); }
   Result<IdentifiedFile> ReadWatermark() override { return volume_->ReadWatermark(); }
   Result<uint64_t> ReadBootId() override { return volume_->ReadBootId(); }
   Result<std::vector<SegmentNumber>> ListSegments() override { return volume_->ListSegments(); }
@@ -83,6 +85,10 @@ class ReadOnlyVolume final : public Volume {
   }
   Result<uint64_t> AllocateSegment(SegmentNumber, uint64_t size, bool) override { return size; }
   Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>&) override { return {}; }
+  Result<> WriteSuperblockBackup(std::string_view) override { return {}; }
+  Result<> ReplaceLogParity(std::string_view) override { return {}; }
+  void UpdateLogParity(uint64_t, std::string) override {}
+  uint64_t RestoreIndexBlocks() override { return 0; }
   Result<> SyncWatermark() override { return {}; }
   Result<> DeleteSegment(SegmentNumber) override { return {}; }
   Result<> RecycleSegment(SegmentNumber, uint64_t, SegmentNumber) override { return {}; }

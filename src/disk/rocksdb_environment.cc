@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "disk/manifest_copy.h"
+#include "disk/table_parity.h"
 
 namespace mendfs {
 namespace {
@@ -135,6 +136,14 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
     return MakeIoStatus(path, errno);
   }
 
+  // An ingestion links the commit's file. The index works without the parity.
+  rocksdb::IOStatus LinkFile(const std::string& source, const std::string& destination,
+                             const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status = target()->LinkFile(source, destination, options, context);
+    if (status.ok() && IsTablePath(destination)) std::ignore = WriteTableParity(destination);
+    return status;
+  }
+
   // A failed ingestion deletes its link to the commit's file, although the MANIFEST may already name it. The
   // next open deletes the link if the MANIFEST does not.
   rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
@@ -143,6 +152,7 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
     if (path != commit_path_ && std::filesystem::equivalent(path, commit_path_, error))
       return rocksdb::IOStatus::OK();
     if (IsManifestPath(path)) std::ignore = DeleteManifestCopy(path);
+    if (IsTablePath(path)) std::ignore = DeleteTableParity(path);
     return target()->DeleteFile(path, options, context);
   }
 

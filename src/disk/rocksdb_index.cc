@@ -17,6 +17,7 @@
 #include "disk/file.h"
 #include "disk/key_filter.h"
 #include "disk/rocksdb_environment.h"
+#include "disk/table_parity.h"
 
 namespace mendfs {
 namespace {
@@ -59,6 +60,14 @@ class ErrorListener final : public rocksdb::EventListener {
  private:
   std::mutex mutex_;
   Result<> result_;
+};
+
+// For the output of compactions. The index works without the parity.
+class TableParityListener final : public rocksdb::EventListener {
+ public:
+  void OnTableFileCreated(const rocksdb::TableFileCreationInfo& table) override {
+    if (table.status.ok() && IsTablePath(table.file_path)) std::ignore = WriteTableParity(table.file_path);
+  }
 };
 
 class NullLogger final : public rocksdb::Logger {
@@ -277,6 +286,7 @@ class RocksDbIndex final : public Index {
     options.bottommost_compression = rocksdb::kLZ4Compression;
     options.create_if_missing = mode == OpenMode::kCreate;
     options.listeners.push_back(listener_);
+    options.listeners.push_back(std::make_shared<TableParityListener>());
     rocksdb::DB* opened = nullptr;
     RETURN_IF_ERROR(ConvertStatus(mode == OpenMode::kReadOnly
                                       ? rocksdb::DB::OpenForReadOnly(options, directory_, &opened)

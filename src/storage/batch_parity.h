@@ -4,14 +4,10 @@
 #include <optional>
 #include <string>
 
+#include "storage/block_parity.h"
 #include "storage/segment_reader.h"
 
 namespace mendfs {
-
-struct RestoredBlock {
-  uint64_t offset = 0;  // In the segment.
-  std::string bytes;
-};
 
 // Blocks. Returns the block to write if the batch at `offset` is intact apart from one sector of zeros, or
 // one wrong sector of its header or records. Without parity, it corrects one flipped bit of the header.

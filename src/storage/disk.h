@@ -131,6 +131,16 @@ class Volume {
   virtual Result<IdentifiedFile> ReadSuperblock() = 0;
   // Atomically and durably replaces the superblock with a new file that holds encode(its identity).
   virtual Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>& encode) = 0;
+  // Returns the bytes of the backup, with the identity of the superblock itself.
+  virtual Result<IdentifiedFile> ReadSuperblockBackup() = 0;
+  virtual Result<> WriteSuperblockBackup(std::string_view bytes) = 0;
+
+  // An unreadable block reads as zeros.
+  virtual Result<std::string> ReadLogParity() = 0;
+  // Durably discards the file's content, and stores `bytes` as far as the disk has space.
+  virtual Result<> ReplaceLogParity(std::string_view bytes) = 0;
+  // Never blocks. A crash or a full disk may lose the write. REQUIRES: ReplaceLogParity has succeeded.
+  virtual void UpdateLogParity(uint64_t offset, std::string bytes) = 0;
 
   virtual Result<IdentifiedFile> ReadWatermark() = 0;
   // False from the mount of the file system until the file is read, and after its eviction from the cache.
@@ -174,6 +184,8 @@ class Volume {
 
   // The index lives as long as the volume. `is_new` discards any existing index and creates an empty one.
   virtual Result<Index*> OpenIndex(bool is_new, uint64_t cache_bytes) = 0;
+  // Restores damaged blocks of the index from their parity, and returns their count. REQUIRES: it is closed.
+  virtual uint64_t RestoreIndexBlocks() = 0;
   // Creates an empty index beside the current one. OpenIndex deletes it, unless ReplaceIndex has followed.
   virtual Result<Index*> CreateReplacementIndex(uint64_t cache_bytes) = 0;
   // Closes both indexes, and atomically and durably makes the replacement the current one.

@@ -229,6 +229,7 @@ class IndexCopier {
 Task<Result<uint64_t>> SalvageIndex(Disk& disk, StoreOptions options, SalvageHints hints) {
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Volume> volume, co_await disk.OpenVolume());
   auto salvage = [&volume = *volume, options, hints = std::move(hints)]() -> Result<uint64_t> {
+    if (volume.RestoreIndexBlocks() > 0) return 0;
     ASSIGN_OR_RETURN(RecoveredStore store, RecoverDamagedStore(volume, options));
     ASSIGN_OR_RETURN(Index* const target, volume.CreateReplacementIndex(options.memory_bytes / 8));
     ASSIGN_OR_RETURN(const uint64_t lost_count, IndexCopier(store, *target, hints).Copy());

@@ -29,6 +29,7 @@ struct SalvageHints {
 
 // Returns the number of lost rows. Fails with EUCLEAN, and keeps the index, if the damage is elsewhere, or
 // includes the checkpoint, a required row of Table::kMetadata, Table::kDeferredKeys or too many records.
+// If the parity restores a block, it only does that, and any remaining damage needs another call.
 // REQUIRES: the store is closed.
 Task<Result<uint64_t>> SalvageIndex(Disk& disk, StoreOptions options, SalvageHints hints);
 

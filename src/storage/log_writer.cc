@@ -28,6 +28,7 @@ LogWriter::LogWriter(Scheduler& scheduler, Volume& volume, FailureLatch& failure
       failure_(failure),
       segments_(store.state.segments),
       watermark_(store.watermark),
+      parity_(store.log_parity),
       superblock_(store.superblock),
       open_(store.cursor),
       current_file_(std::move(store.current_file)),
@@ -110,7 +111,9 @@ Task<> LogWriter::PauseWrites() {
 }
 
 std::string_view LogWriter::SealedBatch::Encode(uint64_t store_id) {
-  if (bytes.empty()) bytes = batch.Encode(store_id, *buffer);
+  if (!bytes.empty()) return bytes;
+  bytes = batch.Encode(store_id, *buffer);
+  parity = ParityGroup::Compute(batch.GetCursor().segment, batch.GetCursor().offset, bytes);
   return bytes;
 }
 
@@ -163,6 +166,7 @@ Task<> LogWriter::WriteBatches() {
     const std::shared_ptr<SealedBatch> sealed = sealed_.front();
     if (!failure_.Check(co_await WriteBatch(sealed)) || failure_.HasFailed()) co_return;
     if (!failure_.Check(watermark_.Advance(durable_position_ + 1))) co_return;
+    parity_.AddBatch(sealed->parity);
     RecordSyncTime();
     sealed_.pop_front();
     free_buffers_.push_back(std::move(sealed->buffer));

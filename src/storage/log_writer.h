@@ -62,6 +62,7 @@ class LogWriter {
     Batch batch;
     std::shared_ptr<AlignedBuffer> buffer;
     std::string_view bytes;  // Empty until encoded.
+    ParityGroup parity;
   };
 
   void QueueOpenBatch();
@@ -79,6 +80,7 @@ class LogWriter {
   FailureLatch& failure_;
   SegmentTable& segments_;
   Watermark& watermark_;
+  LogParity& parity_;
   Superblock superblock_;
   Batch open_;
   std::deque<std::shared_ptr<SealedBatch>> sealed_;  // The first is being written.

@@ -1,5 +1,7 @@
 #include "storage/recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <map>
@@ -109,6 +111,7 @@ class LogReplayer {
     RETURN_IF_ERROR(ApplyLastBatch());
     RETURN_IF_ERROR(store_.watermark.Reopen(store_.cursor.position - 1,
                                             has_restored_sector_ || !discarded_blocks_.empty()));
+    RETURN_IF_ERROR(store_.log_parity.ReplaceFile());
     RETURN_IF_ERROR(ZeroDiscardedBlocks());
     // An empty batch proves that the batch before it is not torn.
     Batch seal(store_.cursor);
@@ -119,8 +122,9 @@ class LogReplayer {
       seal.EndSegment();
     }
     AlignedBuffer buffer;
-    ASSIGN_OR_RETURN(store_.current_file,
-                     WriteDurably(store_.cursor, seal.Encode(store_.superblock.store_id, buffer)));
+    const std::string_view seal_bytes = seal.Encode(store_.superblock.store_id, buffer);
+    ASSIGN_OR_RETURN(store_.current_file, WriteDurably(store_.cursor, seal_bytes));
+    store_.log_parity.AddBatch(ParityGroup::Compute(store_.cursor.segment, store_.cursor.offset, seal_bytes));
     store_.state.segments.Extend(store_.cursor.segment,
                                  store_.cursor.offset + seal.GetHeader().GetBatchSize());
     store_.cursor = store_.cursor.GetSuccessor(seal.GetHeader());
@@ -136,6 +140,7 @@ class LogReplayer {
     LogCursor cursor;
     BatchHeader header;
     std::string records;
+    ParityGroup parity;
   };
 
   SegmentReader& GetReader(SegmentNumber number) {
@@ -165,6 +170,7 @@ class LogReplayer {
       if (!std::ranges::binary_search(files_, cursor.segment)) {
         return MakeError(EUCLEAN, "log segment {} is missing", cursor.segment);
       }
+      RETURN_IF_ERROR(RestoreParityGroup(cursor));
       if (!IsReadable(cursor)) RETURN_IF_ERROR(RestoreBatch(cursor));
       SegmentReader& reader = GetReader(cursor.segment);
       const Result<BatchHeader> header = reader.ReadHeader(cursor.offset);
@@ -187,14 +193,18 @@ class LogReplayer {
       }
       RETURN_IF_ERROR(records);
       RETURN_IF_ERROR(ApplyLastBatch());
-      last_ = {cursor, *header, std::string(*records)};
+      last_ = {cursor, *header, std::string(*records), {}};
+      ASSIGN_OR_RETURN(const std::string_view bytes, reader.ReadBytes(cursor.offset, header->GetBatchSize()));
+      last_->parity = ParityGroup::Compute(cursor.segment, cursor.offset, bytes);
     }
   }
 
   bool IsReadable(const LogCursor& cursor) {
     SegmentReader& reader = GetReader(cursor.segment);
     const Result<BatchHeader> header = reader.ReadHeader(cursor.offset);
-    return header && reader.ReadRecords(cursor.offset, *header);
+    // The parity needs the whole batch, so one read puts it in the window.
+    return header && reader.ReadBytes(cursor.offset, header->GetBatchSize()) &&
+           reader.ReadRecords(cursor.offset, *header);
   }
 
   // A batch with one sector of zeros may be torn, or acknowledged and then damaged.
@@ -204,10 +214,23 @@ class LogReplayer {
         RestoreDamagedSector(GetReader(cursor.segment), store_.superblock.store_id, cursor.offset));
     if (!block) return {};
     CountBranch("recovery restores a sector from its parity");
+    return WriteRestoredBlock(cursor.segment, *block);
+  }
+
+  Result<> RestoreParityGroup(const LogCursor& cursor) {
+    ASSIGN_OR_RETURN(const std::optional<RestoredBlock> block,
+                     store_.log_parity.RestoreBlock(GetReader(cursor.segment), cursor.offset));
+    if (!block) return {};
+    spdlog::warn("restoring the block at offset {} of log segment {} from its parity", block->offset,
+                 cursor.segment);
+    return WriteRestoredBlock(cursor.segment, *block);
+  }
+
+  Result<> WriteRestoredBlock(SegmentNumber number, const RestoredBlock& block) {
     has_restored_sector_ = true;
     reader_.reset();
-    ASSIGN_OR_RETURN(const auto file, volume_.OpenSegment(cursor.segment, store_.superblock.segment_bytes));
-    RETURN_IF_ERROR(WriteBlock(*file, block->offset, block->bytes));
+    ASSIGN_OR_RETURN(const auto file, volume_.OpenSegment(number, store_.superblock.segment_bytes));
+    RETURN_IF_ERROR(WriteBlock(*file, block.offset, block.bytes));
     return file->Sync();
   }
 
@@ -235,6 +258,7 @@ class LogReplayer {
                          last_->cursor.position);
       }
     }
+    store_.log_parity.AddBatch(last_->parity);
     store_.state.segments.Extend(last_->cursor.segment, last_->cursor.offset + last_->header.GetBatchSize());
     return {};
   }
@@ -281,6 +305,7 @@ class LogReplayer {
     const uint64_t size = last_->header.GetBatchSize();
     ASSIGN_OR_RETURN(const std::string_view bytes, reader.ReadBytes(last_->cursor.offset, size));
     if (bytes.size() < size) return DiscardLastBatch();
+    last_->parity = ParityGroup::Compute(last_->cursor.segment, last_->cursor.offset, bytes);
     ASSIGN_OR_RETURN(const auto file,
                      volume_.OpenSegment(last_->cursor.segment, store_.superblock.segment_bytes));
     RETURN_IF_ERROR(file->Overwrite(last_->cursor.offset, bytes));
@@ -349,6 +374,7 @@ Result<> ReconcileSegments(Volume& volume, const std::vector<SegmentNumber>& fil
 Result<> ReplayLog(Volume& volume, const StoreOptions& options, const std::vector<SegmentNumber>& files,
                    RecoveredStore& store) {
   ASSIGN_OR_RETURN(store.watermark, Watermark::Load(volume, store.superblock.store_id, options));
+  store.log_parity = LogParity(volume, store.superblock);
   store.checkpoint_segment = store.cursor.segment;
   Result<> replayed = LogReplayer(volume, store, files, options.discards_corrupt_tail).Replay();
   // The store stays in place until both peers vote, and must still be corrupt after a power cut. That can

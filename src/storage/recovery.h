@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "storage/log_parity.h"
 #include "storage/pinned_rows.h"
 #include "storage/store_state.h"
 #include "storage/superblock.h"
@@ -18,6 +19,7 @@ uint64_t GetSegmentMarginBytes(const Superblock& superblock);
 struct RecoveredStore {
   Superblock superblock;
   Watermark watermark;
+  LogParity log_parity;
   Index* index = nullptr;
   StoreState state;
   std::shared_ptr<PinnedRows> pinned_rows = std::make_shared<PinnedRows>();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/bytes.h"
+#include "storage/damage.h"
 
 namespace mendfs {
 namespace {
@@ -45,44 +46,75 @@ std::string CorrectFlippedBit(std::string bytes) {
   return bytes;
 }
 
+std::string EncodeSuperblock(const SuperblockContent& content) {
+  std::string bytes(kMagic);
+  bytes.append(AsBytes(content));
+  return bytes.append(AsBytes(ComputeChecksum(bytes, 0)));
+}
+
+struct StoredSuperblock {
+  SuperblockContent content;
+  bool is_copy = false;
+  bool is_damaged = false;
+};
+
+Result<StoredSuperblock> DecodeStoredSuperblock(const IdentifiedFile& file) {
+  const std::string bytes = CorrectFlippedBit(file.bytes);
+  ASSIGN_OR_RETURN(const SuperblockContent content, DecodeSuperblock(bytes));
+  return StoredSuperblock{content, content.identity != file.identity, bytes != file.bytes};
+}
+
+// The backup counts only for the file whose identity it holds.
+Result<StoredSuperblock> ReadSuperblockOrBackup(Volume& volume) {
+  Result<StoredSuperblock> stored = volume.ReadSuperblock().and_then(DecodeStoredSuperblock);
+  if (!HasErrorCode(stored, EUCLEAN) && !HasDeviceError(stored)) return stored;
+  const Result<StoredSuperblock> backup = volume.ReadSuperblockBackup().and_then(DecodeStoredSuperblock);
+  if (!backup || backup->is_copy) return stored;
+  return StoredSuperblock{.content = backup->content, .is_damaged = true};
+}
+
+// The store works without a backup, and each LoadSuperblock tries again.
+void UpdateBackup(Volume& volume, std::string_view bytes) {
+  const Result<IdentifiedFile> backup = volume.ReadSuperblockBackup();
+  if (!backup || backup->bytes != bytes) std::ignore = volume.WriteSuperblockBackup(bytes);
+}
+
 }  // namespace
 
 Result<Superblock> InspectSuperblock(Volume& volume) {
-  ASSIGN_OR_RETURN(const IdentifiedFile file, volume.ReadSuperblock());
-  return DecodeSuperblock(CorrectFlippedBit(file.bytes)).map([](const SuperblockContent& content) {
-    return content.superblock;
-  });
+  ASSIGN_OR_RETURN(const StoredSuperblock stored, ReadSuperblockOrBackup(volume));
+  return stored.content.superblock;
 }
 
 Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy) {
-  ASSIGN_OR_RETURN(const IdentifiedFile file, volume.ReadSuperblock());
-  const std::string bytes = CorrectFlippedBit(file.bytes);
-  ASSIGN_OR_RETURN(const SuperblockContent content, DecodeSuperblock(bytes));
-  const bool is_copy = content.identity != file.identity;
-  if (is_copy && !adopts_copy)
+  ASSIGN_OR_RETURN(const StoredSuperblock stored, ReadSuperblockOrBackup(volume));
+  const SuperblockContent& content = stored.content;
+  if (stored.is_copy && !adopts_copy)
     return MakeError(ESTALE, "the store is a copy: its superblock is not the original file");
-  if (is_copy) {
+  if (stored.is_copy) {
     RETURN_IF_ERROR(SaveSuperblock(volume, content.superblock, content.version));
-  } else if (bytes != file.bytes) {
+  } else if (stored.is_damaged) {
     const bool is_saved = SaveSuperblock(volume, content.superblock, content.version).has_value();
-    spdlog::warn("the superblock has a flipped bit, and {} rewritten", is_saved ? "was" : "cannot be");
+    spdlog::warn("the superblock is damaged, and {} rewritten", is_saved ? "was" : "cannot be");
+  } else {
+    UpdateBackup(volume, EncodeSuperblock(content));
   }
   return content.superblock;
 }
 
 bool HasCurrentDiskFormat(Volume& volume) {
-  const Result<SuperblockContent> content = volume.ReadSuperblock().and_then(
-      [](const IdentifiedFile& file) { return DecodeSuperblock(CorrectFlippedBit(file.bytes)); });
-  return content && content->version == kDiskFormatVersion;
+  const Result<StoredSuperblock> stored = ReadSuperblockOrBackup(volume);
+  return stored && stored->content.version == kDiskFormatVersion;
 }
 
 Result<> SaveSuperblock(Volume& volume, const Superblock& superblock, uint64_t version) {
-  return volume.WriteSuperblock([&superblock, version](FileIdentity identity) {
-    std::string bytes(kMagic);
-    bytes.append(
-        AsBytes(SuperblockContent{.version = version, .superblock = superblock, .identity = identity}));
-    return bytes.append(AsBytes(ComputeChecksum(bytes, 0)));
-  });
+  std::string bytes;
+  RETURN_IF_ERROR(volume.WriteSuperblock([&](FileIdentity identity) {
+    bytes = EncodeSuperblock({.version = version, .superblock = superblock, .identity = identity});
+    return bytes;
+  }));
+  UpdateBackup(volume, bytes);
+  return {};
 }
 
 }  // namespace mendfs

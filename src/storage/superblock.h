@@ -15,8 +15,8 @@ struct Superblock {
 };
 
 // Blocks. Fails with ENOENT if it is missing, EUCLEAN if it is corrupt, ENOTSUP if it has a later format
-// version, and ESTALE if it is a copy, unless `adopts_copy`. Corrects one flipped bit. Keeps an earlier
-// format version.
+// version, and ESTALE if it is a copy, unless `adopts_copy`. Corrects one flipped bit, and other damage
+// from the backup. Keeps an earlier format version.
 Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy);
 // The same for a store that is only inspected: it accepts a copy, and does not adopt it.
 Result<Superblock> InspectSuperblock(Volume& volume);

@@ -26,6 +26,13 @@ def write_zeros(path: Path, offset: int, size: int) -> None:
         os.pwrite(file.fileno(), bytes(size), offset)
 
 
+def delete_redundancy(cluster: Cluster, server_index: int) -> None:
+    """Leaves the store as 0.2.0 wrote it, so that one damaged block needs a salvage or a peer."""
+    for pattern in ("superblock-backup", "log-parity", "index/table-parity-*"):
+        for path in cluster.get_server_directory(server_index).glob(f"mendfs-store/{pattern}"):
+            path.unlink()
+
+
 def find_volatile_watermark(cluster: Cluster, server_index: int) -> Path:
     """The server must be running."""
     for descriptor in Path(f"/proc/{cluster.get_process_id('server', server_index)}/fd").iterdir():

@@ -7,6 +7,7 @@ import pytest
 
 from frames import find_damaged_frames, generate_content, publish_frame, publish_frames
 from local_cluster import MENDFS_BINARY, get_error_code, run_mendfs, wait_until
+from store_files import delete_redundancy
 
 MOCK_PREFIX = ["env", f"LD_PRELOAD={MENDFS_BINARY.with_name('libfailing_read.so')}"]
 
@@ -18,6 +19,7 @@ def list_store_files(cluster, server_index, pattern):
 def start_with_damage(cluster, server_index, path, offset, error_code):
     """Without error_code, the bytes at offset are wrong instead of unreadable."""
     if error_code is None:
+        delete_redundancy(cluster, server_index)
         with path.open("r+b") as file:
             os.pwrite(file.fileno(), b"\xa5" * 16, offset)
         cluster.control_server("start", server_index)

@@ -9,6 +9,7 @@ import pytest
 
 from frames import PublishLoad, find_damaged_frames, generate_content, publish_frames
 from local_cluster import MENDFS_BINARY, kill_processes, run_command, run_mendfs, wait_until
+from store_files import delete_redundancy
 from sync_trace import classify_acknowledgments, trace_server
 
 MEBIBYTE = 1 << 20
@@ -83,6 +84,7 @@ def kill_server_under_load(cluster):
 def test_zeroed_last_batch_after_sigkill_causes_a_rebuild(cluster):
     names = kill_server_under_load(cluster)
     directory = cluster.get_server_directory(0)
+    delete_redundancy(cluster, 0)
     position, _, _ = read_watermark(directory)
     batches = list_batches(directory)
     assert position in (len(batches) - 1, len(batches))

@@ -12,7 +12,8 @@ import pytest
 
 from local_cluster import get_error_code, parse_report, run_command, run_mendfs, wait_until
 from loop_disks import MEBIBYTE, format_on_loop_disks, keep_disks_full, replace_disk, unmount_disks_at_exit
-from store_files import find_volatile_watermark, flip_bit, get_store_path, read_server_log, write_zeros
+from store_files import (delete_redundancy, find_volatile_watermark, flip_bit, get_store_path,
+                         read_server_log, write_zeros)
 
 CONTENT = os.urandom(MEBIBYTE)
 
@@ -176,6 +177,7 @@ def test_store_that_was_set_aside_leaves_space_for_the_rebuild(start_on_disks):
     cluster.wait_for_heal()
     cluster.terminate_server(2)
     directory = cluster.get_server_directory(2)
+    delete_redundancy(cluster, 2)
     write_zeros(directory / "mendfs-store/superblock", 0, 32)
     cluster.control_server("start", 2)
     wait_until(lambda: "voting" in read_server_log(cluster, 2).partition("is unusable")[2], "the vote")

@@ -13,7 +13,7 @@ from frames import find_damaged_frames, publish_frames
 from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, run_command, wait_until
 from operator_support import get_status, run_in_background, run_on_cluster, wait_for_states
-from store_files import flip_bit, get_store_path, read_server_log, write_zeros
+from store_files import delete_redundancy, flip_bit, get_store_path, read_server_log, write_zeros
 
 WITHOUT_ROOT_ACCESS = ["setpriv", "--inh-caps=-all", "--bounding-set=-dac_override,-dac_read_search"]
 
@@ -165,6 +165,7 @@ def publish_frames_with_one_copy(cluster):
 def test_flipped_bit_in_the_superblock_beside_a_dead_disk(start_cluster):
     cluster = start_cluster(mount_count=1)
     names = publish_frames_with_one_copy(cluster)
+    delete_redundancy(cluster, 0)
     flip_bit(get_store_path(cluster, 0, "superblock"), 17)
     cluster.control_server("start", 0, 1, 2)
     cluster.wait_for_heal(60)
@@ -205,6 +206,7 @@ def test_recover_restores_a_zeroed_log_sector(start_cluster, work_directory):
     cluster.control_server("kill", 0, 1, 2)
     cluster.control_server("wipe", 1, 2)
     write_zeros(get_store_path(cluster, 0, "watermark"), 0, 32)  # A power cut leaves only a lower bound.
+    delete_redundancy(cluster, 0)
     segment = get_store_path(cluster, 0, "segments/*")
     write_zeros(segment, segment.read_bytes().index(cluster.config.read_bytes()) // 512 * 512, 512)
     run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
@@ -222,6 +224,7 @@ def test_flipped_bit_in_the_log_or_manifest_beside_a_dead_disk(start_cluster, pa
     names = publish_frames_with_one_copy(cluster)
     path = get_store_path(cluster, 0, pattern)
     get_store_path(cluster, 0, "index/manifest-copy-*").unlink()
+    delete_redundancy(cluster, 0)
     flip_bit(path, offset or path.read_bytes().rindex(b"replica"))
     cluster.control_server("start", 0, 1, 2)
     wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
@@ -237,6 +240,7 @@ def test_zeroed_manifest_block_or_log_sector_is_restored(start_cluster, pattern,
     cluster = start_cluster(mount_count=1)
     names = publish_frames_with_one_copy(cluster)
     path = get_store_path(cluster, 0, pattern)
+    delete_redundancy(cluster, 0)
     write_zeros(path, path.read_bytes().rindex(marker) // size * size, size)
     cluster.control_server("start", 0, 1, 2)
     wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
@@ -245,25 +249,47 @@ def test_zeroed_manifest_block_or_log_sector_is_restored(start_cluster, pattern,
     assert find_damaged_frames(cluster.mounts[0], names) == []
 
 
-@expect_failure("an index that does not open is not salvaged")
-@pytest.mark.unrecoverable
-def test_flipped_bit_in_table_metadata_beside_a_dead_disk(start_cluster):
-    cluster = start_cluster(mount_count=1)
-    publish_frames_with_one_copy(cluster)
-    path = get_store_path(cluster, 0, "index/*.sst")
-    flip_bit(path, path.stat().st_size - 1)
+def check_frames_after_start(cluster, names):
     cluster.control_server("start", 0, 1, 2)
     wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
     check_promise(get_status(cluster)["servers"][0]["state"] == "voting", read_server_log(cluster, 0))
+    cluster.wait_for_heal(60)
+    assert find_damaged_frames(cluster.mounts[0], names) == []
+
+
+def test_flipped_bit_in_table_metadata_beside_a_dead_disk(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    path = get_store_path(cluster, 0, "index/*.sst")
+    flip_bit(path, path.stat().st_size - 1)
+    check_frames_after_start(cluster, names)
+
+
+@pytest.mark.parametrize("pattern", ["segments/*", "superblock"])
+def test_zeroed_block_beside_a_dead_disk(start_cluster, pattern):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    write_zeros(get_store_path(cluster, 0, pattern), 0, 4096)
+    check_frames_after_start(cluster, names)
+
+
+def test_zeroed_block_in_each_table_file_beside_a_dead_disk(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    cluster.set_store_option("memory_bytes", 1 << 20)
+    with cluster.kill_temporarily(0):
+        pass
+    cluster.wait_for_heal()
+    names = publish_frames(cluster.mounts[0], "checkpointed", 600) + publish_frames_with_one_copy(cluster)
+    for path in get_store_path(cluster, 0, "index").glob("*.sst"):
+        last_block_index, last_byte_index = divmod(path.stat().st_size - 1, 4096)
+        write_zeros(path, last_block_index * 4096, last_byte_index + 1)
+    check_frames_after_start(cluster, names)
 
 
 @expect_failure("an unusable store stops its set while the other current member is lost")
 @pytest.mark.unrecoverable
-@pytest.mark.parametrize("pattern", ["segments/*", "superblock"])
-def test_zeroed_block_without_redundancy_beside_a_dead_disk(start_cluster, pattern):
+def test_two_zeroed_blocks_beside_a_dead_disk(start_cluster):
     cluster = start_cluster(mount_count=1)
-    publish_frames_with_one_copy(cluster)
-    write_zeros(get_store_path(cluster, 0, pattern), 0, 4096)
-    cluster.control_server("start", 0, 1, 2)
-    wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
-    check_promise(get_status(cluster)["servers"][0]["state"] == "voting", read_server_log(cluster, 0))
+    names = publish_frames_with_one_copy(cluster)
+    write_zeros(get_store_path(cluster, 0, "segments/*"), 0, 8192)
+    check_frames_after_start(cluster, names)

@@ -257,6 +257,31 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     return {};
   }
 
+  Result<IdentifiedFile> ReadSuperblockBackup() override {
+    if (!image_.superblock) return MakeError(ENOENT);
+    return IdentifiedFile{image_.superblock_backup, image_.superblock->identity};
+  }
+
+  Result<> WriteSuperblockBackup(std::string_view bytes) override {
+    if (disk_.keeps_redundancy_) image_.superblock_backup = bytes;
+    return {};
+  }
+
+  Result<std::string> ReadLogParity() override { return image_.log_parity; }
+
+  Result<> ReplaceLogParity(std::string_view bytes) override {
+    image_.log_parity.clear();
+    UpdateLogParity(0, std::string(bytes));
+    return {};
+  }
+
+  void UpdateLogParity(uint64_t offset, std::string bytes) override {
+    if (!disk_.keeps_redundancy_) return;
+    SimulatedSegmentFile::CompleteSyncs(image_, std::exchange(job_syncs_, {}));
+    image_.log_parity.resize(std::max(image_.log_parity.size(), offset));
+    image_.log_parity.replace(offset, bytes.size(), bytes);
+  }
+
   Result<IdentifiedFile> ReadWatermark() override {
     disk_.has_unexamined_damage_ = false;
     return IdentifiedFile{image_.watermark, image_.watermark_identity};
@@ -360,6 +385,8 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     RETURN_IF_ERROR(index_->CheckFiles());
     return index_.get();
   }
+
+  uint64_t RestoreIndexBlocks() override { return 0; }
 
   Result<Index*> CreateReplacementIndex(uint64_t) override {
     replacement_.index.emplace();

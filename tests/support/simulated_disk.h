@@ -61,6 +61,8 @@ class SimulatedDisk final : public Disk {
   struct Image {
     std::optional<IdentifiedFile> superblock;
     std::string owner_label;
+    std::string superblock_backup;
+    std::string log_parity;
     FileIdentity watermark_identity;
     std::string watermark;          // What reads see.
     std::string durable_watermark;  // Lags until a sync or a writeback.
@@ -95,6 +97,8 @@ class SimulatedDisk final : public Disk {
   void CutPower();
   // Like CutPower, with the watermark as of its last sync.
   void CutPowerBeforeWriteback();
+  // By default the superblock backup and the log parity are lost, so that damage reaches the later repairs.
+  void KeepRedundancy() { keeps_redundancy_ = true; }
   // Mounts the file system again in the same boot.
   void Remount() { is_remounted_ = true; }
   // As the restart of a container does.
@@ -199,6 +203,7 @@ class SimulatedDisk final : public Disk {
   int read_error_code_ = EIO;
   size_t failing_read_count_ = 0;
   bool is_filled_by_other_program_ = false;
+  bool keeps_redundancy_ = false;
   bool is_index_in_page_cache_ = false;
   bool is_index_backlogged_ = false;
   bool fails_next_sync_ = false;

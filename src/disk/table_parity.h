@@ -1,0 +1,19 @@
+// A file with the block parity of each of RocksDB's table files. See journal/bug-damaged-block-stops-set.md.
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+
+namespace mendfs {
+
+bool IsTablePath(const std::filesystem::path& path);
+
+// Does not sync, because the reader verifies each group. REQUIRES: the table file is complete.
+Result<> WriteTableParity(const std::filesystem::path& table_path);
+Result<> DeleteTableParity(const std::filesystem::path& table_path);
+// Durably overwrites the damaged blocks that the parity restores, and returns their count. REQUIRES: the
+// index is closed.
+uint64_t RestoreTableBlocks(const std::filesystem::path& index_directory);
+
+}  // namespace mendfs

@@ -1,0 +1,96 @@
+// Recovery with the log's block parity and the superblock's backup.
+#include <gtest/gtest.h>
+
+#include "storage/block_parity.h"
+#include "storage_fixture.h"
+
+namespace mendfs {
+namespace {
+
+class StorageParityTest : public ::testing::Test, public SimulatedStore {
+ public:
+  using SimulatedStore::Run;
+
+  void SetUp() override {
+    disk.KeepRedundancy();
+    ASSERT_EQ(Reopen(), 0);
+  }
+
+  void ExpectIntactStore() {
+    ASSERT_EQ(Reopen(), 0);
+    EXPECT_TRUE(ReadContent() == model);
+    EXPECT_TRUE(lost_blobs.empty());
+    store.reset();
+  }
+};
+
+TEST(ParityGroupTest, RestoresOneBlockAndNeverTwo) {
+  std::string original;
+  while (original.size() < 3 * kBlockBytes + 100) original += std::to_string(original.size());
+  const ParityGroup group = ParityGroup::Compute(0, kBlockBytes, original);
+  EXPECT_FALSE(group.RestoreBlock(original));
+  for (size_t offset = 0; offset < original.size(); offset += kBlockBytes) {
+    std::string bytes = original;
+    bytes[offset + 7] ^= 1;
+    const RestoredBlock block = group.RestoreBlock(bytes).value_or(RestoredBlock());
+    EXPECT_EQ(block.offset, kBlockBytes + offset);
+    EXPECT_EQ(block.bytes, original.substr(offset, kBlockBytes));
+    bytes[offset == 0 ? kBlockBytes : 0] ^= 1;
+    EXPECT_FALSE(group.RestoreBlock(bytes));
+  }
+}
+
+TEST_F(StorageParityTest, EachZeroedOrUnreadableLogBlockIsRestored) {
+  ApplyDurableSteps(3);
+  store.reset();
+  disk.GetImage().log_parity.clear();  // Recovery computes the parity of the batches that it replays.
+  ASSERT_EQ(Reopen(), 0);
+  ApplyDurableSteps(3);
+  store.reset();
+  const SimulatedDisk::Image image = disk.GetImage();
+  for (const auto& [number, segment] : image.segments) {
+    for (uint64_t offset = 0; offset < segment.bytes.size(); offset += kBlockBytes) {
+      SCOPED_TRACE(fmt::format("segment {}, offset {}", number, offset));
+      disk.RestoreSnapshot(image, SimulatedDisk::RestoreMode::kBlockLevel);
+      disk.GetImage().segments[number].bytes.replace(offset, kBlockBytes, kBlockBytes, '\0');
+      ExpectIntactStore();
+      disk.RestoreSnapshot(image, SimulatedDisk::RestoreMode::kBlockLevel);
+      disk.GetImage().segments[number].unreadable_sectors.insert(offset);
+      ExpectIntactStore();
+    }
+  }
+}
+
+TEST_F(StorageParityTest, OutdatedParityDoesNotRestoreADiscardedBatch) {
+  store->Insert(Table::kRecords, "key", "marker");
+  Sync();
+  store.reset();
+  const std::string parity = std::exchange(disk.GetImage().log_parity, {});
+  const auto [segment, offset] = FindPattern("marker");
+  segment->bytes.replace(offset - offset % kBlockBytes, kBlockBytes, kBlockBytes, '\0');
+  CutPower();
+  ExpectIntactStore();
+  disk.GetImage().log_parity = parity;
+  ExpectIntactStore();
+}
+
+TEST_F(StorageParityTest, DamagedSuperblockIsRestoredFromItsBackup) {
+  ApplyDurableSteps(3);
+  store.reset();
+  SimulatedDisk::Image& image = disk.GetImage();
+  for (const std::string& bytes : {std::string(kBlockBytes, '\0'), std::string()}) {
+    image.superblock = {bytes, image.superblock.value_or(IdentifiedFile()).identity};
+    ExpectIntactStore();
+  }
+  image.is_superblock_unreadable = true;
+  ExpectIntactStore();
+}
+
+TEST_F(StorageParityTest, BackupDoesNotRestoreTheSuperblockOfACopy) {
+  store.reset();
+  disk.GetImage().superblock = {"damaged", FileIdentity{.inode_number = 1}};
+  EXPECT_EQ(Reopen(), EUCLEAN);
+}
+
+}  // namespace
+}  // namespace mendfs
