@@ -14,3 +14,6 @@
 `/dev/shm` then equal those of an intact server whose container was killed, which must vote beside a dead peer. The argument of bug-rollback-in-the-same-boot.md applies.
 
 **Cost.** After a crash, an emptied `/dev/shm` and an eviction of the watermark, a server now waits for any dead peer. That needs an operator, as docs/operations.md describes.
+No rule ends that wait safely (`KnownIssueServerWithoutAVolatileWatermarkWaitsForADeadPeer`). The intact server has the same disk, page cache and `/dev/shm` as one whose detached disk has lost a write that only the silent peer shares.
+The other peer has never heard of that write, so a record of when it last caught up, which bug-lost-writes-beside-lagging-peer.md proposed, is the same in both runs too. Kernel state that shows whether the file system was mounted again would separate them,
+but only some file systems expose it, and a mistake there loses writes. It was not built.

@@ -6,7 +6,6 @@ import json
 import os
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 SCENARIO_NAMES = ["large-file", "rename-race", "backlog", "half-healed", "server-fault", "disk-loss",
@@ -31,7 +30,6 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_scenario(arguments: argparse.Namespace) -> int:
-    sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/cluster"))
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     scenario = importlib.import_module("scenario").Scenario(
         arguments.inside, arguments.size == "full", arguments.scale, arguments.fixed_rate, arguments.trace)
@@ -45,9 +43,11 @@ def run_scenario(arguments: argparse.Namespace) -> int:
 
 def main() -> int:
     arguments = parse_arguments()
+    sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/cluster"))
     if arguments.inside:
         return run_scenario(arguments)
-    with tempfile.TemporaryDirectory(prefix="mendfs-scenario-", dir=arguments.directory) as directory:
+    store_files = importlib.import_module("store_files")
+    with store_files.create_store_directory("mendfs-scenario-", arguments.directory) as directory:
         return subprocess.run([*UNSHARE_COMMAND, sys.executable, *sys.argv, "--inside",
                                os.path.realpath(directory)]).returncode
 

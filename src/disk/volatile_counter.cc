@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "storage/bytes.h"
@@ -17,6 +18,11 @@ Result<VolatileCounter> VolatileCounter::Open(uint64_t id, const std::filesystem
   const std::filesystem::path path =
       fmt::format("/dev/shm/mendfs-{:016x}", ComputeChecksum(AsBytes(reference_status.st_uid), id));
   ASSIGN_OR_RETURN(File file, File::Open(path, O_RDWR | O_NOFOLLOW | (may_create ? O_CREAT : 0)));
+  // It fails before Linux 6.6, and the counter works without it.
+  if (may_create) {
+    fsetxattr(file.GetDescriptor(), kReferencePathAttribute, reference_path.c_str(),
+              reference_path.native().size(), 0);
+  }
   struct stat status{};
   if (fstat(file.GetDescriptor(), &status) < 0) return MakeFileError("stat", path, errno);
   if (status.st_uid == reference_status.st_uid) return VolatileCounter(std::move(file));

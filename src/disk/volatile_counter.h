@@ -8,6 +8,9 @@
 
 namespace mendfs {
 
+// This extended attribute shows an operator or a test which store a counter belongs to.
+inline constexpr const char* kReferencePathAttribute = "user.mendfs.watermark";
+
 class VolatileCounter {
  public:
   // A new counter is 0. Fails with EPERM unless the file has the owner of `reference_path`, or root can give

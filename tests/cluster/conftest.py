@@ -10,6 +10,7 @@ import pytest
 from kernel_support import mount_in_pid_namespaces
 from local_cluster import Cluster, run_command, run_mendfs
 from routed_cluster import RoutedCluster
+from store_files import delete_volatile_watermarks
 
 
 @pytest.fixture
@@ -24,6 +25,7 @@ def work_directory():
         if path.is_relative_to(directory):
             run_command("fusermount3", "-u", "-z", path)
     shutil.rmtree(directory)
+    delete_volatile_watermarks(directory)
 
 
 def check_logs(cluster):

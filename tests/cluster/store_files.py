@@ -1,7 +1,9 @@
 """Finds and damages the files of a server's store."""
 
 import os
-from contextlib import suppress
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from local_cluster import Cluster
@@ -40,3 +42,21 @@ def find_volatile_watermark(cluster: Cluster, server_index: int) -> Path:
             if (target := descriptor.readlink()).match("/dev/shm/mendfs-*"):
                 return target
     raise FileNotFoundError(f"server {server_index} has no open volatile watermark")
+
+
+def delete_volatile_watermarks(directory: Path) -> None:
+    """Deletes those of the current and former stores below directory."""
+    for name in os.listdir("/dev/shm"):
+        with suppress(OSError):  # The file has no such attribute, or another test has deleted it.
+            if os.getxattr(f"/dev/shm/{name}", "user.mendfs.watermark").startswith(bytes(directory) + b"/"):
+                os.unlink(f"/dev/shm/{name}")
+
+
+@contextmanager
+def create_store_directory(prefix: str, parent: Path | None = None) -> Iterator[str]:
+    """Like TemporaryDirectory, and also deletes the volatile watermarks of the stores in it."""
+    with tempfile.TemporaryDirectory(prefix=prefix, dir=parent) as directory:
+        try:
+            yield directory
+        finally:
+            delete_volatile_watermarks(Path(directory).resolve())

@@ -11,9 +11,10 @@ import pytest
 
 from frames import find_damaged_frames, publish_frames
 from known_issues import check_promise, expect_failure
-from local_cluster import MENDFS_BINARY, run_command, wait_until
+from local_cluster import MENDFS_BINARY, get_error_code, run_command, wait_until
 from operator_support import get_status, run_in_background, run_on_cluster, wait_for_states
-from store_files import delete_redundancy, flip_bit, get_store_path, read_server_log, write_zeros
+from store_files import (delete_redundancy, delete_volatile_watermarks, find_volatile_watermark, flip_bit,
+                         get_store_path, read_server_log, write_zeros)
 
 WITHOUT_ROOT_ACCESS = ["setpriv", "--inh-caps=-all", "--bounding-set=-dac_override,-dac_read_search"]
 
@@ -150,6 +151,17 @@ def test_server_survives_a_watermark_that_it_cannot_write(start_cluster):
     cluster.wait_for_heal()
     assert watermark.exists() and "rebuil" not in read_server_log(cluster, 0)
     assert find_damaged_frames(cluster.mounts[0], names) == []
+
+
+@pytest.mark.unrecoverable
+def test_only_the_volatile_watermarks_of_one_directory_are_deleted(start_cluster):
+    clusters = [start_cluster(1, 0, name) for name in ("cluster", "cluster-2")]
+    paths = [find_volatile_watermark(cluster, 0) for cluster in clusters]
+    if get_error_code(lambda: os.setxattr(paths[0], "user.test", b"")):
+        pytest.skip("tmpfs has no user attributes before Linux 6.6")
+    clusters[0].stop()
+    delete_volatile_watermarks(clusters[0].directory)
+    assert [path.exists() for path in paths] == [False, True]
 
 
 def publish_frames_with_one_copy(cluster):

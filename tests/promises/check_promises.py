@@ -4,7 +4,6 @@ import argparse
 import multiprocessing
 import re
 import sys
-import tempfile
 from pathlib import Path
 
 from bulk_workload import run_bulk_clients
@@ -80,6 +79,7 @@ def parse_arguments() -> argparse.Namespace:
 def run_local_check(arguments: argparse.Namespace) -> int:
     sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
     from local_run import LocalRun, RunSize
+    from store_files import create_store_directory
 
     # The arguments are the counts of sets, mounts and clients per mount, the duration and a long fault's.
     size = {
@@ -91,7 +91,7 @@ def run_local_check(arguments: argparse.Namespace) -> int:
         ("month", "full"): RunSize(2, 4, 4, 0, 60, asserts_latency=True, day_count=30),
     }[arguments.profile, arguments.size]
     size.duration_seconds = arguments.duration or size.duration_seconds
-    with tempfile.TemporaryDirectory(prefix="mendfs-promises-") as directory:
+    with create_store_directory("mendfs-promises-") as directory:
         run = LocalRun((arguments.directory or Path(directory)).resolve(), size, arguments.seed)
         if arguments.profile == "process":
             return report_verdict(run.run_process_faults())

@@ -16,6 +16,7 @@
 #include "storage/offline_read.h"
 #include "storage_model.h"
 #include "storage_salvage_check.h"
+#include "volatile_counter_cleanup.h"
 
 namespace mendfs {
 namespace {
@@ -61,7 +62,10 @@ void OverwriteFileBytes(const fs::path& path, size_t offset, std::string_view by
 class DiskPosixTest : public ::testing::Test {
  public:
   DiskPosixTest() { fs::create_directories(root); }
-  ~DiskPosixTest() override { fs::remove_all(root); }
+  ~DiskPosixTest() override {
+    fs::remove_all(root);
+    DeleteVolatileCounters(root);
+  }
 
   StoreModel CreateStore(int step_count) const {
     RealStore real(directory);

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "disk/volatile_counter.h"
+#include "volatile_counter_cleanup.h"
 
 namespace mendfs {
 namespace {
@@ -32,6 +33,7 @@ TEST(VolatileCounterTest, FileOfRootDoesNotBlockTheOwnerOfTheStore) {
   EXPECT_TRUE(open_counter(0, id + 2));
   EXPECT_TRUE(open_counter(kServiceUserId, id + 2));
   std::filesystem::remove(reference_path);
+  DeleteVolatileCounters(reference_path);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "disk/posix_disk.h"
 #include "runtime/tcp_network.h"
 #include "server/node.h"
+#include "volatile_counter_cleanup.h"
 
 namespace mendfs {
 
@@ -39,6 +40,7 @@ class ThreadCluster {
     nodes_.CancelAll();
     disks_.clear();
     std::filesystem::remove_all(directory_);
+    DeleteVolatileCounters(directory_);
   }
 
   std::filesystem::path GetConfigPath() const { return directory_ / "cluster.toml"; }
