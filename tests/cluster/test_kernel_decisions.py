@@ -86,6 +86,7 @@ def set_setgid_bit_after_a_chgrp(mount, other, group_ids, may_repeat=False):
             code = get_error_code(lambda: os.fchmod(descriptor, 0o2775))
             if may_repeat and code == errno.ESTALE:
                 code = get_error_code(lambda: os.fchmod(descriptor, 0o2775))
+        assert code in (0, errno.ESTALE)
         check_promise(code == 0, os.strerror(code))
         return os.fstat(descriptor).st_mode & stat.S_ISGID
 
@@ -136,6 +137,21 @@ def test_chmod_beside_a_foreign_chgrp_sets_the_setgid_bit_without_thread_ids(sta
 def test_member_of_the_new_group_can_set_the_setgid_bit_without_thread_ids(start_cluster):
     with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
         check_promise(set_setgid_bit_after_a_chgrp(*mounts, [GROUP_ID]), "the set-gid bit was dropped")
+
+
+@expect_failure("a stat between the kernel's decision and its request hides the chgrp", is_race=True)
+def test_setgid_bit_is_not_dropped_beside_stat_calls_without_thread_ids(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
+        (mount / "shot").mkdir()
+        os.chown(mount / "shot", USER_ID, 0)
+        with poll_attributes(mount / "shot", 4), open_for_reading(mount / "shot") as descriptor:
+            for group_id in range(GROUP_ID, GROUP_ID + 60):
+                os.chown(other / "shot", USER_ID, group_id)
+                with switch_user(USER_ID, [group_id]):
+                    code = get_error_code(lambda: os.fchmod(descriptor, 0o2775))
+                assert code in (0, errno.ESTALE)
+                check_promise(code or os.fstat(descriptor).st_mode & stat.S_ISGID,
+                              "fchmod succeeded, but dropped the set-gid bit")
 
 
 def check_searches_beside_stat_calls(mount, other, changed_name, checked_modes=(0o777, 0o700)):

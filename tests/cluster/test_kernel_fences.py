@@ -4,6 +4,7 @@ import errno
 import faulthandler
 import fcntl
 import mmap
+import multiprocessing
 import os
 import resource
 import signal
@@ -15,6 +16,7 @@ from contextlib import closing, contextmanager, nullcontext, suppress
 import pytest
 
 from kernel_support import punch_hole, start_steps
+from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, wait_until
 from lock_support import EXCLUSIVE, call_fcntl
 from posix_support import open_descriptor, requires_shared_mappings
@@ -130,15 +132,14 @@ def test_evicted_sqlite_connection_destroys_no_commit(cluster, last_statement):
         assert connection.execute("SELECT name FROM frames").fetchall() == [("successor",)]
 
 
-@requires_shared_mappings
-@pytest.mark.parametrize("mmap_size", [0, 65536])
-def test_evicted_sqlite_transaction_reads_no_later_commit(cluster, mmap_size):
+def read_in_evicted_transaction(cluster, mmap_size, preloads_pages=False):
+    """Returns the rows that the transaction reads, or signal.SIGBUS if a refused page fault kills it."""
     def read_in_transaction():
         faulthandler.disable()
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         with connect_to_database(cluster.mounts[0]) as connection:
             connection.executescript(f"PRAGMA mmap_size={mmap_size}; BEGIN; SELECT * FROM shots")
-            yield "begun"
+            yield os.getpid()
             rows = []
             with suppress(sqlite3.DatabaseError):
                 rows = connection.execute("SELECT name FROM frames").fetchall()
@@ -147,16 +148,37 @@ def test_evicted_sqlite_transaction_reads_no_later_commit(cluster, mmap_size):
     with connect_to_database(cluster.mounts[1]) as connection:
         connection.executescript("PRAGMA journal_mode=WAL; CREATE TABLE frames(name); CREATE TABLE shots(id)")
     with start_steps(read_in_transaction()) as run_step:
-        run_step()
+        process_id = run_step()
+        [reader] = [child for child in multiprocessing.active_children() if child.pid == process_id]
         with connect_to_database(cluster.mounts[1]) as connection:
             with pause_first_mount(cluster):
                 time.sleep(12)
                 wait_until(lambda: insert_row(connection), "a commit succeeds", interval_seconds=1)
                 connection.execute("PRAGMA wal_checkpoint").fetchall()
             (cluster.mounts[0] / "assets.db").stat()  # Drops the pages that were read ahead.
-            # The refused page fault ends the reader with SIGBUS.
-            with pytest.raises(EOFError) if mmap_size else nullcontext():
-                assert run_step() == [], "the transaction has read a later commit"
+            with open(cluster.mounts[0] / "assets.db", "rb") if preloads_pages else nullcontext() as file:
+                if preloads_pages:
+                    with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+                        assert b"successor" in mapping.read()
+                try:
+                    return run_step()
+                except EOFError:
+                    reader.join()
+                    assert reader.exitcode == -signal.SIGBUS
+                    return signal.SIGBUS
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("mmap_size", [0, 65536])
+def test_evicted_sqlite_transaction_reads_no_later_commit(cluster, mmap_size):
+    assert read_in_evicted_transaction(cluster, mmap_size) == (signal.SIGBUS if mmap_size else [])
+
+
+@requires_shared_mappings
+@expect_failure("the use of a page that another process has loaded sends no request", is_race=True)
+def test_evicted_sqlite_transaction_reads_no_later_commit_from_cached_pages(cluster):
+    result = read_in_evicted_transaction(cluster, 65536, preloads_pages=True)
+    check_promise(result in ([], signal.SIGBUS), f"the transaction has read the later commit {result}")
 
 
 @requires_shared_mappings
