@@ -16,6 +16,13 @@ bool MayChangeSubdirectories(const Value& value) {
   return (entry.link && entry.link->IsDirectory()) || std::ranges::any_of(entry.receipts, removes_directory);
 }
 
+// Readers count the source of a committed rename before the shard lists it.
+bool MayOvertake(const ShardSummary& shard, Clock clock) {
+  const int64_t later_count = std::ranges::count_if(
+      shard.recent.changes, [clock](const NameChange& change) { return change.clock > clock; });
+  return std::cmp_greater_equal(later_count + shard.outgoing_count, RecentChanges::kMaxCount);
+}
+
 // Whether the replicas behind `update` differ only in changes that are known to be chosen: those of `cached`,
 // and `chosen_change`. A later agreement would then alter the directory's times without a change.
 bool HasOnlyChosenChanges(const QuorumShard& update, const QuorumShard& cached,
@@ -95,7 +102,10 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
   const Clock clock = GetStampClock(entry_key, value);
   // After the first replica has replied, changes that the second one lacks may overtake this one.
   const auto max_gap = static_cast<Clock>(set.ExtendTimeout(set.GetHedgeDelay() / 2).count());
-  if ((merged->summary.recent.Overtakes(clock) && later_change_count < kQuorumSize) ||
+  // The change of a subdirectory's entry waits for leases between its stamp and its accept.
+  const bool may_follow_renames = MayChangeSubdirectories(value) && merged->summary.outgoing_count > 0 &&
+                                  MayOvertake(merged->summary, clock);
+  if ((merged->summary.recent.Overtakes(clock) && later_change_count < kQuorumSize) || may_follow_renames ||
       last_store_clock - first_store_clock > max_gap)
     shard.overtaken_clock = std::max(shard.overtaken_clock, clock);
   if (MayChangeSubdirectories(value)) shard.subdirectory_change_clock = cluster_.clock.Tick();
@@ -143,7 +153,7 @@ bool ShardCache::MayBeOvertaken(const Key& entry_key, Clock clock) {
 }
 
 bool ShardCache::IsOvertaken(const Key& entry_key, Clock clock) {
-  return TouchShard(entry_key).latest.summary.recent.Overtakes(clock);
+  return MayOvertake(TouchShard(entry_key).latest.summary, clock);
 }
 
 bool ShardCache::ListsChange(const Key& entry_key, Clock clock) {

@@ -105,6 +105,23 @@ TEST_F(OvertakenChangeTest, UnknownCountIsNotTakenFromASummaryThatPrecedesAShard
   ASSERT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
+TEST_F(OvertakenChangeTest, UnsettledRenamesCountAsOvertakingTheRemovalOfADirectory) {
+  constexpr Clock kRemovalClock = 1000;
+  const Key key = MakeEntryKey(kRootId, "directory");
+  const Receipt receipt{.displaced_link = Link{.type = S_IFDIR}};
+  const Value value{.content = Entry{.receipts = {receipt}, .change_clock = kRemovalClock}};
+  ShardSummary shard;
+  for (uint32_t index = 0; index < RecentChanges::kMaxCount; ++index)
+    shard.recent.Add({.clock = kRemovalClock + index, .name_hash = index});
+  ShardCache& cache = client_.GetSession().shard_cache;
+  for (const bool has_rename : {false, true}) {
+    shard.outgoing_count = has_rename ? 1 : 0;
+    cache.RecordAccept(key, value, {AcceptReply{shard}, AcceptReply{shard}});
+    EXPECT_EQ(cache.MayBeOvertaken(key, kRemovalClock), has_rename);
+    EXPECT_EQ(cache.IsOvertaken(key, kRemovalClock), has_rename);
+  }
+}
+
 TEST_F(OvertakenChangeTest, TimesStayAfterOwnChangesThatReachedDifferentReplicas) {
   ASSERT_TRUE(simulation_.Run(CompareTimesAfterDifferentReplies(writer_), 1h));
   EXPECT_TRUE(are_times_stable_);
