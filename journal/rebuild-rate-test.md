@@ -16,4 +16,4 @@ A further limit of 60 MB/s for each seed had the same fault. Seed 2 missed it af
 | d216006 | 80, 66, 83, 63, 68, 81, 72, 62, 72, 73, 71, 78, 63, 73, 56 | 70.7 |
 | after that change | 74, 58, 75, 74, 66, 81, 59, 61, 64, 74, 77, 76, 73, 78, 70 | 70.7 |
 
-The 60 MB/s now apply to each two consecutive seeds together. That is looser for a single copy.
+The 60 MB/s now apply to each two consecutive seeds together. That is looser for a single copy, which must reach 54 MB/s, just below the lowest rate of a release.

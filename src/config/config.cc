@@ -23,11 +23,28 @@ fs::path GetBaseDirectory(const fs::path& config_path) {
   return fs::absolute(config_path).lexically_normal().parent_path();
 }
 
+// The parser recurses for each part of a dotted key, without a limit of its own.
+Result<> CheckDotCounts(const fs::path& path, std::string_view text) {
+  constexpr size_t kMaxDotCount = 10'000;
+  size_t line_number = 1;
+  size_t dot_count = 0;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++line_number;
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count > kMaxDotCount) {
+      return MakeError(EINVAL, "{}, line {}: more than {} dots", path.string(), line_number, kMaxDotCount);
+    }
+  }
+  return {};
+}
+
 class ConfigParser {
  public:
   explicit ConfigParser(fs::path path) : path_(std::move(path)), base_directory_(GetBaseDirectory(path_)) {}
 
   Result<Config> Parse(std::string_view text) && {
+    RETURN_IF_ERROR(CheckDotCounts(path_, text));
     try {
       RETURN_IF_ERROR(ParseRoot(toml::parse(text, path_.string())));
     } catch (const toml::parse_error& error) {

@@ -82,6 +82,12 @@ TEST_F(ConfigTest, NamesTheLineAndTheCauseOfEachError) {
   EXPECT_TRUE(HasErrorCode(LoadConfig(directory), EISDIR));
 }
 
+TEST_F(ConfigTest, RefusesADeeplyDottedKey) {
+  std::string text = "\nkey";
+  for (int index = 0; index < 200'000; ++index) text += ".key";
+  EXPECT_THAT(LoadText(text + " = 1").error().message, HasSubstr("line 2: more than 10000 dots"));
+}
+
 TEST_F(ConfigTest, RefusesTwoSpellingsOfOneAddress) {
   const std::vector<std::array<std::string, 2>> cases = {{"store:7000", "STORE.:07000"},
                                                          {"[::1]:7000", "[0:0::01]:7000"},

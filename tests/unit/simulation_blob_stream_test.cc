@@ -406,6 +406,7 @@ TEST(BlobStreamRateTest, BusyHardDisksRebuildFramesInPieces) {
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     SeededRun run(seed);
     run.TestBody();
+    EXPECT_GE(run.rate, 0.34 * kHardDiskSpeed.bytes_per_second) << "seed " << seed;
     if (seed > 1) {
       EXPECT_GE(2 / (1 / previous_rate + 1 / run.rate), 0.375 * kHardDiskSpeed.bytes_per_second)
           << "seeds " << seed - 1 << " and " << seed;
