@@ -55,6 +55,7 @@ class Damage:
 
     def restart_server(self, inject: Callable[[], object], *command_prefix: object) -> None:
         self.cluster.control_server("kill", VICTIM)
+        delete_redundancy(self.cluster, VICTIM)  # Otherwise the block parity precedes the repair under test.
         inject()
         self.scenario.start_server(VICTIM, *command_prefix)
 
@@ -94,12 +95,8 @@ class Damage:
 
     def rot_blob_and_scrub(self) -> None:
         _, marker = self.write_marked_file()
-
-        def damage_blob() -> None:
-            delete_redundancy(self.cluster, VICTIM)
-            self.invert_bytes(marker)
         # A scrub pass begins 10 s after the start.
-        self.expect_log_line("is damaged", lambda: self.restart_server(damage_blob))
+        self.expect_log_line("is damaged", lambda: self.restart_server(lambda: self.invert_bytes(marker)))
 
     def rot_log(self) -> None:
         path, _ = self.write_marked_file()
