@@ -13,6 +13,20 @@ namespace {
 // The interval between probes is this fraction of the time that they have taken, within its limits.
 constexpr int kElapsedTimeDivisor = 4;
 
+// An idle client still has the failure of each server that has restarted, until a new connection answers.
+bool IsQuorumReconnecting(ReplicaSet& set) {
+  const TimePoint min_progress_time = set.GetCluster().scheduler.GetTime() - set.GetTiming().failure_silence;
+  size_t count = 0;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const Channel& channel = set.GetChannel(index);
+    // A server that answers and does not vote has EAGAIN.
+    const bool is_reconnecting = channel.IsConnected() && channel.GetLastError().code != EAGAIN &&
+                                 channel.GetProgressTime() > min_progress_time;
+    if (is_reconnecting || !channel.GetFailureTime()) ++count;
+  }
+  return count >= kQuorumSize && !set.HasQuorum();
+}
+
 }  // namespace
 
 OutageWait::OutageWait(ReplicaSet& set, Signal& signal) : prober_(set.GetProber()), signal_(signal) {
@@ -67,6 +81,7 @@ bool QuorumProber::HasSeriesLasted() const {
 }
 
 bool QuorumProber::IsOutageConfirmed(Duration waited_duration) const {
+  if (IsQuorumReconnecting(set_)) return false;
   const Duration timeout = set_.GetTiming().quorum_timeout;
   // This bounds the wait for servers that keep reporting that they are starting.
   if (waited_duration >= timeout) return true;
@@ -118,13 +133,17 @@ Task<> QuorumProber::ProbeReplicas() {
   Duration series_duration{};
   do {
     const TimePoint start_time = scheduler_.GetTime();
-    const Duration interval = ChooseInterval(series_duration);
+    // The probes of thousands of sessions would leave their process no time for the handshakes.
+    const bool is_reconnecting = IsQuorumReconnecting(set_);
+    const Duration interval =
+        is_reconnecting ? set_.GetTiming().reconnect_interval : ChooseInterval(series_duration);
     // The remaining replica may know a new address of one of the others.
-    const bool pings_healthy_replica = !WaitsForOutages() || start_time >= next_healthy_ping_time_;
+    const bool pings_healthy_replica =
+        !is_reconnecting && (!WaitsForOutages() || start_time >= next_healthy_ping_time_);
     if (pings_healthy_replica) next_healthy_ping_time_ = start_time + kElapsedTimeDivisor * interval;
     for (size_t index = 0; index < kReplicaCount; ++index)
       set_.GetChannel(index).Probe(pings_healthy_replica);
-    set_.SearchMembersIfLost();
+    if (!is_reconnecting) set_.SearchMembersIfLost();
     if (WaitsForOutages()) outage_duration_ += interval;
     interval_start_ = start_time;
     running_interval_ = interval;

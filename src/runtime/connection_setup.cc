@@ -158,9 +158,9 @@ Task<> SendQueueNotices(TransportContext& context, int socket) {
 }
 
 // Returns the duration of the wait, which does not count towards the timeout of the setup.
-Task<Duration> WaitForAdmission(TransportContext& context) {
+Task<Duration> WaitForAdmission(TransportContext& context, TlsSide side) {
   const TimePoint queue_time = context.loop.GetTime();
-  co_await context.throttle.WaitForAdmission();
+  co_await context.throttle.WaitForAdmission(side);
   co_return context.loop.GetTime() - queue_time;
 }
 
@@ -210,7 +210,7 @@ Task<Result<AuthenticatedSocket>> ConnectAndAuthenticate(TransportContext& conte
         co_await ConnectSocket(context, {host_addresses[index], parsed_address.port}, deadline, options);
     if (socket) {
       next_index = index;
-      const Duration queue_duration = co_await WaitForAdmission(context);
+      const Duration queue_duration = co_await WaitForAdmission(context, TlsSide::kConnector);
       co_return co_await Authenticate(context, std::move(*socket), TlsSide::kConnector, expected,
                                       deadline + queue_duration, options.queue_notice_count);
     }
@@ -229,7 +229,7 @@ Task<Result<AuthenticatedSocket>> AuthenticateAccepted(TransportContext& context
   TaskScope notices;
   notices.Spawn(SendQueueNotices(context, socket.native_handle()));
   set_queued(true);
-  const Duration queue_duration = co_await WaitForAdmission(context);
+  const Duration queue_duration = co_await WaitForAdmission(context, TlsSide::kAcceptor);
   set_queued(false);
   notices.CancelAll();
   // The handshakes of peers that have timed out would make the waiting ones time out too.

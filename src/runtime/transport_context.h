@@ -1,6 +1,7 @@
 // The state that the connections and listeners of one TcpNetwork share.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <string>
@@ -22,29 +23,37 @@ class HandshakeThrottle {
     scope_.Spawn(AdmitWaiters(scheduler));
   }
 
-  Task<> WaitForAdmission() {
-    is_active_ = true;
+  Task<> WaitForAdmission(TlsSide side) {
+    Entry entry{.side = side};
+    entries_.push_back(entry);
     demand_.NotifyOne();
     co_await admission_.Wait();
-    is_active_ = true;
   }
 
  private:
+  struct Entry : AutoUnlinkHook {
+    TlsSide side = TlsSide::kAcceptor;
+  };
+
   // A handshake costs about 0.3 ms.
   static constexpr int kAdmissionsPerTurn = 4;
+  // A server closes a connection whose handshake begins late, so a turn also admits this share of the
+  // waiting connectors.
+  static constexpr int kConnectorShareDivisor = 32;
 
   Task<> AdmitWaiters(Scheduler& scheduler) {
     while (true) {
-      if (!is_active_) co_await demand_.Wait();
-      is_active_ = false;
-      for (int index = 0; index < kAdmissionsPerTurn; ++index) admission_.NotifyOne();
+      if (entries_.empty()) co_await demand_.Wait();
+      const auto connector_count = std::ranges::count(entries_, TlsSide::kConnector, &Entry::side);
+      const auto count = std::max<int64_t>(kAdmissionsPerTurn, connector_count / kConnectorShareDivisor);
+      for (int64_t index = 0; index < count; ++index) admission_.NotifyOne();
       co_await scheduler.Yield();
     }
   }
 
   Signal demand_;
   Signal admission_;
-  bool is_active_ = false;
+  IntrusiveList<Entry> entries_;  // One for each waiting task.
   TaskScope scope_;
 };
 

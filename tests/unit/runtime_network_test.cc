@@ -409,5 +409,21 @@ TEST_P(TcpNetworkTest, ReportsInputThatThisProcessHasNotRead) {
 
 INSTANTIATE_TEST_SUITE_P(Encryption, TcpNetworkTest, testing::Bool());
 
+TEST(HandshakeThrottleTest, AdmitsAWaiterAfterAllAdmittedOnesAreCancelled) {
+  EventLoop loop;
+  HandshakeThrottle throttle(loop);
+  TaskScope cancelled;
+  TaskScope remaining;
+  for (int count = 0; count < 4; ++count) cancelled.Spawn(throttle.WaitForAdmission(TlsSide::kConnector));
+  remaining.Spawn(throttle.WaitForAdmission(TlsSide::kConnector));
+  const auto cancel_admitted = [&]() -> Task<> {
+    co_await loop.SwitchPriority(TaskPriority::kForeground);
+    cancelled.CancelAll();
+    for (int count = 0; count < 3; ++count) co_await loop.Yield();
+  };
+  loop.RunUntilComplete(cancel_admitted());
+  EXPECT_TRUE(remaining.IsEmpty());
+}
+
 }  // namespace
 }  // namespace mendfs

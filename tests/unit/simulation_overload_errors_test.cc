@@ -71,6 +71,21 @@ TEST_F(OverloadErrorTest, SimultaneousConnectionsCauseNoError) {
   EXPECT_EQ(error_count_, 0) << first_error_;
 }
 
+TEST_F(OverloadErrorTest, SimultaneousReconnectionsAfterRestartsCauseNoError) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_count = 300, .server_costs = kServerCosts});
+    co_await Sleep(30s);
+    for (const size_t index : {0, 1}) {
+      GetServer(index).Crash(CrashType::kProcess);
+      GetServer(index).Start();
+      co_await Sleep(10s);
+    }
+    co_await RunClosedLoops(clients_.size(), 0s);
+  };
+  RunScenario(scenario());
+  EXPECT_EQ(error_count_, 0) << first_error_;
+}
+
 TEST_F(OverloadErrorTest, BurstOnASlowLinkCausesNoError) {
   const auto scenario = [&]() -> Task<> {
     co_await StartFarm({.client_count = 100, .frame_bytes = 32U << 10U});
