@@ -45,3 +45,6 @@ A replica can hold more promises, within the same limit. A call under an overloa
 A client that receives nothing for 5 s observes exactly an outage, and one whose full packets are all lost for 5 s, as in the third row, where half of all segments were retransmitted, observes exactly a path that drops them.
 Both must fail within 8 s, so no rule of the client keeps both promises (`KnownIssueLinkThatQueuesPacketsForSecondsCausesNoError`). The same holds in the kernel's backlog.
 Only credits that a server grants before a client sends could keep such a queue from forming. They need a new wire version, and were not attempted.
+
+Small calls on a saturated link still exceed 1 s: 3.3 s instead of 4.0 s in `KnownIssueSaturatedServerLinksBlockNoSmallCallForASecond`, where each round waits 0.65 s for the segments of 100 other clients.
+In the link faults of `run-partial full` on `d216006`, the slowest of 179 such calls took 3.7 s, as the last of 128 `mkdir` calls in one directory, which the kernel passes on one by one. Both need shorter queues too.

@@ -259,6 +259,8 @@ void Channel::RecordLatency(Duration latency) {
 void Channel::FinishPing() {
   if (!std::exchange(is_ping_outstanding_, false)) return;
   const Duration duration = scheduler_.GetTime() - ping_time_;
+  // The path has no queue, so a stall has another cause.
+  if (duration < 2 * GetTiming().hedge_delay) congestion_time_ = congestion_expiry_ = TimePoint::min();
   ping_delay_ = std::min(std::exchange(last_ping_duration_, duration), duration);
   if (ping_delay_ < set_.GetUnresponsiveSilence()) return;
   // ReplicaSet::AreRepliesDelayed compares with the other replicas.
@@ -412,6 +414,7 @@ void Channel::ReplaceConnection(std::unique_ptr<Connection> connection, Buffer r
   uses_small_packets_ = true;
   AnnounceConnection();
   HandleMessage(std::move(reply));
+  if (IsCongested()) SendPing();  // After an outage, its prompt reply ends the congestion.
   set_.GetCluster().VerifyConnections();
 }
 

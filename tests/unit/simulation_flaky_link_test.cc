@@ -150,6 +150,26 @@ TEST_F(SimulatedFlakyLinkTest, WriteFailsInTimeWhileOtherRequestsBlockEachContro
   RunScenario(scenario());
 }
 
+TEST_F(SimulatedFlakyLinkTest, SlowTransferDoesNotHideDroppedPackets) {
+  const auto drop_packets_later = [&](size_t max_bytes) -> Task<> {
+    co_await Sleep(1s);
+    GetLink(mount_.host).max_message_bytes = max_bytes;
+  };
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await CreateFile(mount_);
+    for (const auto& [max_bytes, error_code, limit] : {std::tuple(1500, 0, 5s), {1000, EIO, 9s}}) {
+      GetLink(mount_.host) = {.send_bytes_per_second = 20 * kMegabitBytes};
+      TaskScope fault;
+      fault.Spawn(drop_packets_later(max_bytes));
+      const Duration start_time = GetTime();
+      EXPECT_EQ(co_await TryWrite(mount_, file_id, mebibyte_), error_code);
+      EXPECT_LT((GetTime() - start_time) / 1ms, limit / 1ms);
+    }
+    GetLink(mount_.host) = {};
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(SimulatedFlakyLinkTest, BulkConnectionReturnsToLargePackets) {
   const auto scenario = [&]() -> Task<> {
     const BulkLane& lane = mount_.GetSession().cluster.GetSet(0).GetChannel(0).GetBulkLane();
