@@ -16,8 +16,12 @@ LogParity::LogParity(Volume& volume, const Superblock& superblock)
 }
 
 Result<std::optional<RestoredBlock>> LogParity::RestoreBlock(SegmentReader& reader, uint64_t offset) const {
-  const auto entry = stored_groups_.find({reader.GetNumber(), offset});
-  if (entry == stored_groups_.end()) return std::nullopt;
+  auto entry = stored_groups_.upper_bound({reader.GetNumber(), offset});
+  if (entry == stored_groups_.begin() || (--entry)->second.file_id != reader.GetNumber()) return std::nullopt;
+  // Replay starts at the checkpoint, which can be inside a group.
+  const bool is_first_group = !group_ && offset < entry->second.offset + entry->second.size;
+  if (entry->second.offset != offset && !is_first_group) return std::nullopt;
+  offset = entry->second.offset;
   ASSIGN_OR_RETURN(const std::string_view bytes, reader.ReadBytes(offset, entry->second.size));
   std::optional<RestoredBlock> block = entry->second.RestoreBlock(bytes);
   if (!block) return std::nullopt;

@@ -18,6 +18,7 @@ class LogParity {
   LogParity(Volume& volume, const Superblock& superblock);
 
   // Blocks. Returns the block to write if a stored group starts at `offset` and has one damaged block.
+  // Before the first AddBatch, the group need only contain `offset`.
   Result<std::optional<RestoredBlock>> RestoreBlock(SegmentReader& reader, uint64_t offset) const;
   // Never blocks. REQUIRES: the batches come in log order, with their segment number as the file id.
   void AddBatch(const ParityGroup& batch);

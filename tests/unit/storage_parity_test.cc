@@ -61,6 +61,25 @@ TEST_F(StorageParityTest, EachZeroedOrUnreadableLogBlockIsRestored) {
   }
 }
 
+TEST_F(StorageParityTest, BlockInTheGroupOfTheCheckpointIsRestored) {
+  store.reset();
+  options.memory_bytes = 32U << 10U;
+  for (int count = 0; count < 10; ++count) {
+    SCOPED_TRACE(count);
+    ASSERT_EQ(Reopen(), 0);
+    ApplyDurableSteps(20);
+    const std::string marker = fmt::format("marker {}", count);
+    store->Insert(Table::kRecords, marker, marker);
+    store->Erase(Table::kRecords, marker);
+    Sync();
+    ApplyDurableSteps(1);
+    store.reset();
+    const auto [segment, offset] = FindPattern(marker);
+    segment->bytes.replace(offset - offset % kBlockBytes, kBlockBytes, kBlockBytes, '\0');
+    ExpectIntactStore();
+  }
+}
+
 TEST_F(StorageParityTest, OutdatedParityDoesNotRestoreADiscardedBatch) {
   store->Insert(Table::kRecords, "key", "marker");
   Sync();

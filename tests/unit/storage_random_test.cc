@@ -25,7 +25,7 @@ class RandomRun : public SimulatedStore {
  public:
   explicit RandomRun(uint64_t seed) : SimulatedStore(seed), random_(seed) {
     options.memory_bytes = random_.DrawOneOf({32U << 10U, 256U << 10U, 4U << 20U});
-    disk.KeepRedundancy();
+    if (seed % 2 == 0) disk.KeepRedundancy();
   }
 
   // Returns whether each recovery showed a prefix of the steps that includes the acknowledged ones.
