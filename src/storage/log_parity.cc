@@ -17,7 +17,9 @@ LogParity::LogParity(Volume& volume, const Superblock& superblock)
 
 Result<std::optional<RestoredBlock>> LogParity::RestoreBlock(SegmentReader& reader, uint64_t offset) const {
   auto entry = stored_groups_.upper_bound({reader.GetNumber(), offset});
-  if (entry == stored_groups_.begin() || (--entry)->second.file_id != reader.GetNumber()) return std::nullopt;
+  if (entry == stored_groups_.begin()) return std::nullopt;
+  --entry;
+  if (entry->second.file_id != reader.GetNumber()) return std::nullopt;
   // Replay starts at the checkpoint, which can be inside a group.
   const bool is_first_group = !group_ && offset < entry->second.offset + entry->second.size;
   if (entry->second.offset != offset && !is_first_group) return std::nullopt;
