@@ -1,6 +1,7 @@
 // What `server replace --address` leaves to the old machine and to the old disk.
 #include "admin/replace_server.h"
 #include "server/offline_changes.h"
+#include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {
@@ -40,6 +41,14 @@ class MovedServerTest : public testing::Test, public SparesRun {
     GetServer(2).GetOptions().cluster_map.SetServerAddress(2, "s2:1");
     GetServer(1).Start();
     EXPECT_TRUE(co_await WaitForState(1, ReplicaState::kVoting));
+  }
+
+  Task<> MoveServer2WithItsDisk() {
+    for (const size_t index : {2, 3}) GetServer(index).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:1"));
+    GetServer(2).GetOptions().cluster_map.SetServerAddress(2, "new:1");
+    GetServer(2).Start();
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
   }
 
   Task<> RestartMember(size_t server_index) {
@@ -117,11 +126,7 @@ TEST_F(MovedServerTest, TheDiskOfAMemberThatAnOperatorInstalledFollowsAMove) {
 
 TEST_F(MovedServerTest, TheDiskOfAMemberFollowsASecondMove) {
   const auto scenario = [&]() -> Task<> {
-    for (const size_t index : {2, 3}) GetServer(index).Crash(CrashType::kProcess);
-    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:1"));
-    GetServer(2).GetOptions().cluster_map.SetServerAddress(2, "new:1");
-    GetServer(2).Start();
-    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await MoveServer2WithItsDisk();
     GetServer(2).Crash(CrashType::kProcess);
     EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:2"));
     GetServer(1).Crash(CrashType::kProcess);
@@ -129,6 +134,30 @@ TEST_F(MovedServerTest, TheDiskOfAMemberFollowsASecondMove) {
     GetServer(2).Start();
     co_await Sleep(10s);
     EXPECT_EQ(co_await ReadFile("absent"), ENOENT);
+    GetServer(1).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(MovedServerTest, KnownIssueTheDiskOfAMemberFollowsAnInterruptedSecondMove) {
+  const auto scenario = [&]() -> Task<> {
+    co_await MoveServer2WithItsDisk();
+    // The partition makes the barrier of the first attempt time out.
+    Block(GetServer(0).host, {1});
+    Block(client_.host, {1});
+    co_await Publish(client_, "file");
+    GetServer(2).Crash(CrashType::kProcess);
+    Unblock(client_.host, {1});
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:2"));
+    Unblock(GetServer(0).host, {1});
+    co_await Sleep(10s);
+    EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "new:2"));
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await Adopt(2, "new:2");
+    GetServer(2).Start();
+    const int error_code = co_await ReadFile("file");
+    EXPECT_THAT(error_code, testing::AnyOf(0, EROFS));
+    ExpectBrokenPromise(error_code == 0, "the disk of server 2 forms no quorum with server 0");
     GetServer(1).Start();
   };
   ExpectCorrectRun(scenario());

@@ -8,8 +8,10 @@
 
 #include "base/task_group.h"
 #include "client/directory_listing.h"
+#include "client/directory_summary.h"
 #include "client/guarded_change.h"
 #include "client/operations.h"
+#include "client/read_shards.h"
 #include "rpc/envelope.h"
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
@@ -324,6 +326,49 @@ TEST_F(NameOutageWaitTest, ReceiptThatNeedsADeadSetBlocksNoRenameOnAHealthyOne) 
       publishers.Spawn(publish(cluster_.AddClient(fmt::format("c{}", index)).GetSession()));
     co_await publishers.WaitForAll();
     EXPECT_LT((simulation_.GetTrueTime() - start_time) / 1ms, 5000);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(NameFaultTest, KnownIssueReceiptThatNeedsADeadSetFailsNoRenameAtTheReceiptLimit) {
+  const auto scenario = [&]() -> Task<> {
+    const Location source = FindLocation(0);
+    const Location destination = FindLocation(0);
+    for (const Location& location : {source, destination}) co_await CreateFile(location);
+    const FileId unreachable_id = co_await CreateFile(FindLocation(1));
+    co_await Sleep(2s);
+    for (const size_t index : {3, 4}) GetServer(index).Crash(CrashType::kProcess);
+    const auto fill_receipts = [&](Proposal& proposal) -> Result<> {
+      std::vector<Receipt>& receipts = proposal.Modify().GetOrCreate<Entry>().receipts;
+      receipts.resize(kMaxReceiptCount);
+      for (Receipt& receipt : receipts) receipt.id = session_.proposer.MakeOperationId();
+      receipts.front().renamed_file_id = unreachable_id;
+      return {};
+    };
+    EXPECT_TRUE(co_await session_.proposer.Update(MakeEntryKey(kRootId, destination.name), fill_receipts));
+    const Result<> result = co_await Rename(session_, {}, source, destination, RenameMode::kReplace);
+    EXPECT_TRUE(result || HasErrorCode(result, EROFS));
+    ExpectBrokenPromise(result.has_value(), "a rename within set 0 fails with EROFS");
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(NameFaultTest, KnownIssueSetAttributesReturnsNoWrongLinkCountInAnOutage) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId directory_id = co_await MakeDirectory(FindLocation(0));
+    co_await MakeDirectory(FindLocation(1, directory_id));
+    co_await Sleep(2s);
+    for (const Key& guard_key : MakeGuardKeys(directory_id)) {
+      if (session_.cluster.map.GetSetIndex(GetSlot(guard_key)) != 1) continue;
+      QuorumShard shard = (co_await ReadShard(session_, guard_key)).value();
+      shard.is_count_known = false;
+      for (const size_t index : {3, 4}) GetServer(index).Crash(CrashType::kProcess);
+      EXPECT_TRUE(co_await StoreSummary(
+          session_, directory_id, SummarizeShard(GetSlot(guard_key), shard, session_.cluster.clock.Tick())));
+    }
+    const Result<Attributes> attributes = co_await SetAttributes(session_, {}, directory_id, {.mode = 0700});
+    ExpectBrokenPromise(!attributes || attributes->link_count != 1,
+                        "SetAttributes returns link_count 1, not 3");
   };
   RunScenario(scenario());
 }
