@@ -1,16 +1,19 @@
-# Gaps in the block parity (one fixed, four open)
+# Gaps in the block parity
 
 **Found by** an independent model-run test of the parity, on ext4 and XFS over a loop device that gave EIO for one sector until it was overwritten.
 In each of the first four cases, one bad block beside a dead disk left the set without a quorum.
 
-**Fixed.** Replay starts at the checkpoint, which lies inside a parity group, but a group was found only by its exact start. Up to 1 MiB of log was therefore not restored.
+**The group of the checkpoint.** Replay starts at the checkpoint, which lies inside a parity group, but a group was found only by its exact start. Up to 1 MiB of log was therefore not restored.
 The first batch now uses the group that contains it. The test is `BlockInTheGroupOfTheCheckpointIsRestored`. It costs a read of that group at each start.
 
-**Open**, with no attempt and no test yet:
+| case | cause | fix | test |
+|---|---|---|---|
+| The last block of a table file is unreadable. | The kernel reads a partial block before it overwrites it. | After that write fails, truncate the block and append it. A crash in between leaves a short file, which the parity restores. | `test_unreadable_last_table_block_beside_a_dead_disk`, `test_interrupted_restoration_of_the_last_table_block_is_resumed` |
+| `index/IDENTITY` is unreadable. | RocksDB fails on the read error. | Serve an empty file, which RocksDB replaces. | `test_unreadable_index_identity_is_replaced` |
+| The first unused block of the log is unreadable. | The filler failed `CheckIsTorn`, also above a final watermark. | Zero the block if the log ends exactly at a final watermark and no later batch exists, before the watermark is reopened. | `test_damaged_first_unused_log_block_beside_a_dead_disk`, `UnreadableBlockEndsTheLogOnlyAboveAFinalWatermark` |
+| `server recover` or `recover-keys` meets a zeroed table footer. | Only the salvage used the parity. | A read-only index restores blocks in memory, and a command that writes restores them on disk first. A salvage would change the store in a dry run. | `test_recover_restores_a_table_footer_except_in_a_dry_run` |
 
-| case | cause | suggested fix |
-|---|---|---|
-| The last block of a table file is unreadable. | `RestoreTableFile` writes the short block through the page cache, so the kernel first reads it. | Write a whole block and truncate, or replace the file. |
-| `index/IDENTITY` is unreadable. | `NewSequentialFile` substitutes only `CURRENT` and the MANIFEST. | Substitute this file too; nothing needs its content. |
-| The first unused block of the log is unreadable. | The filler fails `CheckIsTorn`, also above a final watermark. | Accept it there. |
-| `server recover` or `recover-keys` meets a zeroed table footer. | They do not call `SalvageDirectory`, as `adopt` does. | Call it. |
+**Cost.** An offline command reads the whole index each time it opens the store, and a dry run keeps each damaged table file in memory.
+
+**Limits.** After a crash, an unreadable first unused block still makes the store corrupt: the watermark may be stale, and the block may have held an acknowledged batch.
+A dry run cannot overwrite an unreadable block of the log, and still fails on one that replay needs.

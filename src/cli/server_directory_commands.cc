@@ -9,7 +9,9 @@
 #include "cli/server_subcommands.h"
 #include "cli/terminal.h"
 #include "disk/posix_disk.h"
+#include "disk/posix_volume.h"
 #include "disk/read_only_disk.h"
+#include "disk/table_parity.h"
 #include "replica/audit_table.h"
 #include "replica/identity.h"
 #include "replica/lost_keys.h"
@@ -50,6 +52,8 @@ Result<> UseStore(const SelectedServer& server, StoreAccess access,
   // Opening the store already adopts it, or discards its corrupt tail.
   RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerLabels(*disk, server.node_options)));
   RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerOfUnusableStore(*disk, server.node_options)));
+  // A read-only index restores the same blocks in memory. `disk` holds the lock of the directory.
+  if (access == StoreAccess::kReadWrite) RestoreTableBlocks(server.directory / kVolumeName / kIndexName);
   ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(
                                          loop, *disk, options, {[](std::string_view) {}, handle_failure})));
   // The store of a spare that has never joined a set is empty.

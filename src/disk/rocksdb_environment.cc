@@ -3,8 +3,10 @@
 #include <rocksdb/file_system.h>
 #include <unistd.h>
 
+#include "disk/file.h"
 #include "disk/manifest_copy.h"
 #include "disk/table_parity.h"
+#include "storage/damage.h"
 
 namespace mendfs {
 namespace {
@@ -40,6 +42,20 @@ class MemoryFile final : public rocksdb::FSSequentialFile {
  private:
   std::string bytes_;
   size_t offset_ = 0;
+};
+
+class MemoryTableFile final : public rocksdb::FSRandomAccessFile {
+ public:
+  explicit MemoryTableFile(std::string bytes) : bytes_(std::move(bytes)) {}
+
+  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions&, rocksdb::Slice* result,
+                         char* scratch, rocksdb::IODebugContext*) const override {
+    *result = {scratch, bytes_.copy(scratch, size, std::min(offset, bytes_.size()))};
+    return rocksdb::IOStatus::OK();
+  }
+
+ private:
+  std::string bytes_;
 };
 
 class ManifestFile final : public rocksdb::FSWritableFileOwnerWrapper {
@@ -87,10 +103,11 @@ std::optional<std::string> FindOnlyManifest(const std::filesystem::path& directo
 
 class IndexFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  IndexFileSystem(std::filesystem::path commit_path, bool may_truncate_manifest)
+  IndexFileSystem(std::filesystem::path commit_path, bool may_truncate_manifest, bool may_write)
       : FileSystemWrapper(rocksdb::FileSystem::Default()),
         commit_path_(std::move(commit_path)),
-        may_truncate_manifest_(may_truncate_manifest) {}
+        may_truncate_manifest_(may_truncate_manifest),
+        may_write_(may_write) {}
 
   const char* Name() const override { return "IndexFileSystem"; }
 
@@ -107,12 +124,28 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
         return rocksdb::IOStatus::OK();
       }
     }
+    // Nothing depends on the id in IDENTITY, and RocksDB replaces an empty file.
+    if (std::filesystem::path(path).filename() == "IDENTITY" &&
+        HasDeviceError(ReadAroundDamage(path, /*skips_damage=*/false))) {
+      *file = std::make_unique<MemoryFile>("");
+      return rocksdb::IOStatus::OK();
+    }
     if (!IsManifestPath(path)) return target()->NewSequentialFile(path, options, file, context);
     Result<std::string> bytes = ReadManifest(path, may_truncate_manifest_);
     // RocksDB has a status of its own for a missing file.
     if (HasErrorCode(bytes, ENOENT)) return target()->NewSequentialFile(path, options, file, context);
     if (!bytes) return MakeIoStatus(path, bytes.error().code);
     *file = std::make_unique<MemoryFile>(std::move(*bytes));
+    return rocksdb::IOStatus::OK();
+  }
+
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                        rocksdb::IODebugContext* context) override {
+    std::optional<std::string> bytes =
+        !may_write_ && IsTablePath(path) ? ReadRestoredTable(path) : std::nullopt;
+    if (!bytes) return target()->NewRandomAccessFile(path, options, file, context);
+    *file = std::make_unique<MemoryTableFile>(std::move(*bytes));
     return rocksdb::IOStatus::OK();
   }
 
@@ -159,6 +192,7 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
  private:
   std::filesystem::path commit_path_;
   bool may_truncate_manifest_;
+  bool may_write_;
 };
 
 }  // namespace
@@ -175,8 +209,9 @@ Result<> ConvertStatus(const rocksdb::Status& status) {
 }
 
 std::unique_ptr<rocksdb::Env> MakeRocksDbEnvironment(const std::filesystem::path& commit_path,
-                                                     bool may_truncate_manifest) {
-  return rocksdb::NewCompositeEnv(std::make_shared<IndexFileSystem>(commit_path, may_truncate_manifest));
+                                                     bool may_truncate_manifest, bool may_write) {
+  return rocksdb::NewCompositeEnv(
+      std::make_shared<IndexFileSystem>(commit_path, may_truncate_manifest, may_write));
 }
 
 }  // namespace mendfs

@@ -15,7 +15,8 @@ namespace mendfs {
 Result<> ConvertStatus(const rocksdb::Status& status);
 
 // `commit_path` is the table file that the index ingests. The caller deletes it before it opens the database.
+// Without `may_write`, each table file is checked against its parity, and restored in memory.
 std::unique_ptr<rocksdb::Env> MakeRocksDbEnvironment(const std::filesystem::path& commit_path,
-                                                     bool may_truncate_manifest);
+                                                     bool may_truncate_manifest, bool may_write);
 
 }  // namespace mendfs

@@ -154,7 +154,7 @@ class RocksDbIndex final : public Index {
   Result<> Open(bool is_new, uint64_t cache_bytes, bool may_truncate_manifest) {
     if (may_write_) RETURN_IF_ERROR(DeleteTemporaryFiles(directory_));
     file_options_ = MakeOptions(cache_bytes);
-    environment_ = MakeRocksDbEnvironment(directory_ / kCommitFileName, may_truncate_manifest);
+    environment_ = MakeRocksDbEnvironment(directory_ / kCommitFileName, may_truncate_manifest, may_write_);
     file_options_.env = environment_.get();
     const OpenMode write_mode = is_new ? OpenMode::kCreate : OpenMode::kReadWrite;
     Result<> result = OpenDatabase(may_write_ ? write_mode : OpenMode::kReadOnly);

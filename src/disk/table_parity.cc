@@ -6,6 +6,7 @@
 #include "disk/file.h"
 #include "storage/block_parity.h"
 #include "storage/bytes.h"
+#include "storage/damage.h"
 
 namespace mendfs {
 namespace {
@@ -20,21 +21,48 @@ Result<uint64_t> ComputeSeed(const File& table) {
   return table.GetIdentity().map([](FileIdentity identity) { return ComputeChecksum(AsBytes(identity), 0); });
 }
 
-Result<> RestoreTableFile(const std::filesystem::path& path, uint64_t& restored_count) {
+struct RestoredTable {
+  std::string bytes;  // The whole file, including `blocks`.
+  std::vector<RestoredBlock> blocks;
+};
+
+Result<RestoredTable> RestoreTableInMemory(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const std::string parity, ReadAroundDamage(GetParityPath(path), /*skips_damage=*/true));
-  ASSIGN_OR_RETURN(const std::string bytes, ReadAroundDamage(path, /*skips_damage=*/true));
-  ASSIGN_OR_RETURN(const File table, File::Open(path, O_RDWR));
-  ASSIGN_OR_RETURN(const uint64_t seed, ComputeSeed(table));
+  ASSIGN_OR_RETURN(const uint64_t seed, File::Open(path, O_RDONLY).and_then(ComputeSeed));
+  RestoredTable table;
+  ASSIGN_OR_RETURN(table.bytes, ReadAroundDamage(path, /*skips_damage=*/true));
   for (const ParityGroup& group : DecodeParityGroups(parity, seed)) {
-    std::string content = bytes.substr(std::min(group.offset, bytes.size()), group.size);
-    content.resize(group.size);
-    const std::optional<RestoredBlock> block = group.RestoreBlock(content);
+    table.bytes.resize(std::max(table.bytes.size(), group.offset + group.size));
+    std::optional<RestoredBlock> block =
+        group.RestoreBlock(std::string_view(table.bytes).substr(group.offset, group.size));
     if (!block) continue;
-    RETURN_IF_ERROR(table.Write(block->offset, block->bytes));
+    table.bytes.replace(block->offset, block->bytes.size(), block->bytes);
+    table.blocks.push_back(std::move(*block));
+  }
+  return table;
+}
+
+Result<> WriteTableBlock(const File& table, const RestoredBlock& block) {
+  ASSIGN_OR_RETURN(const uint64_t table_size, table.GetSize());
+  Result<> written = table.Write(block.offset, block.bytes);
+  if (!HasDeviceError(written) || block.offset + block.bytes.size() != table_size) return written;
+  // The kernel reads a partial last block before it overwrites it, but not before an append. After a crash,
+  // the parity restores the truncated block like an unreadable one.
+  std::error_code error;
+  std::filesystem::resize_file(table.GetPath(), block.offset, error);
+  RETURN_IF_ERROR(MakeFileResult("truncate", table.GetPath(), error));
+  return table.Write(block.offset, block.bytes);
+}
+
+Result<> RestoreTableFile(const std::filesystem::path& path, uint64_t& restored_count) {
+  ASSIGN_OR_RETURN(RestoredTable restored, RestoreTableInMemory(path));
+  ASSIGN_OR_RETURN(const File table, File::Open(path, O_RDWR));
+  for (RestoredBlock& block : restored.blocks) {
+    RETURN_IF_ERROR(WriteTableBlock(table, block));
     RETURN_IF_ERROR(table.SyncData());
     // A sector that stays unreadable needs a salvage.
-    RETURN_IF_ERROR(table.Read(group.offset, content));
-    spdlog::warn("restored the block at offset {} of {} from its parity", block->offset, path.native());
+    RETURN_IF_ERROR(table.Read(block.offset, block.bytes));
+    spdlog::warn("restored the block at offset {} of {} from its parity", block.offset, path.native());
     ++restored_count;
   }
   return {};
@@ -60,6 +88,12 @@ Result<> WriteTableParity(const std::filesystem::path& table_path) {
 
 Result<> DeleteTableParity(const std::filesystem::path& table_path) {
   return DeleteTree(GetParityPath(table_path));
+}
+
+std::optional<std::string> ReadRestoredTable(const std::filesystem::path& table_path) {
+  Result<RestoredTable> table = RestoreTableInMemory(table_path);
+  if (!table || table->blocks.empty()) return std::nullopt;
+  return std::move(table->bytes);
 }
 
 uint64_t RestoreTableBlocks(const std::filesystem::path& index_directory) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <string>
 
 #include "base/result.h"
 
@@ -12,6 +14,8 @@ bool IsTablePath(const std::filesystem::path& path);
 // Does not sync, because the reader verifies each group. REQUIRES: the table file is complete.
 Result<> WriteTableParity(const std::filesystem::path& table_path);
 Result<> DeleteTableParity(const std::filesystem::path& table_path);
+// Writes nothing. Returns the whole file if its parity restores at least one block.
+std::optional<std::string> ReadRestoredTable(const std::filesystem::path& table_path);
 // Durably overwrites the damaged blocks that the parity restores, and returns their count. REQUIRES: the
 // index is closed.
 uint64_t RestoreTableBlocks(const std::filesystem::path& index_directory);

@@ -106,6 +106,7 @@ class LogReplayer {
     ASSIGN_OR_RETURN(const bool is_last_synced, ReadBatches());
     RETURN_IF_ERROR(CheckNoLaterBatch());
     RETURN_IF_ERROR(CheckReachesWatermark());
+    if (!is_last_synced && IsAboveFinalWatermark()) RETURN_IF_ERROR(RestoreFirstUnusedBlock());
     if (last_ && !is_last_synced && last_->cursor.position > store_.watermark.GetPosition())
       RETURN_IF_ERROR(SyncOrDiscardLastBatch());
     RETURN_IF_ERROR(ApplyLastBatch());
@@ -175,10 +176,7 @@ class LogReplayer {
       SegmentReader& reader = GetReader(cursor.segment);
       const Result<BatchHeader> header = reader.ReadHeader(cursor.offset);
       if (HasErrorCode(header, EUCLEAN)) {
-        // A bit may have flipped in the zeros after the end of the log.
-        ASSIGN_OR_RETURN(const std::string_view sector, reader.ReadBytes(cursor.offset, kSectorBytes));
-        if (CountSetBits(sector) > 1)
-          RETURN_IF_ERROR(CheckIsTorn(reader, cursor.offset, sizeof(BatchHeader)));
+        if (!IsAboveFinalWatermark()) RETURN_IF_ERROR(CheckHeaderIsUnwritten());
         return false;
       }
       RETURN_IF_ERROR(header);
@@ -240,6 +238,26 @@ class LogReplayer {
     if (may_be_torn || discards_corrupt_tail_) return {};
     return MakeError(EUCLEAN, "batch {} in log segment {} is corrupt, and is not a torn write",
                      store_.cursor.position, store_.cursor.segment);
+  }
+
+  Result<> CheckHeaderIsUnwritten() {
+    SegmentReader& reader = GetReader(store_.cursor.segment);
+    ASSIGN_OR_RETURN(const std::string_view sector, reader.ReadBytes(store_.cursor.offset, kSectorBytes));
+    // A bit may have flipped in the zeros after the end of the log.
+    if (CountSetBits(sector) <= 1) return {};
+    return CheckIsTorn(reader, store_.cursor.offset, sizeof(BatchHeader));
+  }
+
+  bool IsAboveFinalWatermark() const {
+    return store_.watermark.IsFinal() && store_.cursor.position == store_.watermark.GetPosition() + 1;
+  }
+
+  // Precedes Watermark::Reopen, so that the watermark is still final after a crash.
+  Result<> RestoreFirstUnusedBlock() {
+    if (Result<> checked = CheckHeaderIsUnwritten(); !HasErrorCode(checked, EUCLEAN)) return checked;
+    RETURN_IF_ERROR(WriteRestoredBlock(store_.cursor.segment, {store_.cursor.offset, {}}));
+    // The log cannot continue in a sector that stays unreadable.
+    return CheckHeaderIsUnwritten();
   }
 
   Result<> CheckReachesWatermark() {

@@ -26,6 +26,10 @@ class Watermark {
   Result<> Save();
 
   LogPosition GetPosition() const { return content_.position; }
+  // Whether a shutdown proves that no batch above GetPosition was acknowledged.
+  bool IsFinal() const {
+    return content_.boot_id == kAnyBootId && content_.position > 0 && content_.position >= min_last_position_;
+  }
   // See Store::IsLogComplete.
   bool IsLogComplete() const { return content_.log_state == LogState::kComplete; }
   // See Store::WasDiskDetached.

@@ -13,7 +13,7 @@ import known_issues
 from frames import publish_frames
 from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs, run_until_exit, wait_until
 from operator_support import back_up, expect_failure, get_status, run_in_background, run_on_cluster
-from store_files import read_server_log
+from store_files import get_store_path, read_server_log, write_zeros
 
 SERVER_USER_ID = 65534
 
@@ -53,6 +53,24 @@ def test_dry_runs_write_nothing(start_cluster):
     output = expect_failure(cluster, "nothing was changed", "server", "recover", "--index", 0)
     assert "Server 0 holds" in output and " 0 records" not in output
     assert describe_files(cluster.get_server_directory(0)) == files
+
+
+def test_recover_restores_a_table_footer_except_in_a_dry_run(start_cluster):
+    cluster = start_cluster(1, 0)
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    cluster.wait_for_heal()
+    cluster.stop()
+    cluster.control_server("wipe", 1, 2)
+    path = get_store_path(cluster, 0, "index/*.sst")
+    write_zeros(path, path.stat().st_size - 1, 1)
+    files = describe_files(cluster.get_server_directory(0))
+    assert "0 lost keys" in run_on_cluster(cluster, "server", "recover-keys", "--index", 0).stdout
+    assert "Server 0 holds" in expect_failure(cluster, "nothing was changed", "server", "recover",
+                                              "--index", 0)
+    assert describe_files(cluster.get_server_directory(0)) == files
+    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+    cluster.start()
+    assert run_on_cluster(cluster, "get", "/file", "-").stdout == cluster.config.read_text()
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

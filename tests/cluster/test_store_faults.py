@@ -1,5 +1,6 @@
 """A server keeps an intact store through errors of its environment, and never votes with an outdated one."""
 
+import errno
 import filecmp
 import os
 import random
@@ -261,8 +262,8 @@ def test_zeroed_manifest_block_or_log_sector_is_restored(start_cluster, pattern,
     assert find_damaged_frames(cluster.mounts[0], names) == []
 
 
-def check_frames_after_start(cluster, names):
-    cluster.control_server("start", 0, 1, 2)
+def check_frames_after_start(cluster, names, stopped_indexes=(0, 1, 2)):
+    cluster.control_server("start", *stopped_indexes)
     wait_until(lambda: get_status(cluster)["servers"][0]["state"] in ("damaged", "voting"), "the start")
     check_promise(get_status(cluster)["servers"][0]["state"] == "voting", read_server_log(cluster, 0))
     cluster.wait_for_heal(60)
@@ -295,6 +296,47 @@ def test_zeroed_block_in_each_table_file_beside_a_dead_disk(start_cluster):
     for path in get_store_path(cluster, 0, "index").glob("*.sst"):
         last_block_index, last_byte_index = divmod(path.stat().st_size - 1, 4096)
         write_zeros(path, last_block_index * 4096, last_byte_index + 1)
+    check_frames_after_start(cluster, names)
+
+
+def test_unreadable_last_table_block_beside_a_dead_disk(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    link = cluster.directory / "unreadable"
+    link.hardlink_to(get_store_path(cluster, 0, "index/*.sst"))
+    cluster.control_server("start", 0, command_prefix=[
+        "env", f"LD_PRELOAD={MENDFS_BINARY.with_name('libfailing_read.so')}", f"UNREADABLE_FILE={link}",
+        f"UNREADABLE_OFFSET={link.stat().st_size - 1}", f"READ_ERROR_CODE={errno.EIO}",
+        "FAIL_PARTIAL_WRITES=1"])
+    check_frames_after_start(cluster, names, stopped_indexes=(1, 2))
+
+
+def test_interrupted_restoration_of_the_last_table_block_is_resumed(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    path = get_store_path(cluster, 0, "index/*.sst")
+    os.truncate(path, (path.stat().st_size - 1) // 4096 * 4096)
+    check_frames_after_start(cluster, names)
+
+
+def test_unreadable_index_identity_is_replaced(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    path = get_store_path(cluster, 0, "index/IDENTITY")
+    old_identity = path.read_bytes()
+    run_command("strace", "-f", "-o", os.devnull, "-P", path, "-e", "inject=read,pread64:error=EIO",
+                MENDFS_BINARY, "server", "adopt", "--config", cluster.config, "--index", 0)
+    assert path.read_bytes() not in (b"", old_identity)
+    check_frames_after_start(cluster, names)
+
+
+def test_damaged_first_unused_log_block_beside_a_dead_disk(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    path = max(path for path in get_store_path(cluster, 0, "segments").glob("*[02468].segment")
+               if path.read_bytes().rstrip(b"\0"))
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), b"\xa5" * 4096, (len(file.read().rstrip(b"\0")) + 4095) // 4096 * 4096)
     check_frames_after_start(cluster, names)
 
 

@@ -1,6 +1,8 @@
 // Recovery with the log's block parity and the superblock's backup.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "storage/block_parity.h"
 #include "storage_fixture.h"
 
@@ -78,6 +80,24 @@ TEST_F(StorageParityTest, BlockInTheGroupOfTheCheckpointIsRestored) {
     segment->bytes.replace(offset - offset % kBlockBytes, kBlockBytes, kBlockBytes, '\0');
     ExpectIntactStore();
   }
+}
+
+TEST_F(StorageParityTest, UnreadableBlockEndsTheLogOnlyAboveAFinalWatermark) {
+  const auto damage_first_unused_block = [&] {
+    store.reset();
+    for (auto& [number, segment] : disk.GetImage().segments | std::views::reverse) {
+      const size_t last_offset = segment.bytes.find_last_not_of('\0');
+      if (!IsLogSegment(number) || last_offset == std::string::npos) continue;
+      segment.unreadable_sectors.insert(RoundUpToBlock(last_offset + 1));
+      return;
+    }
+  };
+  Run(store->SealLog());
+  damage_first_unused_block();
+  ASSERT_EQ(Reopen(), 0);
+  damage_first_unused_block();
+  CutPower();
+  EXPECT_EQ(Reopen(), EUCLEAN);
 }
 
 TEST_F(StorageParityTest, OutdatedParityDoesNotRestoreADiscardedBatch) {
