@@ -1,6 +1,7 @@
 // The timeout that the retry loops of one call share, in exact time.
 #include "rpc/retry.h"
 #include "simulation_fixture.h"
+#include "unit/known_issues.h"
 
 namespace mendfs {
 namespace {
@@ -34,6 +35,20 @@ TEST_F(SimulatedRetryTest, NestedLoopsShareOneTimeout) {
       EXPECT_GE(client_.host.GetTime() - start_time, kTiming.operation_timeout);
       EXPECT_LE(client_.host.GetTime() - start_time, kTiming.operation_timeout + 2 * kTiming.round_timeout);
     }
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRetryTest, KnownIssuePauseUnderOverloadEndsWithTheOverload) {
+  const auto scenario = [&]() -> Task<> {
+    Retry retry(GetCluster());
+    for (int count = 0; count < 3; ++count) EXPECT_TRUE(co_await retry.BackOff());
+    GetCluster().peak_delay.Record(kTiming.server_settle_delay);
+    TaskScope pauses;
+    for (int count = 0; count < 20; ++count) pauses.Spawn(retry.ShedLoad());
+    while (GetCluster().peak_delay.Get() > Duration()) co_await Sleep(1s);
+    co_await Sleep(1s);
+    ExpectBrokenPromise(pauses.IsEmpty(), "a call still pauses after the overload");
   };
   ExpectCorrectRun(scenario());
 }
