@@ -3,7 +3,9 @@
 This compares `d216006` with `54c8cd7`. No fix was measured by itself. [An earlier comparison](cost-of-the-fixes.md) covers release 0.2.0.
 
 - **Frames of 8 MiB were 39 to 68% slower, in all three rounds.** The median fell from 113 to 40 a second. Each run of `54c8cd7` had a publish
-  of over 3 s, but so had the first run of `d216006`. The cause was not traced, and may be the code or the disk.
+  of over 3 s, but so had the first run of `d216006`. The cause was not traced.
+  **A second comparison did not repeat that.** It ran only this workload (four sets, 64 clients, 256 frames) on another machine, alternately six times after a warm-up:
+  112, 111, 114, 105, 109 and 98 a second for `d216006`, and 127, 101, 125, 108, 96 and 95 for `54c8cd7`. No publish exceeded 1.3 s.
 - **Frames of 4 KiB** show no cost, with or without a race: the median rates differ by less than 2%.
 - **In `rename-race`, the load's slowest publish** took 206 to 309 ms instead of 618 to 1,173 ms. **The observers' slowest call** was slower in
   all three rounds: 1,081 to 1,537 ms instead of 772 to 1,078 ms. All six runs missed the 200 ms for both.
