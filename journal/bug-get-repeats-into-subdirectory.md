@@ -5,3 +5,4 @@
 - **Cause.** The second attempt resolved the destination again, which was now an existing directory.
 - **Fix.** All attempts use the location of the first.
 - **Test.** `test_get_keeps_its_destination_if_the_source_directory_is_replaced`.
+- **Cost.** None is known; it was not measured.

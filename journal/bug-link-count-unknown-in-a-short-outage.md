@@ -6,6 +6,6 @@
   if any set of the directory had no quorum, even one whose count it knew.
 - **Fix.** It needs only the sets of unknown shards, and waits for them through the first 5 s of an outage.
 - **Test.** `LinkCountTest.StatCountsAShardAfterAShortOutage`.
-- **Left.** In a longer outage the count is still 1 (`KnownIssueLinkCountIsKnownInALongOutage`). An error or a longer wait would stop every path through the directory, also to healthy sets,
+- **Left.** In a longer outage the count is still 1, which was [fixed later](bug-link-count-unknown-in-a-long-outage.md). An error or a longer wait would stop every path through the directory, also to healthy sets,
   because the kernel asks for the same attributes to check a search permission.
 - **Cost.** Such a path can wait up to 5 s.

@@ -7,7 +7,7 @@
 - **Fix.** A new file is reported as it is opened, like an existing one. An unlink of a file that the client has open also waits until a
   quorum has the report.
 - **Left.** `open` does not wait for its report. In a burst, a pause within 10 ms of the open can still lose a file that another mount
-  removes.
+  removes. That was [fixed later](bug-open-returns-before-its-report.md).
 - **Test.** `SilentClientTest.NewFileSurvivesAPauseRightAfterItsCreation`. The test that a short publish sends no report asserted the bug;
   it now asserts that for `ReportMode::kDeferred`, which `PublishFile` and directories use.
 - **Cost.** A publish through a mount or `Open` sends up to two more requests to each replica, for the open and the close, each with a log

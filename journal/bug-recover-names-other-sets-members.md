@@ -9,4 +9,4 @@
 **Fix.** A peer that the running servers place in another set is exchanged for a server outside those sets, preferably one that answers.
 It has no evidence for a set of which no server answers.
 
-**Test.** `test_recover_names_no_member_of_another_set`, `test_recover_refuses_a_survivor_that_has_joined_another_set`. **Cost.** None.
+**Test.** `test_recover_names_no_member_of_another_set`. **Cost.** None.

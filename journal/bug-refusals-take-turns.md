@@ -11,4 +11,5 @@
 | after, two runs | 49,817 and 72,199 | 0.35 and 0.78 s |
 
 - **Test:** `test_late_refusals_of_1024_threads_take_at_most_a_second` now has that case. It failed 1 of 3 runs before, and 0 of 3 after.
+- **Cost:** None is known.
 - **Left:** Each turn still needs the scheduler to run the caller and the mount, which no mount can bound. The test therefore keeps its mark.

@@ -1,4 +1,4 @@
-# `status` called working members behind after a peer's reboot (K23)
+# `status` called working members behind after a peer's reboot
 
 **Found by** the promise check's month run.
 

@@ -22,7 +22,7 @@ Independent model-run tests found these. None has a fix; each has an expected-fa
 ## Offsets of colliding names
 
 An offset has 63 bits, so some names share any hash, and after the first has been removed no offset says which of them a listing had returned.
-More hash bits in place of the index would make the skip 256 times rarer, and would not remove it. Not tried.
+More hash bits in place of the index would make the skip 256 times rarer, and would not remove it. [Another encoding](bug-listing-skips-colliding-name.md) has since fixed it.
 
 ## ETXTBSY after a mount's death
 
