@@ -176,6 +176,19 @@ void RecordStores(Adapter& adapter, NodeId node_id, WriterState& writers, uint64
 void RecordFileName(NodeState& node, std::string_view name) {
   node.is_wal_index = name.ends_with(kWalIndexSuffix);
   node.is_wal = name.ends_with("-wal");
+  node.has_lmdb_table_name = name == "lock.mdb" || name.ends_with("-lock");
+}
+
+Task<Result<>> LockSharedMemory(Adapter& adapter, NodeId node_id, ByteRange range) {
+  CO_RETURN_IF_ERROR(CheckOtherNodesUnlocked(adapter, node_id));
+  CO_RETURN_IF_ERROR(co_await TryLockMapping(adapter, node_id, range));
+  co_return CheckOtherNodesUnlocked(adapter, node_id);
+}
+
+bool HasRecentMappingLock(Adapter& adapter, NodeId node_id) {
+  return !ListMappingLocks(adapter, node_id).empty() ||
+         adapter.nodes.GetState(node_id).mapping_release_time >
+             adapter.scheduler.GetTime() - adapter.session.cluster.timing.file_lock_timeout / 2;
 }
 
 Task<Result<>> LockWalIndex(Adapter& adapter, NodeId node_id, FileLockRequest lock) {
@@ -183,9 +196,7 @@ Task<Result<>> LockWalIndex(Adapter& adapter, NodeId node_id, FileLockRequest lo
   if (!node.is_wal_index || node.writers.expired() || lock.family != LockFamily::kFcntl ||
       lock.lock.range.begin != kWalIndexUseRange.begin || lock.lock.range.end != kWalIndexUseRange.end)
     co_return {};
-  CO_RETURN_IF_ERROR(CheckOtherNodesUnlocked(adapter, node_id));
-  CO_RETURN_IF_ERROR(co_await TryLockMapping(adapter, node_id, kWalIndexLockRange));
-  co_return CheckOtherNodesUnlocked(adapter, node_id);
+  co_return co_await LockSharedMemory(adapter, node_id, kWalIndexLockRange);
 }
 
 Task<Result<>> FlushPages(Adapter& adapter, NodeId node_id) {
@@ -242,6 +253,8 @@ Task<> FinishUnlock(Adapter& adapter, NodeId node_id) {
     }
     if (!ListProgramLocks(adapter, node_id).empty()) co_return;
     writers->has_unlocked_stores = false;
+    if (is_saved && fence.CheckKnownState())
+      adapter.nodes.GetState(node_id).mapping_release_time = adapter.scheduler.GetTime();
   }
   co_await locks.CloseDescription(caller.file_id, caller.description_id);
 }

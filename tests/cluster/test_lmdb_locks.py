@@ -1,0 +1,76 @@
+"""The locking protocol of LMDB admits the processes of one mount, and none with an outdated lock table."""
+
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import struct
+
+import pytest
+
+from kernel_support import mount_in_pid_namespaces, start_steps
+from local_cluster import get_error_code
+from posix_support import requires_shared_mappings
+
+pytestmark = requires_shared_mappings
+
+TABLE_BYTES = 8192
+TABLE_MAGIC = 0xBEEFC0DE
+
+
+def use_table(path, magic=TABLE_MAGIC):
+    """Makes the calls of mdb_env_open. Yields the errno of each lock, and then the id of a transaction."""
+    with open(os.open(path, os.O_RDWR | os.O_CREAT), "r+b") as file:
+        exclusive_code = get_error_code(lambda: fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1))
+        yield exclusive_code
+        if exclusive_code == 0:
+            file.truncate(TABLE_BYTES)
+            with mmap.mmap(file.fileno(), TABLE_BYTES) as table:
+                struct.pack_into("II", table, 0, magic, 0)
+        yield get_error_code(lambda: fcntl.lockf(file, fcntl.LOCK_SH, 1))
+        with mmap.mmap(file.fileno(), TABLE_BYTES) as table:
+            table[4] += 1
+            yield table[4]
+
+
+@pytest.mark.sanitized
+def test_processes_of_one_mount_share_the_table(mounts):
+    path = mounts[0] / "lock.mdb"
+    with start_steps(use_table(path)) as run_first_step, start_steps(use_table(path)) as run_second_step:
+        assert [run_first_step() for _ in range(3)] == [0, 0, 1]
+        assert [run_second_step() for _ in range(3)] == [errno.EAGAIN, 0, 2]
+
+
+@pytest.mark.parametrize(("name", "magic", "expected_code"), [
+    ("lock.mdb", TABLE_MAGIC, errno.EAGAIN), ("jobs-lock", TABLE_MAGIC, errno.EAGAIN), ("jobs-lock", 1, 0)])
+def test_table_of_another_mount_is_not_trusted(mounts, name, magic, expected_code):
+    with start_steps(use_table(mounts[0] / name, magic)) as run_first_step:
+        with start_steps(use_table(mounts[1] / name, magic)) as run_second_step:
+            assert [run_first_step() for _ in range(3)] == [0, 0, 1]
+            assert run_second_step() == errno.EAGAIN
+            run_first_step()
+            assert run_second_step() == expected_code
+    with start_steps(use_table(mounts[1] / name, magic)) as run_step:
+        assert [run_step(), run_step()] == [0, 0]
+
+
+def test_table_is_not_shared_by_two_kernel_inodes(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
+        (other / "old-lock").touch()
+        with start_steps(use_table(mount / "old-lock")) as run_old_step:
+            assert [run_old_step() for _ in range(3)] == [0, 0, 1]
+            os.rename(other / "old-lock", other / "new-lock")
+            with start_steps(use_table(mount / "new-lock")) as run_new_step:
+                assert [run_new_step(), run_new_step()] == [errno.EAGAIN] * 2
+
+
+def test_table_of_a_dead_mount_is_initialized_again(cluster):
+    first_path, second_path = (mount / "lock.mdb" for mount in cluster.mounts)
+    with start_steps(use_table(first_path)) as run_step:
+        assert [run_step() for _ in range(3)] == [0, 0, 1]
+        os.kill(cluster.get_process_id("mount", 0), signal.SIGKILL)
+    with start_steps(use_table(second_path)) as run_step:
+        assert [run_step(), run_step()] in ([errno.EAGAIN] * 2, [0, 0])
+    with start_steps(use_table(second_path)) as run_step:
+        assert [run_step(), run_step()] == [0, 0]
