@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -62,9 +63,11 @@ Result<> AddFailedMount(const std::filesystem::path& mount_point) {
 Result<> RemoveFailedMount(const std::filesystem::path& mount_point) {
   const std::optional<MountedDirectory> directory = FindMountedDirectory(mount_point);
   if (!directory || directory->source_name != kFailedSourceName) return {};
-  RETURN_IF_ERROR(RunLazyUnmount(directory->canonical_path));
+  // As in libfuse, only a caller without CAP_SYS_ADMIN needs fusermount3.
+  if (umount2(directory->canonical_path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) != 0)
+    RETURN_IF_ERROR(RunLazyUnmount(directory->canonical_path));
   if (FindMountedDirectory(mount_point).value_or(*directory).mount_id != directory->mount_id) return {};
-  return MakeError(EBUSY, "fusermount3 did not unmount the failed mount at {}", mount_point.string());
+  return MakeError(EBUSY, "cannot unmount the failed mount at {}", mount_point.string());
 }
 
 }  // namespace mendfs

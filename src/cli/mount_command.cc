@@ -122,7 +122,15 @@ void DetachFromCaller(int ready_pipe, const std::vector<int>& inherited_descript
   close(ready_pipe);
 }
 
-void CoverMountPoint(const std::filesystem::path& mount_point) {
+// True for `mendfs mount --config /mnt/frames /etc/mendfs`.
+bool HasSwappedPaths(const MountOptions& options) {
+  std::error_code error;
+  return is_directory(options.config_path, error) && exists(options.mount_point / "cluster.toml", error);
+}
+
+void CoverMountPoint(const MountOptions& options) {
+  if (HasSwappedPaths(options)) return;
+  const std::filesystem::path& mount_point = options.mount_point;
   if (const Result<> result = AddFailedMount(mount_point); !result)
     spdlog::warn("the local directory {} stays accessible: {}", mount_point.string(), result.error().message);
 }
@@ -130,6 +138,9 @@ void CoverMountPoint(const std::filesystem::path& mount_point) {
 // Removes a failed mount as late as possible, because that uncovers the local directory.
 Result<> ReplaceFailedMount(MountOptions options) {
   RETURN_IF_ERROR(ExtractOwnOptions(options));
+  // The configuration may be below the mount point.
+  if (access(options.config_path.c_str(), F_OK) != 0 && errno == ENOTCONN)
+    RETURN_IF_ERROR(RemoveFailedMount(options.mount_point));
   options.prepare_mount_point = [&] { return RemoveFailedMount(options.mount_point); };
   return RunMount(options);
 }
@@ -138,14 +149,13 @@ Result<> MountInForeground(MountOptions options) {
   bool was_mounted = false;
   options.on_mounted = [&] { was_mounted = true; };
   Result<> result = ReplaceFailedMount(options);
-  if (!result && !was_mounted) CoverMountPoint(options.mount_point);
+  if (!result && !was_mounted) CoverMountPoint(options);
   return result;
 }
 
 // Returns in the parent once mounted, and in the child once unmounted. The child prints its own errors.
 Result<> MountInBackground(MountOptions options) {
   options.config_path = absolute(options.config_path);
-  options.mount_point = absolute(options.mount_point);
   const std::vector<int> inherited_descriptors = ListInheritedDescriptors();
   std::array<int, 2> ready_pipe{};
   if (pipe2(ready_pipe.data(), O_CLOEXEC) != 0) return MakeError(errno, "cannot create a pipe");
@@ -167,7 +177,7 @@ Result<> MountInBackground(MountOptions options) {
   close(ready_pipe[1]);
   if (char ready = 0; read(ready_pipe[0], &ready, 1) == 1) return {};
   waitpid(child_id, nullptr, 0);
-  CoverMountPoint(options.mount_point);
+  CoverMountPoint(options);
   throw CLI::RuntimeError(1);
 }
 
@@ -188,6 +198,8 @@ void AddMountCommand(CLI::App& app) {
   mount.add_flag("--check-remount", arguments->checks_remount)->group("");
   SetAction(mount, [arguments]() -> Result<> {
     if (arguments->checks_remount) return CheckRemount(arguments->options);
+    // "." would resolve to the directory below a failed mount.
+    arguments->options.mount_point = absolute(arguments->options.mount_point);
     return arguments->is_foreground ? MountInForeground(arguments->options)
                                     : MountInBackground(arguments->options);
   });

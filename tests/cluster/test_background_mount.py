@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -54,6 +55,43 @@ def test_failed_mount_refuses_calls_until_the_next_mount(cluster, mount_point, f
         assert get_error_code((mount_point / "frame").touch) == expected_code
     run_command("umount", mount_point)
     assert os.listdir(mount_point) == [] and os.listdir(cluster.mounts[0]) == ["frame"]
+
+
+@pytest.mark.parametrize("flags", [[], ["--foreground"]])
+@pytest.mark.parametrize("case", ["working_directory", "covered_configuration", "no_fusermount"])
+def test_corrected_command_replaces_a_failed_mount(cluster, mount_point, flags, case):
+    (cluster.mounts[0] / "frame").touch()
+    config = cluster.config
+    if case == "covered_configuration":
+        shutil.copy(cluster.directory / "client.key", mount_point)
+        config = shutil.copy(config, mount_point)
+    script = """cd "$1"; shift; "$@" -o unknown || exec "$@" """
+    prefix = ["env", "PATH=/nonexistent"] if case == "no_fusermount" else []
+    with subprocess.Popen(["sh", "-ec", script, "sh", mount_point, *prefix, MENDFS_BINARY, "mount", *flags,
+                           "--config", config, "." if case == "working_directory" else mount_point]) as mount:
+        try:
+            wait_until(lambda: mount.poll() is not None or os.path.exists(mount_point / "frame"), "the mount")
+            assert os.listdir(mount_point) == ["frame"]
+        finally:
+            mount.terminate()
+
+
+def test_failed_mount_with_swapped_paths_leaves_the_configuration_readable(work_directory, mount_point):
+    (mount_point / "cluster.toml").touch()
+    result = run_command(MENDFS_BINARY, "mount", "--config", work_directory, mount_point, check=False)
+    assert result.returncode == 1
+    assert os.listdir(mount_point) == ["cluster.toml"]
+
+
+def test_file_system_below_a_failed_mount_keeps_its_files(cluster, mount_point):
+    run_command("mount", "-t", "tmpfs", "tmpfs", mount_point)
+    (mount_point / "local").touch()
+    command = [MENDFS_BINARY, "mount", "--config", cluster.config, mount_point]
+    run_command(*command, "-o", "unknown", check=False)
+    assert get_error_code((mount_point / "frame").touch) == errno.ENOTCONN
+    run_command(*command)
+    run_command("umount", "--lazy", mount_point)
+    assert os.listdir(mount_point) == ["local"]
 
 
 def test_mount_returns_without_standard_streams(cluster, mount_point):
