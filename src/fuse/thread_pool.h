@@ -25,7 +25,7 @@ class ThreadPool {
   struct State;
 
   // REQUIRES: the mutex is locked.
-  void StartThread();
+  void StartThread(bool reserves_arena);
 
   std::shared_ptr<State> state_;
 };

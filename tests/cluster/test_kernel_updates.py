@@ -216,6 +216,16 @@ def test_notification_needs_no_new_thread(cluster):
         assert list(sizes) == [3] * 16
 
 
+def test_first_reload_needs_no_new_address_space(cluster):
+    [child_id] = list_child_ids(cluster.get_process_id("mount", 0))
+    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
+        os.write(descriptor, b"content")
+        page_count = int(Path(f"/proc/{child_id}/statm").read_text().split()[0])
+        resource.prlimit(child_id, resource.RLIMIT_AS, (page_count * resource.getpagesize() + MIB,) * 2)
+        os.truncate(cluster.mounts[1] / "file", 3)
+        assert os.lseek(descriptor, 0, os.SEEK_END) == 3
+
+
 def test_spare_announcement_admits_no_rollback(mounts):
     with open_descriptor(mounts[0] / "file", os.O_DIRECT) as descriptor:
         assert get_error_code(lambda: os.getxattr(descriptor, "security.capability")) != 0
