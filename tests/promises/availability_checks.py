@@ -17,8 +17,6 @@ CHANGE_OPERATIONS = {"create", "write_frame", "write_cells", "truncate", "append
 ALLOCATING_OPERATIONS = CHANGE_OPERATIONS - {"unlink", "rmdir"} | {"open_shared", "lock"}
 OPEN_FILE_TIMEOUT_SECONDS = 300
 # A mount reports an open file within a second, and as long again is left for the report to be stored.
-OPEN_FILE_REPORT_SECONDS = 2
-UNREPORTED_FILE_TIMEOUT_SECONDS = 9
 LEASE_SECONDS = 1
 PROGRESS_INTERVAL_SECONDS = 5
 LATENCY_LIMIT_SECONDS = 0.2
@@ -61,11 +59,8 @@ def is_unavailability_excused(call: Call, faults: list[Fault], outage_timeout: f
 
 
 def could_expire(call: Call, faults: list[Fault]) -> bool:
-    """Whether the mount was silent for long, or fell silent before it could report the open file."""
-    open_time = call.arguments["opened"]
-    early_faults = [fault for fault in faults if fault.start < open_time + OPEN_FILE_REPORT_SECONDS]
-    return (was_silent(call, open_time, call.end, OPEN_FILE_TIMEOUT_SECONDS, faults)
-            or was_silent(call, open_time, call.end, UNREPORTED_FILE_TIMEOUT_SECONDS, early_faults))
+    """Whether the mount was silent for OPEN_FILE_TIMEOUT_SECONDS while the file was open."""
+    return was_silent(call, call.arguments["opened"], call.end, OPEN_FILE_TIMEOUT_SECONDS, faults)
 
 
 def is_lack_of_space(call: Call, faults: list[Fault] | None) -> bool:

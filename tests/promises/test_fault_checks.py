@@ -60,7 +60,7 @@ def check_stale_read(faults, path=HOT, open_time=2, replace_time=3):
 @pytest.mark.parametrize("fault, is_excused", [
     (Fault("partition", 5, 306), True), (Fault("freeze", 5, 306), True), (Fault("partition", 5, 304), False),
     (Fault("freeze", 5, 304), False), (Fault("partition", 5, 306, ["x"]), False),
-    (Fault("freeze", 3, 13), True), (Fault("freeze", 3, 11), False),
+    (Fault("freeze", 3, 13), False), (Fault("freeze", 3, 11), False),
     *((Fault(kind, 3, 306), False) for kind in ["quorum", "client", "server", "impairment", "link"])])
 def test_open_file_expires_only_if_its_mount_was_silent(fault, is_excused):
     assert ("open_files" not in check_stale_read([fault])) == is_excused
