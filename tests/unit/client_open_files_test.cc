@@ -3,6 +3,8 @@
 
 #include <vector>
 
+#include "client/operations.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -26,6 +28,28 @@ TEST_F(OpenFileLimitTest, SpecialFilesDoNotCount) {
   special_handles.clear();
   EXPECT_TRUE(HasErrorCode(open_files.CheckLimit(), ENFILE));
   EXPECT_NE(open_files.AddSpecialFile(make_file_id()), nullptr);
+}
+
+TEST_F(OpenFileLimitTest, KnownIssueUnlinkedFifoIsKeptBeyondTheSpecialFileLimit) {
+  const auto scenario = [&]() -> Task<> {
+    Session& session = client_.GetSession();
+    EXPECT_TRUE(co_await WaitForHeal(session));
+    std::vector<std::shared_ptr<void>> handles;
+    std::vector<FileId> file_ids;
+    for (const char* name : {"within", "beyond"}) {
+      const Location location{kRootId, name};
+      file_ids.push_back((co_await Create(session, {}, location, {.mode = S_IFIFO})).value().file_id);
+      // Each handle counts towards the limit, like that of another cached file.
+      do {
+        handles.push_back(session.open_files.AddSpecialFile(file_ids.back()));
+      } while (handles.back() != nullptr && handles.size() < kMaxOpenFileCount);
+      EXPECT_TRUE(co_await Unlink(session, {}, location));
+    }
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await GetAttributes(session, file_ids.front()));
+    ExpectBrokenPromise(bool{co_await GetAttributes(session, file_ids.back())}, "ESTALE for an open FIFO");
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
 }  // namespace

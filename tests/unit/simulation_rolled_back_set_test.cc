@@ -10,6 +10,7 @@
 #include "client/pending_repair.h"
 #include "replica/lost_keys.h"
 #include "server/offline_changes.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {
@@ -275,6 +276,22 @@ TEST_F(RolledBackSetTest, RemovalOfARevivedNameKeepsTheFileOnAnotherSet) {
     co_await Repair();
     co_await ExpectNoProblems();
     EXPECT_EQ(co_await ReadFile(final_name), "frame");
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, KnownIssueRemovalOfARevivedNameAfterItsMoveKeepsTheFile) {
+  const auto scenario = [&]() -> Task<> {
+    const Location temporary{kRootId, ChooseName("temporary", 0)};
+    const Location published{kRootId, ChooseName("final", 1)};
+    const Location moved{kRootId, ChooseName("moved", 1)};
+    co_await ReviveTemporaryName(temporary, published);
+    co_await Move(writer_, temporary.name, moved.name);
+    EXPECT_EQ(co_await ReadFile(published.name), "frame");
+    EXPECT_TRUE(co_await Unlink(writer_, {}, moved));
+    co_await Sleep(2min);
+    const std::string content = co_await ReadFile(published.name);
+    ExpectBrokenPromise(content == "frame", "the read of the published name gives " + content);
   };
   Run(scenario());
 }
@@ -591,6 +608,28 @@ TEST_F(RolledBackSetTest, AdoptionExceedsTheEpochOfARecoveryThatTheBackupsHaveMi
     co_await AdoptFirstSet();
     co_await Sleep(5s);
     EXPECT_GT((co_await GetServerStatuses(session_))[0].status.value().membership.epoch, lost_epoch);
+  };
+  Run(scenario());
+}
+
+TEST_F(RolledBackSetTest, KnownIssueRecoveryExceedsTheEpochOfAnAdoptionWithAFastClock) {
+  const auto scenario = [&]() -> Task<> {
+    co_await GetServer(0).ShutDown();
+    const SimulatedDisk::Image backup = GetServer(0).disk.TakeSnapshot();
+    GetServer(0).host.SetWallClockSkew(24h);
+    co_await AdoptStore(GetServer(0));
+    GetServer(0).host.SetWallClockSkew({});
+    GetServer(0).Start();
+    co_await Sleep(10s);
+    const Epoch lost_epoch = (co_await GetServerStatuses(writer_))[1].status.value().membership.epoch;
+    for (const size_t index : {0, 1, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
+    GetServer(0).disk.RestoreSnapshot(backup, SimulatedDisk::RestoreMode::kBlockLevel);
+    EXPECT_TRUE(co_await GetServer(0).RecoverSet());
+    GetServer(0).Start();
+    co_await Sleep(5s);
+    const Epoch epoch = (co_await GetServerStatuses(session_))[0].status.value().membership.epoch;
+    ExpectBrokenPromise(epoch > lost_epoch,
+                        fmt::format("epoch {} of the lost replicas supersedes epoch {}", lost_epoch, epoch));
   };
   Run(scenario());
 }

@@ -1,0 +1,15 @@
+# Open bugs that the known issues had omitted
+
+A model-run audit compared the journal and the manual with the README. These cases were admitted there as limits or remainders of a fix. No fix was tried for them.
+
+| bug | why it is open | test |
+|---|---|---|
+| Removing a revived name after its rename to another set deletes the file. | The postponement [follows the set of the removed name](bug-recovery-deletes-intact-files.md). A rename would have to mark the link or the inode. | `KnownIssueRemovalOfARevivedNameAfterItsMoveKeepsTheFile` |
+| Wall clocks order `server adopt` and `server recover`. | Two offline stores that know nothing of each other [share no other order](bug-recovery-epoch-below-adoption.md). The test checks only the epochs. | `KnownIssueRecoveryExceedsTheEpochOfAnAdoptionWithAFastClock` |
+| `client.key` gives access to every file. | Servers cannot tell the holders of one key apart. A fix needs a credential for each user, and checks on the servers. | `test_holder_of_the_client_key_cannot_read_a_private_file` |
+| Set-id bits follow a guess for a caller in another PID namespace. | [Proof](permissions.md#what-the-kernel-makes-impossible). | `test_truncation_by_a_group_member_keeps_the_setgid_bit_in_another_pid_namespace` |
+| `chown(-1, -1)` returns 0 instead of `EPERM`. | The same page. | `test_empty_chown_of_a_foreign_setuid_file_is_denied_beside_a_writer` |
+| An open FIFO is not kept beyond 100,000 cached special files. | The mount [sees no open of a FIFO](bug-cached-fifos-exhaust-open-files.md), so it cannot choose which to keep. | `KnownIssueUnlinkedFifoIsKeptBeyondTheSpecialFileLimit` |
+| A thread that does not run for 0.25 s after a reply prolongs old names and attributes. | The kernel [starts the timeout when that thread runs](busy-directories.md). An unlimited wait for its next request would block a change for ever. | None: it needs a thread that is preempted at that point in the kernel. |
+
+The three `KnownIssue` tests run in the simulator, and those bugs were not shown on real processes.
