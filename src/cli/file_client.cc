@@ -75,7 +75,7 @@ Task<Result<>> ApplyToListedName(FileClient& client, FileId directory_id, Direct
 }
 
 Task<Result<std::string>> ResolveDestination(FileClient& client, const std::string& path,
-                                             const std::string& name) {
+                                             const std::string& name, bool is_source_directory) {
   const Result<Location> target =
       co_await ResolvePath(client.session, client.credentials, path, /*follows_last=*/true);
   // A symbolic link that leads nowhere is replaced. Any other cause recurs when the caller resolves the path.
@@ -86,7 +86,7 @@ Task<Result<std::string>> ResolveDestination(FileClient& client, const std::stri
   const Result<DirectoryEntry> entry = co_await LookUpEntry(client.session, client.credentials, *target);
   if (entry && S_ISDIR(entry->type)) co_return path + "/" + name;
   if (!entry && entry.error().code != ENOENT) co_return tl::unexpected(entry.error());
-  if (path.ends_with('/')) co_return MakeError(entry ? ENOTDIR : ENOENT);
+  if (path.ends_with('/') && (entry || !is_source_directory)) co_return MakeError(entry ? ENOTDIR : ENOENT);
   co_return path;
 }
 

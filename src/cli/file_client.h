@@ -57,9 +57,9 @@ Task<Result<>> ApplyToListedName(FileClient& client, FileId directory_id, Direct
                                  std::function<Task<Result<>>(const DirectoryEntry&)> action);
 
 // Returns the path of the destination of a copy or a move as cp does: `name` in `path` if that is a
-// directory.
+// directory. A new path may end with a slash only if `is_source_directory`.
 Task<Result<std::string>> ResolveDestination(FileClient& client, const std::string& path,
-                                             const std::string& name);
+                                             const std::string& name, bool is_source_directory);
 
 // Calls `visit` with each page of the listing. Checks the read permission.
 Task<Result<>> VisitDirectory(FileClient& client, FileId directory_id,

@@ -25,6 +25,14 @@ struct GetArguments {
   bool is_recursive = false;
 };
 
+// The directories from the command's source down to one in its tree.
+struct TreePath {
+  FileId directory_id = 0;
+  std::string name;
+  std::shared_ptr<const TreePath> parent;  // Null for the source.
+};
+using TreePathPointer = std::shared_ptr<const TreePath>;
+
 tl::unexpected<Error> MakeModifiedError() { return MakeError(EIO, "the file was modified during the copy"); }
 
 class Download {
@@ -55,8 +63,9 @@ class Download {
     if (!location) {
       CO_ASSIGN_OR_RETURN(location, co_await ResolveDestination(destination, source_name));
     }
+    const auto path = std::make_shared<const TreePath>(directory_id);
     const Result<> result =
-        co_await GetDirectory(directory_id, location.value());  // NOLINT(bugprone-unchecked-optional-access)
+        co_await GetDirectory(path, location.value());  // NOLINT(bugprone-unchecked-optional-access)
     CO_RETURN_IF_ERROR(co_await files_.Join());
     co_return result;
   }
@@ -151,19 +160,39 @@ class Download {
   }
 
   // A directory that has moved elsewhere may have left the tree, or belong in a part that is already copied.
-  Task<Result<>> GetSubdirectory(FileId parent_id, FileId directory_id, const LocalLocation& location) {
-    CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, directory_id));
-    if (inode->parent_id != parent_id) {
-      const Result<DirectoryEntry> entry =
-          co_await LookUpEntry(session_, client_.credentials, {parent_id, location.name});
-      if (!HasErrorCode(entry, ENOENT)) CO_RETURN_IF_ERROR(entry);
-      if (!entry || entry->file_id != directory_id)
-        co_return MakeError(ENOENT, "the directory was moved to another one during the copy");
-    }
-    co_return co_await GetDirectory(directory_id, location);
+  Task<Result<>> CheckParent(const TreePath& path) {
+    const FileId parent_id = path.parent->directory_id;
+    CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, path.directory_id));
+    if (inode->parent_id == parent_id) co_return {};
+    const Result<DirectoryEntry> entry =
+        co_await LookUpEntry(session_, client_.credentials, {parent_id, path.name});
+    if (!HasErrorCode(entry, ENOENT)) CO_RETURN_IF_ERROR(entry);
+    if (entry && entry->file_id == path.directory_id) co_return {};
+    co_return MakeError(ENOENT, "the directory {:?} was moved to another one during the copy", path.name);
   }
 
-  Task<Result<>> GetDirectory(FileId directory_id, const LocalLocation& location) {
+  // Follows each read of entries, which shows that their files were in the tree.
+  Task<Result<>> CheckPath(const TreePath& path) {
+    TaskGroup checks(session_.scheduler);
+    for (const TreePath* component = &path; component->parent; component = component->parent.get())
+      checks.Spawn(CheckParent(*component));
+    co_return co_await checks.Join();
+  }
+
+  Task<Result<>> GetEntry(TreePathPointer parent, DirectoryEntry listed, LocalLocation location) {
+    const auto get_current = [&](const DirectoryEntry& current) -> Task<Result<>> {
+      if (current.file_id != listed.file_id) CO_RETURN_IF_ERROR(co_await CheckPath(*parent));
+      if (!S_ISDIR(listed.type) || !S_ISDIR(current.type))
+        co_return co_await GetListedFile(current, location);
+      const auto path = std::make_shared<const TreePath>(current.file_id, listed.name, parent);
+      CO_RETURN_IF_ERROR(co_await CheckParent(*path));
+      co_return co_await GetDirectory(path, location);
+    };
+    co_return co_await ApplyToListedName(client_, parent->directory_id, listed, get_current);
+  }
+
+  Task<Result<>> GetDirectory(TreePathPointer path, const LocalLocation& location) {
+    const FileId directory_id = path->directory_id;
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, directory_id));
     const mode_t permissions = S_IRWXU | (inode->mode & kCopiedDirectoryBits);
     bool is_created = false;
@@ -172,21 +201,16 @@ class Download {
     };
     CO_ASSIGN_OR_RETURN(const LocalFile directory, co_await client_.RunBlocking(make_directory));
     const auto get_page = [&](std::vector<DirectoryEntry> entries) -> Task<Result<>> {
+      CO_RETURN_IF_ERROR(co_await CheckPath(*path));
       for (const DirectoryEntry& entry : entries) {
         if (IsDotName(entry.name)) co_return MakeError(EINVAL, "invalid file name {:?}", entry.name);
         co_await files_.WaitUntilBelow(kMaxConcurrentFiles);
         if (files_.HasFailed()) co_return co_await files_.Join();
         const LocalLocation child{directory, entry.name};
         if (S_ISDIR(entry.type)) {
-          CO_RETURN_IF_ERROR(
-              co_await ApplyToListedName(client_, directory_id, entry, [&](const DirectoryEntry& current) {
-                return S_ISDIR(current.type) ? GetSubdirectory(directory_id, current.file_id, child)
-                                             : GetListedFile(current, child);
-              }));
+          CO_RETURN_IF_ERROR(co_await GetEntry(path, entry, child));
         } else {
-          files_.Spawn(ApplyToListedName(
-              client_, directory_id, entry,
-              [this, child](const DirectoryEntry& current) { return GetListedFile(current, child); }));
+          files_.Spawn(GetEntry(path, entry, child));
         }
       }
       co_return {};

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <linux/limits.h>
+#include <linux/magic.h>
 #include <linux/openat2.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -28,12 +30,25 @@ Result<LocalLocation> OpenParentDirectory(const fs::path& path) {
 }
 
 // REQUIRES: `location` resolves, so ELOOP cannot mean a cycle.
-bool IsDescriptorLink(const LocalLocation& location) {
+bool CrossesMagicLink(const LocalLocation& location) {
   const open_how options{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
   const int64_t descriptor = syscall(SYS_openat2, location.directory.GetDescriptor(), location.name.c_str(),
                                      &options, sizeof(options));
   if (descriptor < 0) return errno == ELOOP;
   close(static_cast<int>(descriptor));
+  return false;
+}
+
+// Whether the last of the symbolic links at the end of `path` is in /proc, as for /dev/stdout.
+bool EndsInDescriptorLink(fs::path path) {
+  constexpr int kMaxLinkCount = 40;
+  std::error_code error;
+  for (int count = 0; count < kMaxLinkCount && is_symlink(path, error); ++count) {
+    const fs::path parent = path.parent_path() / ".";
+    struct statfs status{};
+    if (statfs(parent.c_str(), &status) == 0 && status.f_type == PROC_SUPER_MAGIC) return true;
+    path = parent / fs::read_symlink(path, error);
+  }
   return false;
 }
 
@@ -62,13 +77,14 @@ Result<> CopyAccessControlList(const LocalLocation& location, const LocalFile& f
   return {};
 }
 
-// Only root can keep another user's ownership. Another group must not inherit the permissions of the old one.
+// Only root can keep another user's ownership. Another group gets no permission that its members lacked.
 Result<> CopyOwnerAndPermissions(const LocalLocation& location, const struct stat& status,
                                  const LocalFile& file) {
   const bool keeps_group = fchown(file.GetDescriptor(), status.st_uid, status.st_gid) == 0 ||
                            fchown(file.GetDescriptor(), -1, status.st_gid) == 0;
   RETURN_IF_ERROR(CopyAccessControlList(location, file));
-  const mode_t permissions = status.st_mode & (keeps_group ? ACCESSPERMS : S_IRWXU | S_IRWXO);
+  const mode_t group_mask = keeps_group ? S_IRWXG : (status.st_mode & S_IRWXO) << 3U;
+  const mode_t permissions = status.st_mode & (S_IRWXU | group_mask | S_IRWXO);
   const Result<> changed = file.CheckCall(fchmod(file.GetDescriptor(), permissions));
   // A file system without modes, such as FAT, refuses.
   return HasErrorCode(changed, EPERM) || HasErrorCode(changed, EOPNOTSUPP) ? Result<>() : changed;
@@ -105,7 +121,13 @@ Result<std::optional<LocalFile>> OpenStreamDestination(const fs::path& path) {
     return S_ISREG(stream.GetStatus().st_mode) ? std::nullopt : std::optional(stream);
   }
   ASSIGN_OR_RETURN(const LocalLocation location, OpenParentDirectory(path));
-  if (!IsDescriptorLink(location)) return std::nullopt;
+  if (!CrossesMagicLink(location)) return std::nullopt;
+  // The path that the kernel reports for such a target may be that of another mount namespace.
+  if (!EndsInDescriptorLink(path)) {
+    return tl::unexpected(AddPath(
+        path,
+        {ELOOP, "the symbolic link leads through a directory link in /proc, so pass its target instead"}));
+  }
   return LocalFile::OpenArgument(path, O_WRONLY | O_APPEND);
 }
 

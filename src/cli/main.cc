@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <span>
 
 #include "cli/command.h"
 #include "runtime/standard_error_sink.h"
@@ -37,6 +38,14 @@ int ReportFailure(std::string_view message) {
   return 1;
 }
 
+// CLI11 would discard it as the end of a subcommand, and the command would use a default path.
+void RejectSubcommandTerminator(std::span<char* const> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument == "++") throw CLI::ValidationError("++", "write this name as ./++, or after --");
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -51,6 +60,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   mendfs::AddRegisteredCommands(app);
   try {
+    RejectSubcommandTerminator(std::span(argv, argc));
     app.parse(argc, argv);
     return std::fflush(stdout) == 0 && std::ferror(stdout) == 0
                ? 0

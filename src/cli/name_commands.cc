@@ -23,13 +23,15 @@ struct RemoveArguments {
 Task<Result<>> MovePath(FileClient& client, const MoveArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const Location source,
                       co_await ResolvePath(client.session, client.credentials, arguments.source));
-  if (arguments.source.ends_with('/')) {
+  bool is_directory = false;
+  if (arguments.source.ends_with('/') || arguments.destination.ends_with('/')) {
     CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
                         co_await LookUpEntry(client.session, client.credentials, source));
-    if (!S_ISDIR(entry.type)) co_return MakeError(ENOTDIR);
+    is_directory = S_ISDIR(entry.type);
+    if (!is_directory && arguments.source.ends_with('/')) co_return MakeError(ENOTDIR);
   }
   CO_ASSIGN_OR_RETURN(const std::string destination_path,
-                      co_await ResolveDestination(client, arguments.destination, source.name));
+                      co_await ResolveDestination(client, arguments.destination, source.name, is_directory));
   CO_ASSIGN_OR_RETURN(const Location destination,
                       co_await ResolvePath(client.session, client.credentials, destination_path));
   co_return co_await Rename(client.session, client.credentials, source, destination,

@@ -163,12 +163,15 @@ Task<Result<>> PutPath(FileClient& client, const PutArguments& arguments) {
   const fs::path& source = arguments.source;
   const bool reads_standard_input = source == "-";
   // The name "." makes the standard input fail on a directory, and merges the contents of "." and "..".
-  const std::string name = GetBaseName(source);
+  const std::string name = reads_standard_input || GetBaseName(source) == ".." ? "." : GetBaseName(source);
+  const bool is_directory = co_await client.RunBlocking([&] {
+    std::error_code error;
+    return !reads_standard_input && fs::is_directory(source, error);
+  });
   Destination destination;
   CO_ASSIGN_OR_RETURN(destination.path,
                       AddPath(arguments.destination, co_await ResolveDestination(
-                                                         client, arguments.destination,
-                                                         reads_standard_input || name == ".." ? "." : name)));
+                                                         client, arguments.destination, name, is_directory)));
   CO_ASSIGN_OR_RETURN(destination.location,
                       AddPath(arguments.destination,
                               co_await ResolvePath(client.session, client.credentials, destination.path)));

@@ -179,6 +179,29 @@ def test_get_writes_to_streams_and_through_a_named_link(cluster, work_directory)
     expect_failure(cluster, "No such file", "get", "/frame", f"{work_directory}/absent/")
 
 
+def test_get_does_not_append_to_a_file_behind_a_directory_link_in_proc(cluster, work_directory):
+    (cluster.mounts[0] / "frame").write_text("new")
+    target, link = work_directory / "target", work_directory / "link"
+    target.write_text("old")
+    link.symlink_to(f"/proc/{os.getpid()}/root{target}")
+    expect_failure(cluster, "pass its target", "get", "/frame", link)
+    assert target.read_text() == "old"
+    run_on_cluster(cluster, "get", "/frame", link.readlink())
+    assert target.read_text() == "new"
+
+
+def test_get_keeps_the_permissions_of_a_new_group(cluster, work_directory):
+    (cluster.mounts[0] / "frame").write_text("new")
+    target = work_directory / "target"
+    for mode, expected_mode in ((0o666, 0o666), (0o664, 0o644), (0o640, 0o600)):
+        target.write_text("old")
+        os.chown(target, 0, USER_ID)
+        target.chmod(mode)
+        run_command("setpriv", "--bounding-set=-chown", "--inh-caps=-chown", MENDFS_BINARY, "get", "/frame",
+                    target, "--config", cluster.config)
+        assert (get_mode(target), target.stat().st_gid) == (expected_mode, os.getegid())
+
+
 def test_copies_keep_the_sticky_bit_and_streams_get_the_umask(cluster, work_directory):
     (work_directory / "shared").mkdir()
     (work_directory / "shared").chmod(0o1777)

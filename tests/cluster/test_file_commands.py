@@ -129,6 +129,45 @@ def test_get_does_not_enter_a_directory_that_was_moved_out_of_the_tree(cluster, 
     assert entered_count >= len(names) or b"moved to another" in errors
 
 
+def test_get_stops_inside_a_directory_that_was_moved_out_of_the_tree(cluster, work_directory):
+    mount, copy = cluster.mounts[0], work_directory / "copy"
+    names = [f"layer{index}" for index in range(8)]
+    for name in names:
+        write_frames(work_directory / "show/shot" / name, 200)
+    run_on_cluster(cluster, "put", "-r", work_directory / "show", "/")
+    with start_command(cluster, "get", "-r", "/show", copy) as getter:
+        wait_until(lambda: glob.glob(f"{copy}/shot/*"), "the first layer", interval_seconds=0)
+        with pause_process(getter):
+            (mount / "show/shot").rename(mount / "shot")
+            for name in names:
+                (mount / "shot" / name / "contract").touch()
+            entered_count = len(os.listdir(copy / "shot"))
+        errors = getter.communicate(timeout=120)[1]
+    assert glob.glob(f"{copy}/shot/*/contract") == []
+    assert entered_count == len(names) or b"moved to another" in errors
+
+
+def test_new_directory_name_may_end_with_a_slash(cluster, work_directory):
+    mount = cluster.mounts[0]
+    write_frames(work_directory / "shot", 3)
+    run_on_cluster(cluster, "put", "-r", work_directory / "shot", "/copy/")
+    run_on_cluster(cluster, "mv", "/copy", "/moved/")
+    assert len(os.listdir(mount / "moved")) == 3
+    (mount / "file").touch()
+    expect_failure(cluster, "No such file", "mv", "/file", "/absent/")
+    expect_failure(cluster, "No such file", "put", "-r", mount / "file", "/absent/")
+    expect_failure(cluster, "Not a directory", "mv", "/moved", "/file/")
+    assert sorted(os.listdir(mount)) == ["file", "moved"]
+
+
+def test_two_plus_signs_are_not_discarded(cluster):
+    (cluster.mounts[0] / "++/frames").mkdir(parents=True)
+    refused = run_command(MENDFS_BINARY, "ls", "--config", cluster.config, "++", check=False)
+    assert refused.returncode == 2 and "./++" in refused.stderr
+    for arguments in (["./++"], ["--", "++"]):
+        assert run_command(MENDFS_BINARY, "ls", "--config", cluster.config, *arguments).stdout == "frames\n"
+
+
 def test_rm_takes_each_argument_as_one_path(cluster):
     mount = cluster.mounts[0]
     for name in ("[shots]", "shots", "[a,b]", "a", "b", "[]", "-c"):
