@@ -7,5 +7,5 @@
   One that does settles the move first, and starts again. In any cycle, the move with the highest sequence number would have passed the other moved directories, so it cannot commit.
   A deferred move is not fenced, so it repeats an ancestor check that has failed, unless it still holds the lock.
 - **Tests.** `NameFaultTest.DirectoryMoveOnAHealthySetSucceedsBesideAnUndecidedMove` and `DeferredMoveStillPreventsACycle`.
-- **Cost.** Two new fields in the move lock, and two reads for a move that finds a holder. With 16 deferred moves that cannot be settled, moves fail as before.
+- **Cost.** Two new fields in the move lock, and two reads for a move that finds a holder. With 16 deferred moves that cannot be settled, moves fail as before (`KnownIssueDirectoryMoveOnAHealthySetSucceedsAtTheLimitOfDeferredMoves`). Released servers refuse a longer list.
 - **A regression of the first version**, found by an independent model-run test of it: a move that had been settled stayed in the list, so a second outage of that set failed later moves. The settlement now erases it (`DeferredMoveTest.SettlementErasesTheDeferredMove`).

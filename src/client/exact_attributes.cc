@@ -30,4 +30,15 @@ Task<Result<Attributes>> GetExactAttributes(Session& session, FileId file_id) {
                       file_id);
 }
 
+Task<Result<Attributes>> SetDirectoryAttributes(Session& session, const Credentials& credentials,
+                                                FileId directory_id, AttributeChanges changes,
+                                                LockFence fence) {
+  CO_ASSIGN_OR_RETURN(const Attributes previous,
+                      MarkNotApplied(co_await GetExactAttributes(session, directory_id)));
+  Result<Attributes> attributes = co_await SetAttributes(session, credentials, directory_id, changes,
+                                                         /*is_open_for_writing=*/false, fence);
+  if (attributes && HasUnknownLinkCount(*attributes)) attributes->link_count = previous.link_count;
+  co_return attributes;
+}
+
 }  // namespace mendfs

@@ -143,6 +143,10 @@ Task<Result<Attributes>> SetFileAttributes(const ClientCall& call, FileHandle fi
                                            AttributeChanges changes) {
   CO_ASSIGN_OR_RETURN(const auto pin, call.client.PinFile(file));
   if (changes.size && !IsWritable(file)) co_return MakeError(EBADF, "the file is not open for writing");
+  if (file.state->is_directory) {
+    co_return co_await SetDirectoryAttributes(call.GetSession(), call.credentials, file.state->file_id,
+                                              changes, MakeLockFence(call.GetSession(), file));
+  }
   co_return co_await SetAttributes(call.GetSession(), call.credentials, file.state->file_id, changes,
                                    IsWritable(file), MakeLockFence(call.GetSession(), file));
 }

@@ -109,7 +109,9 @@ Task<Result<FileHandle>> OpenExisting(const ClientCall& call, const DirectoryEnt
     CO_RETURN_IF_ERROR(co_await SetAttributes(session, call.credentials, entry.file_id, {.size = 0},
                                               /*is_open_for_writing=*/true));
   }
-  co_return RegisterFile(call, entry.file_id, flags, std::move(keep_open), std::move(use));
+  FileHandle file = RegisterFile(call, entry.file_id, flags, std::move(keep_open), std::move(use));
+  file.state->is_directory = entry.type == S_IFDIR;
+  co_return file;
 }
 
 Task<Result<FileHandle>> OpenOnce(const ClientCall& call, const std::string& path, int flags,
@@ -162,6 +164,35 @@ Task<Result<Buffer>> RequestPiece(const ClientCall& call, const ByteSource& sour
   co_return std::move(*delivery->piece).map(Buffer::Adopt);
 }
 
+// Joins the small pieces of a source, because each buffer costs a round and an extent.
+class PieceReader {
+ public:
+  PieceReader(const ClientCall& call, const ByteSource& source) : call_(call), source_(source) {}
+
+  Task<Result<Buffer>> ReadBuffer() {
+    std::string joined;
+    while (!next_piece_ && joined.size() < kMaxAtomicBytes - kMaxJoinedPieceBytes) {
+      // A source that delivers at once must not keep the event loop from the other calls.
+      if (!joined.empty()) co_await call_.client.GetScheduler().Yield();
+      CO_ASSIGN_OR_RETURN(Buffer piece, co_await RequestPiece(call_, source_));
+      if (piece.GetSize() == 0 || piece.GetSize() > kMaxJoinedPieceBytes) {
+        next_piece_ = std::move(piece);
+      } else {
+        joined.append(piece.GetView());
+      }
+    }
+    if (!joined.empty()) co_return Buffer::Adopt(std::move(joined));
+    co_return std::exchange(next_piece_, std::nullopt).value_or(Buffer());
+  }
+
+ private:
+  static constexpr size_t kMaxJoinedPieceBytes = size_t{64} << 10U;
+
+  const ClientCall& call_;
+  const ByteSource& source_;
+  std::optional<Buffer> next_piece_;  // A large piece, or the empty last one.
+};
+
 Task<Result<Attributes>> PublishContent(const ClientCall& call, const std::string& path,
                                         PublishOptions options, ContentSource read_content) {
   CO_ASSIGN_OR_RETURN(const Location location, co_await ResolveNewFile(call, path));
@@ -212,7 +243,8 @@ Task<Result<Attributes>> PublishBytes(const ClientCall& call, std::string path, 
 Task<Result<Attributes>> PublishStream(const ClientCall& call, std::string path, ByteSource source,
                                        PublishOptions options) {
   if (!source) co_return MakeError(EINVAL, "source is empty");
-  co_return co_await PublishContent(call, path, options, [&] { return RequestPiece(call, source); });
+  PieceReader reader(call, source);
+  co_return co_await PublishContent(call, path, options, [&] { return reader.ReadBuffer(); });
 }
 
 Task<Result<Attributes>> StatPath(const ClientCall& call, std::string path, SymlinkMode mode) {
@@ -226,6 +258,8 @@ Task<Result<Attributes>> SetPathAttributes(const ClientCall& call, std::string p
   co_return co_await ApplyToPath(
       call, path, mode, [&](const DirectoryEntry& entry) -> Task<Result<Attributes>> {
         Session& session = call.GetSession();
+        if (entry.type == S_IFDIR)
+          co_return co_await SetDirectoryAttributes(session, call.credentials, entry.file_id, changes);
         if (changes.size && entry.type == S_IFREG) {
           CO_ASSIGN_OR_RETURN(const Attributes attributes,
                               co_await CheckAccess(session, call.credentials, entry.file_id, W_OK));

@@ -10,6 +10,23 @@ namespace {
 constexpr int kImmediateRetryCount = 2;
 constexpr int kMaxExponent = 7;
 constexpr int kMaxOverloadExponent = 5;
+constexpr Duration kOverloadPollInterval = 400ms;
+
+// Whether an outage that began after `min_time` may end the current call now. An earlier one has not
+// affected the call's attempt, and must not turn the pauses off.
+bool MayBeRefused(ClusterClient& cluster, TimePoint min_time) {
+  const TimePoint now = cluster.scheduler.GetTime();
+  const CallContext* call = cluster.tracer.calls.FindCurrentCall();
+  for (size_t index = 0; index < cluster.GetSetCount(); ++index) {
+    if (cluster.FindSet(index) == nullptr) continue;
+    const TimePoint loss_time = cluster.GetSet(index).GetQuorumLossTime();
+    if (loss_time < min_time || loss_time > now) continue;
+    if (now - loss_time >= cluster.timing.quorum_timeout ||
+        (call != nullptr && call->is_interrupted && call->is_interrupted()))
+      return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -64,7 +81,11 @@ Task<> Retry::ShedLoad() {
   CountBranch("retry deferred by an overload");
   const TraceSpan span(cluster_.tracer, "retry");
   const int exponent = std::min(retry_count_ + 2, kMaxOverloadExponent);
-  co_await cluster_.scheduler.Sleep(cluster_.scheduler.DrawDuration(delay * (1 << exponent)));
+  Scheduler& scheduler = cluster_.scheduler;
+  const TimePoint end_time = scheduler.GetTime() + scheduler.DrawDuration(delay * (1 << exponent));
+  do {
+    co_await scheduler.SleepUntil(std::min(end_time, scheduler.GetTime() + kOverloadPollInterval));
+  } while (scheduler.GetTime() < end_time && !MayBeRefused(cluster_, attempt_start_));
 }
 
 }  // namespace mendfs

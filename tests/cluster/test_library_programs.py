@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from local_cluster import MENDFS_BINARY, run_command, run_until_exit
+from local_cluster import MENDFS_BINARY, parse_report, run_command, run_until_exit
 from operator_support import run_on_cluster
 
 PROGRAM = MENDFS_BINARY.with_name("library_scenarios")
@@ -47,6 +47,14 @@ def test_exit_beside_a_publish_does_not_abort(start_cluster):
     assert run_on_cluster(cluster, "get", "/frame", "-").stdout == "x" * (1 << 20)
     for _ in range(20):
         run_command(PROGRAM, cluster.config, "exit")
+
+
+def test_small_pieces_of_a_stream_share_a_blob(start_cluster):
+    cluster = start_cluster(1, 0)
+    run_command(PROGRAM, cluster.config, "small_pieces")
+    assert run_on_cluster(cluster, "get", "/frame", "-").stdout == "x" * 320_000
+    report = parse_report(run_on_cluster(cluster, "locate", "--json", "/frame"))
+    assert report["data"]["checked_blob_count"] == 1
 
 
 def test_library_logs_to_the_standard_error(start_cluster):

@@ -186,6 +186,15 @@ void QueueWrites(const char* config_path) {
   MENDFS_CHECK(client.ReadFile("/frame").Wait() == std::string(kWriteCount * kBlockBytes, 'x'));
 }
 
+void PublishSmallPieces(const char* config_path) {
+  int remaining_count = 20000;
+  const ByteSource source = [&](const Callback<std::string>& deliver) {
+    deliver(std::string(remaining_count > 0 ? 16 : 0, 'x'));
+    --remaining_count;
+  };
+  MENDFS_CHECK(BlockingClient::Connect(config_path).value().PublishFile("/frame", source));
+}
+
 void QueuePublishes(const char* config_path) {
   const Client client = Client::Connect(config_path).value();
   RunAtOnce(6000, [&](int /*index*/) { return client.PublishFile("/frame", "content"); });
@@ -224,6 +233,7 @@ int main(int argc, char** argv) {
       {"local_calls", mendfs::SleepBesideLocalCalls},
       {"call_through_link", mendfs::CallThroughLink},
       {"queued_writes", mendfs::QueueWrites},
+      {"small_pieces", mendfs::PublishSmallPieces},
       {"queued_publishes", mendfs::QueuePublishes},
       {"queued_renames", mendfs::QueueRenames},
       {"queued_links", mendfs::QueueLinks}};

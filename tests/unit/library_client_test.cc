@@ -149,6 +149,22 @@ TEST_F(LibraryTest, PublishesFromAStreamOnAnotherThread) {
   EXPECT_TRUE(client.ReadFile("/a").value() == content);
 }
 
+TEST_F(LibraryTest, JoinsSmallPiecesOfAStreamInOrder) {
+  const std::string content = bench::MakeFrameContent(1, "", 7 * kMaxAtomicBytes);
+  size_t offset = 0;
+  size_t piece_count = 0;
+  size_t end_count = 0;
+  const ByteSource source = [&](const Callback<std::string>& deliver) {
+    std::string piece = content.substr(offset, ++piece_count % 2000 == 0 ? 100'000 : 1000);
+    offset += piece.size();
+    end_count += piece.empty() ? 1 : 0;
+    deliver(std::move(piece));
+  };
+  EXPECT_EQ(client.PublishFile("/a", source).value().size, content.size());
+  EXPECT_EQ(end_count, 1);
+  EXPECT_TRUE(client.ReadFile("/a").value() == content);
+}
+
 TEST_F(LibraryTest, ChainsCallbacksWithoutNestingAndRefusesToBlockInThem) {
   std::promise<int> blocking_error;
   int remaining_count = 200'000;

@@ -9,7 +9,9 @@
 #include "base/task_group.h"
 #include "client/directory_listing.h"
 #include "client/directory_summary.h"
+#include "client/exact_attributes.h"
 #include "client/guarded_change.h"
+#include "client/move_lock.h"
 #include "client/operations.h"
 #include "client/read_shards.h"
 #include "rpc/envelope.h"
@@ -89,6 +91,22 @@ class NameFaultTest : public testing::Test, public DirectedRun {
     EXPECT_TRUE(co_await Write(session_, {}, co_await CreateFile(location), 0, Buffer::Copy("frame")));
     EXPECT_TRUE(HasErrorCode(co_await UnlinkUnderLocks(location, /*starts_outage=*/true), EIO));
     co_return locked_id;
+  }
+
+  // The inode is on set 0, and the only subdirectory on set 1, which has just lost its quorum.
+  Task<FileId> MakeDirectoryWithUnknownLinkCount() {
+    const FileId directory_id = co_await MakeDirectory(FindLocation(0));
+    co_await MakeDirectory(FindLocation(1, directory_id));
+    co_await Sleep(2s);
+    for (const Key& guard_key : MakeGuardKeys(directory_id)) {
+      if (session_.cluster.map.GetSetIndex(GetSlot(guard_key)) != 1) continue;
+      QuorumShard shard = (co_await ReadShard(session_, guard_key)).value();
+      shard.is_count_known = false;
+      for (const size_t index : {3, 4}) GetServer(index).Crash(CrashType::kProcess);
+      EXPECT_TRUE(co_await StoreSummary(
+          session_, directory_id, SummarizeShard(GetSlot(guard_key), shard, session_.cluster.clock.Tick())));
+    }
+    co_return directory_id;
   }
 
   Session& session_ = client_.GetSession();
@@ -202,6 +220,26 @@ TEST_F(NameFaultTest, DirectoryMoveOnAHealthySetSucceedsBesideAnUndecidedMove) {
   };
   RunScenario(scenario());
   EXPECT_TRUE(result) << FormatError(result.error());
+}
+
+TEST_F(NameFaultTest, KnownIssueDirectoryMoveOnAHealthySetSucceedsAtTheLimitOfDeferredMoves) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId healthy_id = co_await MakeDirectoryOnSet(0);
+    const FileId moved_id = co_await MakeDirectoryOnSet(0);
+    const Location source = FindLocation(0);
+    co_await MakeDirectory(source, 1);
+    co_await Sleep(5s);
+    for (const size_t index : {3, 4}) GetServer(index).Crash(CrashType::kProcess);
+    for (size_t count = 0; count <= kMaxDeferredMoveCount; ++count) {
+      const Intent intent{session_.proposer.MakeOperationId(), MakeEntryKey(kRootId, FindLocation(1).name)};
+      EXPECT_TRUE(co_await TakeMoveLock(session_, intent, moved_id));
+    }
+    const Result<> result =
+        co_await Rename(session_, {}, source, {healthy_id, "moved"}, RenameMode::kReplace);
+    EXPECT_TRUE(result || HasErrorCode(result, EROFS));
+    ExpectBrokenPromise(result.has_value(), "a move within set 0 fails with EROFS");
+  };
+  RunScenario(scenario());
 }
 
 class DeferredMoveTest : public NameFaultTest {
@@ -353,22 +391,30 @@ TEST_F(NameFaultTest, KnownIssueReceiptThatNeedsADeadSetFailsNoRenameAtTheReceip
   RunScenario(scenario());
 }
 
-TEST_F(NameFaultTest, KnownIssueSetAttributesReturnsNoWrongLinkCountInAnOutage) {
+TEST_F(NameFaultTest, SetAttributesReturnsNoWrongLinkCountInAnOutage) {
   const auto scenario = [&]() -> Task<> {
-    const FileId directory_id = co_await MakeDirectory(FindLocation(0));
-    co_await MakeDirectory(FindLocation(1, directory_id));
-    co_await Sleep(2s);
-    for (const Key& guard_key : MakeGuardKeys(directory_id)) {
-      if (session_.cluster.map.GetSetIndex(GetSlot(guard_key)) != 1) continue;
-      QuorumShard shard = (co_await ReadShard(session_, guard_key)).value();
-      shard.is_count_known = false;
-      for (const size_t index : {3, 4}) GetServer(index).Crash(CrashType::kProcess);
-      EXPECT_TRUE(co_await StoreSummary(
-          session_, directory_id, SummarizeShard(GetSlot(guard_key), shard, session_.cluster.clock.Tick())));
-    }
-    const Result<Attributes> attributes = co_await SetAttributes(session_, {}, directory_id, {.mode = 0700});
-    ExpectBrokenPromise(!attributes || attributes->link_count != 1,
-                        "SetAttributes returns link_count 1, not 3");
+    const FileId directory_id = co_await MakeDirectoryWithUnknownLinkCount();
+    const uint32_t mode = (co_await GetAttributes(session_, directory_id)).value().mode;
+    EXPECT_TRUE(
+        HasErrorCode(co_await SetDirectoryAttributes(session_, {}, directory_id, {.mode = 0700}), EROFS));
+    EXPECT_EQ((co_await GetAttributes(session_, directory_id)).value().mode, mode);
+    for (const size_t index : {3, 4}) GetServer(index).Start();
+    co_await Sleep(3s);
+    EXPECT_EQ(
+        (co_await SetDirectoryAttributes(session_, {}, directory_id, {.mode = 0700})).value().link_count, 3);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(NameOutageWaitTest, InterruptEndsTheWaitForALinkCount) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId directory_id = co_await MakeDirectoryWithUnknownLinkCount();
+    CallContext call(session_.cluster.tracer.calls);
+    call.is_interrupted = [] { return true; };
+    const Duration start_time = simulation_.GetTrueTime();
+    EXPECT_TRUE(HasErrorCode(co_await GetExactAttributes(session_, directory_id), EROFS));
+    EXPECT_TRUE(call.was_interrupted);
+    EXPECT_LT((simulation_.GetTrueTime() - start_time) / 1ms, 1000);
   };
   RunScenario(scenario());
 }

@@ -53,6 +53,38 @@ TEST_F(SimulatedRetryTest, KnownIssuePauseUnderOverloadEndsWithTheOverload) {
   ExpectCorrectRun(scenario());
 }
 
+class OverloadPauseTest : public SimulatedRetryTest {
+ protected:
+  Task<> StartPauses(Retry& retry, TaskScope& pauses) {
+    co_await Sleep(2s);
+    for (int count = 0; count < 3; ++count) EXPECT_TRUE(co_await retry.BackOff());
+    GetCluster().peak_delay.Record(kTiming.server_settle_delay);
+    for (int count = 0; count < 20; ++count) pauses.Spawn(retry.ShedLoad());
+    co_await Sleep(1s);
+    EXPECT_FALSE(pauses.IsEmpty());
+  }
+
+  Task<> ExpectPausesEndInOutage(bool is_interrupted, Duration timeout) {
+    CallContext call(GetCluster().tracer.calls);
+    call.is_interrupted = [is_interrupted] { return is_interrupted; };
+    Retry retry(GetCluster());
+    TaskScope pauses;
+    co_await StartPauses(retry, pauses);
+    for (const size_t index : {0, 1}) GetServer(index).Crash(CrashType::kProcess);
+    co_await Sleep(timeout);
+    EXPECT_TRUE(pauses.IsEmpty());
+    for (const size_t index : {0, 1}) GetServer(index).Start();
+  }
+};
+
+TEST_F(OverloadPauseTest, PauseEndsInAnOutage) {
+  ExpectCorrectRun(ExpectPausesEndInOutage(/*is_interrupted=*/false, kTiming.quorum_timeout + 500ms));
+}
+
+TEST_F(OverloadPauseTest, InterruptEndsAPauseInAnOutage) {
+  ExpectCorrectRun(ExpectPausesEndInOutage(/*is_interrupted=*/true, 500ms));
+}
+
 TEST_F(SimulatedRetryTest, ACallWhoseStepsSucceedHasNoTimeout) {
   const auto scenario = [&]() -> Task<> {
     const CallContext call(GetCluster().tracer.calls);
