@@ -1,4 +1,6 @@
 // chmod, chown, truncate and utimens.
+#include "client/set_attributes.h"
+
 #include "client/change_times.h"
 #include "client/directory_summary.h"
 #include "client/extent_edits.h"
@@ -111,15 +113,16 @@ void ApplyChanges(const Credentials& credentials, Proposal& proposal, const Attr
   if (changes.modification_time) inode.modification_time = resolve_time(*changes.modification_time);
 }
 
-}  // namespace
-
-Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& credentials, FileId file_id,
-                                       AttributeChanges changes, bool is_open_for_writing, LockFence fence) {
+// With `keeps_size`, the file's size at the update replaces `changes.size`.
+Task<Result<Attributes>> UpdateAttributes(Session& session, const Credentials& credentials, FileId file_id,
+                                          AttributeChanges changes, bool is_open_for_writing, LockFence fence,
+                                          bool keeps_size) {
   if (changes.user_id == kUnchangedId) changes.user_id.reset();
   if (changes.group_id == kUnchangedId) changes.group_id.reset();
   bool has_read_shards = false;
   Attributes attributes;
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {
+    if (keeps_size) changes.size = inode.size;
     RETURN_IF_ERROR(CheckLockIntent(credentials, proposal));
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
     if (S_ISDIR(inode.mode) && !has_read_shards &&
@@ -148,6 +151,20 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
   }
   CO_RETURN_IF_ERROR(result);
   co_return attributes;
+}
+
+}  // namespace
+
+Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& credentials, FileId file_id,
+                                       AttributeChanges changes, bool is_open_for_writing, LockFence fence) {
+  return UpdateAttributes(session, credentials, file_id, changes, is_open_for_writing, std::move(fence),
+                          /*keeps_size=*/false);
+}
+
+Task<Result<Attributes>> TruncateToCurrentSize(Session& session, const Credentials& credentials,
+                                               FileId file_id, LockFence fence) {
+  return UpdateAttributes(session, credentials, file_id, {.size = 0}, /*is_open_for_writing=*/true,
+                          std::move(fence), /*keeps_size=*/true);
 }
 
 }  // namespace mendfs

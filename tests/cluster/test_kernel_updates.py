@@ -14,8 +14,8 @@ from pathlib import Path
 
 import pytest
 
-from kernel_support import (UNMAPPED_ADDRESS, map_file, poll_attributes, read_with_sendfile,
-                            start_mount, start_steps, submit_aio, unmap_file)
+from kernel_support import (LIBC, UNMAPPED_ADDRESS, map_file, mount_in_pid_namespaces, poll_attributes,
+                            read_with_sendfile, start_mount, start_steps, submit_aio, unmap_file)
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, list_child_ids, run_command, run_mendfs, run_until_exit, wait_until
 from posix_support import MIB, open_descriptor, requires_shared_mappings, switch_user
@@ -232,6 +232,33 @@ def test_spare_announcement_admits_no_rollback(mounts):
         (mounts[1] / "file").write_bytes(b"x" * 8192)
         assert submit_aio(descriptor, True, UNMAPPED_ADDRESS, 4096, 0) == -errno.EFAULT
         assert (mounts[1] / "file").read_bytes() == b"x" * 8192
+
+
+def check_appends_beside_rollbacks(mounts, poller_count):
+    def append_bytes(stop_event):
+        while not stop_event.is_set():
+            written_sizes.append(os.write(appender, b"x"))
+
+    path, other_path = (mount / "file" for mount in mounts)
+    path.touch()
+    written_sizes = []
+    with poll_attributes(path, poller_count), open_descriptor(path, os.O_DIRECT) as descriptor:
+        with open_descriptor(other_path, os.O_APPEND) as appender, run_until_exit([append_bytes]):
+            for _ in range(100):
+                LIBC.fgetxattr(descriptor, b"security.capability", None, 0)
+                assert submit_aio(descriptor, True, UNMAPPED_ADDRESS, 4096, 1 << 30) == -errno.EFAULT
+    lost_count = sum(written_sizes) - other_path.read_bytes().count(b"x")
+    check_promise(lost_count == 0, f"{lost_count} appends are lost")
+
+
+def test_rollback_cuts_no_simultaneous_append(mounts):
+    check_appends_beside_rollbacks(mounts, poller_count=0)
+
+
+@expect_failure("the request equals that of an ftruncate to the previous size", is_race=True)
+def test_rollback_beside_stat_calls_cuts_no_append_without_thread_ids(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
+        check_appends_beside_rollbacks(mounts, poller_count=2)
 
 
 @pytest.mark.sanitized
