@@ -38,9 +38,9 @@ class ThreadHistory {
     return previous_lookup_;
   }
 
-  void FinishLookup(const NodeLink& link) {
+  void FinishLookup(const NodeLocation& location, const NodeLink& link) {
     latest_lookup_.link = link;
-    retried_location_ = {};
+    if (retried_location_ == location) retried_location_ = {};
   }
 
   // Returns null unless one of the two latest lookups was of `location`.
