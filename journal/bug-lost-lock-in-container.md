@@ -9,4 +9,4 @@
 - **Left:** They all get EIO until the evicted one closes its file, because their requests can be equal to its own: `test_lost_lock_in_another_pid_namespace_fails_no_other_process`.
 - **Why the turns stay:** An independent model-run test measured 129 renames a second instead of 2,360 beside one held lock. A request of the holder and one of another process with the same ids are equal, byte for byte,
   so whatever exempts one exempts the other. Three options were rejected by reasoning. A check of the lock without an intent lets a paused mount rename after its eviction. A filter by user id misses a holder that changes its id.
-  An intent that names several keys would let the changes overlap, but changes the stored format.
+  An intent that names several keys would let the changes overlap, but changes the stored format. The first was later built, and lost files: see `open-bugs-of-the-mount.md`.

@@ -1,5 +1,6 @@
 """A mount outlasts the job that started it, and the reader of its log."""
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -7,12 +8,15 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
+from kernel_support import LIBC
+from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, get_error_code, list_child_ids, run_command, wait_until
 
 
@@ -92,6 +96,28 @@ def test_file_system_below_a_failed_mount_keeps_its_files(cluster, mount_point):
     run_command(*command)
     run_command("umount", "--lazy", mount_point)
     assert os.listdir(mount_point) == ["local"]
+
+
+@expect_failure("the notifier reloads a recalled directory through the mount point", is_race=True)
+def test_idle_mount_is_not_busy_after_a_foreign_change(cluster):
+    (directory := cluster.mounts[0] / "show/shot/frames").mkdir(parents=True)
+    mount_id = cluster.get_process_id("mount", 0)
+    [notifier_id] = list_child_ids(mount_id)
+    deadline = time.monotonic() + 3
+    while time.monotonic() < deadline:
+        directory.stat()
+    # The pauses keep the reload running until the unmount.
+    os.kill(notifier_id, signal.SIGSTOP)
+    try:
+        os.utime(cluster.mounts[1] / "show")
+        os.kill(mount_id, signal.SIGSTOP)
+    finally:
+        os.kill(notifier_id, signal.SIGCONT)
+    (timer := threading.Timer(2, os.kill, [mount_id, signal.SIGCONT])).start()
+    time.sleep(0.5)
+    result = LIBC.umount2(bytes(cluster.mounts[0]), 0)
+    timer.join()
+    check_promise(result == 0, f"umount fails with errno {ctypes.get_errno()}")
 
 
 def test_mount_returns_without_standard_streams(cluster, mount_point):
