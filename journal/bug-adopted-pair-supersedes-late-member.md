@@ -19,6 +19,7 @@ Quarantining every store that has missed an adoption was rejected: each move of 
 **Tests.** `test_late_member_that_an_adopted_pair_supersedes_keeps_its_store`, `test_late_member_refuses_an_adopted_pair_whose_logs_have_grown`.
 
 **Cost.** 28 bytes for each adoption in the metadata row, the hello and the status. Release 0.2.0 ignores them, and its own adoptions have no record.
+That stays open (`KnownIssueLateServerKeepsItsStoreAfterAnUnrecordedAdoption`): the adopted store overwrites the backup's epoch and position once it runs, so no later release can derive the record.
 
 **A gap, found by an independent model-run test of this fix.** The header that stops a lost replica has no records. If the adopted disk had since been replaced, that header overwrote the late server's position of it,
 and the server erased its store in 3 of 4 runs. A former member now changes no position (`AFenceLeavesTheEvidenceOfAnOutdatedAdoption`).

@@ -8,6 +8,6 @@
 That is safe because a key without a pending mark was confirmed by the peer with a log position, and the asking replica checks the peer's log against that position.
 The records themselves are still taken only from voters. Until then the keys are refused.
 
-**Test.** `ServersWithDamagedIndexesRestoreEachOther`: two servers, three, and three of which each pair has lost a common record.
+**Test.** `ServersWithDamagedIndexesRestoreEachOther`: two servers, three, and three of which each pair has lost a common record. It fails if `CanListKeys` accepts only voting peers.
 
 **Cost.** One new request, which is sent only to a peer that is starting. If all running servers have lost the same range, the set still waits for the third.

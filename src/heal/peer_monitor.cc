@@ -63,6 +63,7 @@ Task<> PeerMonitor::Run(size_t peer_index) {
                                  identity.GetMetadata().membership.members[peer_index].server_index)});
       }
       if (is_peer_current) headers_[peer_index] = reply->header;
+      has_received_header_ |= is_peer_current;
       known_positions_[peer_index] = reply->known_position;
       header_received_.NotifyAll();
     } else if (std::ranges::none_of(headers_, &std::optional<PeerHeader>::has_value)) {
@@ -81,7 +82,9 @@ Task<> PeerMonitor::Run(size_t peer_index) {
 Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) {
   Identity& identity = context_.replica.identity;
   if (request.header.state == ReplicaState::kDamaged && request.header.boot_id == 0) {
-    MergeRelayedMembership(identity, request.header);
+    // A learner gets the set's adoptions with its first header of a peer, without which it cannot vote.
+    if (!identity.GetMetadata().is_learner || has_received_header_)
+      MergeRelayedMembership(identity, request.header);
     co_return tl::unexpected(Status::kWrongSet);
   }
   if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);

@@ -39,6 +39,7 @@ class PeerMonitor {
   std::array<std::optional<PeerHeader>, kReplicaCount> headers_;
   std::array<PeerPosition, kReplicaCount> known_positions_;
   std::array<MemberId, kReplicaCount> saved_voter_ids_{};  // Of ReplicaMetadata::peer_positions.
+  bool has_received_header_ = false;
   bool has_announced_ = false;
   bool is_copy_complete_ = false;
   Signal header_received_;

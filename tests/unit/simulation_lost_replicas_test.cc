@@ -1,5 +1,6 @@
 // Replicas that start again after `server recover` has declared them lost.
 #include "server/offline_changes.h"
+#include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {
@@ -39,6 +40,23 @@ class LostReplicasTest : public testing::Test, public SparesRun {
 
   void CrashNewMembers() {
     for (SimulatedServer* server : new_members_) server->Crash(CrashType::kProcess);
+  }
+
+  static Task<> AdoptAndStart(SimulatedServer& server, bool records_adoption = true) {
+    {
+      const auto store =
+          (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
+      EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
+      if (!records_adoption) {  // Like release 0.2.0.
+        const NodeOptions& options = server.GetOptions();
+        ReplicaMetadata metadata = LoadMetadata(*store, options.cluster_map, options.server_index).value();
+        metadata.adoptions.clear();
+        metadata.own_adoption_id = 0;
+        SaveMetadata(*store, metadata);
+      }
+      co_await store->WaitUntilDurable(store->GetPosition());
+    }
+    server.Start();
   }
 
   std::array<SimulatedServer*, kReplicaCount> new_members_{};
@@ -117,6 +135,26 @@ TEST_F(LostReplicasTest, AFenceLeavesTheEvidenceOfAnOutdatedAdoption) {
   EXPECT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
+TEST_F(LostReplicasTest, KnownIssueLateServerKeepsItsStoreAfterAnUnrecordedAdoption) {
+  const auto scenario = [&]() -> Task<> {
+    co_await CrashAllServers();
+    const std::array backups{GetServer(0).disk.TakeSnapshot(), GetServer(1).disk.TakeSnapshot()};
+    for (const size_t index : {0, 1, 2}) GetServer(index).Start();
+    co_await Publish(client_, "file");
+    co_await CrashAllServers();
+    for (const size_t index : {0, 1}) {
+      GetServer(index).disk.RestoreSnapshot(backups[index], SimulatedDisk::RestoreMode::kBlockLevel);
+      co_await AdoptAndStart(GetServer(index), /*records_adoption=*/false);
+    }
+    GetServer(3).Start();
+    EXPECT_TRUE(co_await WaitForState(3, ReplicaState::kVoting, 5min));
+    GetServer(2).Start();
+    const bool is_erased = co_await WaitForState(2, ReplicaState::kSpare);
+    ExpectBrokenPromise(!is_erased, "the server with the only copy of a file has erased its store");
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
 TEST(AdoptionTest, AStoreThatHasReachedTheMinimumEpochIsNotNewer) {
   const std::vector<Adoption> adoptions{{.id = 1, .member_id = 7, .min_epoch = 5000}};
   ReplicaMetadata metadata{.is_learner = false, .membership = {.epoch = 1}};
@@ -154,20 +192,55 @@ TEST_F(LostReplicasOfTwoSetsTest, AnotherSetDoesNotStopThemAfterAnAdoption) {
   const auto scenario = [&]() -> Task<> {
     co_await CrashAllServers();
     co_await RecoverAndCutPower();
-    for (const size_t index : {1, 2}) {
-      SimulatedServer& server = GetServer(index);
-      {
-        const auto store =
-            (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
-        EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
-        co_await store->WaitUntilDurable(store->GetPosition());
-      }
-      server.Start();
-    }
+    for (const size_t index : {1, 2}) co_await AdoptAndStart(GetServer(index));
     co_await Sleep(10s);
     for (const size_t index : {1, 2}) EXPECT_TRUE(co_await WaitForState(index, ReplicaState::kVoting, 1s));
   };
   EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+TEST_F(LostReplicasOfTwoSetsTest, AnotherSetDoesNotStopTheLearnerOfAnAdoptedPair) {
+  const auto scenario = [&]() -> Task<> {
+    co_await CrashAllServers();
+    const SimulatedDisk::Image backup = GetServer(0).disk.TakeSnapshot();
+    co_await RecoverAndCutPower();
+    GetServer(0).disk.RestoreSnapshot(backup, SimulatedDisk::RestoreMode::kBlockLevel);
+    GetServer(0).GetOptions().cluster_map = GetServer(1).GetOptions().cluster_map;
+    for (const size_t index : {0, 1}) co_await AdoptAndStart(GetServer(index));
+    GetServer(2).disk.Wipe();
+    GetServer(2).disk.SetSyncDelay(5ms);
+    GetServer(2).Start();
+    // The relayed membership precedes the first hello, which carries the adoptions.
+    branch_counts_.clear();
+    while (!branch_counts_.contains("standby joins a set")) co_await Sleep(1ms);
+    Block(GetServer(2).host, {0, 1});
+    co_await Sleep(1s);
+    Unblock(GetServer(2).host, {0, 1});
+    co_await Sleep(30s);
+    for (const size_t index : {0, 1, 2})
+      EXPECT_TRUE(co_await WaitForState(index, ReplicaState::kVoting, 10s)) << index;
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+// Release 0.2.0 obeys any header with a valid clock, also after an adoption.
+TEST_F(LostReplicasOfTwoSetsTest, RelayedHeadersHaveAnInvalidClock) {
+  std::vector<Clock> clocks;
+  const auto scenario = [&]() -> Task<> {
+    co_await CrashAllServers();
+    co_await RecoverAndCutPower();
+    cluster_.fabric.observe_request = [&](const Buffer& message) {
+      const RequestEnvelope envelope = DecodeRequest(message).value();
+      const auto* hello = std::get_if<HelloRequest>(&envelope.request);
+      if (hello != nullptr && hello->header.member_index == 0) clocks.push_back(hello->header.clock);
+    };
+    co_await AdoptAndStart(GetServer(1));
+    co_await Sleep(10s);
+    cluster_.fabric.observe_request = {};
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+  EXPECT_THAT(clocks,
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Gt(kMaxClock))));
 }
 
 }  // namespace
