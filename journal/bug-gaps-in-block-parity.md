@@ -16,4 +16,9 @@ The first batch now uses the group that contains it. The test is `BlockInTheGrou
 **Cost.** An offline command reads the whole index each time it opens the store, and a dry run keeps each damaged table file in memory.
 
 **Limits.** After a crash, an unreadable first unused block still makes the store corrupt: the watermark may be stale, and the block may have held an acknowledged batch.
-A dry run cannot overwrite an unreadable block of the log, and still fails on one that replay needs.
+
+**Open: file data before the checkpoint** (`test_zeroed_block_of_checkpointed_data_beside_a_dead_disk`). A read or the scrub erases a damaged blob without trying the parity.
+Trying it would need overwrites of a segment beside its writer, compaction and recycling, and would cover only the latest 16 segments, and of those before the checkpoint none after a restart. Parity for all data needs a new format. Neither was built.
+
+**The parity in the simulator.** An uncommitted change kept the superblock's backup and the log's parity, with groups of 16 KiB in half of the stores. A crash lost up to 3 of the latest parity updates, and a power cut up to 99 more and could tear one.
+In seeds 1 to 12,000 at `4cee4ac`, recovery restored 1,961 blocks, and no seed lost data. One failed with a directory's link count of 1. The change alters the schedules of the existing seeds.

@@ -17,7 +17,7 @@ Result<> CreateClusterConfig(Config config, const std::filesystem::path& config_
 
 Result<> FormatServer(const ServerSelection& selection) {
   ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(selection));
-  RETURN_IF_ERROR(CheckInitialDomain(server.config, selection.server_index));
+  RETURN_IF_ERROR(CheckInitialDomain(server.config, selection.server_index, /*applies_defaults=*/true));
   EventLoop loop;
   PosixDisk disk(loop, server.directory);
   if (const Result<> result = loop.RunUntilComplete(FormatNode(loop, disk, server.node_options)); !result) {

@@ -151,7 +151,8 @@ void AddHealCommand(CLI::App& app) {
   CLI::App& wait =
       *heal.add_subcommand("wait", "Wait until every server holds all that was acknowledged so far");
   AddConfigOption(wait, arguments->config_path);
-  wait.add_option("--timeout", arguments->timeout_seconds, "Fail after this many seconds; default: no limit");
+  wait.add_option("--timeout", arguments->timeout_seconds, "Fail after this many seconds; default: no limit")
+      ->check(CLI::Range(1U, UINT32_MAX).description(""));
   SetAction(wait, [arguments] { return RunHealWait(*arguments); });
 }
 

@@ -129,6 +129,7 @@ void AddMembershipSubcommands(CLI::App& server) {
   AddConfigOption(check, arguments->config_path);
   check.add_option("--index", arguments->server_indexes, "The servers that would stop together")->required();
   check.add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for repairs in progress")
+      ->check(CLI::Range(1U, UINT32_MAX).description(""))
       ->capture_default_str();
   SetAction(check, [arguments] { return RunCheckStop(*arguments); });
 }

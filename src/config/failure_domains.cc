@@ -47,12 +47,15 @@ std::string GetFailureDomain(const Config& config, size_t server_index) {
   return ParseAddress(config.GetServerAddress(server_index)).value_or(Address{}).host;
 }
 
-Result<> CheckInitialDomain(const Config& config, size_t server_index) {
-  const std::string& domain = config.servers[server_index].failure_domain;
+Result<> CheckInitialDomain(const Config& config, size_t server_index, bool applies_defaults) {
+  const auto get_domain = [&](size_t index) {
+    return applies_defaults ? GetFailureDomain(config, index) : config.servers[index].failure_domain;
+  };
+  const std::string domain = get_domain(server_index);
   if (domain.empty() || server_index >= config.cluster_map.GetMemberCount()) return {};
   for (const size_t index : GetPeerServerIndexes(server_index)) {
     if (index < config.servers.size() &&
-        NormalizeFailureDomain(config.servers[index].failure_domain) == NormalizeFailureDomain(domain))
+        NormalizeFailureDomain(get_domain(index)) == NormalizeFailureDomain(domain))
       return MakeError(EINVAL, "two servers of one set are in failure_domain {:?}", domain);
   }
   return {};

@@ -20,7 +20,8 @@ std::string FindDomainOfHost(const Config& config, size_t server_index);
 // domain.
 std::string GetFailureDomain(const Config& config, size_t server_index);
 
-// Fails if another server in the same entry of `sets` has the failure_domain of `server_index`.
-Result<> CheckInitialDomain(const Config& config, size_t server_index);
+// Fails if another server in the same entry of `sets` has the failure_domain of `server_index`. With
+// `applies_defaults` it compares the results of GetFailureDomain, which needs all servers in `config`.
+Result<> CheckInitialDomain(const Config& config, size_t server_index, bool applies_defaults = false);
 
 }  // namespace mendfs

@@ -56,7 +56,13 @@ class ReadOnlyVolume final : public Volume {
   Result<std::vector<SegmentNumber>> ListSegments() override { return volume_->ListSegments(); }
   Result<size_t> ReadSegment(SegmentNumber number, uint64_t offset, std::span<char> output,
                              CacheMode mode) override {
-    ASSIGN_OR_RETURN(const size_t size, volume_->ReadSegment(number, offset, output, mode));
+    // A restored block may be unreadable on the disk. ReadSegmentAroundDamage then reads it alone.
+    const bool is_overwritten = std::ranges::any_of(overwrites_, [&](const OverwrittenRange& range) {
+      return range.segment == number && range.offset <= offset &&
+             offset + output.size() <= range.offset + range.bytes.size();
+    });
+    ASSIGN_OR_RETURN(const size_t size,
+                     is_overwritten ? output.size() : volume_->ReadSegment(number, offset, output, mode));
     for (const OverwrittenRange& range : overwrites_) {
       const uint64_t begin = std::max(offset, range.offset);
       const uint64_t end = std::min(offset + size, range.offset + range.bytes.size());

@@ -135,6 +135,7 @@ std::string MakeIndexKey(char table, std::string_view key) {
 }
 
 // Each start creates a write-ahead log, which stays empty. RocksDB deletes old ones only after a flush.
+// It never deletes the temporary OPTIONS file of an interrupted start.
 Result<> DeleteTemporaryFiles(const std::filesystem::path& directory) {
   RETURN_IF_ERROR(DeleteTree(directory / kCommitFileName));
   std::error_code error;
@@ -142,6 +143,9 @@ Result<> DeleteTemporaryFiles(const std::filesystem::path& directory) {
        entry.increment(error)) {
     if (entry->path().extension() == ".log" && entry->file_size(error) == 0)
       RETURN_IF_ERROR(DeleteTree(entry->path()));
+    const std::string name = entry->path().filename();
+    if ((name.starts_with("OPTIONS-") && name.ends_with(".dbtmp")) || IsOrphanedTableParity(entry->path()))
+      std::ignore = DeleteTree(entry->path());
   }
   return MakeFileResult("list", directory, error);
 }

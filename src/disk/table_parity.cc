@@ -11,9 +11,11 @@
 namespace mendfs {
 namespace {
 
-// RocksDB ignores this name.
+// RocksDB ignores these names.
+constexpr std::string_view kParityPrefix = "table-parity-";
+
 std::filesystem::path GetParityPath(const std::filesystem::path& table_path) {
-  return table_path.parent_path() / ("table-parity-" + table_path.stem().native());
+  return table_path.parent_path() / (std::string(kParityPrefix) + table_path.stem().native());
 }
 
 // RocksDB can reuse a file number after a crash.
@@ -71,6 +73,13 @@ Result<> RestoreTableFile(const std::filesystem::path& path, uint64_t& restored_
 }  // namespace
 
 bool IsTablePath(const std::filesystem::path& path) { return path.extension() == ".sst"; }
+
+bool IsOrphanedTableParity(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  std::error_code error;
+  return name.starts_with(kParityPrefix) &&
+         !exists(path.parent_path() / (name.substr(kParityPrefix.size()) + ".sst"), error) && !error;
+}
 
 Result<> WriteTableParity(const std::filesystem::path& table_path) {
   ASSIGN_OR_RETURN(const File table, File::Open(table_path, O_RDONLY));

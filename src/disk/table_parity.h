@@ -10,6 +10,8 @@
 namespace mendfs {
 
 bool IsTablePath(const std::filesystem::path& path);
+// Release 0.2.0 deletes a table file without its parity.
+bool IsOrphanedTableParity(const std::filesystem::path& path);
 
 // Does not sync, because the reader verifies each group. REQUIRES: the table file is complete.
 Result<> WriteTableParity(const std::filesystem::path& table_path);

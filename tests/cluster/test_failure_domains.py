@@ -43,6 +43,19 @@ def test_spare_gets_the_domain_of_its_host(work_directory):
     assert tomllib.loads((work_directory / "cluster.toml").read_text())["spares"][0]["failure_domain"] == "x"
 
 
+def test_format_server_refuses_a_domain_that_is_inherited_from_the_host(work_directory):
+    run_mendfs("format", "cluster", work_directory, "a:7000=x", "a:7001=y", "c:7000=z")
+    config = work_directory / "cluster.toml"
+    config.write_text(config.read_text().replace(', failure_domain = "y"', ""))
+    for index, server in enumerate(tomllib.loads(config.read_text())["sets"][0]["servers"]):
+        result = run_mendfs("format", "server", "--config", config, "--index", index,
+                            "--directory", work_directory / str(index), check=False)
+        if server["address"] == "c:7000":
+            assert result.returncode == 0, result
+        else:
+            assert result.returncode == 1 and 'one set are in failure_domain "x"' in result.stderr, result
+
+
 def test_replacements_compare_with_the_current_members(start_with_spares):
     cluster = start_with_spares(1, 900, mount_count=0)
     set_domains(cluster, ["rack0", "rack1", "rack2", "Rack2"])

@@ -1,5 +1,6 @@
 """`server adopt`, `server recover` and `server recover-keys` on the directory of a stopped server."""
 
+import errno
 import hashlib
 import itertools
 import os
@@ -71,6 +72,24 @@ def test_recover_restores_a_table_footer_except_in_a_dry_run(start_cluster):
     run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
     cluster.start()
     assert run_on_cluster(cluster, "get", "/file", "-").stdout == cluster.config.read_text()
+
+
+def test_dry_runs_restore_an_unreadable_log_block(start_cluster):
+    cluster = start_cluster(1, 0)
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 0, 1, 2)
+    files = describe_files(cluster.get_server_directory(0))
+    for command in ("recover-keys", "recover"):
+        arguments = [MENDFS_BINARY, "server", command, "--config", cluster.config, "--index", 0]
+        expected = run_command(*arguments, check=False)
+        result = run_command("env", f"LD_PRELOAD={MENDFS_BINARY.with_name('libfailing_read.so')}",
+                             f"UNREADABLE_FILE={get_store_path(cluster, 0, 'segments/*')}",
+                             "UNREADABLE_OFFSET=8192", f"READ_ERROR_CODE={errno.EIO}", *arguments,
+                             check=False)
+        assert "restoring the block at offset 8192" in result.stderr, result
+        assert (result.returncode, result.stdout) == (expected.returncode, expected.stdout), result
+    assert describe_files(cluster.get_server_directory(0)) == files
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

@@ -140,6 +140,12 @@ def test_empty_and_malformed_option_values_are_refused(work_directory, arguments
     assert result.returncode == 2 and re.search("is empty|not a decimal number", result.stderr), result
 
 
+@pytest.mark.parametrize("command", [["heal", "wait"], ["server", "check-stop", "--index", 0]])
+def test_timeout_of_zero_is_refused(work_directory, command):
+    result = run_on_cluster(Cluster(work_directory), *command, "--timeout", 0, check=False)
+    assert result.returncode == 2 and re.search("--timeout.*not in range", result.stderr), result
+
+
 @pytest.mark.parametrize("option", ["--config", "--index", "--directory"])
 def test_option_before_a_subcommand_is_refused(start_cluster, monkeypatch, option):
     cluster = start_cluster(1, 0)

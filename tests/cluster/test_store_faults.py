@@ -60,6 +60,19 @@ def test_failed_sync_of_the_manifest_keeps_the_store(start_cluster):
     assert find_damaged_frames(cluster.mounts[0], names) == []
 
 
+def test_start_deletes_the_leftover_files_of_the_index(start_cluster):
+    cluster = start_cluster(mount_count=0)
+    directory = get_store_path(cluster, 0, "index")
+    with cluster.kill_temporarily(0):
+        for name in ("table-parity-900000", "OPTIONS-900001.dbtmp"):
+            (directory / name).write_bytes(b"leftover")
+    cluster.wait_for_heal()
+    cluster.terminate_server(0)
+    assert list(directory.glob("*.dbtmp")) == []
+    assert ({path.name for path in directory.glob("table-parity-*")}
+            == {f"table-parity-{path.stem}" for path in directory.glob("*.sst")})
+
+
 def test_permission_error_is_not_damage(start_cluster):
     cluster = start_cluster(mount_count=0)
     cluster.terminate_server(0)
@@ -347,3 +360,27 @@ def test_two_zeroed_blocks_beside_a_dead_disk(start_cluster):
     names = publish_frames_with_one_copy(cluster)
     write_zeros(get_store_path(cluster, 0, "segments/*"), 0, 8192)
     check_frames_after_start(cluster, names)
+
+
+@expect_failure("the parity restores only the blocks that recovery replays")
+@pytest.mark.unrecoverable
+def test_zeroed_block_of_checkpointed_data_beside_a_dead_disk(start_cluster, work_directory):
+    cluster = start_cluster(mount_count=1)
+    cluster.stop()
+    cluster.set_store_option("memory_bytes", 1 << 20)
+    cluster.start()
+    cluster.terminate_server(2)
+    content = random.Random(0).randbytes(16 << 10)
+    (cluster.mounts[0] / "file").write_bytes(content)
+    publish_frames(cluster.mounts[0], "checkpointed", 600)
+    cluster.control_server("kill", 1)
+    cluster.control_server("wipe", 1)
+    cluster.terminate_server(0)
+    for path in get_store_path(cluster, 0, "segments").iterdir():
+        if (offset := path.read_bytes().find(content[8192:8256])) >= 0:
+            write_zeros(path, offset // 4096 * 4096, 4096)
+    cluster.control_server("start", 0, 2)
+    wait_for_states(cluster, "voting", "unreachable", "voting")
+    result = run_on_cluster(cluster, "get", "/file", work_directory / "copy", check=False)
+    check_promise(result.returncode == 0, result.stderr)
+    assert (work_directory / "copy").read_bytes() == content
