@@ -11,8 +11,10 @@
 #include <thread>
 #include <vector>
 
+#include "protocol/limits.h"
 #include "runtime/connection_setup.h"
 #include "runtime/tcp_network.h"
+#include "unit/known_issues.h"
 
 namespace mendfs {
 namespace {
@@ -140,6 +142,31 @@ TEST_P(TcpNetworkTest, DeliversMessagesOfAllSizesInOrder) {
     ASSERT_TRUE(client.messages[index].GetView() == expected[index].GetView()) << index;
   }
   EXPECT_EQ(client.connection->GetQueuedBytes(), 0);
+}
+
+TEST_P(TcpNetworkTest, KnownIssueIncompleteMessagesStayWithinTheMemoryLimitOfRequests) {
+  if (GetParam() || __has_feature(thread_sanitizer)) GTEST_SKIP() << "transfers more than 1 GiB";
+  StartServer();
+  // Each connection sends all but the last fragment of its message.
+  const std::array fragments{MakeRandomBytes(8U << 20U), MakeRandomBytes(4096)};
+  SendQueue message;
+  message.AppendMessage(fragments);
+  std::vector<AuthenticatedSocket> sockets;
+  while (sockets.size() * fragments[0].GetSize() <= kMaxReservedBytes) {
+    const AuthenticatedSocket& socket = sockets.emplace_back(
+        loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address, expected_identity)).value());
+    SendQueue prefix;
+    prefix.AppendSegment(message.GetSegments().front());
+    prefix.AppendSegment(fragments[0]);
+    if (!WaitUntil([&] { return socket.stream->Write(prefix).value_or(true); })) break;
+  }
+  const bool exceeds_limit = WaitUntil([&] {
+    size_t byte_count = 0;
+    for (const Peer& peer : accepted)
+      byte_count += peer.close_error ? 0 : peer.connection->GetIncompleteMessageBytes();
+    return byte_count > kMaxReservedBytes;
+  });
+  ExpectBrokenPromise(!exceeds_limit, "incomplete messages hold more than kMaxReservedBytes");
 }
 
 TEST_P(TcpNetworkTest, DerivesTheRoleFromTheKey) {
