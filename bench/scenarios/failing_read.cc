@@ -2,11 +2,14 @@
 // $UNREADABLE_OFFSET of the file $UNREADABLE_FILE, and each pread while $FAIL_READS_WHILE_EXISTS exists.
 // With $FAIL_PARTIAL_WRITES, a write of less than a block at that offset fails too, because the kernel would
 // read the block. A truncation that frees the block ends the failures by unlinking $UNREADABLE_FILE.
+// With $CACHED_FOLIO_BYTES, reads fail in that aligned range around the offset until POSIX_FADV_DONTNEED.
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
@@ -29,12 +32,22 @@ bool CoversUnreadableOffset(int descriptor, size_t size, off_t offset) {
          file.st_dev == unreadable_file.st_dev && file.st_ino == unreadable_file.st_ino;
 }
 
+std::atomic<bool> is_folio_dropped = false;
+
+bool OverlapsUnreadableFolio(int descriptor, size_t size, off_t offset) {
+  const off_t folio_bytes = std::strtoll(GetVariable("CACHED_FOLIO_BYTES"), nullptr, 10);
+  if (folio_bytes == 0 || is_folio_dropped || (fcntl(descriptor, F_GETFL) & O_DIRECT) != 0) return false;
+  const off_t begin = offset / folio_bytes * folio_bytes;
+  const off_t end = (offset + static_cast<off_t>(size) + folio_bytes - 1) / folio_bytes * folio_bytes;
+  return CoversUnreadableOffset(descriptor, end - begin, begin);
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library uses reserved names.
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   if (access(GetVariable("FAIL_READS_WHILE_EXISTS"), F_OK) != 0 &&
-      !CoversUnreadableOffset(descriptor, size, offset))
+      !CoversUnreadableOffset(descriptor, size, offset) && !OverlapsUnreadableFolio(descriptor, size, offset))
     return syscall(SYS_pread64, descriptor, buffer, size, offset);
   errno = static_cast<int>(std::strtol(GetVariable("READ_ERROR_CODE"), nullptr, 10));
   return -1;
@@ -53,6 +66,12 @@ extern "C" ssize_t pwritev(int descriptor, const iovec* parts, int part_count, o
     return pwritev2(descriptor, parts, part_count, offset, 0);
   errno = EIO;
   return -1;
+}
+
+extern "C" int posix_fadvise(int descriptor, off_t offset, off_t size, int advice) noexcept {
+  if (advice == POSIX_FADV_DONTNEED && CoversUnreadableOffset(descriptor, 1, GetUnreadableOffset()))
+    is_folio_dropped = true;
+  return syscall(SYS_fadvise64, descriptor, offset, size, advice) == 0 ? 0 : errno;
 }
 
 extern "C" int truncate(const char* path, off_t size) noexcept {

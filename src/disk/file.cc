@@ -52,6 +52,16 @@ Result<> File::DisableReadahead() const {
   return code == 0 ? Result<>() : MakeFileError("disable readahead of", path_, code);
 }
 
+Result<> File::DropCachedPages() const {
+  const int code = posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
+  return code == 0 ? Result<>() : MakeFileError("drop the cached pages of", path_, code);
+}
+
+Result<size_t> File::ReadBlock(uint64_t offset, std::span<char> output) const {
+  Result<size_t> size = Read(offset, output);
+  return HasDeviceError(size) && DisableReadahead() && DropCachedPages() ? Read(offset, output) : size;
+}
+
 Result<> File::Write(uint64_t offset, std::string_view bytes, std::string_view suffix) const {
   while (!bytes.empty() || !suffix.empty()) {
     const std::array<iovec, 2> parts{
@@ -114,7 +124,8 @@ Result<std::string> ReadAroundDamage(const std::filesystem::path& path, bool ski
   std::string bytes(size, '\0');
   if (file.Read(0, bytes)) return bytes;
   for (uint64_t offset = 0; offset < size; offset += kBlockBytes) {
-    const Result<size_t> result = file.Read(offset, {&bytes[offset], std::min(kBlockBytes, size - offset)});
+    const Result<size_t> result =
+        file.ReadBlock(offset, {&bytes[offset], std::min(kBlockBytes, size - offset)});
     if (!skips_damage || !HasDeviceError(result)) RETURN_IF_ERROR(result);
   }
   return bytes;

@@ -33,6 +33,10 @@ class File {
   // Returns the byte count, which is short only at the end of the file.
   Result<size_t> Read(uint64_t offset, std::span<char> output) const;
   Result<> DisableReadahead() const;
+  // After another program's readahead, one bad sector fails every cached read of a large folio.
+  Result<> DropCachedPages() const;
+  // Like Read, but a bad sector in another block does not fail it. May disable readahead.
+  Result<size_t> ReadBlock(uint64_t offset, std::span<char> output) const;
   // Writes `bytes` and then `suffix`.
   Result<> Write(uint64_t offset, std::string_view bytes, std::string_view suffix = {}) const;
   Result<> Allocate(uint64_t offset, uint64_t length) const;

@@ -21,7 +21,7 @@ Result<std::string> ReadBlocks(const std::filesystem::path& path, Result<>& bloc
   std::string bytes(size, '\0');
   for (uint64_t offset = 0; offset < size; offset += kBlockBytes) {
     const Result<size_t> count =
-        file.Read(offset, {&bytes[offset], std::min<uint64_t>(kBlockBytes, size - offset)});
+        file.ReadBlock(offset, {&bytes[offset], std::min<uint64_t>(kBlockBytes, size - offset)});
     if (!count) block_result = tl::unexpected(count.error());
   }
   return bytes;

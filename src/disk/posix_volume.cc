@@ -235,7 +235,10 @@ class PosixVolume final : public Volume {
     ASSIGN_OR_RETURN(const File file, File::Open(GetSegmentPath(number), flags));
     // Readahead could cache blocks that a concurrent direct write is changing.
     RETURN_IF_ERROR(file.DisableReadahead());
-    return file.Read(offset, output);
+    Result<size_t> size = file.Read(offset, output);
+    // ReadOrDetectDamage repeats the read.
+    if (mode == CacheMode::kCached && HasDeviceError(size)) std::ignore = file.DropCachedPages();
+    return size;
   }
 
   Result<> DeleteSegment(SegmentNumber number) override { return DeleteTree(GetSegmentPath(number)); }

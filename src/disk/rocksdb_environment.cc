@@ -90,13 +90,16 @@ rocksdb::IOStatus MakeIoStatus(const std::string& path, int code) {
   return rocksdb::IOStatus::IOError(path, std::generic_category().message(code));
 }
 
-// Returns the file name, or nothing unless `directory` has exactly one MANIFEST.
+// Returns the file name, or nothing unless `directory` has exactly one MANIFEST. An open on a full disk
+// leaves an empty one, which does not count.
 std::optional<std::string> FindOnlyManifest(const std::filesystem::path& directory) {
   std::vector<std::string> names;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
        entry.increment(error)) {
-    if (IsManifestPath(entry->path())) names.push_back(entry->path().filename());
+    std::error_code size_error;
+    if (IsManifestPath(entry->path()) && entry->file_size(size_error) != 0)
+      names.push_back(entry->path().filename());
   }
   return !error && names.size() == 1 ? std::optional(names[0]) : std::nullopt;
 }

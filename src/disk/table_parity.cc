@@ -29,10 +29,11 @@ struct RestoredTable {
 };
 
 Result<RestoredTable> RestoreTableInMemory(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const std::string parity, ReadAroundDamage(GetParityPath(path), /*skips_damage=*/true));
-  ASSIGN_OR_RETURN(const uint64_t seed, File::Open(path, O_RDONLY).and_then(ComputeSeed));
+  // Also without a parity, because this drops the unreadable folios that a salvage would skip whole.
   RestoredTable table;
   ASSIGN_OR_RETURN(table.bytes, ReadAroundDamage(path, /*skips_damage=*/true));
+  ASSIGN_OR_RETURN(const std::string parity, ReadAroundDamage(GetParityPath(path), /*skips_damage=*/true));
+  ASSIGN_OR_RETURN(const uint64_t seed, File::Open(path, O_RDONLY).and_then(ComputeSeed));
   for (const ParityGroup& group : DecodeParityGroups(parity, seed)) {
     table.bytes.resize(std::max(table.bytes.size(), group.offset + group.size));
     std::optional<RestoredBlock> block =

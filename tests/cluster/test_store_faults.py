@@ -324,6 +324,51 @@ def test_unreadable_last_table_block_beside_a_dead_disk(start_cluster):
     check_frames_after_start(cluster, names, stopped_indexes=(1, 2))
 
 
+def make_unreadable_folio_prefix(path, offset):
+    return ["env", f"LD_PRELOAD={MENDFS_BINARY.with_name('libfailing_read.so')}", f"UNREADABLE_FILE={path}",
+            f"UNREADABLE_OFFSET={offset}", f"READ_ERROR_CODE={errno.EIO}", f"CACHED_FOLIO_BYTES={2 << 20}"]
+
+
+def test_table_block_in_an_unreadable_folio_is_restored(start_cluster):
+    cluster = start_cluster(mount_count=0)
+    cluster.stop()
+    cluster.set_store_option("memory_bytes", 1 << 20)
+    cluster.start()
+    run_on_cluster(cluster, "bench", "publish", "--count", 600, "--size", 100, "--threads", 1)
+    cluster.wait_for_heal()
+    cluster.terminate_server(0)
+    path = max(get_store_path(cluster, 0, "index").glob("*.sst"), key=os.path.getsize)
+    assert path.stat().st_size > 8192
+    command = [MENDFS_BINARY, "server", "recover-keys", "--config", cluster.config, "--index", 0]
+    result = run_command(*make_unreadable_folio_prefix(path, 4096), *command)
+    assert result.stdout == run_command(*command).stdout
+
+
+def test_intact_blob_in_an_unreadable_folio_beside_a_dead_disk(start_cluster):
+    cluster = start_cluster(mount_count=0)
+    cluster.terminate_server(2)
+    run_on_cluster(cluster, "put", cluster.config, "/file")
+    cluster.terminate_server(1)
+    cluster.terminate_server(0)
+    segment, link = get_store_path(cluster, 0, "segments/*"), cluster.directory / "unreadable"
+    offset = segment.read_bytes().index(cluster.config.read_bytes()) ^ (1 << 20)
+    cluster.control_server("start", 0, command_prefix=make_unreadable_folio_prefix(link, offset))
+    link.hardlink_to(segment)
+    cluster.control_server("start", 2)
+    wait_for_states(cluster, "voting", "unreachable", "voting")
+    assert run_on_cluster(cluster, "get", "/file", "-").stdout == cluster.config.read_text()
+    link.unlink()
+
+
+def test_damaged_current_file_beside_an_empty_manifest(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    path = get_store_path(cluster, 0, "index/CURRENT")
+    write_zeros(path, 0, path.stat().st_size)
+    path.with_name("MANIFEST-900000").touch()  # As after an open on a full disk.
+    check_frames_after_start(cluster, names)
+
+
 def test_interrupted_restoration_of_the_last_table_block_is_resumed(start_cluster):
     cluster = start_cluster(mount_count=1)
     names = publish_frames_with_one_copy(cluster)
