@@ -12,3 +12,8 @@ Each was built or scripted, run on real processes on Linux 7.3, and left out.
 
 A lead suggested that `execve` could use the old mode with `-o suid`. It did not in 876 runs beside four `stat` loops: by path and by descriptor, on an open file, in another PID namespace, and without capabilities.
 Nor did it in 12 runs that were arranged to delay an old `stat` reply until the `execve` had started.
+
+## An exit with buffered writes in another PID namespace
+
+An independent model-run test of the clients found that it outlasts SIGKILL during an outage. The kernel sends no interrupt for that FLUSH, and without a thread id it equals the request of a `close`, which must wait for the writes.
+No fix was tried. `test_sigkill_ends_an_exit_with_buffered_writes_without_thread_ids` shows it.
