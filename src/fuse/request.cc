@@ -56,8 +56,10 @@ Task<Result<>> Request::FlushBufferedWrites(FileId file_id, std::string_view ope
 
 ThreadHistory& Request::GetThreadHistory() const {
   const TimePoint now = adapter.scheduler.GetTime();
-  adapter.threads.Evict(now, kThreadHistoryLifetime + session.cluster.timing.outage_timeout, SIZE_MAX,
-                        kEvictionsPerUse);
+  Duration lifetime = kThreadHistoryLifetime;
+  if (session.cluster.tracer.calls.outage_time > now - lifetime)
+    lifetime += session.cluster.timing.outage_timeout;
+  adapter.threads.Evict(now, lifetime, SIZE_MAX, kEvictionsPerUse);
   return adapter.threads.Touch(MakeThreadKey(GetThreadId()), now);
 }
 
