@@ -6,5 +6,7 @@
 - **Fix.** The shard counts as decided if its list is the client's previous decided list, plus the change that has just been chosen.
 - **Left.** With concurrent changes, or without a decided list, the client cannot tell that a change on one replica is chosen.
 - **Test.** `OvertakenChangeTest.TimesStayAfterOwnChangesThatReachedDifferentReplicas`. The original script fails too rarely to show the fix.
-- **Options for the rest**, none of them built. If the client takes the union of two replies as decided, a change that is chosen later alters no time, which is worse. If it omits the other client's change, the times move when that shows.
+- **A failed attempt.** The client took the union of two replies as decided. The known issue's test then passed, and so did 1,500 seeds. But a create that one replica had listed, and that was chosen later,
+  altered no time, which is worse (`OvertakenChangeTest.ChangeThatIsChosenAfterOneReplicaListedItSetsTheTimes`).
+- **Other options**, not built. If it omits the other client's change, the times move when that shows.
   It would have to decide the change, and a reply has only the hash of its name. That needs a scan of the shard or a wait for heal, in any path walk through a directory with concurrent changes.

@@ -6,4 +6,4 @@
 - **Fix.** A peer also counts as lagging from when it is seen not to vote until a sweep has confirmed it.
 - **Tests.** `LinkCountTest.AbsentReplicaIsReportedAsLaggingWithItsFirstMissedChange`. The original load showed wrong counts in 2 of 4 runs without the fix, and in 0 of 5 with it.
 - **Cost.** More scans of shards in the second after a restart, if no current replica answers.
-- **Left.** Peers poll each other once a second, and a restart takes at least the lease's second, so the fastest restarts can still pass unseen.
+- **Left.** Peers poll each other once a second, and a restart takes at least the lease's second, so the fastest restarts can still pass unseen. [A later test](bug-link-count-misses-own-mkdir.md) found no wrong count after them.

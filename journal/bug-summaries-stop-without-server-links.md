@@ -8,4 +8,7 @@
 - **Tests.** `UnlinkedServersTest.*`.
 - **Cost.** In that state, each client reads the shards of a directory in use once a second, and scans those with subdirectories.
 - **Left.** The servers need up to 3 s to notice the fault. A change in that time misses the limit of 2 s in an inode on the same set, and does not invalidate one on another set. A server could do that itself, but it cannot tell this fault from an outage,
-  in which an unknown count would make `stat` fail. A check by the client after each change would cost a request in a healthy cluster. Neither was tried.
+  in which an unknown count would make `stat` fail.
+- **A failed attempt.** The client invalidated an inode on another set after every change that it lacked, without waiting for the servers' reports. The known issue's test then passed, and so did 1,500 seeds.
+  But four cases of `SimulatedPathWalkTest` failed in a healthy cluster: walks through busy directories took 5,685 reads where 1,396 are allowed, with 243 recalls instead of 0, and up to 46 ms where 8 are allowed.
+  It also does nothing for an inode on the same set, and was left out.

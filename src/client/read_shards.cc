@@ -31,8 +31,11 @@ Task<Result<std::vector<QuorumShard>>> FetchShards(Session& session, const std::
     co_await call.Gather({set.OrderVoters()}, [&] {
       shards.clear();
       for (size_t index = 0; index < guard_keys.size(); ++index) {
-        if (auto shard = MergeShardReplies(SelectShard(call.replies, index), set.GetLaggingPeerMasks()))
-          shards.push_back(std::move(*shard));
+        const ShardReplies replies = SelectShard(call.replies, index);
+        std::optional<QuorumShard> shard = MergeShardReplies(replies, set.GetLaggingPeerMasks());
+        if (!shard) continue;
+        session.shard_cache.CheckCountSource(guard_keys[index], replies, *shard);
+        shards.push_back(std::move(*shard));
       }
       // The third reply can prove one of two partitioned replicas current, which saves a scan of the shard.
       return shards.size() == guard_keys.size() && std::ranges::all_of(shards, [](const QuorumShard& shard) {

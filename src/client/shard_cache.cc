@@ -98,6 +98,7 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
   const ReplicaSet& set = cluster_.GetSetOfKey(entry_key);
   std::optional<QuorumShard> merged = MergeShardReplies(shards, set.GetLaggingPeerMasks());
   if (!merged) return;
+  CheckCountSource(entry_key, shards, *merged);
   Shard& shard = TouchShard(entry_key);
   const Clock clock = GetStampClock(entry_key, value);
   // After the first replica has replied, changes that the second one lacks may overtake this one.
@@ -108,7 +109,12 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
   if ((merged->summary.recent.Overtakes(clock) && later_change_count < kQuorumSize) || may_follow_renames ||
       last_store_clock - first_store_clock > max_gap)
     shard.overtaken_clock = std::max(shard.overtaken_clock, clock);
-  if (MayChangeSubdirectories(value)) shard.subdirectory_change_clock = cluster_.clock.Tick();
+  if (MayChangeSubdirectories(value)) {
+    shard.subdirectory_change_clock = cluster_.clock.Tick();
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (shards[index] == nullptr) shard.unacknowledged_times[index] = cluster_.scheduler.GetTime();
+    }
+  }
   const Entry& entry = value.GetEntry();
   merged->is_agreed |= HasOnlyChosenChanges(*merged, shard.latest,
                                             MakeNameChange(entry_key, entry.change_clock, entry.change_time));
@@ -118,6 +124,26 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
   if (handle_unpublished_change && MayLackServerLinks(set) &&
       &cluster_.GetSetOfKey(MakeInodeKey(change.directory_id)) != &set)
     handle_unpublished_change(change);
+}
+
+void ShardCache::CheckCountSource(const Key& key, const ShardReplies& replies, QuorumShard& merged) {
+  const auto has_other_count = [&](const ShardSummary* reply) {
+    return reply != nullptr && reply->subdirectory_count != merged.summary.subdirectory_count;
+  };
+  if (merged.is_agreed || !merged.is_count_known || std::ranges::none_of(replies, has_other_count)) return;
+  const Shard& shard = TouchShard(key);
+  const TimePoint min_time = cluster_.scheduler.GetTime() - cluster_.timing.GetSummaryLag();
+  ShardReplies informed = replies;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (shard.unacknowledged_times[index] >= min_time) informed[index] = nullptr;
+    if (informed[index] != nullptr && !has_other_count(informed[index])) return;
+  }
+  const std::optional<QuorumShard> other =
+      MergeShardReplies(informed, cluster_.GetSetOfKey(key).GetLaggingPeerMasks());
+  // The hedges of a busy set leave out each replica in turn, and scans would add to its load.
+  if (!other && std::ranges::count(replies, nullptr) == 0) return;
+  merged.is_count_known = other && other->is_count_known;
+  if (other) merged.summary.subdirectory_count = other->summary.subdirectory_count;
 }
 
 void ShardCache::RecordShardRead(const Key& guard_key, QuorumShard shard, TimePoint start_time) {

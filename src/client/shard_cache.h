@@ -48,6 +48,10 @@ class ShardCache {
   // unless the change is known to show in the shard's weight.
   bool RecordSourceChange(const Key& source_key, const NameChange& change);
 
+  // Makes the count of `merged` unknown if it comes only from replicas that may lack a recent change of a
+  // subdirectory by this session. Their peers report them as lagging only later.
+  void CheckCountSource(const Key& key, const ShardReplies& replies, QuorumShard& merged);
+
   // False if the replies to its accept show that the session's change with `clock` shows in the shard's
   // weight.
   bool MayBeOvertaken(const Key& entry_key, Clock clock);
@@ -72,6 +76,8 @@ class ShardCache {
     RecentChanges source_changes;         // Of RecordSourceChange.
     Clock overtaken_clock = 0;            // The session's changes above it are not overtaken.
     Clock subdirectory_change_clock = 0;  // Of the session's latest mkdir, rmdir or move of a directory.
+    // By replica index: when the latest such change was chosen without its reply.
+    std::array<std::optional<TimePoint>, kReplicaCount> unacknowledged_times;
   };
 
   struct Directory {

@@ -213,6 +213,77 @@ TEST_P(LinkCountTest, StatFailsIfTheCountStaysUnknownInALongOutage) {
 
 INSTANTIATE_TEST_SUITE_P(Changes, LinkCountTest, testing::Values(kMakeDirectory, kRemoveDirectory));
 
+// Server 0 misses a mkdir, and then has a later change that server 1 lacks.
+class UnreportedLagTest : public testing::Test, public SparesRun {
+ protected:
+  UnreportedLagTest() : SparesRun(1, 0) {}
+
+  enum class Variant : uint8_t { kRestart, kLostAccept, kLostAcceptOfAnotherClient };
+
+  // Returns in how many attempts a client that made the mkdir, or opened the directory, got a wrong count.
+  Task<int> CountWrongLinkCounts(Variant variant) {
+    int wrong_count = 0;
+    for (int index = 0; index < 20; ++index) {
+      SimulatedClient& writer = cluster_.AddClient("writer");
+      SimulatedClient& other = cluster_.AddClient("other");
+      const FileId directory_id = co_await MakeDirectory({kRootId, std::to_string(index)}, 1);
+      int name_count = 0;
+      const auto create_name = [&](SimulatedClient& client, OperationType type) -> Task<> {
+        co_await Execute(client, {.type = type, .location = {directory_id, std::to_string(name_count++)}});
+      };
+      Block(other.host, {1});
+      co_await create_name(other, kCreate);
+      co_await create_name(writer, kCreate);
+      co_await Sleep(3s + client_.host.DrawDuration(1s));
+      if (variant == Variant::kRestart) {
+        GetServer(0).Crash(CrashType::kProcess);
+        GetServer(0).Start();
+        co_await Sleep(900ms);
+      }
+      SimulatedClient& maker = variant == Variant::kLostAcceptOfAnotherClient ? client_ : writer;
+      Block(maker.host, {0});
+      co_await create_name(maker, kMakeDirectory);
+      co_await maker.GetSession().Drain();
+      cluster_.fabric.ForgetConnections(maker.host);
+      cluster_.fabric.ResetConnections(maker.host);
+      Unblock(maker.host, {0});
+      Block(writer.host, {2});
+      for (size_t count = 0; count < RecentChanges::kMaxCount; ++count) co_await create_name(writer, kCreate);
+      co_await create_name(other, kCreate);
+      co_await create_name(writer, kCreate);
+      if (&maker != &writer) {
+        GetServer(2).Crash(CrashType::kProcess);
+        GetServer(2).Start();
+        EXPECT_TRUE(co_await ReadAvailableShards(writer.GetSession(), directory_id));
+      }
+      if ((co_await GetAttributes(writer.GetSession(), directory_id)).value().link_count != 3) ++wrong_count;
+      Unblock(writer.host, {2});
+      Unblock(other.host, {1});
+    }
+    co_return wrong_count;
+  }
+};
+
+TEST_F(UnreportedLagTest, LinkCountShowsOwnMkdirAfterTheFastestRestart) {
+  const auto scenario = [&]() -> Task<> { EXPECT_EQ(co_await CountWrongLinkCounts(Variant::kRestart), 0); };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(UnreportedLagTest, LinkCountShowsOwnMkdirThatOneReplicaHasJustMissed) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_EQ(co_await CountWrongLinkCounts(Variant::kLostAccept), 0);
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(UnreportedLagTest, KnownIssueOpenedDirectoryCountsAMkdirThatOneReplicaHasJustMissed) {
+  const auto scenario = [&]() -> Task<> {
+    const int wrong_count = co_await CountWrongLinkCounts(Variant::kLostAcceptOfAnotherClient);
+    ExpectBrokenPromise(wrong_count == 0, fmt::format("{} link counts lack the subdirectory", wrong_count));
+  };
+  ExpectCorrectRun(scenario());
+}
+
 class RenamedSubdirectoryTest : public testing::Test, public SparesRun {
  protected:
   RenamedSubdirectoryTest() : SparesRun(2, 0) {}

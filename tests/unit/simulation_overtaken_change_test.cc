@@ -7,6 +7,7 @@
 #include "client/operations.h"
 #include "client/read_shards.h"
 #include "rpc/call.h"
+#include "rpc/envelope.h"
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
@@ -130,6 +131,38 @@ TEST_F(OvertakenChangeTest, TimesStayAfterOwnChangesThatReachedDifferentReplicas
 TEST_F(OvertakenChangeTest, KnownIssueTimesStayAfterChangesOfTwoClientsThatReachedDifferentReplicas) {
   ASSERT_TRUE(simulation_.Run(CompareTimesAfterDifferentReplies(reader_), 1h));
   ExpectBrokenPromise(are_times_stable_, "the times have moved without a change");
+}
+
+TEST_F(OvertakenChangeTest, ChangeThatIsChosenAfterOneReplicaListedItSetsTheTimes) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    const FileId directory_id = co_await MakeDirectory({kRootId, "directory"}, 1);
+    const Location location{directory_id, "late"};
+    cluster_.fabric.Block(observer_.host, GetServer(0).host);
+    co_await CreateFile(reader_, {directory_id, "first"});
+    co_await Sleep(5s);
+    bool is_accept_sent = false;
+    cluster_.fabric.observe_request = [&](const Buffer& message) {
+      const auto decoded = DecodeRequest(message);
+      const auto* accept = decoded ? std::get_if<AcceptRequest>(&decoded->request) : nullptr;
+      if (accept == nullptr || accept->key != MakeEntryKey(directory_id, location.name) ||
+          std::exchange(is_accept_sent, true))
+        return;
+      for (const size_t index : {1, 2}) cluster_.fabric.Block(writer_.host, GetServer(index).host);
+    };
+    writer_.tasks.Spawn(CreateFile(writer_, location));
+    while (!is_accept_sent) co_await Sleep(5ms);
+    cluster_.fabric.observe_request = nullptr;
+    co_await CreateFile(reader_, {directory_id, "second"});
+    const Attributes before = (co_await GetAttributes(reader_.GetSession(), directory_id)).value();
+    EXPECT_TRUE(HasErrorCode(co_await LookUp(observer_.GetSession(), {}, location), ENOENT));
+    for (const size_t index : {1, 2}) cluster_.fabric.Unblock(writer_.host, GetServer(index).host);
+    co_await Sleep(10s);
+    EXPECT_TRUE(co_await LookUp(observer_.GetSession(), {}, location));
+    EXPECT_NE((co_await GetAttributes(reader_.GetSession(), directory_id)).value().modification_time,
+              before.modification_time);
+  };
+  ASSERT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
 TEST_F(OvertakenChangeTest, KnownIssueChangeThatEightOthersOvertakeWithinMillisecondsSetsTheTimes) {
