@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, parse_report, run_command, run_until_exit
 from operator_support import run_on_cluster
 
@@ -47,6 +48,16 @@ def test_exit_beside_a_publish_does_not_abort(start_cluster):
     assert run_on_cluster(cluster, "get", "/frame", "-").stdout == "x" * (1 << 20)
     for _ in range(20):
         run_command(PROGRAM, cluster.config, "exit")
+
+
+@expect_failure("OpenSSL's exit handler frees its state beside the client's thread", is_race=True)
+def test_exit_does_not_abort_if_openssl_was_initialized_first(start_cluster):
+    cluster = start_cluster(1, 0)
+    for _ in range(10):
+        result = run_command("prlimit", "--core=0", "env", "INITIALIZE_OPENSSL_FIRST=1", PROGRAM,
+                             cluster.config, "exit", check=False)
+        check_promise(result.returncode >= 0, result)
+        assert result.returncode == 0, result
 
 
 def test_small_pieces_of_a_stream_share_a_blob(start_cluster):

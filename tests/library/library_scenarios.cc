@@ -1,5 +1,6 @@
 // Programs that use the library. tests/cluster/test_library_programs.py runs them: library_scenarios CONFIG
 // SCENARIO.
+#include <openssl/crypto.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -29,6 +30,13 @@ void PublishWithGlobalClient(const char* config_path) {
   MENDFS_CHECK(global_client->Stat("/").Wait());
   global_client->PublishFile("/frame", std::string(kMaxAtomicBytes, 'x')).Start([](const auto& /*result*/) {
   });
+}
+
+// Like a program that has a slow exit handler, uses OpenSSL, and then loads the library with dlopen.
+[[gnu::constructor(101)]] void InitializeOpenSslBeforeLibrary() {
+  if (std::getenv("INITIALIZE_OPENSSL_FIRST") == nullptr) return;  // NOLINT(concurrency-mt-unsafe)
+  MENDFS_CHECK(std::atexit([] { std::this_thread::sleep_for(std::chrono::seconds(1)); }) == 0);
+  OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, nullptr);
 }
 
 void ExitBesidePublish(const char* config_path) {
