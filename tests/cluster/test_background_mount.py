@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 
+from hanging_disk import freeze_file_system, mount_hanging_disk
 from kernel_support import LIBC
 from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, get_error_code, list_child_ids, run_command, wait_until
@@ -151,6 +152,25 @@ def test_full_pipe_of_the_log_blocks_no_call(cluster, mount_point):
             mount.kill()
             os.close(read_end)
             os.close(write_end)
+
+
+@expect_failure("the event loop writes the log, and poll calls a regular file writable", is_race=True)
+def test_log_file_on_a_frozen_file_system_blocks_no_call(cluster, work_directory, mount_point):
+    (log_directory := work_directory / "log").mkdir()
+    command = [MENDFS_BINARY, "mount", "--foreground", "--config", cluster.config, mount_point]
+    with mount_hanging_disk(log_directory, work_directory / "backing"):
+        with open(log_directory / "mount.log", "w") as log, subprocess.Popen(command, stderr=log) as mount:
+            try:
+                wait_until(mount_point.is_mount, "the mount")
+                with freeze_file_system(log_directory):
+                    writer = start_writer(cluster, mount_point)
+                    with suppress(subprocess.TimeoutExpired):
+                        writer.wait(20)
+                    has_ended = writer.poll() is not None
+                writer.wait(90)
+            finally:
+                mount.kill()
+    check_promise(has_ended, "the writer waits for the mount's log")
 
 
 def test_stalled_syslog_daemon_blocks_no_call(cluster, work_directory, mount_point):

@@ -1,6 +1,7 @@
 // A server claims a member only if that helps the set.
 #include "admin/replace_server.h"
 #include "base/task_group.h"
+#include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {
@@ -113,10 +114,8 @@ class DuplicateSpareTest : public testing::Test, public SparesRun {
     ServerConnection spare(client_.GetSession().cluster, 6, std::move(address));
     EXPECT_EQ(co_await spare.Call(ClaimMemberRequest{member_index, 0}, 1s), std::string());
   }
-};
 
-TEST_F(DuplicateSpareTest, AnEmptyDiskJoinsASetWhoseSpareIsInAnotherSetToo) {
-  const auto scenario = [&]() -> Task<> {
+  Task<> ClaimTwoSetsAsOneSpare() {
     cluster_.AddReplacement(6, "second:1");
     co_await Sleep(3s);
     for (const size_t index : {1, 4}) GetServer(index).Crash(CrashType::kProcess);
@@ -125,9 +124,24 @@ TEST_F(DuplicateSpareTest, AnEmptyDiskJoinsASetWhoseSpareIsInAnotherSetToo) {
     claims.Spawn(RequestClaim("second:1", 4));
     co_await claims.WaitForAll();
     co_await Sleep(5s);
+  }
+};
+
+TEST_F(DuplicateSpareTest, AnEmptyDiskJoinsASetWhoseSpareIsInAnotherSetToo) {
+  const auto scenario = [&]() -> Task<> {
+    co_await ClaimTwoSetsAsOneSpare();
     LoseDisk(0);
     GetServer(0).Start();
     EXPECT_TRUE(co_await WaitForState(0, ReplicaState::kVoting));
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(DuplicateSpareTest, KnownIssueTwoMachinesWithOneIndexJoinAtMostOneSet) {
+  const auto scenario = [&]() -> Task<> {
+    co_await ClaimTwoSetsAsOneSpare();
+    const std::vector<size_t> server_indexes = co_await ListMembers();
+    ExpectBrokenPromise(std::ranges::count(server_indexes, 6U) < 2, "server 6 is a member of two sets");
   };
   ExpectCorrectRun(scenario());
 }
