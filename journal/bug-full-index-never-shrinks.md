@@ -9,3 +9,9 @@
 **Test.** `ReserveCoversACompactionOfTheWholeSmallIndex`. A cluster test on disks of 96 MiB passed without the fix too, and was dropped; the original script needs two minutes.
 
 **Cost.** Up to 0.9 GiB of each disk's capacity. A small disk holds about half as much metadata.
+
+**Still open**, as an independent model-run repetition of that script found (`test_attribute_changes_do_not_fill_a_disk_that_is_full_of_metadata`).
+Attribute changes and unlinks need no reserve, but their checkpoints add table files. Once these exceed the rest of the reserve, the compaction no longer fits, and further checkpoints take every block.
+
+**Tried.** With twice the index's size in the reserve, the test passed on a disk of 80 MiB, where it had failed, and still failed on 48 MiB (one run each). That only moves the limit, and was dropped.
+A fix must slow those changes to the rate of the compaction, or compact by key range. Neither was built.

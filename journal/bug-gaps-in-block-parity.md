@@ -20,5 +20,8 @@ The first batch now uses the group that contains it. The test is `BlockInTheGrou
 **Open: file data before the checkpoint** (`test_zeroed_block_of_checkpointed_data_beside_a_dead_disk`). A read or the scrub erases a damaged blob without trying the parity.
 Trying it would need overwrites of a segment beside its writer, compaction and recycling, and would cover only the latest 16 segments, and of those before the checkpoint none after a restart. Parity for all data needs a new format. Neither was built.
 
+**Open: a sector that the disk does not remap** (`test_log_sector_that_stays_unreadable_beside_a_dead_disk`). Replay reads the restored block from the disk again.
+Keeping it in memory was not built: recovery deletes the parity before it writes the new one, so the block would need a durable copy until a checkpoint has passed it and its blobs have moved.
+
 **The parity in the simulator.** An uncommitted change kept the superblock's backup and the log's parity, with groups of 16 KiB in half of the stores. A crash lost up to 3 of the latest parity updates, and a power cut up to 99 more and could tear one.
 In seeds 1 to 12,000 at `4cee4ac`, recovery restored 1,961 blocks, and no seed lost data. One failed with a directory's link count of 1. The change alters the schedules of the existing seeds.

@@ -1,6 +1,6 @@
 # Another set stopped the learner of an adopted pair
 
-**Found by** an independent model-run review of bug-old-replicas-serve-while-set-is-down.md, and then shown in the simulator.
+**Found by** an independent model-run review of bug-old-replicas-serve-while-set-is-down.md, and then shown in the simulator and on real processes.
 
 **Symptom.** A set was recovered, and later two of its servers returned to backups from before that. The third started on an empty disk at an address that the recovery had declared lost. It joined the set, stopped, and never voted.
 

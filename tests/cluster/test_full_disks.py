@@ -4,12 +4,14 @@ import errno
 import os
 import re
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from itertools import count
 
 import pytest
 
+from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, parse_report, run_command, run_mendfs, wait_until
 from loop_disks import MEBIBYTE, format_on_loop_disks, keep_disks_full, replace_disk, unmount_disks_at_exit
 from store_files import (delete_redundancy, find_volatile_watermark, flip_bit, get_store_path,
@@ -280,3 +282,37 @@ def test_superblock_is_rewritten_without_a_free_block(start_on_disks):
         cluster.control_server("start", 0)
         wait_until(lambda: is_voting(cluster, 0), "the vote")
         assert superblock.read_bytes() == content
+
+
+@expect_failure("checkpoints take the blocks that the compaction of the index needs", is_race=True)
+@pytest.mark.unrecoverable
+def test_attribute_changes_do_not_fill_a_disk_that_is_full_of_metadata(start_cluster):
+    def create_and_change_files(directory):
+        paths = []
+        while time.monotonic() < deadline and not has_failed():
+            with suppress(OSError):
+                (path := directory / str(len(paths))).touch()
+                os.setxattr(path, "user.metadata", os.urandom(4000))
+                paths.append(path)
+                continue
+            for path in paths:
+                if time.monotonic() < deadline:
+                    get_error_code(lambda: path.chmod(0o600))
+
+    def has_failed():
+        return re.search("the store has failed.*No space left", read_server_log(cluster, 0))
+
+    cluster = start_cluster(mount_count=1)
+    with ExitStack() as stack:
+        with cluster.kill_temporarily(0):
+            replace_disk(cluster, 0, 48)
+            stack.callback(run_command, "umount", "--lazy", cluster.get_server_directory(0))
+            stack.callback(cluster.control_server, "kill", 0)
+        cluster.wait_for_heal()
+        directories = [cluster.mounts[0] / str(index) for index in range(32)]
+        for directory in directories:
+            directory.mkdir()
+        deadline = time.monotonic() + 60
+        with ThreadPoolExecutor(len(directories)) as executor:
+            list(executor.map(create_and_change_files, directories))
+        check_promise(not has_failed(), "the store has failed on a disk that it has filled itself")

@@ -429,3 +429,13 @@ def test_zeroed_block_of_checkpointed_data_beside_a_dead_disk(start_cluster, wor
     result = run_on_cluster(cluster, "get", "/file", work_directory / "copy", check=False)
     check_promise(result.returncode == 0, result.stderr)
     assert (work_directory / "copy").read_bytes() == content
+
+
+@expect_failure("recovery reads a restored block from the disk again")
+@pytest.mark.unrecoverable
+def test_log_sector_that_stays_unreadable_beside_a_dead_disk(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    prefix = make_unreadable_folio_prefix(get_store_path(cluster, 0, "segments/*"), 8192)
+    cluster.control_server("start", 0, command_prefix=prefix)
+    check_frames_after_start(cluster, names, stopped_indexes=(1, 2))
