@@ -138,9 +138,6 @@ void CoverMountPoint(const MountOptions& options) {
 // Removes a failed mount as late as possible, because that uncovers the local directory.
 Result<> ReplaceFailedMount(MountOptions options) {
   RETURN_IF_ERROR(ExtractOwnOptions(options));
-  // The configuration may be below the mount point.
-  if (access(options.config_path.c_str(), F_OK) != 0 && errno == ENOTCONN)
-    RETURN_IF_ERROR(RemoveFailedMount(options.mount_point));
   options.prepare_mount_point = [&] { return RemoveFailedMount(options.mount_point); };
   return RunMount(options);
 }

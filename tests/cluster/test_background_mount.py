@@ -63,22 +63,44 @@ def test_failed_mount_refuses_calls_until_the_next_mount(cluster, mount_point, f
 
 
 @pytest.mark.parametrize("flags", [[], ["--foreground"]])
-@pytest.mark.parametrize("case", ["working_directory", "covered_configuration", "no_fusermount"])
+@pytest.mark.parametrize("case", ["working_directory", "no_fusermount"])
 def test_corrected_command_replaces_a_failed_mount(cluster, mount_point, flags, case):
     (cluster.mounts[0] / "frame").touch()
-    config = cluster.config
-    if case == "covered_configuration":
-        shutil.copy(cluster.directory / "client.key", mount_point)
-        config = shutil.copy(config, mount_point)
+    target = "." if case == "working_directory" else mount_point
     script = """cd "$1"; shift; "$@" -o unknown || exec "$@" """
     prefix = ["env", "PATH=/nonexistent"] if case == "no_fusermount" else []
     with subprocess.Popen(["sh", "-ec", script, "sh", mount_point, *prefix, MENDFS_BINARY, "mount", *flags,
-                           "--config", config, "." if case == "working_directory" else mount_point]) as mount:
+                           "--config", cluster.config, target]) as mount:
         try:
             wait_until(lambda: mount.poll() is not None or os.path.exists(mount_point / "frame"), "the mount")
             assert os.listdir(mount_point) == ["frame"]
         finally:
             mount.terminate()
+
+
+def cover_configuration(cluster, mount_point):
+    """Returns the corrected command of a failed mount whose configuration is below mount_point."""
+    shutil.copy(cluster.directory / "client.key", mount_point)
+    command = [MENDFS_BINARY, "mount", "--config", shutil.copy(cluster.config, mount_point), mount_point]
+    assert run_command(*command, "-o", "unknown", check=False).returncode == 1
+    return command
+
+
+@expect_failure("the configuration is readable only while the local directory is writable")
+def test_corrected_command_reads_a_configuration_below_the_failed_mount(cluster, mount_point):
+    result = run_command(*cover_configuration(cluster, mount_point), check=False)
+    check_promise(result.returncode == 0, result.stderr)
+
+
+def test_repeated_failure_never_uncovers_the_local_directory(cluster, mount_point):
+    command = cover_configuration(cluster, mount_point)
+    descriptor = os.open(mount_point, os.O_PATH)
+    try:
+        assert run_command(*command, "-o", "unknown", check=False).returncode == 1
+        # The root of a detached mount has the path "/".
+        assert Path(f"/proc/self/fd/{descriptor}").readlink().name == mount_point.name
+    finally:
+        os.close(descriptor)
 
 
 def test_failed_mount_with_swapped_paths_leaves_the_configuration_readable(work_directory, mount_point):
