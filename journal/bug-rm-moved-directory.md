@@ -12,3 +12,6 @@
 - **Second attempt:** An independent model-run test of the fix found that the check of the innermost directory lost all 5,872 frames of `shot/frames`
   when `shot` was moved. rm now checks all components below its argument every 256 entries, or once in as many entries as it is deep
   (`test_rm_stops_below_a_directory_that_was_moved_out_of_the_tree`). A move of an ancestor of the argument moves the whole tree, and is not checked.
+- **Third attempt:** Until its next check, rm also removed files that were created after the move, and had never been in the tree. Down to depth 256, each page of a listing now makes the check due
+  (`test_rm_keeps_files_that_were_created_after_their_ancestor_left_the_tree`, which failed in 2 of 3 runs with 4cee4ac). That costs one leased lookup for each page and level.
+  The names that it still removes were in the tree during the command, so the result is that of a slightly later move.

@@ -85,6 +85,8 @@ class TreeRemoval {
     CO_RETURN_IF_ERROR(co_await CheckComponent(path_.back()));
     TaskGroup unlinks(client_.session.scheduler);
     const auto remove_page = [&](std::vector<DirectoryEntry> entries) -> Task<Result<>> {
+      // The page may have names that were created after a move.
+      unchecked_count_ = std::max(unchecked_count_, kMaxConcurrentUnlinks);
       for (const DirectoryEntry& entry : entries) {
         co_await unlinks.WaitUntilBelow(kMaxConcurrentUnlinks);
         if (unlinks.HasFailed()) co_return co_await unlinks.Join();

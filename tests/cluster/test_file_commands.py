@@ -8,7 +8,7 @@ import stat
 import struct
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -92,6 +92,28 @@ def test_rm_stops_below_a_directory_that_was_moved_out_of_the_tree(cluster, work
             (mount / "scratch/shot").rename(mount / "final")
         assert remover.wait(120) == 0
     assert len(os.listdir(mount / "final/frames")) >= remaining_count - 512
+
+
+def test_rm_keeps_files_that_were_created_after_their_ancestor_left_the_tree(cluster, work_directory):
+    layer_count, mount = 100, cluster.mounts[0]
+    for index in range(layer_count):
+        write_frames(work_directory / f"scratch/shot/layers/{index}", 1)
+    run_on_cluster(cluster, "put", "-r", work_directory / "scratch", "/")
+    created_paths = []
+    with start_command(cluster, "rm", "-r", "/scratch") as remover:
+        wait_until(lambda: len(glob.glob(f"{mount}/scratch/shot/layers/*")) < layer_count, "a removal",
+                   interval_seconds=0)
+        with pause_process(remover):
+            try:
+                (mount / "scratch/shot").rename(mount / "final")
+            except FileNotFoundError:
+                pytest.skip("rm was paused too late")
+            for index in range(layer_count):
+                with suppress(FileNotFoundError):
+                    (mount / f"final/layers/{index}/contract").write_text("signed")
+                    created_paths.append(mount / f"final/layers/{index}/contract")
+        remover.wait(120)
+    assert [path for path in created_paths if not path.exists()] == []
 
 
 def test_get_copies_a_directory_that_was_renamed_after_the_listing(cluster, work_directory):
