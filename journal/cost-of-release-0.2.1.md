@@ -75,3 +75,13 @@ observer missed the 200 ms. The cells have the three runs, in order.
 
 The load is 70% of each run's own peak, so `54c8cd7` was offered less in each round, which may explain part of its lower latency.
 The latency of the racers' own renames was not recorded.
+
+## The observers' slow calls
+
+Two later runs of `4cee4ac`, at raised priority on a busy machine with the stores on tmpfs, traced them. Without the scenario's background load, the observers' slowest call in 240 faults took 114 ms.
+With it, and 96 faults, it took 1,386 ms, and each of the eight calls above 500 ms came while a killed server was down or starting.
+
+- A lookup of the contended name polled the two remaining replicas, about 6 ms each time, without a result. Its repair meanwhile waited for 1,002 ms in the key's queue, behind the renames.
+- A listing repaired many names at once, and waited for about 650 ms for those updates.
+
+So with one server down on a saturated set, a read does queue behind writers. No fix was tried.

@@ -43,13 +43,20 @@ bool MayLackServerLinks(const ReplicaSet& set) {
 ShardCache::Directory& ShardCache::TouchDirectory(FileId directory_id) {
   const TimePoint now = cluster_.scheduler.GetTime();
   const Timing& timing = cluster_.timing;
-  directories_.Evict(now, timing.GetShardCacheLifetime(), kMaxDirectoryCount, kEvictionsPerUse,
-                     [&](std::string_view, const Directory& directory) {
-                       return now - directory.update_time > 2 * timing.GetSummaryLag();
-                     });
+  directories_.Evict(
+      now, timing.GetShardCacheLifetime(), kMaxDirectoryCount, kEvictionsPerUse,
+      [&](std::string_view inode_key, const Directory& directory) {
+        return now - directory.update_time > 2 * timing.GetSummaryLag() &&
+               (directories_.GetSize() > kMaxDirectoryCount || !IsInOutage(inode_key, directory));
+      });
   Directory& directory = directories_.Touch(MakeInodeKey(directory_id), now);
   directory.update_time = now;
   return directory;
+}
+
+bool ShardCache::IsInOutage(std::string_view inode_key, const Directory& directory) const {
+  const auto has_quorum = [this](const auto& item) { return cluster_.GetSetOfSlot(item.first).HasQuorum(); };
+  return !cluster_.GetSetOfKey(inode_key).HasQuorum() || !std::ranges::all_of(directory.shards, has_quorum);
 }
 
 // An unchosen change never reaches the inode, so a later state replaces it although its weight is lower. The
@@ -121,6 +128,7 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
   const UnpublishedChange change{GetFileId(entry_key), GetSlot(entry_key), entry.change_clock,
                                  merged->summary.recent.ComputeWeight()};
   UpdateShard(shard, std::move(*merged));
+  shard.epoch = set.GetEpoch();
   if (handle_unpublished_change && MayLackServerLinks(set) &&
       &cluster_.GetSetOfKey(MakeInodeKey(change.directory_id)) != &set)
     handle_unpublished_change(change);
@@ -202,7 +210,11 @@ Clock ShardCache::MergeInto(FileId directory_id, DirectorySummary& summary, Weig
     const auto position = std::ranges::lower_bound(summary.shards, slot, {}, &ShardState::slot);
     const ShardState stored =
         position != summary.shards.end() && position->slot == slot ? *position : ShardState{};
-    if (IsExpired(shard, stored.read_clock > shard.update_clock)) continue;
+    const bool is_superseded = stored.read_clock > shard.update_clock;
+    // An outage of any length can delay a summary. Only a new epoch can undo a chosen change.
+    const bool may_be_unpublished =
+        !is_superseded && shard.latest.is_agreed && shard.epoch == cluster_.GetSetOfSlot(slot).GetEpoch();
+    if (!may_be_unpublished && IsExpired(shard, is_superseded)) continue;
     QuorumShard merged = shard.latest;
     merged.summary.recent.Merge(shard.source_changes);
     if (type == WeightType::kDecided)

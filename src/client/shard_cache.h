@@ -73,6 +73,7 @@ class ShardCache {
     QuorumShard latest;
     TimePoint update_time = TimePoint::min();
     Clock update_clock = 0;
+    std::optional<Epoch> epoch;           // Of the set at the session's latest accept.
     RecentChanges source_changes;         // Of RecordSourceChange.
     Clock overtaken_clock = 0;            // The session's changes above it are not overtaken.
     Clock subdirectory_change_clock = 0;  // Of the session's latest mkdir, rmdir or move of a directory.
@@ -88,6 +89,7 @@ class ShardCache {
 
   Directory& TouchDirectory(FileId directory_id);
   Shard& TouchShard(const Key& key) { return TouchDirectory(GetFileId(key)).shards[GetSlot(key)]; }
+  bool IsInOutage(std::string_view inode_key, const Directory& directory) const;
   bool IsExpired(const Shard& shard, bool is_superseded) const;
   void UpdateShard(Shard& shard, QuorumShard update);
 

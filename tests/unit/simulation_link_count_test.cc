@@ -321,18 +321,19 @@ class UnlinkedServersTest : public testing::Test, public SparesRun {
  protected:
   UnlinkedServersTest() : SparesRun(2, 0) {}
 
+  Task<FileId> MakeDirectoryOnSet(FileId parent_id, size_t set_index) {
+    const ClusterMap& map = client_.GetSession().cluster.map;
+    while (map.GetSetIndex(GetSlot(MakeEntryKey(parent_id, std::to_string(name_count_)))) != set_index)
+      ++name_count_;
+    const Location location{parent_id, std::to_string(name_count_++)};
+    co_return co_await MakeDirectory(location, 2);
+  }
+
   // Makes subdirectories on set 0, from `delay` after the start of the fault. Returns whether another client
   // sees each in time.
   Task<bool> CheckChangesAreVisible(size_t inode_set_index, Duration delay) {
     const ClusterMap& map = client_.GetSession().cluster.map;
-    int name_count = 0;
-    const auto make_directory = [&](FileId parent_id, size_t set_index) -> Task<FileId> {
-      while (map.GetSetIndex(GetSlot(MakeEntryKey(parent_id, std::to_string(name_count)))) != set_index)
-        ++name_count;
-      const Location location{parent_id, std::to_string(name_count++)};
-      co_return co_await MakeDirectory(location, 2);
-    };
-    const FileId directory_id = co_await make_directory(kRootId, inode_set_index);
+    const FileId directory_id = co_await MakeDirectoryOnSet(kRootId, inode_set_index);
     EXPECT_EQ(map.GetSetIndex(GetSlot(MakeInodeKey(directory_id))), inode_set_index);
     co_await Sleep(3s);
     Session& reader = cluster_.AddClient("reader").GetSession();
@@ -342,7 +343,7 @@ class UnlinkedServersTest : public testing::Test, public SparesRun {
     co_await Sleep(delay);
     bool are_visible = true;
     for (uint32_t link_count = 3; link_count < 6; ++link_count) {
-      co_await make_directory(directory_id, 0);
+      co_await MakeDirectoryOnSet(directory_id, 0);
       co_await Sleep(2s);
       const Attributes current = (co_await GetAttributes(reader, directory_id)).value();
       are_visible &=
@@ -353,7 +354,29 @@ class UnlinkedServersTest : public testing::Test, public SparesRun {
     GetServer(2).Start();
     co_return are_visible;
   }
+
+  int name_count_ = 0;
 };
+
+// Set 0 loses its quorum before it has published the change.
+TEST_F(UnlinkedServersTest, OwnChangeShowsThroughAnOutageAboveTheShardCacheLifetime) {
+  const auto scenario = [&]() -> Task<> {
+    Session& session = client_.GetSession();
+    const FileId directory_id = co_await MakeDirectoryOnSet(kRootId, 1);
+    const FileId other_id = co_await MakeDirectoryOnSet(kRootId, 1);
+    co_await Sleep(3s);
+    co_await MakeDirectoryOnSet(directory_id, 0);
+    for (const size_t index : {0, 1}) GetServer(index).Crash(CrashType::kProcess);
+    co_await Sleep(3s);
+    EXPECT_FALSE(co_await ReadAvailableShards(session, directory_id));
+    co_await Sleep(session.cluster.timing.GetShardCacheLifetime() + 1s);
+    EXPECT_EQ((co_await GetAttributes(session, directory_id)).value().link_count, 3);
+    co_await ReadAvailableShards(session, other_id);  // Runs the eviction.
+    EXPECT_EQ((co_await GetAttributes(session, directory_id)).value().link_count, 3);
+    for (const size_t index : {0, 1}) GetServer(index).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
 
 TEST_F(UnlinkedServersTest, ChangesShowInADirectoryOfTheSameSet) {
   const auto scenario = [&]() -> Task<> { EXPECT_TRUE(co_await CheckChangesAreVisible(0, 4s)); };
