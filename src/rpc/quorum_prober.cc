@@ -19,9 +19,11 @@ bool IsQuorumReconnecting(ReplicaSet& set) {
   size_t count = 0;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const Channel& channel = set.GetChannel(index);
-    // A server that answers and does not vote has EAGAIN.
-    const bool is_reconnecting = channel.IsConnected() && channel.GetLastError().code != EAGAIN &&
-                                 channel.GetProgressTime() > min_progress_time;
+    // A server that answers and does not vote has EAGAIN. A handshake also advances until it is rejected.
+    const int code = channel.GetLastError().code;
+    const bool has_refused = code == EAGAIN || code == EACCES || code == kIdentityMismatchCode;
+    const bool is_reconnecting =
+        channel.IsConnected() && !has_refused && channel.GetProgressTime() > min_progress_time;
     if (is_reconnecting || !channel.GetFailureTime()) ++count;
   }
   return count >= kQuorumSize && !set.HasQuorum();
@@ -81,7 +83,8 @@ bool QuorumProber::HasSeriesLasted() const {
 }
 
 bool QuorumProber::IsOutageConfirmed(Duration waited_duration) const {
-  if (IsQuorumReconnecting(set_)) return false;
+  // Each new connection may advance and then close.
+  if (waited_duration < set_.GetTiming().operation_timeout && IsQuorumReconnecting(set_)) return false;
   const Duration timeout = set_.GetTiming().quorum_timeout;
   // This bounds the wait for servers that keep reporting that they are starting.
   if (waited_duration >= timeout) return true;
