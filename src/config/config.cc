@@ -23,17 +23,35 @@ fs::path GetBaseDirectory(const fs::path& config_path) {
   return fs::absolute(config_path).lexically_normal().parent_path();
 }
 
-// The parser recurses for each part of a dotted key, without a limit of its own.
+// Returns the offset after the TOML string whose opening quote is at `offset`.
+size_t SkipString(std::string_view text, size_t offset) {
+  const char quote = text[offset];
+  const std::string triple_quote(3, quote);
+  const std::string_view delimiter = text.substr(offset, text.substr(offset, 3) == triple_quote ? 3 : 1);
+  offset += delimiter.size();
+  while (offset < text.size() && !text.substr(offset).starts_with(delimiter))
+    offset += quote == '"' && text[offset] == '\\' ? 2 : 1;
+  // The content of a multi-line string may end with quotes.
+  return text.find_first_not_of(quote, offset);
+}
+
+// The parser limits the nesting of arrays and inline tables, but recurses without a limit for the parts of
+// dotted keys. Each of those levels needs a dot outside strings and comments, so their total bounds the
+// depth.
 Result<> CheckDotCounts(const fs::path& path, std::string_view text) {
   constexpr size_t kMaxDotCount = 10'000;
-  size_t line_number = 1;
   size_t dot_count = 0;
-  for (const char character : text) {
-    if (character == '\n') {
-      ++line_number;
-      dot_count = 0;
+  for (size_t offset = 0; offset < text.size();) {
+    const char character = text[offset];
+    if (character == '"' || character == '\'') {
+      offset = SkipString(text, offset);
+    } else if (character == '#') {
+      offset = text.find('\n', offset);
     } else if (character == '.' && ++dot_count > kMaxDotCount) {
-      return MakeError(EINVAL, "{}, line {}: more than {} dots", path.string(), line_number, kMaxDotCount);
+      return MakeError(EINVAL, "{}, line {}: more than {} dots outside strings and comments", path.string(),
+                       1 + std::ranges::count(text.substr(0, offset), '\n'), kMaxDotCount);
+    } else {
+      ++offset;
     }
   }
   return {};

@@ -88,6 +88,27 @@ TEST_F(ConfigTest, RefusesADeeplyDottedKey) {
   EXPECT_THAT(LoadText(text + " = 1").error().message, HasSubstr("line 2: more than 10000 dots"));
 }
 
+TEST_F(ConfigTest, RefusesDottedKeysThatNestOverSeveralLines) {
+  std::string key = "a";
+  for (int index = 0; index < 9000; ++index) key += ".a";
+  // None of these elements may hide the key that follows it.
+  for (const std::string element : {"0", R"("")", R"("#")", R"("\"")", R"("\\")", R"('\')", R"('"')",
+                                    R"("""a"b"""")", R"("""\"""")", "'''\n'#'''''", "0 # \"\n"}) {
+    std::string text = "key = [\n";
+    for (int depth = 0; depth < 100; ++depth) text += fmt::format("{}, {{{} = [\n", element, key);
+    for (int depth = 0; depth < 100; ++depth) text += "]}\n";
+    const auto line_number = 3 + 2 * std::ranges::count(element, '\n');
+    EXPECT_THAT(LoadText(text + "]").error().message,
+                HasSubstr(fmt::format("line {}: more than 10000 dots", line_number)))
+        << element;
+  }
+}
+
+TEST_F(ConfigTest, CountsNoDotsInStringsAndComments) {
+  const std::string text = fmt::format("# {0}\nsurplus = ['{0}', \"{0}\"]", std::string(20'000, '.'));
+  EXPECT_THAT(LoadText(text).error().message, HasSubstr("surplus"));
+}
+
 TEST_F(ConfigTest, RefusesTwoSpellingsOfOneAddress) {
   const std::vector<std::array<std::string, 2>> cases = {{"store:7000", "STORE.:07000"},
                                                          {"[::1]:7000", "[0:0::01]:7000"},
