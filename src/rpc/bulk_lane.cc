@@ -123,8 +123,8 @@ bool BulkLane::Poll() {
   next_poll_time_ = now + timing_.hedge_delay;
   const ConnectionProgress previous = std::exchange(progress_, connection_->GetProgress());
   if (progress_.transferred_bytes >= previous.transferred_bytes + kMinProgressBytes) {
-    progress_time_ = now;
     DetectCongestion();
+    progress_time_ = now;
     return false;
   }
   // The reply to a ping tells a slow disk from a stalled connection.
@@ -137,8 +137,9 @@ bool BulkLane::Poll() {
 // After an outage or a pause the gap is long too, but the reply then follows the first progress at once.
 void BulkLane::DetectCongestion() {
   if (GetReplyGap() < timing_.reconnect_interval) return;
-  if (slow_progress_time_ <= std::max(reply_time_, busy_time_)) slow_progress_time_ = progress_time_;
-  if (progress_time_ - slow_progress_time_ >= timing_.reconnect_interval) channel_.RecordCongestion();
+  const TimePoint now = scheduler_.GetTime();
+  if (slow_progress_time_ <= std::max(reply_time_, busy_time_)) slow_progress_time_ = now;
+  if (now - slow_progress_time_ >= timing_.reconnect_interval) channel_.RecordCongestion(GetSilenceStart());
 }
 
 bool BulkLane::IsStalled() const {

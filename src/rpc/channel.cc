@@ -179,7 +179,7 @@ void Channel::CheckSilentConnection() {
     if (!progress_sampler_.IsUploading()) return;
     RecordTransitDelay(*delay);
     // The first progress may be the end of an outage.
-    if (*delay < progress_sampler_.GetExplainedSilence()) RecordCongestion();
+    if (*delay < progress_sampler_.GetExplainedSilence()) RecordCongestion(scheduler_.GetTime());
   } else if (GetStallDuration() >
                  reconnector_.GetBackoffFactor() * set_.ScaleSilence(GetTiming().connection_timeout) &&
              !WaitsForHandshake(*connection_)) {
@@ -211,10 +211,13 @@ void Channel::RecordTransitDelay(Duration delay) {
   set_.UpdateDelays();
 }
 
-void Channel::RecordCongestion() {
+void Channel::RecordCongestion(TimePoint start_time) {
   CountBranch("congestion detected");
   congestion_time_ = scheduler_.GetTime();
   bulk_preference_expiry_ = congestion_expiry_ = congestion_time_ + GetCongestionLifetime(GetTiming());
+  // A retransmission has ended a pause in which the path had no queue.
+  if (congestion_time_ - start_time >= GetTiming().reconnect_interval && prompt_ping_time_ > start_time)
+    short_queue_expiry_ = congestion_time_ + GetTiming().operation_timeout;
 }
 
 // A full queue also drops large packets and passes small ones, but not permanently.
@@ -259,8 +262,11 @@ void Channel::RecordLatency(Duration latency) {
 void Channel::FinishPing() {
   if (!std::exchange(is_ping_outstanding_, false)) return;
   const Duration duration = scheduler_.GetTime() - ping_time_;
-  // The path has no queue, so a stall has another cause.
-  if (duration < 2 * GetTiming().hedge_delay) congestion_time_ = congestion_expiry_ = TimePoint::min();
+  if (duration < 2 * GetTiming().hedge_delay) {
+    prompt_ping_time_ = ping_time_;
+    // The path's queue has drained, so a stall has another cause.
+    if (ping_time_ >= short_queue_expiry_) congestion_time_ = congestion_expiry_ = TimePoint::min();
+  }
   ping_delay_ = std::min(std::exchange(last_ping_duration_, duration), duration);
   if (ping_delay_ < set_.GetUnresponsiveSilence()) return;
   // ReplicaSet::AreRepliesDelayed compares with the other replicas.

@@ -117,7 +117,8 @@ class Channel final : public ConnectionHandler {
   bool Transmit(const Fragments& request);
   // Bytes have taken `delay` to advance, while no reply measures the latency.
   void RecordTransitDelay(Duration delay);
-  void RecordCongestion();
+  // `start_time` is when the pause before this progress began.
+  void RecordCongestion(TimePoint start_time);
   // Attributes a stall to congestion, and returns true, if any channel of the set has recently had one.
   bool ResumeCongestion();
   // A stall of the next transfers is otherwise taken for a congestion that has ended.
@@ -164,6 +165,9 @@ class Channel final : public ConnectionHandler {
   bool uses_small_packets_ = false;
   TimePoint congestion_time_ = TimePoint::min();  // Of the latest slow progress.
   TimePoint congestion_expiry_ = TimePoint::min();
+  TimePoint prompt_ping_time_ = TimePoint::min();  // When the latest ping that met no queue was sent.
+  // Until then, a prompt ping ends no congestion, because the link drops packets instead of queueing them.
+  TimePoint short_queue_expiry_ = TimePoint::min();
   // Until then, requests that exceed one packet prefer the bulk lane, because they have blocked this one.
   TimePoint bulk_preference_expiry_ = TimePoint::min();
   // The unanswered requests on the control connection that exceed one packet.

@@ -170,6 +170,28 @@ TEST_F(SimulatedFlakyLinkTest, SlowTransferDoesNotHideDroppedPackets) {
   RunScenario(scenario());
 }
 
+// A short, full queue passes pings at once, while the retransmissions of a transfer back off.
+TEST_F(SimulatedFlakyLinkTest, SaturatedLinkWithAShortQueueFailsNoWrite) {
+  const auto drop_packets_periodically = [&]() -> Task<> {
+    co_await Sleep(600ms);
+    for (Duration drop_duration = 550ms;; drop_duration = 2950ms) {
+      GetLink(mount_.host).max_message_bytes = 1000;
+      co_await Sleep(drop_duration);
+      GetLink(mount_.host).max_message_bytes = SIZE_MAX;
+      co_await Sleep(250ms);
+    }
+  };
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await CreateFile(mount_);
+    GetLink(mount_.host) = {.send_bytes_per_second = 20 * kMegabitBytes};
+    TaskScope fault;
+    fault.Spawn(drop_packets_periodically());
+    EXPECT_EQ(co_await TryWrite(mount_, file_id, mebibyte_), 0);
+    GetLink(mount_.host) = {};
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(SimulatedFlakyLinkTest, BulkConnectionReturnsToLargePackets) {
   const auto scenario = [&]() -> Task<> {
     const BulkLane& lane = mount_.GetSession().cluster.GetSet(0).GetChannel(0).GetBulkLane();
