@@ -46,9 +46,10 @@ bool Retry::ChargeAttempt() {
   // An attempt is charged at most one round, so that neither a pause of this process, nor a queue, nor the
   // wait for a quorum ends the operation.
   spent_time_ += std::min(now - start_time, timing.round_timeout);
-  if (spent_time_ >= timeout_) return false;
+  // The last attempt is charged to the call too, whose next loop would otherwise take this one for a success.
+  const bool has_timed_out = spent_time_ >= timeout_;
   CallContext* call = cluster_.tracer.calls.FindCurrentCall();
-  if (call == nullptr) return true;
+  if (call == nullptr) return !has_timed_out;
   RetryBudget& budget = call->retry_budget;
   // The earlier failures belong to a step that has succeeded, so a long call that makes progress never fails.
   if (budget.charge_time < start_time && budget.loop_count == 0 &&
@@ -60,6 +61,7 @@ bool Retry::ChargeAttempt() {
   }
   budget.spent_time += std::min(now - std::max(start_time, budget.charge_time), timing.round_timeout);
   budget.charge_time = now;
+  if (has_timed_out) return false;
   // Each loop gets one round, in which it can still learn the outcome of an accept or withdraw an intent.
   return budget.spent_time < timing.operation_timeout || spent_time_ < timing.round_timeout;
 }

@@ -39,6 +39,32 @@ TEST_F(SimulatedRetryTest, NestedLoopsShareOneTimeout) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(SimulatedRetryTest, LoopsAfterATimeoutGetOneRoundEach) {
+  const auto scenario = [&]() -> Task<> {
+    const CallContext call(GetCluster().tracer.calls);
+    EXPECT_TRUE(HasErrorCode(co_await RunLoops(1, 1h), EBUSY));
+    for (int step = 0; step < 2; ++step) {
+      const TimePoint start_time = client_.host.GetTime();
+      EXPECT_TRUE(HasErrorCode(co_await RunLoops(1, 1h), EBUSY));
+      EXPECT_GE(client_.host.GetTime() - start_time, kTiming.round_timeout);
+      EXPECT_LT(client_.host.GetTime() - start_time, 2 * kTiming.round_timeout);
+    }
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedRetryTest, KnownIssueStepsAfterATimeoutAddNoDelay) {
+  const auto scenario = [&]() -> Task<> {
+    const CallContext call(GetCluster().tracer.calls);
+    const TimePoint start_time = client_.host.GetTime();
+    for (int step = 0; step < 3; ++step) EXPECT_TRUE(HasErrorCode(co_await RunLoops(1, 1h), EBUSY));
+    const Duration duration = client_.host.GetTime() - start_time;
+    ExpectBrokenPromise(duration <= kTiming.operation_timeout + kTiming.round_timeout,
+                        fmt::format("the call took {} ms", duration / 1ms));
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(SimulatedRetryTest, KnownIssuePauseUnderOverloadEndsWithTheOverload) {
   const auto scenario = [&]() -> Task<> {
     Retry retry(GetCluster());
