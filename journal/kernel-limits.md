@@ -29,6 +29,43 @@ A later run, with its failures, is in `docs/verification.md`.
 `test_exit_with_locks_on_many_mapped_files_blocks_nothing` had exceeded its 120 s twice on Linux 6.12. A third run, of d216006, sampled the kernel stacks every 17 s.
 Each sample showed a later step of the test, with the mount and the three servers busy, and it passed in 103 s. So the emulator's speed explains the timeouts.
 
+### Runs of 4cee4ac and b049d7d
+
+An independent model-run test of the acceptance suites ran 4cee4ac. Its failed and missing tests then ran on b049d7d. All were emulated at load averages of 75 to 160, and stopped at a deadline.
+
+| kernel | tests | passed | skipped | known issues | failed | not run |
+|---|---|---|---|---|---|---|
+| 6.1 | 4cee4ac, with a few second runs | 55 | 39 | 11 | 11, and 1 error | about half |
+| 6.1 | its 10 failed tests | 8 | 0 | 1 | 1 | 0 |
+| 6.1 | 118 missing or new tests | 61 | 22 | 19 | 2 | 14 |
+| 6.12 | 4cee4ac, with a few second runs | 71 | 0 | 11 | 18, and 1 error | about half |
+| 6.12 | its 16 failed tests | 12 | 0 | 2 | 2 | 0 |
+| 6.12 | 133 missing or new tests | 81 | 3 | 25 | 2 | 22 |
+
+On each kernel, two of the failed tests ran twice, and passed twice.
+
+| failure of b049d7d | kernel | cause |
+|---|---|---|
+| `test_revoked_search_permission_applies_at_once` | 6.1 | Timeout of 300 s. It passed on 6.12. |
+| `test_one_of_several_identical_renames_succeeds[same_pid_namespace-directory]` | 6.12 | Timeout of 300 s. It passed on 6.1. |
+| `test_exit_with_locks_on_many_mapped_files_blocks_nothing` | 6.12 | Its limit of 120 s, as above. |
+| `test_a_replaced_name_is_not_stale_through_overlayfs` | both | `run_in_kernel.sh` did not load `overlay`. With the module, the test shows its known issue on both. |
+| `test_renames_that_queue_for_seconds_onto_a_moving_directory_give_no_transient_error` | both | Timeout of 300 s on 6.1. **ESTALE on 6.12.** |
+
+That ESTALE is an open bug. Its likely cause is `kRetryTimeout`: a repeated call whose request comes over 1 s after its lookup counts as a first attempt.
+`test_rename_onto_a_moving_directory_succeeds_on_a_stalling_mount` stops the mount for 1.1 s at a time, and got ESTALE in 2 of 8 runs on Linux 7.3. No fix was tried.
+
+With 4cee4ac on 6.12, two cases of `test_new_name_publishes_no_unsaved_page` got success instead of ENOSPC, in runs of about 100 s. The kernel writes back dirty pages after 30 s,
+so a slow set-up saves them before the servers are full. With `vm.dirty_writeback_centisecs=0`, all three cases pass; the first table counts that run.
+A probe with default writeback read the 4 MiB on the other mount, for a rename of the file and one of its directory:
+
+| from the store until the servers are full | saved before the rename | rename | new name |
+|---|---|---|---|
+| 14 s and 10 s | 124 and 128 KiB | ENOSPC | absent |
+| 59 s and 49 s | 4 MiB | succeeds | all 4 MiB |
+
+Another probe on 6.12 ran the loops of three tests that had timed out, for 35 s each. None stalled: `stat` after `chmod` made 143 rounds (at most 0.5 s each), `link` 29 (2.5 s), and `SEEK_END` 704 (0.4 s).
+
 ## Options that were rejected by reasoning
 
 | case | option | why not |

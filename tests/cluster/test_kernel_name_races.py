@@ -5,6 +5,7 @@ import mmap
 import multiprocessing
 import os
 import random
+import signal
 import subprocess
 import threading
 import time
@@ -100,6 +101,24 @@ def test_rename_onto_a_directory_that_keeps_moving_away_gives_no_transient_error
 
 def test_renames_that_queue_for_seconds_onto_a_moving_directory_give_no_transient_error(cluster):
     rename_onto_a_moving_directory(*cluster.mounts, [f"{index}-" for index in range(256)])
+
+
+@expect_failure("the mount recognizes a repeated call for only 1 s after its lookup", is_race=True)
+def test_rename_onto_a_moving_directory_succeeds_on_a_stalling_mount(cluster):
+    def stall_mount(stop_event):
+        while not stop_event.wait(0.05):
+            os.kill(process_id, signal.SIGSTOP)
+            time.sleep(1.1)
+            os.kill(process_id, signal.SIGCONT)
+            if time.monotonic() > deadline:
+                return
+
+    process_id = cluster.get_process_id("mount", 0)
+    deadline = time.monotonic() + RACE_SECONDS
+    with run_until_exit([stall_mount]):
+        error_code = get_error_code(lambda: rename_onto_a_moving_directory(*cluster.mounts, "abcdefgh"))
+    if error_code != 0:
+        raise BrokenPromiseError(f"a rename gave the errno value {error_code}")
 
 
 @expect_failure("the kernel repeats a call only once", is_race=True)

@@ -16,7 +16,7 @@ initramfs=$work_directory/initramfs
 mkdir -p "$initramfs"/{bin,root}
 cp /bin/busybox "$initramfs/bin"
 modprobe --dirname "$work_directory/package" --set-version "$version" --show-depends --all \
-  virtio_pci virtio_blk 9pnet_virtio 9p crc32c_generic ext4 fuse | awk '$1 == "insmod" && !seen[$2]++ { print $2 }' |
+  virtio_pci virtio_blk 9pnet_virtio 9p crc32c_generic ext4 fuse overlay | awk '$1 == "insmod" && !seen[$2]++ { print $2 }' |
   while read -r module; do
     xz --decompress --stdout --force "$module" >"$initramfs/$(basename "$module" .xz)"
     echo "busybox insmod /$(basename "$module" .xz)"
