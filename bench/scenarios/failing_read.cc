@@ -3,6 +3,7 @@
 // With $FAIL_PARTIAL_WRITES, a write of less than a block at that offset fails too, because the kernel would
 // read the block. A truncation that frees the block ends the failures by unlinking $UNREADABLE_FILE.
 // With $CACHED_FOLIO_BYTES, reads fail in that aligned range around the offset until POSIX_FADV_DONTNEED.
+// With $CACHE_WRITES, they succeed after a write at the offset until POSIX_FADV_DONTNEED.
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -33,6 +34,7 @@ bool CoversUnreadableOffset(int descriptor, size_t size, off_t offset) {
 }
 
 std::atomic<bool> is_folio_dropped = false;
+std::atomic<bool> is_write_cached = false;
 
 bool OverlapsUnreadableFolio(int descriptor, size_t size, off_t offset) {
   const off_t folio_bytes = std::strtoll(GetVariable("CACHED_FOLIO_BYTES"), nullptr, 10);
@@ -47,7 +49,8 @@ bool OverlapsUnreadableFolio(int descriptor, size_t size, off_t offset) {
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library uses reserved names.
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   if (access(GetVariable("FAIL_READS_WHILE_EXISTS"), F_OK) != 0 &&
-      !CoversUnreadableOffset(descriptor, size, offset) && !OverlapsUnreadableFolio(descriptor, size, offset))
+      (is_write_cached || !CoversUnreadableOffset(descriptor, size, offset)) &&
+      !OverlapsUnreadableFolio(descriptor, size, offset))
     return syscall(SYS_pread64, descriptor, buffer, size, offset);
   errno = static_cast<int>(std::strtol(GetVariable("READ_ERROR_CODE"), nullptr, 10));
   return -1;
@@ -61,6 +64,8 @@ extern "C" ssize_t pwritev(int descriptor, const iovec* parts, int part_count, o
   constexpr size_t kBlockBytes = 4096;
   size_t size = 0;
   for (int index = 0; index < part_count; ++index) size += parts[index].iov_len;
+  if (*GetVariable("CACHE_WRITES") != '\0' && CoversUnreadableOffset(descriptor, size, offset))
+    is_write_cached = true;
   if (*GetVariable("FAIL_PARTIAL_WRITES") == '\0' || size >= kBlockBytes ||
       !CoversUnreadableOffset(descriptor, size, offset))
     return pwritev2(descriptor, parts, part_count, offset, 0);
@@ -69,8 +74,10 @@ extern "C" ssize_t pwritev(int descriptor, const iovec* parts, int part_count, o
 }
 
 extern "C" int posix_fadvise(int descriptor, off_t offset, off_t size, int advice) noexcept {
-  if (advice == POSIX_FADV_DONTNEED && CoversUnreadableOffset(descriptor, 1, GetUnreadableOffset()))
+  if (advice == POSIX_FADV_DONTNEED && CoversUnreadableOffset(descriptor, 1, GetUnreadableOffset())) {
     is_folio_dropped = true;
+    is_write_cached = false;
+  }
   return syscall(SYS_fadvise64, descriptor, offset, size, advice) == 0 ? 0 : errno;
 }
 

@@ -64,7 +64,8 @@ Result<> RestoreTableFile(const std::filesystem::path& path, uint64_t& restored_
     RETURN_IF_ERROR(WriteTableBlock(table, block));
     RETURN_IF_ERROR(table.SyncData());
     // A sector that stays unreadable needs a salvage.
-    RETURN_IF_ERROR(table.Read(block.offset, block.bytes));
+    RETURN_IF_ERROR(table.DropCachedPages());
+    RETURN_IF_ERROR(table.ReadBlock(block.offset, block.bytes));
     spdlog::warn("restored the block at offset {} of {} from its parity", block.offset, path.native());
     ++restored_count;
   }

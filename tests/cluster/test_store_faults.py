@@ -329,8 +329,7 @@ def make_unreadable_folio_prefix(path, offset):
             f"UNREADABLE_OFFSET={offset}", f"READ_ERROR_CODE={errno.EIO}", f"CACHED_FOLIO_BYTES={2 << 20}"]
 
 
-def test_table_block_in_an_unreadable_folio_is_restored(start_cluster):
-    cluster = start_cluster(mount_count=0)
+def create_table_and_stop_server(cluster):
     cluster.stop()
     cluster.set_store_option("memory_bytes", 1 << 20)
     cluster.start()
@@ -339,6 +338,27 @@ def test_table_block_in_an_unreadable_folio_is_restored(start_cluster):
     cluster.terminate_server(0)
     path = max(get_store_path(cluster, 0, "index").glob("*.sst"), key=os.path.getsize)
     assert path.stat().st_size > 8192
+    return path
+
+
+def test_table_sector_that_stays_unreadable_is_salvaged(start_cluster):
+    cluster = start_cluster(mount_count=0)
+    link = cluster.directory / "unreadable"
+    link.hardlink_to(create_table_and_stop_server(cluster))
+    prefix = [*make_unreadable_folio_prefix(link, 4096), "CACHE_WRITES=1"]
+    cluster.control_server("start", 0, command_prefix=prefix)
+
+    def is_table_deleted():
+        run_on_cluster(cluster, "fsck", check=False)  # Reads every block of the index.
+        return link.stat().st_nlink == 1
+
+    wait_until(is_table_deleted, "the table with the unreadable sector is deleted")
+    cluster.wait_for_heal()
+
+
+def test_table_block_in_an_unreadable_folio_is_restored(start_cluster):
+    cluster = start_cluster(mount_count=0)
+    path = create_table_and_stop_server(cluster)
     command = [MENDFS_BINARY, "server", "recover-keys", "--config", cluster.config, "--index", 0]
     result = run_command(*make_unreadable_folio_prefix(path, 4096), *command)
     assert result.stdout == run_command(*command).stdout
@@ -366,6 +386,18 @@ def test_damaged_current_file_beside_an_empty_manifest(start_cluster):
     path = get_store_path(cluster, 0, "index/CURRENT")
     write_zeros(path, 0, path.stat().st_size)
     path.with_name("MANIFEST-900000").touch()  # As after an open on a full disk.
+    check_frames_after_start(cluster, names)
+
+
+@expect_failure("a damaged CURRENT is replaced only beside one nonempty MANIFEST")
+@pytest.mark.unrecoverable
+def test_damaged_current_file_beside_a_second_manifest(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    path = get_store_path(cluster, 0, "index/CURRENT")
+    # As after an open on a disk with one or two free blocks.
+    path.with_name("MANIFEST-900000").write_bytes(path.with_name(path.read_text().strip()).read_bytes())
+    write_zeros(path, 0, path.stat().st_size)
     check_frames_after_start(cluster, names)
 
 
