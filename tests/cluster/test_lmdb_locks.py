@@ -2,15 +2,15 @@
 
 import errno
 import fcntl
-import mmap
 import os
 import signal
 import struct
 
 import pytest
 
-from kernel_support import mount_in_pid_namespaces, start_steps
-from local_cluster import get_error_code
+from kernel_support import map_file, mount_in_pid_namespaces, start_steps, unmap_file
+from known_issues import check_promise, expect_failure
+from local_cluster import get_error_code, kill_processes
 from posix_support import requires_shared_mappings
 
 pytestmark = requires_shared_mappings
@@ -26,12 +26,15 @@ def use_table(path, magic=TABLE_MAGIC):
         yield exclusive_code
         if exclusive_code == 0:
             file.truncate(TABLE_BYTES)
-            with mmap.mmap(file.fileno(), TABLE_BYTES) as table:
-                struct.pack_into("II", table, 0, magic, 0)
+            table = map_file(file.fileno(), TABLE_BYTES)
+            struct.pack_into("II", table, 0, magic, 0)
         yield get_error_code(lambda: fcntl.lockf(file, fcntl.LOCK_SH, 1))
-        with mmap.mmap(file.fileno(), TABLE_BYTES) as table:
-            table[4] += 1
-            yield table[4]
+        if exclusive_code != 0:
+            table = map_file(file.fileno(), TABLE_BYTES)
+        transaction_id = struct.unpack_from("I", table, 4)[0] + 1
+        struct.pack_into("I", table, 4, transaction_id)
+        yield transaction_id
+        unmap_file(table)
 
 
 @pytest.mark.sanitized
@@ -74,3 +77,21 @@ def test_table_of_a_dead_mount_is_initialized_again(cluster):
         assert [run_step(), run_step()] in ([errno.EAGAIN] * 2, [0, 0])
     with start_steps(use_table(second_path)) as run_step:
         assert [run_step(), run_step()] == [0, 0]
+
+
+@expect_failure("a stopping mount releases its mapping lock although the table is unsaved", is_race=True)
+def test_table_of_a_stopped_mount_is_not_trusted(cluster):
+    first_path, second_path = (mount / "lock.mdb" for mount in cluster.mounts)
+    with start_steps(use_table(first_path)) as run_step:
+        assert [run_step() for _ in range(4)] == [0, 0, 1, None]
+    with open(second_path, "r+b") as file:
+        # Waits for the release of the first mount's mapping lock.
+        fcntl.lockf(file, fcntl.LOCK_EX, 1)
+    with start_steps(use_table(second_path)) as run_holder_step:
+        with start_steps(use_table(first_path)) as run_waiter_step:
+            assert [run_holder_step() for _ in range(3)] == [0, 0, 1]
+            assert run_waiter_step() == errno.EAGAIN
+            kill_processes([cluster.get_process_id("mount", 1)], signal.SIGTERM)
+            error_code = run_waiter_step()
+            assert error_code in (0, errno.EAGAIN)
+            check_promise(error_code != 0 or run_waiter_step() == 2, "the transaction id is outdated")
