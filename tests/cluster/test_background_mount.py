@@ -89,6 +89,7 @@ def cover_configuration(cluster, mount_point):
 @expect_failure("the configuration is readable only while the local directory is writable")
 def test_corrected_command_reads_a_configuration_below_the_failed_mount(cluster, mount_point):
     result = run_command(*cover_configuration(cluster, mount_point), check=False)
+    assert result.returncode == 0 or os.strerror(errno.ENOTCONN) in result.stderr, result
     check_promise(result.returncode == 0, result.stderr)
 
 

@@ -113,6 +113,8 @@ def test_rm_keeps_files_that_were_created_after_their_ancestor_left_the_tree(clu
                     (mount / f"final/layers/{index}/contract").write_text("signed")
                     created_paths.append(mount / f"final/layers/{index}/contract")
         remover.wait(120)
+    if not created_paths:
+        pytest.skip("rm was paused too late")
     assert [path for path in created_paths if not path.exists()] == []
 
 

@@ -42,6 +42,7 @@ def test_creation_follows_a_foreign_chmod_of_its_directory(cluster, call_name, m
 @expect_failure("the kernel does not repeat mkdir after ESTALE from its lookup", is_race=True)
 def test_mkdir_of_an_existing_name_is_not_stale_after_a_foreign_chmod(cluster):
     error_code = create_after_foreign_chmod(cluster, "mkdir", "existing", 0o770)
+    assert error_code in (errno.EEXIST, errno.ESTALE)
     check_promise(error_code == errno.EEXIST, f"mkdir fails with errno {error_code}")
 
 

@@ -4,6 +4,8 @@ import errno
 import os
 import stat
 
+import pytest
+
 from actors import Actor, start_actor
 from kernel_support import mount_in_pid_namespaces
 from known_issues import check_promise, expect_failure
@@ -58,6 +60,8 @@ def test_holder_of_the_client_key_cannot_read_a_private_file(start_cluster, work
                    "env", f"MENDFS_CLIENT_KEY_FILE={key_copy}"]
     command = [executable, "get", "--config", cluster.config, "/file", "-"]
     assert "Permission denied" in run_command(*user_prefix, *command, check=False).stderr
+    if run_command(*user_prefix, "unshare", "--map-root-user", "true", check=False).returncode != 0:
+        pytest.skip("unprivileged user namespaces are not available")
     result = run_command(*user_prefix, "unshare", "--map-root-user", *command, check=False)
     assert result.stdout == "content" or "Permission denied" in result.stderr, result
     check_promise(result.stdout == "", "the user id 0 of a user namespace has read the file")

@@ -16,7 +16,6 @@ CHANGE_OPERATIONS = {"create", "write_frame", "write_cells", "truncate", "append
 # All others must work on a full disk, and so must a rename over an existing name.
 ALLOCATING_OPERATIONS = CHANGE_OPERATIONS - {"unlink", "rmdir"} | {"open_shared", "lock"}
 OPEN_FILE_TIMEOUT_SECONDS = 300
-# A mount reports an open file within a second, and as long again is left for the report to be stored.
 LEASE_SECONDS = 1
 PROGRESS_INTERVAL_SECONDS = 5
 LATENCY_LIMIT_SECONDS = 0.2
