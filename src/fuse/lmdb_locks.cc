@@ -21,6 +21,13 @@ Task<Result<bool>> IsSharedTableLock(Adapter& adapter, NodeId node_id, FileLockR
       std::string_view(reinterpret_cast<const char*>(&kTableMagic), sizeof(kTableMagic));
 }
 
+// A stopping mount cannot save the table, so the lock must outlast HasRecentMappingLock on other mounts.
+Task<Result<>> LockTable(Adapter& adapter, NodeId node_id) {
+  CO_RETURN_IF_ERROR(co_await LockSharedMemory(adapter, node_id, kTableUseRange));
+  adapter.session.file_locks.KeepMappingLockAtExit(MakeMappingCaller(adapter, node_id));
+  co_return {};
+}
+
 }  // namespace
 
 bool MayLockLmdbTable(const NodeState& node, const FileLockRequest& lock) {
@@ -33,7 +40,7 @@ Task<Result<>> PrepareLmdbDowngrade(Adapter& adapter, NodeId node_id, FileLockRe
   if (previous_ranges.empty()) co_return {};
   CO_ASSIGN_OR_RETURN(const bool is_table_lock, co_await IsSharedTableLock(adapter, node_id, lock));
   if (!is_table_lock) co_return {};
-  co_return co_await LockSharedMemory(adapter, node_id, kTableUseRange);
+  co_return co_await LockTable(adapter, node_id);
 }
 
 Task<Result<>> JoinLmdbTable(Adapter& adapter, NodeId node_id, FileLockRequest lock,
@@ -43,7 +50,7 @@ Task<Result<>> JoinLmdbTable(Adapter& adapter, NodeId node_id, FileLockRequest l
   if (!is_table_lock) co_return {};
   if (!HasRecentMappingLock(adapter, node_id))
     co_return MakeError(EAGAIN, "the lock table of LMDB was initialized through another mount or name");
-  co_return co_await LockSharedMemory(adapter, node_id, kTableUseRange);
+  co_return co_await LockTable(adapter, node_id);
 }
 
 }  // namespace mendfs::fuse

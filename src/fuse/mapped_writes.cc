@@ -58,11 +58,6 @@ std::vector<RangeLock> ListProgramLocks(Adapter& adapter, NodeId node_id) {
   return locks;
 }
 
-LockCaller MakeMappingCaller(Adapter& adapter, NodeId node_id) {
-  const uint64_t id = node_id | uint64_t{1} << 63U;  // Above all file handles.
-  return {.file_id = adapter.nodes.GetFileId(node_id), .description_id = id, .owner_id = id};
-}
-
 std::vector<RangeLock> ListMappingLocks(Adapter& adapter, NodeId node_id) {
   return adapter.session.file_locks.ListRanges(MakeMappingCaller(adapter, node_id), LockFamily::kMapping);
 }
@@ -171,6 +166,11 @@ void RecordStores(Adapter& adapter, NodeId node_id, WriterState& writers, uint64
     writers.has_unlocked_stores |=
         old_bytes.substr(begin - offset, end - begin) != new_bytes.substr(begin - offset, end - begin);
   }
+}
+
+LockCaller MakeMappingCaller(Adapter& adapter, NodeId node_id) {
+  const uint64_t id = node_id | uint64_t{1} << 63U;  // Above all file handles.
+  return {.file_id = adapter.nodes.GetFileId(node_id), .description_id = id, .owner_id = id};
 }
 
 void RecordFileName(NodeState& node, std::string_view name) {

@@ -13,6 +13,8 @@ Task<Result<>> ExcludeOtherMounts(Adapter& adapter, NodeId node_id, WriterState&
 void RecordStores(Adapter& adapter, NodeId node_id, WriterState& writers, uint64_t offset,
                   std::string_view old_bytes, std::string_view new_bytes);
 
+// The owner of the node's mapping lock.
+LockCaller MakeMappingCaller(Adapter& adapter, NodeId node_id);
 // Must precede each reply that gives the kernel a node under `name`.
 void RecordFileName(NodeState& node, std::string_view name);
 // Takes the mapping lock. Fails with EAGAIN if another mount's lock conflicts, or another node has one.

@@ -9,7 +9,6 @@ import struct
 import pytest
 
 from kernel_support import map_file, mount_in_pid_namespaces, start_steps, unmap_file
-from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, kill_processes
 from posix_support import requires_shared_mappings
 
@@ -79,7 +78,6 @@ def test_table_of_a_dead_mount_is_initialized_again(cluster):
         assert [run_step(), run_step()] == [0, 0]
 
 
-@expect_failure("a stopping mount releases its mapping lock although the table is unsaved", is_race=True)
 def test_table_of_a_stopped_mount_is_not_trusted(cluster):
     first_path, second_path = (mount / "lock.mdb" for mount in cluster.mounts)
     with start_steps(use_table(first_path)) as run_step:
@@ -92,6 +90,6 @@ def test_table_of_a_stopped_mount_is_not_trusted(cluster):
             assert [run_holder_step() for _ in range(3)] == [0, 0, 1]
             assert run_waiter_step() == errno.EAGAIN
             kill_processes([cluster.get_process_id("mount", 1)], signal.SIGTERM)
-            error_code = run_waiter_step()
-            assert error_code in (0, errno.EAGAIN)
-            check_promise(error_code != 0 or run_waiter_step() == 2, "the transaction id is outdated")
+            assert run_waiter_step() == errno.EAGAIN
+    with start_steps(use_table(first_path)) as run_step:
+        assert [run_step(), run_step()] == [0, 0]
