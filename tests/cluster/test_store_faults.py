@@ -353,6 +353,7 @@ def test_table_sector_that_stays_unreadable_is_salvaged(start_cluster):
         return link.stat().st_nlink == 1
 
     wait_until(is_table_deleted, "the table with the unreadable sector is deleted")
+    assert "restored the block" not in read_server_log(cluster, 0)
     cluster.wait_for_heal()
 
 
