@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/codec.h"
+#include "base/key_order.h"
 #include "base/test_hooks.h"
 #include "heal/repair_job.h"
 #include "replica/blob_lists.h"
@@ -40,6 +41,12 @@ Task<std::vector<std::optional<ReceivedRecord>>> CheckRecords(Store& store, std:
       records.push_back(CheckRecord(keys[index], std::move(reply[index])));
     return records;
   });
+}
+
+// The lost record may be a tombstone, which the peers can drop before this replica has restored the key.
+bool MayBeBelowLostRecord(const Replica& replica, const Key& key, size_t peer_index) {
+  return replica.lost_keys.Contains(key) &&
+         !replica.lost_keys.List({key, GetSuccessorKey(key)}).front().holders[peer_index];
 }
 
 }  // namespace
@@ -148,6 +155,8 @@ Task<std::vector<size_t>> FetchRecords(HealContext& context, size_t peer_index, 
       // is not above the record, but one with a later clock could be, and the horizon covers the drops.
       if (replica.identity.GetMetadata().horizon >= start_clock) {
         CountBranch("fetch outdated by a tombstone drop");
+      } else if (MayBeBelowLostRecord(replica, batch.GetKey(item.index), peer_index)) {
+        CountBranch("fetch of a lost key ignored");
       } else if (received && InstallRecord(replica, batch, item, *received)) {
         complete_indexes.push_back(item.index);
       }
