@@ -1,6 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
 project(mendfs VERSION 0.2.2 LANGUAGES CXX)
 
+option(MENDFS_CLIENT_ONLY "Build only the mount, the library and the commands that need no server code" OFF)
+
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
@@ -20,18 +22,26 @@ find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
-# Builds every source file of the current directory as the static library mendfs_<name>.
+# Builds the source files in and below the current directory as the static library mendfs_<name>.
 function(add_module name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   add_library(mendfs_${name} STATIC ${sources})
   target_link_libraries(mendfs_${name} PUBLIC ${ARGN})
 endfunction()
 
-enable_testing()
-file(GLOB build_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt
-     examples/*/CMakeLists.txt)
-foreach(build_file ${build_files})
-  cmake_path(GET build_file PARENT_PATH directory)
-  add_subdirectory(${directory})
-endforeach()
+# Usage: add_subdirectories(PATTERN...)
+function(add_subdirectories)
+  list(TRANSFORM ARGN APPEND /CMakeLists.txt)
+  file(GLOB build_files CONFIGURE_DEPENDS ${ARGN})
+  foreach(build_file ${build_files})
+    cmake_path(GET build_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+add_subdirectories(src/* src/tools/admin src/tools/cli)
+if(NOT MENDFS_CLIENT_ONLY)
+  enable_testing()
+  add_subdirectories(src/server/* src/tools/bench src/tools/monitor src/tools/workload tests/* bench/* examples/*)
+endif()
 add_subdirectory(packaging)

@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "bench/workload/schedule.h"
-#include "bench/workload/zipf_distribution.h"
 #include "options.h"
 #include "report.h"
+#include "tools/workload/schedule.h"
+#include "tools/workload/zipf_distribution.h"
 
 namespace farm_load {
 

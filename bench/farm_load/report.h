@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "bench/workload/latency_histogram.h"
+#include "tools/workload/latency_histogram.h"
 
 namespace farm_load {
 

@@ -7,7 +7,7 @@
 #include <cerrno>
 #include <cstring>
 
-#include "bench/workload/frame_content.h"
+#include "tools/workload/frame_content.h"
 
 namespace frame_load {
 namespace {

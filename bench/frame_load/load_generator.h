@@ -7,11 +7,11 @@
 #include <string>
 #include <vector>
 
-#include "bench/workload/schedule.h"
-#include "bench/workload/zipf_distribution.h"
 #include "frame.h"
 #include "options.h"
 #include "statistics.h"
+#include "tools/workload/schedule.h"
+#include "tools/workload/zipf_distribution.h"
 
 namespace frame_load {
 

@@ -9,9 +9,9 @@
 #include <span>
 #include <string>
 
-#include "bench/workload/latency_histogram.h"
-#include "bench/workload/schedule.h"
 #include "options.h"
+#include "tools/workload/latency_histogram.h"
+#include "tools/workload/schedule.h"
 
 namespace frame_load {
 

@@ -11,8 +11,8 @@
 #include <random>
 #include <thread>
 
-#include "bench/workload/frame_content.h"
 #include "mendfs/blocking_client.h"
+#include "tools/workload/frame_content.h"
 
 namespace mendfs {
 namespace {

@@ -8,9 +8,9 @@
 #include <deque>
 
 #include "base/task_group.h"
-#include "disk/posix_disk.h"
 #include "runtime/event_loop.h"
-#include "storage/bytes.h"
+#include "server/disk/posix_disk.h"
+#include "server/storage/bytes.h"
 
 namespace mendfs {
 namespace {

@@ -15,8 +15,6 @@
 namespace mendfs {
 
 inline constexpr size_t kMaxMessageBytes = size_t{24} << 20U;
-// Bytes were changed in transit.
-inline constexpr int kCorruptionCode = EBADMSG;
 
 // Which key the remote end proved. Servers and administrators hold the admin key; render nodes do not.
 enum class Role : uint8_t { kClient, kAdmin };

@@ -7,7 +7,7 @@
 namespace mendfs {
 
 std::string FormatError(const Error& error) {
-  const std::string description = std::generic_category().message(error.code);
+  const std::string description = std::generic_category().message(ToErrno(error.code));
   return error.message.empty() ? description : fmt::format("{} ({})", error.message, description);
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <utility>
 
+#include "base/error_codes.h"
 #include "mendfs/result.h"
 
 namespace mendfs {

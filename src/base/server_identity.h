@@ -26,8 +26,6 @@ struct ServerIdentity {
   std::optional<uint32_t> member_index;
 };
 
-inline constexpr int kIdentityMismatchCode = ENXIO;
-
 // Fails with kIdentityMismatchCode, and names each field that differs. Fails with ESTALE if the server has
 // joined another set, which is no error of the configuration.
 Result<> CheckIdentity(const ServerIdentity& expected, const ServerIdentity& found);

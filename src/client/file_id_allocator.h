@@ -10,9 +10,6 @@
 
 namespace mendfs {
 
-// A new file has got the id of an existing one, because an allocator has returned to an older state
-// unnoticed, as with snapshots of all disks of its set.
-inline constexpr int kReusedIdCode = EUCLEAN;
 tl::unexpected<Error> MakeReusedIdError(FileId file_id);
 
 struct IdBlock {

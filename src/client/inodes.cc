@@ -1,12 +1,9 @@
 #include "client/inodes.h"
 
-#include "client/materialize.h"
+#include "client/transaction/materialize.h"
 
 namespace mendfs {
 namespace {
-
-// An internal result of a mutator. Unlike EIO, the proposer returns it only after it has confirmed the value.
-constexpr int kGrantEvicted = EIDRM;
 
 tl::unexpected<Error> MakeDeletedError(FileId file_id) {
   return MakeError(ESTALE, "file {} has been deleted", file_id);

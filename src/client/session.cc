@@ -1,6 +1,6 @@
 #include "client/session.h"
 
-#include "client/settle.h"
+#include "client/transaction/settle.h"
 
 namespace mendfs {
 

@@ -11,8 +11,8 @@
 #include "base/result.h"
 #include "cluster/cluster_map.h"
 #include "cluster/timing.h"
+#include "config/store_options.h"
 #include "runtime/network_options.h"
-#include "storage/store.h"
 
 namespace mendfs {
 

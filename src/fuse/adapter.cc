@@ -4,7 +4,7 @@
 
 #include <ctime>
 
-#include "fuse/node_updates.h"
+#include "fuse/page_cache/node_updates.h"
 #include "fuse/permission_reloads.h"
 
 namespace mendfs::fuse {

@@ -6,10 +6,10 @@
 #include <array>
 #include <vector>
 
-#include "client/commit.h"
-#include "client/entries.h"
-#include "client/settle.h"
-#include "fuse/thread_credentials.h"
+#include "client/transaction/commit.h"
+#include "client/transaction/entries.h"
+#include "client/transaction/settle.h"
+#include "fuse/caller/thread_credentials.h"
 #include "rpc/retry.h"
 
 namespace mendfs::fuse {

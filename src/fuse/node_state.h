@@ -15,8 +15,8 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "base/scheduler.h"
-#include "client/content_version.h"
 #include "client/credentials.h"
+#include "client/data/content_version.h"
 #include "mendfs/types.h"
 
 namespace mendfs {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "client/permissions.h"
-#include "fuse/node_updates.h"
+#include "fuse/page_cache/node_updates.h"
 
 namespace mendfs::fuse {
 namespace {

@@ -1,8 +1,8 @@
 // The lookups by which the notification process reaches a node without a file handle or a descriptor.
 #include <algorithm>
 
-#include "fuse/handlers.h"
-#include "fuse/node_updates.h"
+#include "fuse/handlers/handlers.h"
+#include "fuse/page_cache/node_updates.h"
 #include "fuse/request.h"
 
 namespace mendfs::fuse {

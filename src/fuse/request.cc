@@ -5,8 +5,8 @@
 
 #include <utility>
 
-#include "fuse/call_age.h"
-#include "fuse/thread_credentials.h"
+#include "fuse/caller/call_age.h"
+#include "fuse/caller/thread_credentials.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -73,7 +73,7 @@ void Request::LogError(const Error& error) const {
 
 void Request::ReplyError(const Error& error, RequestKind kind, fuse_ino_t node_id) const {
   LogError(error);
-  int code = error.code;
+  int code = ToErrno(error.code);
   if (call.is_refused || call.was_interrupted) RecordRefusal(*this, node_id);
   if (code == EROFS && call.was_interrupted) code = EINTR;
   if (code == EROFS && kind == RequestKind::kRead) code = EIO;

@@ -7,8 +7,8 @@
 #include <future>
 
 #include "client/detached_task.h"
-#include "client/executables.h"
-#include "client/reachability_reporter.h"
+#include "client/health/reachability_reporter.h"
+#include "client/locks/executables.h"
 #include "runtime/clock_pause.h"
 #include "runtime/host_name.h"
 

@@ -91,6 +91,7 @@ class ClientSession : public std::enable_shared_from_this<ClientSession> {
       if (callback_) callback_(MakeError(ECANCELED, "the client was destroyed"));
     }
     void Complete(Result<T> result) {
+      if (!result) result.error().code = ToErrno(result.error().code);
       if (callback_) std::exchange(callback_, nullptr)(std::move(result));
     }
 

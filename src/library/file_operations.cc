@@ -6,8 +6,8 @@
 #include <new>
 
 #include "base/task_group.h"
-#include "client/exact_attributes.h"
 #include "client/operations.h"
+#include "client/operations/exact_attributes.h"
 
 namespace mendfs::library {
 namespace {

@@ -6,8 +6,8 @@
 #include <iterator>
 #include <type_traits>
 
-#include "client/exact_attributes.h"
-#include "client/executables.h"
+#include "client/locks/executables.h"
+#include "client/operations/exact_attributes.h"
 #include "client/stale_names.h"
 #include "library/file_operations.h"
 

@@ -1,4 +1,5 @@
-// The requests of a copy in the source's disk order. They need the admin key. See heal/blob_stream.h.
+// The requests of a copy in the source's disk order. They need the admin key. See
+// server/heal/blobs/blob_stream.h.
 #pragma once
 
 #include <cstdint>

@@ -78,7 +78,7 @@ struct Inode {
   // An explicit modification_time holds while no shard has a higher weight than here.
   std::vector<ShardState> overridden_shards;
 
-  // Of a name that was removed while its set awaited `repair`. See client/pending_repair.h.
+  // Of a name that was removed while its set awaited `repair`. See client/health/pending_repair.h.
   std::optional<uint32_t> recovered_name_slot;
 
   UnknownFields unknown_fields;
@@ -146,7 +146,7 @@ struct Guard {
 
 struct Counter {
   uint64_t count = 0;
-  // Of the move lock: earlier holders that could not be settled. See client/move_lock.h.
+  // Of the move lock: earlier holders that could not be settled. See client/transaction/move_lock.h.
   std::vector<Intent> deferred_moves;
   UnknownFields unknown_fields;
 };

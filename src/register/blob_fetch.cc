@@ -24,9 +24,9 @@ ReplicaOrder OrderByLoad(ReplicaSet& set) {
   ReplicaOrder order = drawn_order;
   std::ranges::sort(order, {}, [&](size_t index) {
     const Channel& channel = set.GetChannel(index);
-    const BulkLane& lane = channel.GetBulkLane();
-    return std::tuple(!channel.IsResponsive(), lane.GetStallTime() > min_stall_time, channel.IsCatchingUp(),
-                      lane.GetPendingBytes(), std::ranges::find(drawn_order, index));
+    const BulkConnection& bulk = channel.GetBulkConnection();
+    return std::tuple(!channel.IsResponsive(), bulk.GetStallTime() > min_stall_time, channel.IsCatchingUp(),
+                      bulk.GetPendingBytes(), std::ranges::find(drawn_order, index));
   });
   return order;
 }

@@ -1,4 +1,5 @@
-// The client's side of a FIFO lock (replica/lock_table). It orders contenders; safety never depends on it.
+// The client's side of a FIFO lock (server/replica/lock_table). It orders contenders; safety never depends on
+// it.
 #pragma once
 
 #include <optional>

@@ -22,8 +22,6 @@ enum class UpdateMode : uint8_t {
   kUnlessContended,
 };
 
-inline constexpr int kIsContended = EUSERS;
-
 struct Ownership {
   Ballot ballot;
   Version version;  // Chosen.

@@ -37,7 +37,7 @@ CallBase::~CallBase() {
   set_.calls_.erase(request_.id);
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const std::optional<TransferNumber> transfer = deliveries_[index].transfer;
-    if (transfer) set_.GetChannel(index).GetBulkLane().Cancel(*transfer);
+    if (transfer) set_.GetChannel(index).GetBulkConnection().Cancel(*transfer);
   }
 }
 
@@ -52,7 +52,7 @@ void CallBase::SendLaterToRemainingReplicas() {
     Channel& channel = set_.GetChannel(index);
     if (statuses_[index] == Status::kUnsent) channel.SendLater(request_);
     if (const auto transfer = std::exchange(deliveries_[index].transfer, std::nullopt))
-      channel.GetBulkLane().Detach(*transfer);
+      channel.GetBulkConnection().Detach(*transfer);
   }
 }
 
@@ -101,13 +101,13 @@ bool CallBase::ProbePendingReplicas() {
   for (size_t index = 0; index < kReplicaCount; ++index) {
     if (statuses_[index] != Status::kPending) continue;
     Channel& channel = set_.GetChannel(index);
-    BulkLane& lane = channel.GetBulkLane();
+    BulkConnection& bulk = channel.GetBulkConnection();
     Delivery& delivery = deliveries_[index];
     channel.Probe();
     if (!delivery.transfer) {
       delivery.progress_time = channel.GetProgressTime();
-    } else if (lane.IsInTransit(*delivery.transfer)) {
-      delivery.progress_time = lane.GetProgressTime();
+    } else if (bulk.IsInTransit(*delivery.transfer)) {
+      delivery.progress_time = bulk.GetProgressTime();
     }
     has_responsive_replica |= channel.IsResponsive() || delivery.progress_time > min_progress_time;
   }
@@ -134,17 +134,17 @@ bool CallBase::ChooseHedge(std::span<size_t> candidates, Duration elapsed, Durat
     if (!deliveries_[index].transfer || channel.GetFailureTime()) continue;
     has_transfer = true;
     // A long queue that advances is no evidence that another replica is faster.
-    elapsed = std::min(elapsed, channel.GetBulkLane().GetReplyGap());
+    elapsed = std::min(elapsed, channel.GetBulkConnection().GetReplyGap());
     is_active |= channel.IsResponsive() || deliveries_[index].progress_time > min_time;
   }
   if (!has_transfer) return true;
   const auto faster = std::ranges::find_if(candidates, [&](size_t index) {
     Channel& channel = set_.GetChannel(index);
-    const BulkLane& lane = channel.GetBulkLane();
-    const Duration latency = lane.EstimateLatency(request_.traffic_class.cost_bytes);
+    const BulkConnection& bulk = channel.GetBulkConnection();
+    const Duration latency = bulk.EstimateLatency(request_.traffic_class.cost_bytes);
     // The latency does not yet show the hedges that other calls have just sent.
-    const bool is_lane_full = lane.GetPendingBytes() >= lane.GetWindowBytes() / 2;
-    if (is_active && (is_lane_full || elapsed < kMinHedgeLatencyFactor * latency)) return false;
+    const bool is_bulk_full = bulk.GetPendingBytes() >= bulk.GetWindowBytes() / 2;
+    if (is_active && (is_bulk_full || elapsed < kMinHedgeLatencyFactor * latency)) return false;
     if (channel.GetLastReplyTime() > min_time) return channel.IsResponsive();
     channel.Probe(/*pings_healthy_replica=*/true);
     return false;
@@ -180,7 +180,7 @@ bool CallBase::HasTimedOut(const GatherPlan& plan, TimePoint start_time) const {
     if (statuses_[index] != Status::kPending) continue;
     const Channel& channel = set_.GetChannel(index);
     const std::optional<TransferNumber> transfer = deliveries_[index].transfer;
-    if (transfer && channel.IsCongested() && channel.GetBulkLane().IsInTransit(*transfer) &&
+    if (transfer && channel.IsCongested() && channel.GetBulkConnection().IsInTransit(*transfer) &&
         channel.GetFailureTime().value_or(kNoDeadline) > scheduler_.GetTime() - timing.quorum_timeout)
       return false;
     const bool waits_for_disk = plan.reads_blobs && !channel.GetFailureTime();

@@ -42,7 +42,7 @@ Channel::Channel(ReplicaSet& set, size_t replica_index, std::string address)
       address_(std::move(address)),
       announcement_{.channel_id = scheduler_.DrawRandom()},
       reconnector_(*this, scheduler_),
-      bulk_lane_(*this, scheduler_, set.GetTiming()) {}
+      bulk_connection_(*this, scheduler_, set.GetTiming()) {}
 
 const Timing& Channel::GetTiming() const { return set_.GetTiming(); }
 
@@ -67,18 +67,20 @@ Task<> Channel::SendDeferredRequestsAfterDelay() {
 void Channel::SendDeferredRequests() {
   for (const OutgoingRequest& request : deferred_requests_) {
     if (const std::optional<TransferNumber> transfer = SendNow(request).transfer)
-      bulk_lane_.Detach(*transfer);
+      bulk_connection_.Detach(*transfer);
   }
   deferred_requests_.clear();
 }
 
-bool Channel::NeedsBulkLane(const TrafficClass& traffic_class) const {
-  if (traffic_class.order_key && bulk_lane_.HasRequestWithOrderKey(*traffic_class.order_key)) return true;
+bool Channel::NeedsBulkConnection(const TrafficClass& traffic_class) const {
+  if (traffic_class.order_key && bulk_connection_.HasRequestWithOrderKey(*traffic_class.order_key))
+    return true;
   const size_t cost_bytes = traffic_class.cost_bytes;
   if (cost_bytes > LimitControlBytes(kMaxControlCostBytes)) return true;
   if (cost_bytes <= kMaxSinglePacketBytes) return false;
-  if (traffic_class.is_probe && uses_small_packets_ != bulk_lane_.UsesSmallPackets()) return true;
-  if (scheduler_.GetRecentTime() < bulk_preference_expiry_ && !bulk_lane_.HasLargeTransfer()) return true;
+  if (traffic_class.is_probe && uses_small_packets_ != bulk_connection_.UsesSmallPackets()) return true;
+  if (scheduler_.GetRecentTime() < bulk_preference_expiry_ && !bulk_connection_.HasLargeTransfer())
+    return true;
   return control_cost_bytes_ + cost_bytes > kControlWindowBytes;
 }
 
@@ -91,10 +93,10 @@ SendResult Channel::SendNow(const OutgoingRequest& request) {
     Probe();
     return {};
   }
-  if (NeedsBulkLane(request.traffic_class)) {
+  if (NeedsBulkConnection(request.traffic_class)) {
     if (connection_ == nullptr) SendPing();
     if (connection_ == nullptr) return {};
-    const std::optional<TransferNumber> transfer = bulk_lane_.Enqueue(request);
+    const std::optional<TransferNumber> transfer = bulk_connection_.Enqueue(request);
     return {transfer.has_value(), transfer};
   }
   if (!HasQueueSpace() || !Transmit(request.message)) return {};
@@ -147,13 +149,13 @@ void Channel::Probe(bool pings_healthy_replica) {
   // A later growth of the hedge delay must not make callers return to the replica.
   is_silent_ |= GetSilence() >= set_.GetUnresponsiveSilence();
   // A ping on the control connection tells a server that does not answer from one that is busy.
-  const bool is_lane_silent =
-      bulk_lane_.Poll() &&
+  const bool is_bulk_silent =
+      bulk_connection_.Poll() &&
       !(IsCongested() && last_reply_time_ > scheduler_.GetTime() - GetTiming().failure_silence / 2);
   // The server is silent while the requests wait in its queue. The ping must still precede is_silent_.
   const Duration max_silence =
       std::clamp(2 * queue_delay_, set_.GetHedgeDelay(), set_.GetUnresponsiveSilence() / 2);
-  const bool is_suspect = failure_time_ || is_lane_silent || GetSilence() >= max_silence ||
+  const bool is_suspect = failure_time_ || is_bulk_silent || GetSilence() >= max_silence ||
                           last_ping_duration_ >= set_.GetUnresponsiveSilence() ||
                           (queue_delay_ > Duration() && set_.AreRepliesDelayed(replica_index_));
   if ((is_suspect || pings_healthy_replica) && scheduler_.GetTime() >= next_ping_time_) SendPing();
@@ -296,7 +298,7 @@ void Channel::SetAddress(const std::string& address) {
   connect_backoff_ = Duration::zero();
   failure_time_ = scheduler_.GetTime();
   HandleClose({ECONNRESET, "the server was replaced"});
-  bulk_lane_.Close();
+  bulk_connection_.Close();
 }
 
 bool Channel::IsResponsive() const {
@@ -383,7 +385,7 @@ void Channel::HandleClose(const Error& error) {
   connect_backoff_ = std::clamp(2 * connect_backoff_, hedge_delay, kMaxConnectBackoffFactor * hedge_delay);
   DropConnection();
   // A host that lost its power sends no reset.
-  bulk_lane_.CloseIfStalled();
+  bulk_connection_.CloseIfStalled();
 }
 
 void Channel::RecordCloseCause(const Error& error) {
@@ -414,7 +416,7 @@ void Channel::ReplaceConnection(std::unique_ptr<Connection> connection, Buffer r
   if (uses_small_packets_ && control_cost_bytes_ > 0)
     bulk_preference_expiry_ = scheduler_.GetTime() + GetCongestionLifetime(GetTiming());
   DropConnection();
-  bulk_lane_.CloseIfStalled();
+  bulk_connection_.CloseIfStalled();
   connection_ = std::move(connection);
   connection_->SetHandler(*this);
   uses_small_packets_ = true;

@@ -1,5 +1,5 @@
 // A client's connections to one replica. The channel owns the control connection, which it opens on demand,
-// and tracks whether the replica answers on it. Large requests go to its BulkLane.
+// and tracks whether the replica answers on it. Large requests go to its BulkConnection.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -11,7 +11,7 @@
 
 #include "base/network.h"
 #include "base/scheduler.h"
-#include "rpc/bulk_lane.h"
+#include "rpc/bulk_connection.h"
 #include "rpc/envelope.h"
 #include "rpc/progress_sampler.h"
 #include "rpc/reconnector.h"
@@ -22,7 +22,7 @@ class ReplicaSet;
 
 struct SendResult {
   bool is_accepted = false;
-  std::optional<TransferNumber> transfer;  // Set if the request went to the bulk lane.
+  std::optional<TransferNumber> transfer;  // Set if the request went to the bulk connection.
 };
 
 // Fails with EBADMSG.
@@ -76,8 +76,8 @@ class Channel final : public ConnectionHandler {
   TimePoint GetLastReplyTime() const { return last_reply_time_; }
   // When the setup, a request or a reply last advanced on the otherwise silent control connection.
   TimePoint GetProgressTime() const { return progress_time_; }
-  BulkLane& GetBulkLane() { return bulk_lane_; }
-  const BulkLane& GetBulkLane() const { return bulk_lane_; }
+  BulkConnection& GetBulkConnection() { return bulk_connection_; }
+  const BulkConnection& GetBulkConnection() const { return bulk_connection_; }
   bool HasSpace(SpaceNeed need) const { return IsSatisfied(need, free_reserve_percent_); }
   bool IsFull() const { return !HasSpace(SpaceNeed::kData); }
   bool HasReportedCatchingUp() const { return is_catching_up_; }
@@ -88,7 +88,7 @@ class Channel final : public ConnectionHandler {
   const Error& GetLastError() const { return last_error_; }
 
  private:
-  friend class BulkLane;
+  friend class BulkConnection;
   friend class Reconnector;
 
   void HandleMessage(Buffer message) override;
@@ -105,7 +105,7 @@ class Channel final : public ConnectionHandler {
   void HandleBulkReply(const ReplyHeader& header, Decoder& decoder);
   void HandleBulkClose(DisconnectType type);
 
-  bool NeedsBulkLane(const TrafficClass& traffic_class) const;
+  bool NeedsBulkConnection(const TrafficClass& traffic_class) const;
   bool HasQueueSpace() const;
   void RestartSilence();
   // The part of the silence since the connection last made progress.
@@ -168,7 +168,8 @@ class Channel final : public ConnectionHandler {
   TimePoint prompt_ping_time_ = TimePoint::min();  // When the latest ping that met no queue was sent.
   // Until then, a prompt ping ends no congestion, because the link drops packets instead of queueing them.
   TimePoint short_queue_expiry_ = TimePoint::min();
-  // Until then, requests that exceed one packet prefer the bulk lane, because they have blocked this one.
+  // Until then, requests that exceed one packet prefer the bulk connection, because they have blocked this
+  // one.
   TimePoint bulk_preference_expiry_ = TimePoint::min();
   // The unanswered requests on the control connection that exceed one packet.
   absl::flat_hash_map<RequestId, size_t> cost_bytes_by_id_;
@@ -176,7 +177,7 @@ class Channel final : public ConnectionHandler {
   std::vector<OutgoingRequest> deferred_requests_;
   std::unique_ptr<Connection> connection_;
   Reconnector reconnector_;
-  BulkLane bulk_lane_;
+  BulkConnection bulk_connection_;
   TaskScope deferral_timer_;
 };
 

@@ -29,7 +29,7 @@ ReplicaSet::ReplicaSet(ClusterClient& cluster, size_t set_index)
                 Channel(*this, 1, cluster.map.set_addresses[set_index][1]),
                 Channel(*this, 2, cluster.map.set_addresses[set_index][2])},
       prober_(*this, cluster.scheduler),
-      upload_gate_(*this, cluster.scheduler) {}
+      upload_limiter_(*this, cluster.scheduler) {}
 
 const Timing& ReplicaSet::GetTiming() const { return cluster_.timing; }
 

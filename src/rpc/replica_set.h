@@ -13,7 +13,7 @@
 #include "rpc/member_discovery.h"
 #include "rpc/quorum_prober.h"
 #include "rpc/sync_reports.h"
-#include "rpc/upload_gate.h"
+#include "rpc/upload_limiter.h"
 
 namespace mendfs {
 
@@ -45,7 +45,7 @@ class ReplicaSet {
   Duration GetUnresponsiveSilence() const { return 3 * GetHedgeDelay(); }
   // Must precede the bookkeeping of each reply. See PathDelay.
   void RecordSilence(size_t replica_index);
-  UploadGate& GetUploadGate() { return upload_gate_; }
+  UploadLimiter& GetUploadLimiter() { return upload_limiter_; }
   Channel& GetChannel(size_t replica_index) { return channels_[replica_index]; }
   ServerIdentity MakeIdentity(size_t replica_index) const;
   Epoch GetEpoch() const { return epoch_; }
@@ -112,7 +112,7 @@ class ReplicaSet {
   std::array<Channel, kReplicaCount> channels_;
   SyncReports sync_reports_;
   QuorumProber prober_;
-  UploadGate upload_gate_;
+  UploadLimiter upload_limiter_;
   MemberDiscovery discovery_{*this, set_index_};
   TaskScope lease_releases_;
 };

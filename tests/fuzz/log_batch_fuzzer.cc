@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <string>
 
-#include "storage/log_format.h"
-#include "storage/store_state.h"
+#include "server/storage/log_format.h"
+#include "server/storage/store_state.h"
 
 namespace mendfs {
 namespace {

@@ -6,8 +6,8 @@
 #include <memory>
 #include <string>
 
-#include "storage/bytes.h"
-#include "storage/log_format.h"
+#include "server/storage/bytes.h"
+#include "server/storage/log_format.h"
 #include "support/simulated_disk.h"
 #include "support/simulation.h"
 

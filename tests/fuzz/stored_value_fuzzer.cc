@@ -9,12 +9,12 @@
 #include <string>
 #include <vector>
 
-#include "admin/fsck.h"
-#include "admin/repair_tree.h"
 #include "client/operations.h"
 #include "rpc/call.h"
 #include "support/invalid_records.h"
 #include "support/simulated_cluster.h"
+#include "tools/admin/fsck.h"
+#include "tools/admin/repair_tree.h"
 
 namespace mendfs {
 namespace {

@@ -1,7 +1,7 @@
 #include "month/frame_publisher.h"
 
-#include "bench/workload/frame_content.h"
 #include "client/operations.h"
+#include "tools/workload/frame_content.h"
 
 namespace mendfs {
 namespace {

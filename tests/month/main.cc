@@ -6,13 +6,13 @@
 #include <array>
 #include <deque>
 
-#include "admin/wait_for_heal.h"
 #include "base/task_group.h"
 #include "client/operations.h"
 #include "month/fault_schedule.h"
 #include "month/frame_publisher.h"
 #include "month/redundancy_monitor.h"
 #include "simulation/final_check.h"
+#include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
 namespace {

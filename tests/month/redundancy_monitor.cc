@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "admin/heal_summary.h"
+#include "tools/admin/heal_summary.h"
 
 namespace mendfs {
 

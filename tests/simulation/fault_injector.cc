@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
-#include "admin/wait_for_heal.h"
 #include "base/test_hooks.h"
+#include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
 namespace {

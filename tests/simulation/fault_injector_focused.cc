@@ -1,6 +1,6 @@
 // The faults of FaultInjector that script several steps to reach one rare state.
-#include "admin/replace_server.h"
 #include "simulation/fault_injector.h"
+#include "tools/admin/replace_server.h"
 
 namespace mendfs {
 

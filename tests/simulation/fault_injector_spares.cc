@@ -1,8 +1,8 @@
 // The faults of FaultInjector that need spares.
-#include "admin/replace_server.h"
-#include "admin/wait_for_heal.h"
 #include "base/test_hooks.h"
 #include "simulation/fault_injector.h"
+#include "tools/admin/replace_server.h"
+#include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
 

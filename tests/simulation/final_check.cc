@@ -7,10 +7,10 @@
 #include <tuple>
 #include <vector>
 
-#include "admin/fsck.h"
-#include "admin/server_statuses.h"
-#include "admin/wait_for_heal.h"
-#include "client/read_shards.h"
+#include "client/directory/read_shards.h"
+#include "tools/admin/fsck.h"
+#include "tools/admin/server_statuses.h"
+#include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
 namespace {

@@ -1,10 +1,10 @@
 // What must hold once the faults have stopped.
 #pragma once
 
-#include "admin/fsck.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "simulation/recorder.h"
+#include "tools/admin/fsck.h"
 
 namespace mendfs {
 

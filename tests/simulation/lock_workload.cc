@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "admin/wait_for_heal.h"
 #include "client/inodes.h"
 #include "client/operations.h"
 #include "simulation/fault_injector.h"
+#include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
 namespace {

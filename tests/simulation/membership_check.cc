@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "admin/server_statuses.h"
+#include "tools/admin/server_statuses.h"
 
 namespace mendfs {
 

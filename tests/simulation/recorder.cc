@@ -6,8 +6,8 @@
 #include <string>
 #include <utility>
 
+#include "client/data/write_buffer.h"
 #include "client/operations.h"
-#include "client/write_buffer.h"
 
 namespace mendfs {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <vector>
 
-#include "admin/wait_for_heal.h"
-#include "client/pages.h"
+#include "client/data/pages.h"
 #include "rpc/call.h"
+#include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
 

@@ -1,6 +1,6 @@
 // The actions of Workload for Focus::kDirectoryTimes.
 #include "base/task_group.h"
-#include "client/read_shards.h"
+#include "client/directory/read_shards.h"
 #include "simulation/workload.h"
 
 namespace mendfs {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "server/offline_changes.h"
+#include "server/node/offline_changes.h"
 
 namespace mendfs {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "client/session.h"
-#include "server/node.h"
+#include "server/node/node.h"
 #include "support/simulated_disk.h"
 #include "support/simulated_network.h"
 #include "support/simulation.h"

@@ -6,9 +6,9 @@
 
 #include "base/key_order.h"
 #include "base/saturating.h"
-#include "replica/identity.h"
-#include "storage/damage.h"
-#include "storage/log_format.h"
+#include "server/replica/identity.h"
+#include "server/storage/damage.h"
+#include "server/storage/log_format.h"
 
 namespace mendfs {
 namespace {

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/scheduler.h"
-#include "storage/disk.h"
+#include "server/storage/disk.h"
 #include "support/simulated_device.h"
 
 namespace mendfs {

@@ -7,13 +7,13 @@
 #include <string>
 #include <vector>
 
-#include "admin/fsck.h"
-#include "admin/link_balance.h"
-#include "admin/repair_tree.h"
-#include "admin/wait_for_heal.h"
 #include "client/operations.h"
 #include "simulation/redundancy_check.h"
 #include "support/simulated_cluster.h"
+#include "tools/admin/fsck.h"
+#include "tools/admin/link_balance.h"
+#include "tools/admin/repair_tree.h"
+#include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
 namespace {

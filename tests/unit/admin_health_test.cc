@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "admin/health.h"
+#include "tools/admin/health.h"
 
 namespace mendfs {
 namespace {

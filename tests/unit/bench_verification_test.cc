@@ -1,8 +1,8 @@
 // The content verifier and the statistics of the publish benchmark.
 #include <gtest/gtest.h>
 
-#include "bench/statistics.h"
-#include "bench/workload/frame_content.h"
+#include "tools/bench/statistics.h"
+#include "tools/workload/frame_content.h"
 
 namespace mendfs::bench {
 namespace {

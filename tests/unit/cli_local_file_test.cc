@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "cli/local_file.h"
+#include "tools/cli/local_file.h"
 
 namespace mendfs {
 namespace {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/task_group.h"
-#include "client/directory_listing.h"
+#include "client/directory/directory_listing.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

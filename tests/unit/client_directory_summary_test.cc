@@ -3,8 +3,8 @@
 
 #include <string>
 
+#include "client/directory/read_shards.h"
 #include "client/operations.h"
-#include "client/read_shards.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

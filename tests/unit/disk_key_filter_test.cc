@@ -6,7 +6,7 @@
 #include <thread>
 #include <vector>
 
-#include "disk/key_filter.h"
+#include "server/disk/key_filter.h"
 
 namespace mendfs {
 namespace {

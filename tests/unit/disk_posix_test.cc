@@ -9,11 +9,11 @@
 #include <fstream>
 #include <set>
 
-#include "disk/file.h"
-#include "disk/posix_disk.h"
 #include "runtime/event_loop.h"
-#include "storage/bytes.h"
-#include "storage/offline_read.h"
+#include "server/disk/file.h"
+#include "server/disk/posix_disk.h"
+#include "server/storage/bytes.h"
+#include "server/storage/offline_read.h"
 #include "storage_model.h"
 #include "storage_salvage_check.h"
 #include "volatile_counter_cleanup.h"

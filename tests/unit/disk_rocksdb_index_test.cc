@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "disk/rocksdb_index.h"
+#include "server/disk/rocksdb_index.h"
 
 namespace mendfs {
 namespace {

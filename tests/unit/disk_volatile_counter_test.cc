@@ -6,7 +6,7 @@
 #include <fstream>
 #include <random>
 
-#include "disk/volatile_counter.h"
+#include "server/disk/volatile_counter.h"
 #include "volatile_counter_cleanup.h"
 
 namespace mendfs {

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "admin/check_stop.h"
-#include "admin/health.h"
-#include "client/reachability_reporter.h"
+#include "client/health/reachability_reporter.h"
+#include "tools/admin/check_stop.h"
+#include "tools/admin/health.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

@@ -6,10 +6,10 @@
 #include <future>
 #include <thread>
 
-#include "bench/publish_benchmark.h"
-#include "bench/workload/frame_content.h"
 #include "config/config.h"
 #include "mendfs/blocking_client.h"
+#include "tools/bench/publish_benchmark.h"
+#include "tools/workload/frame_content.h"
 #include "unit/thread_cluster.h"
 
 namespace mendfs {

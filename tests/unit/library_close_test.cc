@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "client/executables.h"
+#include "client/locks/executables.h"
 #include "mendfs/blocking_client.h"
 #include "thread_cluster.h"
 

@@ -2,7 +2,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include "client/executables.h"
+#include "client/locks/executables.h"
 #include "mendfs/blocking_client.h"
 #include "thread_cluster.h"
 

@@ -1,7 +1,7 @@
 // The log positions by which peers detect that a replica has lost a batch.
 #include <gtest/gtest.h>
 
-#include "replica/identity.h"
+#include "server/replica/identity.h"
 #include "storage_fixture.h"
 
 namespace mendfs {

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "replica/lock_table.h"
+#include "server/replica/lock_table.h"
 #include "support/simulation.h"
 
 namespace mendfs {

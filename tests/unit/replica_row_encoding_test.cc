@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "replica/metadata_encoding.h"
+#include "server/replica/metadata_encoding.h"
 #include "storage_fixture.h"
 
 namespace mendfs {

@@ -2,9 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "heal/record_transfer.h"
-#include "replica/acceptor.h"
 #include "rpc/rpc_server.h"
+#include "server/heal/records/record_transfer.h"
+#include "server/replica/acceptor.h"
 #include "storage_fixture.h"
 #include "support/simulated_network.h"
 

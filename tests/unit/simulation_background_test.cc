@@ -3,8 +3,8 @@
 
 #include <variant>
 
-#include "admin/server_statuses.h"
 #include "rpc/envelope.h"
+#include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

@@ -5,10 +5,10 @@
 
 #include "base/task_group.h"
 #include "client/operations.h"
-#include "heal/audit_queuer.h"
-#include "heal/blob_stream.h"
-#include "replica/blob_lists.h"
 #include "rpc/call.h"
+#include "server/heal/blobs/audit_queuer.h"
+#include "server/heal/blobs/blob_stream.h"
+#include "server/replica/blob_lists.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

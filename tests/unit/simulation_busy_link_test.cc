@@ -112,7 +112,7 @@ TEST_F(SimulatedBusyLinkTest, SlowestReplicaNeitherThrottlesWritesNorCollectsThe
     const Duration start_time = GetTime();
     co_await WriteConcurrently(file_ids);
     EXPECT_LT(GetTime() - start_time, 300ms);  // Two copies need 215 ms.
-    EXPECT_LE(mount_.GetSession().cluster.GetSet(0).GetChannel(0).GetBulkLane().GetPendingBytes(),
+    EXPECT_LE(mount_.GetSession().cluster.GetSet(0).GetChannel(0).GetBulkConnection().GetPendingBytes(),
               36 * kMebibyte);
     GetLink(GetServer(0).host) = {};
   };

@@ -1,6 +1,6 @@
 // A server claims a member only if that helps the set.
-#include "admin/replace_server.h"
 #include "base/task_group.h"
+#include "tools/admin/replace_server.h"
 #include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 

@@ -4,8 +4,8 @@
 #include "base/codec.h"
 #include "base/task_group.h"
 #include "client/inodes.h"
-#include "replica/clock_limit.h"
 #include "rpc/call.h"
+#include "server/replica/clock_limit.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "client/concurrent_stamps.h"
+#include "client/directory/concurrent_stamps.h"
 #include "unit/simulation_overload_fixture.h"
 
 namespace mendfs {

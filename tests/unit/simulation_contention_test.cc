@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "admin/wait_for_heal.h"
 #include "base/task_group.h"
 #include "client/operations.h"
 #include "support/simulated_cluster.h"
+#include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
 namespace {

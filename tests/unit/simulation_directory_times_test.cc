@@ -6,10 +6,10 @@
 #include <tuple>
 
 #include "base/task_group.h"
-#include "client/directory_summary.h"
+#include "client/directory/directory_summary.h"
+#include "client/directory/read_shards.h"
 #include "client/inodes.h"
 #include "client/operations.h"
-#include "client/read_shards.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

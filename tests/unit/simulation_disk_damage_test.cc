@@ -3,13 +3,13 @@
 
 #include <map>
 
-#include "admin/server_statuses.h"
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "client/inodes.h"
-#include "replica/lost_keys.h"
 #include "rpc/call.h"
+#include "server/replica/lost_keys.h"
 #include "simulation_fixture.h"
+#include "tools/admin/server_statuses.h"
 
 namespace mendfs {
 namespace {

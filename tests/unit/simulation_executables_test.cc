@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/task_group.h"
-#include "client/executables.h"
+#include "client/locks/executables.h"
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 

@@ -7,10 +7,10 @@
 #include <string>
 #include <utility>
 
-#include "admin/wait_for_heal.h"
 #include "simulation/final_check.h"
 #include "simulation/history_checker.h"
 #include "support/simulated_cluster.h"
+#include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
 

@@ -1,5 +1,5 @@
 // Links that lose packets for a while, or only some packets, or those of old connections.
-#include "client/reachability_reporter.h"
+#include "client/health/reachability_reporter.h"
 #include "unit/simulation_link_fixture.h"
 
 namespace mendfs {
@@ -194,7 +194,7 @@ TEST_F(SimulatedFlakyLinkTest, SaturatedLinkWithAShortQueueFailsNoWrite) {
 
 TEST_F(SimulatedFlakyLinkTest, BulkConnectionReturnsToLargePackets) {
   const auto scenario = [&]() -> Task<> {
-    const BulkLane& lane = mount_.GetSession().cluster.GetSet(0).GetChannel(0).GetBulkLane();
+    const BulkConnection& lane = mount_.GetSession().cluster.GetSet(0).GetChannel(0).GetBulkConnection();
     TaskScope tasks;
     tasks.Spawn(ReportReachability(mount_.GetSession().cluster, "mount"));
     tasks.Spawn(MeasureWrites(mount_, co_await CreateFile(mount_), 64 << 10));

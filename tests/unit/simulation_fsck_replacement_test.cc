@@ -1,7 +1,7 @@
 // fsck beside the replacement of a member.
 #include <gtest/gtest.h>
 
-#include "admin/fsck.h"
+#include "tools/admin/fsck.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {

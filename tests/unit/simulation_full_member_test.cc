@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "admin/server_statuses.h"
 #include "base/task_group.h"
 #include "client/inodes.h"
 #include "rpc/call.h"
+#include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

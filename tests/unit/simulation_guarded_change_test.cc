@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/task_group.h"
-#include "client/guarded_change.h"
+#include "client/locks/guarded_change.h"
 #include "client/operations.h"
 #include "unit/simulation_fixture.h"
 

@@ -1,11 +1,11 @@
 // Wrong cluster maps, wrong addresses and keys of other sets, at production timing.
 #include <gmock/gmock.h>
 
-#include "admin/fsck.h"
 #include "base/codec.h"
 #include "client/operations.h"
 #include "rpc/call.h"
 #include "simulation_fixture.h"
+#include "tools/admin/fsck.h"
 
 namespace mendfs {
 namespace {

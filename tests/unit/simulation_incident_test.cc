@@ -2,10 +2,10 @@
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 
-#include "admin/health.h"
-#include "client/cluster_faults.h"
-#include "client/reachability_reporter.h"
+#include "client/health/cluster_faults.h"
+#include "client/health/reachability_reporter.h"
 #include "simulation_fixture.h"
+#include "tools/admin/health.h"
 
 namespace mendfs {
 namespace {

@@ -2,8 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "replica/lost_keys.h"
 #include "rpc/call.h"
+#include "server/replica/lost_keys.h"
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 

@@ -3,12 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "admin/repair_tree.h"
 #include "base/codec.h"
 #include "base/task_group.h"
 #include "protocol/value_rules.h"
-#include "replica/key_state.h"
+#include "server/replica/key_state.h"
 #include "support/invalid_records.h"
+#include "tools/admin/repair_tree.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

@@ -1,9 +1,9 @@
 // A directory's link count and summary are right although the replicas of its shard disagree.
 #include "base/task_group.h"
-#include "client/directory_summary.h"
-#include "client/exact_attributes.h"
+#include "client/directory/directory_summary.h"
+#include "client/directory/read_shards.h"
 #include "client/operations.h"
-#include "client/read_shards.h"
+#include "client/operations/exact_attributes.h"
 #include "rpc/call.h"
 #include "unit/known_issues.h"
 #include "unit/spares_fixture.h"

@@ -1,6 +1,6 @@
 // All tasks of a job lock or execute the same file. The cost for each must not depend on their number.
-#include "client/executables.h"
 #include "client/inodes.h"
+#include "client/locks/executables.h"
 #include "unit/simulation_herd_fixture.h"
 
 namespace mendfs {

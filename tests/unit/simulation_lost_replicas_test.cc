@@ -1,5 +1,5 @@
 // Replicas that start again after `server recover` has declared them lost.
-#include "server/offline_changes.h"
+#include "server/node/offline_changes.h"
 #include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 

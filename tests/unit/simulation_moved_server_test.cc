@@ -1,6 +1,6 @@
 // What `server replace --address` leaves to the old machine and to the old disk.
-#include "admin/replace_server.h"
-#include "server/offline_changes.h"
+#include "server/node/offline_changes.h"
+#include "tools/admin/replace_server.h"
 #include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 

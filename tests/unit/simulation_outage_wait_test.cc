@@ -2,8 +2,8 @@
 #include <algorithm>
 
 #include "base/task_group.h"
+#include "client/data/write_buffer.h"
 #include "client/operations.h"
-#include "client/write_buffer.h"
 #include "simulation_fixture.h"
 
 namespace mendfs {

@@ -9,10 +9,10 @@
 #include <string>
 #include <vector>
 
-#include "admin/server_statuses.h"
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "client/operations.h"
+#include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

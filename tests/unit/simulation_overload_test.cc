@@ -2,7 +2,7 @@
 // clients wait as long as 8,000 would.
 #include <gtest/gtest.h>
 
-#include "client/reachability_reporter.h"
+#include "client/health/reachability_reporter.h"
 #include "rpc/call.h"
 #include "unit/simulation_overload_fixture.h"
 

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "base/task_group.h"
+#include "client/directory/read_shards.h"
 #include "client/operations.h"
-#include "client/read_shards.h"
 #include "rpc/call.h"
 #include "rpc/envelope.h"
 #include "unit/known_issues.h"

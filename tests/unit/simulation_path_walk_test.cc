@@ -3,9 +3,9 @@
 
 #include <string>
 
-#include "admin/server_statuses.h"
 #include "base/test_hooks.h"
 #include "client/operations.h"
+#include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

@@ -1,8 +1,8 @@
 // A read that finds a blob missing tells a replaced blob from a lost one.
 #include <gtest/gtest.h>
 
-#include "client/compare_and_write.h"
-#include "client/pages.h"
+#include "client/data/compare_and_write.h"
+#include "client/data/pages.h"
 #include "register/blob_fetch.h"
 #include "unit/simulation_fixture.h"
 

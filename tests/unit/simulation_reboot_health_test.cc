@@ -1,7 +1,7 @@
 // What the status says about the other members while one server reboots under load.
 #include <gtest/gtest.h>
 
-#include "admin/heal_summary.h"
+#include "tools/admin/heal_summary.h"
 #include "unit/simulation_overload_fixture.h"
 
 namespace mendfs {

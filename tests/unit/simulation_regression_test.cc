@@ -3,10 +3,10 @@
 
 #include <string>
 
-#include "admin/replace_server.h"
 #include "base/task_group.h"
 #include "rpc/call.h"
-#include "storage/bytes.h"
+#include "server/storage/bytes.h"
+#include "tools/admin/replace_server.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

@@ -1,8 +1,8 @@
 // A set uses the records and the blobs that only a replaced server still has.
-#include "admin/replace_server.h"
-#include "heal/retired_members.h"
 #include "register/blob_fetch.h"
 #include "rpc/call.h"
+#include "server/heal/membership/retired_members.h"
+#include "tools/admin/replace_server.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {

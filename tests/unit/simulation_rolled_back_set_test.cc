@@ -1,15 +1,15 @@
 // A set returns to an older state, while the other sets keep what was derived from the newer one.
 #include <gmock/gmock.h>
 
-#include "admin/fsck.h"
-#include "admin/repair_tree.h"
-#include "admin/repair_unnamed.h"
-#include "admin/server_statuses.h"
 #include "base/key_order.h"
+#include "client/health/pending_repair.h"
 #include "client/operations.h"
-#include "client/pending_repair.h"
-#include "replica/lost_keys.h"
-#include "server/offline_changes.h"
+#include "server/node/offline_changes.h"
+#include "server/replica/lost_keys.h"
+#include "tools/admin/fsck.h"
+#include "tools/admin/repair_tree.h"
+#include "tools/admin/repair_unnamed.h"
+#include "tools/admin/server_statuses.h"
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 

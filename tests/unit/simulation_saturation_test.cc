@@ -2,7 +2,7 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
-#include "client/reachability_reporter.h"
+#include "client/health/reachability_reporter.h"
 #include "rpc/server_connection.h"
 #include "unit/simulation_overload_fixture.h"
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "admin/server_statuses.h"
 #include "base/task_group.h"
+#include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

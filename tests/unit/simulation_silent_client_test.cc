@@ -3,11 +3,11 @@
 
 #include <numeric>
 
-#include "admin/server_statuses.h"
 #include "base/task_group.h"
 #include "client/inodes.h"
 #include "client/operations.h"
 #include "rpc/call.h"
+#include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

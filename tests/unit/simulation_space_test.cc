@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/server_statuses.h"
+#include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

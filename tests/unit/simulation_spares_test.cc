@@ -1,8 +1,8 @@
 // When spares take over, what that costs, and what operators and clients see.
-#include "admin/check_stop.h"
-#include "admin/replace_server.h"
-#include "client/reachability_reporter.h"
+#include "client/health/reachability_reporter.h"
 #include "rpc/call.h"
+#include "tools/admin/check_stop.h"
+#include "tools/admin/replace_server.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs {

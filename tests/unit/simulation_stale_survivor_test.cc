@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "admin/repair_tree.h"
 #include "base/task_group.h"
+#include "tools/admin/repair_tree.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

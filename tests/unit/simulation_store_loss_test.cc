@@ -2,8 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "admin/server_statuses.h"
 #include "base/task_group.h"
+#include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

@@ -7,9 +7,9 @@
 #include <map>
 #include <string>
 
-#include "admin/health.h"
 #include "base/test_hooks.h"
 #include "rpc/server_connection.h"
+#include "tools/admin/health.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/task_group.h"
-#include "storage/background_budget.h"
+#include "server/storage/background_budget.h"
 #include "support/simulation.h"
 
 namespace mendfs {

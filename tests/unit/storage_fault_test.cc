@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "storage/log_format.h"
+#include "server/storage/log_format.h"
 #include "storage_fixture.h"
 
 namespace mendfs {

@@ -7,8 +7,8 @@
 #include <map>
 #include <string>
 
-#include "storage/log_format.h"
-#include "storage/store.h"
+#include "server/storage/log_format.h"
+#include "server/storage/store.h"
 #include "support/random.h"
 
 namespace mendfs {

@@ -3,7 +3,7 @@
 
 #include <ranges>
 
-#include "storage/block_parity.h"
+#include "server/storage/block_parity.h"
 #include "storage_fixture.h"
 
 namespace mendfs {

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "storage/index_salvage.h"
+#include "server/storage/index_salvage.h"
 #include "storage_model.h"
 
 namespace mendfs {

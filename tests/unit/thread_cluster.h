@@ -8,9 +8,9 @@
 #include <thread>
 
 #include "config/config.h"
-#include "disk/posix_disk.h"
 #include "runtime/tcp_network.h"
-#include "server/node.h"
+#include "server/disk/posix_disk.h"
+#include "server/node/node.h"
 #include "volatile_counter_cleanup.h"
 
 namespace mendfs {

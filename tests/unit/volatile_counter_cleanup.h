@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <string>
 
-#include "disk/volatile_counter.h"
+#include "server/disk/volatile_counter.h"
 
 namespace mendfs {
 

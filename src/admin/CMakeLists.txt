@@ -1,1 +1,0 @@
-add_module(admin mendfs_client)

@@ -1,3 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-add_subdirectory(workload)
-add_module(bench mendfs_config mendfs_library mendfs_protocol mendfs_workload nlohmann_json::nlohmann_json)

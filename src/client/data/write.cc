@@ -1,0 +1,46 @@
+// Writes and appends: one accept that carries the inode and one blob.
+#include "client/change_times.h"
+#include "client/data/compare_and_write.h"
+#include "client/data/extent_edits.h"
+#include "client/operations.h"
+#include "client/permissions.h"
+
+namespace mendfs {
+
+Task<Result<uint64_t>> Write(Session& session, const Credentials& credentials, FileId file_id,
+                             std::optional<uint64_t> offset, Buffer bytes, LockFence fence,
+                             std::optional<ContentVersion> required_version) {
+  return WriteConditionally(session, credentials, file_id, offset, std::move(bytes), std::move(fence),
+                            {required_version});
+}
+
+Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& credentials, FileId file_id,
+                                          std::optional<uint64_t> offset, Buffer bytes, LockFence fence,
+                                          WriteCondition condition) {
+  MENDFS_CHECK(bytes.GetSize() <= kMaxAtomicBytes);
+  uint64_t written_offset = 0;
+  const auto write = [&](Proposal& proposal, const Inode& current) -> Result<> {
+    RETURN_IF_ERROR(CheckRegularFile(current));
+    written_offset = offset.value_or(current.size);
+    if (bytes.GetSize() == 0) return {};
+    if (written_offset > kMaxFileBytes - bytes.GetSize()) return MakeError(EFBIG);
+    if (condition.size.value_or(current.size) != current.size) return MakeError(ECANCELED);
+    if (condition.version &&
+        !IsUnchangedSince(current, *condition.version, {written_offset, written_offset + bytes.GetSize()}))
+      return MakeError(ECANCELED);
+    RETURN_IF_ERROR(CheckExtentLimit(current));
+    RETURN_IF_ERROR(proposal.RequireSpace());
+    AddDataEdit(proposal, written_offset, bytes);
+    Inode& inode = ModifyInode(proposal);
+    inode.modification_time = AdvanceChangeTime(session, inode);
+    ClearPrivilegeBits(credentials, inode);
+    return {};
+  };
+  UploadLimiter::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadLimiter());
+  co_await permit.Acquire(bytes.GetSize());
+  CO_RETURN_IF_ERROR(
+      co_await EditFile(session, file_id, write, std::move(fence), std::move(condition.reservation)));
+  co_return written_offset;
+}
+
+}  // namespace mendfs

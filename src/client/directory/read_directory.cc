@@ -1,0 +1,116 @@
+// Lists a directory shard by shard, from two replicas each. A listing is complete or an error, never short.
+#include "client/directory/read_directory.h"
+
+#include <algorithm>
+
+#include "base/key_order.h"
+#include "base/task_group.h"
+#include "client/operations.h"
+#include "client/transaction/entries.h"
+#include "protocol/scan_merge.h"
+#include "register/quorum_scan.h"
+
+namespace mendfs {
+namespace {
+
+// Small directories are listed in one round, by scanning all shards at once.
+constexpr uint32_t kFirstPageRowCount = 128;
+constexpr size_t kSparseRowsPerCandidate = 4;
+constexpr size_t kMaxConcurrentResolutions = 64;
+
+struct ShardPage {
+  // The snapshot is null if the replicas disagree. Invalid keys, and those absent on both, are left out.
+  std::vector<std::pair<Key, SnapshotPointer>> candidates;
+  std::optional<Key> next_key;
+  size_t row_count = 0;  // Tombstones included.
+};
+
+Result<> AddCandidates(const ScanReply& first, const ScanReply& second, ShardPage& page) {
+  const MergedScan merged = MergeScans(first, second);
+  page.next_key = merged.next_key;
+  page.row_count += merged.pairs.size();
+  for (const ScanRowPair& pair : merged.pairs) {
+    const bool is_agreed = pair.IsAgreed();
+    for (const ScanRow* row : {pair.first, is_agreed ? nullptr : pair.second}) {
+      if (row == nullptr) continue;
+      ASSIGN_OR_RETURN(Value value, DecodeValue(row->key, row->record.value));
+      if (value.IsTombstone() || !IsCanonicalKey(row->key)) continue;
+      page.candidates.emplace_back(
+          row->key, is_agreed ? std::make_shared<Snapshot>(row->record.version, std::move(value)) : nullptr);
+      break;
+    }
+  }
+  return {};
+}
+
+// Scans on through tombstones. Otherwise a small directory with many recent renames would be listed like a
+// large one: shard after shard, with the reads of each page before the next scan.
+Task<Result<>> ScanShard(Session& session, Key guard_key, const std::string& first_name, uint32_t row_limit,
+                         ShardPage& page) {
+  const Key prefix = GetEntryPrefix(guard_key);
+  ScanRequest request{prefix + first_name, GetPrefixEnd(prefix), row_limit};
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto replies,
+                        co_await ScanQuorum(session.cluster.GetSetOfKey(prefix), request));
+    CO_RETURN_IF_ERROR(AddCandidates(replies[0], replies[1], page));
+    const bool is_sparse = page.candidates.size() * kSparseRowsPerCandidate < page.row_count;
+    if (!page.next_key || !is_sparse || page.candidates.size() >= row_limit) co_return {};
+    request.begin = *page.next_key;
+    request.row_limit = kMaxBatchCount;
+  }
+}
+
+Task<Result<>> ResolveCandidate(Session& session, const Key& key, SnapshotPointer snapshot,
+                                DirectoryEntry& entry) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Link> link,
+                      co_await ResolveEntry(session, key, {}, std::move(snapshot)));
+  if (link) entry = {std::string(GetName(key)), link->file_id, link->type};
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<std::vector<DirectoryEntry>>> ReadDirectoryPage(Session& session, FileId directory_id,
+                                                            DirectoryCursor& cursor) {
+  std::vector<ShardPage> pages(cursor.is_large ? 1 : GetShardCount(directory_id) - cursor.shard_index);
+  TaskGroup steps(session.scheduler);
+  for (uint32_t index = 0; index < pages.size(); ++index) {
+    steps.Spawn(ScanShard(session, MakeGuardKey(directory_id, cursor.shard_index + index), cursor.next_name,
+                          cursor.is_large ? kMaxBatchCount : kFirstPageRowCount, pages[index]));
+  }
+  CO_RETURN_IF_ERROR(co_await steps.Join());
+
+  DirectoryCursor next_cursor{.shard_index = cursor.shard_index, .is_large = cursor.is_large};
+  std::vector<std::pair<Key, SnapshotPointer>> candidates;
+  for (ShardPage& page : pages) {
+    std::ranges::move(page.candidates, std::back_inserter(candidates));
+    if (page.next_key) {
+      next_cursor.next_name = GetName(*page.next_key);
+      next_cursor.is_large = true;
+      break;
+    }
+    ++next_cursor.shard_index;
+  }
+  std::vector<DirectoryEntry> entries(candidates.size());
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    co_await steps.WaitUntilBelow(kMaxConcurrentResolutions);
+    steps.Spawn(ResolveCandidate(session, candidates[index].first, candidates[index].second, entries[index]));
+  }
+  CO_RETURN_IF_ERROR(co_await steps.Join());
+  std::erase_if(entries, [](const DirectoryEntry& entry) { return entry.name.empty(); });
+  cursor = std::move(next_cursor);
+  co_return entries;
+}
+
+Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(Session& session, FileId directory_id,
+                                                        DirectoryCursor& cursor) {
+  const bool is_first_page = cursor.shard_index == 0 && cursor.next_name.empty();
+  std::vector<DirectoryEntry> entries;
+  while (entries.empty() && cursor.shard_index < GetShardCount(directory_id)) {
+    CO_ASSIGN_OR_RETURN(entries, co_await ReadDirectoryPage(session, directory_id, cursor));
+  }
+  session.listing_prefetcher.RecordListing(directory_id, entries, is_first_page);
+  co_return entries;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,127 @@
+// Creates a file or directory with one accept, on its entry.
+#include <bit>
+
+#include "client/operations.h"
+#include "client/permissions.h"
+#include "client/transaction/entries.h"
+#include "client/transaction/entry_update.h"
+#include "client/transaction/materialize.h"
+#include "protocol/value_rules.h"
+#include "rpc/call.h"
+
+namespace mendfs {
+namespace {
+
+Result<> CheckNewFile(const NewFile& file) {
+  RETURN_IF_ERROR(CheckFileMode(file.mode));
+  if (file.shard_count > kMaxShardCount || std::popcount(file.shard_count) > 1) {
+    return MakeError(EINVAL, "shard_count is {}, and must be a power of two up to {}", file.shard_count,
+                     kMaxShardCount);
+  }
+  if (S_ISLNK(file.mode)) return CheckSymlinkTarget(file.symlink_target);
+  return MakeResult(file.symlink_target.empty() ? 0 : EINVAL);
+}
+
+// Guards are written after the commit, when a lack of space may no longer refuse them.
+Task<Result<>> CheckSetAcceptsGuard(ReplicaSet& set, SpaceNeed max_space_need) {
+  const SpaceNeed space_need = std::min(SpaceNeed::kNewName, max_space_need);
+  CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+  if (set.HasSpace(space_need)) co_return {};
+  // The latest replies may be old.
+  Call call(set, PingRequest{});
+  std::ignore = co_await call.GatherQuorum({.initial_count = kReplicaCount});
+  if (set.HasSpace(space_need)) co_return {};
+  co_return MakeError(ENOSPC, "a replica set that would hold a shard of the directory is full");
+}
+
+uint32_t ChooseShardCount(const Session& session, FileId parent_id, const NewFile& file) {
+  if (!S_ISDIR(file.mode)) return 1;
+  if (file.shard_count != 0) return file.shard_count;
+  return parent_id == kRootId ? ChooseDefaultShardCount(session.cluster.GetSetCount())
+                              : GetShardCount(parent_id);
+}
+
+std::optional<Intent> PredictRename(Session& session, const Location& location, const Link& link) {
+  const std::optional<std::string_view> final_name = PredictFinalName(location.name);
+  if (!final_name || IsDotName(*final_name) || !S_ISREG(link.type)) return std::nullopt;
+  Key commit_key = MakeEntryKey(location.directory_id, *final_name);
+  // Other clients can read the name only through the commit key.
+  if (!session.cluster.GetSetOfKey(commit_key).HasQuorum()) return std::nullopt;
+  return Intent{session.proposer.MakeOperationId(), std::move(commit_key)};
+}
+
+struct CreateRequest {
+  Session& session;
+  const Credentials& credentials;
+  const Location& location;
+  const NewFile& file;
+  const Key& key;
+  const Inode& directory;
+  std::optional<Link>* existing_link;
+  std::shared_ptr<void>* keep_open;
+};
+
+Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file_id) {
+  const auto& [session, credentials, location, file, key, directory, existing_link, keep_open] = request;
+  if (S_ISDIR(file.mode)) {
+    // A directory that cannot be materialized is refused before it commits.
+    for (const Key& guard_key : MakeGuardKeys(file_id))
+      CO_RETURN_IF_ERROR(
+          co_await CheckSetAcceptsGuard(session.cluster.GetSetOfKey(guard_key), file.max_space_need));
+  }
+  const Link link{file_id, session.proposer.MakeOperationId(), file.mode & S_IFMT};
+  Creation creation{MakeInode(credentials, directory, file.mode, session.scheduler.GetWallTime()),
+                    session.proposer.MakeBallot(MakeInodeKey(file_id))};
+  creation.inode.link_ids = {link.id};
+  creation.inode.device = file.device;
+  creation.inode.symlink_target = file.symlink_target;
+  creation.inode.size = file.symlink_target.size();
+  if (link.IsDirectory()) creation.inode.parent_id = location.directory_id;
+
+  // A pointer entry, like the destination of a rename, may use a part of the reserve of a full set.
+  ReplicaSet& file_set = session.cluster.GetSetOfKey(MakeInodeKey(file_id));
+  const SpaceNeed space_need =
+      &file_set == &session.cluster.GetSetOfKey(key) ? SpaceNeed::kData : SpaceNeed::kNewName;
+  std::optional<Intent> intent = PredictRename(session, location, link);
+  session.proposer.AssumeOwnership(MakeInodeKey(file_id), creation.ballot);
+  CO_RETURN_IF_ERROR(co_await UpdateEntry(
+      session, key, {.condition = NameCondition::kAbsent, .existing_link = existing_link},
+      [&](Proposal& proposal, const Entry& /*entry*/) -> Result<> {
+        if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
+        RETURN_IF_ERROR(CheckPermission(credentials, directory, W_OK));
+        if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsPrivilegedCall(credentials))
+          return MakeError(EPERM);
+        RETURN_IF_ERROR(proposal.RequireSpace(std::min(space_need, file.max_space_need)));
+        Entry& created = ChangeName(session, proposal);
+        created.link = link;
+        created.creation = creation;
+        // Another client may rename a contended name first, and would have to fence the prediction.
+        if (intent && session.proposer.IsContended(key)) intent.reset();
+        proposal.Modify().intent = intent;
+        if (keep_open != nullptr) *keep_open = session.KeepOpen(file_id, ReportMode::kUnretained);
+        return {};
+      }));
+  const Attributes attributes = MakeAttributes(file_id, creation.inode);
+  session.local_creations.emplace(file_id, LocalCreation{key, std::move(creation)});
+  session.recent_names.Add(key, {link, std::move(intent)});
+  session.settle_queue.AddCreation(file_id);
+  co_return attributes;
+}
+
+}  // namespace
+
+Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
+                                const NewFile& file, std::optional<Link>* existing_link,
+                                std::shared_ptr<void>* keep_open) {
+  CO_RETURN_IF_ERROR(CheckNewFile(file));
+  CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
+  if (IsDotName(location.name)) co_return MakeError(EEXIST);
+  const Key key = MakeEntryKey(location.directory_id, location.name);
+  const CreateRequest request{session, credentials, location,      file,
+                              key,     *directory,  existing_link, keep_open};
+  co_return co_await session.file_ids.PlaceFile(
+      GetSlot(key), ChooseShardCount(session, location.directory_id, file),
+      [&](FileId file_id) { return AttemptCreate(request, file_id); });
+}
+
+}  // namespace mendfs

@@ -1,0 +1,32 @@
+// stat and access.
+#include "client/directory/directory_summary.h"
+#include "client/inodes.h"
+#include "client/operations.h"
+#include "client/permissions.h"
+
+namespace mendfs {
+
+Task<Result<Attributes>> GetAttributes(Session& session, FileId file_id) {
+  const bool has_queued_changes = session.settle_queue.Affects(file_id);
+  CO_ASSIGN_OR_RETURN(InodePointer inode, co_await ReadInode(session, file_id));
+  if (has_queued_changes && !S_ISDIR(inode->mode)) {
+    co_await session.settle_queue.Flush(file_id);
+    CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(session, file_id));
+  }
+  Attributes attributes = MakeAttributes(file_id, *inode);
+  if (S_ISDIR(inode->mode)) {
+    if (NeedsShardRead(session, file_id, *inode)) co_await CompleteSummary(session, file_id);
+    ApplyDirectorySummary(session, *inode, attributes);
+    if (attributes.link_count == 1) co_await CountUnknownSubdirectories(session, *inode, attributes);
+  }
+  co_return attributes;
+}
+
+Task<Result<Attributes>> CheckAccess(Session& session, const Credentials& credentials, FileId file_id,
+                                     int access_mask) {
+  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id));
+  CO_RETURN_IF_ERROR(CheckPermission(credentials, *inode, access_mask));
+  co_return MakeAttributes(file_id, *inode);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,84 @@
+#include "client/operations/link.h"
+
+#include "client/operations.h"
+#include "client/transaction/settle.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+Task<Result<Link>> AddPendingLink(Session& session, const LinkRequest& request) {
+  Link link;
+  std::optional<Intent> other_intent;
+  const Result<> result =
+      co_await UpdateInode(session, request.file_id, [&](Proposal& proposal, const Inode& inode) -> Result<> {
+        other_intent = FindBlockingIntent(proposal.GetValue());
+        if (other_intent) return MakeError(ECANCELED);
+        if (S_ISDIR(inode.mode)) return MakeError(EPERM, "a directory cannot be hard-linked");
+        if (inode.link_ids.empty() && !request.is_first_link)
+          return MakeError(ENOENT, "the file has no links");
+        if (inode.link_ids.size() >= kMaxLinkCount)
+          return MakeError(EMLINK, "a file has at most {} links", kMaxLinkCount);
+        RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kNewName));
+        link = AnnounceLink(session, proposal, request);
+        return {};
+      });
+  if (HasErrorCode(result, ECANCELED) && other_intent) {
+    CO_RETURN_IF_ERROR(co_await ResolveIntent(session, MakeInodeKey(request.file_id), *other_intent,
+                                              FencePolicy::kWaitForOwner));
+  }
+  CO_RETURN_IF_ERROR(MarkNotApplied(result));
+  co_return link;
+}
+
+}  // namespace
+
+Link AnnounceLink(Session& session, Proposal& proposal, const LinkRequest& request) {
+  Inode& inode = ModifyInode(proposal);
+  const Link link{request.file_id, session.proposer.MakeOperationId(), inode.mode & S_IFMT};
+  inode.link_ids.push_back(link.id);
+  proposal.Modify().intent = Intent{link.id, request.entry_key};
+  return link;
+}
+
+Task<Result<>> LinkFile(Session& session, const Credentials& credentials, const LinkRequest& request,
+                        std::optional<Link> announced_link) {
+  const auto turn =
+      co_await session.commit_order.WaitForTurn(credentials, *request.directory, request.entry_key);
+  bool is_retry = false;
+  co_return co_await RetryWhile(session.cluster, ECANCELED, [&]() -> Task<Result<>> {
+    session.proposer.StartPrepare(request.entry_key);
+    std::optional<Link> link = std::exchange(announced_link, std::nullopt);
+    if (!link) {
+      CO_ASSIGN_OR_RETURN(link, co_await AddPendingLink(session, request));
+    }
+    const auto protection =
+        std::exchange(is_retry, true) ? ProtectIntent(session, {link->id, request.entry_key}) : nullptr;
+    Receipt receipt{.id = link->id,
+                    .intent_keys = {MakeInodeKey(request.file_id)},
+                    .renamed_file_id = request.is_first_link ? 0 : request.file_id};
+    co_return co_await CommitEntry(session, credentials,
+                                   {.key = request.entry_key,
+                                    .directory = request.directory,
+                                    .link = link,
+                                    .mode = request.mode,
+                                    .receipt = std::move(receipt)});
+  });
+}
+
+Task<Result<Attributes>> CreateHardLink(Session& session, const Credentials& credentials, FileId file_id,
+                                        const Location& location) {
+  CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
+  if (IsDotName(location.name)) co_return MakeError(EEXIST);
+  UpdateLimiter::Permit permit(session.update_limiter, MakeInodeKey(file_id));
+  CO_RETURN_IF_ERROR(co_await permit.Acquire(kMaxConcurrentLinks));
+  // Settles this session's earlier unlinks of the file, so that the link count is current.
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetAttributes(session, file_id));
+  const LinkRequest request{file_id, MakeEntryKey(location.directory_id, location.name), directory};
+  CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(request.entry_key).WaitForQuorum());
+  CO_RETURN_IF_ERROR(co_await LinkFile(session, credentials, request));
+  // The link has committed, so a failure to read the new attributes must not fail the call.
+  co_return (co_await GetAttributes(session, file_id)).value_or(attributes);
+}
+
+}  // namespace mendfs

@@ -1,0 +1,202 @@
+// Rename, within and across sets: an intent on the source, and then the commit on the destination.
+#include "base/test_hooks.h"
+#include "client/operations.h"
+#include "client/permissions.h"
+#include "client/transaction/ancestors.h"
+#include "client/transaction/commit.h"
+#include "client/transaction/entries.h"
+#include "client/transaction/entry_update.h"
+#include "client/transaction/materialize.h"
+#include "client/transaction/move_lock.h"
+#include "client/transaction/settle.h"
+#include "register/space_refusal.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+// A directory keeps its link and parent until its removal is settled, so only its guard shows that it exists.
+Task<Result<int>> ConfirmCycle(Session& session, const Key& destination_key, OperationId own_id) {
+  const Key guard_key = GetGuardKey(destination_key);
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session.reader.Read(guard_key));
+  if (!guard->value.intent) co_return guard->value.HasContent() ? EINVAL : ENOENT;
+  const Intent& intent = *guard->value.intent;
+  CO_RETURN_IF_ERROR(co_await ResolveIntent(session, guard_key, intent, ChooseFencePolicy(intent, own_id)));
+  co_return ECANCELED;
+}
+
+struct RenameRequest {
+  Session& session;
+  const Credentials& credentials;
+  Key source_key;
+  InodePointer source_directory;
+  Key destination_key;
+  InodePointer destination_directory;
+  RenameMode mode;
+  AncestorCheck ancestors;
+  bool is_retry = false;
+  std::unique_ptr<FifoLock> queue_lock;
+
+  bool IsMove(const Link& link) const {
+    return link.IsDirectory() && GetFileId(source_key) != GetFileId(destination_key);
+  }
+
+  // Of the commit, if it displaces nothing.
+  SpaceNeed GetSpaceNeed() const {
+    const bool is_within_set =
+        &session.cluster.GetSetOfKey(source_key) == &session.cluster.GetSetOfKey(destination_key);
+    return is_within_set ? SpaceNeed::kRenameWithinSet : SpaceNeed::kRenameFromOtherSet;
+  }
+
+  // A refused commit would cost the source's log an intent and its withdrawal.
+  bool CouldWasteScarceLog() const {
+    return LacksSpace(session.cluster.GetSetOfKey(source_key), SpaceNeed::kInPlaceChange) &&
+           LacksSpace(session.cluster.GetSetOfKey(destination_key), GetSpaceNeed());
+  }
+};
+
+// A move changes the directory's "..".
+Task<Result<>> CheckMovedDirectory(Session& session, const Credentials& credentials, FileId moved_id) {
+  if (credentials.user_id == 0 && HasCapability(credentials, Capability::kDacOverride)) co_return {};
+  if (credentials.caller != nullptr && credentials.caller->ReliesOnEntryCheck(moved_id)) co_return {};
+  const Result<Attributes> moved =
+      co_await CheckAccess(session, credentials.IgnoreKernelCheck(), moved_id, W_OK);
+  if (HasErrorCode(moved, ESTALE)) co_return MakeError(ECANCELED);
+  co_return moved.map([](const Attributes&) {});
+}
+
+// The checks and the lock that depend on the renamed file, which the intent now holds in place.
+Task<Result<>> PrepareCommit(RenameRequest& request, const Intent& intent, const Link& link,
+                             EntryChange& change) {
+  Session& session = request.session;
+  CO_RETURN_IF_ERROR(
+      co_await CheckStickyBit(session, request.credentials, *request.source_directory, link.file_id));
+  if (!request.IsMove(link)) co_return {};
+  CO_RETURN_IF_ERROR(co_await CheckMovedDirectory(session, request.credentials, link.file_id));
+  CO_ASSIGN_OR_RETURN(const MoveTurn turn, co_await TakeMoveLock(session, intent, link.file_id));
+  change.receipt.move_sequence = turn.sequence;
+  change.receipt.intent_keys.push_back(MakeMoveLockKey());
+  CO_ASSIGN_OR_RETURN(change.error_code, co_await request.ancestors.CheckMove(link.file_id));
+  for (const Intent& move : turn.deferred_moves) {
+    if (!request.ancestors.HasPassed(move.moved_directory_id)) continue;
+    CO_RETURN_IF_ERROR(co_await SettleDeferredMove(session, move));
+    co_return MakeError(ECANCELED);
+  }
+  if (change.error_code == 0) co_return {};
+  // A deferred move is not fenced, so later moves may have changed the ancestors during its check.
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer lock, co_await session.reader.Read(MakeMoveLockKey()));
+  if (!lock->value.intent || lock->value.intent->id != intent.id) co_return MakeError(ECANCELED);
+  if (change.error_code != EINVAL) co_return {};
+  CO_ASSIGN_OR_RETURN(change.error_code, co_await ConfirmCycle(session, request.destination_key, intent.id));
+  co_return {};
+}
+
+// The source's link, held in place by a chosen intent.
+struct HeldLink {
+  Link link;
+  Intent intent;
+  bool is_new_file = false;
+};
+
+Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
+  Session& session = request.session;
+  if (session.recent_names.PredictsRename(request.source_key, request.destination_key)) {
+    const FileId file_id = session.recent_names.Find(request.source_key)->link.file_id;
+    CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
+    const auto prediction = session.recent_names.TakePrediction(request.source_key, request.destination_key);
+    if (prediction && prediction->first.file_id == file_id) {
+      CountBranch("predicted rename");
+      co_return HeldLink{prediction->first, prediction->second, session.local_creations.erase(file_id) > 0};
+    }
+  }
+  SpaceNeed intent_need = SpaceNeed::kNone;
+  if (request.CouldWasteScarceLog()) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Link> displaced,
+                        co_await ResolveEntry(session, request.destination_key, {}));
+    if (!displaced) intent_need = SpaceNeed::kInPlaceChange;
+  }
+  HeldLink held{.intent = {.commit_key = request.destination_key}};
+  const auto add_intent = [&](Proposal& proposal, const Entry& entry) -> Result<> {
+    if (!entry.link) return MakeError(ENOENT);
+    // An rmdir of the directory could not fence an intent whose commit key is inside it.
+    if (entry.link->file_id == GetFileId(request.destination_key)) return MakeError(EINVAL);
+    RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, W_OK));
+    if (request.IsMove(*entry.link) && !request.queue_lock) return MakeError(kNeedsQueueLock);
+    if (intent_need != SpaceNeed::kNone) RETURN_IF_ERROR(proposal.RequireSpace(intent_need));
+    held.link = *entry.link;
+    held.is_new_file = entry.creation && session.local_creations.contains(held.link.file_id);
+    held.intent.id = session.proposer.MakeOperationId();
+    ModifyEntry(proposal);
+    proposal.Modify().intent = held.intent;
+    return {};
+  };
+  const EntryUpdateOptions options{.condition = NameCondition::kPresent};
+  Result<> result = co_await UpdateEntry(session, request.source_key, options, add_intent);
+  if (HasErrorCode(result, kNeedsQueueLock)) {
+    request.queue_lock = co_await WaitInOperationQueue(session, MakeMoveLockKey());
+    result = co_await UpdateEntry(session, request.source_key, options, add_intent);
+  }
+  CO_RETURN_IF_ERROR(MarkNotApplied(result));
+  co_return held;
+}
+
+Task<Result<>> AttemptRename(RenameRequest& request) {
+  Session& session = request.session;
+  if (request.ancestors.NeedsSearch()) {
+    request.queue_lock.reset();
+    CO_RETURN_IF_ERROR(co_await request.ancestors.SearchAncestors());
+  }
+  if (request.queue_lock && !request.queue_lock->IsHeld()) co_await request.queue_lock->Acquire();
+  // An intent whose commit key is unreachable would make the source unreadable too.
+  CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(request.destination_key).WaitForQuorum());
+  session.proposer.StartPrepare(request.destination_key);
+  CO_ASSIGN_OR_RETURN(HeldLink held, co_await HoldSourceLink(request));
+  auto& [link, intent, is_new_file] = held;
+  const bool needs_protection = std::exchange(request.is_retry, true) || link.IsDirectory();
+  const auto protection = needs_protection ? ProtectIntent(session, intent) : nullptr;
+  if (link.IsDirectory()) link.id = intent.id;
+  // The change time of a file that was created a moment ago is current enough to save an update of its inode.
+  const FileId renamed_file_id = is_new_file && !link.IsDirectory() ? 0 : link.file_id;
+  EntryChange change{
+      .key = request.destination_key,
+      .directory = request.destination_directory,
+      .link = link,
+      .mode = request.mode,
+      .space_need = request.GetSpaceNeed(),
+      .is_directory = link.IsDirectory(),
+      .receipt = {.id = intent.id, .intent_keys = {request.source_key}, .renamed_file_id = renamed_file_id}};
+  if (const Result<> result = co_await PrepareCommit(request, intent, link, change); !result) {
+    co_await WithdrawIntents(session, change.receipt.intent_keys, intent.id);
+    co_return result;
+  }
+  co_return co_await CommitEntry(session, request.credentials, std::move(change));
+}
+
+}  // namespace
+
+Task<Result<>> Rename(Session& session, const Credentials& credentials, const Location& source,
+                      const Location& destination, RenameMode mode, AncestorHints get_hints) {
+  RenameRequest request{.session = session,
+                        .credentials = credentials,
+                        .mode = mode,
+                        .ancestors = {session, destination.directory_id, std::move(get_hints)}};
+  CO_ASSIGN_OR_RETURN(request.source_directory, co_await OpenParent(session, credentials, source));
+  CO_ASSIGN_OR_RETURN(request.destination_directory, co_await OpenParent(session, credentials, destination));
+  if (IsDotName(source.name) || IsDotName(destination.name))
+    co_return MakeError(EINVAL, "'.' and '..' cannot be renamed");
+  request.source_key = MakeEntryKey(source.directory_id, source.name);
+  request.destination_key = MakeEntryKey(destination.directory_id, destination.name);
+  if (request.source_key == request.destination_key) {
+    CO_RETURN_IF_ERROR(co_await LookUpEntry(session, credentials, source));
+    if (mode == RenameMode::kNoReplace) co_return MakeError(EEXIST);
+    // A kernel sends this rename if its two lookups have returned different nodes.
+    co_return CheckKernelTarget(credentials, 0);
+  }
+  UpdateLimiter::Permit permit(session.update_limiter, request.destination_key);
+  CO_RETURN_IF_ERROR(co_await permit.Acquire(kMaxConcurrentLinks));
+  const auto turn = co_await session.commit_order.WaitForTurn(credentials, *request.destination_directory,
+                                                              request.destination_key);
+  co_return co_await RetryWhile(session.cluster, ECANCELED, [&] { return AttemptRename(request); });
+}
+
+}  // namespace mendfs

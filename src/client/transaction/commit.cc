@@ -1,0 +1,203 @@
+#include "client/transaction/commit.h"
+
+#include "base/test_hooks.h"
+#include "client/change_times.h"
+#include "client/directory/late_timestamps.h"
+#include "client/locks/guarded_change.h"
+#include "client/permissions.h"
+#include "client/transaction/close_directory.h"
+#include "client/transaction/entry_update.h"
+#include "client/transaction/settle.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+class Commit {
+ public:
+  Commit(Session& session, const Credentials& credentials, EntryChange change)
+      : session_(session), credentials_(credentials), change_(std::move(change)) {}
+
+  Task<Result<>> Run() {
+    Receipt& receipt = change_.receipt;
+    Result<> result =
+        co_await RetryWhile(session_.cluster, kNeedsDisplacementCheck, [this] { return Attempt(); });
+    reservation_.reset();
+    if (HasErrorCode(result, EIO) && !receipt.intent_keys.empty()) {
+      if (const Result<bool> is_committed = co_await FindOutcome()) {
+        CountBranch("outcome of a commit found on its intent key");
+        result = *is_committed ? co_await RestampIfOvertaken(session_, change_.key, receipt.id.clock)
+                               : MakeError(ECANCELED);
+      }
+    }
+    if (!result) {
+      if (result.error().code == EIO) co_return result;
+      closed_guard_keys_.insert(closed_guard_keys_.end(), receipt.intent_keys.begin(),
+                                receipt.intent_keys.end());
+      co_await WithdrawIntents(session_, closed_guard_keys_, receipt.id);
+      co_return result.error().code == kIsSameFile ? Result<>() : result;
+    }
+    for (const Key& key : receipt.intent_keys) {
+      if (!change_.is_directory && GetKind(key) == KeyKind::kEntry && StampsSource(key, change_.key, false))
+        CO_RETURN_IF_ERROR(co_await RecordSourceRemoval(session_, key, change_.key, receipt));
+    }
+    if (change_.is_directory) {
+      // Parent ids and link counts of directories follow before the call returns. Servers cover a failure.
+      const Result<> settled = co_await SettleReceipts(session_, change_.key, {&receipt, 1});
+      for (const Key& key : receipt.intent_keys) {
+        if (!settled || GetKind(key) != KeyKind::kEntry) continue;
+        session_.shard_cache.RecordSubdirectoryChange(key);
+        if (!session_.shard_cache.ListsChange(key, receipt.id.clock))
+          CO_RETURN_IF_ERROR(co_await RestampIfOvertaken(session_, key, receipt.id.clock));
+      }
+      if (!settled && receipt.move_sequence != 0) {
+        co_return MakeError(EIO, "the directory has moved, and its '..' may not have: {}",
+                            settled.error().message);
+      }
+    } else {
+      const FileId displaced_id = receipt.displaced_link ? receipt.displaced_link->file_id : 0;
+      session_.file_locks.RecordRemovedLink(receipt);
+      session_.settle_queue.AddReceipt(change_.key, std::move(receipt));
+      if (!change_.link) co_await session_.open_files.ConfirmReportIfOpen(displaced_id);
+      // The next holder of a lock on the file may check the link count.
+      const bool is_settled_first =
+          change_.settles_link_count && session_.cluster.GetSetOfKey(MakeInodeKey(displaced_id)).HasQuorum();
+      if (is_settled_first || session_.file_locks.WasSeenLocked(displaced_id))
+        co_await session_.settle_queue.Flush(displaced_id);
+    }
+    co_return {};
+  }
+
+ private:
+  // Returns whether the change has committed, if the commit key has discarded its author.
+  Task<Result<bool>> FindOutcome() {
+    const Key& key = change_.receipt.intent_keys.front();
+    const Intent intent{change_.receipt.id, change_.key};
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer commit,
+                        co_await session_.reader.Read(change_.key, {.is_optional = true}));
+    if (commit->value.horizon < intent.id.clock) co_return MakeError(EIO);
+    CO_ASSIGN_OR_RETURN(const std::optional<Receipt> receipt, co_await FenceIntent(session_, intent));
+    if (receipt) co_return true;
+    // A receipt stays until its intents are erased.
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer source, co_await session_.reader.Read(key));
+    if (source->value.intent && source->value.intent->id == intent.id) co_return false;
+    if (source->value.erased_intent_id != intent.id) co_return MakeError(EIO);
+    co_return source->value.is_erased_intent_committed;
+  }
+
+  Task<Result<>> Attempt() {
+    EntryUpdateOptions options{.uses_max_receipt_limit = checked_link_id_.has_value()};
+    if (std::exchange(reservation_, nullptr)) options.mode = UpdateMode::kReserved;
+    if (!change_.receipt.intent_keys.empty() || !closed_guard_keys_.empty())
+      options.own_id = change_.receipt.id;
+    if (!change_.link) options.condition = NameCondition::kPresent;
+    const Result<> result = co_await UpdateEntry(
+        session_, change_.key, options,
+        [this](Proposal& proposal, const Entry& entry) { return Mutate(proposal, entry); });
+    const std::optional<Link>& displaced = change_.receipt.displaced_link;
+    if (!HasErrorCode(result, kNeedsDisplacementCheck) || !displaced) co_return result;
+    if (!closed_guard_keys_.empty()) co_return MakeError(ECANCELED);
+    checked_link_id_ = displaced->id;
+    check_result_ = co_await CheckDisplacement(*displaced);
+    // These two describe the displaced file, so they count only if the entry still links to it.
+    const bool needs_entry =
+        check_result_ || HasErrorCode(check_result_, EPERM) || HasErrorCode(check_result_, ENOTEMPTY);
+    co_return needs_entry ? result : check_result_;
+  }
+
+  Task<Result<>> CheckDisplacement(Link link) {
+    CO_RETURN_IF_ERROR(co_await CheckStickyBit(session_, credentials_, *change_.directory, link.file_id));
+    if (!link.IsDirectory()) co_return {};
+    const Intent intent{change_.receipt.id, change_.key, link.id};
+    // The caller is responsible for intents of its own.
+    if (change_.receipt.intent_keys.empty() && !protection_) protection_ = ProtectIntent(session_, intent);
+    CO_RETURN_IF_ERROR(co_await CloseDirectory(session_, link.file_id, intent));
+    closed_guard_keys_ = MakeGuardKeys(link.file_id);
+    co_return {};
+  }
+
+  Result<> CheckDisplacedLink(const Link& link) const {
+    if (change_.link && change_.link->file_id == link.file_id) return MakeError(kIsSameFile);
+    RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
+    if (link.IsDirectory() != change_.is_directory) return MakeError(link.IsDirectory() ? EISDIR : ENOTDIR);
+    if (checked_link_id_ == link.id) return check_result_;
+    const bool needs_check = link.IsDirectory() || IsRemovalRestricted(credentials_, *change_.directory);
+    return MakeResult(needs_check ? kNeedsDisplacementCheck : 0);
+  }
+
+  // In a race, another operation would replace the file while this one reads its owner.
+  void ReserveKey(Proposal& proposal, const Link& displaced) {
+    // Closing a directory takes many rounds, and a read without a quorum takes until its timeout.
+    if (displaced.IsDirectory() || !session_.cluster.GetSetOfKey(MakeInodeKey(displaced.file_id)).HasQuorum())
+      return;
+    reservation_ = std::make_shared<CompletionSignal>(session_.scheduler);
+    proposal.ReserveKey(reservation_);
+  }
+
+  Result<> Mutate(Proposal& proposal, const Entry& entry) {
+    Receipt& receipt = change_.receipt;
+    if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
+    if (proposal.GetValue().fence >= receipt.id.clock && IsEnabled(SafetyRule::kCommitChecksFence)) {
+      CountBranch("commit was fenced");
+      return MakeError(ECANCELED);
+    }
+    RETURN_IF_ERROR(CheckLockIntent(credentials_, proposal));
+    if (entry.link && change_.mode == RenameMode::kNoReplace) return MakeError(EEXIST);
+    RETURN_IF_ERROR(MakeResult(change_.error_code));
+    receipt.displaced_link = entry.link;
+    if (entry.link) {
+      const Result<> result = CheckDisplacedLink(*entry.link);
+      if (HasErrorCode(result, kNeedsDisplacementCheck)) ReserveKey(proposal, *entry.link);
+      if (result || HasErrorCode(result, kIsSameFile))
+        RETURN_IF_ERROR(CheckKernelTarget(credentials_, entry.link->file_id));
+      RETURN_IF_ERROR(result);
+    } else if (!change_.link) {
+      return MakeError(ENOENT);
+    } else if (!closed_guard_keys_.empty()) {
+      return MakeError(ECANCELED);
+    } else {
+      RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
+      RETURN_IF_ERROR(CheckKernelTarget(credentials_, 0));
+      RETURN_IF_ERROR(proposal.RequireSpace(change_.space_need));
+    }
+    Entry& changed = ChangeName(session_, proposal);
+    receipt.time = changed.change_time;
+    changed.link = change_.link;
+    changed.receipts.push_back(receipt);
+    return {};
+  }
+
+  Session& session_;
+  const Credentials& credentials_;
+  EntryChange change_;
+  std::optional<OperationId> checked_link_id_;
+  Result<> check_result_;
+  std::shared_ptr<CompletionSignal> reservation_;
+  std::vector<Key> closed_guard_keys_;
+  std::unique_ptr<FifoLock> protection_;
+};
+
+}  // namespace
+
+Task<Result<>> CommitEntry(Session& session, const Credentials& credentials, EntryChange change) {
+  co_return co_await Commit(session, credentials, std::move(change)).Run();
+}
+
+Result<> CheckKernelTarget(const Credentials& credentials, FileId displaced_id) {
+  const bool is_allowed =
+      credentials.caller == nullptr || credentials.caller->AllowsDisplacement(displaced_id);
+  return MakeResult(is_allowed ? 0 : kIsDisplacementRefused);
+}
+
+Task<Result<>> CheckStickyBit(Session& session, const Credentials& credentials, const Inode& directory,
+                              FileId file_id) {
+  if (!IsRemovalRestricted(credentials, directory)) co_return {};
+  const Result<InodePointer> file = co_await ReadInode(session, file_id);
+  if (!file) co_return file.error().code == ESTALE ? MakeError(ECANCELED) : tl::unexpected(file.error());
+  const bool is_allowed = credentials.user_id == (*file)->user_id ||
+                          HasCapability(credentials, Capability::kFowner, GetPermissions(**file)) ||
+                          (credentials.caller != nullptr && credentials.caller->ReliesOnEntryCheck(file_id));
+  co_return MakeResult(is_allowed ? 0 : EPERM);
+}
+
+}  // namespace mendfs

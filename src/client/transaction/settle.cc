@@ -1,0 +1,283 @@
+#include "client/transaction/settle.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/task_group.h"
+#include "base/test_hooks.h"
+#include "client/change_times.h"
+#include "client/health/pending_repair.h"
+#include "client/transaction/materialize.h"
+#include "client/transaction/move_lock.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+Task<Result<>> ClearIntent(Session& session, Key key, OperationId id, const Receipt* receipt) {
+  co_return co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+    const std::optional<Intent>& intent = proposal.GetValue().intent;
+    if (intent && intent->id == id) EraseIntent(session, key, proposal.Modify(), receipt);
+    // Without a receipt, a deferred move may still be undecided.
+    if (receipt != nullptr) EraseDeferredMove(proposal, id);
+    return {};
+  });
+}
+
+Task<Result<>> DeleteGuard(Session& session, Key key) {
+  co_return co_await session.proposer.Update(std::move(key), [&](Proposal& proposal) -> Result<> {
+    if (proposal.GetValue().HasContent()) DeleteContent(session, proposal);
+    return {};
+  });
+}
+
+Task<Result<>> RemoveLink(Session& session, const Key& commit_key, Link link, const Receipt& receipt) {
+  session.open_files.ReportIfOpen(link.file_id);
+  co_return co_await session.proposer.Update(MakeInodeKey(link.file_id), [&](Proposal& proposal) -> Result<> {
+    const bool was_orphan = proposal.GetValue().IsOrphan();
+    EraseLink(session, proposal, link, receipt);
+    if (!was_orphan && proposal.GetValue().FindInode() != nullptr &&
+        AwaitsRepair(session.cluster.GetSetOfKey(commit_key).GetMembership()))
+      proposal.Modify().GetOrCreate<Inode>().recovered_name_slot = GetSlot(commit_key);
+    return {};
+  });
+}
+
+Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Receipt& receipt) {
+  // The new parent must be in place before the move lock, one of the intent keys, is released.
+  if (receipt.renamed_file_id != 0)
+    CO_RETURN_IF_ERROR(co_await UpdateRenamedFile(session, receipt, GetFileId(commit_key)));
+  TaskGroup steps(session.scheduler);
+  for (const Key& key : receipt.intent_keys) steps.Spawn(ClearIntent(session, key, receipt.id, &receipt));
+  if (const std::optional<Link>& link = receipt.displaced_link) {
+    steps.Spawn(RemoveLink(session, commit_key, *link, receipt));
+    if (link->IsDirectory()) {
+      for (const Key& key : MakeGuardKeys(link->file_id)) steps.Spawn(DeleteGuard(session, key));
+    }
+  }
+  co_return co_await steps.Join();
+}
+
+// False if ApplyReceipt needs a set that has no quorum, as far as the session knows.
+bool CanApplyReceipt(Session& session, const Receipt& receipt) {
+  const auto has_quorum = [&](const Key& key) { return session.cluster.GetSetOfKey(key).HasQuorum(); };
+  const std::optional<Link>& link = receipt.displaced_link;
+  return (receipt.renamed_file_id == 0 || has_quorum(MakeInodeKey(receipt.renamed_file_id))) &&
+         std::ranges::all_of(receipt.intent_keys, has_quorum) &&
+         (!link || has_quorum(MakeInodeKey(link->file_id))) &&
+         (!link || !link->IsDirectory() || std::ranges::all_of(MakeGuardKeys(link->file_id), has_quorum));
+}
+
+// The caller's round waits for a round on the commit key, which may wait for another guard in turn.
+// Directories that contain each other close that chain into a cycle, which only the timeout ends.
+Task<Result<>> ResolveGuardIntent(Session& session, const Key& guard_key, const Intent& intent) {
+  struct Resolution {
+    explicit Resolution(Scheduler& scheduler) : finished(scheduler) {}
+
+    Signal finished;
+    std::optional<Result<>> result;
+  };
+  const auto resolve = [](Session& session, Key key, Intent intent,
+                          std::shared_ptr<Resolution> resolution) -> Task<> {
+    resolution->result = co_await ResolveIntent(session, key, intent, FencePolicy::kIgnoreOwner);
+    resolution->finished.NotifyAll();
+  };
+  const auto resolution = std::make_shared<Resolution>(session.scheduler);
+  session.background_tasks.Spawn(resolve(session, guard_key, intent, resolution));
+  // In steps, so that neither a pause of this process nor an outage ends the wait.
+  for (Retry retry(session.cluster); !resolution->result;) {
+    co_await resolution->finished.Wait(session.scheduler.GetTime() + session.cluster.timing.round_timeout);
+    if (!resolution->result && !co_await retry.BackOff(Duration::zero())) break;
+  }
+  co_return resolution->result.value_or(
+      MakeError(EROFS, "the intent on the {} was not decided within the timeout", FormatKey(guard_key)));
+}
+
+}  // namespace
+
+void EraseLink(Session& session, Proposal& proposal, const Link& link, const Receipt& receipt) {
+  const auto is_removed = [&](OperationId link_id) { return link.IsDirectory() || link_id == link.id; };
+  const Inode* current = proposal.GetValue().FindInode();
+  if (current == nullptr || std::ranges::none_of(current->link_ids, is_removed)) return;
+  auto& inode = proposal.Modify().GetOrCreate<Inode>();
+  std::erase_if(inode.link_ids, is_removed);
+  AdvanceChangeTime(session, inode, receipt);
+}
+
+Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id) {
+  co_return co_await session.proposer.Update(
+      MakeInodeKey(receipt.renamed_file_id), [&](Proposal& proposal) -> Result<> {
+        const Inode* inode = proposal.GetValue().FindInode();
+        if (inode == nullptr) return {};
+        if (receipt.id.clock > inode->change_clock || receipt.time > inode->change_time)
+          AdvanceChangeTime(session, proposal.Modify().GetOrCreate<Inode>(), receipt);
+        if (receipt.move_sequence > inode->move_sequence) {
+          auto& moved = proposal.Modify().GetOrCreate<Inode>();
+          moved.move_sequence = receipt.move_sequence;
+          moved.parent_id = parent_id;
+        }
+        return {};
+      });
+}
+
+void EraseIntent(const Session& session, const Key& key, Value& value, const Receipt* receipt) {
+  const bool is_committed = receipt != nullptr;
+  if (value.intent && value.intent->id.proposer != session.proposer.GetId()) {
+    value.erased_intent_id = value.intent->id;
+    value.is_erased_intent_committed = is_committed;
+  }
+  if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed) {
+    if (value.intent && entry->link &&
+        StampsSource(key, value.intent->commit_key, entry->link->IsDirectory())) {
+      entry->change_clock = MakeSourceChange(key, entry->change_clock, *receipt).clock;
+      entry->change_time = receipt->time;
+    }
+    entry->link.reset();
+    entry->creation.reset();
+  }
+  if (auto* inode = std::get_if<Inode>(&value.content); inode != nullptr && value.intent && !is_committed)
+    std::erase(inode->link_ids, value.intent->id);
+  value.intent.reset();
+}
+
+Task<Result<>> ResolveIntent(Session& session, const Key& key, const Intent& intent, FencePolicy policy) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Receipt> receipt,
+                      co_await DecideIntent(session, key, intent, policy));
+  if (!receipt) co_return MarkNotApplied(co_await ClearIntent(session, key, intent.id, nullptr));
+  co_return MarkNotApplied(co_await ApplyReceipt(session, intent.commit_key, *receipt));
+}
+
+Task<Result<>> PlaceIntent(Session& session, const Key& key, const Intent& intent, Mutator mutator) {
+  co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
+    std::optional<Intent> holder;
+    const Result<> result = co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+      holder = FindBlockingIntent(proposal.GetValue());
+      if (holder) return MakeError(EAGAIN);
+      RETURN_IF_ERROR(mutator(proposal));
+      proposal.Modify().intent = intent;
+      return {};
+    });
+    if (HasErrorCode(result, EAGAIN) && holder && !co_await TryDeferMove(session, *holder))
+      CO_RETURN_IF_ERROR(
+          co_await ResolveIntent(session, key, *holder, ChooseFencePolicy(*holder, intent.id)));
+    co_return MarkNotApplied(result);
+  });
+}
+
+Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId id) {
+  TaskGroup steps(session.scheduler);
+  for (const Key& key : keys) steps.Spawn(ClearIntent(session, key, id, nullptr));
+  co_await steps.WaitForAll();
+}
+
+Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
+  CO_RETURN_IF_ERROR(co_await ApplyReceipts(session, commit_key, receipts));
+  co_return co_await DropReceipts(session, commit_key, receipts);
+}
+
+Task<> SettleReachableReceipts(Session& session, Key commit_key, std::vector<Receipt> receipts) {
+  struct Completion {
+    explicit Completion(Scheduler& scheduler) : signal(scheduler) {}
+
+    Signal signal;
+    bool is_finished = false;
+  };
+  const auto settle = [](Session& session, Key key, std::vector<Receipt> settled,
+                         std::shared_ptr<Completion> completion) -> Task<> {
+    std::ignore = co_await SettleReceipts(session, key, settled);
+    completion->is_finished = true;
+    completion->signal.NotifyAll();
+  };
+  const auto is_blocked = [&](const Receipt& receipt) { return !CanApplyReceipt(session, receipt); };
+  std::erase_if(receipts, is_blocked);
+  if (receipts.empty()) co_return;
+  const auto completion = std::make_shared<Completion>(session.scheduler);
+  session.background_tasks.Spawn(settle(session, std::move(commit_key), receipts, completion));
+  while (!completion->is_finished && std::ranges::none_of(receipts, is_blocked))
+    co_await completion->signal.Wait(session.scheduler.GetTime() + session.cluster.timing.lock_duration);
+}
+
+Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
+  TaskGroup steps(session.scheduler);
+  for (const Receipt& receipt : receipts) {
+    co_await steps.WaitUntilBelow(kMaxReceiptCount);
+    if (steps.HasFailed()) break;
+    steps.Spawn(ApplyReceipt(session, commit_key, receipt));
+  }
+  co_return co_await steps.Join();
+}
+
+Task<Result<>> DropReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
+  absl::InlinedVector<OperationId, 4> ids;
+  for (const Receipt& receipt : receipts) ids.push_back(receipt.id);
+  std::ranges::sort(ids);
+  const auto is_settled = [&](const Receipt& receipt) { return std::ranges::binary_search(ids, receipt.id); };
+  co_return co_await session.proposer.Update(commit_key, [&](Proposal& proposal) -> Result<> {
+    if (std::ranges::any_of(proposal.GetValue().GetEntry().receipts, is_settled)) {
+      std::erase_if(proposal.Modify().GetOrCreate<Entry>().receipts, is_settled);
+    }
+    return {};
+  });
+}
+
+Task<Result<>> FinishCreation(Session& session, const Key& entry_key, FileId file_id,
+                              const Creation& creation) {
+  CO_RETURN_IF_ERROR(co_await Materialize(session, entry_key, file_id, creation));
+  co_return co_await session.proposer.Update(entry_key, [&](Proposal& proposal) -> Result<> {
+    const Entry& entry = proposal.GetValue().GetEntry();
+    if (!entry.creation || !entry.link || entry.link->file_id != file_id) return {};
+    Value& value = proposal.Modify();
+    value.GetOrCreate<Entry>().creation.reset();
+    if (value.intent && session.recent_names.WithdrawPrediction(entry_key, *value.intent))
+      value.intent.reset();
+    return {};
+  });
+}
+
+Task<Result<>> SettleValue(Session& session, const Key& key, const Value& value) {
+  const Entry& entry = value.GetEntry();
+  // A receipt that needs a set without a quorum must not keep the others on the entry.
+  std::array<std::vector<Receipt>, 2> receipt_groups;
+  for (const Receipt& receipt : entry.receipts)
+    receipt_groups[CanApplyReceipt(session, receipt) ? 0 : 1].push_back(receipt);
+  TaskGroup steps(session.scheduler);
+  if (entry.creation && entry.link)
+    steps.Spawn(FinishCreation(session, key, entry.link->file_id, *entry.creation));
+  for (const std::vector<Receipt>& receipts : receipt_groups) {
+    if (!receipts.empty()) steps.Spawn(SettleReceipts(session, key, receipts));
+  }
+  if (value.intent) steps.Spawn(ResolveIntent(session, key, *value.intent, FencePolicy::kIgnoreOwner));
+  co_return MarkNotApplied(co_await steps.Join());
+}
+
+Task<Result<>> SettleKey(Session& session, Key key) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session.reader.Read(key));
+  co_return co_await SettleValue(session, key, snapshot->value);
+}
+
+Task<Result<>> DeleteOrphan(Session& session, Key inode_key, OperationId last_author) {
+  co_return co_await session.proposer.Update(
+      std::move(inode_key),
+      [&](Proposal& proposal) -> Result<> {
+        const Value& value = proposal.GetValue();
+        if (value.IsOrphan() && value.GetLastAuthor() == last_author) DeleteContent(session, proposal);
+        return {};
+      },
+      UpdateMode::kAlone);
+}
+
+Task<Result<bool>> ResolveGuard(Session& session, Key guard_key) {
+  CountBranch("guard refused an accept");
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer guard, co_await session.reader.Read(guard_key));
+  if (const std::optional<Intent>& intent = guard->value.intent) {
+    CO_RETURN_IF_ERROR(co_await ResolveGuardIntent(session, guard_key, *intent));
+    co_return false;
+  }
+  // The refusing replica may have missed the guard's latest change.
+  CO_RETURN_IF_ERROR(MarkNotApplied(co_await session.proposer.Repair(guard_key)));
+  co_return !guard->value.HasContent();
+}
+
+}  // namespace mendfs

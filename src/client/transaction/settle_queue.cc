@@ -1,0 +1,123 @@
+#include "client/transaction/settle_queue.h"
+
+#include "client/directory/directory_summary.h"
+#include "client/session.h"
+#include "client/transaction/settle.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxUnfinishedCount = 16384;
+
+}  // namespace
+
+SettleQueue::SettleQueue(Session& session)
+    : session_(session), work_added_(session.scheduler), work_finished_(session.scheduler) {}
+
+void SettleQueue::CountReceipts(FileId file_id, int change) {
+  if (file_id == 0) return;
+  auto& count = receipt_counts_[file_id];
+  count += change;
+  if (count == 0) receipt_counts_.erase(file_id);
+}
+
+void SettleQueue::CountForFiles(const Receipt& receipt, int change) {
+  CountReceipts(receipt.renamed_file_id, change);
+  if (receipt.displaced_link) CountReceipts(receipt.displaced_link->file_id, change);
+}
+
+void SettleQueue::AddReceipt(const Key& commit_key, Receipt receipt) {
+  if (unfinished_count_ >= kMaxUnfinishedCount) return;
+  ++unfinished_count_;
+  CountReceipts(GetFileId(commit_key), 1);
+  CountForFiles(receipt, 1);
+  receipts_[commit_key].push_back(std::move(receipt));
+  work_added_.NotifyAll();
+}
+
+void SettleQueue::AddCreation(FileId file_id) {
+  creations_.emplace_back(session_.scheduler.GetTime() + session_.cluster.timing.GetCreationSettleDelay(),
+                          file_id);
+  work_added_.NotifyAll();
+}
+
+void SettleQueue::ExpediteCreation(FileId file_id) {
+  creations_.emplace_front(TimePoint::min(), file_id);
+  work_added_.NotifyAll();
+}
+
+void SettleQueue::AddUnpublishedChange(UnpublishedChange change) {
+  if (unfinished_count_ >= kMaxUnfinishedCount) return;
+  UnpublishedChange& queued = unpublished_changes_[{change.directory_id, change.slot}];
+  if (change.clock >= queued.clock) queued = change;
+  work_added_.NotifyAll();
+}
+
+Task<> SettleQueue::SettleUnpublishedChange(UnpublishedChange change) {
+  ++unfinished_count_;
+  std::ignore = co_await InvalidateShardState(session_, change);
+  --unfinished_count_;
+  work_finished_.NotifyAll();
+}
+
+Task<> SettleQueue::Run() {
+  while (true) {
+    if (receipts_.empty() && creations_.empty() && unpublished_changes_.empty()) co_await work_added_.Wait();
+    co_await session_.scheduler.Sleep(session_.cluster.timing.client_settle_delay);
+    // A slow write and rename settle the creation themselves.
+    StartBatch(session_.scheduler.GetTime() - session_.cluster.peak_delay.ExtendTimeout({}));
+  }
+}
+
+void SettleQueue::StartBatch(TimePoint creation_deadline) {
+  for (auto& [key, receipts] : std::exchange(receipts_, {}))
+    tasks_.Spawn(SettleReceiptsOfKey(key, std::move(receipts)));
+  for (const auto& [shard, change] : std::exchange(unpublished_changes_, {}))
+    tasks_.Spawn(SettleUnpublishedChange(change));
+  while (!creations_.empty() && creations_.front().first <= creation_deadline) {
+    const FileId file_id = creations_.front().second;
+    creations_.pop_front();
+    if (session_.local_creations.contains(file_id)) tasks_.Spawn(SettleCreation(file_id));
+  }
+}
+
+Task<> SettleQueue::SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> receipts) {
+  const Result<> applied = co_await ApplyReceipts(session_, commit_key, receipts);
+  // The files need not wait for the commit key, which may be contended.
+  for (const Receipt& receipt : receipts) CountForFiles(receipt, -1);
+  work_finished_.NotifyAll();
+  if (applied) std::ignore = co_await DropReceipts(session_, commit_key, receipts);
+  CountReceipts(GetFileId(commit_key), -static_cast<int>(receipts.size()));
+  unfinished_count_ -= receipts.size();
+  work_finished_.NotifyAll();
+}
+
+Task<> SettleQueue::SettleCreation(FileId file_id) {
+  const LocalCreation local = session_.local_creations.at(file_id);
+  ++unfinished_count_;
+  const Result<> result = co_await FinishCreation(session_, local.entry_key, file_id, local.creation);
+  // An open handle depends on the local copy until the inode exists.
+  if (result) {
+    session_.local_creations.erase(file_id);
+  } else {
+    AddCreation(file_id);
+  }
+  --unfinished_count_;
+  work_finished_.NotifyAll();
+}
+
+Task<> SettleQueue::Flush(FileId file_id) {
+  if (!Affects(file_id)) co_return;
+  StartBatch(TimePoint::min());
+  // Later receipts may keep arriving for a hot file, so the wait is bounded.
+  const TimePoint deadline = session_.scheduler.GetTime() + session_.cluster.timing.round_timeout;
+  while (Affects(file_id) && co_await work_finished_.Wait(deadline)) StartBatch(TimePoint::min());
+}
+
+Task<> SettleQueue::Drain() {
+  StartBatch(kNoDeadline);
+  const TimePoint deadline = session_.scheduler.GetTime() + session_.cluster.timing.round_timeout;
+  while (unfinished_count_ > 0 && co_await work_finished_.Wait(deadline)) StartBatch(TimePoint::min());
+}
+
+}  // namespace mendfs

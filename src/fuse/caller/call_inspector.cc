@@ -1,0 +1,81 @@
+#include "fuse/caller/call_inspector.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <utility>
+
+namespace mendfs::fuse {
+
+// A thread may stay blocked until after the loop has been destroyed.
+struct CallInspector::LoopReference {
+  std::mutex mutex;
+  EventLoop* loop =
+      nullptr;  // Null once the inspector has been destroyed. Only the loop's thread changes it.
+};
+
+CallInspector::CallInspector(EventLoop& loop, Signal& progress, const bool& is_stopping)
+    : progress_(progress), is_stopping_(is_stopping), loop_reference_(std::make_shared<LoopReference>()) {
+  loop_reference_->loop = &loop;
+}
+
+CallInspector::~CallInspector() {
+  const std::lock_guard lock(loop_reference_->mutex);
+  loop_reference_->loop = nullptr;
+}
+
+template <typename T>
+Task<Result<T>> CallInspector::RunInThread(std::function<T()> function) {
+  const auto output = std::make_shared<std::optional<T>>();
+  const auto run = [function, output, reference = loop_reference_, progress = &progress_] {
+    auto complete = [value = function(), output, reference, progress] {
+      output->emplace(value);
+      if (reference->loop != nullptr) progress->NotifyAll();
+    };
+    const std::lock_guard lock(reference->mutex);
+    if (reference->loop != nullptr) reference->loop->Post(std::move(complete));
+  };
+  if (!threads_.Run(run)) co_return MakeError(ENOMEM, "cannot start a thread to inspect the caller");
+  while (!*output && !is_stopping_) co_await progress_.Wait();
+  if (!*output) co_return MakeError(ENOTCONN, "the mount is stopping");
+  co_return std::move(**output);
+}
+
+Task<Result<SystemCall>> CallInspector::ReadSystemCall(pid_t thread_id) {
+  return RunInThread<SystemCall>([=] { return WaitForSystemCall(thread_id); });
+}
+
+Task<Result<bool>> CallInspector::DetectPermissionCheck(pid_t thread_id) {
+  return RunInThread<bool>([=] {
+    if (!IsProcOfOwnNamespace()) return false;
+    WaitForSystemCall(thread_id);
+    std::ifstream stack(fmt::format("/proc/{}/stack", thread_id));
+    for (std::string frame; std::getline(stack, frame);) {
+      if (frame.find(" fuse_permission") != std::string::npos) return true;
+    }
+    return false;
+  });
+}
+
+Task<Result<bool>> CallInspector::CheckAppending(pid_t thread_id, FileId file_id, uint64_t offset,
+                                                 bool has_append_mode) {
+  if (thread_id == 0) co_return has_append_mode;
+  const auto inspect = [=] { return IsAppending(thread_id, file_id, offset, has_append_mode); };
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> is_append,
+                      co_await RunInThread<std::optional<bool>>(inspect));
+  if (is_append) co_return *is_append;
+  co_return MakeError(EIO, "one io_submit has an append and a write at the cached size {} of file {}", offset,
+                      file_id);
+}
+
+Task<Result<std::vector<MappedSegment>>> CallInspector::FindMappedSegments(pid_t thread_id,
+                                                                           dev_t device_number,
+                                                                           FileId file_id, ByteRange range) {
+  return RunInThread<std::vector<MappedSegment>>(
+      [=] { return ListMappedSegments(thread_id, device_number, file_id, range); });
+}
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,98 @@
+#include "fuse/caller/caller_fences.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <csignal>
+#include <functional>
+#include <iterator>
+#include <utility>
+
+#include "client/locks/guarded_change.h"
+
+namespace mendfs::fuse {
+namespace {
+
+constexpr size_t kMaxRunningCheckCount = 16;
+
+// Only READ, WRITE and the requests for locks name a lock owner. The others name only a thread.
+FileLocks::OwnerFilter MakeOwnerFilter(const Request& request, const FileInfo& info) {
+  if (info && info->lock_owner != 0)
+    return [owner_id = info->lock_owner](uint64_t id, uint32_t /*process_id*/) { return id == owner_id; };
+  // A caller in another PID namespace may be any of the holders there.
+  if (request.GetThreadId() == LeaseExport::kUnknownThreadId)
+    return [](uint64_t /*owner_id*/, uint32_t process_id) { return process_id == 0; };
+  return [thread_id = request.GetThreadId(), matches = absl::flat_hash_map<uint32_t, bool>()](
+             uint64_t /*owner_id*/, uint32_t process_id) mutable {
+    const auto [match, is_new] = matches.try_emplace(process_id);
+    if (is_new) match->second = tgkill(static_cast<pid_t>(process_id), thread_id, 0) == 0 || errno == EPERM;
+    return match->second;
+  };
+}
+
+Task<Result<>> ConfirmLockGuard(Session& session, LockGuard guard) {
+  const Result<Buffer> result = co_await Read(session, guard.file_id, 0, 0, LockFence{{guard.grant}});
+  if (HasErrorCode(result, ESTALE))
+    co_return MakeError(EIO, "the caller's locked file {} has been deleted", guard.file_id);
+  co_return result.map([](const Buffer&) {});
+}
+
+// Like a lease, this relies on the clock: a holder is evicted only a whole timeout after its renewal.
+bool IsRecentlyRenewed(const Adapter& adapter, const LockGuard& guard) {
+  return guard.grant->state == LockGrant::State::kHeld &&
+         guard.grant->renewal_time >
+             adapter.scheduler.GetTime() - adapter.session.cluster.timing.file_lock_timeout / 2;
+}
+
+}  // namespace
+
+LockFence MakeReadFence(const Request& request, NodeId node_id, const fuse_file_info& info) {
+  return request.session.file_locks.MakeFence(
+      {.file_id = request.GetFileId(node_id), .description_id = info.fh, .owner_id = info.lock_owner});
+}
+
+LockFence MakeLockFence(const Request& request, NodeId node_id, const FileInfo& info) {
+  LockFence fence = info ? MakeReadFence(request, node_id, *info) : LockFence();
+  if (info && info->lock_owner != 0) return fence;
+  LockFence process_fence =
+      request.session.file_locks.MakeOwnerFence(request.GetFileId(node_id), MakeOwnerFilter(request, {}));
+  std::ranges::move(process_fence.grants, std::back_inserter(fence.grants));
+  return fence;
+}
+
+std::vector<LockGuard> ListLockGuards(const Request& request, FileId file_id, const FileInfo& info) {
+  return request.session.file_locks.ListGuards(file_id, MakeOwnerFilter(request, info));
+}
+
+Task<Result<>> CheckLockGuards(Adapter& adapter, std::vector<LockGuard> guards) {
+  TaskGroup checks(adapter.scheduler);
+  for (const LockGuard& guard : guards) {
+    if (adapter.session.reader.UsesLeases() && IsRecentlyRenewed(adapter, guard)) continue;
+    checks.Spawn(ConfirmLockGuard(adapter.session, guard));
+    co_await checks.WaitUntilBelow(kMaxRunningCheckCount);
+    if (checks.HasFailed()) break;
+  }
+  co_return co_await checks.Join();
+}
+
+Task<Result<>> CheckGuardsOfNewLock(const Request& request, FileId file_id, const FileInfo& info) {
+  std::vector<LockGuard> guards = request.session.file_locks.ListGuards(
+      file_id, MakeOwnerFilter(request, info), /*is_for_new_lock=*/true);
+  // A lock changes no byte, so it needs no read of each locked file.
+  std::erase_if(guards, [&](const LockGuard& guard) { return IsRecentlyRenewed(request.adapter, guard); });
+  return CheckLockGuards(request.adapter, std::move(guards));
+}
+
+Task<Result<>> ChangeUnderLocks(Request& request, Key key, absl::FunctionRef<Task<Result<>>()> change) {
+  std::vector<LockGuard> guards =
+      ListLockGuards(request, GetKind(key) == KeyKind::kInode ? GetFileId(key) : 0);
+  // An inode has one intent, so the changes of all its readers would take turns.
+  const auto shared = std::ranges::partition(guards, std::logical_not(), &LockGuard::is_shared);
+  std::vector<LockGuard> shared_guards(shared.begin(), shared.end());
+  guards.erase(shared.begin(), shared.end());
+  CO_RETURN_IF_ERROR(co_await CheckLockGuards(request.adapter, std::move(shared_guards)));
+  co_return co_await ApplyGuardedChange(request.session, request.credentials, std::move(guards),
+                                        std::move(key), change);
+}
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,235 @@
+#include "fuse/caller/caller_transfers.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/aio_abi.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <chrono>
+#include <climits>
+#include <fstream>
+#include <map>
+#include <sstream>
+#include <string>
+#include <thread>
+
+namespace mendfs::fuse {
+namespace {
+
+constexpr std::chrono::microseconds kPollInterval(20);
+constexpr int kMaxPollCount = 200000;
+constexpr size_t kMaxAioRequestCount = 65536;
+// RWF_NOAPPEND, which Debian 12's headers lack.
+constexpr uint64_t kNoAppendFlag = 0x20;
+constexpr uint64_t kCurrentOffset = UINT64_MAX;
+
+struct Transfer {
+  bool is_write = false;
+  int descriptor = -1;
+  uint64_t offset = kCurrentOffset;
+  uint64_t flags = 0;
+  std::vector<iovec> buffers;
+};
+
+// Returns no element if the memory cannot be read.
+template <typename T>
+std::vector<T> ReadArray(pid_t thread_id, uint64_t address, size_t count) {
+  std::vector<T> elements(count);
+  const iovec local{elements.data(), count * sizeof(T)};
+  const iovec remote{std::bit_cast<void*>(address), local.iov_len};
+  if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) != static_cast<ssize_t>(local.iov_len)) return {};
+  return elements;
+}
+
+std::vector<iovec> ListBuffers(pid_t thread_id, bool is_vectored, uint64_t address, uint64_t count) {
+  if (!is_vectored) return {{std::bit_cast<void*>(address), count}};
+  return ReadArray<iovec>(thread_id, address, std::min<uint64_t>(count, IOV_MAX));
+}
+
+// io_submit performs its requests one by one, and does not show which one it has reached.
+std::vector<Transfer> ListAioTransfers(pid_t thread_id, const SystemCall& call) {
+  std::vector<Transfer> transfers;
+  const size_t count = std::min<uint64_t>(call.arguments[1], kMaxAioRequestCount);
+  for (const uint64_t address : ReadArray<uint64_t>(thread_id, call.arguments[2], count)) {
+    for (const iocb& request : ReadArray<iocb>(thread_id, address, 1)) {
+      const int opcode = request.aio_lio_opcode;
+      const bool is_write = opcode == IOCB_CMD_PWRITE || opcode == IOCB_CMD_PWRITEV;
+      const bool is_vectored = opcode == IOCB_CMD_PREADV || opcode == IOCB_CMD_PWRITEV;
+      if (!is_write && !is_vectored && opcode != IOCB_CMD_PREAD) continue;
+      transfers.push_back({is_write, static_cast<int>(request.aio_fildes),
+                           static_cast<uint64_t>(request.aio_offset),
+                           static_cast<uint64_t>(request.aio_rw_flags),
+                           ListBuffers(thread_id, is_vectored, request.aio_buf, request.aio_nbytes)});
+    }
+  }
+  return transfers;
+}
+
+// Omits the writes that can have no flags.
+std::vector<Transfer> ListCallTransfers(pid_t thread_id) {
+  const SystemCall call = WaitForSystemCall(thread_id);
+  const int64_t number = call.number.value_or(-1);
+  if (number == SYS_io_submit) return ListAioTransfers(thread_id, call);
+  const bool has_flags = number == SYS_preadv2 || number == SYS_pwritev2;
+  const bool has_offset = has_flags || number == SYS_pread64 || number == SYS_preadv;
+  const bool is_vectored = has_flags || number == SYS_readv || number == SYS_preadv;
+  if (!has_offset && !is_vectored && number != SYS_read) return {};
+  return {{number == SYS_pwritev2, static_cast<int>(call.arguments[0]),
+           has_offset ? call.arguments[3] : kCurrentOffset, has_flags ? call.arguments[5] : 0,
+           ListBuffers(thread_id, is_vectored, call.arguments[1], call.arguments[2])}};
+}
+
+// Empty unless the descriptor is one of `file_id` itself, and not of a stacked file system's file.
+std::optional<uint64_t> FindPosition(pid_t thread_id, int descriptor, FileId file_id) {
+  std::ifstream fields(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor));
+  uint64_t position = 0;
+  uint64_t value = 0;
+  std::string name;
+  while (fields >> name >> value && name != "ino:") {
+    if (name == "pos:") position = value;
+  }
+  return value == file_id ? std::optional(position) : std::nullopt;
+}
+
+std::vector<Transfer> ListFileTransfers(pid_t thread_id, FileId file_id, bool is_write) {
+  std::vector<Transfer> transfers;
+  std::map<int, std::optional<uint64_t>> positions;  // By descriptor.
+  for (Transfer& transfer : ListCallTransfers(thread_id)) {
+    if (transfer.is_write != is_write) continue;
+    const auto [position, is_new] = positions.try_emplace(transfer.descriptor);
+    if (is_new) position->second = FindPosition(thread_id, transfer.descriptor, file_id);
+    if (!position->second) continue;
+    if (transfer.offset == kCurrentOffset) transfer.offset = *position->second;
+    transfers.push_back(std::move(transfer));
+  }
+  return transfers;
+}
+
+bool CoversOffset(const Transfer& transfer, uint64_t offset) {
+  uint64_t end = transfer.offset;
+  for (const iovec& buffer : transfer.buffers) end += buffer.iov_len;
+  return transfer.offset <= offset && offset < end;
+}
+
+struct Mapping {
+  ByteRange addresses;
+  uint64_t file_offset = 0;
+  FileId file_id = 0;
+};
+
+// The argument of PROCMAP_QUERY, which Debian 12's headers lack.
+struct MappingQuery {
+  uint64_t size = sizeof(MappingQuery);
+  uint64_t flags = 0x3a;  // The next mapping that is writable, shared and of a file.
+  uint64_t address = 0;
+  uint64_t begin_address = 0;
+  uint64_t end_address = 0;
+  uint64_t mapping_flags = 0;
+  uint64_t page_bytes = 0;
+  uint64_t file_offset = 0;
+  uint64_t inode_number = 0;
+  uint32_t major_number = 0;
+  uint32_t minor_number = 0;
+  std::array<uint64_t, 3> name_fields{};
+};
+
+// Empty before Linux 6.11. Unlike the text of the file, this formats none of the other mappings.
+std::optional<std::vector<Mapping>> QueryWritableMappings(pid_t thread_id, dev_t device_number,
+                                                          ByteRange addresses) {
+  const int descriptor = open(fmt::format("/proc/{}/maps", thread_id).c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return std::nullopt;
+  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  std::vector<Mapping> mappings;
+  for (MappingQuery query{.address = addresses.begin};
+       ioctl(descriptor, _IOWR('f', 17, MappingQuery), &query) == 0; query = {.address = query.end_address}) {
+    if (query.begin_address >= addresses.end) return mappings;
+    if (makedev(query.major_number, query.minor_number) == device_number)
+      mappings.push_back({{query.begin_address, query.end_address}, query.file_offset, query.inode_number});
+  }
+  if (errno != ENOENT) return std::nullopt;
+  return mappings;
+}
+
+// Includes at least those that overlap `addresses`.
+std::vector<Mapping> ListWritableMappings(pid_t thread_id, dev_t device_number, ByteRange addresses) {
+  if (auto queried = QueryWritableMappings(thread_id, device_number, addresses)) return std::move(*queried);
+  const std::string device = fmt::format(" {:02x}:{:02x} ", major(device_number), minor(device_number));
+  std::vector<Mapping> mappings;
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find(device) == std::string::npos) continue;
+    Mapping mapping;
+    char separator = 0;
+    std::string flags;
+    std::string device_field;
+    std::istringstream fields(line);
+    fields >> std::hex >> mapping.addresses.begin >> separator >> mapping.addresses.end >> flags >>
+        mapping.file_offset >> device_field >> std::dec >> mapping.file_id;
+    if (fields && flags[1] == 'w' && flags.back() == 's' && fmt::format(" {} ", device_field) == device)
+      mappings.push_back(mapping);
+  }
+  return mappings;
+}
+
+}  // namespace
+
+SystemCall WaitForSystemCall(pid_t thread_id) {
+  SystemCall call = ReadSystemCall(thread_id);
+  for (int count = 0; call.is_running && count < kMaxPollCount; ++count) {
+    std::this_thread::sleep_for(kPollInterval);
+    call = ReadSystemCall(thread_id);
+  }
+  return call;
+}
+
+std::optional<bool> IsAppending(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode) {
+  bool has_append = false;
+  bool has_overwrite = false;
+  for (const Transfer& transfer : ListFileTransfers(thread_id, file_id, /*is_write=*/true)) {
+    const bool is_append =
+        (transfer.flags & RWF_APPEND) != 0 || (has_append_mode && (transfer.flags & kNoAppendFlag) == 0);
+    has_append |= is_append;
+    has_overwrite |= !is_append && CoversOffset(transfer, offset);
+  }
+  if (has_append && has_overwrite) return std::nullopt;
+  return has_append || (has_append_mode && !has_overwrite);
+}
+
+std::vector<MappedSegment> ListMappedSegments(pid_t thread_id, dev_t device_number, FileId file_id,
+                                              ByteRange range) {
+  std::vector<Transfer> reads = ListFileTransfers(thread_id, file_id, /*is_write=*/false);
+  std::erase_if(reads, [&](const Transfer& read) { return !CoversOffset(read, range.begin); });
+  if (reads.size() != 1) return {};
+  ByteRange addresses{UINT64_MAX, 0};
+  for (const iovec& buffer : reads.front().buffers) {
+    const auto address = std::bit_cast<uint64_t>(buffer.iov_base);
+    addresses = {std::min(addresses.begin, address), std::max(addresses.end, address + buffer.iov_len)};
+  }
+  const std::vector<Mapping> mappings = ListWritableMappings(thread_id, device_number, addresses);
+  std::vector<MappedSegment> segments;
+  for (uint64_t offset = reads.front().offset; const iovec& buffer : reads.front().buffers) {
+    const auto address = std::bit_cast<uint64_t>(buffer.iov_base);
+    for (const Mapping& mapping : mappings) {
+      const uint64_t begin_address = std::max(address, mapping.addresses.begin);
+      const uint64_t end_address = std::min(address + buffer.iov_len, mapping.addresses.end);
+      const uint64_t begin = std::max(range.begin, offset + begin_address - address);
+      const uint64_t end = std::min(range.end, offset + end_address - address);
+      if (begin_address >= end_address || begin >= end) continue;
+      segments.push_back({mapping.file_id,
+                          mapping.file_offset + address + (begin - offset) - mapping.addresses.begin,
+                          begin - range.begin, end - begin});
+    }
+    offset += buffer.iov_len;
+  }
+  return segments;
+}
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,35 @@
+// The reads and writes that a caller's system call asks for, from /proc. These functions can block.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "fuse/caller/thread_credentials.h"
+#include "mendfs/types.h"
+#include "protocol/extent_map.h"
+
+namespace mendfs::fuse {
+
+// A part of a read's buffer that is a shared mapping of a file.
+struct MappedSegment {
+  FileId file_id = 0;
+  uint64_t file_offset = 0;
+  uint64_t buffer_offset = 0;  // Relative to the request.
+  uint64_t length = 0;
+};
+
+// Waits until the thread sleeps, because the mount can receive its request earlier.
+SystemCall WaitForSystemCall(pid_t thread_id);
+
+// For the WRITE request at `offset` in `file_id`, whose handle may have O_APPEND. Returns whether it appends,
+// or nothing if the call has both an append and another write that may have sent it.
+std::optional<bool> IsAppending(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode);
+
+// For the READ request of `range` in `file_id`. Considers only mapped files of `device_number`.
+std::vector<MappedSegment> ListMappedSegments(pid_t thread_id, dev_t device_number, FileId file_id,
+                                              ByteRange range);
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,271 @@
+// Requests that read or change the attributes of a file.
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <functional>
+#include <string>
+
+#include "client/inodes.h"
+#include "client/locks/executables.h"
+#include "client/operations.h"
+#include "client/operations/exact_attributes.h"
+#include "client/operations/set_attributes.h"
+#include "fuse/caller/call_age.h"
+#include "fuse/caller/caller_fences.h"
+#include "fuse/conversions.h"
+#include "fuse/handlers/handlers.h"
+#include "fuse/page_cache/local_writes.h"
+#include "fuse/page_cache/mapped_writes.h"
+#include "fuse/page_cache/node_updates.h"
+#include "fuse/page_cache/resizes.h"
+#include "fuse/page_cache/truncations.h"
+#include "fuse/permission_reloads.h"
+#include "fuse/request.h"
+
+namespace mendfs::fuse {
+namespace {
+
+Result<> ReplyAttributes(const Request& request, NodeId node_id, const Result<Attributes>& attributes,
+                         Duration timeout = {}) {
+  return attributes.map([&](const Attributes& value) {
+    RecordAttributes(request.adapter, node_id, value);
+    RecordAttributeRequest(request);
+    const struct stat status = ConvertToStat(value);
+    fuse_reply_attr(request.handle, &status,
+                    ConvertToSeconds(RecordAttributeTimeout(request, node_id, timeout)));
+  });
+}
+
+Task<Result<Attributes>> GetNodeAttributes(Request& request, NodeId node_id,
+                                           decltype(&GetAttributes) get_attributes = GetAttributes) {
+  Result<Attributes> attributes = co_await get_attributes(request.session, request.GetFileId(node_id));
+  if (const auto& last_attributes = request.GetNode(node_id).directory_attributes;
+      last_attributes != nullptr && HasErrorCode(attributes, ESTALE)) {
+    attributes = *last_attributes;
+    attributes->link_count = 0;
+  }
+  co_return attributes;
+}
+
+// A path walk sends the same request as stat, and must not depend on the sets of other names.
+Task<Result<Attributes>> GetAttributesForCaller(Request& request, NodeId node_id) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetNodeAttributes(request, node_id));
+  const pid_t thread_id = request.GetThreadId();
+  if (!HasUnknownLinkCount(attributes) || request.adapter.notifier.HasThread(thread_id)) co_return attributes;
+  const bool is_permission_check =
+      co_await request.adapter.call_inspector.DetectPermissionCheck(thread_id) == true;
+  // The permissions may have changed during the inspection.
+  co_return co_await GetNodeAttributes(request, node_id,
+                                       is_permission_check ? GetAttributes : GetExactAttributes);
+}
+
+// For stat and the permission check of a file that is open.
+Task<Result<>> UpdateAndReply(Request& request, NodeId node_id) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await UpdateNode(request, node_id, ReplyUse::kPermissions));
+  if (MayBeResizing(request.adapter, request.GetNode(node_id)))
+    co_return ReplyAttributes(request, node_id, co_await GetAttributesDuringResize(request, node_id));
+  co_return ReplyAttributes(request, node_id, attributes,
+                            ExportUpdatedAttributes(request.adapter, attributes));
+}
+
+// A later append must not raise i_size over the pages that the running update has kept.
+Task<Result<>> ReplyToReload(Request& request, NodeId node_id) {
+  const NodeState& node = request.GetNode(node_id);
+  const uint64_t reloaded_size = *node.reloaded_size;
+  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await GetNodeAttributes(request, node_id));
+  attributes.size = std::min(attributes.size, std::max(reloaded_size, node.kernel_sizes.max));
+  co_return ReplyAttributes(request, node_id, attributes);
+}
+
+Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo info) {
+  request.ConfirmEarlierReplies();
+  request.GetThreadHistory().RecordUse(node_id);
+  if (request.session.cluster.timing.WaitsForOutages() && co_await ProbeQueuedOpen(request, node_id)) {
+    fuse_reply_err(request.handle, ESTALE);
+    co_return {};
+  }
+  const FileId file_id = request.GetFileId(node_id);
+  // If the kernel has cached the attributes, the creating call may have ended without this request.
+  if (request.created_file && request.created_file->file_id == file_id &&
+      request.GetNode(node_id).attribute_expiry == TimePoint::min())
+    co_return ReplyAttributes(request, node_id, *request.created_file);
+  // A reload opens the mount point, and must not depend on the root's set.
+  if (const auto& attributes = request.GetNode(node_id).directory_attributes;
+      attributes != nullptr && !request.adapter.nodes.GetPermissionReload(node_id).is_running &&
+      request.adapter.notifier.HasThread(request.GetThreadId()))
+    co_return ReplyAttributes(request, node_id, Attributes(*attributes));
+  if (request.GetNode(node_id).reloaded_size && request.adapter.notifier.HasThread(request.GetThreadId()))
+    co_return co_await ReplyToReload(request, node_id);
+  // A handle marks SEEK_END, which uses i_size even if the kernel discards this reply.
+  if (info)
+    co_return ReplyAttributes(request, node_id, co_await UpdateNode(request, node_id, ReplyUse::kSize));
+  if (NeedsUpdateBeforeReply(request, node_id)) co_return co_await UpdateAndReply(request, node_id);
+  Result<Attributes> attributes;
+  auto leased = request.adapter.leases.ExportAttributes(file_id);
+  bool is_resizing = MayBeResizing(request.adapter, request.GetNode(node_id));
+  if (!leased && !is_resizing) {
+    attributes = co_await GetAttributesForCaller(request, node_id);
+    // The file may have been opened meanwhile.
+    if (attributes && NeedsUpdateBeforeReply(request, node_id))
+      co_return co_await UpdateAndReply(request, node_id);
+    leased = request.adapter.leases.ExportAttributes(file_id);
+    is_resizing = attributes && MayBeResizing(request.adapter, request.GetNode(node_id));
+  }
+  if (leased) attributes = leased->attributes;
+  if (attributes && NeedsPermissionReload(request, node_id, *attributes)) {
+    CO_RETURN_IF_ERROR(co_await ReloadPermissions(request, node_id, *attributes));
+    co_return ReplyAttributes(request, node_id, co_await GetAttributesForCaller(request, node_id));
+  }
+  if (is_resizing) attributes = co_await GetAttributesDuringResize(request, node_id);
+  if (is_resizing || !leased) co_return ReplyAttributes(request, node_id, attributes);
+  co_return ReplyAttributes(request, node_id, leased->attributes, leased->timeout);
+}
+
+// The rollback of a failed write can use a spare announcement, and truncates to i_size, which the
+// announcement has made current. An ftruncate to that size can take effect at that time, and then changes no
+// byte either. Returns true if the request may be either.
+Task<Result<bool>> MayBeRollback(Request& request, NodeId node_id, uint64_t size) {
+  const NodeState& node = request.GetNode(node_id);
+  const SizeBounds sizes = GetKernelSizes(node);
+  const bool is_announced_size =
+      node.writers.lock()->has_announced_size && sizes.min == size && sizes.max == size;
+  CO_ASSIGN_OR_RETURN(const SystemCall call,
+                      co_await request.adapter.call_inspector.ReadSystemCall(request.GetThreadId()));
+  if (call.number == SYS_io_submit) co_return MakeError(ECANCELED);
+  co_return is_announced_size&& call.number != SYS_ftruncate;
+}
+
+Task<Result<Attributes>> ApplyChanges(Request& request, NodeId node_id, AttributeChanges changes,
+                                      FileInfo info, bool keeps_size) {
+  const FileId file_id = request.GetFileId(node_id);
+  // The kernel passes a file handle only for ftruncate, and has checked that it is open for writing.
+  if (!changes.size) {
+    co_return co_await SetAttributes(request.session, request.credentials, file_id, changes, info.has_value(),
+                                     info ? MakeLockFence(request, node_id, info) : LockFence());
+  }
+  Attributes attributes;
+  const auto set_attributes = [&]() -> Task<Result<>> {
+    const LockFence fence = MakeLockFence(request, node_id, info);
+    Task<Result<Attributes>> update =
+        keeps_size
+            ? TruncateToCurrentSize(request.session, request.credentials, file_id, fence)
+            : SetAttributes(request.session, request.credentials, file_id, changes, info.has_value(), fence);
+    CO_ASSIGN_OR_RETURN(attributes, co_await update);
+    co_return {};
+  };
+  const auto truncate = [&]() -> Task<Result<uint64_t>> {
+    CO_RETURN_IF_ERROR(co_await ChangeUnderLocks(request, MakeInodeKey(file_id), set_attributes));
+    co_return attributes.size;
+  };
+  const OwnChange truncation{.range = {*changes.size, kMaxFileBytes}, .is_truncation = true};
+  CO_RETURN_IF_ERROR(co_await ApplyOwnChange(request.adapter, node_id, truncation, truncate));
+  co_await RecordTruncation(request.adapter, node_id);
+  co_return attributes;
+}
+
+// Returns 0 unless `call` changes a mode.
+uint64_t GetModeArgument(const SystemCall& call) {
+  constexpr int64_t kFchmodat2Number = 452;
+#ifdef SYS_chmod
+  if (call.number == SYS_chmod) return call.arguments[1];
+#endif
+  if (call.number == SYS_fchmod) return call.arguments[1];
+  return call.number == SYS_fchmodat || call.number == kFchmodat2Number ? call.arguments[2] : 0;
+}
+
+// Returns true if the kernel had another group than the file.
+Task<Result<bool>> ReloadChangedGroup(Request& request, NodeId node_id) {
+  const std::optional<Permissions> permissions = request.GetNode(node_id).permissions;
+  const FileId file_id = request.GetFileId(node_id);
+  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(request.session, file_id));
+  if (!permissions || permissions->group_id == inode->group_id) co_return false;
+  if (S_ISDIR(inode->mode)) {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetNodeAttributes(request, node_id));
+    CO_RETURN_IF_ERROR(co_await ReloadPermissions(request, node_id, attributes));
+  } else {
+    CO_RETURN_IF_ERROR(co_await UpdateNode(request, node_id, ReplyUse::kPermissions));
+  }
+  co_return true;
+}
+
+// The kernel removes the bit unless the caller is in its cached group, which may no longer be the file's.
+// Returns false if only a repetition of the call can show the requested mode.
+Task<Result<bool>> RestoreSetgidBit(Request& request, NodeId node_id, uint32_t& mode) {
+  const NodeState& node = request.GetNode(node_id);
+  const bool was_member = node.permissions && node.permissions->group_id == request.credentials.group_id &&
+                          node.owner_current_time <= request.adapter.scheduler.GetTime();
+  if ((mode & S_ISGID) != 0 || was_member) co_return true;
+  CO_ASSIGN_OR_RETURN(const SystemCall call,
+                      co_await request.adapter.call_inspector.ReadSystemCall(request.GetThreadId()));
+  if (!call.number && request.credentials.user_id != 0)
+    co_return (co_await ReloadChangedGroup(request, node_id)).map(std::logical_not());
+  if ((GetModeArgument(call) & ALLPERMS) != ((mode & ALLPERMS) | S_ISGID)) co_return true;
+  mode |= S_ISGID;
+  request.credentials.accepts_kernel_check = false;
+  co_return true;
+}
+
+Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat status, int field_mask,
+                             FileInfo info) {
+  AttributeChanges changes = ConvertToChanges(status, field_mask);
+  const bool is_announced = !changes.mode && !changes.access_time && !changes.modification_time &&
+                            TakeAnnouncement(request, node_id, info.has_value());
+  bool keeps_size = false;
+  if (changes.size && info) {
+    if (!is_announced) co_return MakeError(ECANCELED);
+    CO_ASSIGN_OR_RETURN(keeps_size, co_await MayBeRollback(request, node_id, *changes.size));
+  }
+  std::optional<ResizeRequest> resize;
+  if (changes.size) resize.emplace(request, node_id, changes.size);
+  if (changes.size && !info && request.GetNode(node_id).is_executable) {
+    const FileId file_id = request.GetFileId(node_id);
+    CO_RETURN_IF_ERROR(co_await CheckNotExecuted(request.session, file_id, request.GetUserScope(file_id),
+                                                 GetCallAge(request, node_id)));
+  }
+  if (changes.mode) {
+    CO_ASSIGN_OR_RETURN(const bool is_mode_known, co_await RestoreSetgidBit(request, node_id, *changes.mode));
+    if (!is_mode_known) {
+      co_await request.adapter.scheduler.Sleep(request.session.cluster.timing.permission_check_delay);
+      fuse_reply_err(request.handle, ESTALE);
+      co_return {};
+    }
+  }
+  // A later writeback would replace the time.
+  if (changes.modification_time) CO_RETURN_IF_ERROR(co_await FlushPages(request.adapter, node_id));
+  Result<Attributes> attributes = co_await ApplyChanges(request, node_id, changes, info, keeps_size);
+  // After a reload, the denial makes the kernel repeat the call.
+  if (changes.mode && HasErrorCode(attributes, EPERM) && request.caller.IsUnknown())
+    CO_RETURN_IF_ERROR(co_await ReloadChangedGroup(request, node_id));
+  // Before it changes a set-id file, the kernel sends a request that equals chown(-1, -1). The change itself
+  // then clears the bits.
+  if (field_mask == 0 && HasErrorCode(attributes, EPERM) && !request.GetNode(node_id).writers.expired())
+    attributes = co_await GetAttributes(request.session, request.GetFileId(node_id));
+  if (attributes && !changes.size)
+    attributes = co_await PrepareAppliedReply(request, node_id, *attributes, resize);
+  if (attributes && (changes.mode || changes.user_id || changes.group_id)) {
+    // The kernel never discards this reply.
+    request.GetNode(node_id).permissions.reset();
+    request.GetNode(node_id).permissions_current_time = TimePoint::min();
+    request.GetNode(node_id).owner_current_time = TimePoint::min();
+  }
+  co_return ReplyAttributes(request, node_id, attributes);
+}
+
+Task<Result<>> HandleReadlink(Request& request, fuse_ino_t node_id) {
+  CO_ASSIGN_OR_RETURN(const std::string target,
+                      co_await ReadSymlink(request.session, request.GetFileId(node_id)));
+  fuse_reply_readlink(request.handle, target.c_str());
+  co_return {};
+}
+
+}  // namespace
+
+void AddAttributeHandlers(fuse_lowlevel_ops& operations) {
+  // The permission check of a change starts with getattr, and must fail with EROFS if there is no quorum.
+  operations.getattr = DispatchRequest<HandleGetattr, RequestKind::kChange>;
+  operations.setattr = DispatchRequest<HandleSetattr, RequestKind::kChange>;
+  operations.readlink = DispatchRequest<HandleReadlink, RequestKind::kRead>;
+}
+
+}  // namespace mendfs::fuse

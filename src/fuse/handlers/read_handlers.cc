@@ -1,0 +1,116 @@
+// Requests that read regular files.
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "client/operations.h"
+#include "fuse/caller/caller_fences.h"
+#include "fuse/caller/thread_credentials.h"
+#include "fuse/handlers/handlers.h"
+#include "fuse/page_cache/local_writes.h"
+#include "fuse/page_cache/node_updates.h"
+#include "fuse/page_cache/writeback.h"
+#include "fuse/request.h"
+
+namespace mendfs::fuse {
+namespace {
+
+// Bounds the time from the kernel's last page read or writeback for a pinned buffer to its READ request.
+constexpr Duration kMaxPinDuration = 10s;
+constexpr Duration kSignalPollInterval = 100ms;
+
+// A pin makes a page dirty, so the kernel cannot drop it without a writeback.
+bool MayHaveDroppedPinnedPage(const Adapter& adapter, TimePoint request_time) {
+  return adapter.writeback_count > 0 || adapter.mapping_use_time > request_time - kMaxPinDuration;
+}
+
+Task<Result<>> WriteMappedSegment(Adapter& adapter, MappedSegment segment, Buffer bytes) {
+  for (const NodeId node_id : adapter.nodes.GetNodeIds(segment.file_id)) {
+    const NodeState& node = adapter.nodes.GetState(node_id);
+    // A store beyond the end of the file does not extend it.
+    const uint64_t size = GetKernelSizes(node).max;
+    if (node.writers.expired() || segment.file_offset >= size) continue;
+    const NodeReference reference(adapter.nodes, node_id);
+    const Buffer part =
+        bytes.Slice(segment.buffer_offset, std::min(segment.length, size - segment.file_offset));
+    const Credentials root;
+    const auto write = [&] {
+      return Write(adapter.session, root, segment.file_id, segment.file_offset, part,
+                   adapter.session.file_locks.MakeFileFence(segment.file_id));
+    };
+    CO_RETURN_IF_ERROR(co_await adapter.write_buffer.Flush(segment.file_id));
+    const OwnChange change{{segment.file_offset, segment.file_offset + part.GetSize()}, part};
+    CO_RETURN_IF_ERROR(co_await ApplyOwnChange(adapter, node_id, change, write));
+    break;
+  }
+  co_return {};
+}
+
+// The kernel has pinned the caller's buffer. If that is a shared mapping, an invalidation may have detached
+// its pages from the file, so the mount writes the bytes to that file itself.
+Task<Result<>> WriteMappedBuffer(Request& request, FileId file_id, uint64_t offset, Buffer bytes) {
+  Adapter& adapter = request.adapter;
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<MappedSegment> segments,
+      co_await adapter.call_inspector.FindMappedSegments(request.GetThreadId(), adapter.device_number,
+                                                         file_id, {offset, offset + bytes.GetSize()}));
+  for (const MappedSegment& segment : segments)
+    CO_RETURN_IF_ERROR(co_await WriteMappedSegment(adapter, segment, bytes));
+  co_return {};
+}
+
+Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, uint64_t offset, uint32_t length,
+                                  LockFence fence) {
+  const TimePoint request_time = request.adapter.scheduler.GetTime();
+  const FileId file_id = request.GetFileId(node_id);
+  CO_RETURN_IF_ERROR(co_await WaitForSavedPages(request.adapter, node_id, {offset, offset + length}));
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(request.session, file_id, offset, length, fence));
+  if (bytes.GetSize() > 0 && MayHaveDroppedPinnedPage(request.adapter, request_time))
+    CO_RETURN_IF_ERROR(co_await WriteMappedBuffer(request, file_id, offset, bytes));
+  co_return bytes;
+}
+
+// sendfile and splice wait for a page, not for its request. Unlike a page fault, they may fail.
+Task<> DetectInterruptedSplice(Request& request) {
+  const pid_t thread_id = request.GetThreadId();
+  for (bool was_pending = false; !request.has_pending_signal;) {
+    co_await request.adapter.scheduler.Sleep(kSignalPollInterval);
+    // Another thread may be about to take a signal that is pending only once.
+    const bool is_pending = HasPendingSignal(thread_id);
+    if (!std::exchange(was_pending, is_pending) || !is_pending) continue;
+    const Result<SystemCall> call = co_await request.adapter.call_inspector.ReadSystemCall(thread_id);
+    request.has_pending_signal = call && (call->number == SYS_sendfile || call->number == SYS_splice);
+  }
+}
+
+Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset, FileInfo info) {
+  const LockFence fence = MakeReadFence(request, node_id, *info);
+  // Only a direct read has a lock owner. A page fault whose read fails raises SIGBUS.
+  const bool is_direct = info->lock_owner != 0;
+  request.ignores_caught_signals = !is_direct;
+  TaskScope signal_detection;
+  if (!is_direct && request.session.cluster.timing.WaitsForOutages())
+    signal_detection.Spawn(DetectInterruptedSplice(request));
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await (is_direct ? ReadDirectly(request, node_id, offset, length, fence)
+                                          : ReadPages(request.adapter, node_id, offset, length, fence)));
+  if (!fence.grants.empty() || request.GetNode(node_id).is_wal) {
+    // The locks on SQLite's WAL index keep the locked database and its log from changing.
+    std::vector<LockGuard> guards = ListLockGuards(request, request.GetFileId(node_id), info);
+    std::erase_if(guards, [](const LockGuard& guard) { return !guard.is_mapping; });
+    CO_RETURN_IF_ERROR(co_await CheckLockGuards(request.adapter, std::move(guards)));
+  }
+  const std::string_view view = bytes.GetView();
+  fuse_reply_buf(request.handle, view.data(), view.size());
+  co_return {};
+}
+
+}  // namespace
+
+void AddReadHandlers(fuse_lowlevel_ops& operations) {
+  operations.read = DispatchRequest<HandleRead, RequestKind::kRead>;
+}
+
+}  // namespace mendfs::fuse

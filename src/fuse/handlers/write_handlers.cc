@@ -1,0 +1,205 @@
+// Requests that write regular files.
+#include <fcntl.h>
+#include <linux/fuse.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+#include <vector>
+
+#include "client/data/compare_and_write.h"
+#include "client/inodes.h"
+#include "client/operations.h"
+#include "fuse/caller/caller_fences.h"
+#include "fuse/conversions.h"
+#include "fuse/handlers/handlers.h"
+#include "fuse/page_cache/local_writes.h"
+#include "fuse/page_cache/node_updates.h"
+#include "fuse/page_cache/resizes.h"
+#include "fuse/page_cache/truncations.h"
+#include "fuse/page_cache/writeback.h"
+#include "fuse/request.h"
+
+namespace mendfs::fuse {
+namespace {
+
+struct WriteTarget {
+  uint64_t offset = 0;  // For an append, only the size that the kernel saw last.
+  bool is_append = false;
+  bool must_be_end = false;  // The write fails with ECANCELED unless the file ends at `offset`.
+};
+
+void ReplyWrite(const Request& request, NodeId node_id, uint64_t kernel_offset, size_t length) {
+  if (length > 0) RecordWrite(request.GetNode(node_id), kernel_offset + length);
+  fuse_reply_write(request.handle, length);
+}
+
+Task<Result<bool>> CheckAppending(const Request& request, NodeId node_id, WriteTarget target) {
+  return request.adapter.call_inspector.CheckAppending(request.GetThreadId(), request.GetFileId(node_id),
+                                                       target.offset, target.is_append);
+}
+
+// A write that is delayed past the loss of its owner's locks on other files replaces no later bytes.
+Task<Result<uint64_t>> WriteUnderLocks(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
+                                       Buffer bytes) {
+  const FileId file_id = request.GetFileId(node_id);
+  const std::vector<LockGuard> guards = ListLockGuards(request, file_id, info);
+  const auto required_size = target.must_be_end ? std::optional(target.offset) : std::nullopt;
+  for (int attempt_count = 1;; ++attempt_count) {
+    std::optional<ContentVersion> version;
+    std::shared_ptr<CompletionSignal> reservation;
+    if (attempt_count > kMaxUnreservedAttemptCount) {
+      reservation = std::make_shared<CompletionSignal>(request.session.scheduler);
+      CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
+                          co_await ReserveInode(request.session, file_id, {}, reservation));
+      version = GetContentVersion(*snapshot.value.FindInode());
+    } else if (!guards.empty()) {
+      CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(request.session, file_id));
+      version = GetContentVersion(*inode);
+    }
+    if (version) {
+      if (required_size.value_or(version->size) != version->size) co_return MakeError(ECANCELED);
+      CO_RETURN_IF_ERROR(co_await CheckLockGuards(request.adapter, guards));
+    }
+    const Result<uint64_t> result = co_await WriteConditionally(
+        request.session, request.credentials, file_id,
+        target.is_append ? std::nullopt : std::optional(target.offset), bytes,
+        MakeLockFence(request, node_id, info), {version, required_size, std::move(reservation)});
+    if (version && HasErrorCode(result, ECANCELED)) continue;
+    if (result && version && !co_await CheckLockGuards(request.adapter, guards)) {
+      co_return MakeError(EIO, "a lock of the writer of file {} may have been lost during the write",
+                          file_id);
+    }
+    co_return result;
+  }
+}
+
+// The request omits RWF_APPEND and RWF_NOAPPEND. They matter only if the file does not end at its offset.
+Task<Result<>> ApplyWrite(Request& request, NodeId node_id, FileInfo info, WriteTarget target, Buffer bytes) {
+  Adapter& adapter = request.adapter;
+  WriterState& writers = *adapter.open_files.Get(info->fh).writers;
+  const OwnChange change{{target.offset, target.offset + bytes.GetSize()}, bytes};
+  const auto write = [&] { return WriteUnderLocks(request, node_id, info, target, bytes); };
+  CO_RETURN_IF_ERROR(co_await adapter.write_buffer.Flush(request.GetFileId(node_id)));
+  if (const auto& writer = adapter.open_files.Get(info->fh).writer) CO_RETURN_IF_ERROR(writer->result);
+  if (!target.must_be_end || !writers.has_misplaced_append) {
+    const Result<uint64_t> result = co_await ApplyOwnChange(adapter, node_id, change, write);
+    if (!HasErrorCode(result, ECANCELED)) co_return result.map([](uint64_t) {});
+  }
+  CO_ASSIGN_OR_RETURN(target.is_append, co_await CheckAppending(request, node_id, target));
+  target.must_be_end = false;
+  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await ApplyOwnChange(adapter, node_id, change, write));
+  writers.has_misplaced_append = offset != target.offset;
+  co_return {};
+}
+
+Task<Result<>> WriteAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
+                             Buffer bytes) {
+  const Result<> result = co_await ApplyWrite(request, node_id, info, target, bytes);
+  if (!result) DiscardAnnouncements(request, node_id);
+  CO_RETURN_IF_ERROR(result);
+  ReplyWrite(request, node_id, target.offset, bytes.GetSize());
+  co_return {};
+}
+
+Task<Result<>> WritePagesAndReply(Request& request, NodeId node_id, uint64_t offset, Buffer bytes) {
+  const size_t length = bytes.GetSize();
+  co_await WritePages(request.adapter, node_id, offset, std::move(bytes));
+  fuse_reply_write(request.handle, length);
+  co_return {};
+}
+
+// A large write keeps the memory of its request, and libfuse allocates anew for the next one.
+Buffer TakeRequestBytes(Adapter& adapter, std::string_view bytes) {
+  if (bytes.size() < kMaxAtomicBytes / 2) return Buffer::Copy(bytes);
+  return {std::shared_ptr<void>(std::exchange(adapter.request_buffer->mem, nullptr), std::free), bytes};
+}
+
+// libfuse does not pass on this flag of the WRITE request that is being dispatched.
+bool KeepsSetidBits(const Adapter& adapter) {
+  const auto* header = static_cast<const fuse_in_header*>(adapter.request_buffer->mem);
+  return (reinterpret_cast<const fuse_write_in*>(header + 1)->write_flags & FUSE_WRITE_KILL_SUIDGID) == 0;
+}
+
+bool MayBufferWrite(const Request& request, NodeId node_id, const FileInfo& info) {
+  if (!request.adapter.buffers_writes || HasFlag(*info, O_APPEND | O_DIRECT | O_DSYNC)) return false;
+  const NodeState& node = request.GetNode(node_id);
+  // Whether set-id bits stay depends on the caller, which a buffered write outlives.
+  if ((node.permissions.value_or(Permissions()).mode & (S_ISUID | S_ISGID)) != 0) return false;
+  // A buffered write neither updates the hashes of pages, nor checks the locks of other files.
+  return node.page_read_count == 0 && node.writers.lock()->cached_pages.empty() &&
+         ListLockGuards(request, request.GetFileId(node_id), info).empty();
+}
+
+Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
+                              Buffer bytes) {
+  // The size of the file is known only when the write is applied, and its caller has then returned.
+  const bool is_plain = !target.must_be_end || co_await CheckAppending(request, node_id, target) == false;
+  if (!is_plain || !MayBufferWrite(request, node_id, info))
+    co_return co_await WriteAndReply(request, node_id, info, target, std::move(bytes));
+  WriteBuffer& buffer = request.adapter.write_buffer;
+  CO_RETURN_IF_ERROR(buffer.AddWrite(request.adapter.open_files.Get(info->fh).writer, request.credentials,
+                                     target.offset, bytes.GetView(), MakeLockFence(request, node_id, info)));
+  co_await buffer.WaitForSpace(request.GetFileId(node_id));
+  ReplyWrite(request, node_id, target.offset, bytes.GetSize());
+  co_return {};
+}
+
+Task<Result<>> HandleWrite(Request& request, fuse_ino_t node_id, const char* bytes, size_t length,
+                           off_t offset, FileInfo info) {
+  Adapter& adapter = request.adapter;
+  if (info->writepage != 0)
+    return WritePagesAndReply(request, node_id, offset, TakeRequestBytes(adapter, {bytes, length}));
+  request.caller.SetKeepsSetidBits(KeepsSetidBits(adapter));
+  const bool is_append = HasFlag(*info, O_APPEND);
+  const WriteTarget target{static_cast<uint64_t>(offset), is_append,
+                           is_append || MayBeKernelSize(request.GetNode(node_id), offset)};
+  const auto write = MayBufferWrite(request, node_id, info) ? BufferAndReply : WriteAndReply;
+  return write(request, node_id, info, target, TakeRequestBytes(adapter, {bytes, length}));
+}
+
+// Covers the writes of all the node's open handles.
+Task<Result<>> HandleFsync(Request& request, fuse_ino_t node_id, int /*is_data_only*/, FileInfo /*info*/) {
+  CO_RETURN_IF_ERROR(ConvertSaveResult(co_await WaitForSavedPages(request.adapter, node_id)));
+  if (const std::shared_ptr<WriterState> writers = request.GetNode(node_id).writers.lock()) {
+    for (const std::weak_ptr<BufferedWriter>& writer : writers->buffered_writers) {
+      if (!writer.expired()) CO_RETURN_IF_ERROR(writer.lock()->result);
+    }
+  }
+  co_return request.ReplyEmpty(GetWritebackResult(request.GetNode(node_id)));
+}
+
+// Without this handler the kernel would copy from its page cache, which may be out of date.
+Task<Result<>> HandleCopyFileRange(Request& request, fuse_ino_t source_node_id, off_t source_offset,
+                                   FileInfo source_info, fuse_ino_t node_id, off_t offset, FileInfo info,
+                                   size_t length, int /*flags*/) {
+  TakeAnnouncement(request, node_id);
+  // After the reply the kernel discards the whole pages of the range, also dirty ones. Its fallback writes.
+  if (request.adapter.open_files.Get(info->fh).writers->may_be_mapped) {
+    CO_RETURN_IF_ERROR(co_await UpdateNode(request, source_node_id));
+    co_return MakeError(EOPNOTSUPP);
+  }
+  const ResizeRequest resize(request, node_id);
+  const auto begin = static_cast<uint64_t>(source_offset);
+  length = std::min<size_t>(length, kMaxAtomicBytes);
+  CO_RETURN_IF_ERROR(co_await WaitForSavedPages(request.adapter, source_node_id, {begin, begin + length}));
+  CO_ASSIGN_OR_RETURN(Buffer bytes,
+                      co_await Read(request.session, request.GetFileId(source_node_id), begin, length,
+                                    MakeLockFence(request, source_node_id, source_info)));
+  if (bytes.GetSize() > 0) {
+    co_return co_await WriteAndReply(request, node_id, info, {static_cast<uint64_t>(offset)},
+                                     std::move(bytes));
+  }
+  fuse_reply_write(request.handle, 0);
+  co_return {};
+}
+
+}  // namespace
+
+void AddWriteHandlers(fuse_lowlevel_ops& operations) {
+  operations.write = DispatchRequest<HandleWrite, RequestKind::kWrite>;
+  operations.fsync = DispatchRequest<HandleFsync, RequestKind::kChange>;
+  operations.copy_file_range = DispatchRequest<HandleCopyFileRange, RequestKind::kChange>;
+}
+
+}  // namespace mendfs::fuse

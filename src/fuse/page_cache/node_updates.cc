@@ -1,0 +1,296 @@
+#include "fuse/page_cache/node_updates.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "client/inodes.h"
+#include "client/locks/executables.h"
+#include "client/permissions.h"
+#include "fuse/page_cache/page_access.h"
+#include "fuse/page_cache/page_hashes.h"
+
+namespace mendfs::fuse {
+namespace {
+
+constexpr size_t kMaxVersionCount = 64;
+constexpr Duration kPollInterval = 1ms;
+constexpr Duration kReloadLookupTimeout = 1s;
+
+bool HasPages(const NodeState& node) { return !node.page_versions.empty() || node.page_read_count > 0; }
+
+ContentVersion FindLatestOwnVersion(const NodeState& node, ContentVersion version) {
+  return std::ranges::count(node.own_versions, version) > 0 ? node.own_versions.back() : version;
+}
+
+void AddPageVersion(NodeState& node, ContentVersion version) {
+  version = FindLatestOwnVersion(node, version);
+  if (std::ranges::count(node.page_versions, version) > 0) return;
+  if (node.page_versions.size() == kMaxVersionCount) {
+    node.has_mixed_pages = true;
+  } else {
+    node.page_versions.push_back(version);
+  }
+}
+
+bool HasOutdatedPages(const NodeState& node, const Inode& inode) {
+  if (node.page_versions.empty()) return false;
+  return node.has_mixed_pages ||
+         node.page_versions != std::vector{FindLatestOwnVersion(node, GetContentVersion(inode))};
+}
+
+// Reads the inode while no page read and no own change is in flight, and drops the pages if it differs.
+Task<Result<InodePointer>> UpdatePages(Adapter& adapter, NodeId node_id, bool& has_notified) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  InodePointer inode;
+  if (!HasPages(node)) {
+    CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(adapter.session, file_id));
+    if (!HasPages(node)) co_return inode;
+  }
+  {
+    PageAccess access(adapter, node_id, AccessMode::kUpdate);
+    CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
+    CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(adapter.session, file_id));
+    // The inode may have a merge of this mount that has not reported its version yet.
+    const TimePoint deadline =
+        adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+    while (HasOutdatedPages(node, *inode) && adapter.session.merging_files.contains(file_id) &&
+           adapter.scheduler.GetTime() < deadline)
+      co_await adapter.scheduler.Sleep(kPollInterval);
+    if (!HasOutdatedPages(node, *inode)) co_return inode;
+    // A READ that ends during the invalidation sets these again.
+    node.page_versions.clear();
+    node.has_mixed_pages = false;
+  }
+  has_notified = true;
+  const Result<> dropped = co_await adapter.notifier.Send({Notification::Kind::kInvalidatePages, node_id});
+  if (dropped) co_return inode;
+  AddPageVersion(node, {});
+  node.has_mixed_pages = true;
+  co_return tl::unexpected(dropped.error());
+}
+
+void RecordLatestSize(NodeState& node, uint64_t size) {
+  if (std::exchange(node.latest_size, size) > size) node.larger_applied_time = node.latest_applied_time;
+}
+
+Task<> SendReloadLookup(Adapter& adapter, Notification notification, std::string path,
+                        std::shared_ptr<Result<>> result) {
+  const NodeReference reference(adapter.nodes, notification.node_id);
+  *result = co_await adapter.notifier.Send(notification, std::move(path));
+  adapter.reloading_node_ids.erase(notification.node_id);
+  adapter.node_progress.NotifyAll();
+}
+
+// Returns false if the notification process cannot reach the node.
+Task<Result<bool>> ReloadAttributes(Request& request, NodeId node_id, uint64_t size) {
+  Adapter& adapter = request.adapter;
+  adapter.nodes.GetState(node_id).reloaded_size = size;
+  Notification notification = MakeReloadNotification(adapter, node_id);
+  notification.thread_ids = {static_cast<pid_t>(request.GetThreadId()),
+                             adapter.nodes.GetState(node_id).opener_thread_id};
+  Result<> result = co_await adapter.notifier.Send(notification);
+  notification.kind = Notification::Kind::kReloadByLookup;
+  if (HasErrorCode(result, EPERM)) result = co_await ReloadByLookup(adapter, notification);
+  adapter.nodes.GetState(node_id).reloaded_size.reset();
+  if (!HasErrorCode(result, EPERM)) CO_RETURN_IF_ERROR(result);
+  co_return result.has_value();
+}
+
+// If such a reply followed a raise of i_size, the kernel would zero the cached bytes beyond its older size.
+bool HasUnappliedReplyBelow(const Adapter& adapter, const NodeState& node, uint64_t size) {
+  const std::shared_ptr<const Truncation> reply = node.truncation.lock();
+  return reply != nullptr && reply->keeps_size && reply->size < size &&
+         adapter.scheduler.GetTime() < reply->applied_time;
+}
+
+// The kernel checks callers against its copy of the mode. It also refuses a link once its own unlinks have
+// lowered its copy of the link count to 0.
+Task<Result<>> ReloadDiscardedFields(Request& request, NodeId node_id, Attributes attributes,
+                                     bool has_notified) {
+  const NodeState& node = request.GetNode(node_id);
+  const bool has_new_permissions = node.permissions != GetPermissions(attributes) ||
+                                   request.adapter.scheduler.GetTime() < node.permissions_current_time;
+  if (!has_new_permissions && !node.has_had_several_links && attributes.link_count <= 1) co_return {};
+  CO_ASSIGN_OR_RETURN(const bool is_reloaded, co_await ReloadAttributes(request, node_id, attributes.size));
+  if (is_reloaded || !has_notified || !has_new_permissions) co_return {};
+  // The kernel repeats the call.
+  co_return MakeError(ESTALE, "the kernel would discard the mode of file {}", attributes.file_id);
+}
+
+}  // namespace
+
+Notification MakeReloadNotification(const Adapter& adapter, NodeId node_id) {
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  return {.kind = Notification::Kind::kReloadAttributes,
+          .node_id = node_id,
+          .generation = GetGeneration(node_id, file_id),
+          .file_id = file_id,
+          .device_number = adapter.device_number};
+}
+
+Task<Result<>> ReloadByLookup(Adapter& adapter, Notification notification, std::string path) {
+  const auto result = std::make_shared<Result<>>(MakeError(EPERM));
+  if (!adapter.reloading_node_ids.insert(notification.node_id).second) co_return *result;
+  adapter.SpawnTask(SendReloadLookup(adapter, notification, std::move(path), result));
+  const TimePoint deadline = adapter.scheduler.GetTime() + kReloadLookupTimeout;
+  while (adapter.reloading_node_ids.contains(notification.node_id) && adapter.scheduler.GetTime() < deadline)
+    co_await adapter.node_progress.Wait(deadline);
+  co_return *result;
+}
+
+void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  const Permissions permissions = GetPermissions(attributes);
+  const Permissions previous = std::exchange(node.permissions, permissions).value_or(permissions);
+  if (previous != permissions) {
+    node.permissions_current_time =
+        adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+    if (!previous.HasSameOwner(permissions)) node.owner_current_time = node.permissions_current_time;
+  }
+  if (S_ISREG(attributes.mode)) {
+    node.kernel_sizes.Include(attributes.size);
+    RecordLatestSize(node, attributes.size);
+    node.latest_applied_time =
+        adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+    node.has_had_several_links |= attributes.link_count > 1;
+    node.is_executable = IsExecutable(attributes.mode);
+  } else if (S_ISDIR(attributes.mode)) {
+    if (node.directory_attributes == nullptr) node.directory_attributes = std::make_unique<Attributes>();
+    *node.directory_attributes = attributes;
+  } else if (!S_ISLNK(attributes.mode) && node.keep_open == nullptr) {
+    node.keep_open = adapter.session.open_files.AddSpecialFile(attributes.file_id);
+  }
+}
+
+void RecordWrite(NodeState& node, uint64_t end_offset) {
+  node.kernel_sizes = {std::max(node.kernel_sizes.min, end_offset),
+                       std::max(node.kernel_sizes.max, end_offset)};
+}
+
+void RecordOwnVersion(NodeState& node, ContentVersion old_version, ContentVersion new_version) {
+  if (!HasPages(node)) return;
+  std::vector<ContentVersion>& versions = node.own_versions;
+  if (versions.empty() || versions.back() != old_version) versions = {old_version};
+  if (versions.size() == kMaxVersionCount) versions.erase(versions.begin());
+  versions.push_back(new_version);
+  for (const ContentVersion version : std::exchange(node.page_versions, {})) AddPageVersion(node, version);
+}
+
+bool NeedsUpdateBeforeReply(const Request& request, NodeId node_id) {
+  return request.GetNode(node_id).handle_count > 0 &&
+         !request.adapter.notifier.HasThread(request.GetThreadId());
+}
+
+Duration ExportUpdatedAttributes(Adapter& adapter, const Attributes& attributes) {
+  // Every change of the inode advances its change time.
+  const auto leased = adapter.leases.ExportAttributes(attributes.file_id);
+  const bool is_equal = leased && leased->attributes.change_time == attributes.change_time &&
+                        leased->attributes.link_count == attributes.link_count;
+  return is_equal ? leased->timeout : Duration();
+}
+
+SizeBounds GetKernelSizes(const NodeState& node) {
+  if (!node.is_updating) return node.kernel_sizes;
+  return {std::min(node.kernel_sizes.min, node.updated_sizes.min),
+          std::max(node.kernel_sizes.max, node.updated_sizes.max)};
+}
+
+bool MayBeKernelSize(const NodeState& node, uint64_t size) {
+  return node.is_updating || (node.kernel_sizes.min <= size && size <= node.kernel_sizes.max);
+}
+
+bool MayBeOutdated(const NodeState& node) {
+  return node.is_updating || HasPages(node) || node.kernel_sizes.min < node.latest_size;
+}
+
+Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  ++node.pending_raise_count;
+  const Result<> result = co_await adapter.notifier.Send({Notification::Kind::kRaiseSize, node_id, size});
+  --node.pending_raise_count;
+  RecordWrite(node, size);
+  adapter.node_progress.NotifyAll();
+  co_return result;
+}
+
+Task<> RecordTruncation(Adapter& adapter, NodeId node_id) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  ++node.truncation_count;
+  // A raise takes effect before it locks a page, which it may get only after the truncation.
+  const TimePoint deadline =
+      adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+  while (node.pending_raise_count > 0 && adapter.scheduler.GetTime() < deadline)
+    co_await adapter.node_progress.Wait(deadline);
+  node.kernel_sizes = {};  // The kernel applies the reply, and discards the earlier ones.
+}
+
+Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse reply_use) {
+  Adapter& adapter = request.adapter;
+  NodeState& node = adapter.nodes.GetState(node_id);
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  for (OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress); node.is_updating;
+       co_await adapter.node_progress.Wait())
+    CO_RETURN_IF_ERROR(outage.CheckRefusal());
+  node.is_updating = true;
+  // The replies that are sent during the update widen the bounds from here.
+  SizeBounds& sizes = node.updated_sizes = std::exchange(node.kernel_sizes, {});
+  const absl::Cleanup finish_update = [&] {
+    node.kernel_sizes.Include(sizes.min);
+    node.kernel_sizes.Include(sizes.max);
+    node.is_updating = false;
+    adapter.node_progress.NotifyAll();
+  };
+  const uint64_t truncation_count = node.truncation_count;
+  // `sizes` includes the writes that were buffered while the request waited.
+  CO_RETURN_IF_ERROR(co_await adapter.write_buffer.Flush(file_id));
+  co_await adapter.session.settle_queue.Flush(file_id);
+  bool has_notified = false;
+  // Dirty pages are written back first, while i_size still ends them where their reader saw the file end.
+  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await UpdatePages(adapter, node_id, has_notified));
+  // A larger i_size would expose the zeros at the end of a page that an own write has outdated.
+  while (node.own_invalidation_count > 0) co_await adapter.node_progress.Wait();
+  const Attributes attributes = MakeAttributes(file_id, *inode);
+  while (HasUnappliedReplyBelow(adapter, node, attributes.size))
+    co_await adapter.scheduler.Sleep(kPollInterval);
+  RecordLatestSize(node, attributes.size);
+  bool is_lowered = sizes.max <= attributes.size;
+  if (!is_lowered) {
+    CO_ASSIGN_OR_RETURN(is_lowered, co_await ReloadAttributes(request, node_id, attributes.size));
+  }
+  if (node.truncation_count == truncation_count &&
+      std::min(sizes.min, node.kernel_sizes.min) < attributes.size) {
+    has_notified = true;
+    CO_RETURN_IF_ERROR(co_await RaiseSize(adapter, node_id, attributes.size));
+  }
+  // Without a reload, only this request's reply can lower i_size, unless the kernel discards it.
+  is_lowered |= reply_use != ReplyUse::kNone && !has_notified &&
+                adapter.scheduler.GetTime() >= node.larger_applied_time;
+  sizes = {attributes.size, is_lowered ? attributes.size : sizes.max};
+  if (reply_use == ReplyUse::kSize && !is_lowered)
+    co_return MakeError(EIO, "cannot lower the kernel's size of file {} to {}", file_id, attributes.size);
+  if (reply_use == ReplyUse::kPermissions)
+    CO_RETURN_IF_ERROR(co_await ReloadDiscardedFields(request, node_id, attributes, has_notified));
+  co_return attributes;
+}
+
+Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, uint64_t offset, uint32_t length,
+                               LockFence fence) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  ContentVersion version;
+  PageAccess access(adapter, node_id, AccessMode::kRead);
+  CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
+  ++node.page_read_count;
+  const Result<Buffer> bytes = co_await Read(adapter.session, adapter.nodes.GetFileId(node_id), offset,
+                                             length, std::move(fence), &version);
+  --node.page_read_count;
+  CO_RETURN_IF_ERROR(bytes);
+  AddPageVersion(node, version);
+  // The kernel ends the file at a short read.
+  if (bytes->GetSize() < length) node.kernel_sizes.Include(std::max(offset, version.size));
+  co_return RecordPageRead(adapter, node_id, {offset, offset + length}, *bytes);
+}
+
+}  // namespace mendfs::fuse

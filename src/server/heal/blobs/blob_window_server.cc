@@ -1,0 +1,50 @@
+#include "server/heal/blobs/blob_window_server.h"
+
+#include <algorithm>
+
+#include "server/storage/repair_reader.h"
+
+namespace mendfs {
+namespace {
+
+// Two for each of two receivers, and those that ended their latest runs.
+constexpr size_t kMaxWindowCount = 6;
+
+}  // namespace
+
+Task<BlobWindowListing> BlobWindowServer::ListWindow(const ListBlobWindowRequest& request) {
+  RepairReader& reader = replica_.store.GetRepairReader();
+  Task<BlobWindow> read = request.first_blob_key.empty()
+                              ? reader.ReadWindowAt(request.address, request.byte_count)
+                              : reader.ReadWindowAround(request.first_blob_key, request.byte_count);
+  BlobWindow window = co_await read;
+  const uint64_t window_id = replica_.scheduler.DrawRandom();
+  if (!window.blobs.empty())
+    windows_.push_back({window_id, std::move(window.blobs), replica_.scheduler.GetTime()});
+  if (windows_.size() > kMaxWindowCount)
+    windows_.erase(std::ranges::min_element(windows_, {}, &Window::use_time));
+  co_return {window_id, std::move(window.keys), window.read_bytes, window.next_address};
+}
+
+Outcome<ReadBlobWindowRequest::Reply> BlobWindowServer::ReadWindow(const ReadBlobWindowRequest& request) {
+  const auto window = std::ranges::find(windows_, request.window_id, &Window::id);
+  if (window == windows_.end()) return tl::unexpected(Status::kBusy);
+  ReadBlobWindowRequest::Reply reply;
+  size_t byte_count = 0;
+  for (const uint32_t index : request.blob_indexes) {
+    if (index >= window->blobs.size()) return tl::unexpected(Status::kMalformed);
+    byte_count += reply.emplace_back(window->blobs[index]).GetSize();
+    if (byte_count > kMaxBatchBytes) return tl::unexpected(Status::kMalformed);
+  }
+  window->use_time = replica_.scheduler.GetTime();
+  if (request.is_last) windows_.erase(window);
+  return reply;
+}
+
+void BlobWindowServer::EvictExpired() {
+  const TimePoint min_use_time = replica_.scheduler.GetTime() - replica_.timing.operation_timeout;
+  std::erase_if(windows_, [&](const Window& window) { return window.use_time < min_use_time; });
+  if (windows_.empty()) replica_.store.GetRepairReader().FreeBuffer();
+}
+
+}  // namespace mendfs

@@ -1,0 +1,107 @@
+#include "server/heal/blobs/window_installer.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/test_hooks.h"
+#include "server/replica/blob_lists.h"
+
+namespace mendfs {
+
+Task<std::vector<uint32_t>> WindowInstaller::SelectBlobs(std::span<const std::string> blob_keys,
+                                                         const InodeFilter& filter) {
+  blob_keys_ = blob_keys;
+  std::vector<RowKey> rows;
+  absl::flat_hash_map<Key, uint32_t> indexes_by_key;
+  for (const std::string& blob_key : blob_keys) {
+    const auto [entry, is_new] = indexes_by_key.try_emplace(GetInodeKeyOfBlob(blob_key), files_.size());
+    if (is_new) files_.push_back({entry->first});
+    file_indexes_.push_back(entry->second);
+    rows.push_back({Table::kBlobs, blob_key});
+  }
+  for (const File& file : files_) {
+    RecordTable::ListRows(file.key, KeyAccess::kRead, rows);
+    rows.push_back({Table::kAudits, file.key});
+  }
+  pins_ = co_await replica_.store.PinRows(std::move(rows));
+  for (File& file : files_) {
+    co_await replica_.scheduler.YieldIfStepOver();
+    if ((!filter || filter(file.key)) && replica_.records.GetAudits().MayLackBlobs(file.key)) LoadFile(file);
+  }
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < blob_keys.size(); ++index) {
+    co_await replica_.scheduler.YieldIfStepOver();
+    const File& file = files_[file_indexes_[index]];
+    const BlobId id = GetBlobId(blob_keys[index]);
+    // No audit frees a blob of a later version than the local one.
+    const bool may_be_referenced =
+        file.has_pages ? id.version <= file.version : std::ranges::binary_search(file.sorted_ids, id);
+    if (may_be_referenced && !replica_.store.HasBlob(blob_keys[index])) indexes.push_back(index);
+  }
+  co_return indexes;
+}
+
+void WindowInstaller::LoadFile(File& file) {
+  replica_.records.EvictStates(kEvictionsPerUse);
+  const Record record = replica_.records.LoadRecord(file.key);
+  if (!record.version.HasRecord()) return;
+  const auto value = DecodeTrusted<Value>(record.value);
+  if (!HasBlobs(value)) return;
+  const ExtentMap& map = value.FindInode()->extent_map;
+  file.version = record.version;
+  file.has_pages = !map.pages.empty();
+  file.sorted_ids = file.has_pages ? ListPageIds(value) : ListUnpagedBlobs(value);
+  if (!file.sorted_ids.empty()) file.newest_id = file.sorted_ids.back();
+  if (!file.has_pages) return;
+  for (const Extent& edit : map.edits)
+    file.newest_id = std::max(file.newest_id, edit.blob.value_or(BlobId()));
+}
+
+Task<> WindowInstaller::StoreBlobs(std::span<const uint32_t> indexes, std::vector<BlobBytes> blobs) {
+  // A file is checked again after each suspension, in the disk write of its blobs.
+  const File* checked_file = nullptr;
+  for (size_t rank = 0; rank < indexes.size(); ++rank) {
+    if (replica_.scheduler.IsStepOver()) {
+      co_await replica_.scheduler.Yield();
+      checked_file = nullptr;
+    }
+    const std::string& blob_key = blob_keys_[indexes[rank]];
+    File& file = files_[file_indexes_[indexes[rank]]];
+    if (&file != checked_file) {
+      // Only its pages tell whether such a file references the blob.
+      const bool may_be_garbage = file.has_pages && IsEnabled(SafetyRule::kStreamedGarbageIsFreed);
+      if (!copier_.AdmitBlobs(file.key, may_be_garbage ? Version() : file.version)) continue;
+      checked_file = &file;
+    }
+    const BlobId id = GetBlobId(blob_key);
+    if (file.has_pages && std::ranges::binary_search(file.sorted_ids, id))
+      pages_.Insert(blob_key, blobs[rank].GetView());
+    replica_.StoreHealedBlob(blob_key, std::move(blobs[rank]));
+    ++file.stored_count;
+    file.has_stored_newest |= id == file.newest_id;
+  }
+}
+
+Task<std::vector<Key>> WindowInstaller::FinishFiles() {
+  AuditTable& audits = replica_.records.GetAudits();
+  std::vector<Key> keys;
+  for (const File& file : files_) {
+    if (!file.has_stored_newest) continue;
+    co_await replica_.scheduler.YieldIfStepOver();
+    const std::optional<AuditRow> row = audits.Find(file.key);
+    if (!row) continue;
+    const auto has_blob = [&](const BlobId& id) { return replica_.store.HasBlob(MakeBlobKey(file.key, id)); };
+    // A read may have discarded a stored blob meanwhile.
+    if (!file.has_pages && file.stored_count == file.sorted_ids.size() && !row->may_have_garbage &&
+        replica_.records.LoadState(file.key).version == file.version &&
+        std::ranges::all_of(file.sorted_ids, has_blob)) {
+      CountBranch("stream completes a file without an audit");
+      audits.Clear(file.key, *row);
+    } else {
+      keys.push_back(file.key);
+    }
+  }
+  co_return keys;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,19 @@
+#include "server/heal/heal_context.h"
+
+namespace mendfs {
+
+ReplicaSet& HealContext::GetPeers() {
+  ReplicaSet& set = peer_connections_.GetSet(replica.identity.GetSetIndex());
+  set.MergeMembership(replica.identity.GetMetadata().membership);
+  return set;
+}
+
+Session& HealContext::GetSession() {
+  ReplicaSet& set = session_.cluster.GetSet(replica.identity.GetSetIndex());
+  set.MergeMembership(replica.identity.GetMetadata().membership);
+  set.ObserveEpoch(replica.identity.GetEpoch());
+  session_.cluster.clock.Observe(replica.identity.GetClock().Tick());
+  return session_;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,134 @@
+#include "server/heal/peer_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/test_hooks.h"
+#include "rpc/call.h"
+
+namespace mendfs {
+namespace {
+
+// In digest intervals, while both replicas vote.
+constexpr int kSteadyHelloInterval = 5;
+
+// A server of another set remembers a membership for ever, also one that a restoration has given up.
+void MergeRelayedMembership(Identity& identity, const PeerHeader& header) {
+  const ReplicaMetadata& metadata = identity.GetMetadata();
+  Epoch min_epoch = metadata.min_epoch;
+  for (const Adoption& adoption : metadata.adoptions) min_epoch = std::max(min_epoch, adoption.min_epoch);
+  if (header.member_index / kReplicaCount == identity.GetSetIndex() && header.membership.epoch >= min_epoch)
+    identity.MergeMembership(header.membership);
+}
+
+}  // namespace
+
+Task<> PeerMonitor::Run(size_t peer_index) {
+  Replica& replica = context_.replica;
+  Identity& identity = replica.identity;
+  bool has_logged_refusal = false;
+  while (true) {
+    // Otherwise only digests announce a position, and an idle replica could be rolled back to an earlier boot
+    // unnoticed. Both peers check this boot first, because the new position could hide a lost batch from
+    // them.
+    const bool is_checked = identity.IsVoting() &&
+                            std::ranges::all_of(identity.GetPeerIndexes(),
+                                                [&](size_t index) { return GetHeader(index).has_value(); });
+    const bool announces = is_checked && !std::exchange(has_announced_, true);
+    HelloRequest request{announces ? identity.AnnouncePosition() : identity.MakeHeader(),
+                         TrailingAdoptions(identity.GetMetadata().adoptions)};
+    if (is_copy_complete_ && request.header.state == ReplicaState::kRebuilding)
+      request.header.state = ReplicaState::kStarting;
+    co_await replica.WaitUntilDurable();
+    const Outcome<HelloReply> reply =
+        co_await CallReplica(context_.GetPeers(), peer_index, request,
+                             context_.scheduler.GetTime() + replica.timing.round_timeout);
+    headers_[peer_index].reset();
+    if (reply && reply->header.member_index == identity.GetSetIndex() * kReplicaCount + peer_index) {
+      const bool has_older_history =
+          !identity.GetMetadata().FindOutdatedAdoptions(reply->adoptions.values).empty();
+      const bool is_peer_current =
+          identity.ObserveHello(reply->header, reply->adoptions.values) == PeerHistory::kCurrent;
+      if (has_older_history && !is_peer_current) {
+        if (!std::exchange(has_logged_refusal, true)) {
+          spdlog::error("server {} is refused, because its state is from an outdated backup that was adopted",
+                        reply->header.membership.members[peer_index].server_index);
+        }
+      } else if (reply->is_sender_rolled_back) {
+        CountBranch("rollback detected");
+        identity.Stop(
+            {ESTALE, fmt::format("server {} has seen a later state of this directory",
+                                 identity.GetMetadata().membership.members[peer_index].server_index)});
+      }
+      if (is_peer_current) headers_[peer_index] = reply->header;
+      has_received_header_ |= is_peer_current;
+      known_positions_[peer_index] = reply->known_position;
+      header_received_.NotifyAll();
+    } else if (std::ranges::none_of(headers_, &std::optional<PeerHeader>::has_value)) {
+      // Both peers may have been replaced while this server was away.
+      context_.GetPeers().GetDiscovery().StartSearch();
+      const Membership& found = context_.GetPeers().GetMembership();
+      if (found.epoch > identity.GetEpoch()) identity.MergeMembership(found);
+    }
+    const bool is_steady = reply && identity.IsVoterInSameEpoch(reply->header);
+    const Duration interval = replica.timing.digest_interval;
+    co_await wake_.Wait(context_.scheduler.GetTime() +
+                        (is_steady ? kSteadyHelloInterval * interval : interval / 2));
+  }
+}
+
+Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) {
+  Identity& identity = context_.replica.identity;
+  if (request.header.state == ReplicaState::kDamaged && request.header.boot_id == 0) {
+    // A learner gets the set's adoptions with its first header of a peer, without which it cannot vote.
+    if (!identity.GetMetadata().is_learner || has_received_header_)
+      MergeRelayedMembership(identity, request.header);
+    co_return tl::unexpected(Status::kWrongSet);
+  }
+  if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
+  const Epoch epoch = identity.GetEpoch();
+  const bool is_sender_rolled_back =
+      identity.ObserveHello(request.header, request.adoptions.values) == PeerHistory::kRolledBack;
+  if (identity.GetEpoch() != epoch) wake_.NotifyAll();
+  if (identity.IsStalled()) co_return tl::unexpected(Status::kStalled);
+  const size_t peer_index = request.header.member_index % kReplicaCount;
+  // The sender has been adopted at another address, which it can propose only once this replica votes.
+  const Member& member = identity.GetMetadata().membership.members[peer_index];
+  if (!headers_[peer_index] && request.header.membership.epoch == identity.GetEpoch() &&
+      request.header.member_id == member.id &&
+      request.header.membership.members[peer_index].address.empty() && !member.address.empty() &&
+      member.server_index < context_.GetMap().GetServerCount()) {
+    context_.GetPeers()
+        .GetChannel(peer_index)
+        .SetAddress(context_.GetMap().GetServerAddress(member.server_index));
+  }
+  const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back,
+                         identity.GetMetadata().peer_positions[peer_index],
+                         TrailingAdoptions(identity.GetMetadata().adoptions)};
+  const MemberId voter_id = reply.known_position.member_id;
+  if (std::exchange(saved_voter_ids_[peer_index], voter_id) != voter_id) identity.Save();
+  co_await context_.replica.WaitUntilDurable();
+  co_return reply;
+}
+
+Task<> PeerMonitor::AnnounceCompleteCopy() {
+  is_copy_complete_ = true;
+  co_await WaitForPeers(1, [this](const PeerHeader& header) {
+    return header.state <= ReplicaState::kVoting &&
+           known_positions_[header.member_index % kReplicaCount].member_id ==
+               context_.replica.identity.GetMetadata().member_id;
+  });
+}
+
+Task<> PeerMonitor::WaitForPeers(size_t peer_count, absl::FunctionRef<bool(const PeerHeader&)> is_ready) {
+  const auto is_peer_ready = [&](const std::optional<PeerHeader>& header) {
+    return header && is_ready(*header);
+  };
+  wake_.NotifyAll();
+  while (std::cmp_less(std::ranges::count_if(headers_, is_peer_ready), peer_count))
+    co_await header_received_.Wait();
+}
+
+}  // namespace mendfs

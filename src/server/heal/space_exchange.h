@@ -1,0 +1,11 @@
+// What a replica asks its peers about space.
+#pragma once
+
+#include "server/heal/heal_context.h"
+
+namespace mendfs {
+
+// Keeps Replica::space current for one peer.
+Task<> PollPeerSpace(HealContext& context, size_t peer_index);
+
+}  // namespace mendfs

@@ -1,0 +1,55 @@
+// Formats one replica of a new cluster, with its share of the root directory.
+#include "base/codec.h"
+#include "server/node/abandoned_addresses.h"
+#include "server/node/node.h"
+#include "server/node/store_owner.h"
+#include "server/replica/identity.h"
+
+namespace mendfs {
+
+Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options) {
+  Result<> result;
+  Signal finished(scheduler);
+  const auto handle_failure = [&](const Error& error) {
+    result = tl::unexpected(error);
+    finished.NotifyAll();
+  };
+  CO_ASSIGN_OR_RETURN(
+      const std::unique_ptr<Store> store,
+      co_await OpenStore(scheduler, disk, options.store, {[](std::string_view) {}, handle_failure}));
+  CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
+                      LoadMetadata(*store, options.cluster_map, options.server_index));
+  // A store without an id or a claim holds nothing: the server was started before it was formatted.
+  if (metadata.member_id || metadata.claim)
+    co_return MakeError(EEXIST, "the directory already holds server {}", options.server_index);
+  co_await SaveOwnerLabel(disk, options);
+  if (options.server_index >= options.cluster_map.GetMemberCount()) co_return result;
+  metadata.is_learner = false;
+  metadata.member_id = 0;
+  metadata.member_index = metadata.server_index;
+  metadata.membership = MakeInitialMembership(options.server_index / kReplicaCount);
+  SaveMetadata(*store, metadata);
+  AbandonedAddresses(*store).RecordInitialPeers(metadata, options.cluster_map);
+
+  // All replicas write the same records, so those are chosen from the start.
+  const auto add_record = [&](const Key& key, const Value& value) {
+    if (options.cluster_map.GetSetIndex(GetSlot(key)) != options.server_index / kReplicaCount) return;
+    store->Insert(Table::kRecords, key, Encode(Record{{.sequence = 1}, Encode(value)}));
+  };
+  add_record(MakeInodeKey(kRootId), {Inode{.mode = S_IFDIR | S_ISVTX | ACCESSPERMS,
+                                           .link_ids = {{}},
+                                           .parent_id = kRootId,
+                                           .summary = DirectorySummary{.is_complete = true}}});
+  for (const Key& key : MakeGuardKeys(kRootId)) add_record(key, {Guard{}});
+
+  const auto sync = [&]() -> Task<> {
+    co_await store->WaitUntilDurable(store->GetPosition());
+    finished.NotifyAll();
+  };
+  TaskScope tasks;
+  tasks.Spawn(sync());
+  if (result && !tasks.IsEmpty()) co_await finished.Wait();
+  co_return result;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,357 @@
+// The request handlers of Server.
+#include "base/task_group.h"
+#include "server/heal/membership/range_export.h"
+#include "server/heal/records/record_transfer.h"
+#include "server/node/server.h"
+#include "server/replica/disk_monitor.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxConcurrentBlobReads = 32;
+
+template <typename Reply>
+Task<Outcome<Reply>> RefuseRequest(Status status) {
+  co_return tl::unexpected(status);
+}
+
+std::optional<int64_t> CountNanoseconds(std::optional<Duration> duration) {
+  return duration ? std::optional(duration->count()) : std::nullopt;
+}
+
+}  // namespace
+
+Task<Outcome<Membership>> Server::Handle(const Caller& /*caller*/, const PingRequest& /*request*/) const {
+  co_return replica_.identity.GetMetadata().membership;
+}
+
+Task<Outcome<ReadReply>> Server::Handle(const Caller& caller, const ReadRequest& request) {
+  if (request.yields_to_lock && locks_.IsLocked(request.key))
+    return RefuseRequest<ReadReply>(Status::kPreempted);
+  if (replica_.lost_keys.AffectsRequest(request)) return RefuseRequest<ReadReply>(Status::kBusy);
+  return acceptor_.Read(request, channels_.GetChannelId(caller.connection_id));
+}
+
+Task<Outcome<AcceptReply>> Server::Handle(const Caller& caller, const AcceptRequest& request) {
+  if (replica_.lost_keys.AffectsRequest(request)) return RefuseRequest<AcceptReply>(Status::kBusy);
+  return acceptor_.Accept(request, caller.role);
+}
+
+Task<Outcome<ScanReply>> Server::Handle(const Caller& /*caller*/, const ScanRequest& request) {
+  if (request.guard_key && replica_.lost_keys.Contains(*request.guard_key))
+    co_return tl::unexpected(Status::kBusy);
+  // Before the scan, which may miss a record that is restored meanwhile.
+  std::vector<LostKey> lost_keys = replica_.lost_keys.List({request.begin, request.end});
+  Outcome<ScanReply> reply = co_await acceptor_.Scan(request);
+  if (!reply) co_return reply;
+  std::erase_if(lost_keys,
+                [&](const LostKey& lost) { return reply->next_key && lost.key >= *reply->next_key; });
+  if (!lost_keys.empty() && !request.lists_lost_keys) co_return tl::unexpected(Status::kBusy);
+  reply->lost_keys = std::move(lost_keys);
+  co_return reply;
+}
+
+Task<Outcome<ScanReply>> Server::Handle(const Caller& caller, const ScanLostRangeRequest& request) {
+  const KeyRange range{request.begin, request.end};
+  if (std::ranges::any_of(replica_.lost_keys.GetUnlistedRanges(),
+                          [&](const KeyRange& lost) { return lost.Overlaps(range); }))
+    co_return tl::unexpected(Status::kBusy);
+  if (replica_.identity.GetState() > ReplicaState::kVoting) co_return tl::unexpected(Status::kRebuilding);
+  co_return co_await Handle(caller, request.MakeScan());
+}
+
+Task<Outcome<ReadBlobsRequest::Reply>> Server::Handle(const Caller& caller, const ReadBlobsRequest& request) {
+  if (rpc_server_.IsAbandoned(caller)) co_return tl::unexpected(Status::kBusy);
+  if (request.is_repair) co_return co_await blob_copier_.HandleRepairRead(request);
+  if (request.ranges.empty()) blob_auditor_.RetainGarbage(request.key);
+  ReadBlobsRequest::Reply reply(request.ranges.size());
+  const auto read_range = [&](const BlobRange& range, std::optional<BlobBytes>& output) -> Task<> {
+    Result<BlobBytes> bytes =
+        co_await replica_.store.ReadBlob(MakeBlobKey(request.key, range.blob), range.offset, range.length);
+    if (bytes) {
+      output = std::move(*bytes);
+    } else {
+      tasks_.Spawn(blob_copier_.CopyRequestedBlob(request.key, range.blob));
+    }
+  };
+  TaskGroup reads(replica_.scheduler);
+  for (size_t index = 0; index < reply.size(); ++index) {
+    co_await reads.WaitUntilBelow(kMaxConcurrentBlobReads);
+    if (rpc_server_.IsAbandoned(caller)) break;
+    reads.Spawn(read_range(request.ranges[index], reply[index]));
+  }
+  co_await reads.WaitForAll();
+  co_return reply;
+}
+
+Task<Outcome<LockReply>> Server::Handle(const Caller& caller, const LockRequest& request) {
+  const auto is_connected = [&] { return rpc_server_.IsConnected(caller); };
+  co_return co_await locks_.Lock(request, is_connected);
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const RenewLockRequest& request) {
+  locks_.Renew(request);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const UnlockRequest& request) {
+  locks_.Unlock(request);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const AnnounceChannelRequest& request) {
+  if (channels_.AddConnection(caller.connection_id, request))
+    leases_.RepeatRecalls(channels_.GetChannelId(caller.connection_id));
+  co_return EmptyReply{};
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const ReleaseLeasesRequest& request) {
+  const LeaseTable::HolderId holder = channels_.GetChannelId(caller.connection_id);
+  for (const Key& key : request.keys) leases_.Release(key, holder);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const RecallLeasesRequest& request) {
+  if (leases_.HasLeases(request.key)) co_await leases_.Recall(request.key);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const CancelRequest& request) {
+  rpc_server_.CancelRead(caller.connection_id, request.request_id);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<ReadShardsRequest::Reply>> Server::Handle(const Caller& caller,
+                                                       const ReadShardsRequest& request) {
+  const bool is_peer = caller.role == Role::kAdmin && !request.fingerprints.empty();
+  if (!is_peer) ++replica_.counters.read_count;
+  if (is_peer && acceptor_.GetClockLimit().AdmitClock(request.read_clock))
+    replica_.identity.GetClock().Observe(request.read_clock);
+  ReadShardsRequest::Reply shards;
+  for (size_t index = 0; index < request.keys.size(); ++index) {
+    const Key& key = request.keys[index];
+    const RowPins pins = co_await replica_.records.LoadRows(key, KeyAccess::kRead);
+    if (replica_.lost_keys.Contains(key)) co_return tl::unexpected(Status::kBusy);
+    shards.push_back(replica_.records.LoadShard(key));
+    if (is_peer && shards.back().ComputeFingerprint() != request.fingerprints[index])
+      replica_.records.GetChangedShards().Mark(key);
+  }
+  co_await replica_.WaitUntilDurable();
+  co_return shards;
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const PublishSummariesRequest& request) {
+  return summary_writer_.WriteSummaries(request);
+}
+
+Task<Outcome<ServerStatus>> Server::Handle(const Caller& /*caller*/, const StatusRequest& /*request*/) {
+  co_return GetStatus();
+}
+
+Task<Outcome<std::string>> Server::Handle(const Caller& /*caller*/, const ProbeRequest& request) {
+  co_return request.padding.substr(0, kProbeBytes);
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const ReachabilityReport& request) {
+  reachability_.AddReport(caller, request);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const SurveyClientsRequest& /*request*/) {
+  co_await reachability_.SurveyClients(EncodeMessage(MakeReplyHeader(), Key()));
+  co_return EmptyReply{};
+}
+
+Task<Outcome<ServerStatus>> Server::Handle(const Caller& /*caller*/, const ProbeDiskRequest& /*request*/) {
+  co_await ProbeDisk(replica_);
+  co_return GetStatus();
+}
+
+Task<Outcome<BucketVersions>> Server::Handle(const Caller& /*caller*/, const KeepOpenRequest& request) {
+  const Outcome<BucketVersions> versions =
+      heal_context_.open_files.Merge(request.client_id, request.sequence, {}, request.buckets);
+  co_await replica_.WaitUntilDurable();
+  co_return versions;
+}
+
+Task<Outcome<ListClientsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                        const ListClientsRequest& /*request*/) {
+  ListClientsRequest::Reply summaries = heal_context_.open_files.ListClients();
+  co_await replica_.WaitUntilDurable();
+  co_return summaries;
+}
+
+Task<Outcome<FetchOpenFilesRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                           const FetchOpenFilesRequest& request) const {
+  co_return heal_context_.open_files.ListBuckets(request);
+}
+
+Task<Outcome<uint32_t>> Server::Handle(const Caller& /*caller*/,
+                                       const CountOtherUsersRequest& request) const {
+  co_return heal_context_.open_files.CountOtherUsers(request.client_id, request.file_id);
+}
+
+Task<Outcome<SilentHolders>> Server::Handle(const Caller& /*caller*/,
+                                            const FindSilentHoldersRequest& request) {
+  const RowPins pins = co_await replica_.records.LoadRows(request.key, KeyAccess::kRead);
+  co_return lock_evictor_.FindSilentHolders(request.key);
+}
+
+Task<Outcome<HelloReply>> Server::Handle(const Caller& /*caller*/, const HelloRequest& request) {
+  return peer_monitor_.HandleHello(request);
+}
+
+Task<Outcome<DigestReply>> Server::Handle(const Caller& /*caller*/, const DigestRequest& request) {
+  return digests_.HandleDigest(request);
+}
+
+Task<Outcome<ReadRangeReply>> Server::Handle(const Caller& /*caller*/, const ReadRangeRequest& request) {
+  return HandleReadRange(replica_, request);
+}
+
+Task<Outcome<CatchUpReply>> Server::Handle(const Caller& /*caller*/, const CatchUpRequest& request) {
+  return catch_up_receiver_.HandleCatchUp(request);
+}
+
+Task<Outcome<FetchBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                       const FetchBlobsRequest& request) {
+  co_return co_await replica_.store.ReadBlobsForRepair(request.blob_keys);
+}
+
+Task<Outcome<FetchRequest::Reply>> Server::Handle(const Caller& /*caller*/, const FetchRequest& request) {
+  return HandleFetch(heal_context_, request);
+}
+
+Task<Outcome<ListAuditsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                       const ListAuditsRequest& request) {
+  co_return co_await blob_auditor_.ListIncompleteFiles(request.begin);
+}
+
+Task<Outcome<BlobWindowListing>> Server::Handle(const Caller& /*caller*/,
+                                                const ListBlobWindowRequest& request) {
+  co_return co_await blob_windows_.ListWindow(request);
+}
+
+Task<Outcome<ReadBlobWindowRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                           const ReadBlobWindowRequest& request) {
+  co_return blob_windows_.ReadWindow(request);
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const HealBarrierRequest& request) {
+  // An accepted proposal may still replace a member.
+  const ReplicaMetadata& metadata = replica_.identity.GetMetadata();
+  if (!replica_.lost_keys.IsEmpty() || metadata.vote.accepted) co_return tl::unexpected(Status::kBusy);
+  // The lost blobs of such a segment have no audit yet.
+  if (request.stage == HealStage::kBlobs && replica_.store.GetStatistics().damaged_segment_count > 0)
+    co_return tl::unexpected(Status::kBusy);
+  const bool is_complete = request.stage == HealStage::kRecords
+                               ? co_await digests_.BringPeersUpToDate(request.excluded_replica)
+                               : co_await blob_auditor_.CopyAllMissingBlobs();
+  co_await replica_.WaitUntilDurable();
+  if (!is_complete) co_return tl::unexpected(Status::kBusy);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const MergeMembershipRequest& request) {
+  replica_.identity.MergeMembership(request.membership);
+  co_await replica_.WaitUntilDurable();
+  co_return EmptyReply{};
+}
+
+Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const OfferBlobsRequest& request) {
+  heal_context_.GetRetiredMembers().AddOffer(request);
+  co_return EmptyReply{};
+}
+
+Task<Outcome<ListBlobOffersRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                           const ListBlobOffersRequest& /*request*/) {
+  co_return heal_context_.GetRetiredMembers().ListOffers();
+}
+
+Task<Outcome<AddressState>> Server::Handle(const Caller& /*caller*/, const ConnectBackRequest& request) {
+  if (abandoned_addresses_.Contains(request.server_index, request.address))
+    co_return AddressState::kAbandoned;
+  ServerConnection server(heal_context_.GetPeers().GetCluster(), request.server_index, request.address);
+  const Result<ServerStatus> status = co_await server.Call(StatusRequest{}, replica_.timing.round_timeout);
+  co_return status ? AddressState::kReachable : AddressState::kUnreachable;
+}
+
+Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const RecordMoveRequest& request) {
+  co_await abandoned_addresses_.RecordMove(request);
+  co_await replica_.WaitUntilDurable();
+  co_return true;
+}
+
+Task<Outcome<ProposeMembershipReply>> Server::Handle(const Caller& /*caller*/,
+                                                     const ProposeMembershipRequest& request) {
+  if (request.epoch != replica_.identity.GetEpoch()) co_return tl::unexpected(Status::kWrongEpoch);
+  const ProposeMembershipReply reply = replica_.identity.VoteOnMembership(request);
+  co_await replica_.WaitUntilDurable();
+  co_return reply;
+}
+
+Task<Outcome<ListBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                      const ListBlobsRequest& request) {
+  std::vector<std::string> blob_keys = co_await replica_.store.ListBlobs({request.begin}, kMaxBatchCount);
+  co_await replica_.WaitUntilDurable();
+  co_return blob_keys;
+}
+
+void Server::MarkDamagedFile(const Key& key, uint64_t blob_bytes) {
+  const uint64_t file_bytes = std::max(replica_.records.LoadState(key).traits.file_bytes, blob_bytes);
+  replica_.records.GetAudits().Mark(key, file_bytes, /*may_have_garbage=*/false);
+}
+
+ServerStatus Server::GetStatus() {
+  const Store& store = replica_.store;
+  const StoreStatistics statistics = store.GetStatistics();
+  const TurnStatistics turns = replica_.scheduler.GetTurnStatistics();
+  ServerStatus status{
+      .state = replica_.identity.GetState(),
+      .member_id = replica_.identity.GetMetadata().member_id,
+      .member_index = replica_.identity.GetMetadata().member_index,
+      .membership = replica_.identity.GetMetadata().membership,
+      .failure_domain = failure_domain_,
+      .is_sole_survivor = replica_.identity.IsSoleSurvivor(),
+      .needs_repair_mark = replica_.identity.GetMetadata().needs_repair_mark,
+      .uptime_nanoseconds = (replica_.scheduler.GetTime() - start_time_).count(),
+      .pending_sync_nanoseconds = store.GetSyncLatency().pending.count(),
+      .record_count = CountRecords(store),
+      .audit_count = AuditTable::GetTotals(store).file_count,
+      .audit_bytes = AuditTable::GetTotals(store).file_bytes,
+      .missing_blob_age_nanoseconds = CountNanoseconds(replica_.records.GetAudits().GetMissingBlobAge()),
+      .unsettled_count =
+          replica_.records.GetWorkTables().GetUnsettledCount() + store.GetRowCount(Table::kChangedShards),
+      .open_orphan_count = open_orphans_.GetCount(),
+      .tombstone_count = replica_.records.GetWorkTables().GetTombstoneCount(),
+      .capacity_bytes = statistics.capacity_bytes,
+      .free_bytes = statistics.free_bytes,
+      .is_full = store.GetSpaceLevel() != SpaceLevel::kAvailable,
+      .space = replica_.space.MakeReport(),
+      .blob_count = statistics.blob_count,
+      .blob_bytes = statistics.blob_bytes,
+      .damaged_blob_count = statistics.damaged_blob_count,
+      .lost_key_count = replica_.lost_keys.GetCount(),
+      .scrubbed_bytes = statistics.scrubbed_bytes,
+      .incidents = incidents_.ListIncidents(replica_.scheduler.GetTime()),
+      .longest_turn_nanoseconds = turns.longest_turn.count(),
+      .long_turn_count = turns.long_turn_count,
+      .blocking_read_count = statistics.blocking_read_count,
+      .corrupt_message_count = rpc_server_.GetCorruptMessageCount() + heal_context_.GetCorruptMessageCount(),
+      .counters = replica_.counters,
+      .client_count = reachability_.CountClients(),
+      .client_failures = reachability_.ListFailures(),
+      .adoptions = TrailingAdoptions(replica_.identity.GetMetadata().adoptions)};
+  for (const size_t peer_index : replica_.identity.GetPeerIndexes()) {
+    status.backlogs[peer_index] = replica_.records.GetWorkTables().GetBacklog(peer_index);
+    // The missed log counts a file once for each of its logged versions.
+    status.backlogs[peer_index].file_bytes =
+        std::min(status.backlogs[peer_index].file_bytes, status.blob_bytes);
+    status.backlogs[peer_index].age_nanoseconds = CountNanoseconds(digests_.GetBacklogAge(peer_index));
+    status.backlogs[peer_index].was_recently_behind = digests_.WasRecentlyBehind(peer_index);
+    status.backlogs[peer_index].is_reachable = peer_monitor_.GetHeader(peer_index).has_value();
+  }
+  return status;
+}
+
+}  // namespace mendfs

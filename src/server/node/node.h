@@ -1,0 +1,47 @@
+// One server process: it opens the store, serves a replica from it, and replaces a store that is unusable.
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "base/network.h"
+#include "base/result.h"
+#include "base/scheduler.h"
+#include "base/task.h"
+#include "cluster/cluster_map.h"
+#include "cluster/timing.h"
+#include "server/storage/store.h"
+
+namespace mendfs {
+
+struct NodeOptions {
+  ClusterMap cluster_map;
+  size_t server_index = 0;
+  // Empty means the server's address in `cluster_map`.
+  std::string listen_address;
+  Timing timing;
+  StoreOptions store;
+  std::string failure_domain;  // Optional.
+  // Optional, and must outlive the node. Connects with the client key, which a spare verifies through it.
+  Network* client_network = nullptr;
+
+  const std::string& GetAdvertisedAddress() const { return cluster_map.GetServerAddress(server_index); }
+  const std::string& GetListenAddress() const {
+    return listen_address.empty() ? GetAdvertisedAddress() : listen_address;
+  }
+  ServerIdentity MakeIdentity(std::optional<size_t> member_index = std::nullopt) const {
+    return cluster_map.MakeServerIdentity(server_index, timing.lease_duration, member_index);
+  }
+};
+
+// Makes `disk` a voting member or a spare of a new cluster. Fails with EEXIST if it already holds a replica.
+Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options);
+
+// Serves until cancelled, which is equivalent to a crash. An empty, corrupt or restored disk is rebuilt from
+// the peers, or waits as a spare if no set names the server. Returns only on an error that needs an operator.
+// `network` must hold the admin key. If `shutdown` is notified while the store is open, it stops serving,
+// seals the log and returns ECANCELED.
+Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options,
+                    Signal* shutdown = nullptr);
+
+}  // namespace mendfs

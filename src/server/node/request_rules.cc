@@ -1,0 +1,153 @@
+#include "server/node/request_rules.h"
+
+#include <algorithm>
+
+namespace mendfs {
+namespace {
+
+template <typename... Types>
+bool IsAnyOf(const Request& request) {
+  return (std::holds_alternative<Types>(request) || ...);
+}
+
+bool AreValidKeys(const std::vector<Key>& keys) {
+  return keys.size() <= kMaxBatchCount && std::ranges::all_of(keys, IsValidKey);
+}
+
+bool IsValidMembership(const Membership& membership) {
+  return std::ranges::all_of(membership.members,
+                             [](const Member& member) { return member.address.size() <= kMaxAddressBytes; });
+}
+
+// The fields that several requests have.
+bool HasValidCommonFields(const auto& request) {
+  bool is_valid = true;
+  if constexpr (requires { request.key; }) is_valid &= IsValidKey(request.key);
+  if constexpr (requires { request.keys; }) is_valid &= AreValidKeys(request.keys);
+  if constexpr (requires { request.begin; }) is_valid &= request.begin.size() <= kMaxScanBoundBytes;
+  if constexpr (requires { request.address.size(); }) is_valid &= request.address.size() <= kMaxAddressBytes;
+  if constexpr (requires { request.membership; }) is_valid &= IsValidMembership(request.membership);
+  if constexpr (requires { request.header; }) {
+    is_valid &=
+        request.header.state <= ReplicaState::kDamaged && IsValidMembership(request.header.membership);
+  }
+  return is_valid;
+}
+
+bool HasValidFields(const auto& /*request*/) { return true; }
+
+bool HasValidFields(const ReadRequest& request) {
+  return request.lease_condition <= LeaseCondition::kIfIdle && request.renewals.size() <= kMaxRenewalCount &&
+         std::ranges::all_of(request.renewals, IsValidKey, &LeaseRenewal::key);
+}
+
+// The acceptor checks the value.
+bool HasValidFields(const AcceptRequest& request) {
+  return request.record.value.size() <= kMaxValueBytes && request.blobs.size() <= kMaxNewBlobCount &&
+         request.space_need <= SpaceNeed::kData;
+}
+
+bool HasValidFields(const UnlockRequest& request) {
+  return request.silent_servers.size() <= kMaxSilentServerCount &&
+         (!request.batch_result || request.batch_result->size() <= kMaxBatchResultBytes) &&
+         (!request.transfer || request.transfer->record.value.size() <= kMaxTransferBytes);
+}
+
+bool HasValidFields(const ReadShardsRequest& request) {
+  return request.read_clock <= kMaxClock &&
+         (request.fingerprints.empty() || request.fingerprints.size() == request.keys.size()) &&
+         std::ranges::all_of(request.keys, [](const Key& key) { return GetKind(key) == KeyKind::kGuard; });
+}
+
+bool HasValidFields(const PublishSummariesRequest& request) {
+  return request.updates.size() <= kMaxBatchCount &&
+         std::ranges::all_of(request.updates, [](const SummaryUpdate& update) {
+           const FileId id = update.directory_id;
+           return (update.shard.slot - GetSlot(MakeGuardKey(id, 0))) % kSlotCount < GetShardCount(id) &&
+                  update.shard.slot < kSlotCount && update.latest_clock <= kMaxClock;
+         });
+}
+
+bool HasValidFields(const KeepOpenRequest& request) { return AreValidBuckets(request.buckets); }
+
+bool HasValidFields(const ScanRequest& request) {
+  return request.end.size() <= kMaxScanBoundBytes && (!request.guard_key || IsValidKey(*request.guard_key));
+}
+
+bool HasValidFields(const ScanLostRangeRequest& request) { return HasValidFields(request.MakeScan()); }
+
+bool HasValidFields(const ProposeMembershipRequest& request) {
+  return !request.successor ||
+         (request.successor->epoch > request.epoch && IsValidMembership(*request.successor));
+}
+
+bool HasValidFields(const RecordMoveRequest& request) {
+  const auto is_valid_move = [](const ServerMove& move) {
+    return move.clock <= kMaxClock &&
+           std::max(move.old_address.size(), move.address.size()) <= kMaxAddressBytes;
+  };
+  const auto is_valid_replica = [](const ReplicaAddress& replica) {
+    return std::max(replica.address.size(), replica.observer_address.size()) <= kMaxAddressBytes;
+  };
+  return std::ranges::all_of(request.moves, is_valid_move) &&
+         std::ranges::all_of(request.lost_replicas, is_valid_replica);
+}
+
+bool HasValidFields(const HealBarrierRequest& request) {
+  return request.stage <= HealStage::kBlobs && request.excluded_replica.value_or(0) < kReplicaCount;
+}
+
+bool HasValidFields(const DigestRequest& request) {
+  return request.items.size() <= kMaxBatchCount &&
+         std::ranges::all_of(request.items, IsValidKey, &DigestItem::key);
+}
+
+// The handler checks the records.
+bool HasValidFields(const CatchUpRequest& request) { return request.clock <= kMaxClock; }
+
+bool HasValidFields(const ReadRangeRequest& request) {
+  return request.begin < request.end && request.end.size() <= kMaxScanBoundBytes &&
+         request.copy_clock <= kMaxClock && request.known_chunks.size() <= kMaxBatchCount;
+}
+
+bool HasValidFields(const FetchBlobsRequest& request) {
+  return request.blob_keys.size() <= kMaxMessageBlobCount &&
+         std::ranges::all_of(request.blob_keys, IsValidBlobKey) &&
+         request.CountReplyBytes() <= kMaxBatchBytes;
+}
+
+bool HasValidFields(const ReadBlobsRequest& request) {
+  return GetKind(request.key) == KeyKind::kInode && request.ranges.size() <= kMaxBatchCount &&
+         request.CountReplyBytes() <= kMaxBatchBytes;
+}
+
+bool HasValidFields(const ListBlobWindowRequest& request) {
+  return request.first_blob_key.empty() || IsValidBlobKey(request.first_blob_key);
+}
+
+bool HasValidFields(const ReadBlobWindowRequest& request) {
+  return request.blob_indexes.size() <= kMaxBatchCount;
+}
+
+}  // namespace
+
+bool IsWellFormed(const Request& request) {
+  return std::visit([](const auto& each) { return HasValidCommonFields(each) && HasValidFields(each); },
+                    request);
+}
+
+bool NeedsAdminKey(const Request& request) {
+  return IsAnyOf<ScanLostRangeRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest,
+                 FetchRequest, ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest,
+                 ListBlobsRequest, SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest,
+                 FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest,
+                 HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
+                 ConnectBackRequest, RecordMoveRequest>(request);
+}
+
+bool NeedsVotingReplica(const Request& request) {
+  return std::visit([]<typename RequestType>(const RequestType&) { return kNeedsVotingReplica<RequestType>; },
+                    request);
+}
+
+}  // namespace mendfs

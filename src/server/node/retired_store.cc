@@ -1,0 +1,79 @@
+#include "server/node/retired_store.h"
+
+#include <algorithm>
+
+#include "base/key_order.h"
+#include "base/test_hooks.h"
+#include "server/heal/table_cursor.h"
+
+namespace mendfs {
+namespace {
+
+bool IsOwnedByStore(uint8_t table_id) { return table_id >= 10 && table_id <= 12; }
+
+}  // namespace
+
+RetiredStore::RetiredStore(Scheduler& scheduler, Store& store, const NodeOptions& options,
+                           ReplicaMetadata metadata)
+    : replica_{scheduler, store, options.timing,
+               Identity(scheduler, store, options.timing, std::move(metadata), options.GetAdvertisedAddress(),
+                        [](const Error&) {})},
+      leases_(scheduler, options.timing.lease_duration, [](LeaseTable::HolderId, const Key&) {}) {}
+
+bool RetiredStore::CanHandOver(const HandoverRequest& request) const {
+  const ReplicaMetadata& metadata = replica_.identity.GetMetadata();
+  return replica_.lost_keys.IsEmpty() && metadata.member_index == request.member_index &&
+         (metadata.member_id == request.member_id || !IsEnabled(SafetyRule::kPredecessorIsDirect)) &&
+         (metadata.announced_position >= request.min_position ||
+          !IsEnabled(SafetyRule::kPredecessorLogIsChecked));
+}
+
+Task<Outcome<HandoverReply>> RetiredStore::ReadHandoverPage(const HandoverRequest& request) {
+  if (!CanHandOver(request)) co_return tl::unexpected(Status::kRebuilding);
+  Outcome<ScanReply> page = co_await acceptor_.Scan({.begin = request.begin});
+  if (!page) co_return tl::unexpected(page.error());
+  const ReplicaMetadata& metadata = replica_.identity.GetMetadata();
+  HandoverReply reply{.page = std::move(*page), .horizon = metadata.horizon, .clock = metadata.ceiling};
+  const std::vector<Key> keys = GetKeys(reply.page.rows);
+  const RowPins pins = co_await replica_.records.PinRows(keys, KeyAccess::kRead);
+  std::ranges::copy_if(keys, std::back_inserter(reply.unchosen_keys),
+                       [this](const Key& key) { return !replica_.records.LoadState(key).IsChosen(); });
+  replica_.records.EvictStates(kEvictionsPerUse * keys.size());
+  co_await replica_.WaitUntilDurable();
+  co_return reply;
+}
+
+Task<ReadBlobsRequest::Reply> ReadStoredBlobs(Store& store, const ReadBlobsRequest& request) {
+  std::vector<std::string> blob_keys(request.ranges.size());
+  std::ranges::transform(request.ranges, blob_keys.begin(),
+                         [&](const BlobRange& range) { return MakeBlobKey(request.key, range.blob); });
+  if (request.is_repair) co_return co_await store.ReadBlobsForRepair(std::move(blob_keys));
+  ReadBlobsRequest::Reply reply(blob_keys.size());
+  for (size_t index = 0; index < reply.size(); ++index) {
+    const BlobRange& range = request.ranges[index];
+    if (Result<BlobBytes> bytes = co_await store.ReadBlob(blob_keys[index], range.offset, range.length))
+      reply[index] = std::move(*bytes);
+  }
+  co_return reply;
+}
+
+Task<> DiscardRows(Store& store) {
+  for (uint8_t table_id = 0; table_id < kTableIdLimit; ++table_id) {
+    const Table table{table_id};
+    for (KeyRange range; !IsOwnedByStore(table_id) && store.GetRowCount(table) > 0;) {
+      const std::vector<Row> rows = co_await store.ScanBytes(table, range, kMaxBatchCount, kMaxScanBytes);
+      if (rows.empty()) break;
+      const LogPosition previous_position = store.GetPosition();
+      for (const Row& row : rows) {
+        if (table != Table::kMetadata || row.key != kMetadataKey) store.Erase(table, row.key);
+      }
+      range.begin = GetSuccessorKey(rows.back().key);
+      co_await store.WaitUntilDurable(previous_position);
+    }
+  }
+  for (size_t index = 0; index < kCounterIdLimit; ++index) {
+    if (const int64_t sum = store.GetCounter(index); sum != 0) store.AddToCounter(index, -sum);
+  }
+}
+
+}  // namespace mendfs

@@ -1,0 +1,31 @@
+// What a retired member does with its store: it serves its successor, or empties it to rejoin.
+#pragma once
+
+#include "server/node/node.h"
+#include "server/replica/acceptor.h"
+#include "server/replica/replica.h"
+
+namespace mendfs {
+
+// Changes no record.
+class RetiredStore {
+ public:
+  // REQUIRES: `metadata` is that of a retired member that has voted.
+  RetiredStore(Scheduler& scheduler, Store& store, const NodeOptions& options, ReplicaMetadata metadata);
+
+  Task<Outcome<HandoverReply>> ReadHandoverPage(const HandoverRequest& request);
+  // The records are exactly those with which the member cast its last vote.
+  bool CanHandOver(const HandoverRequest& request) const;
+
+ private:
+  Replica replica_;
+  LeaseTable leases_;  // Stays empty.
+  Acceptor acceptor_{replica_, leases_};
+};
+
+// For a server that does not vote. Blobs are immutable, so any stored one is current.
+Task<ReadBlobsRequest::Reply> ReadStoredBlobs(Store& store, const ReadBlobsRequest& request);
+// Erases every row but the replica's metadata, and every counter. The blobs stay. May be repeated.
+Task<> DiscardRows(Store& store);
+
+}  // namespace mendfs

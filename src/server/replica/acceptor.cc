@@ -1,0 +1,308 @@
+#include "server/replica/acceptor.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/key_order.h"
+#include "base/test_hooks.h"
+#include "protocol/value_rules.h"
+
+namespace mendfs {
+namespace {
+
+// Of the reserve. The blobs of an undecided value come before those of other repairs.
+constexpr uint8_t kMinRewritePercent = 25;
+// The reply travels on the control connection. The client reads the remaining keys one by one.
+constexpr size_t kMaxRenewedRecordBytes = size_t{32} << 10U;
+
+bool IsWellFormed(const AcceptRequest& request, const Value& value) {
+  const auto matches_id = [&](const BlobBytes& bytes, const BlobId& id) {
+    return bytes.StartsAt(MakeBlobKey(request.key, id), 0) && bytes.GetSize() == id.size && id.size >= 1 &&
+           id.size <= kMaxAtomicBytes;
+  };
+  return request.record.version.HasRecord() &&
+         std::ranges::equal(request.blobs, value.new_blobs, matches_id) &&
+         (request.blobs.empty() || GetKind(request.key) == KeyKind::kInode);
+}
+
+// A lease on a directory's inode does not cover its summary, nor the history that a change of that adds.
+bool DiffersOnlyInSummary(std::string_view stored_bytes, const Value& value) {
+  const Inode* inode = value.FindInode();
+  if (inode == nullptr || !inode->summary) return false;
+  Result<Value> stored = Decode<Value>(stored_bytes);
+  if (!stored || stored->FindInode() == nullptr) return false;
+  stored->GetOrCreate<Inode>().summary = inode->summary;
+  stored->authors = value.authors;
+  stored->horizon = value.horizon;
+  return Encode(*stored) == Encode(value);
+}
+
+// A replica that holds a link does not count for the removal of its directory, so it may fence or rewrite
+// that entry under a closed guard. Two guards whose intents commit in each other's directory need that.
+bool KeepsLink(const Record& stored, const Value& value) {
+  if (!value.GetEntry().link || !stored.version.HasRecord()) return false;
+  const Result<Value> previous = Decode<Value>(stored.value);
+  return previous &&
+         Encode(Value{previous->content, previous->intent}) == Encode(Value{value.content, value.intent});
+}
+
+}  // namespace
+
+// An invalid value that an earlier release has stored must remain changeable, or it could not be removed. If
+// only one replica holds it, a healer or a learner must be able to rewrite it to the others.
+Result<Value> Acceptor::DecodeAcceptedValue(const AcceptRequest& request, Role role) {
+  Result<Value> value = DecodeValidValue(request.key, request.record.value);
+  if (value) return value;
+  const Record stored = replica_.records.LoadRecord(request.key);
+  const bool is_exempt = (role == Role::kAdmin && !request.predecessor) ||
+                         (stored.version.HasRecord() && !DecodeValidValue(request.key, stored.value));
+  return is_exempt || !IsEnabled(SafetyRule::kAcceptChecksValue)
+             ? DecodeValue(request.key, request.record.value)
+             : value;
+}
+
+Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) {
+  if (!clock_limit_.AdmitClock(ballot.clock)) return Status::kMalformed;
+  if (ballot.epoch != replica_.identity.GetEpoch() && IsEnabled(SafetyRule::kVotesShareEpoch))
+    return Status::kWrongEpoch;
+  return ballot < state.promise ? Status::kPreempted : Status::kOk;
+}
+
+bool Acceptor::IsLeasable(const KeyState& state, const ReadRequest& request) const {
+  const LeaseCondition condition = request.lease_condition;
+  if (condition == LeaseCondition::kNone || state.traits.is_unsettled) return false;
+  if (state.traits.is_tombstone &&
+      (condition != LeaseCondition::kIfIdle || GetKind(request.key) != KeyKind::kEntry))
+    return false;
+  if (state.traits.is_directory || condition == LeaseCondition::kIfDirectory)
+    return state.traits.is_directory;
+  const Duration lease_duration = replica_.timing.lease_duration;
+  const Duration min_age = condition == LeaseCondition::kIfStable ? 2 * lease_duration : lease_duration / 10;
+  return state.change_time < replica_.scheduler.GetTime() - min_age;
+}
+
+// The client's version was leasable when it read it. The inode of a busy directory has a new one each time.
+LogPosition Acceptor::RenewLeases(const ReadRequest& request, LeaseTable::HolderId holder, ReadReply& reply) {
+  LogPosition position = 0;
+  size_t record_bytes = 0;
+  for (uint32_t index = 0; index < request.renewals.size(); ++index) {
+    const auto& [key, version] = request.renewals[index];
+    const KeyState& state = replica_.records.LoadState(key);
+    bool is_leasable = state.version == version || !IsEnabled(SafetyRule::kRenewalChecksVersion);
+    if (!is_leasable && state.traits.is_directory && !state.traits.is_unsettled &&
+        record_bytes < kMaxRenewedRecordBytes && replica_.records.TryLoadRows(key, KeyAccess::kRead)) {
+      position = std::max(position, state.position);
+      reply.renewed_records.push_back({index, replica_.records.LoadRecord(key)});
+      record_bytes += reply.renewed_records.back().record.value.size();
+      is_leasable = true;
+    }
+    reply.renewal_nanoseconds.push_back(is_leasable ? leases_.Grant(key, holder).count() : 0);
+  }
+  return position;
+}
+
+Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::HolderId holder) {
+  ++replica_.counters.read_count;
+  replica_.records.EvictStates(kEvictionsPerUse);
+  RowPins pins;
+  if (!row_loader_.TryLoadRows(request)) {
+    pins = co_await row_loader_.PinRows(request);
+    if (!replica_.identity.IsVoting()) co_return tl::unexpected(Status::kRebuilding);
+  }
+  const TimePoint now = replica_.scheduler.GetTime();
+  KeyState& state = replica_.records.LoadState(request.key);
+  ReadReply reply{.is_chosen = state.IsChosen(), .horizon = replica_.identity.GetMetadata().horizon};
+  LogPosition position = state.position;
+  if (request.ballot) {
+    Status status = CheckBallot(state, *request.ballot);
+    const bool has_fresh_promise = state.promise_time >= now - replica_.timing.lock_duration;
+    if (status == Status::kOk && request.yields_to_promise && has_fresh_promise &&
+        state.promise.proposer != request.ballot->proposer && state.promise != state.version.ballot)
+      status = Status::kPreempted;
+    // A promise may have to raise the durable ceiling.
+    if (replica_.store.GetLogSpace() == LogSpace::kExhausted) status = Status::kNoSpace;
+    if (status != Status::kOk && !request.is_promise_optional) co_return tl::unexpected(status);
+    // Lookups must not preempt a creator between its prepare and its accept.
+    const bool is_unused = !state.version.HasRecord() && !has_fresh_promise;
+    reply.is_promised = status == Status::kOk && (is_unused || !request.is_promise_optional);
+    if (reply.is_promised) {
+      if (state.version.HasRecord() && state.promise.proposer != request.ballot->proposer)
+        CountBranch(kTakeoverBranch);
+      state.promise = *request.ballot;
+      state.promise_time = now;
+      position = std::max(position, replica_.identity.CoverClock(request.ballot->clock));
+    }
+  }
+  if (state.version.HasRecord()) reply.record = replica_.records.LoadRecord(request.key);
+  if (IsLeasable(state, request)) reply.lease_nanoseconds = leases_.Grant(request.key, holder).count();
+  if (GetKind(request.key) == KeyKind::kGuard) reply.shard = replica_.records.LoadShard(request.key);
+  position = std::max(position, RenewLeases(request, holder, reply));
+  co_await replica_.store.WaitUntilDurable(position);
+  co_return reply;
+}
+
+bool Acceptor::HasSpaceForBlobs(const AcceptRequest& request) const {
+  const uint8_t percent = replica_.store.GetFreeReservePercent();
+  if (request.predecessor) return IsSatisfied(SpaceNeed::kPages, percent);
+  uint64_t byte_count = 0;
+  for (const BlobBytes& blob : request.blobs) byte_count += blob.GetSize();
+  return percent >= kMinRewritePercent || replica_.store.FitsInLogAllocation(byte_count);
+}
+
+bool Acceptor::HasSpace(const AcceptRequest& request, const Value& value) {
+  const LogSpace log_space = replica_.store.GetLogSpace();
+  if (log_space >= (request.predecessor ? LogSpace::kCritical : LogSpace::kExhausted)) return false;
+  if (log_space == LogSpace::kScarce && request.predecessor && GetKind(request.key) == KeyKind::kEntry &&
+      value.IsUnsettled())
+    return false;
+  if (request.space_need != SpaceNeed::kNone &&
+      !IsSatisfied(request.space_need, replica_.space.GetFreeReservePercent()))
+    return false;
+  if (request.blobs.empty() || HasSpaceForBlobs(request)) return true;
+  const auto has_blob = [&](const BlobId& id) {
+    return replica_.store.HasBlob(MakeBlobKey(request.key, id));
+  };
+  return !request.predecessor && (request.may_omit_blobs || std::ranges::all_of(value.new_blobs, has_blob));
+}
+
+Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state) {
+  if (const Status status = CheckBallot(state, request.record.version.ballot); status != Status::kOk) {
+    if (status == Status::kPreempted) replica_.records.RecordRefusedAccept(state, request.record.version);
+    return status;
+  }
+  if (request.record.version <= state.version) return Status::kPreempted;
+  // A creator assumes that its file id is unused. The refusal makes it read the existing inode.
+  if (GetKind(request.key) == KeyKind::kInode && request.predecessor == Version() &&
+      state.version.HasRecord() && !state.traits.is_tombstone)
+    return Status::kPreempted;
+  if (GetKind(request.key) == KeyKind::kEntry && IsEnabled(SafetyRule::kGuardRefusesAccepts)) {
+    const ValueTraits& guard = replica_.records.LoadState(GetGuardKey(request.key)).traits;
+    if (guard.RefusesEntry(value) &&
+        !(guard.has_intent && KeepsLink(replica_.records.LoadRecord(request.key), value)))
+      return Status::kGuardClosed;
+  }
+  if (!HasSpace(request, value)) return Status::kNoSpace;
+  if (request.blobs.empty()) return Status::kOk;
+  return unsynced_blob_bytes_ > LimitUnsyncedBytes(kMaxUnsyncedBlobBytes) ? Status::kBusy : Status::kOk;
+}
+
+// A lease promises a value, so a rewrite of that value under a new version leaves it valid.
+bool Acceptor::ConflictsWithLeases(const AcceptRequest& request, const Value& value, const KeyState& state) {
+  if (!leases_.HasLeases(request.key) || !IsEnabled(SafetyRule::kAcceptWaitsForLeases)) return false;
+  if (!state.version.HasRecord()) return true;
+  const Record stored = replica_.records.LoadRecord(request.key);
+  if (DiffersOnlyInSummary(stored.value, value)) return false;
+  if (!AreEqualValues(stored.value, request.record.value)) return true;
+  CountBranch("leased value rewritten");
+  return false;
+}
+
+Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases,
+                           StoredStamp& stamp) {
+  const Result<Value> value = DecodeAcceptedValue(request, role);
+  if (!value || !IsWellFormed(request, *value)) return Status::kMalformed;
+  const Clock max_clock = std::max(request.record.version.ballot.clock, value->GetMaxClock());
+  if (!clock_limit_.AdmitClock(max_clock)) return Status::kMalformed;
+  if (!request.blobs.empty() && !row_loader_.TryLoadBlobRows(request.key, value->new_blobs))
+    return Status::kPending;
+  KeyState& state = replica_.records.LoadState(request.key);
+  if (const Status status = CheckAccept(request, *value, state); status != Status::kOk) return status;
+  if (!has_recalled_leases && ConflictsWithLeases(request, *value, state)) return Status::kPending;
+  // A fence above every clock would refuse all later commits on the key.
+  replica_.identity.CoverClock(max_clock);
+  const bool changes_shard = GetKind(request.key) == KeyKind::kEntry &&
+                             (value->GetEntry().change_clock != state.traits.entry_clock ||
+                              IsOutgoing(request.key, *value) != state.traits.IsOutgoing(request.key));
+  if (request.blobs.empty() || HasSpaceForBlobs(request)) {
+    replica_.records.StoreAccepted(request, *value, state);
+  } else {
+    // A rewrite queues the file for an audit, which copies the missing blobs once there is space.
+    CountBranch("rewrite stored without its blobs");
+    replica_.records.StoreAccepted({.key = request.key, .record = request.record, .frees_blobs = true},
+                                   *value, state);
+  }
+  if (changes_shard) {
+    // The row was loaded, and only its erasure can have changed that.
+    const Key guard_key = GetGuardKey(request.key);
+    stamp.shard = replica_.store.TryLoadRow(Table::kShards, guard_key) ? replica_.records.LoadShard(guard_key)
+                                                                       : ShardSummary{};
+    stamp.store_clock = replica_.identity.GetClock().Tick();
+    stamp.is_overtaken = stamp.shard->recent.Overtakes(GetStampClock(request.key, *value));
+  }
+  return Status::kOk;
+}
+
+// In a busy shard another change follows during the sync, which saves the client a second stamp.
+Task<AcceptReply> Acceptor::ReloadShard(const Key& entry_key, const ShardSummary& stored, Clock store_clock) {
+  const Key guard_key = GetGuardKey(entry_key);
+  const RowPins pins = co_await replica_.records.LoadRows(guard_key, KeyAccess::kRead);
+  ShardSummary shard = replica_.records.LoadShard(guard_key);
+  // Readers see the source of a committed rename before the shard has it, so that is no later change.
+  const bool has_later_change =
+      shard.recent.ComputeWeight() > stored.recent.ComputeWeight() &&
+      (stored.outgoing_count == 0 || shard.recent.changes.front().clock > store_clock);
+  if (has_later_change) co_await replica_.WaitUntilDurable();
+  co_return AcceptReply{std::move(shard), has_later_change, store_clock};
+}
+
+// The rows come first, because a new lease could be granted during any wait after the recall.
+Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, Role role, StoredStamp& stamp) {
+  const RowPins pins = co_await row_loader_.PinRows(request);
+  const auto try_accept = [&](bool has_recalled_leases) {
+    return replica_.identity.IsVoting() ? TryAccept(request, role, has_recalled_leases, stamp)
+                                        : Status::kRebuilding;
+  };
+  if (const Status status = try_accept(false); status != Status::kPending) co_return status;
+  co_await leases_.Recall(request.key);
+  co_return try_accept(true);
+}
+
+Task<Outcome<AcceptReply>> Acceptor::Accept(const AcceptRequest& request, Role role) {
+  ++replica_.counters.accept_count;
+  replica_.records.EvictStates(kEvictionsPerUse);
+  StoredStamp stamp;
+  Status status =
+      row_loader_.TryLoadRows(request) ? TryAccept(request, role, false, stamp) : Status::kPending;
+  if (status == Status::kPending) status = co_await AcceptAfterWaiting(request, role, stamp);
+  if (status != Status::kOk) co_return tl::unexpected(status);
+  size_t blob_bytes = 0;
+  for (const BlobBytes& blob : request.blobs) blob_bytes += blob.GetSize();
+  unsynced_blob_bytes_ += blob_bytes;
+  co_await replica_.WaitUntilDurable();
+  unsynced_blob_bytes_ -= blob_bytes;
+  if (stamp.shard && stamp.is_overtaken)
+    co_return co_await ReloadShard(request.key, *stamp.shard, stamp.store_clock);
+  co_return AcceptReply{.shard = std::move(stamp.shard), .store_clock = stamp.store_clock};
+}
+
+Task<Outcome<ScanReply>> Acceptor::Scan(const ScanRequest& request) {
+  ScanReply reply;
+  if (request.guard_key) {
+    const RowPins pins = co_await replica_.records.LoadRows(*request.guard_key, KeyAccess::kRead);
+    reply.guard = replica_.records.LoadRecord(*request.guard_key);
+  }
+  const size_t row_limit = std::clamp<size_t>(request.row_limit, 1, LimitScanRowCount(kMaxBatchCount));
+  const KeyRange range{request.begin, request.end};
+  std::vector<Row> rows = co_await (
+      request.IsShardScan() ? replica_.store.ScanBytes(Table::kRecords, range, row_limit, kMaxScanBytes)
+                            : replica_.records.GetRecordStore().Scan(range, row_limit, kMaxScanBytes));
+  std::vector<Key> guard_keys;
+  for (const Row& row : rows) {
+    if (GetKind(row.key) == KeyKind::kGuard) guard_keys.push_back(row.key);
+  }
+  const RowPins pins = co_await replica_.store.PinRows(Table::kShards, std::move(guard_keys));
+  size_t byte_count = 0;
+  for (Row& row : rows) {
+    if (byte_count > kMaxScanBytes) break;
+    byte_count += row.value.size();
+    RecentChanges changes;
+    if (GetKind(row.key) == KeyKind::kGuard) changes = replica_.records.LoadShard(row.key).recent;
+    reply.rows.push_back({std::move(row.key), DecodeTrusted<Record>(row.value), std::move(changes)});
+  }
+  if (rows.size() == row_limit || byte_count > kMaxScanBytes)
+    reply.next_key = GetSuccessorKey(reply.rows.back().key);
+  co_await replica_.WaitUntilDurable();
+  co_return reply;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,58 @@
+// The replica's side of the register protocol. Every reply shows durable state only.
+#pragma once
+
+#include <cstddef>
+
+#include "base/network.h"
+#include "base/task.h"
+#include "protocol/messages.h"
+#include "server/replica/clock_limit.h"
+#include "server/replica/lease_table.h"
+#include "server/replica/replica.h"
+#include "server/replica/request_row_loader.h"
+
+namespace mendfs {
+
+// The handlers require a voting replica and valid keys.
+class Acceptor {
+ public:
+  Acceptor(Replica& replica, LeaseTable& leases) : replica_(replica), leases_(leases) {}
+
+  Task<Outcome<ReadReply>> Read(const ReadRequest& request, LeaseTable::HolderId holder);
+  Task<Outcome<AcceptReply>> Accept(const AcceptRequest& request, Role role);
+  Task<Outcome<ScanReply>> Scan(const ScanRequest& request);
+
+  ClockLimit& GetClockLimit() { return clock_limit_; }
+
+ private:
+  // Of an accept that has changed the summary of a shard.
+  struct StoredStamp {
+    std::optional<ShardSummary> shard;
+    bool is_overtaken = false;
+    Clock store_clock = 0;
+  };
+
+  Result<Value> DecodeAcceptedValue(const AcceptRequest& request, Role role);
+  Status CheckBallot(const KeyState& state, const Ballot& ballot);
+  // Returns the position at which the records that it adds to `reply` are durable.
+  LogPosition RenewLeases(const ReadRequest& request, LeaseTable::HolderId holder, ReadReply& reply);
+  bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
+  bool ConflictsWithLeases(const AcceptRequest& request, const Value& value, const KeyState& state);
+  // Returns kPending, and stores nothing, if a blob's row is not loaded or the key's leases must be recalled.
+  // REQUIRES: the rows of the key are loaded.
+  Status TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases, StoredStamp& stamp);
+  Task<Status> AcceptAfterWaiting(const AcceptRequest& request, Role role, StoredStamp& stamp);
+  // Replies with the later state of a shard that has overtaken the stored change.
+  Task<AcceptReply> ReloadShard(const Key& entry_key, const ShardSummary& stored, Clock store_clock);
+  bool HasSpaceForBlobs(const AcceptRequest& request) const;
+  bool HasSpace(const AcceptRequest& request, const Value& value);
+  Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);
+
+  Replica& replica_;
+  LeaseTable& leases_;
+  RequestRowLoader row_loader_{replica_};
+  ClockLimit clock_limit_{replica_.scheduler, replica_.identity.GetClock()};
+  size_t unsynced_blob_bytes_ = 0;
+};
+
+}  // namespace mendfs

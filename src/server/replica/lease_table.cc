@@ -1,0 +1,72 @@
+#include "server/replica/lease_table.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/test_hooks.h"
+#include "protocol/limits.h"
+
+namespace mendfs {
+
+LeaseTable::LeaseTable(Scheduler& scheduler, Duration duration,
+                       std::function<void(HolderId, const Key&)> send_recall)
+    : scheduler_(scheduler),
+      duration_(duration),
+      send_recall_(std::move(send_recall)),
+      released_(scheduler) {}
+
+void LeaseTable::EvictExpired(size_t max_visit_count) {
+  leases_.Evict(scheduler_.GetTime(), duration_, SIZE_MAX, max_visit_count,
+                [](std::string_view, const Leases& leases) { return leases.waiting_change_count == 0; });
+}
+
+Duration LeaseTable::Grant(const Key& key, HolderId holder) {
+  EvictExpired(kEvictionsPerUse);
+  if (leases_.GetSize() >= kMaxLeasedKeyCount) return {};
+  const TimePoint now = scheduler_.GetTime();
+  Leases& leases = leases_.Touch(key, now);
+  if (leases.waiting_change_count > 0) return {};
+  const bool is_new = leases.expiry_by_holder.insert_or_assign(holder, now + duration_).second;
+  // A key that is always leased, such as the root, would otherwise remember every client that ever read it.
+  if (is_new && std::has_single_bit(leases.expiry_by_holder.size())) {
+    absl::erase_if(leases.expiry_by_holder, [now](const auto& lease) { return lease.second <= now; });
+  }
+  return duration_;
+}
+
+void LeaseTable::Release(const Key& key, HolderId holder) {
+  Leases* leases = leases_.Find(key);
+  if (leases == nullptr || leases->expiry_by_holder.erase(holder) == 0) return;
+  if (leases->waiting_change_count > 0) released_.NotifyAll();
+}
+
+Task<> LeaseTable::Recall(const Key& key) {
+  Leases& leases = *leases_.Find(key);
+  auto& holders = leases.expiry_by_holder;
+  const auto erase_expired = [&] {
+    absl::erase_if(holders, [now = scheduler_.GetTime()](const auto& lease) { return lease.second <= now; });
+  };
+  erase_expired();
+  if (leases.waiting_change_count++ == 0 && !holders.empty()) {
+    recalled_keys_.insert(key);
+    for (const auto& [holder, expiry] : holders) send_recall_(holder, key);
+  }
+  while (!holders.empty()) {
+    if (co_await released_.Wait(holders.begin()->second)) continue;
+    CountBranch("accept waited for a lease to expire");
+    erase_expired();
+  }
+  if (--leases.waiting_change_count > 0) co_return;
+  recalled_keys_.erase(key);
+  leases_.Erase(key);
+}
+
+void LeaseTable::RepeatRecalls(HolderId holder) {
+  for (const Key& key : recalled_keys_) {
+    if (!leases_.Find(key)->expiry_by_holder.contains(holder)) continue;
+    CountBranch("recall repeated on a new connection");
+    send_recall_(holder, key);
+  }
+}
+
+}  // namespace mendfs

@@ -1,0 +1,81 @@
+// Blocking, verified reads of segments.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "server/storage/damage.h"
+#include "server/storage/log_format.h"
+#include "server/storage/superblock.h"
+
+namespace mendfs {
+
+// Reads only the chunks that the range needs. REQUIRES: the range is within the blob and not empty.
+Result<BlobBytes> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
+                                uint32_t offset, uint32_t length);
+// For a blob that is read only once: a large one bypasses the cache.
+Result<BlobBytes> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLocation& location);
+
+struct StoredBlob {
+  std::string key;
+  BlobLocation location;
+};
+
+// Appends the blobs that `records` add.
+void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>& blobs);
+
+// Verifies `stored`, the whole blob with its checksums, and copies the data.
+Result<BlobBytes> DecodeBlob(const StoredBlob& blob, std::string_view stored);
+
+// Reads one segment through a window, bypassing the page cache. A returned view lasts until the next call.
+// Damage fails with EUCLEAN.
+class SegmentReader {
+ public:
+  struct BlobPage {
+    std::vector<StoredBlob> blobs;
+    uint64_t next_offset = 0;
+  };
+
+  SegmentReader(Volume& volume, const Superblock& superblock, SegmentNumber number, AlignedBuffer buffer = {})
+      : volume_(volume), superblock_(superblock), number_(number), buffer_(std::move(buffer)) {}
+
+  // For the next reader, which then takes no page faults.
+  AlignedBuffer TakeBuffer() {
+    window_ = {};
+    return std::exchange(buffer_, {});
+  }
+
+  SegmentNumber GetNumber() const { return number_; }
+
+  uint64_t GetWindowBytes() const;
+  // Makes the window cover at least this range, and reads nothing beyond it.
+  Result<> MoveWindow(uint64_t begin, uint64_t end);
+  // Reads about `byte_count` more bytes of the batches that start in [begin, end). Returns how many are known
+  // to be missing then, which is 0 at the end of the file.
+  Result<uint64_t> LoadBatches(uint64_t begin, uint64_t end, uint64_t byte_count);
+
+  // The result is short only at the end of the file.
+  Result<std::string_view> ReadBytes(uint64_t offset, uint64_t length);
+  Result<BatchHeader> ReadHeader(uint64_t offset);
+  Result<std::string_view> ReadRecords(uint64_t offset, const BatchHeader& header);
+  Result<> VerifyBlob(const StoredBlob& blob);
+  Result<BlobBytes> ReadBlob(const StoredBlob& blob);
+  // Lists the blobs, live or not, of about one window of the batches in [offset, end).
+  Result<BlobPage> ListBlobs(uint64_t offset, uint64_t end);
+
+ private:
+  Result<std::string_view> ReadStoredChunks(const BlobLocation& location);
+  uint64_t FindEndOfBatches(uint64_t begin, uint64_t end) const;
+  bool IsInWindow(uint64_t offset, uint64_t length) const;
+
+  Volume& volume_;
+  Superblock superblock_;
+  SegmentNumber number_;
+  AlignedBuffer buffer_;
+  std::string_view window_;
+  uint64_t window_offset_ = 0;
+};
+
+}  // namespace mendfs

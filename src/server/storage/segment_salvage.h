@@ -1,0 +1,18 @@
+// Finds the blobs in a segment of a store whose superblock and index may be unusable.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "server/storage/segment_reader.h"
+
+namespace mendfs {
+
+// Lists the blobs of the batch at `offset`, and advances that to the next batch. Without the store id it
+// cannot verify the batch, so any entry may be wrong.
+std::vector<StoredBlob> ListUnverifiedBlobs(std::string_view segment, uint64_t& offset);
+// Returns nothing unless the checksums prove that `segment` holds the bytes of this key at this location.
+std::optional<BlobBytes> ExtractBlob(std::string_view segment, const StoredBlob& blob);
+
+}  // namespace mendfs

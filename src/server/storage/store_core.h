@@ -1,0 +1,60 @@
+// What the store's operations and its background tasks share.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <string_view>
+
+#include "server/storage/bulk_io.h"
+#include "server/storage/failure_latch.h"
+#include "server/storage/log_writer.h"
+#include "server/storage/recovery.h"
+#include "server/storage/table_reader.h"
+
+namespace mendfs {
+
+struct StoreCore {
+  StoreCore(Scheduler& scheduler, Volume& volume, const StoreOptions& options, StoreCallbacks callbacks,
+            RecoveredStore recovered_store);
+
+  // Logs `record` and applies it.
+  void Mutate(const LogRecord& record);
+
+  // The size of the result is 0 if the blob is absent.
+  BlobLocation FindBlob(std::string_view key);
+  void ChangeBlob(std::string_view key, const BlobChange& change);
+  // Erases and reports a blob that is damaged at `location`. Returns false if it is not there any more.
+  Task<bool> DiscardDamagedBlob(std::string key, BlobLocation location);
+
+  // True if the store's user has not mutated it for 2 s, so that its garbage has stopped growing. This
+  // decides which work is worthwhile; `budget` decides how fast it runs.
+  bool IsQuiescent();
+
+  Scheduler& scheduler;
+  Volume& volume;
+  const StoreOptions options;
+  const std::function<void(std::string_view)> handle_lost_blob;
+  const std::function<std::vector<RowKey>(std::string_view)> list_lost_blob_rows;
+  RecoveredStore recovered;
+  const Superblock& superblock = recovered.superblock;
+  Index& index = *recovered.index;
+  StoreState& state = recovered.state;
+  BackgroundBudget budget{scheduler};
+  BulkIo bulk_io{scheduler, volume, budget};
+  FailureLatch failure;
+  TableReader tables;
+  LogWriter log;
+
+  // Replay needs the log segments from this one on.
+  SegmentNumber checkpoint_segment = recovered.checkpoint_segment;
+  // A checkpoint has released log segments while space is tight.
+  Signal segments_released{scheduler};
+  // Segments with a missing file or corrupt records, which the compactor evacuates first.
+  absl::btree_set<SegmentNumber> damaged_segments = std::move(recovered.missing_segments);
+  bool has_new_user_mutation = true;  // Since the previous IsQuiescent.
+  TimePoint last_activity_time;
+  uint64_t damaged_blob_count = 0;
+};
+
+}  // namespace mendfs

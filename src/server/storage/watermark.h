@@ -1,0 +1,73 @@
+// The position of the last durable batch, kept outside the log. See journal/restart-wait.md.
+#pragma once
+
+#include <cstdint>
+
+#include "server/storage/disk.h"
+
+namespace mendfs {
+
+// An update is a store to a shared mapping. After a process crash or a shutdown the position is therefore
+// exact, and after a power cut it is a lower bound. A copy in the machine's memory, the volatile watermark,
+// stays exact if the disk is detached or rolled back. See journal/bug-rollback-in-the-same-boot.md.
+class Watermark {
+ public:
+  Watermark() = default;
+
+  // These four block. Create writes the watermark of an empty log. `volume` must outlive the result of Load.
+  static Result<> Create(Volume& volume, uint64_t store_id);
+  // A missing or damaged file gives the position 0, as a lower bound. Fails with ESTALE if the file is a
+  // copy, unless `options` adopts it.
+  static Result<Watermark> Load(Volume& volume, uint64_t store_id, const StoreOptions& options);
+  // Decides IsLogComplete for a log that ends at `last_position`, and saves that durably. REQUIRES: the log
+  // is durable up to there, and the remains of a torn batch have not been erased yet. Fails with ESTALE if
+  // the log has been rolled back, unless the options of Load adopt a copy or discard a corrupt tail.
+  Result<> Reopen(LogPosition last_position, bool has_torn_batch);
+  Result<> Save();
+
+  LogPosition GetPosition() const { return content_.position; }
+  // Whether a shutdown proves that no batch above GetPosition was acknowledged.
+  bool IsFinal() const {
+    return content_.boot_id == kAnyBootId && content_.position > 0 && content_.position >= min_last_position_;
+  }
+  // See Store::IsLogComplete.
+  bool IsLogComplete() const { return content_.log_state == LogState::kComplete; }
+  // See Store::WasDiskDetached.
+  bool WasDiskDetached() const { return content_.log_state == LogState::kDetached; }
+
+  // These three delete a file that they cannot write. REQUIRES: Reopen has succeeded.
+  Result<> Advance(LogPosition position);
+  Result<> DeclareLogComplete();
+  // Makes the watermark exact in any boot. REQUIRES: no later batch is acknowledged.
+  Result<> Finalize();
+
+ private:
+  static constexpr uint64_t kAnyBootId = 0;
+
+  // NOLINTNEXTLINE(performance-enum-size)
+  enum class LogState : uint64_t { kIncomplete, kComplete, kDetached, kRolledBack };
+
+  struct Content {
+    LogPosition position = 0;
+    uint64_t boot_id = kAnyBootId;
+    LogState log_state = LogState::kIncomplete;
+  };
+
+  Watermark(Volume& volume, uint64_t store_id) : volume_(&volume), store_id_(store_id) {}
+
+  // Saves `log_state` unless the disk is full.
+  Result<> SaveLogState(LogState log_state);
+  uint64_t ComputeVolatileId(uint64_t boot_id) const;
+  Result<> Update();
+  Result<> DeleteFile();
+
+  Volume* volume_ = nullptr;
+  uint64_t store_id_ = 0;
+  Content content_;
+  FileIdentity identity_;
+  // The volatile watermark that Load found, which the log must reach.
+  LogPosition min_last_position_ = 0;
+  bool has_file_ = false;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,200 @@
+#include "tools/admin/fsck.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "base/task_group.h"
+#include "client/health/pending_repair.h"
+#include "protocol/value_rules.h"
+#include "tools/admin/fsck_cursor.h"
+#include "tools/admin/fsck_findings.h"
+#include "tools/admin/fsck_namespace.h"
+#include "tools/admin/referenced_blobs.h"
+#include "tools/admin/server_statuses.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxConcurrentSets = 16;
+// A rename can hide a file from one pass and change its inode only later, by the third pass at the latest.
+constexpr int kMinPassCountForProblem = 3;
+// Each replica gets a turn to settle a change, and a settled receipt may leave work on another key.
+constexpr int kSettleDelayCount = 6;
+constexpr Duration kMaxAbsence = 30min;
+
+using SetContent = std::array<ReplicaContent, kReplicaCount>;
+
+bool AwaitsAnyRepair(ClusterClient& cluster) {
+  for (size_t index = 0; index < cluster.GetSetCount(); ++index) {
+    if (AwaitsRepair(cluster.GetSet(index).GetMembership())) return true;
+  }
+  return false;
+}
+
+// One scan of the whole cluster.
+class Pass {
+ public:
+  Pass(Session& session, const ClusterReports& reports, FsckFindings& findings, const LinkBalance* suspects)
+      : session_(session),
+        reports_(reports),
+        findings_(findings),
+        namespace_(suspects, AwaitsAnyRepair(session.cluster)) {}
+
+  Task<Result<LinkBalance>> Run() {
+    TaskGroup sets(session_.scheduler);
+    for (size_t index = 0; index < session_.cluster.GetSetCount(); ++index) {
+      co_await sets.WaitUntilBelow(kMaxConcurrentSets);
+      sets.Spawn(ScanSet(index));
+    }
+    CO_RETURN_IF_ERROR(co_await sets.Join());
+    namespace_.ReportProblems(findings_);
+    co_return namespace_.TakeBalance();
+  }
+
+ private:
+  Task<Result<>> ScanSet(size_t set_index) {
+    ReplicaSet& set = session_.cluster.GetSet(set_index);
+    // A server that voted at the start may reboot, or be replaced, during the hours of a scan.
+    const auto make_cursor = [&](size_t index) {
+      const Result<ServerStatus>& status = reports_.members[set_index * kReplicaCount + index].status;
+      const bool was_voting = status && status->state == ReplicaState::kVoting;
+      return ReplicaCursor(set, index, was_voting ? kMaxAbsence : set.GetTiming().quorum_timeout);
+    };
+    std::array cursors = {make_cursor(0), make_cursor(1), make_cursor(2)};
+    for (ReplicaCursor& cursor : cursors)
+      CO_RETURN_IF_ERROR(co_await cursor.CollectOpenFiles(open_file_ids_));
+    while (true) {
+      std::optional<Key> lowest_key;
+      for (ReplicaCursor& cursor : cursors) {
+        CO_ASSIGN_OR_RETURN(std::optional<Key> key, co_await cursor.PeekKey());
+        if (key && (!lowest_key || *key < *lowest_key)) lowest_key = std::move(key);
+      }
+      if (!lowest_key) co_return {};
+      SetContent content;
+      for (size_t index = 0; index < kReplicaCount; ++index) {
+        CO_ASSIGN_OR_RETURN(content[index], co_await cursors[index].TakeContent(*lowest_key));
+      }
+      if (IsValidKey(*lowest_key) && &session_.cluster.GetSetOfKey(*lowest_key) != &set) {
+        ++findings_.report.misplaced_record_count;
+      } else {
+        co_await CheckKey(*lowest_key, set.GetMembership(), content);
+      }
+    }
+  }
+
+  Task<> CheckKey(const Key& key, const Membership& membership, const SetContent& content) {
+    const auto get_version = [](const ReplicaContent& replica) { return replica.record.version; };
+    const Record& newest = std::ranges::max_element(content, {}, get_version)->record;
+    const auto report = [&](std::string description) {
+      findings_.Add(key, HashVersion(newest.version), std::move(description));
+    };
+    Result<Value> value = newest.version.HasRecord() ? DecodeValidValue(key, newest.value) : Value{};
+    if (!value) {
+      report(value.error().message);
+      value = DecodeValue(key, newest.value);
+    }
+    if (!value) co_return;
+    namespace_.AddRecord(key, newest.version, *value);
+    CountValue(newest.version, *value);
+    if (const char* leftover = FindLeftover(key, *value))
+      report(fmt::format("{} was never cleaned up", leftover));
+    const Result<std::set<BlobId>> referenced_ids = co_await ListReferencedBlobs(key, *value);
+    if (!referenced_ids) report("a page of the extent map is unreadable");
+    if (referenced_ids) findings_.report.blob_count += referenced_ids->size();
+    const auto has_record = [](const ReplicaContent& replica) { return replica.record.version.HasRecord(); };
+    // The other two may have deleted the record and dropped its tombstone.
+    if (!value->IsTombstone() && std::ranges::count_if(content, has_record) == 1) {
+      const auto index = static_cast<size_t>(std::ranges::find_if(content, has_record) - content.begin());
+      report(fmt::format("server {} holds a record that no other server has",
+                         membership.members[index].server_index));
+      co_return;
+    }
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (const char* difference = FindDifference(content[index], newest, *value, referenced_ids)) {
+        report(fmt::format("server {} {}", membership.members[index].server_index, difference));
+      }
+    }
+  }
+
+  void CountValue(const Version& version, const Value& value) {
+    FsckReport& report = findings_.report;
+    if (version.HasRecord() && value.IsTombstone()) {
+      ++report.tombstone_count;
+    } else if (value.IsOrphan()) {
+      ++report.orphan_count;
+    } else if (const Inode* inode = value.FindInode()) {
+      ++(S_ISDIR(inode->mode) ? report.directory_count : report.file_count);
+    }
+  }
+
+  const char* FindLeftover(const Key& key, const Value& value) {
+    if (value.intent) return "an intent";
+    if (value.GetEntry().creation) return "an unfinished creation";
+    if (!value.GetEntry().receipts.empty()) return "a receipt";
+    if (!value.IsOrphan() || open_file_ids_.contains(GetFileId(key))) return nullptr;
+    if (AwaitsAnyRepair(session_.cluster)) return nullptr;  // See IsKeptForRepair.
+    const Clock change_clock = value.authors.empty() ? 0 : value.authors.back().clock;
+    const bool is_overdue =
+        session_.cluster.clock.GetAge(change_clock) > 2 * session_.cluster.timing.orphan_lifetime;
+    return is_overdue ? "an inode without links" : nullptr;
+  }
+
+  static const char* FindDifference(const ReplicaContent& replica, const Record& newest, const Value& value,
+                                    const Result<std::set<BlobId>>& referenced_ids) {
+    // Replicas drop a tombstone independently.
+    if (replica.record.version.HasRecord() || !value.IsTombstone()) {
+      if (replica.record.version != newest.version) return "lacks the newest version";
+      if (!AreEqualValues(replica.record.value, newest.value))
+        return "has another value under the same version";
+    }
+    if (!referenced_ids) return nullptr;
+    if (!std::ranges::includes(replica.blob_ids, *referenced_ids)) return "lacks a blob";
+    return replica.blob_ids.size() > referenced_ids->size() ? "holds a blob that nothing references"
+                                                            : nullptr;
+  }
+
+  Task<Result<std::set<BlobId>>> ListReferencedBlobs(const Key& key, const Value& value) {
+    std::set<BlobId> ids;
+    if (const Inode* inode = value.FindInode())
+      CO_RETURN_IF_ERROR(co_await CollectReferencedBlobs(session_, key, inode->extent_map, ids));
+    co_return ids;
+  }
+
+  Session& session_;
+  const ClusterReports& reports_;
+  FsckFindings& findings_;
+  std::set<FileId> open_file_ids_;
+  NamespaceChecker namespace_;
+};
+
+}  // namespace
+
+Task<Result<FsckReport>> RunFsck(Session& session) {
+  const Timing& timing = session.cluster.timing;
+  const ClusterReports reports =
+      co_await GetClusterReports(session);  // The configuration may name replaced servers.
+  FsckFindings findings;
+  // A lasting problem of a file's links is in every pass, so the later ones need only the suspects of this
+  // one.
+  CO_ASSIGN_OR_RETURN(const LinkBalance suspects, co_await Pass(session, reports, findings, nullptr).Run());
+  if (suspects.IsBalanced() && findings.report.problem_count == 0) co_return findings.FinishPass();
+  findings = {};
+  TimePoint confirmation_time = kNoDeadline;
+  Duration pause = timing.digest_interval;
+  for (int pass_count = 1;; ++pass_count) {
+    const bool is_last =
+        pass_count >= kMinPassCountForProblem && session.scheduler.GetTime() >= confirmation_time;
+    CO_RETURN_IF_ERROR(co_await Pass(session, reports, findings, &suspects).Run());
+    FsckReport report = findings.FinishPass();
+    if (report.problem_count == 0 || is_last) co_return report;
+    if (pass_count == 1) {
+      confirmation_time = session.scheduler.GetTime() + timing.orphan_lifetime +
+                          kSettleDelayCount * timing.server_settle_delay;
+    }
+    co_await session.scheduler.Sleep(pause);
+    pause = std::min(2 * pause, timing.server_settle_delay);
+  }
+}
+
+}  // namespace mendfs

@@ -1,0 +1,128 @@
+#include "tools/admin/reports.h"
+
+#include "tools/admin/health.h"
+
+namespace mendfs {
+namespace {
+
+// An unknown figure is null.
+template <typename T>
+Report MakeFigure(const std::optional<T>& value) {
+  return value ? Report(*value) : Report(nullptr);
+}
+
+Report MakeFigure(uint64_t value, bool is_known) { return is_known ? Report(value) : Report(nullptr); }
+
+Report MakeCapacityReport(const std::optional<SetCapacity>& capacity) {
+  if (!capacity) return {{"capacity_bytes", nullptr}, {"free_bytes", nullptr}};
+  return {{"capacity_bytes", capacity->total_bytes}, {"free_bytes", capacity->free_bytes}};
+}
+
+Report ListPeerBacklogs(const HealSummary& summary, size_t member_index) {
+  Report peers = Report::array();
+  for (const size_t peer_index : GetPeerServerIndexes(member_index)) {
+    const Result<ServerStatus>& peer = summary.servers[peer_index].status;
+    if (!peer) continue;
+    const PeerBacklog& backlog = peer->backlogs[member_index % kReplicaCount];
+    peers.push_back({{"index", summary.servers[peer_index].server_index},
+                     {"records", backlog.key_count},
+                     {"bytes", backlog.file_bytes}});
+  }
+  return peers;
+}
+
+}  // namespace
+
+std::string FindFailureDomain(const Config& config, const ServerReport& server) {
+  const size_t index = server.server_index;
+  if (index < config.servers.size() && server.address == config.GetServerAddress(index))
+    return config.servers[index].failure_domain;
+  return server.status ? server.status->failure_domain : "";
+}
+
+Report MakeHealReport(const HealSummary& summary) {
+  Report report = {{"healthy", AssessHealth(summary).health == Health::kHealthy},
+                   {"voting_count", summary.voting_count},
+                   {"repair_count", MakeFigure(summary.repair_count, summary.is_backlog_known)},
+                   {"pending_count", MakeFigure(summary.pending_count, summary.is_backlog_known)},
+                   {"pending_bytes", MakeFigure(summary.pending_bytes, summary.is_backlog_known)},
+                   {"single_copy_bytes", MakeFigure(summary.single_copy_bytes)}};
+  for (size_t index = 0; index < summary.sets.size(); ++index) {
+    report["sets"].push_back({{"index", index},
+                              {"voting_count", summary.sets[index].voting_count},
+                              {"single_copy_bytes", MakeFigure(summary.sets[index].single_copy_bytes)}});
+  }
+  for (size_t index = 0; index < summary.servers.size(); ++index) {
+    const ServerBacklog& server = summary.servers[index];
+    report["servers"].push_back({
+        {"index", server.server_index},
+        {"set", index / kReplicaCount},
+        {"address", server.address},
+        {"state", server.GetStateName()},
+        {"is_behind", server.is_behind},
+        {"backlog_age_seconds",
+         server.backlog_age ? Report(std::chrono::duration<double>(*server.backlog_age).count()) : nullptr},
+        {"pending_records", MakeFigure(server.record_count, server.is_backlog_known)},
+        {"pending_files", MakeFigure(server.file_count, server.status.has_value())},
+        {"pending_bytes", MakeFigure(server.bytes, server.is_backlog_known)},
+        {"estimated_bytes", MakeFigure(server.estimated_bytes, server.is_backlog_known)},
+        {"pending_by_peer", ListPeerBacklogs(summary, index)},
+        {"records_per_second", server.rate.records_per_second},
+        {"bytes_per_second", server.rate.bytes_per_second},
+        {"remaining_seconds", MakeFigure(server.rate.remaining_seconds)},
+    });
+  }
+  return report;
+}
+
+Report MakeStatusReport(const Config& config, const HealSummary& summary) {
+  const Assessment assessment = AssessHealth(summary);
+  Report report = {{"health", GetHealthName(assessment.health)},
+                   {"problems", assessment.problems},
+                   {"notes", assessment.notes},
+                   {"cluster_id", config.cluster_map.cluster_id}};
+  report.update(MakeCapacityReport(assessment.capacity));
+  report.update(MakeHealReport(summary));
+  report.erase("healthy");
+  report["free_spare_count"] = summary.CountFreeSpares();
+  report["is_replacement_limited"] = summary.IsReplacementLimited();
+  report["spares"] = Report::array();
+  for (const ServerBacklog& spare : summary.spares) {
+    report["spares"].push_back({{"index", spare.server_index},
+                                {"address", spare.address},
+                                {"state", spare.GetStateName()},
+                                {"failure_domain", FindFailureDomain(config, spare)}});
+  }
+  for (size_t index = 0; index < summary.sets.size(); ++index) {
+    report["sets"][index]["health"] = GetHealthName(assessment.set_healths[index]);
+    report["sets"][index].update(MakeCapacityReport(assessment.set_capacities[index]));
+  }
+  for (size_t index = 0; index < summary.servers.size(); ++index) {
+    Report& server = report["servers"][index];
+    server["failure_domain"] = FindFailureDomain(config, summary.servers[index]);
+    server["failing_client_count"] = summary.servers[index].CountFailingClients();
+    const Result<ServerStatus>& status = summary.servers[index].status;
+    if (!status) continue;
+    server.update({{"uptime_seconds", status->uptime_nanoseconds / std::nano::den},
+                   {"capacity_bytes", status->capacity_bytes},
+                   {"free_bytes", status->free_bytes},
+                   {"available_bytes", status->space.available_bytes},
+                   {"damaged_blob_count", status->damaged_blob_count},
+                   {"lost_record_count", status->lost_key_count},
+                   {"client_count", status->client_count},
+                   {"record_count", status->record_count},
+                   {"data_bytes", status->blob_bytes},
+                   {"read_count", status->counters.read_count},
+                   {"accept_count", status->counters.accept_count},
+                   {"corrupt_message_count", status->corrupt_message_count},
+                   {"healed_bytes", status->counters.healed_bytes},
+                   {"skipped_range_count", status->counters.skipped_range_count}});
+  }
+  return report;
+}
+
+std::string SerializeReport(const Report& report) {
+  return report.dump(-1, ' ', false, Report::error_handler_t::replace);
+}
+
+}  // namespace mendfs

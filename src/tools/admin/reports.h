@@ -1,0 +1,23 @@
+// The JSON forms of `heal status` and `status`. docs/monitoring.md describes the fields.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "config/config.h"
+#include "tools/admin/heal_summary.h"
+
+namespace mendfs {
+
+using Report = nlohmann::ordered_json;
+
+// Empty if the server does not answer, and has moved since `config` was loaded.
+std::string FindFailureDomain(const Config& config, const ServerReport& server);
+
+Report MakeHealReport(const HealSummary& summary);
+// A superset of the heal report.
+Report MakeStatusReport(const Config& config, const HealSummary& summary);
+// One line. Replaces invalid UTF-8.
+std::string SerializeReport(const Report& report);
+
+}  // namespace mendfs

@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+add_module(bench mendfs_config mendfs_library mendfs_protocol mendfs_workload nlohmann_json::nlohmann_json)

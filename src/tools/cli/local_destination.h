@@ -1,0 +1,50 @@
+// Where `get` writes. A name is only ever replaced by a complete copy. Every call blocks.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "tools/cli/local_file.h"
+
+namespace mendfs {
+
+struct LocalLocation {
+  LocalFile directory;
+  std::string name;
+};
+
+// Resolves a path from the command line as cp does: `source_name` in `path` if that is a directory.
+Result<LocalLocation> ResolveLocalDestination(const std::filesystem::path& path,
+                                              const std::string& source_name);
+
+// Opens `path` if it is "-", a device, a FIFO or a link to a descriptor, such as /dev/stdout.
+Result<std::optional<LocalFile>> OpenStreamDestination(const std::filesystem::path& path);
+
+// Atomically replaces anything but a directory.
+Result<> InstallSymlink(const LocalLocation& location, const std::string& target);
+
+// A regular file that gets its name at Commit. Destruction before that leaves the destination as it was.
+class PendingFile {
+ public:
+  // Fails unless `location` is absent, or a writable regular file other than `source` on a mount.
+  // As with cp, an existing file keeps its owner and permissions, and the umask applies to a new one.
+  static Result<std::shared_ptr<PendingFile>> Create(LocalLocation location, const Attributes& source);
+
+  explicit PendingFile(LocalLocation location) : location_(std::move(location)) {}
+  PendingFile(const PendingFile&) = delete;
+  ~PendingFile();
+
+  const LocalFile& GetFile() const { return file_; }
+  Result<> Commit();
+
+ private:
+  Result<> OpenTemporaryFile(mode_t permissions);
+
+  LocalLocation location_;
+  LocalFile file_;
+  std::string temporary_name_;  // Empty while the file has no name.
+};
+
+}  // namespace mendfs

@@ -1,0 +1,333 @@
+// mendfs server adopt, mendfs server recover.
+#include <ranges>
+#include <span>
+
+#include "server/disk/posix_disk.h"
+#include "server/disk/posix_volume.h"
+#include "server/disk/read_only_disk.h"
+#include "server/disk/table_parity.h"
+#include "server/node/damaged_store.h"
+#include "server/node/offline_changes.h"
+#include "server/node/store_owner.h"
+#include "server/replica/audit_table.h"
+#include "server/replica/identity.h"
+#include "server/replica/lost_keys.h"
+#include "server/replica/record_store.h"
+#include "tools/admin/heal_summary.h"
+#include "tools/cli/command_client.h"
+#include "tools/cli/server/server_directory.h"
+#include "tools/cli/server/server_selection.h"
+#include "tools/cli/server/server_subcommands.h"
+#include "tools/cli/terminal.h"
+
+namespace mendfs {
+namespace {
+
+struct RecoverArguments {
+  ServerSelection selection;
+  bool accepts_data_loss = false;
+};
+
+enum class StoreAccess : uint8_t { kReadOnly, kReadWrite };
+
+// Opens the store of a stopped server, calls `use_store`, and waits until its changes are durable.
+Result<> UseStore(const SelectedServer& server, StoreAccess access,
+                  const std::function<Result<>(Store&, Scheduler&)>& use_store) {
+  if (!exists(server.directory / kVolumeName))
+    return MakeError(ENOENT, "{} holds no replica", server.directory.string());
+
+  const PrivateUmask private_umask;
+  CreateFilesAsOwner(server.directory);
+  StoreOptions options = server.config.store;
+  options.scrub_bytes_per_second = 0;
+  EventLoop loop;
+  Error failure;
+  const auto handle_failure = [&](const Error& error) {
+    failure = error;
+    loop.Stop();
+  };
+  const std::unique_ptr<Disk> disk = access == StoreAccess::kReadOnly
+                                         ? MakeReadOnlyDisk(loop, server.directory)
+                                         : std::make_unique<PosixDisk>(loop, server.directory);
+  // Opening the store already adopts it, or discards its corrupt tail.
+  RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerLabels(*disk, server.node_options)));
+  RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerOfUnusableStore(*disk, server.node_options)));
+  // A read-only index restores the same blocks in memory. `disk` holds the lock of the directory.
+  if (access == StoreAccess::kReadWrite) RestoreTableBlocks(server.directory / kVolumeName / kIndexName);
+  ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(
+                                         loop, *disk, options, {[](std::string_view) {}, handle_failure})));
+  // The store of a spare that has never joined a set is empty.
+  if (store->GetRowCount(Table::kMetadata) > 0) RETURN_IF_ERROR(use_store(*store, loop));
+  // As at a shutdown. The next start would otherwise treat the store like that of a crashed server.
+  if (!loop.RunUntilStopped(store->SealLog())) return tl::unexpected(failure);
+  return {};
+}
+
+// REQUIRES: UseStore has checked the owner.
+Result<> SalvageDirectory(const SelectedServer& server) {
+  const PrivateUmask private_umask;
+  NodeOptions options = server.node_options;
+  options.store = server.config.store;
+  EventLoop loop;
+  PosixDisk disk(loop, server.directory);
+  return loop.RunUntilComplete(SalvageStore(disk, options));
+}
+
+Result<> AdoptDirectory(const ServerSelection& selection) {
+  ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(selection));
+  server.config.store.adopts_copy = true;
+  RETURN_IF_ERROR(server.config.MakeNetworkOptions(Role::kAdmin));
+  const auto adopt_store = [&] {
+    return UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
+      return AdoptReplica(scheduler, store, server.node_options);
+    });
+  };
+  Result<> result = adopt_store();
+  // A server does not salvage a copy.
+  if (HasErrorCode(result, EUCLEAN) && SalvageDirectory(server)) result = adopt_store();
+  RETURN_IF_ERROR(result);
+  fmt::print(
+      "Adopted {} as server {}. Once all members of its set vote, run `mendfs repair`; until then, deleted "
+      "files keep their space.\n",
+      server.directory.string(), selection.server_index);
+  return {};
+}
+
+// A server that rejects the handshake is running, and may be a member of any set.
+Result<> CheckNoServerRejects(const HealSummary& summary) {
+  for (const auto* servers : {&summary.servers, &summary.spares}) {
+    for (const ServerBacklog& server : *servers) {
+      if (!HasErrorCode(server.status, EACCES) && !HasErrorCode(server.status, EPROTO) &&
+          !HasErrorCode(server.status, kIdentityMismatchCode))
+        continue;
+      return MakeError(EBUSY,
+                       "server {} at {} is running and may have a usable replica, but rejects the connection "
+                       "({}); correct its key, version or configuration, or stop it",
+                       server.server_index, server.address, FormatError(server.status.error()));
+    }
+  }
+  return {};
+}
+
+Result<> CheckPeersAreLost(const HealSummary& summary, size_t member_index, size_t server_index) {
+  const size_t first_index = member_index - member_index % kReplicaCount;
+  for (const ServerBacklog& member : std::span(summary.servers).subspan(first_index, kReplicaCount)) {
+    if (member.server_index == server_index || !member.HasUsableStore()) continue;
+    return MakeError(EBUSY, "server {} has a usable replica, so the set needs no recovery; start server {}",
+                     member.server_index, server_index);
+  }
+  return {};
+}
+
+// A server that has died does not know of its replacement, so only its store names the set to examine.
+Result<> CheckSetIsLost(const HealSummary& summary, const ReplicaMetadata& metadata) {
+  RETURN_IF_ERROR(CheckPeersAreLost(summary, metadata.member_index, metadata.server_index));
+  const ServerBacklog& reported = summary.servers[metadata.member_index];
+  const size_t stored_index = metadata.membership.members[metadata.member_index % kReplicaCount].server_index;
+  // Without any answer, the report only assumes the initial membership.
+  const bool is_reported = std::ranges::any_of(
+      std::views::iota(size_t{0}, summary.servers.size() + summary.spares.size()), [&](size_t index) {
+        const ServerStatus* status = summary.FindStatus(index);
+        return status != nullptr && status->GetSetIndex() == metadata.member_index / kReplicaCount &&
+               status->membership.epoch > metadata.membership.epoch;
+      });
+  const size_t successor_index = is_reported ? reported.server_index : stored_index;
+  if (successor_index == metadata.server_index || summary.FindStatus(successor_index) != nullptr) return {};
+  return MakeError(
+      EBUSY,
+      "server {0} has been replaced by server {1}, which does not answer and may have a newer replica; "
+      "start server {1}, on an empty directory if its disk is lost",
+      metadata.server_index, successor_index);
+}
+
+// A move keeps the server index, so only the address or the id distinguishes the old store.
+Result<> CheckNotMoved(const ReplicaMetadata& metadata, const std::string& address) {
+  const Member& member = metadata.membership.members[metadata.member_index % kReplicaCount];
+  if (member.server_index != metadata.server_index || member.address.empty() ||
+      (metadata.IsMember() && member.address == address))
+    return {};
+  return MakeError(
+      EBUSY,
+      "server {0} has moved to {1}, where it may have a newer replica; if no such replica is left, "
+      "run `mendfs server adopt` on this directory first",
+      metadata.server_index, member.address);
+}
+
+std::array<size_t, 2> GetPeerServers(const ReplicaMetadata& metadata) {
+  const auto [next_index, previous_index] = GetPeerServerIndexes(metadata.member_index % kReplicaCount);
+  return {metadata.membership.members[next_index].server_index,
+          metadata.membership.members[previous_index].server_index};
+}
+
+// Ignores the initial membership that the summary assumes for a set without any answer.
+std::optional<size_t> FindOtherSet(const HealSummary& summary, size_t server_index, size_t set_index) {
+  const ServerStatus* status = summary.FindStatus(server_index);
+  if (status != nullptr && status->GetSetIndex().value_or(set_index) != set_index)
+    return status->GetSetIndex();
+  for (size_t index = 0; index < summary.sets.size(); ++index) {
+    const auto members = std::span(summary.servers).subspan(index * kReplicaCount, kReplicaCount);
+    const auto reports_set = [&](const ServerBacklog& member) {
+      return member.status && member.status->GetSetIndex() == index;
+    };
+    if (index != set_index && std::ranges::any_of(members, reports_set) &&
+        std::ranges::count(members, server_index, &ServerBacklog::server_index) > 0)
+      return index;
+  }
+  return std::nullopt;
+}
+
+// The servers that a backup or a replaced server names may have joined other sets since.
+Result<std::array<size_t, 2>> ChoosePeerServers(const HealSummary& summary, const ReplicaMetadata& metadata,
+                                                size_t server_count) {
+  const size_t set_index = metadata.member_index / kReplicaCount;
+  std::array<size_t, 2> peer_indexes = GetPeerServers(metadata);
+  for (size_t& peer_index : peer_indexes) {
+    if (!FindOtherSet(summary, peer_index, set_index)) continue;
+    std::vector<size_t> candidates;
+    for (size_t index = 0; index < server_count; ++index) {
+      if (index != metadata.server_index && std::ranges::count(peer_indexes, index) == 0 &&
+          !FindOtherSet(summary, index, set_index))
+        candidates.push_back(index);
+    }
+    if (candidates.empty()) {
+      return MakeError(
+          EBUSY, "server {} now belongs to another set, and no server is free to replace it; add a spare",
+          peer_index);
+    }
+    // A server that does not answer may belong to a set that is down.
+    peer_index = std::ranges::min(candidates, {}, [&](size_t index) {
+      return std::pair(
+          summary.FindStatus(index) == nullptr,
+          summary.FindMemberIndex(index).value_or(metadata.member_index) / kReplicaCount != set_index);
+    });
+  }
+  return peer_indexes;
+}
+
+void DescribeLoss(Store& store, const ReplicaMetadata& metadata) {
+  const auto [first_peer, second_peer] = GetPeerServers(metadata);
+  fmt::print(
+      "Server {0} holds {3} records and {4} of file data.\n"
+      "Recovery from it loses:\n"
+      "  - every change that only servers {1} and {2} acknowledged: all that server {0} had not\n"
+      "    caught up on after an absence, and possibly the last second before the failure. No record of\n"
+      "    these changes is left.\n"
+      "  - data of at most {5} files ({6}) that it had not finished copying. Reads of that data fail\n"
+      "    with EIO.\n",
+      metadata.server_index, first_peer, second_peer, CountRecords(store),
+      FormatBytes(store.GetStatistics().blob_bytes), AuditTable::GetTotals(store).file_count,
+      FormatBytes(AuditTable::GetTotals(store).file_bytes));
+  const LostKeys lost_keys(store);
+  for (const LostKey& lost : lost_keys.List())
+    fmt::print("  - {}, which it has lost to damage.\n", FormatKey(lost.key));
+  if (const size_t range_count = lost_keys.GetUnlistedRanges().size(); range_count > 0)
+    fmt::print("  - the names and files in {} damaged key ranges of its index.\n", range_count);
+}
+
+Result<> CheckLossIsAccepted(const RecoverArguments& arguments) {
+  if (arguments.accepts_data_loss) return {};
+  return MakeError(ECANCELED, "nothing was changed; add --accept-data-loss to proceed");
+}
+
+Result<> RecoverKeys(const RecoverArguments& arguments) {
+  ASSIGN_OR_RETURN(const SelectedServer server, LoadSelectedServer(arguments.selection));
+  std::vector<LostKey> lost_keys;
+  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadOnly, [&](Store& store, Scheduler&) -> Result<> {
+    lost_keys = LostKeys(store).List();
+    return {};
+  }));
+  for (const LostKey& lost : lost_keys) fmt::print("{}\n", FormatKey(lost.key));
+  fmt::print("Server {} has {} lost keys.\n", arguments.selection.server_index, lost_keys.size());
+  if (lost_keys.empty()) return {};
+  RETURN_IF_ERROR(CheckLossIsAccepted(arguments));
+  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler&) {
+    return AcceptKeyLoss(store, server.node_options);
+  }));
+  fmt::print("Start the server, which then takes them from a peer. Run `mendfs repair` and `mendfs fsck`.\n");
+  return {};
+}
+
+Result<HealSummary> FetchSummary(const std::filesystem::path& config_path) {
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(config_path));
+  return client->FetchSummary();
+}
+
+Result<> RecoverSet(const RecoverArguments& arguments) {
+  ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(arguments.selection));
+  server.config.store.discards_corrupt_tail = arguments.accepts_data_loss;
+  const size_t index = arguments.selection.server_index;
+  ASSIGN_OR_RETURN(const HealSummary summary, FetchSummary(arguments.selection.config_path));
+  RETURN_IF_ERROR(CheckNoServerRejects(summary));
+  if (const std::optional<size_t> member_index = summary.FindMemberIndex(index))
+    RETURN_IF_ERROR(CheckPeersAreLost(summary, *member_index, index));
+  if (summary.FindStatus(index) != nullptr)
+    return MakeError(EBUSY, "server {} is running; stop it first", index);
+  ReplicaMetadata metadata;
+  std::array<size_t, 2> peer_indexes{};
+  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadOnly, [&](Store& store, Scheduler&) -> Result<> {
+    ASSIGN_OR_RETURN(metadata, LoadMetadata(store, server.config.cluster_map, index));
+    RETURN_IF_ERROR(CheckSurvivor(store, metadata));
+    RETURN_IF_ERROR(CheckSetIsLost(summary, metadata));
+    RETURN_IF_ERROR(CheckNotMoved(metadata, server.node_options.GetAdvertisedAddress()));
+    ASSIGN_OR_RETURN(peer_indexes,
+                     ChoosePeerServers(summary, metadata, server.config.cluster_map.GetServerCount()));
+    DescribeLoss(store, metadata);
+    return {};
+  }));
+  if (!metadata.member_id) return MakeError(ENOENT, "{} holds no replica", server.directory.string());
+  RETURN_IF_ERROR(CheckLossIsAccepted(arguments));
+  RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
+    return DeclareSoleSurvivor(scheduler, store, server.node_options, peer_indexes);
+  }));
+  const auto [first_peer, second_peer] = peer_indexes;
+  fmt::print(
+      "\nServer {0} is now the only replica of set {3}. Next:\n"
+      "  1. Start server {0}.\n"
+      "  2. Start server {1} on an empty directory. The set serves again once it votes.\n"
+      "  3. Start server {2} on an empty directory.\n"
+      "  4. When all three vote, run `mendfs repair` and `mendfs fsck`, and remount the clients.\n"
+      "Never start a server on an old directory of server {1} or {2}.\n",
+      index, first_peer, second_peer, metadata.member_index / kReplicaCount);
+  return {};
+}
+
+CLI::App& AddRecoverOptions(CLI::App& command, const std::string& loss_description,
+                            Result<> (*recover)(const RecoverArguments&)) {
+  const auto arguments = std::make_shared<RecoverArguments>();
+  AddServerSelectionOptions(command, arguments->selection);
+  command.add_flag("--accept-data-loss", arguments->accepts_data_loss, loss_description);
+  SetAction(command, [arguments, recover] { return recover(*arguments); });
+  return command;
+}
+
+}  // namespace
+
+void AddDirectorySubcommands(CLI::App& server) {
+  const auto selection = std::make_shared<ServerSelection>();
+  CLI::App& adopt = *server.add_subcommand("adopt", "Declare a moved or copied directory the original");
+  adopt.footer(
+      "Only for a directory that was copied after its server stopped for the last time. Adopting an older\n"
+      "copy can lose acknowledged writes; start a server on it without this command and it is rebuilt.\n"
+      "The addresses in the configuration replace those that `server replace` stored in the directory.");
+  AddServerSelectionOptions(adopt, *selection);
+  SetAction(adopt, [selection] { return AdoptDirectory(*selection); });
+
+  AddRecoverOptions(
+      *server.add_subcommand("recover", "Rebuild a set that has lost two disks from its one survivor"),
+      "Give up every change that the survivor lacks", RecoverSet)
+      .footer(
+          "Run it on the survivor's machine, with its server stopped, and only if both other disks are lost "
+          "for\n"
+          "good. Without --accept-data-loss it describes what may be lost and changes nothing.");
+  AddRecoverOptions(
+      *server.add_subcommand("recover-keys", "Replace the lost records of a server with a peer's older ones"),
+      "Give up the changes of these keys that the peer lacks", RecoverKeys)
+      .footer(
+          "For keys whose latest record was only in a damaged index block and on a disk that is lost for "
+          "good.\n"
+          "Run it on the machine with the damaged index, with its server stopped. Without --accept-data-loss "
+          "it\n"
+          "lists the keys and changes nothing.");
+}
+
+}  // namespace mendfs

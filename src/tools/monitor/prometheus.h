@@ -1,0 +1,13 @@
+// The metrics of a whole cluster in the Prometheus text format. docs/monitoring.md lists them.
+#pragma once
+
+#include <string>
+
+#include "config/config.h"
+#include "tools/admin/heal_summary.h"
+
+namespace mendfs {
+
+std::string FormatMetrics(const Config& config, const HealSummary& summary);
+
+}  // namespace mendfs
