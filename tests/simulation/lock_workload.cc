@@ -12,7 +12,7 @@
 namespace mendfs {
 namespace {
 
-constexpr Duration kTimeLimit = 10min;
+constexpr Duration kLockRunTimeLimit = 10min;
 constexpr size_t kClientCount = 3;
 constexpr uint64_t kOwnersPerClient = 2;
 // Each append is one byte: the number of its critical section.
@@ -66,7 +66,8 @@ class LockRun final : public TestHooks {
 
   RunReport Execute() {
     const auto run = [this]() -> Task<> { Report(co_await RunPhases()); };
-    if (!simulation_.Run(run(), kTimeLimit)) Report(MakeError(EAGAIN, "the lock workload did not end"));
+    if (!simulation_.Run(run(), kLockRunTimeLimit))
+      Report(MakeError(EAGAIN, "the lock workload did not end"));
     return {verdict_, simulation_.GetTraceHash(), event_counts_};
   }
 

@@ -7,6 +7,7 @@ if(CMAKE_CXX_FLAGS MATCHES "sanitize=thread")
   list(FILTER sources EXCLUDE REGEX "/simulation_[^/]*$")
 endif()
 add_executable(unit_tests ${sources})
+compile_in_batches(unit_tests 7)
 target_sources(unit_tests PRIVATE ../../src/tools/cli/local_file.cc ../../src/tools/cli/terminal.cc)
 target_include_directories(unit_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(unit_tests PRIVATE GTest::gmock GTest::gtest_main mendfs_allocator mendfs_bench mendfs_disk mendfs_fuse

@@ -15,7 +15,7 @@
 #include "tools/admin/repair_tree.h"
 #include "tools/admin/wait_for_heal.h"
 
-namespace mendfs {
+namespace mendfs::admin_fsck_test {
 namespace {
 
 using testing::Contains;
@@ -288,4 +288,4 @@ TEST_F(TruncatedScanTest, ReportsABlobThatNoReplicaHas) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::admin_fsck_test

@@ -4,7 +4,7 @@
 
 #include "tools/admin/health.h"
 
-namespace mendfs {
+namespace mendfs::admin_health_test {
 namespace {
 
 using testing::StartsWith;
@@ -130,4 +130,4 @@ TEST(LatencyHistogramTest, EachDurationIsBelowTheBoundOfItsBucket) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::admin_health_test

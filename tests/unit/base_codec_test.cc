@@ -8,7 +8,7 @@
 
 #include "base/codec.h"
 
-namespace mendfs {
+namespace mendfs::base_codec_test {
 namespace {
 
 using namespace std::string_literals;
@@ -90,4 +90,4 @@ TEST(CodecTest, SlicesPayloadsWithoutCopyingAndBoundsTheirSizes) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::base_codec_test

@@ -3,7 +3,7 @@
 
 #include "base/expiring_map.h"
 
-namespace mendfs {
+namespace mendfs::base_expiring_map_test {
 namespace {
 
 constexpr Duration kLifetime = 10s;
@@ -55,4 +55,4 @@ TEST_F(ExpiringMapTest, FullMapEvictsOldestEntry) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::base_expiring_map_test

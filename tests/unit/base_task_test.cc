@@ -11,7 +11,7 @@
 #include "base/task.h"
 #include "base/task_group.h"
 
-namespace mendfs {
+namespace mendfs::base_task_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -238,4 +238,4 @@ TEST_F(TaskTest, GroupDestructionCancelsChildren) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::base_task_test

@@ -6,7 +6,7 @@
 
 #include "tools/cli/local_file.h"
 
-namespace mendfs {
+namespace mendfs::cli_local_file_test {
 namespace {
 
 TEST(LocalFileTest, RefusesNamesThatAreNotOneComponent) {
@@ -23,4 +23,4 @@ TEST(LocalFileTest, RefusesNamesThatAreNotOneComponent) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::cli_local_file_test

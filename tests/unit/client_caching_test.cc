@@ -9,7 +9,7 @@
 #include "rpc/call.h"
 #include "support/simulated_cluster.h"
 
-namespace mendfs {
+namespace mendfs::client_caching_test {
 namespace {
 
 // The simulated network takes between half of its delay and all of it.
@@ -198,4 +198,4 @@ TEST_F(ClientCachingTest, ReadOfAFileAboveTheCapacityKeepsOtherFilesCached) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::client_caching_test

@@ -9,7 +9,7 @@
 #include "client/directory/directory_listing.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::client_directory_listing_test {
 namespace {
 
 // The names by the offset that follows them.
@@ -137,4 +137,4 @@ INSTANTIATE_TEST_SUITE_P(ShardCountsAndBudgets, DirectoryListingTest,
                          testing::Combine(testing::Values(1, 4, 128), testing::Values(8 << 10, 128 << 20)));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::client_directory_listing_test

@@ -7,7 +7,7 @@
 #include "client/operations.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::client_directory_summary_test {
 namespace {
 
 class DirectorySummaryTest : public testing::Test, public DirectedRun {
@@ -135,4 +135,4 @@ TEST_F(DirectorySummaryTest, ModificationTimeIsRefusedRatherThanUndone) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::client_directory_summary_test

@@ -5,7 +5,7 @@
 #include "client/operations.h"
 #include "support/simulated_cluster.h"
 
-namespace mendfs {
+namespace mendfs::client_lease_export_test {
 namespace {
 
 constexpr LeaseExport::ThreadId kThreadId = 7;
@@ -167,4 +167,4 @@ TEST_P(LeaseExportFailureTest, LookupsDoNotWaitForARecall) {
 INSTANTIATE_TEST_SUITE_P(Servers, LeaseExportFailureTest, testing::Range<size_t>(0, kReplicaCount));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::client_lease_export_test

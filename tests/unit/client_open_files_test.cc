@@ -7,7 +7,7 @@
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::client_open_files_test {
 namespace {
 
 class OpenFileLimitTest : public testing::Test, public DirectedRun {};
@@ -53,4 +53,4 @@ TEST_F(OpenFileLimitTest, KnownIssueUnlinkedFifoIsKeptBeyondTheSpecialFileLimit)
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::client_open_files_test

@@ -8,7 +8,7 @@
 #include "rpc/call.h"
 #include "support/simulated_cluster.h"
 
-namespace mendfs {
+namespace mendfs::client_shared_directory_test {
 namespace {
 
 constexpr std::string_view kPath = "/show/sequence/shot/frame";
@@ -189,4 +189,4 @@ TEST(DefaultShardCountTest, FollowsTheSetCount) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::client_shared_directory_test

@@ -2,7 +2,7 @@
 
 #include "cluster/timing.h"
 
-namespace mendfs {
+namespace mendfs::cluster_timing_test {
 namespace {
 
 TEST(TimingTest, DefaultsSatisfyEveryRelation) {
@@ -21,4 +21,4 @@ TEST(TimingTest, NamesBothValuesOfAViolatedRelation) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::cluster_timing_test

@@ -7,7 +7,7 @@
 
 #include "config/config.h"
 
-namespace mendfs {
+namespace mendfs::config_file_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -161,4 +161,4 @@ TEST_F(ConfigTest, ExplainsUnusableKeys) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::config_file_test

@@ -8,7 +8,7 @@
 
 #include "server/disk/key_filter.h"
 
-namespace mendfs {
+namespace mendfs::disk_key_filter_test {
 namespace {
 
 constexpr char kTable = 1;
@@ -73,4 +73,4 @@ TEST_F(KeyFilterTest, IncompleteScanProvesNoAbsence) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::disk_key_filter_test

@@ -18,7 +18,7 @@
 #include "storage_salvage_check.h"
 #include "volatile_counter_cleanup.h"
 
-namespace mendfs {
+namespace mendfs::disk_posix_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -412,4 +412,4 @@ TEST_F(DiskPosixTest, SalvageNeverShowsAnOverwrittenRow) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::disk_posix_test

@@ -8,7 +8,7 @@
 
 #include "server/disk/rocksdb_index.h"
 
-namespace mendfs {
+namespace mendfs::disk_rocksdb_index_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -142,4 +142,4 @@ TEST_F(RocksDbIndexTest, TornManifestOpensAtThePreviousCommit) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::disk_rocksdb_index_test

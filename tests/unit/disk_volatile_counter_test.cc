@@ -9,7 +9,7 @@
 #include "server/disk/volatile_counter.h"
 #include "volatile_counter_cleanup.h"
 
-namespace mendfs {
+namespace mendfs::disk_volatile_counter_test {
 namespace {
 
 constexpr uid_t kServiceUserId = 65534;
@@ -37,4 +37,4 @@ TEST(VolatileCounterTest, FileOfRootDoesNotBlockTheOwnerOfTheStore) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::disk_volatile_counter_test

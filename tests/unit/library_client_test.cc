@@ -12,7 +12,7 @@
 #include "tools/workload/frame_content.h"
 #include "unit/thread_cluster.h"
 
-namespace mendfs {
+namespace mendfs::library_client_test {
 namespace {
 
 template <typename T>
@@ -241,4 +241,4 @@ TEST_F(LibraryTest, BenchmarkPublishesAndVerifiesInEveryMode) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::library_client_test

@@ -8,7 +8,7 @@
 #include "mendfs/blocking_client.h"
 #include "thread_cluster.h"
 
-namespace mendfs {
+namespace mendfs::library_close_test {
 namespace {
 
 TEST(LibraryCloseTest, LockEndsWithTheLastCopyOfItsHandle) {
@@ -50,4 +50,4 @@ TEST(LibraryCloseTest, ClosedExecutableRunsWithoutFurtherWorkOfItsWriter) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::library_close_test

@@ -6,7 +6,7 @@
 #include "mendfs/blocking_client.h"
 #include "thread_cluster.h"
 
-namespace mendfs {
+namespace mendfs::library_executables_test {
 namespace {
 
 TEST(LibraryExecutablesTest, FileIsEitherExecutedOrChanged) {
@@ -31,4 +31,4 @@ TEST(LibraryExecutablesTest, FileIsEitherExecutedOrChanged) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::library_executables_test

@@ -5,7 +5,7 @@
 #include "mendfs/blocking_client.h"
 #include "thread_cluster.h"
 
-namespace mendfs {
+namespace mendfs::library_identity_test {
 namespace {
 
 TEST(LibraryIdentityTest, NamesTheDifferenceOfAConfigurationWithoutOneSet) {
@@ -23,4 +23,4 @@ TEST(LibraryIdentityTest, NamesTheDifferenceOfAConfigurationWithoutOneSet) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::library_identity_test

@@ -4,7 +4,7 @@
 #include "mendfs/blocking_client.h"
 #include "unit/thread_cluster.h"
 
-namespace mendfs {
+namespace mendfs::library_leases_test {
 namespace {
 
 TEST(LibraryLeasesTest, ClientWithoutLeasesAnswersNothingWithoutAQuorum) {
@@ -17,4 +17,4 @@ TEST(LibraryLeasesTest, ClientWithoutLeasesAnswersNothingWithoutAQuorum) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::library_leases_test

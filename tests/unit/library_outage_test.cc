@@ -4,7 +4,7 @@
 #include "mendfs/blocking_client.h"
 #include "unit/thread_cluster.h"
 
-namespace mendfs {
+namespace mendfs::library_outage_test {
 namespace {
 
 TEST(LibraryOutageTest, OperationWaitsForTheOutageTimeout) {
@@ -29,4 +29,4 @@ TEST(LibraryOutageTest, ConnectRefusesATimeoutOutOfRange) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::library_outage_test

@@ -6,7 +6,7 @@
 #include "mendfs/blocking_client.h"
 #include "unit/thread_cluster.h"
 
-namespace mendfs {
+namespace mendfs::library_paths_test {
 namespace {
 
 // The parameter is the size of the published file. A small one announces its link with its first accept.
@@ -67,4 +67,4 @@ TEST(LibrarySymlinkTest, OpenThroughADanglingLinkFailsAsOnAMount) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::library_paths_test

@@ -5,7 +5,7 @@
 #include "protocol/extent_map.h"
 #include "support/random.h"
 
-namespace mendfs {
+namespace mendfs::protocol_extent_map_test {
 namespace {
 
 constexpr uint64_t kFileBytes = 64;
@@ -71,4 +71,4 @@ TEST(ExtentMapTest, AdmitsAFullPageAndNoLargerOne) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::protocol_extent_map_test

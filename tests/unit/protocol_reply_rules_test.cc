@@ -4,7 +4,7 @@
 #include "base/key_order.h"
 #include "protocol/reply_rules.h"
 
-namespace mendfs {
+namespace mendfs::protocol_reply_rules_test {
 namespace {
 
 template <typename RequestType>
@@ -38,4 +38,4 @@ TEST(ReplyRulesTest, RefusesNumbersThatWouldOverflow) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::protocol_reply_rules_test

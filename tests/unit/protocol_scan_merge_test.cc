@@ -3,7 +3,7 @@
 
 #include "protocol/scan_merge.h"
 
-namespace mendfs {
+namespace mendfs::protocol_scan_merge_test {
 namespace {
 
 ScanRow MakeRow(Key key, uint32_t sequence) { return {std::move(key), {.version = {.sequence = sequence}}}; }
@@ -33,4 +33,4 @@ TEST(MergeScansTest, EndsWithTheShorterReply) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::protocol_scan_merge_test

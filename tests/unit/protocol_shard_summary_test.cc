@@ -8,7 +8,7 @@
 #include "base/codec.h"
 #include "protocol/shard_summary.h"
 
-namespace mendfs {
+namespace mendfs::protocol_shard_summary_test {
 namespace {
 
 TEST(ShardSummaryTest, MergeIgnoresOrderGroupingAndRepetition) {
@@ -102,4 +102,4 @@ TEST(ShardSummaryTest, RowOfEarlierFormatKeepsItsTimeUntilTheNextChange) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::protocol_shard_summary_test

@@ -6,7 +6,7 @@
 #include "base/tagged_codec.h"
 #include "protocol/value_rules.h"
 
-namespace mendfs {
+namespace mendfs::protocol_value_encoding_test {
 namespace {
 
 using absl::BytesToHexString;
@@ -216,4 +216,4 @@ TEST(ValueEncodingTest, PositionalValueWithTrailingBytesIsReadableButInvalid) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::protocol_value_encoding_test

@@ -4,7 +4,7 @@
 #include "server/replica/identity.h"
 #include "storage_fixture.h"
 
-namespace mendfs {
+namespace mendfs::replica_identity_test {
 namespace {
 
 class IdentityTest : public ::testing::Test, public SimulatedStore {
@@ -53,4 +53,4 @@ TEST_F(IdentityTest, RefusesALaterReplicaFormat) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::replica_identity_test

@@ -7,7 +7,7 @@
 #include "server/replica/lock_table.h"
 #include "support/simulation.h"
 
-namespace mendfs {
+namespace mendfs::replica_lock_table_test {
 namespace {
 
 constexpr Duration kLockDuration = 50ms;
@@ -153,4 +153,4 @@ TEST_F(LockTableTest, RequestsThatOnlyWaitLeaveTheLockFree) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::replica_lock_table_test

@@ -7,7 +7,7 @@
 #include "server/replica/metadata_encoding.h"
 #include "storage_fixture.h"
 
-namespace mendfs {
+namespace mendfs::replica_row_encoding_test {
 namespace {
 
 constexpr std::string_view kMetadataFormat1 =
@@ -107,4 +107,4 @@ TEST(RowEncodingTest, UpgradeMarksTheStoreOnce) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::replica_row_encoding_test

@@ -8,7 +8,7 @@
 #include "storage_fixture.h"
 #include "support/simulated_network.h"
 
-namespace mendfs {
+namespace mendfs::replica_state_batch_test {
 namespace {
 
 constexpr size_t kPeerIndex = 1;
@@ -177,4 +177,4 @@ TEST_F(StateBatchTest, RowOfATombstoneThatWasLearnedAgainErasesNoLaterRecord) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::replica_state_batch_test

@@ -9,7 +9,7 @@
 #include "runtime/framing.h"
 #include "storage_fixture.h"
 
-namespace mendfs {
+namespace mendfs::rpc_checksum_test {
 namespace {
 
 constexpr std::string_view kBlobKey = "blob";
@@ -105,4 +105,4 @@ TEST_F(StoredChecksumTest, StoresTheChecksumsOfTheWriter) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::rpc_checksum_test

@@ -11,7 +11,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/framing.h"
 
-namespace mendfs {
+namespace mendfs::runtime_event_loop_test {
 namespace {
 
 Task<Duration> MeasureSleep(EventLoop& loop, Duration duration) {
@@ -107,4 +107,4 @@ TEST(AddressTest, ParsesHostsAndPorts) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::runtime_event_loop_test

@@ -16,7 +16,7 @@
 #include "runtime/tcp_network.h"
 #include "unit/known_issues.h"
 
-namespace mendfs {
+namespace mendfs::runtime_network_test {
 namespace {
 
 using testing::HasSubstr;
@@ -453,4 +453,4 @@ TEST(HandshakeThrottleTest, AdmitsAWaiterAfterAllAdmittedOnesAreCancelled) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::runtime_network_test

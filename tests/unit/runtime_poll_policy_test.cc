@@ -2,7 +2,7 @@
 
 #include "runtime/poll_policy.h"
 
-namespace mendfs {
+namespace mendfs::runtime_poll_policy_test {
 namespace {
 
 // Returns the end of the last turn.
@@ -40,4 +40,4 @@ TEST(PollPolicyTest, SleepsWhenAnotherThreadNeedsTheProcessor) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::runtime_poll_policy_test

@@ -9,7 +9,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/turn_monitor.h"
 
-namespace mendfs {
+namespace mendfs::runtime_turn_monitor_test {
 namespace {
 
 TEST(TurnMonitorTest, LogsABlockedTurnWithItsPhaseAndProcessorTime) {
@@ -48,4 +48,4 @@ TEST(TurnMonitorTest, ForgetsTheLongestTurnAfterTwoMinutes) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::runtime_turn_monitor_test

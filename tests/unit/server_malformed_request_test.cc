@@ -5,7 +5,7 @@
 #include "rpc/envelope.h"
 #include "unit/thread_cluster.h"
 
-namespace mendfs {
+namespace mendfs::server_malformed_request_test {
 namespace {
 
 constexpr RequestId kRequestId = 100;
@@ -112,4 +112,4 @@ TEST_F(MalformedRequestTest, AnswersEveryRequestWithOneChangedByte) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::server_malformed_request_test

@@ -5,7 +5,7 @@
 #include "rpc/call.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_abandoned_change_test {
 namespace {
 
 class SimulatedAbandonedChangeTest : public testing::Test, public DirectedRun {
@@ -77,4 +77,4 @@ TEST_F(SimulatedAbandonedChangeTest, IsSettledIfOneReplicaMissedItAndAnotherDies
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_abandoned_change_test

@@ -5,7 +5,7 @@
 
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_absence_test {
 namespace {
 
 using enum OperationType;
@@ -61,4 +61,4 @@ TEST_F(SimulatedAbsenceTest, HalfHealedFileIsExtendedAndNeverReadsAsZeros) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_absence_test

@@ -7,7 +7,7 @@
 #include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_background_test {
 namespace {
 
 struct AcceptLoad {
@@ -80,4 +80,4 @@ TEST_F(SimulatedCollectorTest, OrphanIsDeletedWhileEveryReplicaIsCatchingUp) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_background_test

@@ -11,7 +11,7 @@
 #include "server/replica/blob_lists.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_blob_stream_test {
 namespace {
 
 constexpr size_t kMebibyte = size_t{1} << 20U;
@@ -449,4 +449,4 @@ TEST_F(BlobStreamTest, FilesWithOneCopyOvertakeTheStream) { RunScenario(RebuildW
 TEST_F(BlobStreamTest, ScopeSelectsTheSourceAndTheFiles) { RunScenario(CopyWithinScopeAndRebuild()); }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_blob_stream_test

@@ -1,7 +1,7 @@
 // A saturated link makes calls slow, but causes no error and no duplicate traffic.
 #include "unit/simulation_link_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_busy_link_test {
 namespace {
 
 class SimulatedBusyLinkTest : public SimulatedLinkTest {
@@ -202,4 +202,4 @@ TEST_F(SimulatedBusyLinkTest, BulkConnectionsExistOnlyWhileTheyAreUsed) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_busy_link_test

@@ -8,7 +8,7 @@
 #include "rpc/retry.h"
 #include "simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_call_trace_test {
 namespace {
 
 using testing::ContainsRegex;
@@ -100,4 +100,4 @@ TEST_F(SimulatedCallTraceTest, AttributesRequestsToTheCallThatSendsThem) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_call_trace_test

@@ -1,7 +1,7 @@
 // A stop that `mendfs server check-stop` approves leaves every file readable and writable.
 #include "unit/health_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_check_stop_test {
 namespace {
 
 using testing::HasSubstr;
@@ -185,4 +185,4 @@ TEST(RandomCheckStopTest, NoApprovedStopCausesAnError) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_check_stop_test

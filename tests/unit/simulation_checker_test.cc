@@ -11,7 +11,7 @@
 #include "simulation/history_checker.h"
 #include "support/random.h"
 
-namespace mendfs {
+namespace mendfs::simulation_checker_test {
 namespace {
 
 using enum OperationType;
@@ -326,4 +326,4 @@ TEST(FileReductionTest, PlainSearchStopsAtItsMemoryLimit) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_checker_test

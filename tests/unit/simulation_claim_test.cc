@@ -4,7 +4,7 @@
 #include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_claim_test {
 namespace {
 
 using testing::ElementsAre;
@@ -147,4 +147,4 @@ TEST_F(DuplicateSpareTest, KnownIssueTwoMachinesWithOneIndexJoinAtMostOneSet) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_claim_test

@@ -8,7 +8,7 @@
 #include "server/replica/clock_limit.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_client_limits_test {
 namespace {
 
 const Credentials kCredentials;
@@ -116,4 +116,4 @@ TEST_F(SimulatedClientLimitsTest, OtherSetsFollowAClockThatWasRaisedBeyondTheirL
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_client_limits_test

@@ -5,7 +5,7 @@
 #include "rpc/call.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_cold_index_test {
 namespace {
 
 constexpr uint64_t kColdKeyCount = 20;
@@ -84,4 +84,4 @@ TEST_F(SimulatedColdIndexTest, RequestsForOneKeyStayInOrder) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_cold_index_test

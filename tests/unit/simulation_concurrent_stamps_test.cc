@@ -6,7 +6,7 @@
 #include "client/directory/concurrent_stamps.h"
 #include "unit/simulation_overload_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_concurrent_stamps_test {
 namespace {
 
 class SimulatedConcurrentStampsTest : public SimulatedOverloadTest {
@@ -84,4 +84,4 @@ TEST_F(SimulatedConcurrentStampsTest, ClientsWithManyTasksRarelyStampTwice) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_concurrent_stamps_test

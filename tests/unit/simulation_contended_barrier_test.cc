@@ -3,7 +3,7 @@
 
 #include "unit/simulation_overload_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_contended_barrier_test {
 namespace {
 
 class ContendedBarrierTest : public SimulatedOverloadTest {
@@ -37,4 +37,4 @@ TEST_F(ContendedBarrierTest, HealWaitReturnsBesideRacersThatCannotReachOneServer
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_contended_barrier_test

@@ -12,7 +12,7 @@
 #include "support/simulated_cluster.h"
 #include "tools/admin/wait_for_heal.h"
 
-namespace mendfs {
+namespace mendfs::simulation_contention_test {
 namespace {
 
 // In a sticky directory, a turn has two reads besides its accept.
@@ -297,4 +297,4 @@ INSTANTIATE_TEST_SUITE_P(
     testing::PrintToStringParamName());
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_contention_test

@@ -7,7 +7,7 @@
 #include "protocol/limits.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_deadlock_test {
 namespace {
 
 struct Process {
@@ -107,4 +107,4 @@ TEST_F(DeadlockTest, TheEndedWaitOfAFrozenClientIsNoPartOfACycle) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_deadlock_test

@@ -7,7 +7,7 @@
 #include "base/task_group.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_deep_move_test {
 namespace {
 
 enum class Hints : uint8_t { kNone, kCurrent, kOutdated };
@@ -82,4 +82,4 @@ TEST(DeepMoveTest, OutdatedHintsHideNoCycle) { DeepMove().RunMoves(Hints::kOutda
 TEST(DeepMoveTest, UnknownAncestorsAreNoLoop) { DeepMove().RunMoveBelowUnknownAncestors(); }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_deep_move_test

@@ -5,7 +5,7 @@
 #include "support/simulated_device.h"
 #include "support/simulation.h"
 
-namespace mendfs {
+namespace mendfs::simulation_device_test {
 namespace {
 
 constexpr DeviceSpeed kSpeed{.bytes_per_second = 1'000'000, .seek_time = 10ms};
@@ -39,4 +39,4 @@ TEST(SimulatedDeviceTest, ConcurrentJobsShareTheQueueAndSeekForEachAccess) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_device_test

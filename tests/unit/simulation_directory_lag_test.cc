@@ -7,7 +7,7 @@
 #include "client/operations.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_directory_lag_test {
 namespace {
 
 using enum OperationType;
@@ -99,4 +99,4 @@ INSTANTIATE_TEST_SUITE_P(ObserverCounts, SimulatedDirectoryLagTest, testing::Val
                          testing::PrintToStringParamName());
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_directory_lag_test

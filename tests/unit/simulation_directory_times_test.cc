@@ -12,7 +12,7 @@
 #include "client/operations.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_directory_times_test {
 namespace {
 
 using enum OperationType;
@@ -373,4 +373,4 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SimulatedDirectoryTimesTest, testing::Range(1, 7
                          testing::PrintToStringParamName());
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_directory_times_test

@@ -11,7 +11,7 @@
 #include "simulation_fixture.h"
 #include "tools/admin/server_statuses.h"
 
-namespace mendfs {
+namespace mendfs::simulation_disk_damage_test {
 namespace {
 
 class DiskDamageRun : public DirectedRun, public TestHooks {
@@ -436,4 +436,4 @@ TEST(JointDiskDamageTest, ServersWithDamagedIndexesRestoreEachOther) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_disk_damage_test

@@ -1,7 +1,7 @@
 // A learner needs a rewrite of each version that only one of its sources holds, and does not know as chosen.
 #include "unit/spares_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_disputed_key_test {
 namespace {
 
 class DisputedKeyTest : public testing::Test, public SparesRun {
@@ -41,4 +41,4 @@ TEST_F(DisputedKeyTest, ARebuildOverASlowLinkSendsFewCopiesOfTheLastWrites) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_disputed_key_test

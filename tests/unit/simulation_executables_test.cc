@@ -6,7 +6,7 @@
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_executables_test {
 namespace {
 
 // The parameter is the index of the server that misses the end.
@@ -101,4 +101,4 @@ TEST_P(ExecutableUseTest, KnownIssueExecutionEndsSoonAfterItsClient) {
 INSTANTIATE_TEST_SUITE_P(Servers, ExecutableUseTest, testing::Range<size_t>(0, kReplicaCount));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_executables_test

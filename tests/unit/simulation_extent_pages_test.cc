@@ -5,7 +5,7 @@
 #include "client/operations.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_extent_pages_test {
 namespace {
 
 // The parameter is the size of each overwrite. The writes are too many for the recorded history.
@@ -51,4 +51,4 @@ TEST_P(ExtentPagesTest, OverwritesJoinPages) { ASSERT_TRUE(simulation_.Run(Check
 INSTANTIATE_TEST_SUITE_P(OverwriteSizes, ExtentPagesTest, testing::Values(128, 4096));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_extent_pages_test

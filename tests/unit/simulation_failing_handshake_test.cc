@@ -2,7 +2,7 @@
 #include "rpc/cluster_client.h"
 #include "simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_failing_handshake_test {
 namespace {
 
 class AdvancingConnection final : public Connection {
@@ -85,4 +85,4 @@ TEST_F(FailingHandshakeTest, ResetsAreRefusedAtTheOperationTimeout) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_failing_handshake_test

@@ -2,7 +2,7 @@
 #include "client/health/reachability_reporter.h"
 #include "unit/simulation_link_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_flaky_link_test {
 namespace {
 
 class SimulatedFlakyLinkTest : public SimulatedLinkTest {};
@@ -259,4 +259,4 @@ TEST_F(SimulatedFirewallTest, ForgottenConnectionsAreReplacedTogether) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_flaky_link_test

@@ -4,7 +4,7 @@
 #include "tools/admin/fsck.h"
 #include "unit/spares_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_fsck_replacement_test {
 namespace {
 
 class FsckReplacementTest : public testing::Test, public SparesRun {
@@ -34,4 +34,4 @@ TEST_F(FsckReplacementTest, ContinuesWithTheSuccessorOfADeadMember) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_fsck_replacement_test

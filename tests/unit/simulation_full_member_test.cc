@@ -12,7 +12,7 @@
 #include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_full_member_test {
 namespace {
 
 constexpr uint64_t kMebibyte = uint64_t{1} << 20U;
@@ -478,4 +478,4 @@ TEST_F(FullMemberTest, ReplacementThatIsTooSmallDoesNotJoin) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_full_member_test

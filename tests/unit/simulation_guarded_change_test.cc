@@ -6,7 +6,7 @@
 #include "client/operations.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_guarded_change_test {
 namespace {
 
 enum class ChangeKind : uint8_t { kUnlink, kRename, kTruncate, kPunchHole };
@@ -97,4 +97,4 @@ INSTANTIATE_TEST_SUITE_P(Kinds, GuardedChangeTest,
                                          ChangeKind::kPunchHole));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_guarded_change_test

@@ -4,7 +4,7 @@
 #include "base/task_group.h"
 #include "unit/health_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_health_test {
 namespace {
 
 class HealthScenarios : public HealthRun {
@@ -266,4 +266,4 @@ TEST_F(SimulatedHealthTest, AWarningPrecedesAFullSet) { ExpectCorrectRun(FillSet
 TEST_F(SimulatedHealthTest, CapacityIsConstantOrUnknown) { ExpectCorrectRun(StopMembersOfUnequalSize()); }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_health_test

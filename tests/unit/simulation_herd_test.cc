@@ -4,7 +4,7 @@
 #include "rpc/call.h"
 #include "unit/simulation_herd_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_herd_test {
 namespace {
 
 constexpr size_t kClientCount = 500;
@@ -145,4 +145,4 @@ TEST_F(CreationHerdTest, ADeadCreatorCostsOneLockDuration) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_herd_test

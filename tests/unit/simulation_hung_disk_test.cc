@@ -9,7 +9,7 @@
 #include "rpc/call.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_hung_disk_test {
 namespace {
 
 using HangMode = SimulatedDisk::HangMode;
@@ -217,4 +217,4 @@ TEST_F(HungDiskTest, ProbeFindsADiskThatHasJustHung) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_hung_disk_test

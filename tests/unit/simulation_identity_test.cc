@@ -7,7 +7,7 @@
 #include "simulation_fixture.h"
 #include "tools/admin/fsck.h"
 
-namespace mendfs {
+namespace mendfs::simulation_identity_test {
 namespace {
 
 using testing::HasSubstr;
@@ -146,4 +146,4 @@ TEST_F(SimulatedIdentityTest, SalvagesAnIndexThatIsDamagedAmongKeysOfAnotherSet)
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_identity_test

@@ -7,7 +7,7 @@
 #include "simulation_fixture.h"
 #include "tools/admin/health.h"
 
-namespace mendfs {
+namespace mendfs::simulation_incident_test {
 namespace {
 
 using testing::Contains;
@@ -135,4 +135,4 @@ TEST_F(SimulatedIncidentTest, AFaultThatFlapsIsOneIncident) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_incident_test

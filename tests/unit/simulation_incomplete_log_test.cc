@@ -7,7 +7,7 @@
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_incomplete_log_test {
 namespace {
 
 using RestoreMode = SimulatedDisk::RestoreMode;
@@ -405,4 +405,4 @@ TEST_F(IncompleteLogTest, KnownIssueRollbackToAShutdownIsNotDetectedWithoutTheOt
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_incomplete_log_test

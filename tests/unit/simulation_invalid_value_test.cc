@@ -11,7 +11,7 @@
 #include "tools/admin/repair_tree.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_invalid_value_test {
 namespace {
 
 using testing::Each;
@@ -263,4 +263,4 @@ INSTANTIATE_TEST_SUITE_P(, SimulatedStoredValueTest,
                          testing::Range<size_t>(0, MakeInvalidRecords(kRootId, "file", 1).size()));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_invalid_value_test

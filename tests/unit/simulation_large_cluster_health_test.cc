@@ -3,7 +3,7 @@
 
 #include "unit/health_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_large_cluster_health_test {
 namespace {
 
 class LargeClusterHealthTest : public testing::Test, public DirectedRun {
@@ -26,4 +26,4 @@ TEST_F(LargeClusterHealthTest, IdleClientReportsAnUnreachableServer) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_large_cluster_health_test

@@ -2,7 +2,7 @@
 #include "rpc/call.h"
 #include "unit/simulation_link_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_lease_holder_test {
 namespace {
 
 // One control connection of a channel to server 0. It ignores recalls.
@@ -101,4 +101,4 @@ TEST_F(SimulatedLeaseHolderTest, LateReleaseOnReplacedConnectionErasesNoLease) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_lease_holder_test

@@ -6,7 +6,7 @@
 #include "rpc/call.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_limits_test {
 namespace {
 
 using enum OperationType;
@@ -175,4 +175,4 @@ TEST_F(SimulatedLimitsTest, BoundsTheRepliesThatOneConnectionWaitsFor) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_limits_test

@@ -8,7 +8,7 @@
 #include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_link_count_test {
 namespace {
 
 using enum OperationType;
@@ -487,4 +487,4 @@ TEST_F(SummaryConvergenceTest, TheOutcomeOfARenameIsPublishedAfterALostDisk) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_link_count_test

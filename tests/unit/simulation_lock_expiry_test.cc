@@ -4,7 +4,7 @@
 #include "register/fifo_lock.h"
 #include "unit/simulation_overload_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_lock_expiry_test {
 namespace {
 
 using LockExpiryTest = SimulatedOverloadTest;
@@ -78,4 +78,4 @@ TEST_F(LockExpiryTest, BackgroundBacklogDelaysNoRoundOfAHealerThatHoldsTheLock) 
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_lock_expiry_test

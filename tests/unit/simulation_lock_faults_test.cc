@@ -11,7 +11,7 @@
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_lock_faults_test {
 namespace {
 
 Result<> RefuseWait() { return MakeError(EAGAIN); }
@@ -183,4 +183,4 @@ TEST_P(JoinedLockTest, LastMemberKeepsItsLockThroughASilenceOfEightSeconds) {
 INSTANTIATE_TEST_SUITE_P(Phases, JoinedLockTest, testing::Range(2000, 4000, 250));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_lock_faults_test

@@ -3,7 +3,7 @@
 #include "client/locks/executables.h"
 #include "unit/simulation_herd_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_lock_herd_test {
 namespace {
 
 constexpr size_t kClientCount = 500;
@@ -216,4 +216,4 @@ TEST_F(LockHerdTest, AllExecuteOneProgram) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_lock_herd_test

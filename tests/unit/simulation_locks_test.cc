@@ -7,7 +7,7 @@
 #include "simulation/lock_workload.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_locks_test {
 namespace {
 
 constexpr uint64_t kSeedCount = 100;
@@ -132,4 +132,4 @@ TEST_F(OutdatedTransferTest, UnlockOfOneRangeKeepsTheOther) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_locks_test

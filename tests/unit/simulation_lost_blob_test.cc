@@ -5,7 +5,7 @@
 #include "simulation_fixture.h"
 #include "support/invalid_records.h"
 
-namespace mendfs {
+namespace mendfs::simulation_lost_blob_test {
 namespace {
 
 class LostBlobTest : public testing::Test, public DirectedRun {
@@ -47,4 +47,4 @@ TEST_F(LostBlobTest, AuditsAndBarriersBackOffUntilTheFileChanges) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_lost_blob_test

@@ -3,7 +3,7 @@
 #include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_lost_replicas_test {
 namespace {
 
 class LostReplicasTest : public testing::Test, public SparesRun {
@@ -244,4 +244,4 @@ TEST_F(LostReplicasOfTwoSetsTest, RelayedHeadersHaveAnInvalidClock) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_lost_replicas_test

@@ -1,7 +1,7 @@
 // Clients and servers find the members of a set after replacements.
 #include "unit/spares_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_member_discovery_test {
 namespace {
 
 class MemberDiscoveryTest : public testing::Test, public SparesRun {
@@ -81,4 +81,4 @@ TEST_F(MemberDiscoveryTest, AClientFindsTheMembersWithinASecondAfterALongOutage)
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_member_discovery_test

@@ -4,7 +4,7 @@
 #include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_moved_server_test {
 namespace {
 
 class MovedServerTest : public testing::Test, public SparesRun {
@@ -221,4 +221,4 @@ TEST_F(MovedServerOfTwoSetsTest, ASetThatHasMissedTheMoveRefusesTheOldMachine) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_moved_server_test

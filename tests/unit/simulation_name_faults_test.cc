@@ -18,7 +18,7 @@
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_name_faults_test {
 namespace {
 
 class NameFaultTest : public testing::Test, public DirectedRun {
@@ -510,4 +510,4 @@ TEST_P(LostOutcomeTest, RenameLearnsItsOutcomeAfterManyClientsHaveReplacedItsDes
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_name_faults_test

@@ -7,7 +7,7 @@
 #include "register/fifo_lock.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_observer_test {
 namespace {
 
 using enum OperationType;
@@ -65,4 +65,4 @@ TEST_F(SimulatedObserverTest, TombstonesDoNotSplitTheListingOfASmallDirectory) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_observer_test

@@ -6,7 +6,7 @@
 #include "client/operations.h"
 #include "simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_outage_wait_test {
 namespace {
 
 using enum OperationType;
@@ -296,4 +296,4 @@ TEST_F(SimulatedOutageOfOneSetTest, BufferedWritesToTheLostSetDoNotBlockOtherFil
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_outage_wait_test

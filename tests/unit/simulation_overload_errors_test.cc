@@ -4,7 +4,7 @@
 #include "unit/known_issues.h"
 #include "unit/simulation_overload_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_overload_errors_test {
 namespace {
 
 constexpr CpuCosts kServerCosts{.message = 80us, .request = 400us, .handshake = 6ms};
@@ -209,4 +209,4 @@ TEST_F(RepairLatencyTest, KnownIssueRestartBlocksNoCallFor200Milliseconds) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_overload_errors_test

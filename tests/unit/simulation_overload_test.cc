@@ -6,7 +6,7 @@
 #include "rpc/call.h"
 #include "unit/simulation_overload_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_overload_test {
 namespace {
 
 constexpr CpuCosts kServerCosts{.message = 80us, .request = 400us, .handshake = 6ms};
@@ -208,4 +208,4 @@ TEST_F(SimulatedOverloadTest, LossOfTheQuorumDuringAnOverloadIsRefusedInTime) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_overload_test

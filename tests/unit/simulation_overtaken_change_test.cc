@@ -11,7 +11,7 @@
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_overtaken_change_test {
 namespace {
 
 class OvertakenChangeTest : public testing::Test, public DirectedRun {
@@ -184,4 +184,4 @@ TEST_F(OvertakenChangeTest, KnownIssueChangeThatEightOthersOvertakeWithinMillise
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_overtaken_change_test

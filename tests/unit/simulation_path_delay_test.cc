@@ -3,7 +3,7 @@
 
 #include "unit/simulation_overload_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_path_delay_test {
 namespace {
 
 constexpr size_t kSetCount = 40;
@@ -42,4 +42,4 @@ TEST_F(SimulatedPathDelayTest, ACallOutwaitsTheClientsQueueAndADeadSetIsRefusedA
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_path_delay_test

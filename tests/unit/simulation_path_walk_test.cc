@@ -8,7 +8,7 @@
 #include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_path_walk_test {
 namespace {
 
 constexpr size_t kDepth = 8;
@@ -170,4 +170,4 @@ INSTANTIATE_TEST_SUITE_P(SetCounts, SimulatedPathWalkTest, testing::Values(1, 4,
                          testing::PrintToStringParamName());
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_path_walk_test

@@ -4,7 +4,7 @@
 #include "client/operations.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_paused_publish_test {
 namespace {
 
 // The parameter is the number of chunks.
@@ -43,4 +43,4 @@ TEST_P(PausedPublishTest, PauseBeforeTheLinkCausesNoError) {
 INSTANTIATE_TEST_SUITE_P(ChunkCounts, PausedPublishTest, testing::Values(0, 4, 5));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_paused_publish_test

@@ -3,7 +3,7 @@
 
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_quorum_test {
 namespace {
 
 enum class OutageType : uint8_t { kFreeze, kCrash };
@@ -92,4 +92,4 @@ INSTANTIATE_TEST_SUITE_P(Outages, SimulatedQuorumTest,
                          testing::Values(OutageType::kFreeze, OutageType::kCrash));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_quorum_test

@@ -6,7 +6,7 @@
 #include "register/blob_fetch.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_read_race_test {
 namespace {
 
 class SimulatedReadRaceTest : public testing::Test, public DirectedRun {
@@ -140,4 +140,4 @@ TEST_P(SimulatedLostBlobTest, ReadOfAGrowingFileFails) {
 INSTANTIATE_TEST_SUITE_P(ServerDown, SimulatedLostBlobTest, testing::Bool());
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_read_race_test

@@ -4,7 +4,7 @@
 #include "tools/admin/heal_summary.h"
 #include "unit/simulation_overload_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_reboot_health_test {
 namespace {
 
 class RebootHealthTest : public SimulatedOverloadTest {
@@ -44,4 +44,4 @@ TEST_F(RebootHealthTest, WorkingMembersAreNotBehindAfterTheRebootOfAPeer) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_reboot_health_test

@@ -9,7 +9,7 @@
 #include "tools/admin/replace_server.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_regression_test {
 namespace {
 
 using enum OperationType;
@@ -508,4 +508,4 @@ TEST_F(SimulatedRegressionTest, DeadClientDelaysAContendedNameByLessThan200Milli
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_regression_test

@@ -3,7 +3,7 @@
 
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_rename_test {
 namespace {
 
 using enum OperationType;
@@ -196,4 +196,4 @@ TEST(SimulatedMoveTest, ParentIsCurrentOnceTheMoveHasSucceeded) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_rename_test

@@ -10,7 +10,7 @@
 #include "rpc/call.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_repair_stream_test {
 namespace {
 
 constexpr int kFrameCount = 3000;
@@ -265,4 +265,4 @@ TEST_F(RepairStreamTest, RestartResumesTheCopy) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_repair_stream_test

@@ -4,7 +4,7 @@
 #include "rpc/call.h"
 #include "unit/spares_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_replacement_rules_test {
 namespace {
 
 using enum OperationType;
@@ -248,4 +248,4 @@ INSTANTIATE_TEST_SUITE_P(
     [](const testing::TestParamInfo<RuleCase>& info) { return info.param.name; });
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_replacement_rules_test

@@ -6,7 +6,7 @@
 
 #include "simulation/run.h"
 
-namespace mendfs {
+namespace mendfs::simulation_replay_test {
 namespace {
 
 TEST(SimulationReplayTest, TraceHashDependsOnTheSeedAlone) {
@@ -23,4 +23,4 @@ TEST(SimulationReplayTest, TraceHashDependsOnTheSeedAlone) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_replay_test

@@ -5,7 +5,7 @@
 #include "tools/admin/replace_server.h"
 #include "unit/spares_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_retired_server_test {
 namespace {
 
 using enum OperationType;
@@ -230,4 +230,4 @@ TEST_F(ReplacedSuccessorTest, AVoterThatOnePeerHasNotSeenIsNotSkipped) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_retired_server_test

@@ -3,7 +3,7 @@
 #include "simulation_fixture.h"
 #include "unit/known_issues.h"
 
-namespace mendfs {
+namespace mendfs::simulation_retry_test {
 namespace {
 
 constexpr Timing kTiming;
@@ -120,4 +120,4 @@ TEST_F(SimulatedRetryTest, ACallWhoseStepsSucceedHasNoTimeout) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_retry_test

@@ -3,7 +3,7 @@
 
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_rollback_test {
 namespace {
 
 class RollbackTest : public ::testing::Test, public DirectedRun {};
@@ -30,4 +30,4 @@ TEST_F(RollbackTest, IsDetectedAfterAnIdleRestartAlthoughNoDigestFollowedTheLost
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_rollback_test

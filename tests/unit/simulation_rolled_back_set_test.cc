@@ -13,7 +13,7 @@
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_rolled_back_set_test {
 namespace {
 
 using testing::Contains;
@@ -864,4 +864,4 @@ TEST_F(RolledBackSetTest, RepairedDirectoryShowsItsNextChange) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_rolled_back_set_test

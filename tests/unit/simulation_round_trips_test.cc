@@ -6,7 +6,7 @@
 
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_round_trips_test {
 namespace {
 
 using enum OperationType;
@@ -46,4 +46,4 @@ TEST_F(SimulatedRoundTripsTest, ExtractingAFileTakesAtMostFive) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_round_trips_test

@@ -6,7 +6,7 @@
 #include "rpc/server_connection.h"
 #include "unit/simulation_overload_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_saturation_test {
 namespace {
 
 class SimulatedSaturationTest : public SimulatedOverloadTest {
@@ -93,4 +93,4 @@ TEST_F(SimulatedSaturationTest, QueuedRequestsOfAClosedConnectionAreDropped) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_saturation_test

@@ -8,7 +8,7 @@
 #include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_set_recovery_test {
 namespace {
 
 using enum OperationType;
@@ -268,4 +268,4 @@ TEST(SimulatedSetRecoveryTest, OldReplicaIsRebuiltLast) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_set_recovery_test

@@ -12,7 +12,7 @@
 #include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_shared_locks_test {
 namespace {
 
 Result<> RefuseWait() { return MakeError(EAGAIN); }
@@ -314,4 +314,4 @@ INSTANTIATE_TEST_SUITE_P(SeparateAndJoined, UnknownLockOutcomeTest,
                          testing::Combine(testing::Values(1, 12), testing::Bool()));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_shared_locks_test

@@ -5,7 +5,7 @@
 #include "rpc/call.h"
 #include "simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_shared_overwrites_test {
 namespace {
 
 constexpr size_t kWriterCount = 4;
@@ -63,4 +63,4 @@ TEST_F(SharedOverwritesTest, HealWaitReturnsAndGarbageIsFreed) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_shared_overwrites_test

@@ -10,7 +10,7 @@
 #include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_silent_client_test {
 namespace {
 
 const Timing kTiming;
@@ -558,4 +558,4 @@ INSTANTIATE_TEST_SUITE_P(Outages, SilentClientOutageTest,
                                          Outage::kIsolatedServers, Outage::kShortQuorums));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_silent_client_test

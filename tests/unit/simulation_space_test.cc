@@ -8,7 +8,7 @@
 #include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_space_test {
 namespace {
 
 constexpr size_t kFullSet = 0;
@@ -203,4 +203,4 @@ TEST_F(SimulatedSpaceTest, BoundsTheTombstonesOfRenamesWhileAServerIsDown) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_space_test

@@ -5,7 +5,7 @@
 #include "tools/admin/replace_server.h"
 #include "unit/spares_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_spares_test {
 namespace {
 
 using enum OperationType;
@@ -395,4 +395,4 @@ TEST_F(FiveSetsTest, ASilentRackUsesNoSpareButADeadDiskDoes) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_spares_test

@@ -10,7 +10,7 @@
 #include "tools/admin/repair_tree.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_stale_survivor_test {
 namespace {
 
 using enum OperationType;
@@ -152,4 +152,4 @@ TEST(SimulatedStaleSurvivorTest, RepairFindsNothingInAnIntactTreeThatClientsChan
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_stale_survivor_test

@@ -5,7 +5,7 @@
 #include "client/operations.h"
 #include "support/simulated_cluster.h"
 
-namespace mendfs {
+namespace mendfs::simulation_stopped_clock_test {
 namespace {
 
 struct Observation {
@@ -80,4 +80,4 @@ TEST_F(StoppedClockTest, AnswersAreCurrentWithoutLeases) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_stopped_clock_test

@@ -6,7 +6,7 @@
 #include "tools/admin/server_statuses.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_store_loss_test {
 namespace {
 
 constexpr uint64_t kMebibyte = 1U << 20U;
@@ -308,4 +308,4 @@ TEST_F(StoreLossTest, KnownIssueUnlinksFailOnceAnotherProgramHasKeptAllDisksFull
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_store_loss_test

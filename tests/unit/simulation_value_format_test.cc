@@ -8,7 +8,7 @@
 #include "support/invalid_records.h"
 #include "unit/simulation_fixture.h"
 
-namespace mendfs {
+namespace mendfs::simulation_value_format_test {
 namespace {
 
 using testing::Each;
@@ -232,4 +232,4 @@ TEST_F(SimulatedValueFormatTest, RewriteOfAPositionalValueDoesNotWaitForItsLease
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::simulation_value_format_test

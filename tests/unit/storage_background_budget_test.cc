@@ -4,7 +4,7 @@
 #include "server/storage/background_budget.h"
 #include "support/simulation.h"
 
-namespace mendfs {
+namespace mendfs::storage_background_budget_test {
 namespace {
 
 constexpr uint64_t kMebibyte = uint64_t{1} << 20U;
@@ -80,4 +80,4 @@ TEST_F(BackgroundBudgetTest, NeitherAHolderNorACancelledWaiterBlocksTheQueue) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::storage_background_budget_test

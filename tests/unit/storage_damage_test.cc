@@ -5,7 +5,7 @@
 #include "storage_fixture.h"
 #include "storage_salvage_check.h"
 
-namespace mendfs {
+namespace mendfs::storage_damage_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -167,4 +167,4 @@ TEST(StorageSalvageTest, KeepsEveryRowOutsideTheReportedRanges) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::storage_damage_test

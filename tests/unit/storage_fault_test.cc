@@ -5,7 +5,7 @@
 #include "server/storage/log_format.h"
 #include "storage_fixture.h"
 
-namespace mendfs {
+namespace mendfs::storage_fault_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -395,4 +395,4 @@ TEST_F(StorageFaultTest, MutationsOfOneTurnShareOneSync) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::storage_fault_test

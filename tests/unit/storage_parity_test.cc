@@ -6,7 +6,7 @@
 #include "server/storage/block_parity.h"
 #include "storage_fixture.h"
 
-namespace mendfs {
+namespace mendfs::storage_parity_test {
 namespace {
 
 class StorageParityTest : public ::testing::Test, public SimulatedStore {
@@ -132,4 +132,4 @@ TEST_F(StorageParityTest, BackupDoesNotRestoreTheSuperblockOfACopy) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::storage_parity_test

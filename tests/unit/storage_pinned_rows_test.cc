@@ -3,7 +3,7 @@
 
 #include "storage_fixture.h"
 
-namespace mendfs {
+namespace mendfs::storage_pinned_rows_test {
 namespace {
 
 class StoragePinnedRowsTest : public ::testing::Test, public SimulatedStore {
@@ -117,4 +117,4 @@ TEST_F(StoragePinnedRowsTest, RepairReadsReturnOnlyVerifiedBlobs) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::storage_pinned_rows_test

@@ -6,7 +6,7 @@
 #include "base/test_hooks.h"
 #include "storage_fixture.h"
 
-namespace mendfs {
+namespace mendfs::storage_random_test {
 namespace {
 
 class RecordingHooks final : public TestHooks {
@@ -193,4 +193,4 @@ TEST(StorageRandomTest, IsDeterministic) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::storage_random_test

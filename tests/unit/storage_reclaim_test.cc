@@ -3,7 +3,7 @@
 
 #include "storage_fixture.h"
 
-namespace mendfs {
+namespace mendfs::storage_reclaim_test {
 namespace {
 
 constexpr uint64_t kSegmentBytes = uint64_t{256} << 10U;
@@ -105,4 +105,4 @@ TEST_P(StorageReclaimTest, NewStoreAllocatesLogForThousandsOfBatches) {
 INSTANTIATE_TEST_SUITE_P(Seeds, StorageReclaimTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::storage_reclaim_test

@@ -3,7 +3,7 @@
 
 #include "storage_fixture.h"
 
-namespace mendfs {
+namespace mendfs::storage_table_id_test {
 namespace {
 
 constexpr Table kFirstNewTable{kCheckpointTable + 1};
@@ -41,4 +41,4 @@ TEST(TableIdTest, UnnamedTablesSurviveReplayAndCheckpoints) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::storage_table_id_test

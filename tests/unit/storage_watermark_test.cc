@@ -3,7 +3,7 @@
 
 #include "storage_fixture.h"
 
-namespace mendfs {
+namespace mendfs::storage_watermark_test {
 namespace {
 
 class StorageWatermarkTest : public ::testing::Test, public SimulatedStore {
@@ -191,4 +191,4 @@ TEST_F(StorageWatermarkTest, ZeroedSectorInDurableBlobLosesOnlyThatBlob) {
 }
 
 }  // namespace
-}  // namespace mendfs
+}  // namespace mendfs::storage_watermark_test

@@ -15,7 +15,7 @@ namespace {
 // The pause after a pass is a multiple of the pass's duration, within these bounds.
 constexpr int kPauseFactor = 10;
 constexpr Duration kMinPause = 10s;
-constexpr Duration kMaxPause = 24h;
+constexpr Duration kMaxScrubPause = 24h;
 // The rate is divided by this while the server is busy, and again while repair or compaction uses the disk.
 constexpr int kSlowdown = 4;
 // The pause between two listings of the segment files grows by this much for each file.
@@ -49,7 +49,7 @@ Task<> Scrubber::RepeatPass(Pass pass) {
     co_await core_.scheduler.Sleep(pause);
     const TimePoint start = core_.scheduler.GetTime();
     core_.failure.Check(co_await (this->*pass)());
-    pause = std::clamp(kPauseFactor * (core_.scheduler.GetTime() - start), kMinPause, kMaxPause);
+    pause = std::clamp(kPauseFactor * (core_.scheduler.GetTime() - start), kMinPause, kMaxScrubPause);
   }
 }
 

@@ -9,7 +9,7 @@ namespace {
 
 // Smaller blobs share their blocks with other blobs.
 constexpr uint32_t kMinUncachedBytes = 64U << 10U;
-constexpr uint64_t kMaxWindowBytes = uint64_t{4} << 20U;
+constexpr uint64_t kMaxSegmentWindowBytes = uint64_t{4} << 20U;
 
 tl::unexpected<Error> MakeTruncationError(const BlobLocation& location) {
   return MakeError(EUCLEAN, "segment {} ends within the blob at offset {}", location.segment,
@@ -74,7 +74,7 @@ Result<BlobBytes> DecodeBlob(const StoredBlob& blob, std::string_view stored) {
 }
 
 uint64_t SegmentReader::GetWindowBytes() const {
-  return std::min(kMaxWindowBytes, superblock_.segment_bytes);
+  return std::min(kMaxSegmentWindowBytes, superblock_.segment_bytes);
 }
 
 bool SegmentReader::IsInWindow(uint64_t offset, uint64_t length) const {

@@ -1,5 +1,6 @@
 #include "tools/cli/command.h"
 
+#include <map>
 #include <vector>
 
 #include "tools/cli/option_rules.h"
@@ -7,19 +8,19 @@
 namespace mendfs {
 namespace {
 
-std::vector<AddCommandFunction>& GetRegistry() {
-  static std::vector<AddCommandFunction> registry;
+std::multimap<std::filesystem::path, AddCommandFunction>& GetRegistry() {
+  static std::multimap<std::filesystem::path, AddCommandFunction> registry;
   return registry;
 }
 
 }  // namespace
 
-CommandRegistration::CommandRegistration(AddCommandFunction add_command) {
-  GetRegistry().push_back(add_command);
+CommandRegistration::CommandRegistration(AddCommandFunction add_command, std::source_location location) {
+  GetRegistry().emplace(std::filesystem::path(location.file_name()).filename(), add_command);
 }
 
 void AddRegisteredCommands(CLI::App& app) {
-  for (const AddCommandFunction add_command : GetRegistry()) add_command(app);
+  for (const auto& [file_name, add_command] : GetRegistry()) add_command(app);
   AddOptionRules(app);
 }
 

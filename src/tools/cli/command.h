@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <functional>
+#include <source_location>
 #include <string>
 #include <vector>
 
@@ -14,9 +15,11 @@ namespace mendfs {
 using AddCommandFunction = void (*)(CLI::App& app);
 
 struct CommandRegistration {
-  explicit CommandRegistration(AddCommandFunction add_command);
+  explicit CommandRegistration(AddCommandFunction add_command,
+                               std::source_location location = std::source_location::current());
 };
 
+// Adds the commands in the order of their file names.
 void AddRegisteredCommands(CLI::App& app);
 
 // `action` runs after parsing if `command` is the innermost one given. An error exits with status 1. To exit

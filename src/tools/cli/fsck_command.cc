@@ -63,7 +63,7 @@ void AddFsckCommand(CLI::App& app) {
   SetAction(command, [arguments] { return CheckCluster(*arguments); });
 }
 
-const CommandRegistration kRegistration(AddFsckCommand);
+const CommandRegistration kFsckRegistration(AddFsckCommand);
 
 }  // namespace
 }  // namespace mendfs

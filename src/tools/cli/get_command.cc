@@ -258,7 +258,7 @@ void AddGetCommand(CLI::App& app) {
   });
 }
 
-const CommandRegistration kRegistration(AddGetCommand);
+const CommandRegistration kGetRegistration(AddGetCommand);
 
 }  // namespace
 }  // namespace mendfs

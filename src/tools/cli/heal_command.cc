@@ -156,7 +156,7 @@ void AddHealCommand(CLI::App& app) {
   SetAction(wait, [arguments] { return RunHealWait(*arguments); });
 }
 
-const CommandRegistration kRegistration(AddHealCommand);
+const CommandRegistration kHealRegistration(AddHealCommand);
 
 }  // namespace
 }  // namespace mendfs

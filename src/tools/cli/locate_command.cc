@@ -76,7 +76,7 @@ void AddLocateCommand(CLI::App& app) {
   });
 }
 
-const CommandRegistration kRegistration(AddLocateCommand);
+const CommandRegistration kLocateRegistration(AddLocateCommand);
 
 }  // namespace
 }  // namespace mendfs

@@ -117,7 +117,7 @@ void AddListCommand(CLI::App& app) {
   });
 }
 
-const CommandRegistration kRegistration(AddListCommand);
+const CommandRegistration kLsRegistration(AddListCommand);
 
 }  // namespace
 }  // namespace mendfs

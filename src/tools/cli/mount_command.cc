@@ -202,7 +202,7 @@ void AddMountCommand(CLI::App& app) {
   });
 }
 
-const CommandRegistration kRegistration(AddMountCommand);
+const CommandRegistration kMountRegistration(AddMountCommand);
 
 }  // namespace
 }  // namespace mendfs

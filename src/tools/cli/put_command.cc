@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxConcurrentFiles = 128;
+constexpr size_t kMaxConcurrentUploads = 128;
 // Opening each file in a job of its own would make the walk wait for two thread switches per file.
 constexpr size_t kOpenBatchCount = 32;
 
@@ -122,7 +122,7 @@ class Upload {
     const uint32_t permissions = status.st_mode & ACCESSPERMS;
     // A large file has many writes in flight itself.
     if (status.st_size > kMaxAtomicBytes) co_return co_await PutFile(source, destination, permissions);
-    co_await small_files_.WaitUntilBelow(kMaxConcurrentFiles);
+    co_await small_files_.WaitUntilBelow(kMaxConcurrentUploads);
     small_files_.Spawn(PutFile(source, destination, permissions));
     co_return small_files_.HasFailed() ? co_await small_files_.Join() : Result<>();
   }
@@ -204,7 +204,7 @@ void AddPutCommand(CLI::App& app) {
   SetFileAction(put, [arguments](FileClient& client) { return PutPath(client, *arguments); });
 }
 
-const CommandRegistration kRegistration(AddPutCommand);
+const CommandRegistration kPutRegistration(AddPutCommand);
 
 }  // namespace
 }  // namespace mendfs

@@ -57,7 +57,7 @@ void AddRepairCommand(CLI::App& app) {
   SetAction(repair, [arguments] { return RunRepair(*arguments); });
 }
 
-const CommandRegistration kRegistration(AddRepairCommand);
+const CommandRegistration kRepairRegistration(AddRepairCommand);
 
 }  // namespace
 }  // namespace mendfs

@@ -10,7 +10,7 @@
 namespace mendfs {
 namespace {
 
-constexpr Duration kRateInterval = 500ms;
+constexpr Duration kStatusRateInterval = 500ms;
 // By Health. 1 and 2 are taken by failures of the command itself.
 constexpr std::array kExitStatuses = {0, 3, 5, 4};
 constexpr size_t kMaxPrintedLineCount = 20;
@@ -79,7 +79,7 @@ void PrintServers(const Config& config, const HealSummary& summary, const Assess
 Result<> PrintStatus(const StatusArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path, Role::kClient));
   ASSIGN_OR_RETURN(const HealSummary summary,
-                   client->loop.RunUntilComplete(SampleHealSummary(client->session, kRateInterval)));
+                   client->loop.RunUntilComplete(SampleHealSummary(client->session, kStatusRateInterval)));
   const Assessment assessment = AssessHealth(summary);
   if (arguments.prints_json) {
     fmt::print("{}\n", SerializeReport(MakeStatusReport(client->config, summary)));
@@ -104,7 +104,7 @@ void AddStatusCommand(CLI::App& app) {
   SetAction(status, [arguments] { return PrintStatus(*arguments); });
 }
 
-const CommandRegistration kRegistration(AddStatusCommand);
+const CommandRegistration kStatusRegistration(AddStatusCommand);
 
 }  // namespace
 }  // namespace mendfs

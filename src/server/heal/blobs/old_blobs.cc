@@ -8,7 +8,7 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kBatchSize = 256;
+constexpr size_t kSweepBatchSize = 256;
 
 // A blob is stored with or after its record, so one above the record's version is from an earlier membership,
 // and was deleted or never chosen. An audit decides about the others.
@@ -32,7 +32,7 @@ Task<> SweepOldBlobs(HealContext& context) {
   if (!replica.identity.GetMetadata().has_old_blobs) co_return;
   Key marked_key;
   for (KeyRange range;;) {
-    const std::vector<std::string> blob_keys = co_await replica.store.ListBlobs(range, kBatchSize);
+    const std::vector<std::string> blob_keys = co_await replica.store.ListBlobs(range, kSweepBatchSize);
     if (blob_keys.empty()) break;
     std::vector<Key> keys(blob_keys.size());
     std::ranges::transform(blob_keys, keys.begin(), GetInodeKeyOfBlob);

@@ -11,7 +11,7 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kBatchSize = 256;
+constexpr size_t kOrphanBatchSize = 256;
 // A row lists hundreds of tombstones.
 constexpr size_t kTombstoneRowsPerScan = 32;
 constexpr int kSweepsPerDelay = 4;
@@ -78,7 +78,7 @@ Task<> DeleteUnusedOrphans(HealContext& context, OpenOrphans& open_orphans) {
   while (true) {
     co_await pool.WaitForNextSweep();
     co_await open_orphans.RestoreClosed();
-    for (TableCursor cursor(replica.store, Table::kUnsettled, kBatchSize); !cursor.IsAtEnd();) {
+    for (TableCursor cursor(replica.store, Table::kUnsettled, kOrphanBatchSize); !cursor.IsAtEnd();) {
       co_await context.scheduler.YieldIfStepOver();
       const std::vector<Row> rows = co_await cursor.ReadBatch();
       if (IsBehindPeer(context)) break;

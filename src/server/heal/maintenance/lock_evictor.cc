@@ -8,7 +8,7 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kBatchSize = 256;
+constexpr size_t kLockedFileBatchSize = 256;
 constexpr size_t kMaxConcurrentEvictions = 256;
 constexpr int kSweepsPerTimeout = 20;
 
@@ -34,7 +34,7 @@ Task<> LockEvictor::SweepLockedFiles() {
       replica.timing.GetHeartbeatInterval() / kReplicaCount * (1 + replica.identity.GetReplicaIndex());
   std::map<LockRenewal, TimePoint> times;
   TaskGroup evictions(context_.scheduler);
-  for (TableCursor cursor(replica.store, Table::kLockedFiles, kBatchSize); !cursor.IsAtEnd();) {
+  for (TableCursor cursor(replica.store, Table::kLockedFiles, kLockedFileBatchSize); !cursor.IsAtEnd();) {
     for (Row& row : co_await cursor.ReadBatch()) {
       const RowPins pins = co_await context_.replica.records.LoadRows(row.key, KeyAccess::kRead);
       LockHolders expired_holders;

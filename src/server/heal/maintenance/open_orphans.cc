@@ -8,7 +8,7 @@ namespace {
 
 // In Table::kMetadata. The file id follows.
 constexpr std::string_view kRowPrefix = "parked/";
-constexpr size_t kBatchSize = 256;
+constexpr size_t kRestoreBatchSize = 256;
 
 std::string MakeRowKey(FileId file_id) { return std::string(kRowPrefix) + EncodeBigEndian(file_id); }
 
@@ -21,7 +21,7 @@ OpenOrphans::OpenOrphans(HealContext& context) : context_(context) {
 }
 
 Task<> OpenOrphans::Load() {
-  TableCursor cursor(context_.replica.store, Table::kMetadata, kBatchSize,
+  TableCursor cursor(context_.replica.store, Table::kMetadata, kRestoreBatchSize,
                      {std::string(kRowPrefix), GetPrefixEnd(kRowPrefix)});
   while (!cursor.IsAtEnd()) {
     co_await context_.scheduler.YieldIfStepOver();

@@ -12,9 +12,9 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kBatchSize = 256;
+constexpr size_t kShardBatchSize = 256;
 // For each destination set. The other keys wait for a later interval.
-constexpr size_t kMaxPendingKeyCount = 16 * kBatchSize;
+constexpr size_t kMaxPendingKeyCount = 16 * kShardBatchSize;
 
 class SummaryPublisher {
  public:
@@ -33,7 +33,7 @@ class SummaryPublisher {
       // Each attempt raises the durable clock ceiling, which would keep the store busy throughout an outage.
       if (!HasVotingPeer()) continue;
       recount_budget_ = interval / 2;
-      for (TableCursor cursor(replica_.store, Table::kChangedShards, kBatchSize); !cursor.IsAtEnd();) {
+      for (TableCursor cursor(replica_.store, Table::kChangedShards, kShardBatchSize); !cursor.IsAtEnd();) {
         std::vector<Key> keys = GetKeys(co_await cursor.ReadBatch());
         std::erase_if(keys, [this](const Key& key) { return !CanPublish(key); });
         if (!keys.empty() && !co_await PublishBatch(std::move(keys))) break;

@@ -15,7 +15,7 @@ constexpr size_t kRowsPerScan = 32;
 constexpr size_t kMaxConcurrentRequests = 12;
 
 // Consecutive rows of the log, which travel in one request.
-struct Page {
+struct LogPage {
   std::vector<std::pair<std::string, MissedBatch>> rows;
   size_t record_count = 0;
 
@@ -31,7 +31,7 @@ class LogSender {
   LogSender(HealContext& context, size_t peer_index) : context_(context), peer_index_(peer_index) {}
 
   Task<bool> Run() {
-    Page page;
+    LogPage page;
     TableCursor cursor(replica_.store, Table::kMissedRecords, LimitScanRowCount(kRowsPerScan),
                        MissedLog::GetKeyRange(peer_index_));
     while (!has_failed_ && !cursor.IsAtEnd()) {
@@ -56,13 +56,13 @@ class LogSender {
   }
 
  private:
-  Task<> StartRequest(Page page) {
+  Task<> StartRequest(LogPage page) {
     if (page.rows.empty() || has_failed_) co_return;
     requests_.Spawn(SendPage(std::move(page)));
     co_await requests_.WaitUntilBelow(has_answered_ ? kMaxConcurrentRequests : 1);
   }
 
-  Task<> SendPage(Page page) {
+  Task<> SendPage(LogPage page) {
     const std::optional<CatchUpReply> reply = co_await CallPeer(page);
     if (!reply || !co_await MarkRefusedRecords(page, reply->refused_indexes)) {
       has_failed_ = true;
@@ -75,7 +75,7 @@ class LogSender {
     for (const auto& [key, batch] : page.rows) log_.Remove(peer_index_, key, batch);
   }
 
-  Task<std::optional<CatchUpReply>> CallPeer(const Page& page) {
+  Task<std::optional<CatchUpReply>> CallPeer(const LogPage& page) {
     // Each request stores a log position.
     if (replica_.store.GetLogSpace() == LogSpace::kExhausted || !replica_.identity.IsVoting())
       co_return std::nullopt;
@@ -88,7 +88,7 @@ class LogSender {
   }
 
   // Digests then compare the current versions of these keys.
-  Task<bool> MarkRefusedRecords(const Page& page, const std::vector<uint32_t>& indexes) {
+  Task<bool> MarkRefusedRecords(const LogPage& page, const std::vector<uint32_t>& indexes) {
     if (indexes.empty()) co_return true;
     const std::string packed_records = page.ConcatenateRecords();
     const std::vector<RowView> records = UnpackRows(packed_records).value();

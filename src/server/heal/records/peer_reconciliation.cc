@@ -12,7 +12,7 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kMaxConcurrentRepairs = 16;
+constexpr size_t kMaxConcurrentRewrites = 16;
 
 // Without this replica's vote, the rewrite reaches both peers.
 Task<> RepairKey(HealContext& context, Key key) {
@@ -63,7 +63,7 @@ Task<> ReconcilePeers(HealContext& context) {
         return row != nullptr && row->record.version > local_version;
       };
       if (!is_newer(pair.first) && !is_newer(pair.second)) continue;
-      co_await repairs.WaitUntilBelow(kMaxConcurrentRepairs);
+      co_await repairs.WaitUntilBelow(kMaxConcurrentRewrites);
       repairs.Spawn(RepairKey(context, pair.GetKey()));
     }
     begin = merged.next_key;

@@ -74,7 +74,7 @@ void AddBenchCommand(CLI::App& app) {
   SetAction(publish, [arguments] { return RunBenchmark(*arguments); });
 }
 
-const CommandRegistration kRegistration(AddBenchCommand);
+const CommandRegistration kBenchRegistration(AddBenchCommand);
 
 }  // namespace
 }  // namespace mendfs

@@ -116,7 +116,7 @@ void AddClusterCommand(CLI::App& app) {
   add_server_command("wipe", "Delete the replica of a stopped server", &LocalCluster::WipeServer);
 }
 
-const CommandRegistration kRegistration(AddClusterCommand);
+const CommandRegistration kClusterRegistration(AddClusterCommand);
 
 }  // namespace
 }  // namespace mendfs

@@ -150,7 +150,7 @@ void AddFormatCommand(CLI::App& app) {
   SetAction(server, [selection] { return FormatSelectedServer(*selection); });
 }
 
-const CommandRegistration kRegistration(AddFormatCommand);
+const CommandRegistration kFormatRegistration(AddFormatCommand);
 
 }  // namespace
 }  // namespace mendfs

@@ -37,7 +37,7 @@ void AddMonitorCommand(CLI::App& app) {
   SetAction(monitor, [arguments] { return ServeMonitor(*arguments); });
 }
 
-const CommandRegistration kRegistration(AddMonitorCommand);
+const CommandRegistration kMonitorRegistration(AddMonitorCommand);
 
 }  // namespace
 }  // namespace mendfs

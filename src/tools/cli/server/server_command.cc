@@ -84,7 +84,7 @@ void AddServerCommand(CLI::App& app) {
   }
 }
 
-const CommandRegistration kRegistration(AddServerCommand);
+const CommandRegistration kServerRegistration(AddServerCommand);
 
 }  // namespace
 }  // namespace mendfs
