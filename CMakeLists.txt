@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(mendfs VERSION 0.2.2 LANGUAGES CXX)
+project(mendfs VERSION 0.3.0 LANGUAGES CXX)
 
 option(MENDFS_CLIENT_ONLY "Build only the mount, the library and the commands that need no server code" OFF)
 

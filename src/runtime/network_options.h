@@ -12,7 +12,7 @@
 namespace mendfs {
 
 // Increment it on any incompatible change of the framing or of a message.
-inline constexpr uint32_t kWireVersion = 5;
+inline constexpr uint32_t kWireVersion = 6;
 inline constexpr size_t kMaxClusterIdBytes = 64;
 
 using SecretKey = std::array<uint8_t, 32>;

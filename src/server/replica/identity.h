@@ -17,7 +17,7 @@
 namespace mendfs {
 
 // Rises whenever earlier releases must refuse a key, a value or a row. A new tagged field may not need that.
-inline constexpr uint32_t kReplicaFormatVersion = 3;
+inline constexpr uint32_t kReplicaFormatVersion = 5;
 
 // A spare's durable promise to join if `successor` is chosen. It ends only with a later epoch than `base`.
 struct MemberClaim {
