@@ -16,7 +16,7 @@ from released_format import (FRAME_COUNT, PIECE_STRIDE, REPLACED_SERVER_INDEX, S
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 SET_COUNTS = {"format-1": 1, "format-2": 1, "format-2-interrupted": 3, "format-3-interrupted": 3,
-              "format-3-spare-interrupted": 3}
+              "format-3-spare-interrupted": 3, "release-0.2.2-spare-interrupted": 3}
 
 
 def change_stored_files(root):

@@ -99,7 +99,9 @@ TEST(RowEncodingTest, UpgradeMarksTheStoreOnce) {
   store.Insert(Table::kMetadata, kMetadataKey, ParseHex(kMetadataFormat2));
   const ReplicaMetadata metadata = LoadMetadata(store, {"id", {{}, {}}}, 4).value();
   UpgradeFormat(store, metadata);
-  EXPECT_EQ(store.Get(Table::kMetadata, kMetadataKey), EncodeMetadata(MakeGoldenMetadata()));
+  ReplicaMetadata expected = MakeGoldenMetadata();
+  expected.format_version = kReplicaFormatVersion;
+  EXPECT_EQ(store.Get(Table::kMetadata, kMetadataKey), EncodeMetadata(expected));
   fixture.Sync();
   const LogPosition position = store.GetPosition();
   UpgradeFormat(store, metadata);
