@@ -12,6 +12,19 @@ from local_cluster import Cluster, run_command, run_mendfs
 from routed_cluster import RoutedCluster
 from store_files import delete_volatile_watermarks
 
+BUSY_MODULES = {
+    "availability", "client_counters", "farm_load", "frame_load", "full_disks", "hung_disk", "kernel_limits",
+    "kernel_lock_queues", "kernel_name_races", "network", "recorded_runs", "scenarios", "sqlite_contention",
+}
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Also marks the tests in tests/promises."""
+    for item in items:
+        if item.path.stem.removeprefix("test_") in BUSY_MODULES:
+            item.add_marker(pytest.mark.busy)
+
 
 @pytest.fixture
 def work_directory():
