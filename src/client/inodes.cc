@@ -92,12 +92,11 @@ Task<Result<>> UpdateInodeInMode(Session& session, FileId file_id,
 }
 
 Attributes MakeAttributes(FileId file_id, const Inode& inode) {
-  const size_t link_count = inode.link_ids.size() * (S_ISDIR(inode.mode) ? 2 : 1);
   return {.file_id = file_id,
           .mode = inode.mode,
           .user_id = inode.user_id,
           .group_id = inode.group_id,
-          .link_count = static_cast<uint32_t>(link_count),
+          .link_count = static_cast<uint32_t>(inode.link_ids.size()),
           .size = std::min(inode.size, kMaxFileBytes),
           .allocated_bytes = CountAllocatedBytes(inode),
           .device = inode.device,

@@ -25,7 +25,7 @@ Task<Result<>> UpdateInodeInMode(Session& session, FileId file_id,
 
 inline Inode& ModifyInode(Proposal& proposal) { return std::get<Inode>(proposal.Modify().content); }
 
-// The attributes of a directory omit the times and link count of its shards.
+// The attributes of a directory omit the times of its shards.
 Attributes MakeAttributes(FileId file_id, const Inode& inode);
 
 // Fails with EISDIR or EINVAL.

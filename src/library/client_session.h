@@ -26,7 +26,6 @@ struct FileHandleState {
   uint64_t handle_id = 0;  // Unique in the process.
   FileId file_id = 0;
   int flags = 0;
-  mutable bool is_directory = false;  // Set before the handle is returned.
   // If both are set, the destructor waits for the close.
   mutable std::atomic<bool> is_blocking = false;         // It belongs to a BlockingClient.
   mutable std::atomic<bool> may_exclude_others = false;  // It has set a lock, or writes an executable.

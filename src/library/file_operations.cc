@@ -7,7 +7,6 @@
 
 #include "base/task_group.h"
 #include "client/operations.h"
-#include "client/operations/exact_attributes.h"
 
 namespace mendfs::library {
 namespace {
@@ -136,17 +135,13 @@ Task<Result<>> SetFileLock(const ClientCall& call, FileHandle file, LockMode mod
 
 Task<Result<Attributes>> StatFile(const ClientCall& call, FileHandle file) {
   CO_ASSIGN_OR_RETURN(const auto pin, call.client.PinFile(file));
-  co_return co_await GetExactAttributes(call.GetSession(), file.state->file_id);
+  co_return co_await GetAttributes(call.GetSession(), file.state->file_id);
 }
 
 Task<Result<Attributes>> SetFileAttributes(const ClientCall& call, FileHandle file,
                                            AttributeChanges changes) {
   CO_ASSIGN_OR_RETURN(const auto pin, call.client.PinFile(file));
   if (changes.size && !IsWritable(file)) co_return MakeError(EBADF, "the file is not open for writing");
-  if (file.state->is_directory) {
-    co_return co_await SetDirectoryAttributes(call.GetSession(), call.credentials, file.state->file_id,
-                                              changes, MakeLockFence(call.GetSession(), file));
-  }
   co_return co_await SetAttributes(call.GetSession(), call.credentials, file.state->file_id, changes,
                                    IsWritable(file), MakeLockFence(call.GetSession(), file));
 }

@@ -7,7 +7,7 @@
 #include <type_traits>
 
 #include "client/locks/executables.h"
-#include "client/operations/exact_attributes.h"
+#include "client/operations.h"
 #include "client/stale_names.h"
 #include "library/file_operations.h"
 
@@ -110,7 +110,6 @@ Task<Result<FileHandle>> OpenExisting(const ClientCall& call, const DirectoryEnt
                                               /*is_open_for_writing=*/true));
   }
   FileHandle file = RegisterFile(call, entry.file_id, flags, std::move(keep_open), std::move(use));
-  file.state->is_directory = entry.type == S_IFDIR;
   co_return file;
 }
 
@@ -249,7 +248,7 @@ Task<Result<Attributes>> PublishStream(const ClientCall& call, std::string path,
 
 Task<Result<Attributes>> StatPath(const ClientCall& call, std::string path, SymlinkMode mode) {
   co_return co_await ApplyToPath(call, path, mode, [&](const DirectoryEntry& entry) {
-    return GetExactAttributes(call.GetSession(), entry.file_id);
+    return GetAttributes(call.GetSession(), entry.file_id);
   });
 }
 
@@ -258,8 +257,6 @@ Task<Result<Attributes>> SetPathAttributes(const ClientCall& call, std::string p
   co_return co_await ApplyToPath(
       call, path, mode, [&](const DirectoryEntry& entry) -> Task<Result<Attributes>> {
         Session& session = call.GetSession();
-        if (entry.type == S_IFDIR)
-          co_return co_await SetDirectoryAttributes(session, call.credentials, entry.file_id, changes);
         if (changes.size && entry.type == S_IFREG) {
           CO_ASSIGN_OR_RETURN(const Attributes attributes,
                               co_await CheckAccess(session, call.credentials, entry.file_id, W_OK));

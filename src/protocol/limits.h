@@ -31,9 +31,8 @@ inline constexpr size_t kMaxAddressBytes = 1024;
 inline constexpr size_t kMaxReportTextBytes = 160;
 // A reply with the smallest files has the most: up to an unmerged extent map for each fetched key.
 inline constexpr size_t kMaxMessageBlobCount = 256 * kMaxBatchCount;
-// Of a lease or an age in a reply: about three days. It and the next limit rule out overflows.
+// Of a lease or an age in a reply: about three days. It rules out overflows.
 inline constexpr int64_t kMaxReplyNanoseconds = int64_t{1} << 48U;
-inline constexpr int64_t kMaxSubdirectoryCount = int64_t{1} << 48U;
 
 // ---- The memory of a server ----
 

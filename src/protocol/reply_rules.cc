@@ -9,11 +9,7 @@ namespace {
 
 bool IsValidDuration(int64_t nanoseconds) { return nanoseconds >= 0 && nanoseconds <= kMaxReplyNanoseconds; }
 
-bool IsValidCount(int64_t count) { return count >= -kMaxSubdirectoryCount && count <= kMaxSubdirectoryCount; }
-
-bool IsValidShard(const ShardSummary& shard) {
-  return IsValidCount(shard.subdirectory_count) && shard.outgoing_count >= 0 && shard.recent.IsValid();
-}
+bool IsValidShard(const ShardSummary& shard) { return shard.outgoing_count >= 0 && shard.recent.IsValid(); }
 
 bool HasValidClock(const Record& record) { return record.version.ballot.clock <= kMaxClock; }
 

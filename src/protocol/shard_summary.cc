@@ -5,7 +5,6 @@
 #include <tuple>
 
 #include "base/codec.h"
-#include "cluster/cluster_map.h"
 
 namespace mendfs {
 namespace {
@@ -13,7 +12,7 @@ namespace {
 // The whole row in replica formats 1 and 2.
 struct RowPrefix {
   WallTime unordered_time = 0;
-  int64_t subdirectory_count = 0;
+  int64_t reserved = 0;  // The count of subdirectories before replica format 5.
 };
 
 struct ShardRow {
@@ -21,46 +20,6 @@ struct ShardRow {
   int64_t outgoing_count = 0;
   std::vector<NameChange> changes;
 };
-
-// Keeps the reply of each replica that has all older changes of a quorum, because another one has none that
-// it lacks.
-ShardReplies SelectCurrentReplies(const ShardReplies& replies, const LaggingPeerMasks& masks) {
-  ShardReplies current{};
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    for (const size_t peer_index : GetPeerServerIndexes(index)) {
-      if (replies[peer_index] != nullptr && (masks[peer_index] & (1U << index)) == 0)
-        current[index] = replies[index];
-    }
-  }
-  return current;
-}
-
-// Current replicas differ only in recent changes.
-std::optional<int64_t> ChooseSubdirectoryCount(const ShardReplies& replies, const ShardReplies& current) {
-  if (std::ranges::all_of(replies, [](const ShardSummary* reply) {
-        return reply == nullptr || reply->subdirectory_count == 0;
-      }))
-    return 0;
-  const ShardSummary* latest = nullptr;
-  for (const ShardSummary* reply : current) {
-    if (reply != nullptr && (latest == nullptr || *reply > *latest)) latest = reply;
-  }
-  const auto contradicts_latest = [&](const ShardSummary* reply) {
-    return reply != nullptr && reply->recent == latest->recent &&
-           reply->subdirectory_count != latest->subdirectory_count;
-  };
-  if (latest == nullptr || std::ranges::any_of(current, contradicts_latest)) return std::nullopt;
-  // A recent change may be on a lagging replica and on the one that has not replied. The list of `latest`
-  // does not prove that it has the entry, because a replica adopts the list of its peers.
-  const bool lacks_reply = std::ranges::count(replies, nullptr) > 0;
-  const auto has_other_subdirectory_change = [&](const ShardSummary* reply) {
-    return reply != nullptr && reply->subdirectory_count != latest->subdirectory_count &&
-           (!latest->recent.Includes(reply->recent) ||
-            (lacks_reply && std::ranges::count(current, reply) == 0));
-  };
-  if (std::ranges::any_of(replies, has_other_subdirectory_change)) return std::nullopt;
-  return latest->subdirectory_count;
-}
 
 }  // namespace
 
@@ -137,31 +96,18 @@ ShardReplies SelectShard(const std::array<std::optional<std::vector<ShardSummary
 }
 
 // Every acknowledged change is in one of two replies.
-std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies, const LaggingPeerMasks& masks) {
+std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies) {
   if (kReplicaCount - std::ranges::count(replies, nullptr) < kQuorumSize) return std::nullopt;
-  const ShardReplies current = SelectCurrentReplies(replies, masks);
   QuorumShard merged;
-  for (size_t index = 0; index < kReplicaCount && !merged.is_agreed; ++index) {
-    const size_t next_index = (index + 1) % kReplicaCount;
-    const ShardSummary* first = replies[index];
-    const ShardSummary* second = replies[next_index];
-    if (first == nullptr || second == nullptr || first->recent != second->recent ||
-        first->subdirectory_count != second->subdirectory_count)
-      continue;
-    merged = {std::max(*first, *second), /*is_agreed=*/true};
-    // Two replicas that have each missed another change may agree too.
-    if (current[index] != nullptr || current[next_index] != nullptr || first->subdirectory_count == 0)
-      return merged;
-  }
-  for (const ShardSummary* reply : replies) {
-    if (reply == nullptr || merged.is_agreed) continue;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const ShardSummary* reply = replies[index];
+    const ShardSummary* next_reply = replies[(index + 1) % kReplicaCount];
+    if (reply == nullptr) continue;
+    if (next_reply != nullptr && reply->recent == next_reply->recent)
+      return QuorumShard{std::max(*reply, *next_reply), /*is_agreed=*/true};
     merged.summary.recent.Merge(reply->recent);
     merged.summary.outgoing_count = std::max(merged.summary.outgoing_count, reply->outgoing_count);
   }
-  std::optional<int64_t> count = ChooseSubdirectoryCount(replies, current);
-  if (merged.is_agreed && count != merged.summary.subdirectory_count) count.reset();
-  merged.summary.subdirectory_count = count.value_or(0);
-  merged.is_count_known = count.has_value();
   return merged;
 }
 
@@ -169,13 +115,9 @@ DirectorySummary SummarizeShard(Slot slot, const QuorumShard& shard, Clock read_
   const RecentChanges& recent = shard.summary.recent;
   const NameChange latest =
       recent.changes.empty() ? NameChange{.time = recent.unordered_time} : recent.changes.front();
-  const uint32_t subdirectory_count =
-      shard.is_count_known
-          ? static_cast<uint32_t>(std::clamp<int64_t>(shard.summary.subdirectory_count, 0, UINT32_MAX))
-          : kUnknownSubdirectoryCount;
   return {.latest_clock = latest.clock,
           .latest_time = latest.time,
-          .shards = {{slot, subdirectory_count, shard.ComputeWeight(), read_clock}}};
+          .shards = {{.slot = slot, .weight = shard.ComputeWeight(), .read_clock = read_clock}}};
 }
 
 void MergeSummary(DirectorySummary& summary, const DirectorySummary& other, ShardOrder order) {
@@ -200,16 +142,13 @@ bool AreValidShardStates(const std::vector<ShardState>& states) {
 }
 
 std::string EncodeShardRow(const ShardSummary& shard) {
-  return Encode(ShardRow{
-      {shard.recent.unordered_time, shard.subdirectory_count}, shard.outgoing_count, shard.recent.changes});
+  return Encode(ShardRow{{shard.recent.unordered_time}, shard.outgoing_count, shard.recent.changes});
 }
 
 ShardSummary DecodeShardRow(std::string_view row) {
   ShardRow decoded = row.size() == sizeof(RowPrefix) ? ShardRow{DecodeTrusted<RowPrefix>(row)}
                                                      : DecodeTrusted<ShardRow>(row);
-  return {{std::move(decoded.changes), decoded.prefix.unordered_time},
-          decoded.prefix.subdirectory_count,
-          decoded.outgoing_count};
+  return {{std::move(decoded.changes), decoded.prefix.unordered_time}, decoded.outgoing_count};
 }
 
 }  // namespace mendfs

@@ -1,4 +1,4 @@
-// What a directory's times and link count are computed from. See journal/directory-times.md.
+// What a directory's times are computed from. See journal/directory-times.md.
 #pragma once
 
 #include <array>
@@ -58,13 +58,12 @@ struct RecentChanges {
 // What one replica knows of the entries under a guard. It is derived from them, not replicated.
 struct ShardSummary {
   RecentChanges recent;
-  int64_t subdirectory_count = 0;
   // The entries with the intent of a rename into another directory, which may have committed.
   int64_t outgoing_count = 0;
 
   // Equal for two replicas that agree.
   uint64_t ComputeFingerprint() const {
-    return recent.ComputeWeight() + subdirectory_count + (static_cast<uint64_t>(outgoing_count) << 32U);
+    return recent.ComputeWeight() + (static_cast<uint64_t>(outgoing_count) << 32U);
   }
 
   auto operator<=>(const ShardSummary&) const = default;
@@ -73,10 +72,8 @@ struct ShardSummary {
 // The summary of a shard according to at least two of its replicas.
 struct QuorumShard {
   ShardSummary summary;
-  // Two replicas have exactly these changes and subdirectories. Otherwise some may be unchosen.
+  // Two replicas have exactly these changes. Otherwise some may be unchosen.
   bool is_agreed = false;
-  // False if each replica that has answered may lack a mkdir or rmdir that its list of changes does not show.
-  bool is_count_known = true;
 
   // The weight of the changes, lowered while a change is undecided. Its decision then changes the result even
   // if the list had the change before, or never gets it.
@@ -91,10 +88,10 @@ ShardReplies SelectShard(const std::array<std::optional<std::vector<ShardSummary
 // By replica index: ReplyHeader::lagging_peer_mask.
 using LaggingPeerMasks = std::array<uint8_t, kReplicaCount>;
 // Returns nothing for fewer than two replies.
-std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies, const LaggingPeerMasks& masks = {});
+std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies);
 
-// A value of ShardState::subdirectory_count, with which the directory has the link count 1.
-inline constexpr uint32_t kUnknownSubdirectoryCount = UINT32_MAX;
+// The value of ShardState::outdated_mark with which clients read the shard.
+inline constexpr uint32_t kOutdatedShardMark = UINT32_MAX;
 
 // Returns the summary of a directory that consists of this one shard.
 DirectorySummary SummarizeShard(Slot slot, const QuorumShard& shard, Clock read_clock = 0);

@@ -30,9 +30,9 @@ struct ExtendedAttribute {
 // What a directory's inode knows of one shard. See protocol/shard_summary.h.
 struct ShardState {
   uint32_t slot = 0;
-  uint32_t subdirectory_count = 0;
-  uint64_t weight = 0;   // QuorumShard::ComputeWeight.
-  Clock read_clock = 0;  // Orders the states that the shard's replicas have published.
+  uint32_t outdated_mark = 0;  // The count of subdirectories before replica format 5.
+  uint64_t weight = 0;         // QuorumShard::ComputeWeight.
+  Clock read_clock = 0;        // Orders the states that the shard's replicas have published.
 
   bool operator==(const ShardState&) const = default;
 };

@@ -17,17 +17,13 @@ constexpr size_t kPollCountBeforeRepair = 4;
 // Above the number of lookups that the kernel makes for one name while a frame is published.
 constexpr uint16_t kBusyRepeatCount = 7;
 
-// Every acknowledged change of the shard is in the summary of one of two replicas. The count is that of the
-// replica with the latest changes.
+// Every acknowledged change of the shard is in the summary of one of two replicas.
 ShardSummary MergeShardSummaries(const ReadReplies& replies) {
-  const ShardSummary* latest = nullptr;
   ShardSummary merged;
   for (const auto& reply : replies) {
     if (!reply) continue;
-    if (latest == nullptr || reply->shard > *latest) latest = &reply->shard;
     merged.recent.Merge(reply->shard.recent);
     merged.outgoing_count = std::max(merged.outgoing_count, reply->shard.outgoing_count);
-    merged.subdirectory_count = latest->subdirectory_count;
   }
   return merged;
 }

@@ -79,7 +79,7 @@ def write_missed_files(directory: Path) -> None:
 
 
 def check_missed_files(directory: Path) -> None:
-    assert directory.stat().st_nlink == 2 + MISSED_FILE_COUNT
+    assert directory.stat().st_nlink == 1
     assert {path.name: (path / "frame").read_bytes() for path in directory.iterdir()} == {
         str(index): make_content(f"missed {index}", 200) for index in range(MISSED_FILE_COUNT)}
 

@@ -75,7 +75,7 @@ def test_open_directory_shows_each_change_of_another_mount(skewed_cluster, skew_
         assert times[0] != previous_times[0] and times[1] != previous_times[1], index
         assert times == own_times == get_times(directory.stat()), index
         assert times[0] / 1e9 == pytest.approx(time.time() + skew_seconds, abs=30), index
-        assert directory.stat().st_nlink == 2 + (first.is_dir() or second.is_dir()), index
+        assert directory.stat().st_nlink == 1, index
 
 
 def test_explicit_time_survives_restarts_and_gives_way(skewed_cluster):

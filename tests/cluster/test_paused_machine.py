@@ -14,7 +14,7 @@ from local_cluster import MENDFS_BINARY, kill_processes, run_command, wait_until
 
 def observe_tree(mount):
     return ((mount / "shot/frame").read_text(), (mount / "shot/frame").stat().st_size,
-            (mount / "shot/absent").exists(), (mount / "shot").stat().st_nlink)
+            (mount / "shot/absent").exists(), (mount / "shot").stat().st_mtime_ns)
 
 
 def test_mount_without_leases_is_current_after_a_pause(start_cluster, work_directory):
@@ -29,8 +29,9 @@ def test_mount_without_leases_is_current_after_a_pause(start_cluster, work_direc
     (other / "shot").mkdir()
     (other / "shot/frame").write_text("old")
     time.sleep(2.5)  # The file becomes old enough for a lease.
+    old_time = (other / "shot").stat().st_mtime_ns
     for _ in range(50):
-        assert observe_tree(guest) == ("old", 3, False, 2)
+        assert observe_tree(guest) == ("old", 3, False, old_time)
 
     process_id = cluster.get_process_id("mount", 0)
     os.kill(process_id, signal.SIGSTOP)
@@ -42,12 +43,14 @@ def test_mount_without_leases_is_current_after_a_pause(start_cluster, work_direc
     (other / "shot/frame").write_text("newer")
     (other / "shot/absent").mkdir()
     cluster.wait_for_heal()
-    # A directory's link count lags for every mount except the one that has changed it.
-    wait_until(lambda: (observer / "shot").stat().st_nlink == 3, "the link count is published")
+    # A directory's mtime lags for every mount except the one that has changed it.
+    new_time = (other / "shot").stat().st_mtime_ns
+    assert new_time != old_time
+    wait_until(lambda: (observer / "shot").stat().st_mtime_ns == new_time, "the mtime is published")
     with skew_path.open("r+b") as file:
         file.write(struct.pack("qq", 0, time.monotonic_ns() - pause_time))
     os.kill(process_id, signal.SIGCONT)
-    assert observe_tree(guest) == ("newer", 5, True, 3)
+    assert observe_tree(guest) == ("newer", 5, True, new_time)
 
 
 @pytest.mark.skipif("hypervisor" not in Path("/proc/cpuinfo").read_text(), reason="needs a virtual machine")

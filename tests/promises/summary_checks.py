@@ -32,7 +32,7 @@ class Change:
 
 
 def get_counted_path(call: Call) -> str:
-    """Returns the path whose link count the call changes, or "" if the summary workload did not make it."""
+    """Returns the path whose link count or times the call changes, or "" if the summary workload did not make it."""
     if call.operation in ("link", "unlink") and call.path.startswith(LINKED_FILE):
         return LINKED_FILE
     parent = call.path.rpartition("/")[0]
@@ -63,7 +63,7 @@ def check_link_counts(observations: list[Call], changes: list[Change], verdict: 
         while names and names[-1][0].call.start <= call.deadline:
             active_names.append(names.pop())
         active_names = [name for name in active_names if len(name) == 1 or call.start <= name[1].deadline]
-        minimum_count = maximum_count = 1 if call.path == LINKED_FILE else 2
+        minimum_count = maximum_count = 1
         for addition, *removals in active_names:
             minimum_count += (addition.get_deadline(call) < call.start
                               and all(call.deadline < removal.call.start for removal in removals))
@@ -99,6 +99,6 @@ def check_summaries(calls: list[Call], faults: list[Fault] | None, asserts_laten
         changes = [Change(call, math.inf, math.inf) if faults is None
                    else make_change(call, lag_seconds, ordered_faults)
                    for call in change_calls.get(path, [])]
-        check_link_counts(path_observations, changes, verdict)
+        check_link_counts(path_observations, changes if path == LINKED_FILE else [], verdict)
         if path != LINKED_FILE:
             check_directory_times(path_observations, changes, verdict)

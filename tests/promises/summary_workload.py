@@ -1,4 +1,4 @@
-"""A client that changes and reads the attributes that may lag: link counts and a directory's times."""
+"""A client that changes and reads the attributes that may lag: a file's link count and a directory's times."""
 
 import random
 import time
@@ -20,7 +20,7 @@ class SummaryWorkload:
     _mount: RecordedMount
     _create_token: Callable[[], str]
     _random: random.Random
-    # By the path whose link count they raise.
+    # By the file that they link to, or by their directory.
     _own_names: dict[str, deque[str]] = field(default_factory=lambda: defaultdict(deque))
 
     def run_step(self) -> None:
@@ -29,13 +29,13 @@ class SummaryWorkload:
         index = self._random.choice(INDEXES)
         path = LINKED_FILE if self._random.random() < 0.2 else SUMMARY_DIRECTORIES[index]
         if is_change_window(0 if path == LINKED_FILE else index):
-            self._change_link_count(path)
+            self._change_names(path)
         self._mount.get_summary(path, opens=path != LINKED_FILE and self._random.random() < OPEN_PROBABILITY)
 
     def close_files(self) -> None:
         """It keeps no file open."""
 
-    def _change_link_count(self, path: str) -> None:
+    def _change_names(self, path: str) -> None:
         names = self._own_names[path]
         if len(names) > self._random.randrange(OWN_NAME_LIMIT):
             remove_name = self._mount.unlink_file if path == LINKED_FILE else self._mount.remove_directory

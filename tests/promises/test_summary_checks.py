@@ -1,5 +1,7 @@
 """The checks of link counts and directory times reject doctored records."""
 
+import itertools
+
 import pytest
 
 from fault_log import Fault
@@ -16,14 +18,12 @@ def get_summary(start, link_count, modification_time=None, path=DIRECTORY, clien
                      opens=opens)
 
 
-@pytest.mark.parametrize("start, client, valid_counts", [
-    (9, "other-0", {2}), (11.9, "other-0", {2, 3}), (12.1, "other-0", {3}), (10.1, "node-1", {3}),
-    (21.9, "other-0", {2, 3}), (22.1, "other-0", {2}), (20.1, "node-1", {2})])
-def test_link_count_of_a_directory_lags_only_on_other_mounts(start, client, valid_counts):
+@pytest.mark.parametrize("start, client", itertools.product([9, 10.1, 12.1, 22.1], ["other-0", "node-1"]))
+def test_link_count_of_a_directory_is_1(start, client):
     changes = [make_call(10, "mkdir", SUBDIRECTORY), make_call(20, "rmdir", SUBDIRECTORY)]
-    for count in range(1, 5):
+    for count in range(4):
         assert (find_violations([*changes, get_summary(start, count, client=client)])
-                == (set() if count in valid_counts else {"link_counts"}))
+                == (set() if count == 1 else {"link_counts"}))
 
 
 @pytest.mark.parametrize("start, violations", [(11.4, set()), (11.6, {"link_counts"})])
@@ -37,15 +37,16 @@ def test_link_count_of_a_file_lags_by_about_a_second(start, violations):
     (Fault("client", 10.1, 11, ["node"]), 26),
     *((Fault(kind, 10.1, 11), 12) for kind in ["link", "flap", "mtu"])])
 def test_only_an_outage_or_a_failed_client_extends_the_lag(fault, last_valid_start):
-    change = make_call(10, "mkdir", SUBDIRECTORY)
-    assert find_violations([change, get_summary(last_valid_start - 0.1, 2)], [fault]) == set()
-    assert find_violations([change, get_summary(last_valid_start + 0.1, 2)], [fault]) == {"link_counts"}
+    calls = [get_summary(5, 1, 700), make_call(10, "mkdir", SUBDIRECTORY)]
+    assert find_violations([*calls, get_summary(last_valid_start - 0.1, 1, 700)], [fault]) == set()
+    assert (find_violations([*calls, get_summary(last_valid_start + 0.1, 1, 700)], [fault])
+            == {"directory_times"})
 
 
 @pytest.mark.parametrize("start, options, violations", [
     (11.9, {}, set()), (12.1, {}, {"directory_times"}), (10.1, {"opens": True}, {"directory_times"}),
     (10.1, {"client": "node-1"}, {"directory_times"})])
 def test_directory_time_changes_with_its_names(start, options, violations):
-    calls = [get_summary(5, 2, 700), make_call(10, "mkdir", SUBDIRECTORY)]
-    assert find_violations([*calls, get_summary(start, 3, 700, **options)]) == violations
-    assert find_violations([*calls, get_summary(start, 3, 600, **options)]) == set()
+    calls = [get_summary(5, 1, 700), make_call(10, "mkdir", SUBDIRECTORY)]
+    assert find_violations([*calls, get_summary(start, 1, 700, **options)]) == violations
+    assert find_violations([*calls, get_summary(start, 1, 600, **options)]) == set()

@@ -1,7 +1,5 @@
 #include "simulation/directory_times_checker.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <map>
 #include <string>
@@ -55,23 +53,6 @@ const RecordedOperation* FindMissedChange(const NameHistories& names, const Reco
   return nullptr;
 }
 
-Result<> CheckLinkCount(const NameHistories& names, const RecordedOperation& status, EventIndex open_index) {
-  uint32_t min_count = 2;
-  uint32_t max_count = 2;
-  for (const auto& [name, operations] : names) {
-    const auto& [addition, removal] = operations;
-    if (addition == nullptr || addition->type != kMakeDirectory) continue;
-    if (HasSucceededBefore(addition, open_index) && !WasCalledBefore(removal, status.return_index))
-      ++min_count;
-    if (WasCalledBefore(addition, status.return_index) && !HasSucceededBefore(removal, open_index))
-      ++max_count;
-  }
-  const uint32_t link_count = status.attributes->link_count;
-  if (link_count >= min_count && link_count <= max_count) return {};
-  return MakeViolation(
-      EUCLEAN, fmt::format("link_count {} is not in [{}, {}]", link_count, min_count, max_count), status);
-}
-
 }  // namespace
 
 Result<> CheckDirectoryTimes(const History& history, std::span<const TimesObservation> observations) {
@@ -79,7 +60,6 @@ Result<> CheckDirectoryTimes(const History& history, std::span<const TimesObserv
   const NameHistories names = ListNameHistories(history, observations.front().status->file_id);
   for (const TimesObservation& later : observations) {
     if (!later.open_index) continue;
-    if (later.is_agreed) RETURN_IF_ERROR(CheckLinkCount(names, *later.status, *later.open_index));
     for (const TimesObservation& earlier : observations) {
       // The two times have independent hashes, so that both collide only once in 2^32 pairs.
       if (earlier.status->attributes->modification_time != later.status->attributes->modification_time ||

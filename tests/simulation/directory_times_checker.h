@@ -15,8 +15,6 @@ struct TimesObservation {
   const RecordedOperation* listing = nullptr;
   // Set if the session has read all shards before the stat, as opendir does. The earlier events are below it.
   std::optional<EventIndex> open_index;
-  // That read has found two equal replicas of each shard. Otherwise the link count may lag.
-  bool is_agreed = false;
 };
 
 // REQUIRES: each name of the directory is added at most once.

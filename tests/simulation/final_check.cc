@@ -26,7 +26,7 @@ class TreeReader {
   TreeReader(Session& session, Recorder& recorder) : session_(session), recorder_(recorder) {}
 
   Task<Result<>> ReadTree() {
-    link_counts_[kRootId] = 2;
+    link_counts_[kRootId] = 1;
     while (!unread_directories_.empty()) {
       const FileId directory_id = unread_directories_.back();
       unread_directories_.pop_back();
@@ -63,7 +63,7 @@ class TreeReader {
     CO_ASSIGN_OR_RETURN(const RecordedOperation* current,
                         co_await Execute({.type = kGetAttributes, .file_id = status.file_id}));
     const auto get_state = [](const Attributes& attributes) {
-      return std::tuple(attributes.modification_time, attributes.change_time, attributes.link_count);
+      return std::tuple(attributes.modification_time, attributes.change_time);
     };
     if (get_state(*current->attributes) == get_state(*status.attributes)) co_return {};
     co_return MakeViolation(EUCLEAN, "the directory's inode lacks a change of its shards", status);
@@ -75,8 +75,6 @@ class TreeReader {
     const FileId file_id = lookup->attributes->file_id;
     if (++link_counts_[file_id] > 1) co_return {};
     if (S_ISDIR(lookup->attributes->mode)) {
-      ++link_counts_[file_id];
-      ++link_counts_[location.directory_id];
       unread_directories_.push_back(file_id);
       co_return {};
     }

@@ -43,7 +43,6 @@ Task<> Workload::RunNameChanges(Client& client) {
     if (change->error_code != 0 || added.directory_id != watched_directory_id_ || change->type == kUnlink ||
         change->type == kRemoveDirectory)
       continue;
-    // A subdirectory keeps its name, by which the checker counts it.
     const bool is_directory = change->type == kMakeDirectory;
     const FileId destination_id = is_directory || random_.DrawChance(0.6) ? kRootId : watched_directory_id_;
     RecordedOperation removal{.type = is_directory ? kRemoveDirectory : kUnlink, .location = added};
@@ -94,15 +93,8 @@ Task<> Workload::RunTimesObservation(Client& client) {
     const EventIndex open_index = recorder_.GetNextEventIndex();
     if (co_await ReadAvailableShards(client.process.GetSession(), directory_id))
       observation.open_index = open_index;
-    DirectorySummary current;
-    DirectorySummary decided;
-    client.process.GetSession().shard_cache.MergeInto(directory_id, current);
-    client.process.GetSession().shard_cache.MergeInto(directory_id, decided, WeightType::kDecided);
-    observation.is_agreed = current.shards == decided.shards;
   }
   observation.status = co_await Execute(client, {.type = kGetAttributes, .file_id = directory_id});
-  // Otherwise the replies to the client's other tasks may have replaced what it has read.
-  observation.is_agreed &= observation.status->return_index == observation.status->call_index + 1;
   observation.listing = co_await Execute(client, {.type = kList, .location = {directory_id}});
   if (observation.status->attributes && observation.status->type == kGetAttributes &&
       observation.listing->error_code == 0)

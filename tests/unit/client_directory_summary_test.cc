@@ -20,6 +20,7 @@ class DirectorySummaryTest : public testing::Test, public DirectedRun {
     directory_id_ = co_await MakeDirectory({kRootId, "shot"});
     for (uint32_t index = 0; index < kSubdirectoryCount; ++index)
       co_await MakeDirectory({directory_id_, std::to_string(index)});
+    modification_time_ = co_await GetModificationTime(session_);
   }
 
   // Stops two servers of the set that does not hold the directory's inode.
@@ -36,22 +37,23 @@ class DirectorySummaryTest : public testing::Test, public DirectedRun {
     co_await Sleep(30s);
   }
 
-  Task<uint32_t> GetLinkCount() {
-    co_return (co_await GetAttributes(observer_, directory_id_)).value_or(Attributes{}).link_count;
+  Task<WallTime> GetModificationTime(Session& session) const {
+    co_return (co_await GetAttributes(session, directory_id_)).value().modification_time;
   }
 
   Session& session_ = client_.GetSession();
   Session& observer_ = cluster_.AddClient("observer").GetSession();
   FileId directory_id_ = 0;
+  WallTime modification_time_ = 0;  // After MakeSubdirectories.
   size_t first_server_index_ = 0;
 };
 
-TEST_F(DirectorySummaryTest, LinkCountNeedsNoShard) {
+TEST_F(DirectorySummaryTest, TimesNeedNoShard) {
   const auto scenario = [&]() -> Task<> {
     co_await StartOutage();
-    EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
+    EXPECT_EQ(co_await GetModificationTime(observer_), modification_time_);
     co_await EndOutage();
-    EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
+    EXPECT_EQ(co_await GetModificationTime(observer_), modification_time_);
   };
   ExpectCorrectRun(scenario());
 }
@@ -67,14 +69,14 @@ TEST_F(DirectorySummaryTest, InodeOfAnEarlierReleaseGetsItsSummaryAtTheFirstComp
     EXPECT_TRUE(co_await session_.proposer.Update(MakeInodeKey(directory_id_), remove_summary));
     // The inode gets one shard, which must not pass for all.
     co_await MakeFile({directory_id_, "file"}, "bytes");
+    modification_time_ = co_await GetModificationTime(session_);
     co_await StartOutage();
-    EXPECT_EQ(co_await GetLinkCount(), 1);
+    EXPECT_EQ((co_await GetAttributes(observer_, directory_id_)).value().link_count, 1);
     co_await EndOutage();
-    EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
+    EXPECT_EQ(co_await GetModificationTime(observer_), modification_time_);
     co_await StartOutage();
     Session& new_session = cluster_.AddClient("new").GetSession();
-    EXPECT_EQ((co_await GetAttributes(new_session, directory_id_)).value_or(Attributes{}).link_count,
-              2 + kSubdirectoryCount);
+    EXPECT_EQ(co_await GetModificationTime(new_session), modification_time_);
     co_await EndOutage();
   };
   ExpectCorrectRun(scenario());
@@ -87,7 +89,7 @@ TEST_F(DirectorySummaryTest, UnpublishedChangesSurviveAPowerLossOfAllAndALostDis
     for (const size_t index : {0, 4}) GetServer(index).disk.Wipe();
     for (SimulatedServer& server : cluster_.servers) server.Start();
     co_await Sleep(30s);
-    EXPECT_EQ(co_await GetLinkCount(), 2 + kSubdirectoryCount);
+    EXPECT_EQ(co_await GetModificationTime(observer_), modification_time_);
   };
   ExpectCorrectRun(scenario());
 }

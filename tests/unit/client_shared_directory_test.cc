@@ -167,11 +167,13 @@ TEST_F(SharedDirectoryTest, SummaryShowsOwnChangesAtOnceAndOthersWithinItsLag) {
     const FileId directory_id = directory_ids_.back();
     StartPollingClients(100, directory_id);
     for (uint32_t count = 1; count <= 20; ++count) {
-      CO_RETURN_IF_ERROR(
+      CO_ASSIGN_OR_RETURN(
+          const Attributes subdirectory,
           co_await Create(writer_, {}, {directory_id, std::to_string(count)}, {.mode = S_IFDIR}));
-      EXPECT_EQ((co_await GetAttributes(writer_, directory_id)).value().link_count, 2 + count);
+      const WallTime time = (co_await GetAttributes(writer_, directory_id)).value().modification_time;
+      EXPECT_GE(time, subdirectory.change_time);
       co_await writer_.scheduler.Sleep(Timing().GetSummaryLag());
-      EXPECT_EQ((co_await GetAttributes(reader_, directory_id)).value().link_count, 2 + count);
+      EXPECT_EQ((co_await GetAttributes(reader_, directory_id)).value().modification_time, time);
       CO_ASSIGN_OR_RETURN(
           const Attributes file,
           co_await Create(writer_, {}, {directory_id, fmt::format("f{}", count)}, {.mode = S_IFREG}));

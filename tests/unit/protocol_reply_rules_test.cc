@@ -30,10 +30,10 @@ TEST(ReplyRulesTest, RefusesNumbersThatWouldOverflow) {
   EXPECT_TRUE(IsAccepted<ReadRequest>({}));
   EXPECT_FALSE(IsAccepted<ReadRequest>({.horizon = UINT64_MAX}));
   EXPECT_FALSE(IsAccepted<ReadRequest>({.lease_nanoseconds = INT64_MAX}));
-  EXPECT_FALSE(IsAccepted<ReadRequest>({.shard = {.subdirectory_count = INT64_MIN}}));
+  EXPECT_FALSE(IsAccepted<ReadRequest>({.shard = {.outgoing_count = INT64_MIN}}));
   EXPECT_FALSE(IsAccepted<ReadRequest>({.renewal_nanoseconds = {INT64_MAX}}));
   EXPECT_FALSE(IsAccepted<ReadShardsRequest>({{.outgoing_count = -1}}));
-  EXPECT_FALSE(IsAccepted<AcceptRequest>({.shard = ShardSummary{.subdirectory_count = INT64_MIN}}));
+  EXPECT_FALSE(IsAccepted<AcceptRequest>({.shard = ShardSummary{.outgoing_count = INT64_MIN}}));
   EXPECT_FALSE(IsAccepted<FetchRequest>({FetchedRecord{.record = {{{.clock = UINT64_MAX}}}}}));
 }
 

@@ -54,7 +54,6 @@ TEST(ShardSummaryTest, WeightChangesWhenASecondReplicaStoresAChange) {
   behind.recent.Add({.clock = 100});
   ShardSummary ahead = behind;
   ahead.recent.Add({.clock = 200, .name_hash = 1});
-  ahead.subdirectory_count = 1;
   EXPECT_FALSE(MergeShardReplies({&ahead, nullptr, nullptr}));
   const QuorumShard before = MergeShardReplies({&ahead, &behind, &behind}).value_or(QuorumShard{});
   const QuorumShard undecided = MergeShardReplies({&ahead, nullptr, &behind}).value_or(QuorumShard{});
@@ -66,36 +65,10 @@ TEST(ShardSummaryTest, WeightChangesWhenASecondReplicaStoresAChange) {
   EXPECT_LT(undecided.ComputeWeight(), after.ComputeWeight());
 }
 
-TEST(ShardSummaryTest, CountIsUnknownIfTheOnlyCurrentReplicaIsContradicted) {
-  const LaggingPeerMasks masks{0b110, 0b100, 0b010};  // Only replica 0 is current.
-  ShardSummary complete;
-  complete.recent.Add({.clock = 200, .name_hash = 1});
-  complete.subdirectory_count = 1;
-  ShardSummary incomplete;
-  EXPECT_FALSE(
-      MergeShardReplies({&incomplete, nullptr, &complete}, masks).value_or(QuorumShard{}).is_count_known);
-  incomplete.recent = complete.recent;
-  EXPECT_FALSE(
-      MergeShardReplies({&incomplete, &complete, &complete}, masks).value_or(QuorumShard{}).is_count_known);
-}
-
-TEST(ShardSummaryTest, CountIsUnknownIfANewVoterDiffersFromTheOnlyOtherReply) {
-  // Replica 2 has just begun to vote, and has adopted a list without one of its entries.
-  const LaggingPeerMasks masks{0b100, 0b000, 0b011};
-  ShardSummary adopted;
-  adopted.recent.Add({.clock = 200, .name_hash = 1});
-  const ShardSummary complete{.recent = adopted.recent, .subdirectory_count = 1};
-  EXPECT_FALSE(
-      MergeShardReplies({nullptr, &complete, &adopted}, masks).value_or(QuorumShard{}).is_count_known);
-  EXPECT_EQ(MergeShardReplies({&complete, &complete, &adopted}, masks).value_or(QuorumShard{}).summary,
-            complete);
-}
-
 TEST(ShardSummaryTest, RowOfEarlierFormatKeepsItsTimeUntilTheNextChange) {
   constexpr WallTime kStoredTime = 9000000000;
   ShardSummary shard = DecodeShardRow(Encode(kStoredTime) + Encode(int64_t{3}));
   EXPECT_EQ(SummarizeShard(0, {shard}).latest_time, kStoredTime);
-  EXPECT_EQ(shard.subdirectory_count, 3);
   shard.recent.Add({.clock = 1, .time = 1000});
   EXPECT_EQ(SummarizeShard(0, {shard}).latest_time, 1000);
   EXPECT_EQ(DecodeShardRow(EncodeShardRow(shard)), shard);

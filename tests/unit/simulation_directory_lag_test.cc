@@ -1,4 +1,4 @@
-// How soon other clients see a directory's link count and times, whose lag docs/guarantees.md bounds.
+// How soon other clients see a directory's times, whose lag docs/guarantees.md bounds.
 #include <gtest/gtest.h>
 
 #include <optional>
@@ -34,13 +34,13 @@ class SimulatedDirectoryLagTest : public testing::TestWithParam<int>, public Dir
       const Location renamed_file{directory_id_, fmt::format("renamed{}", round)};
       const Location subdirectory{directory_id_, fmt::format("layer{}", round)};
       const Location outside{kRootId, "outside"};
-      co_await ChangeAndCheck({.type = kCreate, .location = file}, 2);
-      co_await ChangeAndCheck({.type = kRename, .location = file, .destination = renamed_file}, 2);
-      co_await ChangeAndCheck({.type = kUnlink, .location = renamed_file}, 2);
-      co_await ChangeAndCheck({.type = kMakeDirectory, .location = subdirectory}, 3);
-      co_await ChangeAndCheck({.type = kRename, .location = subdirectory, .destination = outside}, 2);
-      co_await ChangeAndCheck({.type = kRename, .location = outside, .destination = subdirectory}, 3);
-      co_await ChangeAndCheck({.type = kRemoveDirectory, .location = subdirectory}, 2);
+      co_await ChangeAndCheck({.type = kCreate, .location = file});
+      co_await ChangeAndCheck({.type = kRename, .location = file, .destination = renamed_file});
+      co_await ChangeAndCheck({.type = kUnlink, .location = renamed_file});
+      co_await ChangeAndCheck({.type = kMakeDirectory, .location = subdirectory});
+      co_await ChangeAndCheck({.type = kRename, .location = subdirectory, .destination = outside});
+      co_await ChangeAndCheck({.type = kRename, .location = outside, .destination = subdirectory});
+      co_await ChangeAndCheck({.type = kRemoveDirectory, .location = subdirectory});
     }
   }
 
@@ -50,16 +50,15 @@ class SimulatedDirectoryLagTest : public testing::TestWithParam<int>, public Dir
     std::string description;
     WallTime call_time = 0;
     WallTime return_time = 0;
-    uint32_t link_count = 0;
     int check_count = 0;
   };
 
   // The random sleep varies the age that the cached summaries have at the next change.
-  Task<> ChangeAndCheck(RecordedOperation request, uint32_t expected_link_count) {
+  Task<> ChangeAndCheck(RecordedOperation request) {
     const WallTime call_time = client_.host.GetWallTime();
     co_await Execute(request);
-    CompletedChange& change = last_change_.emplace(
-        CompletedChange{FormatCall(request), call_time, client_.host.GetWallTime(), expected_link_count});
+    CompletedChange& change =
+        last_change_.emplace(CompletedChange{FormatCall(request), call_time, client_.host.GetWallTime()});
     co_await Sleep(kMaxLag + simulation_.GetRandom().DrawDuration(100ms, 1100ms));
     EXPECT_GE(change.check_count, GetParam()) << change.description;
     last_change_.reset();
@@ -80,7 +79,7 @@ class SimulatedDirectoryLagTest : public testing::TestWithParam<int>, public Dir
 
   static void CheckAttributes(const Attributes& attributes, CompletedChange& change) {
     ++change.check_count;
-    EXPECT_EQ(attributes.link_count, change.link_count) << change.description;
+    EXPECT_EQ(attributes.link_count, 1) << change.description;
     for (const WallTime time : {attributes.modification_time, attributes.change_time}) {
       EXPECT_GE(time, change.call_time) << change.description;
       EXPECT_LE(time, change.return_time) << change.description;
@@ -91,7 +90,7 @@ class SimulatedDirectoryLagTest : public testing::TestWithParam<int>, public Dir
   std::optional<CompletedChange> last_change_;  // Empty while a change is in progress.
 };
 
-TEST_P(SimulatedDirectoryLagTest, OtherClientsSeeLinkCountAndTimesWithinTheLag) {
+TEST_P(SimulatedDirectoryLagTest, OtherClientsSeeTimesWithinTheLag) {
   ExpectCorrectRun(ChangePolledDirectory());
 }
 

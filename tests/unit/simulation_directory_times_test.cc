@@ -139,7 +139,7 @@ TEST_P(SimulatedDirectoryTimesTest, EachChangeSetsTheTimesAndFaultsKeepThem) {
     co_await MakeDirectory({directory_id_, "kept"});
     for (int round = 0; round < 12; ++round) co_await ChangeNames(round);
     co_await ExpectStateThroughFaults();
-    EXPECT_EQ((co_await OpenAndStat()).link_count, 3);
+    EXPECT_EQ((co_await OpenAndStat()).link_count, 1);
   };
   ExpectCorrectRun(scenario());
 }
@@ -153,7 +153,7 @@ TEST_P(SimulatedDirectoryTimesTest, ReplicaThatMissedChangesDoesNotChangeTheTime
     co_await ChangeAndCheck(client_, {.type = kRemoveDirectory, .location = {directory_id_, "removed"}});
     co_await ChangeNames(0);
     const DirectoryState expected = co_await OpenAndStat();
-    EXPECT_EQ(expected.link_count, 2);
+    EXPECT_EQ(expected.link_count, 1);
     for (const size_t index : {0, 3}) GetServer(index).Start();
     co_await ExpectStateFor(5s, expected);
     co_await ExpectStateThroughFaults();

@@ -12,7 +12,6 @@
 #include "client/directory/read_shards.h"
 #include "client/locks/guarded_change.h"
 #include "client/operations.h"
-#include "client/operations/exact_attributes.h"
 #include "client/transaction/move_lock.h"
 #include "rpc/envelope.h"
 #include "unit/known_issues.h"
@@ -91,22 +90,6 @@ class NameFaultTest : public testing::Test, public DirectedRun {
     EXPECT_TRUE(co_await Write(session_, {}, co_await CreateFile(location), 0, Buffer::Copy("frame")));
     EXPECT_TRUE(HasErrorCode(co_await UnlinkUnderLocks(location, /*starts_outage=*/true), EIO));
     co_return locked_id;
-  }
-
-  // The inode is on set 0, and the only subdirectory on set 1, which has just lost its quorum.
-  Task<FileId> MakeDirectoryWithUnknownLinkCount() {
-    const FileId directory_id = co_await MakeDirectory(FindLocation(0));
-    co_await MakeDirectory(FindLocation(1, directory_id));
-    co_await Sleep(2s);
-    for (const Key& guard_key : MakeGuardKeys(directory_id)) {
-      if (session_.cluster.map.GetSetIndex(GetSlot(guard_key)) != 1) continue;
-      QuorumShard shard = (co_await ReadShard(session_, guard_key)).value();
-      shard.is_count_known = false;
-      for (const size_t index : {3, 4}) GetServer(index).Crash(CrashType::kProcess);
-      EXPECT_TRUE(co_await StoreSummary(
-          session_, directory_id, SummarizeShard(GetSlot(guard_key), shard, session_.cluster.clock.Tick())));
-    }
-    co_return directory_id;
   }
 
   Session& session_ = client_.GetSession();
@@ -387,34 +370,6 @@ TEST_F(NameFaultTest, KnownIssueReceiptThatNeedsADeadSetFailsNoRenameAtTheReceip
     const Result<> result = co_await Rename(session_, {}, source, destination, RenameMode::kReplace);
     EXPECT_TRUE(result || HasErrorCode(result, EROFS));
     ExpectBrokenPromise(result.has_value(), "a rename within set 0 fails with EROFS");
-  };
-  RunScenario(scenario());
-}
-
-TEST_F(NameFaultTest, SetAttributesReturnsNoWrongLinkCountInAnOutage) {
-  const auto scenario = [&]() -> Task<> {
-    const FileId directory_id = co_await MakeDirectoryWithUnknownLinkCount();
-    const uint32_t mode = (co_await GetAttributes(session_, directory_id)).value().mode;
-    EXPECT_TRUE(
-        HasErrorCode(co_await SetDirectoryAttributes(session_, {}, directory_id, {.mode = 0700}), EROFS));
-    EXPECT_EQ((co_await GetAttributes(session_, directory_id)).value().mode, mode);
-    for (const size_t index : {3, 4}) GetServer(index).Start();
-    co_await Sleep(3s);
-    EXPECT_EQ(
-        (co_await SetDirectoryAttributes(session_, {}, directory_id, {.mode = 0700})).value().link_count, 3);
-  };
-  RunScenario(scenario());
-}
-
-TEST_F(NameOutageWaitTest, InterruptEndsTheWaitForALinkCount) {
-  const auto scenario = [&]() -> Task<> {
-    const FileId directory_id = co_await MakeDirectoryWithUnknownLinkCount();
-    CallContext call(session_.cluster.tracer.calls);
-    call.is_interrupted = [] { return true; };
-    const Duration start_time = simulation_.GetTrueTime();
-    EXPECT_TRUE(HasErrorCode(co_await GetExactAttributes(session_, directory_id), EROFS));
-    EXPECT_TRUE(call.was_interrupted);
-    EXPECT_LT((simulation_.GetTrueTime() - start_time) / 1ms, 1000);
   };
   RunScenario(scenario());
 }

@@ -91,21 +91,6 @@ class OvertakenChangeTest : public testing::Test, public DirectedRun {
   SimulatedClient& observer_ = cluster_.AddClient("observer");
 };
 
-TEST_F(OvertakenChangeTest, UnknownCountIsNotTakenFromASummaryThatPrecedesAShardRead) {
-  const auto scenario = [&]() -> Task<> {
-    Session& session = client_.GetSession();
-    co_await Sleep(1s);
-    const Key guard_key = MakeGuardKey(kRootId, 0);
-    DirectorySummary summary = SummarizeShard(GetSlot(guard_key), {}, session.cluster.clock.Tick());
-    QuorumShard shard{.is_count_known = false};
-    shard.summary.recent.Add({.clock = 1000});
-    session.shard_cache.RecordShardRead(guard_key, shard, session.scheduler.GetTime());
-    session.shard_cache.MergeInto(kRootId, summary);
-    EXPECT_EQ(summary.shards.at(0).subdirectory_count, kUnknownSubdirectoryCount);
-  };
-  ASSERT_TRUE(simulation_.Run(scenario(), 1h));
-}
-
 TEST_F(OvertakenChangeTest, UnsettledRenamesCountAsOvertakingTheRemovalOfADirectory) {
   constexpr Clock kRemovalClock = 1000;
   const Key key = MakeEntryKey(kRootId, "directory");

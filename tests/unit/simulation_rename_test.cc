@@ -46,20 +46,20 @@ class InterruptedRename : public DirectedRun {
   }
 
   // Kills the mover of a directory after `delay`. No client changes or resolves either name until the check.
-  Task<> CheckLinkCountsAfterKill(Duration delay) {
+  Task<> CheckTimesAfterKill(Duration delay) {
     const RecordedOperation rename = co_await InterruptRename(RenameKind::kDirectoryMove, delay);
-    const auto get_link_count = [&](const Location& location) -> Task<uint32_t> {
+    const auto has_new_time = [&](const Location& location) -> Task<bool> {
       const Result<Attributes> parent = co_await GetAttributes(client_.GetSession(), location.directory_id);
-      co_return parent.value_or(Attributes{}).link_count;
+      co_return parent.value().modification_time >= rename_start_time_;
     };
     co_await Sleep(10s);  // The bound of docs/guarantees.md.
-    const uint32_t source_link_count = co_await get_link_count(rename.location);
-    const uint32_t destination_link_count = co_await get_link_count(rename.destination);
+    const bool has_source_changed = co_await has_new_time(rename.location);
+    const bool has_destination_changed = co_await has_new_time(rename.destination);
     const RecordedOperation* lookup =
         co_await Record(client_, {.type = kLookUpEntry, .location = rename.destination});
     const bool has_moved = lookup->error_code == 0;
-    EXPECT_EQ(source_link_count, has_moved ? 3 : 4);
-    EXPECT_EQ(destination_link_count, has_moved ? 3 : 2);
+    EXPECT_EQ(has_source_changed, has_moved);
+    EXPECT_EQ(has_destination_changed, has_moved);
   }
 
   // Stops one set after `delay`, until the rename returns.
@@ -108,6 +108,7 @@ class InterruptedRename : public DirectedRun {
 
   Task<RecordedOperation> InterruptRename(RenameKind kind, Duration delay) {
     const RecordedOperation rename = co_await PrepareRename(kind);
+    rename_start_time_ = client_.host.GetWallTime();
     renamer_.tasks.Spawn(RenameAndSettle(rename));
     co_await Sleep(delay);
     was_interrupted = !renamer_.tasks.IsEmpty();
@@ -132,6 +133,7 @@ class InterruptedRename : public DirectedRun {
   }
 
   SimulatedClient& renamer_ = cluster_.AddClient("renamer");
+  WallTime rename_start_time_ = 0;
 };
 
 class SimulatedRenameTest : public testing::TestWithParam<RenameKind> {};
@@ -171,12 +173,12 @@ INSTANTIATE_TEST_SUITE_P(Kinds, SimulatedRenameTest,
                          testing::Values(RenameKind::kFile, RenameKind::kPredicted,
                                          RenameKind::kDirectoryMove, RenameKind::kOverDirectory));
 
-TEST(SimulatedMoveTest, LinkCountsAreCurrentTenSecondsAfterTheClientDiesAtAnyStep) {
+TEST(SimulatedMoveTest, DirectoryTimesAreCurrentTenSecondsAfterTheClientDiesAtAnyStep) {
   int step_count = 0;
   for (bool was_interrupted = true; was_interrupted && !HasFailure(); ++step_count) {
     SCOPED_TRACE(step_count);
     InterruptedRename run;
-    run.ExpectCorrectRun(run.CheckLinkCountsAfterKill(step_count * kTimeStep));
+    run.ExpectCorrectRun(run.CheckTimesAfterKill(step_count * kTimeStep));
     was_interrupted = run.was_interrupted;
   }
   EXPECT_GT(step_count, 10);

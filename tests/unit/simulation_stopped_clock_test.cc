@@ -13,7 +13,7 @@ struct Observation {
 
   std::string content;
   bool has_new_name = false;
-  uint32_t root_link_count = 0;
+  bool has_new_root_time = false;
   bool is_exported_to_kernel = false;
 };
 
@@ -40,7 +40,7 @@ class StoppedClockTest : public testing::Test {
     observation.content = bytes.GetView();
     observation.has_new_name = (co_await LookUp(session, {}, new_directory_)).has_value();
     CO_ASSIGN_OR_RETURN(const Attributes root, co_await GetAttributes(session, kRootId));
-    observation.root_link_count = root.link_count;
+    observation.has_new_root_time = root.modification_time >= pause_time_;
     observation.is_exported_to_kernel = export_.ExportAttributes(file_id).has_value();
     co_return observation;
   }
@@ -57,6 +57,7 @@ class StoppedClockTest : public testing::Test {
     co_await writer_.scheduler.Yield();
     guest_.host.MakeVirtual();
     guest_.host.SetFrozen(true);
+    pause_time_ = writer_.scheduler.GetWallTime();
     CO_RETURN_IF_ERROR(co_await Write(writer_, {}, file.file_id, 0, Buffer::Copy("new")));
     CO_RETURN_IF_ERROR(co_await Create(writer_, {}, new_directory_, directory));
     co_await writer_.scheduler.Sleep(3s);
@@ -65,18 +66,19 @@ class StoppedClockTest : public testing::Test {
     co_return co_await Observe(file.file_id);
   }
 
+  WallTime pause_time_ = 0;
   const Location new_directory_{kRootId, "shot"};
   Session& writer_ = cluster_.AddClient("writer").GetSession();
   LeaseExport export_{guest_.GetSession(), [](FileId) { return true; }, [] { return Duration(); }};
 };
 
 TEST_F(StoppedClockTest, LeasesGiveOldAnswers) {
-  EXPECT_EQ(RunPause(), (Observation{"old", false, 2, true}));
+  EXPECT_EQ(RunPause(), (Observation{"old", false, false, true}));
 }
 
 TEST_F(StoppedClockTest, AnswersAreCurrentWithoutLeases) {
   guest_.GetSession().reader.DisableLeases();
-  EXPECT_EQ(RunPause(), (Observation{"new", true, 3, false}));
+  EXPECT_EQ(RunPause(), (Observation{"new", true, true, false}));
 }
 
 }  // namespace

@@ -6,14 +6,13 @@
 #include "base/test_hooks.h"
 #include "client/change_times.h"
 #include "client/directory/read_shards.h"
-#include "client/directory/subdirectory_count.h"
 #include "client/inodes.h"
 
 namespace mendfs {
 namespace {
 
-bool HasUnknownCount(const DirectorySummary& summary) {
-  return std::ranges::count(summary.shards, kUnknownSubdirectoryCount, &ShardState::subdirectory_count) > 0;
+bool HasOutdatedShard(const DirectorySummary& summary) {
+  return std::ranges::count(summary.shards, kOutdatedShardMark, &ShardState::outdated_mark) > 0;
 }
 
 // A hash of the weights and of `salt`, below kMaxTimeOffset.
@@ -41,23 +40,6 @@ Task<> StoreInBackground(Session& session, FileId directory_id, DirectorySummary
   std::ignore = co_await StoreSummary(session, directory_id, summary);
 }
 
-// Waits only at the start of an outage, because each path walk through the directory may need its attributes.
-Task<bool> RecountUnlessInOutage(Session& session, const Key& guard_key, QuorumShard& shard) {
-  ReplicaSet& set = session.cluster.GetSetOfKey(guard_key);
-  const TimePoint start_time = session.scheduler.GetTime();
-  Signal probed(session.scheduler);
-  OutageWait outage(set, probed);
-  while (!shard.is_count_known) {
-    if (set.HasQuorum() && co_await RecountIfUnknown(session, guard_key, shard)) break;
-    const Duration outage_duration =
-        session.scheduler.GetTime() - std::min(start_time, set.GetQuorumLossTime());
-    if (outage_duration >= session.cluster.timing.quorum_timeout || !outage.CheckInterrupt()) co_return false;
-    set.ProbeUnresponsiveReplicas();
-    co_await session.scheduler.Sleep(set.GetHedgeDelay());
-  }
-  co_return true;
-}
-
 }  // namespace
 
 bool HasCompleteSummary(const Inode& directory) {
@@ -65,15 +47,9 @@ bool HasCompleteSummary(const Inode& directory) {
 }
 
 bool NeedsShardRead(Session& session, FileId directory_id, const Inode& directory) {
-  if (directory.summary && directory.summary->is_complete) {
-    // Neither the servers nor the replies to this session's accepts may have established a count.
-    DirectorySummary summary = *directory.summary;
-    session.shard_cache.MergeInto(directory_id, summary);
-    if (HasUnknownCount(summary)) return true;
-    if (!HasUnknownCount(*directory.summary) &&
-        !MayLackServerLinks(session.cluster.GetSetOfKey(MakeInodeKey(directory_id))))
-      return false;
-  }
+  if (HasCompleteSummary(directory) && !HasOutdatedShard(*directory.summary) &&
+      !MayLackServerLinks(session.cluster.GetSetOfKey(MakeInodeKey(directory_id))))
+    return false;
   const TimePoint min_time = session.scheduler.GetTime() - session.cluster.timing.lease_duration;
   return !session.reader.UsesLeases() ||
          session.shard_cache.GetDirectoryRead(directory_id).start_time < min_time;
@@ -84,7 +60,6 @@ Task<> CompleteSummary(Session& session, FileId directory_id) {
   if (!co_await ReadAvailableShards(session, directory_id)) co_return;
   DirectorySummary summary{.is_complete = true};
   session.shard_cache.MergeInto(directory_id, summary);
-  if (HasUnknownCount(summary)) co_return;
   session.background_tasks.Spawn(StoreInBackground(session, directory_id, std::move(summary)));
 }
 
@@ -111,7 +86,7 @@ Task<Result<>> InvalidateShardState(Session& session, UnpublishedChange change) 
     const std::vector<ShardState>& states = inode->summary->shards;
     const auto position = std::ranges::find(states, change.slot, &ShardState::slot);
     const ShardState state = position != states.end() ? *position : ShardState{};
-    return state.subdirectory_count != kUnknownSubdirectoryCount && state.read_clock < change.clock &&
+    return state.outdated_mark != kOutdatedShardMark && state.read_clock < change.clock &&
            state.weight < change.shard_weight;
   };
   // All changing clients come here, and only the first ones should contend for the inode.
@@ -123,8 +98,8 @@ Task<Result<>> InvalidateShardState(Session& session, UnpublishedChange change) 
         RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kInPlaceChange));
         if (std::optional<DirectorySummary>& stored = proposal.Modify().GetOrCreate<Inode>().summary) {
           MergeSummary(*stored, {.shards = {{.slot = change.slot}}}, ShardOrder::kByReadClock);
-          std::ranges::find(stored->shards, change.slot, &ShardState::slot)->subdirectory_count =
-              kUnknownSubdirectoryCount;
+          std::ranges::find(stored->shards, change.slot, &ShardState::slot)->outdated_mark =
+              kOutdatedShardMark;
         }
         return {};
       });
@@ -152,30 +127,6 @@ void ApplyDirectorySummary(Session& session, const Inode& directory, Attributes&
     attributes.change_time = AddTimeOffset(is_inode_later ? directory.change_time : summary.latest_time,
                                            ComputeOffset(summary, salt + directory.change_clock));
   }
-  if (attributes.link_count == 0) return;
-  for (const ShardState& shard : summary.shards) attributes.link_count += shard.subdirectory_count;
-  // Programs that walk a tree take 1 as unknown, and would skip subdirectories if the count were too low.
-  if (HasUnknownCount(summary) ||
-      (!summary.is_complete && !session.shard_cache.GetDirectoryRead(attributes.file_id).is_complete))
-    attributes.link_count = 1;
-}
-
-Task<> CountUnknownSubdirectories(Session& session, const Inode& directory, Attributes& attributes) {
-  if (!HasCompleteSummary(directory) && !session.shard_cache.GetDirectoryRead(attributes.file_id).is_complete)
-    co_return;
-  DirectorySummary summary = directory.summary.value_or(DirectorySummary{});
-  session.shard_cache.MergeInto(attributes.file_id, summary);
-  int64_t link_count = MakeAttributes(attributes.file_id, directory).link_count;
-  for (const Key& guard_key : MakeGuardKeys(attributes.file_id)) {
-    const auto state = std::ranges::find(summary.shards, GetSlot(guard_key), &ShardState::slot);
-    if (state == summary.shards.end()) continue;
-    QuorumShard shard{.is_count_known = state->subdirectory_count != kUnknownSubdirectoryCount};
-    shard.summary.subdirectory_count = state->subdirectory_count;
-    if (!co_await RecountUnlessInOutage(session, guard_key, shard)) co_return;
-    link_count += shard.summary.subdirectory_count;
-  }
-  CountBranch("link count counted from entries");
-  attributes.link_count = link_count;
 }
 
 }  // namespace mendfs

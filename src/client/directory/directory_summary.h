@@ -1,4 +1,4 @@
-// A directory's times and link count. Its shards keep them, so that a create never touches its inode, and
+// A directory's times. Its shards keep them, so that a create never touches its inode, and
 // servers copy them into the inode, so that a stat reads no shard. See journal/directory-times.md.
 #pragma once
 
@@ -17,17 +17,14 @@ bool NeedsShardRead(Session& session, FileId directory_id, const Inode& director
 Task<> CompleteSummary(Session& session, FileId directory_id);
 // Merges `summary` into that of the inode. Succeeds also if the directory has been removed.
 Task<Result<>> StoreSummary(Session& session, FileId directory_id, const DirectorySummary& summary);
-// Stores the shard's count as unknown if the inode lacks `change`, so that other clients read the shards.
+// Marks the shard's state as outdated if the inode lacks `change`, so that other clients read the shards.
 // The next summary from a server replaces that.
 Task<Result<>> InvalidateShardState(Session& session, UnpublishedChange change);
 
 // Makes the modification time of `directory` hold until the first change of a name that the session has not
 // seen. REQUIRES: the session has just read all shards.
 void OverrideModificationTime(Session& session, FileId directory_id, Inode& directory);
-// Sets the times and the link count. They show the session's own changes, and the shards that it has read.
+// Sets the times. They show the session's own changes, and the shards that it has read.
 void ApplyDirectorySummary(Session& session, const Inode& directory, Attributes& attributes);
-// Replaces the link count 1, which a concurrent mkdir or rmdir of the session can leave after
-// CompleteSummary, by counting entries. Keeps it if a shard has no quorum.
-Task<> CountUnknownSubdirectories(Session& session, const Inode& directory, Attributes& attributes);
 
 }  // namespace mendfs

@@ -7,7 +7,6 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "client/change_times.h"
-#include "client/directory/subdirectory_count.h"
 #include "protocol/scan_merge.h"
 #include "register/quorum_scan.h"
 #include "rpc/call.h"
@@ -31,16 +30,10 @@ Task<Result<std::vector<QuorumShard>>> FetchShards(Session& session, const std::
     co_await call.Gather({set.OrderVoters()}, [&] {
       shards.clear();
       for (size_t index = 0; index < guard_keys.size(); ++index) {
-        const ShardReplies replies = SelectShard(call.replies, index);
-        std::optional<QuorumShard> shard = MergeShardReplies(replies, set.GetLaggingPeerMasks());
-        if (!shard) continue;
-        session.shard_cache.CheckCountSource(guard_keys[index], replies, *shard);
-        shards.push_back(std::move(*shard));
+        if (std::optional<QuorumShard> shard = MergeShardReplies(SelectShard(call.replies, index)))
+          shards.push_back(std::move(*shard));
       }
-      // The third reply can prove one of two partitioned replicas current, which saves a scan of the shard.
-      return shards.size() == guard_keys.size() && std::ranges::all_of(shards, [](const QuorumShard& shard) {
-               return shard.is_agreed && shard.is_count_known;
-             });
+      return shards.size() == guard_keys.size() && std::ranges::all_of(shards, &QuorumShard::is_agreed);
     });
     if (shards.size() == guard_keys.size()) co_return shards;
     if (!co_await retry.BackOff()) break;
@@ -111,12 +104,6 @@ class OutgoingRenames {
   bool is_complete_ = false;
 };
 
-Task<Result<>> RecountAndRecord(Session& session, Key guard_key, QuorumShard shard, TimePoint start_time) {
-  const Result<> result = co_await RecountIfUnknown(session, guard_key, shard);
-  session.shard_cache.RecordShardRead(guard_key, std::move(shard), start_time);
-  co_return result;
-}
-
 Task<Result<>> ReadWithOutgoingRenames(Session& session, Key guard_key) {
   OutgoingRenames renames(session);
   const Result<> result = co_await renames.Scan(guard_key);
@@ -124,7 +111,7 @@ Task<Result<>> ReadWithOutgoingRenames(Session& session, Key guard_key) {
   const TimePoint start_time = session.scheduler.GetTime();
   CO_ASSIGN_OR_RETURN(std::vector<QuorumShard> shards, co_await FetchShards(session, {guard_key}));
   renames.ApplyTo(shards.front().summary);
-  CO_RETURN_IF_ERROR(co_await RecountAndRecord(session, guard_key, std::move(shards.front()), start_time));
+  session.shard_cache.RecordShardRead(guard_key, std::move(shards.front()), start_time);
   co_return result;
 }
 
@@ -136,7 +123,7 @@ Task<Result<>> ReadShardsOfSet(Session& session, const std::vector<Key>& guard_k
     if (shards[index].summary.outgoing_count > 0) {
       reads.Spawn(ReadWithOutgoingRenames(session, guard_keys[index]));
     } else {
-      reads.Spawn(RecountAndRecord(session, guard_keys[index], std::move(shards[index]), start_time));
+      session.shard_cache.RecordShardRead(guard_keys[index], std::move(shards[index]), start_time);
     }
   }
   co_return co_await reads.Join();

@@ -79,7 +79,6 @@ void ShardCache::UpdateShard(Shard& shard, QuorumShard update) {
     update.summary.recent.Merge(cached);
     update.is_agreed = false;
   }
-  update.is_agreed &= update.is_count_known;
   shard.latest = std::move(update);
   shard.update_time = cluster_.scheduler.GetTime();
   shard.update_clock = cluster_.clock.Tick();
@@ -103,9 +102,8 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
     last_store_clock = std::max(last_store_clock, reply->store_clock);
   }
   const ReplicaSet& set = cluster_.GetSetOfKey(entry_key);
-  std::optional<QuorumShard> merged = MergeShardReplies(shards, set.GetLaggingPeerMasks());
+  std::optional<QuorumShard> merged = MergeShardReplies(shards);
   if (!merged) return;
-  CheckCountSource(entry_key, shards, *merged);
   Shard& shard = TouchShard(entry_key);
   const Clock clock = GetStampClock(entry_key, value);
   // After the first replica has replied, changes that the second one lacks may overtake this one.
@@ -116,12 +114,6 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
   if ((merged->summary.recent.Overtakes(clock) && later_change_count < kQuorumSize) || may_follow_renames ||
       last_store_clock - first_store_clock > max_gap)
     shard.overtaken_clock = std::max(shard.overtaken_clock, clock);
-  if (MayChangeSubdirectories(value)) {
-    shard.subdirectory_change_clock = cluster_.clock.Tick();
-    for (size_t index = 0; index < kReplicaCount; ++index) {
-      if (shards[index] == nullptr) shard.unacknowledged_times[index] = cluster_.scheduler.GetTime();
-    }
-  }
   const Entry& entry = value.GetEntry();
   merged->is_agreed |= HasOnlyChosenChanges(*merged, shard.latest,
                                             MakeNameChange(entry_key, entry.change_clock, entry.change_time));
@@ -134,41 +126,15 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
     handle_unpublished_change(change);
 }
 
-void ShardCache::CheckCountSource(const Key& key, const ShardReplies& replies, QuorumShard& merged) {
-  const auto has_other_count = [&](const ShardSummary* reply) {
-    return reply != nullptr && reply->subdirectory_count != merged.summary.subdirectory_count;
-  };
-  if (merged.is_agreed || !merged.is_count_known || std::ranges::none_of(replies, has_other_count)) return;
-  const Shard& shard = TouchShard(key);
-  const TimePoint min_time = cluster_.scheduler.GetTime() - cluster_.timing.GetSummaryLag();
-  ShardReplies informed = replies;
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    if (shard.unacknowledged_times[index] >= min_time) informed[index] = nullptr;
-    if (informed[index] != nullptr && !has_other_count(informed[index])) return;
-  }
-  const std::optional<QuorumShard> other =
-      MergeShardReplies(informed, cluster_.GetSetOfKey(key).GetLaggingPeerMasks());
-  // The hedges of a busy set leave out each replica in turn, and scans would add to its load.
-  if (!other && std::ranges::count(replies, nullptr) == 0) return;
-  merged.is_count_known = other && other->is_count_known;
-  if (other) merged.summary.subdirectory_count = other->summary.subdirectory_count;
-}
-
 void ShardCache::RecordShardRead(const Key& guard_key, QuorumShard shard, TimePoint start_time) {
   Shard& cached = TouchShard(guard_key);
   if (cached.update_time < start_time) cached.update_time = TimePoint::min();
-  // The count must show the changes that precede this read, which an earlier summary may lack.
-  cached.subdirectory_change_clock = cluster_.clock.Tick();
   shard.is_agreed |= HasOnlyChosenChanges(shard, cached.latest, std::nullopt);
   UpdateShard(cached, std::move(shard));
 }
 
 void ShardCache::RecordDirectoryRead(FileId directory_id, DirectoryRead read) {
   TouchDirectory(directory_id).read = read;
-}
-
-void ShardCache::RecordSubdirectoryChange(const Key& key) {
-  TouchShard(key).subdirectory_change_clock = cluster_.clock.Tick();
 }
 
 bool ShardCache::RecordSourceChange(const Key& source_key, const NameChange& change) {
@@ -217,13 +183,7 @@ Clock ShardCache::MergeInto(FileId directory_id, DirectorySummary& summary, Weig
     if (!may_be_unpublished && IsExpired(shard, is_superseded)) continue;
     QuorumShard merged = shard.latest;
     merged.summary.recent.Merge(shard.source_changes);
-    if (type == WeightType::kDecided)
-      merged = {{merged.summary.recent, merged.summary.subdirectory_count}, true, merged.is_count_known};
-    // The servers count the entries, and this session has neither changed the count nor read the shard since.
-    if (!merged.is_count_known && stored.read_clock > shard.subdirectory_change_clock) {
-      merged.summary.subdirectory_count = stored.subdirectory_count;
-      merged.is_count_known = true;
-    }
+    if (type == WeightType::kDecided) merged = {{merged.summary.recent}, /*is_agreed=*/true};
     const uint64_t decided_weight = merged.summary.recent.ComputeWeight();
     if (merged.ComputeWeight() != decided_weight && decided_weight > stored.weight)
       salt += shard.update_clock;

@@ -42,15 +42,9 @@ class ShardCache {
   void RecordAccept(const Key& entry_key, const Value& value, const AcceptReplies& replies);
   void RecordShardRead(const Key& guard_key, QuorumShard shard, TimePoint start_time);
   void RecordDirectoryRead(FileId directory_id, DirectoryRead read);
-  // For the source of a directory's rename, whose last accept does not show what it has removed.
-  void RecordSubdirectoryChange(const Key& key);
   // For the source of a committed rename, which its shard lacks until the rename is settled. Returns false
   // unless the change is known to show in the shard's weight.
   bool RecordSourceChange(const Key& source_key, const NameChange& change);
-
-  // Makes the count of `merged` unknown if it comes only from replicas that may lack a recent change of a
-  // subdirectory by this session. Their peers report them as lagging only later.
-  void CheckCountSource(const Key& key, const ShardReplies& replies, QuorumShard& merged);
 
   // False if the replies to its accept show that the session's change with `clock` shows in the shard's
   // weight.
@@ -73,12 +67,9 @@ class ShardCache {
     QuorumShard latest;
     TimePoint update_time = TimePoint::min();
     Clock update_clock = 0;
-    std::optional<Epoch> epoch;           // Of the set at the session's latest accept.
-    RecentChanges source_changes;         // Of RecordSourceChange.
-    Clock overtaken_clock = 0;            // The session's changes above it are not overtaken.
-    Clock subdirectory_change_clock = 0;  // Of the session's latest mkdir, rmdir or move of a directory.
-    // By replica index: when the latest such change was chosen without its reply.
-    std::array<std::optional<TimePoint>, kReplicaCount> unacknowledged_times;
+    std::optional<Epoch> epoch;    // Of the set at the session's latest accept.
+    RecentChanges source_changes;  // Of RecordSourceChange.
+    Clock overtaken_clock = 0;     // The session's changes above it are not overtaken.
   };
 
   struct Directory {

@@ -17,7 +17,6 @@ Task<Result<Attributes>> GetAttributes(Session& session, FileId file_id) {
   if (S_ISDIR(inode->mode)) {
     if (NeedsShardRead(session, file_id, *inode)) co_await CompleteSummary(session, file_id);
     ApplyDirectorySummary(session, *inode, attributes);
-    if (attributes.link_count == 1) co_await CountUnknownSubdirectories(session, *inode, attributes);
   }
   co_return attributes;
 }

@@ -42,11 +42,10 @@ class Commit {
         CO_RETURN_IF_ERROR(co_await RecordSourceRemoval(session_, key, change_.key, receipt));
     }
     if (change_.is_directory) {
-      // Parent ids and link counts of directories follow before the call returns. Servers cover a failure.
+      // The parent id of a directory follows before the call returns. Servers cover a failure.
       const Result<> settled = co_await SettleReceipts(session_, change_.key, {&receipt, 1});
       for (const Key& key : receipt.intent_keys) {
         if (!settled || GetKind(key) != KeyKind::kEntry) continue;
-        session_.shard_cache.RecordSubdirectoryChange(key);
         if (!session_.shard_cache.ListsChange(key, receipt.id.clock))
           CO_RETURN_IF_ERROR(co_await RestampIfOvertaken(session_, key, receipt.id.clock));
       }

@@ -1,11 +1,7 @@
 #include "fuse/caller/call_inspector.h"
 
-#include <fmt/format.h>
-
-#include <fstream>
 #include <mutex>
 #include <optional>
-#include <string>
 #include <utility>
 
 namespace mendfs::fuse {
@@ -46,18 +42,6 @@ Task<Result<T>> CallInspector::RunInThread(std::function<T()> function) {
 
 Task<Result<SystemCall>> CallInspector::ReadSystemCall(pid_t thread_id) {
   return RunInThread<SystemCall>([=] { return WaitForSystemCall(thread_id); });
-}
-
-Task<Result<bool>> CallInspector::DetectPermissionCheck(pid_t thread_id) {
-  return RunInThread<bool>([=] {
-    if (!IsProcOfOwnNamespace()) return false;
-    WaitForSystemCall(thread_id);
-    std::ifstream stack(fmt::format("/proc/{}/stack", thread_id));
-    for (std::string frame; std::getline(stack, frame);) {
-      if (frame.find(" fuse_permission") != std::string::npos) return true;
-    }
-    return false;
-  });
 }
 
 Task<Result<bool>> CallInspector::CheckAppending(pid_t thread_id, FileId file_id, uint64_t offset,

@@ -29,8 +29,6 @@ class CallInspector {
   ~CallInspector();
 
   Task<Result<SystemCall>> ReadSystemCall(pid_t thread_id);
-  // True if the thread's kernel stack shows a permission check. Reading it needs CAP_SYS_ADMIN.
-  Task<Result<bool>> DetectPermissionCheck(pid_t thread_id);
   // See IsAppending. Fails with EIO if that has no answer.
   Task<Result<bool>> CheckAppending(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode);
   // See ListMappedSegments.

@@ -8,7 +8,6 @@
 #include "client/inodes.h"
 #include "client/locks/executables.h"
 #include "client/operations.h"
-#include "client/operations/exact_attributes.h"
 #include "client/operations/set_attributes.h"
 #include "fuse/caller/call_age.h"
 #include "fuse/caller/caller_fences.h"
@@ -36,27 +35,14 @@ Result<> ReplyAttributes(const Request& request, NodeId node_id, const Result<At
   });
 }
 
-Task<Result<Attributes>> GetNodeAttributes(Request& request, NodeId node_id,
-                                           decltype(&GetAttributes) get_attributes = GetAttributes) {
-  Result<Attributes> attributes = co_await get_attributes(request.session, request.GetFileId(node_id));
+Task<Result<Attributes>> GetNodeAttributes(Request& request, NodeId node_id) {
+  Result<Attributes> attributes = co_await GetAttributes(request.session, request.GetFileId(node_id));
   if (const auto& last_attributes = request.GetNode(node_id).directory_attributes;
       last_attributes != nullptr && HasErrorCode(attributes, ESTALE)) {
     attributes = *last_attributes;
     attributes->link_count = 0;
   }
   co_return attributes;
-}
-
-// A path walk sends the same request as stat, and must not depend on the sets of other names.
-Task<Result<Attributes>> GetAttributesForCaller(Request& request, NodeId node_id) {
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetNodeAttributes(request, node_id));
-  const pid_t thread_id = request.GetThreadId();
-  if (!HasUnknownLinkCount(attributes) || request.adapter.notifier.HasThread(thread_id)) co_return attributes;
-  const bool is_permission_check =
-      co_await request.adapter.call_inspector.DetectPermissionCheck(thread_id) == true;
-  // The permissions may have changed during the inspection.
-  co_return co_await GetNodeAttributes(request, node_id,
-                                       is_permission_check ? GetAttributes : GetExactAttributes);
 }
 
 // For stat and the permission check of a file that is open.
@@ -105,7 +91,7 @@ Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo info
   auto leased = request.adapter.leases.ExportAttributes(file_id);
   bool is_resizing = MayBeResizing(request.adapter, request.GetNode(node_id));
   if (!leased && !is_resizing) {
-    attributes = co_await GetAttributesForCaller(request, node_id);
+    attributes = co_await GetNodeAttributes(request, node_id);
     // The file may have been opened meanwhile.
     if (attributes && NeedsUpdateBeforeReply(request, node_id))
       co_return co_await UpdateAndReply(request, node_id);
@@ -115,7 +101,7 @@ Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo info
   if (leased) attributes = leased->attributes;
   if (attributes && NeedsPermissionReload(request, node_id, *attributes)) {
     CO_RETURN_IF_ERROR(co_await ReloadPermissions(request, node_id, *attributes));
-    co_return ReplyAttributes(request, node_id, co_await GetAttributesForCaller(request, node_id));
+    co_return ReplyAttributes(request, node_id, co_await GetNodeAttributes(request, node_id));
   }
   if (is_resizing) attributes = co_await GetAttributesDuringResize(request, node_id);
   if (is_resizing || !leased) co_return ReplyAttributes(request, node_id, attributes);

@@ -230,11 +230,9 @@ void RecordTable::StoreRecord(const Key& key, KeyState& state, const EncodedReco
 
 void RecordTable::UpdateShardForEntry(const Key& key, const ValueTraits& previous,
                                       const ValueTraits& current) {
-  const int subdirectory_change =
-      static_cast<int>(current.is_directory) - static_cast<int>(previous.is_directory);
   const int outgoing_change =
       static_cast<int>(current.IsOutgoing(key)) - static_cast<int>(previous.IsOutgoing(key));
-  if (subdirectory_change == 0 && outgoing_change == 0 && current.entry_clock == previous.entry_clock &&
+  if (outgoing_change == 0 && current.entry_clock == previous.entry_clock &&
       current.entry_time <= previous.entry_time)
     return;
   const Key guard_key = GetGuardKey(key);
@@ -247,7 +245,6 @@ void RecordTable::UpdateShardForEntry(const Key& key, const ValueTraits& previou
     if (current.entry_clock < previous.entry_clock && !previous.is_tombstone)
       shard.recent.Remove(previous.GetNameChange(key));
     shard.recent.Add(current.GetNameChange(key));
-    shard.subdirectory_count += subdirectory_change;
     // The rows of replica formats 1 and 2 do not count the intents that existed at the upgrade.
     shard.outgoing_count = std::max<int64_t>(shard.outgoing_count + outgoing_change, 0);
   });
@@ -272,8 +269,7 @@ void RecordTable::UpdateShard(const Key& guard_key, absl::FunctionRef<void(Shard
   const std::optional<std::string> row = store_.Get(Table::kShards, guard_key);
   ShardSummary shard = row ? DecodeShardRow(*row) : ShardSummary{};
   update(shard);
-  if (shard == ShardSummary{} || (shard.subdirectory_count == 0 && shard.outgoing_count == 0 &&
-                                  LoadState(guard_key).traits.is_tombstone)) {
+  if (shard == ShardSummary{} || (shard.outgoing_count == 0 && LoadState(guard_key).traits.is_tombstone)) {
     if (row) store_.Erase(Table::kShards, guard_key);
   } else if (const std::string new_row = EncodeShardRow(shard); new_row != row) {
     store_.InsertOrReplace(Table::kShards, guard_key, new_row, row.has_value());

@@ -31,8 +31,7 @@ Task<Result<std::vector<SummaryRepairs::Difference>>> SummaryRepairs::FindDiffer
     // A weight only rises, so one above the shard's would hide the shard's next changes.
     const uint64_t max_weight =
         std::max(stored.weight, FindShardState(inode->overridden_shards, stored.slot).weight);
-    if (shard.is_agreed && (actual.subdirectory_count != stored.subdirectory_count ||
-                            max_weight > shard.summary.recent.ComputeWeight()))
+    if (shard.is_agreed && max_weight > shard.summary.recent.ComputeWeight())
       differences.push_back({stored, actual});
     co_return {};
   };
@@ -56,12 +55,9 @@ Task<Result<>> SummaryRepairs::RepairDifferences() {
                         co_await FindDifferences(directory.link.file_id));
     std::erase_if(differences,
                   [&](const Difference& each) { return std::ranges::count(suspect.second, each) == 0; });
-    const bool has_wrong_count = std::ranges::any_of(differences, [](const Difference& each) {
-      return each.actual.subdirectory_count != each.stored.subdirectory_count;
-    });
-    const std::string problem =
-        has_wrong_count ? "its link count is wrong" : "its times include lost changes";
-    if (differences.empty() || !co_await ReportProblem(options_, directory.path + "/", problem)) continue;
+    if (differences.empty() ||
+        !co_await ReportProblem(options_, directory.path + "/", "its times include lost changes"))
+      continue;
     const auto store_states = [&](Proposal& proposal) -> Result<> {
       for (const Difference& difference : differences) {
         const Inode* inode = proposal.GetValue().FindInode();

@@ -7,7 +7,7 @@
 
 #include "base/task_group.h"
 #include "client/inodes.h"
-#include "client/operations/exact_attributes.h"
+#include "client/operations.h"
 #include "tools/cli/file_client.h"
 #include "tools/cli/local_file.h"
 #include "tools/cli/terminal.h"
@@ -37,7 +37,7 @@ std::string FormatMode(uint32_t mode) {
 }
 
 Task<Result<>> FormatLongLine(Session& session, const DirectoryEntry& entry, std::string& line) {
-  const Result<Attributes> attributes = co_await GetExactAttributes(session, entry.file_id);
+  const Result<Attributes> attributes = co_await GetAttributes(session, entry.file_id);
   CO_RETURN_IF_ERROR(attributes);
   std::string target;
   if (S_ISLNK(entry.type)) {

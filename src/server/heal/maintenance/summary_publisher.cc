@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/test_hooks.h"
-#include "client/directory/subdirectory_count.h"
 #include "rpc/call.h"
 #include "server/heal/table_cursor.h"
 
@@ -32,7 +31,6 @@ class SummaryPublisher {
       co_await context_.scheduler.Sleep(interval - Duration(replica_.identity.GetClock().Tick()) % interval);
       // Each attempt raises the durable clock ceiling, which would keep the store busy throughout an outage.
       if (!HasVotingPeer()) continue;
-      recount_budget_ = interval / 2;
       for (TableCursor cursor(replica_.store, Table::kChangedShards, kShardBatchSize); !cursor.IsAtEnd();) {
         std::vector<Key> keys = GetKeys(co_await cursor.ReadBatch());
         std::erase_if(keys, [this](const Key& key) { return !CanPublish(key); });
@@ -125,7 +123,7 @@ class SummaryPublisher {
     std::map<size_t, Publication> publications;
     std::vector<QuorumShard> shards;
     for (size_t index = 0; index < keys.size(); ++index) {
-      const std::optional<QuorumShard> shard = MergeShardReplies(SelectShard(call.replies, index), masks);
+      const std::optional<QuorumShard> shard = MergeShardReplies(SelectShard(call.replies, index));
       if (!shard) co_return false;
       if (shard->is_agreed) {
         // This replica's list can lack changes whose entries it learned before their guard, and can have
@@ -145,8 +143,6 @@ class SummaryPublisher {
       shards.push_back(*shard);
     }
     for (size_t index = 0; index < keys.size(); ++index) {
-      if (!shards[index].is_count_known && !co_await RecountWithinBudget(keys[index], shards[index]))
-        co_return false;
       const DirectorySummary summary = SummarizeShard(GetSlot(keys[index]), shards[index], read_clock);
       Publication& publication = publications[GetDestination(keys[index])];
       publication.request.updates.push_back(
@@ -155,19 +151,6 @@ class SummaryPublisher {
     }
     for (auto& [set_index, publication] : publications) sends_.Spawn(Send(set_index, std::move(publication)));
     co_return true;
-  }
-
-  // The count is published as unknown if the scan would delay the other shards. Returns false without a
-  // quorum.
-  Task<bool> RecountWithinBudget(const Key& guard_key, QuorumShard& shard) {
-    const TimePoint deadline = context_.scheduler.GetTime() + recount_budget_;
-    const Result<> result = co_await RecountIfUnknown(context_.GetSession(), guard_key, shard, deadline);
-    if (!result) {
-      shard.is_agreed = false;
-      marks_.Mark(guard_key);
-    }
-    recount_budget_ = deadline - context_.scheduler.GetTime();
-    co_return !HasErrorCode(result, EROFS);
   }
 
   // Three replicas with the same entries can have three different lists, which no repair of a record changes.
@@ -204,7 +187,6 @@ class SummaryPublisher {
   Replica& replica_;
   ChangedShards& marks_;
   std::map<size_t, std::set<Key>> pending_keys_;  // By destination set.
-  Duration recount_budget_{};                     // What remains in this interval.
   std::map<Key, UnconfirmedChanges> unconfirmed_changes_;
   TaskScope sends_;
 };

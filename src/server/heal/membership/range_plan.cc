@@ -104,8 +104,7 @@ class Planner {
     const ValueTraits traits = GetTraits(value);
     const KeyKind kind = GetKind(row.key);
     // Whatever follows from an ingested record is stored before it, and so must be harmless without it.
-    if (has_local_row || traits.is_unsettled || traits.has_locks || kind == KeyKind::kGuard ||
-        (kind == KeyKind::kEntry && traits.is_directory)) {
+    if (has_local_row || traits.is_unsettled || traits.has_locks || kind == KeyKind::kGuard) {
       plan_.records.push_back({Key(row.key), std::move(record), std::move(value)});
       return;
     }

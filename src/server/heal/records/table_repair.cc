@@ -201,11 +201,10 @@ class TableRepair {
       ShardSummary& shard = shards[GetGuardKey(row.key)];
       shard.recent.Add(traits.GetNameChange(row.key));
       shard.outgoing_count += traits.IsOutgoing(row.key) ? 1 : 0;
-      shard.subdirectory_count += traits.is_directory ? 1 : 0;
     });
     for (const auto& [guard_key, shard] : shards) {
       const bool is_present = store_.Get(Table::kShards, guard_key).has_value();
-      if (is_present || shard.subdirectory_count > 0 || !ReadState(guard_key).traits.is_tombstone)
+      if (is_present || !ReadState(guard_key).traits.is_tombstone)
         store_.InsertOrReplace(Table::kShards, guard_key, EncodeShardRow(shard), is_present);
     }
   }

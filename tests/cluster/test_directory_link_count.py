@@ -1,13 +1,11 @@
-"""An outage begins while the subdirectory count of one shard of the root directory is unknown."""
+"""A directory's link count is 1, and needs no shard."""
 
-import errno
 import itertools
 import os
 import time
 from collections import defaultdict
 
-from known_issues import check_promise, expect_failure
-from local_cluster import get_error_code, parse_report, wait_until
+from local_cluster import parse_report, wait_until
 
 LAG_REPORT_SECONDS = 4
 ATTRIBUTE_EXPIRY_SECONDS = 0.5
@@ -41,24 +39,25 @@ def start_outage(cluster):
     return mount / file_name
 
 
-def test_only_stat_of_a_directory_with_an_unknown_link_count_fails(start_routed_cluster):
-    cluster = start_routed_cluster(set_count=2)
-    path = start_outage(cluster)
+def test_link_count_is_1_until_the_removal(start_cluster):
+    directory = start_cluster(1, 1).mounts[0] / "shot"
+    (directory / "layer").mkdir(parents=True)
+    descriptor = os.open(directory, os.O_RDONLY)
     try:
-        assert path.parent.stat().st_nlink == 5
-    except OSError as error:
-        assert error.errno == errno.EROFS
-    assert path.stat().st_size == len(path.read_text()) == 6
-    cluster.set_rules()
-    cluster.wait_for_heal()
-    wait_until(lambda: get_error_code(path.parent.stat) == 0, "stat succeeds")
-    assert path.parent.stat().st_nlink == 5
+        assert os.fstat(descriptor).st_nlink == directory.parent.stat().st_nlink == 1
+        (directory / "layer").rmdir()
+        assert os.fstat(descriptor).st_nlink == 1
+        directory.rmdir()
+        assert os.fstat(descriptor).st_nlink == 0
+    finally:
+        os.close(descriptor)
 
 
-@expect_failure("a permission check and stat send the same request", is_race=True)
-def test_path_through_a_directory_with_an_unknown_link_count_works_without_thread_ids(start_routed_cluster):
+def test_stat_and_paths_work_in_the_outage_of_a_shard_without_thread_ids(start_routed_cluster):
     cluster = start_routed_cluster(set_count=2)
     cluster.kill_process("c0")
     cluster.start_process("c0", ["unshare", "--pid", "--fork", "--kill-child"])
     wait_until(lambda: os.path.ismount(cluster.mounts[0]), "the mount exists")
-    check_promise(get_error_code(start_outage(cluster).read_text) == 0, "a read on a healthy set fails")
+    path = start_outage(cluster)
+    assert path.parent.stat().st_nlink == 1
+    assert path.read_text() == "pixels"
