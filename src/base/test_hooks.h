@@ -42,6 +42,10 @@ enum class SafetyRule : uint8_t {
   kCommitChecksFence,
   kReaderFollowsIntent,
   kReaderRereadsSource,
+  kRenameRecordsRecoveredSource,   // The removal of a revived name deletes a file that has another name.
+  kRenameWaitsForLinkCount,        // An open file that a rename has replaced shows its old link count.
+  kReaderFollowsAnnouncedUnlink,   // The same for a file that no client had open.
+  kAnnouncedUnlinkExcludesLeases,  // The same under a lease.
   kGuardRefusesAccepts,
   kMoveChecksAncestors,
   kAcceptWaitsForLeases,

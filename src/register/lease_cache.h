@@ -19,6 +19,7 @@ struct Snapshot {
   ShardSummary shard;  // For a guard key.
   // The value stays current until this time, unless ClusterClient::handle_recall runs for its key first.
   TimePoint lease_expiry = TimePoint::min();
+  std::vector<Key> unlink_commit_keys;  // See AnnounceUnlinkRequest.
 };
 
 using SnapshotPointer = std::shared_ptr<const Snapshot>;

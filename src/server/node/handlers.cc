@@ -116,6 +116,13 @@ Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const RecallL
   co_return EmptyReply{};
 }
 
+Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const AnnounceUnlinkRequest& request) {
+  // An open file outlasts the restarts of servers, which an announcement does not.
+  if (heal_context_.open_files.CountOtherUsers(request.client_id, GetFileId(request.key)) > 0)
+    co_return false;
+  co_return co_await acceptor_.GetAnnouncedUnlinks().TryAdd(request);
+}
+
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const CancelRequest& request) {
   rpc_server_.CancelRead(caller.connection_id, request.request_id);
   co_return EmptyReply{};

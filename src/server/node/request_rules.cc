@@ -47,6 +47,11 @@ bool HasValidFields(const AcceptRequest& request) {
          request.space_need <= SpaceNeed::kData;
 }
 
+bool HasValidFields(const AnnounceUnlinkRequest& request) {
+  return IsValidKey(request.key) && GetKind(request.key) == KeyKind::kInode &&
+         IsValidKey(request.commit_key) && GetKind(request.commit_key) == KeyKind::kEntry;
+}
+
 bool HasValidFields(const UnlockRequest& request) {
   return request.silent_servers.size() <= kMaxSilentServerCount &&
          (!request.batch_result || request.batch_result->size() <= kMaxBatchResultBytes) &&

@@ -63,6 +63,7 @@ class Server {
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const AnnounceChannelRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const ReleaseLeasesRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const RecallLeasesRequest& request);
+  Task<Outcome<bool>> Handle(const Caller& caller, const AnnounceUnlinkRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const CancelRequest& request);
   Task<Outcome<ReadShardsRequest::Reply>> Handle(const Caller& caller, const ReadShardsRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const PublishSummariesRequest& request);

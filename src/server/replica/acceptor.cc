@@ -68,6 +68,12 @@ Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) {
   return ballot < state.promise ? Status::kPreempted : Status::kOk;
 }
 
+int64_t Acceptor::GrantLease(const Key& key, LeaseTable::HolderId holder) {
+  if (announced_unlinks_.FindCommitKey(key) && IsEnabled(SafetyRule::kAnnouncedUnlinkExcludesLeases))
+    return 0;
+  return leases_.Grant(key, holder).count();
+}
+
 bool Acceptor::IsLeasable(const KeyState& state, const ReadRequest& request) const {
   const LeaseCondition condition = request.lease_condition;
   if (condition == LeaseCondition::kNone || state.traits.is_unsettled) return false;
@@ -96,7 +102,7 @@ LogPosition Acceptor::RenewLeases(const ReadRequest& request, LeaseTable::Holder
       record_bytes += reply.renewed_records.back().record.value.size();
       is_leasable = true;
     }
-    reply.renewal_nanoseconds.push_back(is_leasable ? leases_.Grant(key, holder).count() : 0);
+    reply.renewal_nanoseconds.push_back(is_leasable ? GrantLease(key, holder) : 0);
   }
   return position;
 }
@@ -134,7 +140,8 @@ Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::
     }
   }
   if (state.version.HasRecord()) reply.record = replica_.records.LoadRecord(request.key);
-  if (IsLeasable(state, request)) reply.lease_nanoseconds = leases_.Grant(request.key, holder).count();
+  if (IsLeasable(state, request)) reply.lease_nanoseconds = GrantLease(request.key, holder);
+  reply.unlink_commit_key = announced_unlinks_.FindCommitKey(request.key);
   if (GetKind(request.key) == KeyKind::kGuard) reply.shard = replica_.records.LoadShard(request.key);
   position = std::max(position, RenewLeases(request, holder, reply));
   co_await replica_.store.WaitUntilDurable(position);
@@ -221,6 +228,7 @@ Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_rec
     replica_.records.StoreAccepted({.key = request.key, .record = request.record, .frees_blobs = true},
                                    *value, state);
   }
+  if (value->IsOrphan()) announced_unlinks_.Erase(request.key);
   if (changes_shard) {
     // The row was loaded, and only its erasure can have changed that.
     const Key guard_key = GetGuardKey(request.key);

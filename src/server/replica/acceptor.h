@@ -6,6 +6,7 @@
 #include "base/network.h"
 #include "base/task.h"
 #include "protocol/messages.h"
+#include "server/replica/announced_unlinks.h"
 #include "server/replica/clock_limit.h"
 #include "server/replica/lease_table.h"
 #include "server/replica/replica.h"
@@ -23,6 +24,7 @@ class Acceptor {
   Task<Outcome<ScanReply>> Scan(const ScanRequest& request);
 
   ClockLimit& GetClockLimit() { return clock_limit_; }
+  AnnouncedUnlinks& GetAnnouncedUnlinks() { return announced_unlinks_; }
 
  private:
   // Of an accept that has changed the summary of a shard.
@@ -36,6 +38,8 @@ class Acceptor {
   Status CheckBallot(const KeyState& state, const Ballot& ballot);
   // Returns the position at which the records that it adds to `reply` are durable.
   LogPosition RenewLeases(const ReadRequest& request, LeaseTable::HolderId holder, ReadReply& reply);
+  // Returns the duration in nanoseconds, or 0.
+  int64_t GrantLease(const Key& key, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
   bool ConflictsWithLeases(const AcceptRequest& request, const Value& value, const KeyState& state);
   // Returns kPending, and stores nothing, if a blob's row is not loaded or the key's leases must be recalled.
@@ -51,6 +55,7 @@ class Acceptor {
   Replica& replica_;
   LeaseTable& leases_;
   RequestRowLoader row_loader_{replica_};
+  AnnouncedUnlinks announced_unlinks_{replica_, leases_};
   ClockLimit clock_limit_{replica_.scheduler, replica_.identity.GetClock()};
   size_t unsynced_blob_bytes_ = 0;
 };

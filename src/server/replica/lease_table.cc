@@ -40,6 +40,12 @@ void LeaseTable::Release(const Key& key, HolderId holder) {
   if (leases->waiting_change_count > 0) released_.NotifyAll();
 }
 
+bool LeaseTable::HasUnexpiredLeases(const Key& key) {
+  const Leases* leases = leases_.Find(key);
+  const auto is_unexpired = [now = scheduler_.GetTime()](const auto& lease) { return lease.second > now; };
+  return leases != nullptr && std::ranges::any_of(leases->expiry_by_holder, is_unexpired);
+}
+
 Task<> LeaseTable::Recall(const Key& key) {
   Leases& leases = *leases_.Find(key);
   auto& holders = leases.expiry_by_holder;

@@ -23,6 +23,7 @@ class LeaseTable {
   Duration Grant(const Key& key, HolderId holder);
   void Release(const Key& key, HolderId holder);
   bool HasLeases(const Key& key) { return leases_.Find(key) != nullptr; }
+  bool HasUnexpiredLeases(const Key& key);
   // Returns when the key has no lease. The caller must apply its change before it suspends again.
   Task<> Recall(const Key& key);
   // Sends the recalls again that `holder` has not answered.
