@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
 #include <algorithm>
@@ -17,6 +16,7 @@
 #include "base/scheduler.h"
 #include "client/credentials.h"
 #include "client/data/content_version.h"
+#include "fuse/caller/size_history.h"
 #include "mendfs/types.h"
 
 namespace mendfs {
@@ -51,10 +51,10 @@ enum class AccessMode : uint8_t { kRead, kSave, kChange, kUpdate };
 
 // Shared by the handles of a node that are open for writing, and by the task that saves its pages.
 struct WriterState {
-  // By thread id: the announcements of a truncation that no request has used yet.
-  absl::flat_hash_map<pid_t, int> announcement_counts;
+  SizeHistory size_history;
   std::vector<std::weak_ptr<BufferedWriter>> buffered_writers;
-  bool has_announced_size = false;    // The latest announcement has updated the node.
+  // A write with O_DIRECT has failed since the latest announcement, so its rollback may follow.
+  bool expects_rollback = false;
   bool has_misplaced_append = false;  // The latest append has not started at the kernel's i_size.
 
   bool may_be_mapped = false;  // Some handle has also been open for reading, which mmap requires.
@@ -76,6 +76,7 @@ struct WriterState {
   // A save under the mapping lock has changed bytes outside the programs' exclusive locks.
   bool has_unlocked_stores = false;
   size_t deferred_release_count = 0;
+  size_t table_joiner_count = 0;     // See lmdb_locks.h.
   bool has_deferred_unlock = false;  // The mapping lock awaits the end of the saves.
 };
 
@@ -104,8 +105,6 @@ struct NodeState {
   bool has_had_several_links = false;
   bool is_executable = false;  // In the latest attributes.
 
-  // The unused announcements of unknown threads, also those that precede the current WriterState.
-  int unknown_announcement_count = 0;
   size_t resize_request_count = 0;  // See resizes.h.
   TimePoint resize_end_time = TimePoint::min();
   std::weak_ptr<const Truncation> truncation;  // The latest. Expires once its thread sends another request.
@@ -133,8 +132,9 @@ struct NodeState {
   // Until then the kernel may check callers against earlier permissions, because it can discard a reply.
   TimePoint permissions_current_time = TimePoint::min();
   TimePoint owner_current_time = TimePoint::min();  // The same for the owner and the group alone.
-  TimePoint attribute_expiry = TimePoint::min();    // Of the kernel's cached attributes. See call_age.h.
-  TimePoint refusal_time = TimePoint::min();        // Of the latest request that an outage ended.
+  bool has_new_group = false;  // The changes that `owner_current_time` covers include the group.
+  TimePoint attribute_expiry = TimePoint::min();  // Of the kernel's cached attributes. See call_age.h.
+  TimePoint refusal_time = TimePoint::min();      // Of the latest request that an outage ended.
   // Of a directory: the same for the files that its names stand for. The flag is a change that has no time
   // yet.
   TimePoint entries_current_time = TimePoint::min();

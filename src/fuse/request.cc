@@ -19,6 +19,12 @@ std::string_view MakeThreadKey(const pid_t& thread_id) {
   return {reinterpret_cast<const char*>(&thread_id), sizeof(thread_id)};
 }
 
+bool TryStartErrorLog(Adapter& adapter) {
+  if (adapter.scheduler.GetTime() < adapter.next_error_log_time) return false;
+  adapter.next_error_log_time = adapter.scheduler.GetTime() + kErrorLogInterval;
+  return true;
+}
+
 }  // namespace
 
 Request::Request(Adapter& adapter, fuse_req_t handle, NodeId node_id, CallContext& call)
@@ -64,15 +70,28 @@ ThreadHistory& Request::GetThreadHistory() const {
 }
 
 void Request::LogError(const Error& error) const {
-  if ((error.code == EIO || error.code == EROFS) &&
-      adapter.scheduler.GetTime() >= adapter.next_error_log_time) {
-    adapter.next_error_log_time = adapter.scheduler.GetTime() + kErrorLogInterval;
+  if ((error.code == EIO || error.code == EROFS) && TryStartErrorLog(adapter))
     spdlog::warn("a request of process {} failed: {}", fuse_req_ctx(handle)->pid, FormatError(error));
+}
+
+void Request::LogAmbiguity(const Error& error) const {
+  if (!TryStartErrorLog(adapter)) return;
+  if (GetThreadId() == LeaseExport::kUnknownThreadId || !IsProcOfOwnNamespace()) {
+    spdlog::warn(
+        "refused an ambiguous request: {}. The mount's PID namespace hides the caller: run the mount in the "
+        "host's (hostPID: true, or --pid=host)",
+        FormatError(error));
+  } else {
+    spdlog::warn(
+        "refused an ambiguous request: {}. /proc does not show the call of thread {}: run the mount as root, "
+        "and make the call directly from a 64-bit program, not through io_uring or another file system",
+        FormatError(error), GetThreadId());
   }
 }
 
 void Request::ReplyError(const Error& error, RequestKind kind, fuse_ino_t node_id) const {
   LogError(error);
+  if (error.code == EPERM && !error.message.empty() && caller.IsUnknown()) LogAmbiguity(error);
   int code = ToErrno(error.code);
   if (call.is_refused || call.was_interrupted) RecordRefusal(*this, node_id);
   if (code == EROFS && call.was_interrupted) code = EINTR;

@@ -97,15 +97,6 @@ def test_lock_lowers_the_size_on_a_mount_that_cannot_inspect_its_caller(cluster,
             check_promise(os.lseek(descriptor, 0, os.SEEK_CUR) == 11, "the offset follows the old size")
 
 
-@pytest.mark.parametrize("submit", [submit_aio, pytest.param(
-    submit_io_uring, marks=expect_failure("the request omits RWF_APPEND, and so does the system call"))])
-def test_asynchronous_append_flag_writes_after_a_foreign_append(cluster, submit):
-    with open_outdated_file(cluster) as descriptor:
-        buffer = bytearray(b"!")
-        assert submit(descriptor, True, get_address(buffer), 1, 0, os.RWF_APPEND) == 1
-        check_promise(os.pread(descriptor, 9, 0) == b"new+tail!", "the append has overwritten a byte")
-
-
 @requires_shared_mappings
 @pytest.mark.parametrize("submit", [submit_aio, pytest.param(
     submit_io_uring, marks=expect_failure("each mmap makes the kernel drop pinned pages", is_race=True))])

@@ -255,7 +255,6 @@ def test_rollback_cuts_no_simultaneous_append(mounts):
     check_appends_beside_rollbacks(mounts, poller_count=0)
 
 
-@expect_failure("the request equals that of an ftruncate to the previous size", is_race=True)
 def test_rollback_beside_stat_calls_cuts_no_append_without_thread_ids(start_cluster):
     with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
         check_appends_beside_rollbacks(mounts, poller_count=2)

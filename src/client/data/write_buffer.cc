@@ -1,6 +1,7 @@
 #include "client/data/write_buffer.h"
 
 #include "base/test_hooks.h"
+#include "client/data/compare_and_write.h"
 
 namespace mendfs {
 namespace {
@@ -14,21 +15,28 @@ constexpr Duration kMaxDelay = 100ms;
 }  // namespace
 
 Result<> WriteBuffer::AddWrite(const std::shared_ptr<BufferedWriter>& writer, const Credentials& credentials,
-                               uint64_t offset, std::string_view bytes, const LockFence& fence) {
+                               uint64_t offset, std::string_view bytes, const LockFence& fence,
+                               bool must_be_end) {
   RETURN_IF_ERROR(writer->result);
   std::shared_ptr<File>& file = files_[writer->file_id];
   const bool is_new = file == nullptr;
   if (is_new) file = std::make_shared<File>(session_.scheduler);
   const auto can_join = [&](const PendingWrite& last) {
     return !last.is_sealed && last.writer == writer && last.user_id == credentials.user_id &&
-           last.offset + last.bytes.size() == offset && last.bytes.size() + bytes.size() <= kMaxAtomicBytes;
+           last.must_be_end == must_be_end && last.offset + last.bytes.size() == offset &&
+           last.bytes.size() + bytes.size() <= kMaxAtomicBytes;
   };
   if (!is_new && can_join(file->writes.back())) {
     CountBranch("buffered writes joined");
   } else {
     if (!is_new) SealLastWrite(*file);
-    file->writes.push_back(
-        {writer, credentials.user_id, fence, offset, {}, session_.scheduler.GetTime() + kMaxDelay});
+    file->writes.push_back({writer,
+                            credentials.user_id,
+                            fence,
+                            offset,
+                            {},
+                            session_.scheduler.GetTime() + kMaxDelay,
+                            must_be_end});
     buffered_bytes_ += kWriteOverheadBytes;
   }
   file->writes.back().bytes.append(bytes);
@@ -82,9 +90,18 @@ Task<> WriteBuffer::ApplyWrites(FileId file_id, std::shared_ptr<File> file) {
     if (write.writer->result) {
       CallContext call(session_.cluster.tracer.calls);
       call.is_refused = file->finished_count < refused_count;
-      const Result<uint64_t> result =
-          co_await Write(session_, {.user_id = write.user_id}, file_id, write.offset,
-                         Buffer::Adopt(std::move(write.bytes)), write.fence);
+      const WriteCondition condition{.size = write.must_be_end ? std::optional(write.offset) : std::nullopt};
+      Result<uint64_t> result =
+          co_await WriteConditionally(session_, {.user_id = write.user_id}, file_id, write.offset,
+                                      Buffer::Adopt(std::move(write.bytes)), write.fence, condition);
+      if (write.must_be_end && HasErrorCode(result, ECANCELED)) {
+        result = MakeError(
+            EIO,
+            "another mount has changed the size of file {} from {}, and a buffered write at that "
+            "offset by a caller that /proc does not show may have the flag RWF_APPEND: mount without "
+            "buffered_writes, or as root in the host's PID namespace",
+            file_id, write.offset);
+      }
       if (!result) write.writer->result = tl::unexpected(result.error());
       if (result) refused_count = 0;
       if (!result && call.is_refused) refused_count = file->finished_count + file->writes.size();

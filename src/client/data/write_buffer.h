@@ -25,9 +25,11 @@ class WriteBuffer {
   explicit WriteBuffer(Session& session) : session_(session), write_finished_(session.scheduler) {}
 
   // Copies `bytes` at once. The caller should then await WaitForSpace. Fails with an earlier write's error.
+  // With `must_be_end`, the write fails with EIO unless the file then ends at `offset`.
   // REQUIRES: at most kMaxAtomicBytes, and a Flush between writes under different locks.
   Result<> AddWrite(const std::shared_ptr<BufferedWriter>& writer, const Credentials& credentials,
-                    uint64_t offset, std::string_view bytes, const LockFence& fence);
+                    uint64_t offset, std::string_view bytes, const LockFence& fence,
+                    bool must_be_end = false);
   // A file waits only for its own writes, because another one's set may have no quorum.
   Task<> WaitForSpace(FileId file_id);
 
@@ -46,6 +48,7 @@ class WriteBuffer {
     uint64_t offset = 0;
     std::string bytes;
     TimePoint deadline;
+    bool must_be_end = false;
     bool is_sealed = false;  // Takes no more bytes.
   };
 

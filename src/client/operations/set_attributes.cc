@@ -111,7 +111,7 @@ void ApplyChanges(const Credentials& credentials, Proposal& proposal, const Attr
   if (changes.modification_time) inode.modification_time = resolve_time(*changes.modification_time);
 }
 
-// With `keeps_size`, the file's size at the update replaces `changes.size`.
+// With `keeps_size`, fails with ERANGE unless the file has `changes.size`.
 Task<Result<Attributes>> UpdateAttributes(Session& session, const Credentials& credentials, FileId file_id,
                                           AttributeChanges changes, bool is_open_for_writing, LockFence fence,
                                           bool keeps_size) {
@@ -120,7 +120,7 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, const Credentials& c
   bool has_read_shards = false;
   Attributes attributes;
   const auto update = [&](Proposal& proposal, const Inode& inode) -> Result<> {
-    if (keeps_size) changes.size = inode.size;
+    if (keeps_size && changes.size != inode.size) return MakeError(ERANGE);
     RETURN_IF_ERROR(CheckLockIntent(credentials, proposal));
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
     if (S_ISDIR(inode.mode) && !has_read_shards &&
@@ -160,8 +160,8 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
 }
 
 Task<Result<Attributes>> TruncateToCurrentSize(Session& session, const Credentials& credentials,
-                                               FileId file_id, LockFence fence) {
-  return UpdateAttributes(session, credentials, file_id, {.size = 0}, /*is_open_for_writing=*/true,
+                                               FileId file_id, uint64_t size, LockFence fence) {
+  return UpdateAttributes(session, credentials, file_id, {.size = size}, /*is_open_for_writing=*/true,
                           std::move(fence), /*keeps_size=*/true);
 }
 

@@ -44,15 +44,11 @@ Task<Result<SystemCall>> CallInspector::ReadSystemCall(pid_t thread_id) {
   return RunInThread<SystemCall>([=] { return WaitForSystemCall(thread_id); });
 }
 
-Task<Result<bool>> CallInspector::CheckAppending(pid_t thread_id, FileId file_id, uint64_t offset,
-                                                 bool has_append_mode) {
-  if (thread_id == 0) co_return has_append_mode;
-  const auto inspect = [=] { return IsAppending(thread_id, file_id, offset, has_append_mode); };
-  CO_ASSIGN_OR_RETURN(const std::optional<bool> is_append,
-                      co_await RunInThread<std::optional<bool>>(inspect));
-  if (is_append) co_return *is_append;
-  co_return MakeError(EIO, "one io_submit has an append and a write at the cached size {} of file {}", offset,
-                      file_id);
+Task<Result<WriteMode>> CallInspector::ReadWriteMode(pid_t thread_id, FileId file_id, uint64_t offset,
+                                                     bool has_append_mode) {
+  if (thread_id == 0) co_return WriteMode::kUnknown;
+  co_return co_await RunInThread<WriteMode>(
+      [=] { return FindWriteMode(thread_id, file_id, offset, has_append_mode); });
 }
 
 Task<Result<std::vector<MappedSegment>>> CallInspector::FindMappedSegments(pid_t thread_id,

@@ -29,8 +29,9 @@ class CallInspector {
   ~CallInspector();
 
   Task<Result<SystemCall>> ReadSystemCall(pid_t thread_id);
-  // See IsAppending. Fails with EIO if that has no answer.
-  Task<Result<bool>> CheckAppending(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode);
+  // See FindWriteMode.
+  Task<Result<WriteMode>> ReadWriteMode(pid_t thread_id, FileId file_id, uint64_t offset,
+                                        bool has_append_mode);
   // See ListMappedSegments.
   Task<Result<std::vector<MappedSegment>>> FindMappedSegments(pid_t thread_id, dev_t device_number,
                                                               FileId file_id, ByteRange range);

@@ -74,8 +74,7 @@ std::vector<Transfer> ListAioTransfers(pid_t thread_id, const SystemCall& call) 
 }
 
 // Omits the writes that can have no flags.
-std::vector<Transfer> ListCallTransfers(pid_t thread_id) {
-  const SystemCall call = WaitForSystemCall(thread_id);
+std::vector<Transfer> ListCallTransfers(pid_t thread_id, const SystemCall& call) {
   const int64_t number = call.number.value_or(-1);
   if (number == SYS_io_submit) return ListAioTransfers(thread_id, call);
   const bool has_flags = number == SYS_preadv2 || number == SYS_pwritev2;
@@ -99,10 +98,11 @@ std::optional<uint64_t> FindPosition(pid_t thread_id, int descriptor, FileId fil
   return value == file_id ? std::optional(position) : std::nullopt;
 }
 
-std::vector<Transfer> ListFileTransfers(pid_t thread_id, FileId file_id, bool is_write) {
+std::vector<Transfer> ListFileTransfers(pid_t thread_id, const SystemCall& call, FileId file_id,
+                                        bool is_write) {
   std::vector<Transfer> transfers;
   std::map<int, std::optional<uint64_t>> positions;  // By descriptor.
-  for (Transfer& transfer : ListCallTransfers(thread_id)) {
+  for (Transfer& transfer : ListCallTransfers(thread_id, call)) {
     if (transfer.is_write != is_write) continue;
     const auto [position, is_new] = positions.try_emplace(transfer.descriptor);
     if (is_new) position->second = FindPosition(thread_id, transfer.descriptor, file_id);
@@ -190,22 +190,28 @@ SystemCall WaitForSystemCall(pid_t thread_id) {
   return call;
 }
 
-std::optional<bool> IsAppending(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode) {
+WriteMode FindWriteMode(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode) {
+  const SystemCall call = WaitForSystemCall(thread_id);
+  const std::vector<Transfer> transfers = ListFileTransfers(thread_id, call, file_id, /*is_write=*/true);
+  const bool has_flags = call.number == SYS_pwritev2 || call.number == SYS_io_submit;
+  if (!call.number || call.number == SYS_io_uring_enter || (has_flags && transfers.empty()))
+    return WriteMode::kUnknown;
   bool has_append = false;
   bool has_overwrite = false;
-  for (const Transfer& transfer : ListFileTransfers(thread_id, file_id, /*is_write=*/true)) {
+  for (const Transfer& transfer : transfers) {
     const bool is_append =
         (transfer.flags & RWF_APPEND) != 0 || (has_append_mode && (transfer.flags & kNoAppendFlag) == 0);
     has_append |= is_append;
     has_overwrite |= !is_append && CoversOffset(transfer, offset);
   }
-  if (has_append && has_overwrite) return std::nullopt;
-  return has_append || (has_append_mode && !has_overwrite);
+  if (has_append && has_overwrite) return WriteMode::kMixed;
+  return has_append || (has_append_mode && !has_overwrite) ? WriteMode::kAppend : WriteMode::kAtOffset;
 }
 
 std::vector<MappedSegment> ListMappedSegments(pid_t thread_id, dev_t device_number, FileId file_id,
                                               ByteRange range) {
-  std::vector<Transfer> reads = ListFileTransfers(thread_id, file_id, /*is_write=*/false);
+  std::vector<Transfer> reads =
+      ListFileTransfers(thread_id, WaitForSystemCall(thread_id), file_id, /*is_write=*/false);
   std::erase_if(reads, [&](const Transfer& read) { return !CoversOffset(read, range.begin); });
   if (reads.size() != 1) return {};
   ByteRange addresses{UINT64_MAX, 0};

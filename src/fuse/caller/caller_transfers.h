@@ -24,9 +24,15 @@ struct MappedSegment {
 // Waits until the thread sleeps, because the mount can receive its request earlier.
 SystemCall WaitForSystemCall(pid_t thread_id);
 
-// For the WRITE request at `offset` in `file_id`, whose handle may have O_APPEND. Returns whether it appends,
-// or nothing if the call has both an append and another write that may have sent it.
-std::optional<bool> IsAppending(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode);
+enum class WriteMode : uint8_t {
+  kAtOffset,
+  kAppend,
+  kMixed,    // The call has both an append and another write that may have sent the request.
+  kUnknown,  // /proc does not show the flags of the write.
+};
+
+// For the WRITE request at `offset` in `file_id`, whose handle may have O_APPEND.
+WriteMode FindWriteMode(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode);
 
 // For the READ request of `range` in `file_id`. Considers only mapped files of `device_number`.
 std::vector<MappedSegment> ListMappedSegments(pid_t thread_id, dev_t device_number, FileId file_id,

@@ -27,6 +27,7 @@ class RequestCaller final : public KernelCaller {
   void SetTargetDirectories(std::vector<FileId> file_ids) { target_directory_ids_ = std::move(file_ids); }
   // The argument of the latest call of AllowsDisplacement.
   FileId GetDisplacedId() const { return displaced_id_; }
+  TimePoint GetArrivalTime() const { return arrival_time_; }
   // A WRITE request says whether the caller has CAP_FSETID.
   void SetKeepsSetidBits(bool keeps_setid_bits) { keeps_setid_bits_ = keeps_setid_bits; }
 

@@ -9,6 +9,7 @@
 #include "client/locks/executables.h"
 #include "client/operations.h"
 #include "client/operations/set_attributes.h"
+#include "fuse/caller/cached_sizes.h"
 #include "fuse/caller/call_age.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
@@ -17,7 +18,6 @@
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/resizes.h"
-#include "fuse/page_cache/truncations.h"
 #include "fuse/permission_reloads.h"
 #include "fuse/request.h"
 
@@ -27,7 +27,7 @@ namespace {
 Result<> ReplyAttributes(const Request& request, NodeId node_id, const Result<Attributes>& attributes,
                          Duration timeout = {}) {
   return attributes.map([&](const Attributes& value) {
-    RecordAttributes(request.adapter, node_id, value);
+    RecordAttributes(request.adapter, node_id, value, request.caller.GetArrivalTime());
     RecordAttributeRequest(request);
     const struct stat status = ConvertToStat(value);
     fuse_reply_attr(request.handle, &status,
@@ -108,18 +108,17 @@ Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo info
   co_return ReplyAttributes(request, node_id, leased->attributes, leased->timeout);
 }
 
-// The rollback of a failed write can use a spare announcement, and truncates to i_size, which the
-// announcement has made current. An ftruncate to that size can take effect at that time, and then changes no
-// byte either. Returns true if the request may be either.
-Task<Result<bool>> MayBeRollback(Request& request, NodeId node_id, uint64_t size) {
-  const NodeState& node = request.GetNode(node_id);
-  const SizeBounds sizes = GetKernelSizes(node);
-  const bool is_announced_size =
-      node.writers.lock()->has_announced_size && sizes.min == size && sizes.max == size;
+// The rollback of a failed asynchronous write truncates to i_size, which would delete other mounts' appends.
+// Returns true if the request may be either that or an ftruncate.
+Task<Result<bool>> MayBeRollback(Request& request, NodeId node_id, uint64_t handle, uint64_t size) {
+  const WriterState& writers = *request.GetNode(node_id).writers.lock();
+  if (!writers.size_history.Contains(size, handle)) co_return false;
   CO_ASSIGN_OR_RETURN(const SystemCall call,
                       co_await request.adapter.call_inspector.ReadSystemCall(request.GetThreadId()));
-  if (call.number == SYS_io_submit) co_return MakeError(ECANCELED);
-  co_return is_announced_size&& call.number != SYS_ftruncate;
+  if (call.number == SYS_ftruncate) co_return false;
+  // The kernel ignores the result of a rollback.
+  if (call.number == SYS_io_submit || writers.expects_rollback) co_return MakeError(EINTR);
+  co_return true;
 }
 
 Task<Result<Attributes>> ApplyChanges(Request& request, NodeId node_id, AttributeChanges changes,
@@ -135,7 +134,7 @@ Task<Result<Attributes>> ApplyChanges(Request& request, NodeId node_id, Attribut
     const LockFence fence = MakeLockFence(request, node_id, info);
     Task<Result<Attributes>> update =
         keeps_size
-            ? TruncateToCurrentSize(request.session, request.credentials, file_id, fence)
+            ? TruncateToCurrentSize(request.session, request.credentials, file_id, *changes.size, fence)
             : SetAttributes(request.session, request.credentials, file_id, changes, info.has_value(), fence);
     CO_ASSIGN_OR_RETURN(attributes, co_await update);
     co_return {};
@@ -145,8 +144,16 @@ Task<Result<Attributes>> ApplyChanges(Request& request, NodeId node_id, Attribut
     co_return attributes.size;
   };
   const OwnChange truncation{.range = {*changes.size, kMaxFileBytes}, .is_truncation = true};
-  CO_RETURN_IF_ERROR(co_await ApplyOwnChange(request.adapter, node_id, truncation, truncate));
+  const Result<uint64_t> result = co_await ApplyOwnChange(request.adapter, node_id, truncation, truncate);
+  if (keeps_size && HasErrorCode(result, ERANGE)) {
+    co_return tl::unexpected(
+        RefuseOutdatedSize(request, node_id, info->fh, *changes.size,
+                           "a truncation to that size may be the rollback of a failed write"));
+  }
+  CO_RETURN_IF_ERROR(result);
   co_await RecordTruncation(request.adapter, node_id);
+  if (const auto writers = request.GetNode(node_id).writers.lock())
+    writers->size_history.RecordTruncation(attributes.size, request.adapter.scheduler.GetTime());
   co_return attributes;
 }
 
@@ -195,12 +202,9 @@ Task<Result<bool>> RestoreSetgidBit(Request& request, NodeId node_id, uint32_t& 
 Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat status, int field_mask,
                              FileInfo info) {
   AttributeChanges changes = ConvertToChanges(status, field_mask);
-  const bool is_announced = !changes.mode && !changes.access_time && !changes.modification_time &&
-                            TakeAnnouncement(request, node_id, info.has_value());
   bool keeps_size = false;
   if (changes.size && info) {
-    if (!is_announced) co_return MakeError(ECANCELED);
-    CO_ASSIGN_OR_RETURN(keeps_size, co_await MayBeRollback(request, node_id, *changes.size));
+    CO_ASSIGN_OR_RETURN(keeps_size, co_await MayBeRollback(request, node_id, info->fh, *changes.size));
   }
   std::optional<ResizeRequest> resize;
   if (changes.size) resize.emplace(request, node_id, changes.size);

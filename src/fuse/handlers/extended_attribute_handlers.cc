@@ -11,7 +11,6 @@
 #include "fuse/handlers/handlers.h"
 #include "fuse/mount.h"
 #include "fuse/page_cache/resizes.h"
-#include "fuse/page_cache/truncations.h"
 #include "fuse/request.h"
 
 namespace mendfs::fuse {
@@ -44,10 +43,8 @@ Task<Result<>> HandleGetxattr(Request& request, fuse_ino_t node_id, std::string 
         capacity == 0 ? std::string(XATTR_SIZE_MAX, ' ') : FormatCounters(request.session.cluster.tracer),
         capacity);
   }
-  if (name == "security.capability" && capacity == 0) {
-    AddAnnouncement(request, node_id);
-    co_await PrepareResize(request, node_id);
-  }
+  // The kernel announces a truncation, chown, fallocate or copy_file_range with this request.
+  if (name == "security.capability" && capacity == 0) co_await PrepareResize(request, node_id);
   CO_ASSIGN_OR_RETURN(const std::string value,
                       co_await GetExtendedAttribute(request.session, request.credentials,
                                                     request.GetFileId(node_id), std::move(name)));

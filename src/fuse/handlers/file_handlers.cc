@@ -7,6 +7,7 @@
 
 #include "client/locks/executables.h"
 #include "client/operations.h"
+#include "fuse/caller/cached_sizes.h"
 #include "fuse/caller/call_age.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
@@ -96,7 +97,10 @@ fuse_file_info AddOpenFile(const Request& request, NodeId node_id, const fuse_fi
   fuse_file_info reply = {};
   reply.direct_io = 1;
   reply.fh = request.adapter.open_files.Add(std::move(file));
-  if (HasFlag(info, O_ACCMODE)) request.GetNode(node_id).writers.lock()->handles.push_back(reply.fh);
+  if (HasFlag(info, O_ACCMODE)) {
+    StartSizeHistory(request.GetNode(node_id), reply.fh);
+    request.GetNode(node_id).writers.lock()->handles.push_back(reply.fh);
+  }
   return reply;
 }
 
@@ -121,7 +125,10 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
     CO_ASSIGN_OR_RETURN(executable_use,
                         co_await StartExecutableUse(request, request.GetFileId(node_id), *info));
   }
-  if (MayBeOutdated(request.GetNode(node_id))) CO_RETURN_IF_ERROR(co_await UpdateNode(request, node_id));
+  // A write at any size within the bounds would be ambiguous. See size_history.h.
+  const SizeBounds sizes = GetKernelSizes(request.GetNode(node_id));
+  if (MayBeOutdated(request.GetNode(node_id)) || (HasFlag(*info, O_ACCMODE) && sizes.min < sizes.max))
+    CO_RETURN_IF_ERROR(co_await UpdateNode(request, node_id));
   fuse_file_info reply = AddOpenFile(request, node_id, *info, std::move(executable_use));
   reply.keep_cache = 1;
   if (fuse_reply_open(request.handle, &reply) != 0) RemoveOpenFile(request.adapter, node_id, reply.fh);

@@ -22,7 +22,7 @@ namespace {
 // `node_id` comes from NodeTable::AddReference.
 void ReplyEntry(const Request& request, NodeId node_id, const Attributes& attributes,
                 Duration attribute_timeout = {}, Duration entry_timeout = {}) {
-  RecordAttributes(request.adapter, node_id, attributes);
+  RecordAttributes(request.adapter, node_id, attributes, request.caller.GetArrivalTime());
   fuse_entry_param entry = ConvertToEntry(node_id, attributes);
   entry.attr_timeout = ConvertToSeconds(RecordAttributeTimeout(request, node_id, attribute_timeout));
   entry.entry_timeout = ConvertToSeconds(entry_timeout);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "client/operations.h"
+#include "fuse/caller/cached_sizes.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
 #include "fuse/handlers/handlers.h"
@@ -11,7 +12,6 @@
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/resizes.h"
-#include "fuse/page_cache/truncations.h"
 #include "fuse/request.h"
 
 namespace mendfs::fuse {
@@ -19,7 +19,6 @@ namespace {
 
 Task<Result<>> HandleFallocate(Request& request, fuse_ino_t node_id, unsigned mode, off_t offset,
                                off_t length, FileInfo info) {
-  TakeAnnouncement(request, node_id);
   const ResizeRequest resize(request, node_id);
   constexpr unsigned kHoleModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kHoleModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakeError(EOPNOTSUPP);
@@ -37,7 +36,7 @@ Task<Result<>> HandleFallocate(Request& request, fuse_ino_t node_id, unsigned mo
   };
   CO_RETURN_IF_ERROR(co_await (
       options.makes_hole ? ApplyOwnChange(request.adapter, node_id, {range}, allocate) : allocate()));
-  if (!options.keeps_size) RecordWrite(request.GetNode(node_id), range.end);
+  if (!options.keeps_size) RecordLockedWrite(request, node_id, range.end);
   co_return request.ReplyEmpty({});
 }
 

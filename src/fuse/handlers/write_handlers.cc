@@ -10,13 +10,13 @@
 #include "client/data/compare_and_write.h"
 #include "client/inodes.h"
 #include "client/operations.h"
+#include "fuse/caller/cached_sizes.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/page_cache/local_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/resizes.h"
-#include "fuse/page_cache/truncations.h"
 #include "fuse/page_cache/writeback.h"
 #include "fuse/request.h"
 
@@ -29,14 +29,38 @@ struct WriteTarget {
   bool must_be_end = false;  // The write fails with ECANCELED unless the file ends at `offset`.
 };
 
-void ReplyWrite(const Request& request, NodeId node_id, uint64_t kernel_offset, size_t length) {
-  if (length > 0) RecordWrite(request.GetNode(node_id), kernel_offset + length);
+void ReplyWrite(const Request& request, NodeId node_id, WriteTarget target, size_t length) {
+  const uint64_t end_offset = target.offset + length;
+  if (length > 0) RecordLockedWrite(request, node_id, end_offset);
+  // The next part of a long append starts there, whatever i_size has become.
+  if (target.must_be_end) request.GetNode(node_id).writers.lock()->size_history.AddReply(end_offset);
   fuse_reply_write(request.handle, length);
 }
 
-Task<Result<bool>> CheckAppending(const Request& request, NodeId node_id, WriteTarget target) {
-  return request.adapter.call_inspector.CheckAppending(request.GetThreadId(), request.GetFileId(node_id),
-                                                       target.offset, target.is_append);
+Task<Result<WriteMode>> ReadWriteMode(const Request& request, NodeId node_id, WriteTarget target) {
+  return request.adapter.call_inspector.ReadWriteMode(request.GetThreadId(), request.GetFileId(node_id),
+                                                      target.offset, target.is_append);
+}
+
+// For a write that may be an append, and does not start at the end of the file.
+Task<Result<bool>> CheckAppending(Request& request, NodeId node_id, uint64_t handle, WriteTarget target) {
+  const FileId file_id = request.GetFileId(node_id);
+  CO_ASSIGN_OR_RETURN(const WriteMode mode, co_await ReadWriteMode(request, node_id, target));
+  if (mode == WriteMode::kMixed) {
+    co_return MakeError(EIO, "one io_submit has an append and a write at the cached size {} of file {}",
+                        target.offset, file_id);
+  }
+  if (mode != WriteMode::kUnknown) co_return mode == WriteMode::kAppend;
+  if (!target.is_append) {
+    CO_RETURN_IF_ERROR(co_await UpdateNode(request, node_id));
+    co_return tl::unexpected(RefuseOutdatedSize(request, node_id, handle, target.offset,
+                                                "a write at that offset may have the flag RWF_APPEND"));
+  }
+  if (request.GetNode(node_id).writers.lock()->size_history.Contains(target.offset, handle)) co_return true;
+  const Error error{EOPNOTSUPP,
+                    fmt::format("a write to file {} seems to have the flag RWF_NOAPPEND", file_id)};
+  request.LogAmbiguity(error);
+  co_return tl::unexpected(error);
 }
 
 // A write that is delayed past the loss of its owner's locks on other files replaces no later bytes.
@@ -82,11 +106,11 @@ Task<Result<>> ApplyWrite(Request& request, NodeId node_id, FileInfo info, Write
   const auto write = [&] { return WriteUnderLocks(request, node_id, info, target, bytes); };
   CO_RETURN_IF_ERROR(co_await adapter.write_buffer.Flush(request.GetFileId(node_id)));
   if (const auto& writer = adapter.open_files.Get(info->fh).writer) CO_RETURN_IF_ERROR(writer->result);
-  if (!target.must_be_end || !writers.has_misplaced_append) {
+  if (!target.is_append || !writers.has_misplaced_append) {
     const Result<uint64_t> result = co_await ApplyOwnChange(adapter, node_id, change, write);
     if (!HasErrorCode(result, ECANCELED)) co_return result.map([](uint64_t) {});
   }
-  CO_ASSIGN_OR_RETURN(target.is_append, co_await CheckAppending(request, node_id, target));
+  CO_ASSIGN_OR_RETURN(target.is_append, co_await CheckAppending(request, node_id, info->fh, target));
   target.must_be_end = false;
   CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await ApplyOwnChange(adapter, node_id, change, write));
   writers.has_misplaced_append = offset != target.offset;
@@ -96,9 +120,9 @@ Task<Result<>> ApplyWrite(Request& request, NodeId node_id, FileInfo info, Write
 Task<Result<>> WriteAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
                              Buffer bytes) {
   const Result<> result = co_await ApplyWrite(request, node_id, info, target, bytes);
-  if (!result) DiscardAnnouncements(request, node_id);
+  request.adapter.open_files.Get(info->fh).writers->expects_rollback = !result && HasFlag(*info, O_DIRECT);
   CO_RETURN_IF_ERROR(result);
-  ReplyWrite(request, node_id, target.offset, bytes.GetSize());
+  ReplyWrite(request, node_id, target, bytes.GetSize());
   co_return {};
 }
 
@@ -134,14 +158,21 @@ bool MayBufferWrite(const Request& request, NodeId node_id, const FileInfo& info
 Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
                               Buffer bytes) {
   // The size of the file is known only when the write is applied, and its caller has then returned.
-  const bool is_plain = !target.must_be_end || co_await CheckAppending(request, node_id, target) == false;
-  if (!is_plain || !MayBufferWrite(request, node_id, info))
+  const WriteMode mode =
+      target.must_be_end ? (co_await ReadWriteMode(request, node_id, target)).value_or(WriteMode::kUnknown)
+                         : WriteMode::kAtOffset;
+  const SizeBounds sizes = GetKernelSizes(request.GetNode(node_id));
+  // Both modes give the same result at the end of the file.
+  const bool must_be_end =
+      mode == WriteMode::kUnknown && sizes.min == target.offset && sizes.max == target.offset;
+  if ((mode != WriteMode::kAtOffset && !must_be_end) || !MayBufferWrite(request, node_id, info))
     co_return co_await WriteAndReply(request, node_id, info, target, std::move(bytes));
   WriteBuffer& buffer = request.adapter.write_buffer;
   CO_RETURN_IF_ERROR(buffer.AddWrite(request.adapter.open_files.Get(info->fh).writer, request.credentials,
-                                     target.offset, bytes.GetView(), MakeLockFence(request, node_id, info)));
+                                     target.offset, bytes.GetView(), MakeLockFence(request, node_id, info),
+                                     must_be_end));
   co_await buffer.WaitForSpace(request.GetFileId(node_id));
-  ReplyWrite(request, node_id, target.offset, bytes.GetSize());
+  ReplyWrite(request, node_id, target, bytes.GetSize());
   co_return {};
 }
 
@@ -152,8 +183,9 @@ Task<Result<>> HandleWrite(Request& request, fuse_ino_t node_id, const char* byt
     return WritePagesAndReply(request, node_id, offset, TakeRequestBytes(adapter, {bytes, length}));
   request.caller.SetKeepsSetidBits(KeepsSetidBits(adapter));
   const bool is_append = HasFlag(*info, O_APPEND);
-  const WriteTarget target{static_cast<uint64_t>(offset), is_append,
-                           is_append || MayBeKernelSize(request.GetNode(node_id), offset)};
+  const WriteTarget target{
+      static_cast<uint64_t>(offset), is_append,
+      is_append || adapter.open_files.Get(info->fh).writers->size_history.Contains(offset, info->fh)};
   const auto write = MayBufferWrite(request, node_id, info) ? BufferAndReply : WriteAndReply;
   return write(request, node_id, info, target, TakeRequestBytes(adapter, {bytes, length}));
 }
@@ -173,7 +205,6 @@ Task<Result<>> HandleFsync(Request& request, fuse_ino_t node_id, int /*is_data_o
 Task<Result<>> HandleCopyFileRange(Request& request, fuse_ino_t source_node_id, off_t source_offset,
                                    FileInfo source_info, fuse_ino_t node_id, off_t offset, FileInfo info,
                                    size_t length, int /*flags*/) {
-  TakeAnnouncement(request, node_id);
   // After the reply the kernel discards the whole pages of the range, also dirty ones. Its fallback writes.
   if (request.adapter.open_files.Get(info->fh).writers->may_be_mapped) {
     CO_RETURN_IF_ERROR(co_await UpdateNode(request, source_node_id));

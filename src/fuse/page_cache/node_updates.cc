@@ -141,17 +141,22 @@ Task<Result<>> ReloadByLookup(Adapter& adapter, Notification notification, std::
   co_return *result;
 }
 
-void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes) {
+void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes,
+                      TimePoint request_time) {
   NodeState& node = adapter.nodes.GetState(node_id);
   const Permissions permissions = GetPermissions(attributes);
   const Permissions previous = std::exchange(node.permissions, permissions).value_or(permissions);
   if (previous != permissions) {
+    node.has_new_group = previous.group_id != permissions.group_id ||
+                         (node.has_new_group && adapter.scheduler.GetTime() < node.owner_current_time);
     node.permissions_current_time =
         adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
     if (!previous.HasSameOwner(permissions)) node.owner_current_time = node.permissions_current_time;
   }
   if (S_ISREG(attributes.mode)) {
     node.kernel_sizes.Include(attributes.size);
+    if (const auto writers = node.writers.lock())
+      writers->size_history.AddReply(attributes.size, request_time);
     RecordLatestSize(node, attributes.size);
     node.latest_applied_time =
         adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
@@ -198,10 +203,6 @@ SizeBounds GetKernelSizes(const NodeState& node) {
           std::max(node.kernel_sizes.max, node.updated_sizes.max)};
 }
 
-bool MayBeKernelSize(const NodeState& node, uint64_t size) {
-  return node.is_updating || (node.kernel_sizes.min <= size && size <= node.kernel_sizes.max);
-}
-
 bool MayBeOutdated(const NodeState& node) {
   return node.is_updating || HasPages(node) || node.kernel_sizes.min < node.latest_size;
 }
@@ -209,6 +210,7 @@ bool MayBeOutdated(const NodeState& node) {
 Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size) {
   NodeState& node = adapter.nodes.GetState(node_id);
   ++node.pending_raise_count;
+  if (const auto writers = node.writers.lock()) writers->size_history.AddRaise(size);
   const Result<> result = co_await adapter.notifier.Send({Notification::Kind::kRaiseSize, node_id, size});
   --node.pending_raise_count;
   RecordWrite(node, size);
@@ -289,7 +291,11 @@ Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, uint64_t offset
   CO_RETURN_IF_ERROR(bytes);
   AddPageVersion(node, version);
   // The kernel ends the file at a short read.
-  if (bytes->GetSize() < length) node.kernel_sizes.Include(std::max(offset, version.size));
+  if (bytes->GetSize() < length) {
+    node.kernel_sizes.Include(std::max(offset, version.size));
+    if (const auto writers = node.writers.lock())
+      writers->size_history.AddReply(std::max(offset, version.size));
+  }
   co_return RecordPageRead(adapter, node_id, {offset, offset + length}, *bytes);
 }
 

@@ -10,8 +10,9 @@ Notification MakeReloadNotification(const Adapter& adapter, NodeId node_id);
 // lock may wait for the caller.
 Task<Result<>> ReloadByLookup(Adapter& adapter, Notification notification, std::string path = {});
 
-// Must precede each reply that carries attributes.
-void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes);
+// Must precede each reply that carries attributes. See SizeHistory::AddReply for `request_time`.
+void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes,
+                      TimePoint request_time = TimePoint::max());
 // Must precede the reply to a write, which raises i_size to the end of the range that the kernel asked for.
 void RecordWrite(NodeState& node, uint64_t end_offset);
 
@@ -34,7 +35,6 @@ Duration ExportUpdatedAttributes(Adapter& adapter, const Attributes& attributes)
 
 // Also during an update, except for the size that it is about to set.
 SizeBounds GetKernelSizes(const NodeState& node);
-bool MayBeKernelSize(const NodeState& node, uint64_t size);
 // False if the kernel has no pages of the node, and its i_size is that of the latest reply.
 bool MayBeOutdated(const NodeState& node);
 // Drops the node's pages unless they are current, and corrects its i_size. Returns the current attributes.

@@ -39,7 +39,7 @@ Task<> PrepareResize(Request& request, NodeId node_id) {
   if (sizes.min >= sizes.max && writers == nullptr && request.GetNode(node_id).handle_count == 0) co_return;
   // The kernel ignores an error in the reply to an announcement.
   const Result<Attributes> attributes = co_await UpdateNode(request, node_id);
-  if (writers != nullptr) writers->has_announced_size = attributes.has_value();
+  if (writers != nullptr) writers->expects_rollback = false;
   // fchown announces itself too, and the kernel then checks it against its copy of the owner.
   const std::optional<Permissions> permissions = request.GetNode(node_id).permissions;
   if (attributes && permissions && !permissions->HasSameOwner(GetPermissions(*attributes)))
