@@ -78,8 +78,10 @@ struct Inode {
   // An explicit modification_time holds while no shard has a higher weight than here.
   std::vector<ShardState> overridden_shards;
 
-  // Of a name that was removed while its set awaited `repair`. See client/health/pending_repair.h.
+  // Of the names that were removed or renamed while their sets awaited `repair`, one for each set. See
+  // client/health/pending_repair.h.
   std::optional<uint32_t> recovered_name_slot;
+  std::vector<uint32_t> further_recovered_name_slots;
 
   UnknownFields unknown_fields;
 

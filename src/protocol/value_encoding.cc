@@ -52,6 +52,7 @@ inline constexpr auto kFields<Inode> = std::tuple{
     Field{19, &Inode::summary},
     Field{20, &Inode::overridden_shards},
     Field{21, &Inode::recovered_name_slot},
+    Field{22, &Inode::further_recovered_name_slots},
 };
 
 template <>

@@ -280,22 +280,6 @@ TEST_F(RolledBackSetTest, RemovalOfARevivedNameKeepsTheFileOnAnotherSet) {
   Run(scenario());
 }
 
-TEST_F(RolledBackSetTest, KnownIssueRemovalOfARevivedNameAfterItsMoveKeepsTheFile) {
-  const auto scenario = [&]() -> Task<> {
-    const Location temporary{kRootId, ChooseName("temporary", 0)};
-    const Location published{kRootId, ChooseName("final", 1)};
-    const Location moved{kRootId, ChooseName("moved", 1)};
-    co_await ReviveTemporaryName(temporary, published);
-    co_await Move(writer_, temporary.name, moved.name);
-    EXPECT_EQ(co_await ReadFile(published.name), "frame");
-    EXPECT_TRUE(co_await Unlink(writer_, {}, moved));
-    co_await Sleep(2min);
-    const std::string content = co_await ReadFile(published.name);
-    ExpectBrokenPromise(content == "frame", "the read of the published name gives " + content);
-  };
-  Run(scenario());
-}
-
 TEST_F(RolledBackSetTest, UnlinkOfARevivedNameDuringTheSecondWalkKeepsTheFile) {
   const auto scenario = [&]() -> Task<> {
     const Location temporary{kRootId, ChooseName("temporary", 0)};

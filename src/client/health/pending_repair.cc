@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace mendfs {
+namespace {
+
+std::vector<Slot> ListRecoveredNameSlots(const Inode& inode) {
+  std::vector<Slot> slots;
+  if (inode.recovered_name_slot) slots.push_back(*inode.recovered_name_slot % kSlotCount);
+  for (const uint32_t slot : inode.further_recovered_name_slots) slots.push_back(slot % kSlotCount);
+  return slots;
+}
+
+}  // namespace
 
 bool AwaitsRepair(const Membership& membership) {
   return std::ranges::count(membership.members, JoinCause::kRecovery, &Member::cause) > 0;
@@ -17,12 +27,34 @@ Membership MakeRepairedMembership(const Membership& membership) {
   return successor;
 }
 
+bool MayBeRevivedName(Session& session, const Key& entry_key) {
+  const ReplicaSet& set = session.cluster.GetSetOfKey(entry_key);
+  // A reply reveals the epoch of a recovery one round trip before its membership is known.
+  return AwaitsRepair(set.GetMembership()) || set.GetEpoch() > set.GetMembership().epoch;
+}
+
+void RecordRevivedName(Session& session, Proposal& proposal, const Key& entry_key) {
+  const Inode* current = proposal.GetValue().FindInode();
+  if (current == nullptr || !MayBeRevivedName(session, entry_key)) return;
+  const Slot slot = GetSlot(entry_key);
+  const auto is_in_same_set = [&](Slot recorded_slot) {
+    return session.cluster.map.GetSetIndex(recorded_slot) == session.cluster.map.GetSetIndex(slot);
+  };
+  if (std::ranges::any_of(ListRecoveredNameSlots(*current), is_in_same_set)) return;
+  auto& inode = proposal.Modify().GetOrCreate<Inode>();
+  if (inode.recovered_name_slot) {
+    inode.further_recovered_name_slots.push_back(slot);
+  } else {
+    inode.recovered_name_slot = slot;
+  }
+}
+
 Task<Result<bool>> IsKeptForRepair(Session& session, const Key& inode_key, const Value& value) {
   const Inode* inode = value.FindInode();
   std::vector<Slot> slots = {GetSlot(inode_key)};
-  if (inode != nullptr && inode->recovered_name_slot) {
-    const Key key = MakeInodeKey(MakeFileId(0, 1, *inode->recovered_name_slot % kSlotCount));
-    slots.push_back(GetSlot(key));
+  for (const Slot slot : inode != nullptr ? ListRecoveredNameSlots(*inode) : std::vector<Slot>()) {
+    const Key key = MakeInodeKey(MakeFileId(0, 1, slot));
+    slots.push_back(slot);
     // The known membership may be from before the recovery.
     if (!AwaitsRepair(session.cluster.GetSetOfKey(key).GetMembership()))
       CO_RETURN_IF_ERROR(co_await session.reader.Read(key));

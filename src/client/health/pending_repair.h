@@ -11,6 +11,12 @@ bool AwaitsRepair(const Membership& membership);
 // The successor of `membership` that no longer awaits it.
 Membership MakeRepairedMembership(const Membership& membership);
 
+// Whether the set of `entry_key` may have revived that name. REQUIRES: the set has just answered this
+// session.
+bool MayBeRevivedName(Session& session, const Key& entry_key);
+// Keeps the proposal's inode until the set of `entry_key` is repaired, if MayBeRevivedName.
+void RecordRevivedName(Session& session, Proposal& proposal, const Key& entry_key);
+
 // Whether the deletion of the orphan must wait for `repair`.
 Task<Result<bool>> IsKeptForRepair(Session& session, const Key& inode_key, const Value& value);
 

@@ -1,5 +1,6 @@
 // Rename, within and across sets: an intent on the source, and then the commit on the destination.
 #include "base/test_hooks.h"
+#include "client/health/pending_repair.h"
 #include "client/operations.h"
 #include "client/permissions.h"
 #include "client/transaction/ancestors.h"
@@ -41,11 +42,13 @@ struct RenameRequest {
     return link.IsDirectory() && GetFileId(source_key) != GetFileId(destination_key);
   }
 
+  bool IsWithinSet() const {
+    return &session.cluster.GetSetOfKey(source_key) == &session.cluster.GetSetOfKey(destination_key);
+  }
+
   // Of the commit, if it displaces nothing.
   SpaceNeed GetSpaceNeed() const {
-    const bool is_within_set =
-        &session.cluster.GetSetOfKey(source_key) == &session.cluster.GetSetOfKey(destination_key);
-    return is_within_set ? SpaceNeed::kRenameWithinSet : SpaceNeed::kRenameFromOtherSet;
+    return IsWithinSet() ? SpaceNeed::kRenameWithinSet : SpaceNeed::kRenameFromOtherSet;
   }
 
   // A refused commit would cost the source's log an intent and its withdrawal.
@@ -65,12 +68,27 @@ Task<Result<>> CheckMovedDirectory(Session& session, const Credentials& credenti
   co_return moved.map([](const Attributes&) {});
 }
 
+// A revived name shares its link with the file's current name. On a set that awaits no repair, its removal
+// would let the servers delete the file.
+Task<Result<>> RecordRevivedSource(RenameRequest& request, const Link& link) {
+  const auto record_source = [&](Proposal& proposal) -> Result<> {
+    RecordRevivedName(request.session, proposal, request.source_key);
+    return {};
+  };
+  co_return MarkNotApplied(
+      co_await request.session.proposer.Update(MakeInodeKey(link.file_id), record_source));
+}
+
 // The checks and the lock that depend on the renamed file, which the intent now holds in place.
 Task<Result<>> PrepareCommit(RenameRequest& request, const Intent& intent, const Link& link,
                              EntryChange& change) {
   Session& session = request.session;
   CO_RETURN_IF_ERROR(
       co_await CheckStickyBit(session, request.credentials, *request.source_directory, link.file_id));
+  const bool is_new_file = change.receipt.renamed_file_id == 0;
+  if (!is_new_file && !request.IsWithinSet() && MayBeRevivedName(session, request.source_key) &&
+      IsEnabled(SafetyRule::kRenameRecordsRecoveredSource))
+    CO_RETURN_IF_ERROR(co_await RecordRevivedSource(request, link));
   if (!request.IsMove(link)) co_return {};
   CO_RETURN_IF_ERROR(co_await CheckMovedDirectory(session, request.credentials, link.file_id));
   CO_ASSIGN_OR_RETURN(const MoveTurn turn, co_await TakeMoveLock(session, intent, link.file_id));
