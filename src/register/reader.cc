@@ -28,6 +28,13 @@ ShardSummary MergeShardSummaries(const ReadReplies& replies) {
   return merged;
 }
 
+void CollectUnlinkCommitKeys(const ReadReplies& replies, std::vector<Key>& keys) {
+  for (const auto& reply : replies) {
+    if (reply && reply->unlink_commit_key && std::ranges::count(keys, *reply->unlink_commit_key) == 0)
+      keys.push_back(*reply->unlink_commit_key);
+  }
+}
+
 }  // namespace
 
 Reader::Reader(ClusterClient& cluster, Proposer& proposer)
@@ -126,6 +133,7 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
   const uint64_t key_hash = HashBytes(key);
   ReadRule rule;
   Epoch rule_epoch = set.GetEpoch();
+  std::vector<Key> unlink_commit_keys;
   Retry retry(cluster_);
   do {
     if (options.is_optional && !set.HasQuorum()) break;
@@ -145,15 +153,20 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
           return result != nullptr;
         });
     leases_.Extend(other_leases, call.replies, start_time);
+    CollectUnlinkCommitKeys(call.replies, unlink_commit_keys);
     if (result == nullptr) {
       if (call.CountStatus(Status::kOk) >= kQuorumSize) rule.FinishPoll(std::move(call.replies));
       if (rule.GetPollCount() < kPollCountBeforeRepair) continue;
       if (options.only_polls) co_return MakeError(EAGAIN);
-      co_return co_await RepairAndPoll(key);
+      CO_ASSIGN_OR_RETURN(const SnapshotPointer repaired, co_await RepairAndPoll(key));
+      auto snapshot = std::make_shared<Snapshot>(*repaired);
+      snapshot->unlink_commit_keys = std::move(unlink_commit_keys);
+      co_return snapshot;
     }
     CO_ASSIGN_OR_RETURN(Value value, DecodeReplyValue(key, *result, result->horizon));
     auto snapshot = std::make_shared<Snapshot>(result->record.version, std::move(value),
                                                MergeShardSummaries(call.replies));
+    snapshot->unlink_commit_keys = std::move(unlink_commit_keys);
     if (GetBucket(key_hash).recall_count == recall_count)
       leases_.Add(key, snapshot, call.replies, start_time);
     if (request.ballot) proposer_.AdoptPromises(key, *request.ballot, call.replies);

@@ -36,6 +36,8 @@ class Reader {
 
   // Returns null unless the key is held under a lease.
   SnapshotPointer FindLeasedValue(const Key& key);
+  // Does not wait for the replicas.
+  void ReleaseLease(const Key& key);
   Task<> ReleaseLeases();
   // Makes every read ask a quorum, for a client whose clock can stop. REQUIRES: no read has started.
   void DisableLeases() { uses_leases_ = false; }
@@ -56,7 +58,6 @@ class Reader {
 
   TimePoint HandleRecall(const Key& key);
   Bucket& GetBucket(uint64_t key_hash) { return buckets_[key_hash % kBucketCount]; }
-  void ReleaseLease(const Key& key);
   LeaseCondition ChooseLeaseCondition(uint64_t key_hash, bool expects_reuse);
   ReadRequest MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options);
   Task<> RenewInBackground(Key key);

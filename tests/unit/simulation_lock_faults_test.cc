@@ -8,7 +8,6 @@
 #include "base/task_group.h"
 #include "client/inodes.h"
 #include "client/operations.h"
-#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs::simulation_lock_faults_test {
@@ -143,14 +142,14 @@ TEST_F(LockFaultTest, HolderSeesTheLinkCountAfterTheUnlinkOfAnUnlockedFile) {
   RunWithFile(scenario());
 }
 
-TEST_F(LockFaultTest, KnownIssueHolderSeesTheLinkCountAfterARenameOverAnUnlockedFile) {
+TEST_F(LockFaultTest, HolderSeesTheLinkCountAfterARenameOverAnUnlockedFile) {
   const auto scenario = [&]() -> Task<> {
     const Location source{kRootId, "source"};
     co_await MakeFile(source, "new");
     EXPECT_TRUE(co_await Rename(client_.GetSession(), {}, source, {kRootId, "file"}, RenameMode::kReplace));
     EXPECT_TRUE(co_await SetLock(holder_, 1, {LockMode::kExclusive}));
     const Attributes attributes = (co_await GetAttributes(holder_.GetSession(), file_id_)).value();
-    ExpectBrokenPromise(attributes.link_count == 0, "the replaced file still has its old link_count");
+    EXPECT_EQ(attributes.link_count, 0);
   };
   RunWithFile(scenario());
 }

@@ -3,12 +3,13 @@
 #include "client/inodes.h"
 #include "client/operations.h"
 #include "client/permissions.h"
+#include "client/transaction/displaced_file.h"
 
 namespace mendfs {
 
 Task<Result<Attributes>> GetAttributes(Session& session, FileId file_id) {
   const bool has_queued_changes = session.settle_queue.Affects(file_id);
-  CO_ASSIGN_OR_RETURN(InodePointer inode, co_await ReadInode(session, file_id));
+  CO_ASSIGN_OR_RETURN(InodePointer inode, co_await ReadInodeAfterUnlinks(session, file_id));
   if (has_queued_changes && !S_ISDIR(inode->mode)) {
     co_await session.settle_queue.Flush(file_id);
     CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(session, file_id));

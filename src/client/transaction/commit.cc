@@ -6,6 +6,7 @@
 #include "client/locks/guarded_change.h"
 #include "client/permissions.h"
 #include "client/transaction/close_directory.h"
+#include "client/transaction/displaced_file.h"
 #include "client/transaction/entry_update.h"
 #include "client/transaction/settle.h"
 #include "rpc/retry.h"
@@ -56,6 +57,9 @@ class Commit {
     } else {
       const FileId displaced_id = receipt.displaced_link ? receipt.displaced_link->file_id : 0;
       session_.file_locks.RecordRemovedLink(receipt);
+      // The queue need not repeat the removal.
+      if (change_.link && co_await displaced_file_.ExposeUnlink(change_.key, receipt))
+        receipt.displaced_link.reset();
       session_.settle_queue.AddReceipt(change_.key, std::move(receipt));
       if (!change_.link) co_await session_.open_files.ConfirmReportIfOpen(displaced_id);
       // The next holder of a lock on the file may check the link count.
@@ -150,6 +154,8 @@ class Commit {
       if (result || HasErrorCode(result, kIsSameFile))
         RETURN_IF_ERROR(CheckKernelTarget(credentials_, entry.link->file_id));
       RETURN_IF_ERROR(result);
+      if (change_.link && !change_.is_directory)
+        displaced_file_.AnnounceUnlink(change_.key, entry.link->file_id);
     } else if (!change_.link) {
       return MakeError(ENOENT);
     } else if (!closed_guard_keys_.empty()) {
@@ -174,6 +180,7 @@ class Commit {
   std::shared_ptr<CompletionSignal> reservation_;
   std::vector<Key> closed_guard_keys_;
   std::unique_ptr<FifoLock> protection_;
+  DisplacedFile displaced_file_{session_};
 };
 
 }  // namespace

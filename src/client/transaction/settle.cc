@@ -16,6 +16,24 @@
 namespace mendfs {
 namespace {
 
+// The result of a task that may outlive its waiter.
+struct Completion {
+  explicit Completion(Scheduler& scheduler) : finished(scheduler) {}
+
+  static std::shared_ptr<Completion> Start(Session& session, Task<Result<>> task) {
+    const auto run = [](Task<Result<>> task, std::shared_ptr<Completion> completion) -> Task<> {
+      completion->result = co_await task;
+      completion->finished.NotifyAll();
+    };
+    auto completion = std::make_shared<Completion>(session.scheduler);
+    session.background_tasks.Spawn(run(std::move(task), completion));
+    return completion;
+  }
+
+  Signal finished;
+  std::optional<Result<>> result;
+};
+
 Task<Result<>> ClearIntent(Session& session, Key key, OperationId id, const Receipt* receipt) {
   co_return co_await session.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
     const std::optional<Intent>& intent = proposal.GetValue().intent;
@@ -33,18 +51,6 @@ Task<Result<>> DeleteGuard(Session& session, Key key) {
   });
 }
 
-Task<Result<>> RemoveLink(Session& session, const Key& commit_key, Link link, const Receipt& receipt) {
-  session.open_files.ReportIfOpen(link.file_id);
-  co_return co_await session.proposer.Update(MakeInodeKey(link.file_id), [&](Proposal& proposal) -> Result<> {
-    const bool was_orphan = proposal.GetValue().IsOrphan();
-    EraseLink(session, proposal, link, receipt);
-    if (!was_orphan && proposal.GetValue().FindInode() != nullptr &&
-        AwaitsRepair(session.cluster.GetSetOfKey(commit_key).GetMembership()))
-      proposal.Modify().GetOrCreate<Inode>().recovered_name_slot = GetSlot(commit_key);
-    return {};
-  });
-}
-
 Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Receipt& receipt) {
   // The new parent must be in place before the move lock, one of the intent keys, is released.
   if (receipt.renamed_file_id != 0)
@@ -52,7 +58,7 @@ Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Recei
   TaskGroup steps(session.scheduler);
   for (const Key& key : receipt.intent_keys) steps.Spawn(ClearIntent(session, key, receipt.id, &receipt));
   if (const std::optional<Link>& link = receipt.displaced_link) {
-    steps.Spawn(RemoveLink(session, commit_key, *link, receipt));
+    steps.Spawn(RemoveLink(session, commit_key, receipt));
     if (link->IsDirectory()) {
       for (const Key& key : MakeGuardKeys(link->file_id)) steps.Spawn(DeleteGuard(session, key));
     }
@@ -70,22 +76,22 @@ bool CanApplyReceipt(Session& session, const Receipt& receipt) {
          (!link || !link->IsDirectory() || std::ranges::all_of(MakeGuardKeys(link->file_id), has_quorum));
 }
 
+// Runs `task` in the background, and waits for it while `is_reachable` holds. Returns true if it has
+// succeeded.
+Task<bool> WaitWhileReachable(Session& session, Task<Result<>> task, std::function<bool()> is_reachable) {
+  const auto completion = Completion::Start(session, std::move(task));
+  while (!completion->result && is_reachable())
+    co_await completion->finished.Wait(session.scheduler.GetTime() + session.cluster.timing.lock_duration);
+  co_return completion->result && *completion->result;
+}
+
 // The caller's round waits for a round on the commit key, which may wait for another guard in turn.
 // Directories that contain each other close that chain into a cycle, which only the timeout ends.
 Task<Result<>> ResolveGuardIntent(Session& session, const Key& guard_key, const Intent& intent) {
-  struct Resolution {
-    explicit Resolution(Scheduler& scheduler) : finished(scheduler) {}
-
-    Signal finished;
-    std::optional<Result<>> result;
+  const auto resolve = [](Session& session, Key key, Intent intent) -> Task<Result<>> {
+    co_return co_await ResolveIntent(session, key, intent, FencePolicy::kIgnoreOwner);
   };
-  const auto resolve = [](Session& session, Key key, Intent intent,
-                          std::shared_ptr<Resolution> resolution) -> Task<> {
-    resolution->result = co_await ResolveIntent(session, key, intent, FencePolicy::kIgnoreOwner);
-    resolution->finished.NotifyAll();
-  };
-  const auto resolution = std::make_shared<Resolution>(session.scheduler);
-  session.background_tasks.Spawn(resolve(session, guard_key, intent, resolution));
+  const auto resolution = Completion::Start(session, resolve(session, guard_key, intent));
   // In steps, so that neither a pause of this process nor an outage ends the wait.
   for (Retry retry(session.cluster); !resolution->result;) {
     co_await resolution->finished.Wait(session.scheduler.GetTime() + session.cluster.timing.round_timeout);
@@ -104,6 +110,25 @@ void EraseLink(Session& session, Proposal& proposal, const Link& link, const Rec
   auto& inode = proposal.Modify().GetOrCreate<Inode>();
   std::erase_if(inode.link_ids, is_removed);
   AdvanceChangeTime(session, inode, receipt);
+}
+
+Task<Result<>> RemoveLink(Session& session, Key commit_key, Receipt receipt) {
+  if (!receipt.displaced_link) co_return {};
+  const Link& link = *receipt.displaced_link;
+  session.open_files.ReportIfOpen(link.file_id);
+  co_return co_await session.proposer.Update(MakeInodeKey(link.file_id), [&](Proposal& proposal) -> Result<> {
+    EraseLink(session, proposal, link, receipt);
+    RecordRevivedName(session, proposal, commit_key);
+    return {};
+  });
+}
+
+Task<bool> RemoveReachableLink(Session& session, const Key& commit_key, const Receipt& receipt) {
+  const ReplicaSet& set =
+      session.cluster.GetSetOfKey(MakeInodeKey(receipt.displaced_link.value_or(Link()).file_id));
+  if (!set.HasQuorum()) co_return false;
+  co_return co_await WaitWhileReachable(session, RemoveLink(session, commit_key, receipt),
+                                        [&] { return set.HasQuorum(); });
 }
 
 Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id) {
@@ -178,25 +203,14 @@ Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span
 }
 
 Task<> SettleReachableReceipts(Session& session, Key commit_key, std::vector<Receipt> receipts) {
-  struct Completion {
-    explicit Completion(Scheduler& scheduler) : signal(scheduler) {}
-
-    Signal signal;
-    bool is_finished = false;
-  };
-  const auto settle = [](Session& session, Key key, std::vector<Receipt> settled,
-                         std::shared_ptr<Completion> completion) -> Task<> {
-    std::ignore = co_await SettleReceipts(session, key, settled);
-    completion->is_finished = true;
-    completion->signal.NotifyAll();
+  const auto settle = [](Session& session, Key key, std::vector<Receipt> settled) -> Task<Result<>> {
+    co_return co_await SettleReceipts(session, key, settled);
   };
   const auto is_blocked = [&](const Receipt& receipt) { return !CanApplyReceipt(session, receipt); };
   std::erase_if(receipts, is_blocked);
   if (receipts.empty()) co_return;
-  const auto completion = std::make_shared<Completion>(session.scheduler);
-  session.background_tasks.Spawn(settle(session, std::move(commit_key), receipts, completion));
-  while (!completion->is_finished && std::ranges::none_of(receipts, is_blocked))
-    co_await completion->signal.Wait(session.scheduler.GetTime() + session.cluster.timing.lock_duration);
+  co_await WaitWhileReachable(session, settle(session, std::move(commit_key), receipts),
+                              [&] { return std::ranges::none_of(receipts, is_blocked); });
 }
 
 Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {

@@ -1,0 +1,173 @@
+// After a rename over a file has returned, every client sees that file's new link count.
+#include <gtest/gtest.h>
+
+#include "base/task_group.h"
+#include "client/operations.h"
+#include "unit/disabled_rule.h"
+#include "unit/simulation_fixture.h"
+
+namespace mendfs::simulation_replaced_file_test {
+namespace {
+
+constexpr const char* kWaitBranch = "rename waits for the unlink of the replaced file";
+
+enum class Observer : uint8_t {
+  kNone,  // Has only the file id, like a descriptor with O_PATH or an open that races with the rename.
+  kOpenFile,
+  kLease,
+  kHardLink,
+};
+
+class ReplacedFileRun : public DirectedRun {
+ protected:
+  ReplacedFileRun() : DirectedRun({.set_count = 2}) {}
+
+  void RunWhenHealed(Task<> scenario) {
+    const auto run = [&]() -> Task<> {
+      EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+      co_await scenario;
+    };
+    EXPECT_TRUE(simulation_.Run(run(), 1h));
+  }
+
+  Task<> PrepareFile(Observer observer) {
+    file_id_ = co_await MakeFile(location_, "old");
+    if (observer == Observer::kHardLink)
+      EXPECT_TRUE(co_await CreateHardLink(observer_, {}, file_id_, {kRootId, "second name"}));
+    if (observer == Observer::kOpenFile) handle_ = observer_.KeepOpen(file_id_);
+    co_await Sleep(3s);
+    if (observer == Observer::kLease) EXPECT_EQ(co_await GetLinkCount(), 1);
+    expected_link_count_ = observer == Observer::kHardLink ? 1 : 0;
+  }
+
+  Task<FileId> Replace(Session& session, bool uses_publish_file = false) {
+    std::string content = "new";
+    const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
+      co_return Buffer::Copy(std::exchange(content, {}));
+    };
+    if (uses_publish_file)
+      co_return (co_await PublishFile(session, {}, location_, 0644, RenameMode::kReplace, read_content))
+          .value()
+          .file_id;
+    const Location source{kRootId, fmt::format("frame.tmp{}", session.proposer.GetId())};
+    const FileId file_id = (co_await Create(session, {}, source, {.mode = S_IFREG | 0644})).value().file_id;
+    EXPECT_TRUE(co_await Write(session, {}, file_id, 0, Buffer::Copy(content)));
+    EXPECT_TRUE(co_await Rename(session, {}, source, location_, RenameMode::kReplace));
+    co_return file_id;
+  }
+
+  Task<uint32_t> GetLinkCount() {
+    co_return (co_await GetAttributes(observer_, file_id_)).value().link_count;
+  }
+
+  void ExpectOldLinkCount(SafetyRule disabled_rule, Observer observer) {
+    hooks_.rule = disabled_rule;
+    const auto scenario = [&]() -> Task<> {
+      co_await PrepareFile(observer);
+      co_await Replace(publisher_.GetSession());
+      EXPECT_EQ(co_await GetLinkCount(), expected_link_count_ + 1);
+    };
+    RunWhenHealed(scenario());
+  }
+
+  DisabledRule hooks_;
+  const Location location_{kRootId, "frame"};
+  SimulatedClient& publisher_ = cluster_.AddClient("publisher");
+  Session& observer_ = cluster_.AddClient("observer").GetSession();
+  std::shared_ptr<void> handle_;
+  FileId file_id_ = 0;
+  uint32_t expected_link_count_ = 0;
+};
+
+// The second parameter selects PublishFile.
+class ReplacedFileObserverTest : public testing::TestWithParam<std::tuple<Observer, bool>>,
+                                 public ReplacedFileRun {
+ protected:
+  Task<> PrepareAndReplace() {
+    // The first call opens the connections.
+    co_await Replace(publisher_.GetSession());
+    co_await PrepareFile(std::get<Observer>(GetParam()));
+    hooks_.branch_counts.clear();
+    co_await Replace(publisher_.GetSession(), std::get<bool>(GetParam()));
+  }
+};
+
+TEST_P(ReplacedFileObserverTest, SeesTheLinkCountAndOnlyAKnownObserverCostsAWait) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PrepareAndReplace();
+    EXPECT_EQ(co_await GetLinkCount(), expected_link_count_);
+    EXPECT_EQ(hooks_.branch_counts[kWaitBranch], std::get<Observer>(GetParam()) == Observer::kNone ? 0 : 1);
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_P(ReplacedFileObserverTest, SeesTheLinkCountAfterCrashesOfThePublisherAndOneServer) {
+  const auto scenario = [&]() -> Task<> {
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      co_await PrepareAndReplace();
+      publisher_.Restart(CrashType::kPowerLoss);
+      const size_t set_index = observer_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(file_id_)));
+      SimulatedServer& server = GetServer(set_index * kReplicaCount + index);
+      server.Crash(CrashType::kProcess);
+      server.Start();
+      // The server votes again, and no server has settled the receipt yet.
+      co_await Sleep(1500ms);
+      EXPECT_EQ(co_await GetLinkCount(), expected_link_count_);
+      std::ignore = co_await Unlink(observer_, {}, {kRootId, "second name"});
+      EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    }
+  };
+  RunWhenHealed(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(Observers, ReplacedFileObserverTest,
+                         testing::Combine(testing::Values(Observer::kNone, Observer::kOpenFile,
+                                                          Observer::kLease, Observer::kHardLink),
+                                          testing::Bool()));
+
+class ReplacedFileTest : public testing::Test, public ReplacedFileRun {};
+
+TEST_F(ReplacedFileTest, RenameWaitsWhileAReplicaOfTheFileIsDown) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PrepareFile(Observer::kNone);
+    for (const size_t index : {0, 3}) GetServer(index).Crash(CrashType::kProcess);
+    co_await Replace(publisher_.GetSession());
+    EXPECT_EQ(hooks_.branch_counts[kWaitBranch], 1);
+    EXPECT_EQ(co_await GetLinkCount(), 0);
+  };
+  RunWhenHealed(scenario());
+}
+
+// Whichever racer's rename returns, all files that were published before it began have lost their link.
+TEST_F(ReplacedFileTest, RacersSeeTheLinkCountsOfAllEarlierFiles) {
+  FileId published_id = 0;
+  const auto race = [&](Session& session) -> Task<> {
+    for (int count = 0; count < 100; ++count) {
+      const FileId earlier_id = published_id;
+      published_id = co_await Replace(session, count % 2 == 0);
+      if (earlier_id != 0) EXPECT_EQ((co_await GetAttributes(observer_, earlier_id)).value().link_count, 0);
+    }
+  };
+  const auto scenario = [&]() -> Task<> {
+    TaskGroup racers(client_.host);
+    for (int index = 0; index < 5; ++index) racers.Spawn(race(cluster_.AddClient("racer").GetSession()));
+    co_await racers.WaitForAll();
+    EXPECT_GT(hooks_.branch_counts["reader follows an announced unlink"], 0);
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(ReplacedFileTest, OpenFileKeepsItsLinkCountIfTheRenameDoesNotWait) {
+  ExpectOldLinkCount(SafetyRule::kRenameWaitsForLinkCount, Observer::kOpenFile);
+}
+
+TEST_F(ReplacedFileTest, FileKeepsItsLinkCountIfTheReaderIgnoresTheAnnouncement) {
+  ExpectOldLinkCount(SafetyRule::kReaderFollowsAnnouncedUnlink, Observer::kNone);
+}
+
+TEST_F(ReplacedFileTest, LeasedFileKeepsItsLinkCountIfTheAnnouncementIgnoresLeases) {
+  ExpectOldLinkCount(SafetyRule::kAnnouncedUnlinkExcludesLeases, Observer::kLease);
+}
+
+}  // namespace
+}  // namespace mendfs::simulation_replaced_file_test
