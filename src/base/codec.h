@@ -1,6 +1,6 @@
 // The positional encoding of messages and fixed rows: a cereal archive over memory that bounds every length.
-// An aggregate is encoded as its fields in declaration order, so changing a field changes a format version.
-// tagged_codec.h is for stored structures that can gain fields.
+// An aggregate is encoded as its fields in declaration order, so a released one never changes. tagged_codec.h
+// is for structures that can gain fields.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -18,6 +18,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "base/blob_bytes.h"
@@ -44,24 +45,33 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
 
   fmt::basic_memory_buffer<char, 1024> fields;
   absl::InlinedVector<const BlobBytes*, 2> blobs;  // They point into the encoded values.
+  std::string header_extension;                    // See rpc/envelope.h.
 };
 
 class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
  public:
   explicit Decoder(std::string_view fields) : InputArchive(this), fields_(fields) {}
   // If `blobs` is an error, the input as a whole is unusable, and nothing decodes.
-  Decoder(std::string_view fields, Result<BlobList> blobs)
-      : InputArchive(this), fields_(fields), blobs_(std::move(blobs)) {}
+  Decoder(std::string_view fields, Result<BlobList> blobs, std::string_view header_extension = {})
+      : InputArchive(this), fields_(fields), blobs_(std::move(blobs)), header_extension_(header_extension) {}
+
+  std::string_view GetHeaderExtension() const { return header_extension_; }
 
   const Error* FindInputError() const { return blobs_ ? nullptr : &blobs_.error(); }
 
   // Fails with EBADMSG if the input is truncated or invalid.
   template <typename T>
   Result<T> DecodeNext() {
+    return DecodeWith<T>([this](T& value) { return (*this)(value), Result<>(); });
+  }
+
+  // The same for a value that decode(value) reads from this decoder. That function returns a Result<>.
+  template <typename T>
+  Result<T> DecodeWith(auto decode) {
     if (!blobs_) return tl::unexpected(blobs_.error());
     try {
       Result<T> value;
-      (*this)(*value);
+      if (Result<> result = decode(*value); !result) value = tl::unexpected(std::move(result.error()));
       return value;
     } catch (const cereal::Exception& exception) {
       return MakeError(EBADMSG, "malformed encoding: {}", exception.what());
@@ -69,6 +79,8 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   }
 
   bool IsAtEnd() const { return fields_.empty(); }
+
+  std::string_view TakeRemainingBytes() { return std::exchange(fields_, {}); }
 
   void RequireBytes(size_t size) const {
     if (size > fields_.size()) throw cereal::Exception("a length exceeds the input");
@@ -89,6 +101,7 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
  private:
   std::string_view fields_;
   Result<BlobList> blobs_;
+  std::string_view header_extension_;
   size_t next_blob_index_ = 0;
 };
 
@@ -180,8 +193,10 @@ void serialize(Archive& archive, cereal::NameValuePair<T>& pair) {
   archive(pair.value);
 }
 
+// A structure that declares IsTagged has its own save and load. See SaveTagged.
 template <typename Archive, typename T>
-  requires(std::is_aggregate_v<T> && !std::ranges::range<T> && !std::is_same_v<T, std::monostate>)
+  requires(std::is_aggregate_v<T> && !std::ranges::range<T> && !std::is_same_v<T, std::monostate> &&
+           !requires { typename T::IsTagged; })
 void serialize(Archive& archive, T& aggregate) {
   boost::pfr::for_each_field(aggregate, [&archive](auto& field) { archive(field); });
 }

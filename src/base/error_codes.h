@@ -19,7 +19,7 @@ constexpr int ToErrno(int code) { return code % kErrnoLimit; }
 
 // Bytes were changed in transit.
 inline constexpr int kCorruptionCode = MakeInternalCode(1, EBADMSG);
-// The peer is another server than the expected one.
+// The peer is another server than the expected one, or one end lacks the feature level of the cluster.
 inline constexpr int kIdentityMismatchCode = MakeInternalCode(2, ENXIO);
 // The path drops large packets, but all calls work.
 inline constexpr int kNeedsSmallPacketsCode = MakeInternalCode(3, EMSGSIZE);

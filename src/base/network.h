@@ -9,6 +9,8 @@
 #include <string>
 
 #include "base/buffer.h"
+#include "base/feature_levels.h"
+#include "base/program_info.h"
 #include "base/result.h"
 #include "base/server_identity.h"
 
@@ -18,6 +20,12 @@ inline constexpr size_t kMaxMessageBytes = size_t{24} << 20U;
 
 // Which key the remote end proved. Servers and administrators hold the admin key; render nodes do not.
 enum class Role : uint8_t { kClient, kAdmin };
+
+// What the remote end has proved or stated during the setup of a connection.
+struct RemoteEnd {
+  ProgramInfo program;
+  bool uses_second_key = false;  // See NetworkOptions.
+};
 
 // What the transport protocol knows about a connection, below the level of messages.
 struct ConnectionProgress {
@@ -56,6 +64,8 @@ class Connection {
   // Costs a system call.
   virtual ConnectionProgress GetProgress() const = 0;
   virtual Role GetRemoteRole() const = 0;
+  // REQUIRES: the connection was accepted.
+  virtual RemoteEnd GetRemoteEnd() const = 0;
   virtual const std::string& GetRemoteAddress() const = 0;
   // Replaces the handler. An accepted connection must get one in the accept callback.
   virtual void SetHandler(ConnectionHandler& handler) = 0;
@@ -84,6 +94,15 @@ class Network {
   // `callback` receives only authenticated connections whose other end expects `identity`.
   virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address, const ServerIdentity& identity,
                                                    AcceptCallback callback) = 0;
+
+  void LearnFeatureLevels(const FeatureLevels& levels) {
+    feature_levels.Merge(levels, program.max_feature_level);
+  }
+
+  // Of this process. The greeting of each connection states it.
+  ProgramInfo program = GetBuildInfo();
+  // Shared by all of its callers and listeners.
+  FeatureLevelTracker feature_levels;
 };
 
 }  // namespace mendfs

@@ -1,4 +1,4 @@
-// The encoding of stored structures that can gain fields: plain structs in the wire format of Protocol
+// The encoding of structures that can gain fields: plain structs in the wire format of Protocol
 // Buffers. A structure lists its members in kFields, and keeps the fields that it does not know in
 // `unknown_fields`.
 //
@@ -9,6 +9,7 @@
 //   any other structure                bytes: its encoding by codec.h    never
 //   std::optional, std::variant        the value that it holds           it holds none
 //   std::vector of strings or messages a field for each element          empty
+//   std::array of messages             a message with a field for each   never
 //   any other std::vector              bytes: the elements by codec.h    empty
 //
 // An absent field decodes as 0 or empty, so that must mean what the structure meant before it had the field.
@@ -146,6 +147,12 @@ class FieldWriter {
     }
   }
 
+  template <Message T, size_t Size>
+  void Write(uint32_t number, const std::array<T, Size>& elements) {
+    FieldWriter list(*this, number);
+    for (uint32_t index = 0; index < Size; ++index) list.Write(index + 1, elements[index]);
+  }
+
   template <typename T>
   void WritePacked(uint32_t number, std::span<const T> elements) {
     if constexpr (Unpadded<T>) {
@@ -259,6 +266,14 @@ class FieldReader {
     }
   }
 
+  template <Message T, size_t Size>
+  void Read(std::array<T, Size>& elements) {
+    for (FieldReader list(ReadBytes()); list.reader_.next();) {
+      Require(list.reader_.tag() <= Size, "has too many elements");
+      list.Read(elements[list.reader_.tag() - 1]);
+    }
+  }
+
   protozero::pbf_reader reader_;
   uint32_t number_ = 0;  // Of the field that is being read.
 };
@@ -282,6 +297,30 @@ Result<T> DecodeTagged(std::string_view bytes) {
     message = MakeError(EBADMSG, "malformed encoding: {}", exception.what());
   }
   return message;
+}
+
+// For the `load` of a structure that declares IsTagged. Throws as the positional encoding does.
+template <typename T>
+void LoadTagged(std::string_view bytes, T& message) {
+  try {
+    tagged_codec::FieldReader(bytes).ReadMessage(message);
+  } catch (const protozero::exception& exception) {
+    throw cereal::Exception(exception.what());
+  }
+}
+
+// These two encode the last part of a request or a reply. It has no length, so it takes 0 bytes if it is
+// empty, and a program that does not know it ignores it.
+template <typename T>
+void SaveTagged(Encoder& encoder, const T& message) {
+  std::string bytes;
+  AppendTagged(message, bytes);
+  encoder.WriteBytes(bytes.data(), bytes.size());
+}
+
+template <typename T>
+void LoadTagged(Decoder& decoder, T& message) {
+  LoadTagged(decoder.TakeRemainingBytes(), message);
 }
 
 }  // namespace mendfs

@@ -13,18 +13,25 @@ namespace mendfs {
 // Rules that the simulator disables one at a time, to show that its checkers detect the consequence.
 enum class SafetyRule : uint8_t {
   // Scripted runs detect the removal of the rules that have a comment, which says what goes wrong.
-  kConnectionNamesMember,     // A reused server answers for its former set.
-  kMembershipNeedsQuorum,     // An epoch has two memberships.
-  kMembershipAdoptsAccepted,  // The same.
-  kClaimIsDurable,            // A spare is in two sets.
-  kNewStoreGetsNewId,         // Its peers take it for a rollback of the lost one.
-  kVotesShareEpoch,           // A vote of a lost disk completes a quorum.
-  kPredecessorWasVoter,       // A learner takes over an incomplete copy.
-  kPredecessorIsDirect,       // It takes over the records of an earlier member.
-  kPredecessorLogIsChecked,   // It takes over a backup.
-  kSuccessorWaitsForLeases,   // It changes a value on which its predecessor has granted a lease.
-  kReleaseNeedsBarriers,      // A retired member erases a copy that the set needs.
-  kRejoinDiscardsRecords,     // A returning member revives a deleted name.
+  kConnectionNamesMember,        // A reused server answers for its former set.
+  kMembershipNeedsQuorum,        // An epoch has two memberships.
+  kMembershipAdoptsAccepted,     // The same.
+  kClaimIsDurable,               // A spare is in two sets.
+  kNewStoreGetsNewId,            // Its peers take it for a rollback of the lost one.
+  kVotesShareEpoch,              // A vote of a lost disk completes a quorum.
+  kPredecessorWasVoter,          // A learner takes over an incomplete copy.
+  kPredecessorIsDirect,          // It takes over the records of an earlier member.
+  kPredecessorLogIsChecked,      // It takes over a backup.
+  kSuccessorWaitsForLeases,      // It changes a value on which its predecessor has granted a lease.
+  kReleaseNeedsBarriers,         // A retired member erases a copy that the set needs.
+  kRejoinDiscardsRecords,        // A returning member revives a deleted name.
+  kOutdatedCallerIsRefused,      // An older client reads formats that it does not know.
+  kOutdatedServerRefuses,        // An older server stores them.
+  kOutdatedProgramRefusesStore,  // An older server opens a store that has them.
+  kNewFormatsNeedRequiredLevel,  // A server stores them, and still serves older programs.
+  kRepliesSpreadFeatureLevels,   // A rebuilt server votes, and serves older programs.
+  kFeatureLevelsAreStored,       // A restarted set serves older programs.
+  kFinalizationHasTwoPhases,     // One set has the new formats while another serves older programs.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,

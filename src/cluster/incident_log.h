@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/unknown_fields.h"
 #include "cluster/timing.h"
 
 namespace mendfs {
@@ -18,6 +19,7 @@ struct Incident {
   std::string subject;
   std::string cause;
   int64_t age_nanoseconds = 0;
+  UnknownFields unknown_fields;
 };
 
 // A state counts once it has lasted for Timing::incident_delay, so a fault that flaps is one incident.

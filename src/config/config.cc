@@ -75,11 +75,14 @@ class ConfigParser {
   Result<> ParseRoot(const toml::table& root) {
     ASSIGN_OR_RETURN(const auto table,
                      TomlTable::Create(root, "the top level",
-                                       {"cluster_id", "client_key_file", "admin_key_file", "encryption",
+                                       {"cluster_id", "client_key_file", "admin_key_file",
+                                        "second_client_key_file", "second_admin_key_file", "encryption",
                                         "replace_after_seconds", "store", "sets", "spares"}));
     RETURN_IF_ERROR(ParseClusterId(table));
     RETURN_IF_ERROR(ParsePath(table, "client_key_file", config_.client_key_file));
     RETURN_IF_ERROR(ParsePath(table, "admin_key_file", config_.admin_key_file));
+    RETURN_IF_ERROR(ParsePath(table, "second_client_key_file", config_.second_client_key_file));
+    RETURN_IF_ERROR(ParsePath(table, "second_admin_key_file", config_.second_admin_key_file));
     RETURN_IF_ERROR(table.ReadBoolean("encryption", config_.encryption));
     RETURN_IF_ERROR(ParseReplaceAfter(table));
     if (const toml::node* store = table.Find("store")) RETURN_IF_ERROR(ParseStore(*store));
@@ -218,12 +221,18 @@ std::string FormatConfig(const Config& config, const fs::path& base_directory) {
       config.cluster_map.spare_addresses.empty() && config.replace_after == Timing().replace_after
           ? ""
           : fmt::format("replace_after_seconds = {}\n", config.replace_after / 1s);
+  const auto format_optional_path = [&](std::string_view key, const fs::path& path) {
+    return path.empty() ? "" : fmt::format("{} = {}\n", key, QuotePath(config, path, base_directory));
+  };
   std::string text = fmt::format(
-      "cluster_id = {}\nclient_key_file = {}\nadmin_key_file = {}\nencryption = {}\n{}\n"
+      "cluster_id = {}\nclient_key_file = {}\nadmin_key_file = {}\n{}{}encryption = {}\n{}\n"
       "[store]\nmemory_bytes = {}\ncapacity_bytes = {}\nscrub_bytes_per_second = {}\n",
       QuoteString(config.cluster_map.cluster_id), QuotePath(config, config.client_key_file, base_directory),
-      QuotePath(config, config.admin_key_file, base_directory), config.encryption, replace_after,
-      config.store.memory_bytes, config.store.capacity_bytes, config.store.scrub_bytes_per_second);
+      QuotePath(config, config.admin_key_file, base_directory),
+      format_optional_path("second_client_key_file", config.second_client_key_file),
+      format_optional_path("second_admin_key_file", config.second_admin_key_file), config.encryption,
+      replace_after, config.store.memory_bytes, config.store.capacity_bytes,
+      config.store.scrub_bytes_per_second);
   for (size_t set_index = 0; set_index < config.cluster_map.set_addresses.size(); ++set_index) {
     text += fmt::format("\n[[sets]]  # set {}\nservers = [\n", set_index);
     for (size_t index = 0; index < kReplicaCount; ++index) {

@@ -30,6 +30,9 @@ struct Config {
   std::vector<ServerConfig> servers;
   std::filesystem::path client_key_file = "client.key";
   std::filesystem::path admin_key_file = "admin.key";
+  // Optional. Servers accept these keys too, and nothing connects with them.
+  std::filesystem::path second_client_key_file;
+  std::filesystem::path second_admin_key_file;
   // Keeps all traffic in TLS. That triples the CPU time of a 1 MiB message, but without it whoever is on the
   // network path can change the traffic. See journal/transport-encryption.md.
   bool encryption = true;
@@ -46,6 +49,8 @@ struct Config {
   // Reads the client key, and for Role::kAdmin (servers and administrative commands) the admin key too.
   // $MENDFS_CLIENT_KEY_FILE overrides client_key_file.
   Result<NetworkOptions> MakeNetworkOptions(Role role) const;
+  // The same for a server, which also reads the second keys.
+  Result<NetworkOptions> MakeServerNetworkOptions() const;
 };
 
 // An error names the file, the line and the cause. Does not read the key files.

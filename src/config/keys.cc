@@ -54,6 +54,11 @@ Result<SecretKey> ReadKey(const fs::path& path, std::string_view missing_file_ad
   return key;
 }
 
+tl::unexpected<Error> MakeSharedKeyError(const fs::path& client_path, const fs::path& admin_path) {
+  return MakeError(EINVAL, "key files {} and {} hold the same key, which would make every client an admin",
+                   client_path.string(), admin_path.string());
+}
+
 }  // namespace
 
 Result<NetworkOptions> Config::MakeNetworkOptions(Role role) const {
@@ -64,10 +69,24 @@ Result<NetworkOptions> Config::MakeNetworkOptions(Role role) const {
   if (role == Role::kClient) return options;
   ASSIGN_OR_RETURN(options.admin_key,
                    ReadKey(admin_key_file, "servers and administrative commands need the admin key"));
-  if (options.admin_key == options.client_key) {
-    return MakeError(EINVAL, "key files {} and {} hold the same key, which would make every client an admin",
-                     client_key_path.string(), admin_key_file.string());
+  if (options.admin_key == options.client_key) return MakeSharedKeyError(client_key_path, admin_key_file);
+  return options;
+}
+
+Result<NetworkOptions> Config::MakeServerNetworkOptions() const {
+  constexpr std::string_view kAdvice = "copy it to this server, or remove its line from the configuration";
+  ASSIGN_OR_RETURN(NetworkOptions options, MakeNetworkOptions(Role::kAdmin));
+  if (!second_client_key_file.empty()) {
+    ASSIGN_OR_RETURN(options.second_client_key, ReadKey(second_client_key_file, kAdvice));
+    if (options.second_client_key == options.admin_key)
+      return MakeSharedKeyError(second_client_key_file, admin_key_file);
   }
+  if (second_admin_key_file.empty()) return options;
+  ASSIGN_OR_RETURN(options.second_admin_key, ReadKey(second_admin_key_file, kAdvice));
+  if (options.second_admin_key == options.client_key)
+    return MakeSharedKeyError(client_key_file, second_admin_key_file);
+  if (options.second_admin_key == options.second_client_key)
+    return MakeSharedKeyError(second_client_key_file, second_admin_key_file);
   return options;
 }
 

@@ -1,4 +1,4 @@
-// What a server reports about itself. The encoding is part of the wire format.
+// What a server reports about itself. Each member has a field number in server_status.cc.
 #pragma once
 
 #include <array>
@@ -7,12 +7,17 @@
 #include <string>
 #include <vector>
 
+#include "base/feature_levels.h"
+#include "base/program_info.h"
 #include "cluster/adoption.h"
 #include "cluster/incident_log.h"
 #include "cluster/membership.h"
 #include "protocol/latency_histogram.h"
 
 namespace mendfs {
+
+class Decoder;
+class Encoder;
 
 enum class ReplicaState : uint8_t {
   kStarting,
@@ -33,6 +38,7 @@ struct PeerBacklog {
   std::optional<int64_t> age_nanoseconds;
   // Within the last Timing::max_backlog_age, the age has exceeded that limit or the peer has not voted.
   bool was_recently_behind = true;
+  UnknownFields unknown_fields;
 };
 
 // The clients that have reported that they cannot reach the same replicas.
@@ -42,6 +48,7 @@ struct ClientFailure {
   std::string client_name;
   std::array<std::string, kReplicaCount> errors;
   uint8_t small_packet_mask = 0;  // See ReachabilityReport.
+  UnknownFields unknown_fields;
 
   bool CanUse(size_t replica_index) const {
     return errors[replica_index].empty() || (small_packet_mask & (1U << replica_index)) != 0;
@@ -59,6 +66,7 @@ struct ReplicaCounters {
   // From the arrival of a request to its reply, with the waits for the disk and for leases.
   LatencyHistogram read_latency;
   LatencyHistogram accept_latency;
+  UnknownFields unknown_fields;
 };
 
 // All figures but the capacities exclude the reserve. See ComputeSetCapacity for those of a set.
@@ -72,9 +80,11 @@ struct SpaceReport {
   uint64_t set_available_bytes = 0;
   // If not 0, the server refuses to join its set, because ServerStatus::capacity_bytes is below this.
   uint64_t required_capacity_bytes = 0;
+  UnknownFields unknown_fields;
 };
 
 struct ServerStatus {
+  using IsTagged = std::true_type;
   ReplicaState state = ReplicaState::kDamaged;
   // Empty unless the server has the store of a present or a retired member.
   std::optional<MemberId> member_id;
@@ -115,11 +125,21 @@ struct ServerStatus {
   uint32_t client_count = 0;  // The connected clients that send a ReachabilityReport.
   std::vector<ClientFailure> client_failures;
   TrailingAdoptions adoptions;
+  // RpcServer sets the next three.
+  ProgramInfo program;
+  FeatureLevels feature_levels;
+  uint32_t second_key_connection_count = 0;  // See RemoteEnd.
+  UnknownFields unknown_fields;
 
   std::optional<size_t> GetSetIndex() const {
     return member_id ? std::optional(member_index / kReplicaCount) : std::nullopt;
   }
 };
+
+// NOLINTBEGIN(readability-identifier-naming): cereal finds these functions by name.
+void save(Encoder& encoder, const ServerStatus& status);
+void load(Decoder& decoder, ServerStatus& status);
+// NOLINTEND(readability-identifier-naming)
 
 struct StatusRequest {
   using Reply = ServerStatus;

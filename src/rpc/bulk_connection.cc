@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "rpc/channel.h"
+#include "rpc/cluster_client.h"
 
 namespace mendfs {
 namespace {
@@ -217,7 +218,7 @@ void BulkConnection::HandleClose(const Error& error) {
 
 void BulkConnection::HandleMessage(Buffer message) {
   Decoder decoder = OpenMessage(message);
-  const Result<ReplyHeader> header = DecodeReplyHeader(decoder);
+  const Result<ReplyHeader> header = DecodeReplyHeader(decoder, channel_.set_.GetCluster().network);
   if (!header) {
     HandleClose(header.error());
     return;

@@ -27,7 +27,7 @@ CallBase::CallBase(ReplicaSet& set, const Request& request)
     : set_(set),
       scheduler_(set.GetCluster().scheduler),
       required_epoch_(set.GetEpoch()),
-      request_(++set.last_request_id_, request),
+      request_(++set.last_request_id_, request, set.GetCluster().network.feature_levels.Get()),
       request_name_(std::visit([](const auto& body) { return GetRequestName(body); }, request)),
       replica_finished_(scheduler_) {
   set_.calls_.emplace(request_.id, this);

@@ -29,10 +29,18 @@ bool WaitsForHandshake(const Connection& connection) {
 
 }  // namespace
 
-Result<ReplyHeader> DecodeReplyHeader(Decoder& decoder) {
+Result<ReplyHeader> DecodeReplyHeader(Decoder& decoder, Network& network) {
   Result<ReplyHeader> header = decoder.DecodeNext<ReplyHeader>();
-  if (!header || (header->status < Status::kUnsent && header->clock <= 2 * kMaxClock)) return header;
-  return MakeError(EBADMSG, "the server sent a malformed reply");
+  if (!header) return header;
+  if (header->status >= Status::kUnsent || header->clock > 2 * kMaxClock)
+    return MakeError(EBADMSG, "the server sent a malformed reply");
+  if (header->status == Status::kOutdatedProgram) {
+    ASSIGN_OR_RETURN(const auto text, decoder.DecodeNext<std::string>());
+    return MakeError(kIdentityMismatchCode, "{}", text);
+  }
+  if (IsEnabled(SafetyRule::kRepliesSpreadFeatureLevels))
+    network.LearnFeatureLevels(header->extension.GetLevels());
+  return header;
 }
 
 Channel::Channel(ReplicaSet& set, size_t replica_index, std::string address)
@@ -112,7 +120,7 @@ SendResult Channel::SendNow(const OutgoingRequest& request) {
 void Channel::SendOneWay(const Request& request) {
   if (connection_ == nullptr || !HasQueueSpace()) return;
   set_.GetCluster().tracer.CountRequest();
-  connection_->Send(EncodeRequest(kUnsolicitedId, request));
+  connection_->Send(set_.GetCluster().EncodeRequest(kUnsolicitedId, request));
 }
 
 std::unique_ptr<Connection> Channel::OpenConnection(ConnectionHandler& handler) {
@@ -201,7 +209,7 @@ void Channel::VerifyConnections() {
 
 void Channel::SendPing() {
   if (is_ping_outstanding_) return;
-  is_ping_outstanding_ = Transmit(EncodeRequest(kPingId, PingRequest{}));
+  is_ping_outstanding_ = Transmit(set_.GetCluster().EncodeRequest(kPingId, PingRequest{}));
   ping_time_ = scheduler_.GetTime();
   next_ping_time_ = ping_time_ + set_.GetHedgeDelay();
 }
@@ -342,7 +350,7 @@ void Channel::RecordStatus(Status status) {
 
 void Channel::HandleMessage(Buffer message) {
   Decoder decoder = OpenMessage(message);
-  const Result<ReplyHeader> header = DecodeReplyHeader(decoder);
+  const Result<ReplyHeader> header = DecodeReplyHeader(decoder, set_.GetCluster().network);
   if (!header) {
     HandleClose(header.error());
     return;

@@ -25,8 +25,9 @@ struct SendResult {
   std::optional<TransferNumber> transfer;  // Set if the request went to the bulk connection.
 };
 
-// Fails with EBADMSG.
-Result<ReplyHeader> DecodeReplyHeader(Decoder& decoder);
+// Gives the header's feature levels to `network`. Fails with EBADMSG, and with kIdentityMismatchCode if one
+// end is too old for the cluster.
+Result<ReplyHeader> DecodeReplyHeader(Decoder& decoder, Network& network);
 
 class Channel final : public ConnectionHandler {
  public:

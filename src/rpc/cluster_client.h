@@ -52,6 +52,13 @@ class ClusterClient {
     }
   }
 
+  // If true, every program that can still use the cluster supports the formats of `level`.
+  bool IsFeatureLevelUsable(FeatureLevel level) const { return network.feature_levels.IsUsable(level); }
+
+  Fragments EncodeRequest(RequestId id, const Request& request) const {
+    return mendfs::EncodeRequest(id, request, network.feature_levels.Get());
+  }
+
   ReplicaSet& GetSetOfSlot(Slot slot) { return GetSet(map.GetSetIndex(slot)); }
   ReplicaSet& GetSetOfKey(std::string_view key) { return GetSetOfSlot(GetSlot(key)); }
 

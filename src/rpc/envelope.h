@@ -1,11 +1,12 @@
 // A message is: a MessageHeader, the fields, a table with the checksums of each blob, and the bytes of the
-// blobs.
+// blobs. With kHeaderExtensionFlag, the fields end with a HeaderExtension and its size in 32 bits.
 #pragma once
 
 #include <cstdint>
 
 #include "base/buffer.h"
 #include "base/codec.h"
+#include "base/feature_levels.h"
 #include "protocol/messages.h"
 
 namespace mendfs {
@@ -16,18 +17,40 @@ using RequestId = uint64_t;
 inline constexpr RequestId kUnsolicitedId = 0;
 inline constexpr RequestId kPingId = 1;
 
+// In MessageHeader::field_bytes.
+inline constexpr uint32_t kHeaderExtensionFlag = 1U << 31U;
+
 struct MessageHeader {
   uint64_t checksum = 0;  // Of what follows, up to the bytes of the blobs, which the table covers.
   uint32_t field_bytes = 0;
   uint32_t table_bytes = 0;
 };
 
+// The tagged fields that any request or reply can have. They take 0 bytes if all are empty.
+struct HeaderExtension {
+  using IsTagged = std::true_type;
+  // The FeatureLevels of the sender.
+  FeatureLevel required_level = 0;
+  FeatureLevel usable_level = 0;
+  UnknownFields unknown_fields;
+
+  static HeaderExtension Make(const FeatureLevels& levels) { return {levels.required, levels.usable}; }
+  FeatureLevels GetLevels() const { return {required_level, usable_level}; }
+};
+
+// NOLINTBEGIN(readability-identifier-naming): cereal finds these functions by name.
+void save(Encoder& encoder, const HeaderExtension& extension);
+void load(Decoder& decoder, HeaderExtension& extension);
+// NOLINTEND(readability-identifier-naming)
+
+// The fields are the id, the code of the request in request_codes.h, and the request.
 struct RequestEnvelope {
   RequestId id = 0;
   Request request;
+  HeaderExtension extension;
 };
 
-// Followed by the request's Reply if the status is kOk.
+// Followed by the request's Reply if the status is kOk, and by a text for the user if it is kOutdatedProgram.
 struct ReplyHeader {
   RequestId id = 0;
   Status status = Status::kOk;
@@ -39,6 +62,7 @@ struct ReplyHeader {
   uint32_t queue_microseconds = 0;       // RequestQueue::GetDelay.
   uint32_t peak_queue_microseconds = 0;  // For another server: how long the requests of clients wait.
   uint8_t lagging_peer_mask = 0;         // DigestExchange::GetLaggingPeerMask.
+  HeaderExtension extension;
 };
 
 Fragments FinishMessage(Encoder& encoder);
@@ -50,7 +74,8 @@ Fragments EncodeMessage(const Parts&... parts) {
   return FinishMessage(encoder);
 }
 
-Fragments EncodeRequest(RequestId id, const Request& request);
+Fragments EncodeRequest(RequestId id, const Request& request, const FeatureLevels& levels = {});
+// Fails with ENOSYS if this build does not know the code.
 Result<RequestEnvelope> DecodeRequest(const Buffer& message);
 
 // Verifies every checksum of `message`, which must outlive the decoder. After a mismatch the decoder has an

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/test_hooks.h"
 
@@ -32,18 +33,39 @@ size_t EstimateRequestBytes(const Request& request, size_t message_bytes) {
 class RpcServer::Endpoint final : public ConnectionHandler {
  public:
   Endpoint(RpcServer& server, ConnectionId id, std::unique_ptr<Connection> connection)
-      : server_(server), id_(id), connection_(std::move(connection)) {
+      : remote_end(connection->GetRemoteEnd()), server_(server), id_(id), connection_(std::move(connection)) {
     connection_->SetHandler(*this);
+    if (remote_end.uses_second_key) ++server_.second_key_connection_count_;
   }
 
-  void Send(const Fragments& message) { connection_->Send(message); }
+  ~Endpoint() override {
+    if (remote_end.uses_second_key) --server_.second_key_connection_count_;
+  }
 
+  bool IsOutdated() const {
+    return remote_end.program.max_feature_level < server_.network_->feature_levels.Get().required &&
+           IsEnabled(SafetyRule::kOutdatedCallerIsRefused);
+  }
+
+  // The level may have risen since the request arrived.
+  void Send(const Fragments& message) {
+    if (IsOutdated()) {
+      RefuseOutdatedCaller();
+    } else {
+      connection_->Send(message);
+    }
+  }
+
+  const RemoteEnd remote_end;
   size_t reserved_bytes = 0;
   absl::flat_hash_map<RequestId, bool> is_cancelled_by_id;  // The running reads of blobs.
 
  private:
   void HandleMessage(Buffer message) override {
-    if (Result<RequestEnvelope> envelope = DecodeRequest(message)) {
+    if (IsOutdated()) {
+      RefuseOutdatedCaller();
+    } else if (Result<RequestEnvelope> envelope = DecodeRequest(message)) {
+      if (!AdmitFeatureLevels(*envelope)) return;
       const Caller caller{id_, envelope->id, connection_->GetRemoteRole(),
                           EstimateRequestBytes(envelope->request, message.GetSize()),
                           std::holds_alternative<ReadBlobsRequest>(envelope->request)};
@@ -55,8 +77,56 @@ class RpcServer::Endpoint final : public ConnectionHandler {
       HandleClose(*decoder.FindInputError());
     } else {
       const RequestId request_id = decoder.DecodeNext<RequestId>().value_or(kUnsolicitedId);
-      Send(EncodeMessage(ReplyHeader{.id = request_id, .status = Status::kMalformed}));
+      if (envelope.error().code == ENOSYS) {
+        Refuse(request_id, Status::kUnknownRequest);
+      } else {
+        Send(EncodeMessage(ReplyHeader{.id = request_id, .status = Status::kMalformed}));
+      }
     }
+  }
+
+  // Learns the levels of the caller, or refuses the request and returns false. Only the admin key can make
+  // a level required, because that cannot be undone.
+  bool AdmitFeatureLevels(const RequestEnvelope& envelope) {
+    Network& network = *server_.network_;
+    FeatureLevels levels = envelope.extension.GetLevels();
+    if (levels == network.feature_levels.Get()) return true;
+    const bool is_client = connection_->GetRemoteRole() != Role::kAdmin;
+    if (levels.usable > network.program.max_feature_level) {
+      if (!IsEnabled(SafetyRule::kOutdatedServerRefuses)) return true;
+      SendOutdatedProgramReply("the server", network.program, levels.usable);
+      return false;
+    }
+    if (is_client && levels.usable > network.feature_levels.Get().required) {
+      if (std::holds_alternative<StatusRequest>(envelope.request) ||
+          !IsEnabled(SafetyRule::kNewFormatsNeedRequiredLevel))
+        return true;
+      CountBranch("server has not learned the feature level");
+      Refuse(envelope.id, Status::kStarting);
+      return false;
+    }
+    if (is_client) levels.required = 0;
+    network.LearnFeatureLevels(levels);
+    return true;
+  }
+
+  void Refuse(RequestId request_id, Status status) {
+    server_.SendReply<EmptyReply>({id_, request_id}, server_.make_header_(), tl::unexpected(status));
+  }
+
+  void RefuseOutdatedCaller() {
+    SendOutdatedProgramReply("this program", remote_end.program,
+                             server_.network_->feature_levels.Get().required);
+  }
+
+  // The caller closes the connection.
+  void SendOutdatedProgramReply(std::string_view subject, const ProgramInfo& program, FeatureLevel level) {
+    CountBranch("outdated program refused");
+    connection_->Send(EncodeMessage(
+        ReplyHeader{.status = Status::kOutdatedProgram},
+        fmt::format(
+            "the cluster requires feature level {}, and {} (mendfs {}) supports only level {}; upgrade it",
+            level, subject, program.release, program.max_feature_level)));
   }
 
   void HandleClose(const Error& error) override {
@@ -70,17 +140,42 @@ class RpcServer::Endpoint final : public ConnectionHandler {
   std::unique_ptr<Connection> connection_;
 };
 
-RpcServer::RpcServer(RequestHandler handle_request) : handle_request_(std::move(handle_request)) {}
+RpcServer::RpcServer(RequestHandler handle_request, std::function<ReplyHeader()> make_header)
+    : handle_request_(std::move(handle_request)), make_header_(std::move(make_header)) {}
 
 RpcServer::~RpcServer() = default;
 
 Result<> RpcServer::Listen(Network& network, const std::string& address, const ServerIdentity& identity) {
+  network_ = &network;
   ASSIGN_OR_RETURN(listener_,
                    network.Listen(address, identity, [this](std::unique_ptr<Connection> connection) {
                      const ConnectionId id = ++last_connection_id_;
                      endpoints_.emplace(id, std::make_unique<Endpoint>(*this, id, std::move(connection)));
                    }));
   return {};
+}
+
+bool RpcServer::IsConnected(const Caller& caller) const {
+  const auto endpoint = endpoints_.find(caller.connection_id);
+  return endpoint != endpoints_.end() && !endpoint->second->IsOutdated();
+}
+
+ServerStatus RpcServer::CompleteStatus(ServerStatus status) const {
+  status.program = network_->program;
+  status.feature_levels = network_->feature_levels.Get();
+  status.second_key_connection_count = second_key_connection_count_;
+  return status;
+}
+
+ProgramList RpcServer::ListOlderPrograms(const ListOlderProgramsRequest& request) const {
+  ProgramList list;
+  std::set<std::pair<std::string_view, uint32_t>> listed_processes;
+  for (const auto& [id, endpoint] : endpoints_) {
+    const ProgramInfo& program = endpoint->remote_end.program;
+    if (request.Matches(program) && listed_processes.emplace(program.host_name, program.process_id).second)
+      list.programs.push_back(program);
+  }
+  return list;
 }
 
 bool RpcServer::HasCapacity(const Caller& caller) const {

@@ -1,4 +1,5 @@
-// Accepts connections, decodes their requests and sends replies.
+// Accepts connections, decodes their requests and sends replies. It refuses a request if either end does not
+// support the feature level of the other.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -30,7 +31,9 @@ class RpcServer {
  public:
   using RequestHandler = std::function<void(const Caller& caller, Request request)>;
 
-  explicit RpcServer(RequestHandler handle_request);
+  // `make_header` is for the refusals of requests that do not reach `handle_request`.
+  explicit RpcServer(
+      RequestHandler handle_request, std::function<ReplyHeader()> make_header = [] { return ReplyHeader(); });
   ~RpcServer();
 
   Result<> Listen(Network& network, const std::string& address, const ServerIdentity& identity);
@@ -38,7 +41,9 @@ class RpcServer {
   // False if the requests in flight, on the caller's connection or on all, reserve too much memory.
   bool HasCapacity(const Caller& caller) const;
   uint64_t GetCorruptMessageCount() const { return corruptions_.GetCount(); }
-  bool IsConnected(const Caller& caller) const { return endpoints_.contains(caller.connection_id); }
+  // False also if the caller no longer supports the required feature level.
+  bool IsConnected(const Caller& caller) const;
+  ProgramList ListOlderPrograms(const ListOlderProgramsRequest& request) const;
   // Affects only a read of blobs that is still running.
   void CancelRead(ConnectionId connection_id, RequestId request_id);
   // The caller has cancelled its read of blobs, or has disconnected.
@@ -54,8 +59,14 @@ class RpcServer {
     header.id = caller.request_id;
     header.status = outcome ? Status::kOk : outcome.error();
     if (is_abandoned) header.status = Status::kBusy;
-    Send(caller.connection_id,
-         header.status == Status::kOk ? EncodeMessage(header, *outcome) : EncodeMessage(header));
+    header.extension = HeaderExtension::Make(network_->feature_levels.Get());
+    if (header.status != Status::kOk) {
+      Send(caller.connection_id, EncodeMessage(header));
+    } else if constexpr (std::is_same_v<Reply, ServerStatus>) {
+      Send(caller.connection_id, EncodeMessage(header, CompleteStatus(*outcome)));
+    } else {
+      Send(caller.connection_id, EncodeMessage(header, *outcome));
+    }
   }
 
   void Send(ConnectionId connection_id, const Fragments& message);
@@ -66,10 +77,14 @@ class RpcServer {
   class Endpoint;
 
   void FinishRequest(const Caller& caller);
+  ServerStatus CompleteStatus(ServerStatus status) const;
 
   RequestHandler handle_request_;
+  std::function<ReplyHeader()> make_header_;
+  Network* network_ = nullptr;
   CorruptionLog corruptions_;
   size_t reserved_bytes_ = 0;
+  uint32_t second_key_connection_count_ = 0;
   ConnectionId last_connection_id_ = 0;
   absl::btree_map<ConnectionId, std::unique_ptr<Endpoint>> endpoints_;
   std::unique_ptr<Listener> listener_;

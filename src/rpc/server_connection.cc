@@ -21,7 +21,7 @@ Task<Result<Buffer>> ServerConnection::Exchange(Request request, Duration timeou
   const RequestId id = ++last_request_id_;
   std::optional<Result<Buffer>>& reply = replies_[id];
   const absl::Cleanup erase_reply = [this, id] { replies_.erase(id); };
-  connection_->Send(EncodeRequest(id, request));
+  connection_->Send(cluster_.EncodeRequest(id, request));
   while (!reply) {
     if (!co_await reply_arrived_.Wait(deadline) && !reply)
       HandleClose({ETIMEDOUT, "the server does not answer"});
@@ -31,7 +31,7 @@ Task<Result<Buffer>> ServerConnection::Exchange(Request request, Duration timeou
 
 void ServerConnection::HandleMessage(Buffer message) {
   Decoder decoder = OpenMessage(message);
-  const Result<ReplyHeader> header = DecodeReplyHeader(decoder);
+  const Result<ReplyHeader> header = DecodeReplyHeader(decoder, cluster_.network);
   if (!header) {
     HandleClose(header.error());
     return;
@@ -42,6 +42,9 @@ void ServerConnection::HandleMessage(Buffer message) {
     reply->second = std::move(message);
   } else if (header->status == Status::kForbidden) {
     reply->second = MakeError(EACCES, "the request needs the admin key");
+  } else if (header->status == Status::kUnknownRequest) {
+    reply->second =
+        MakeError(ENOSYS, "server {} runs an older release, which lacks the request", server_index_);
   } else {
     reply->second = MakeError(EAGAIN, "server {} refuses the request in its present role", server_index_);
   }

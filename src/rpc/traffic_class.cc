@@ -81,8 +81,8 @@ size_t CountBytes(std::span<const Buffer> buffers) {
   return byte_count;
 }
 
-OutgoingRequest::OutgoingRequest(RequestId id, const Request& request)
-    : id(id), message(EncodeRequest(id, request)) {
+OutgoingRequest::OutgoingRequest(RequestId id, const Request& request, const FeatureLevels& levels)
+    : id(id), message(EncodeRequest(id, request, levels)) {
   const size_t message_bytes = CountBytes(message);
   traffic_class = std::visit([&](const auto& each) { return Classify(each, message_bytes); }, request);
 }

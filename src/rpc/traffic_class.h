@@ -32,7 +32,7 @@ struct TrafficClass {
 };
 
 struct OutgoingRequest {
-  OutgoingRequest(RequestId id, const Request& request);
+  OutgoingRequest(RequestId id, const Request& request, const FeatureLevels& levels = {});
 
   RequestId id;
   Fragments message;

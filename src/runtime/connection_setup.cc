@@ -7,7 +7,7 @@
 
 #include <vector>
 
-#include "base/codec.h"
+#include "base/program_info_encoding.h"
 #include "runtime/address.h"
 #include "runtime/fork_safety.h"
 
@@ -27,15 +27,37 @@ constexpr Duration kQueueNoticeInterval = 250ms;
 // to an address that is unknown here, so a listener with such a name binds all addresses.
 constexpr std::string_view kDebianHostnameAddress = "127.0.1.1";
 
-// The first TLS record in each direction. Its layout is the same in every wire version, so that any two
-// programs can report their versions. The second record is a ServerIdentity.
+// The first TLS record in each direction. It starts alike in every wire version, so that any two programs can
+// report their versions. The second record is a ServerIdentity.
 struct Greeting {
   uint32_t remaining_bytes = 2 * sizeof(uint32_t);
-  uint32_t wire_version = 0;
+  uint32_t min_wire_version = 0;
   uint32_t requires_encryption = 0;
+  uint32_t max_wire_version = 0;  // Absent before version 6.
+  ProgramInfo program;            // The same.
+
+  // NOLINTBEGIN(readability-identifier-naming): cereal finds these functions by name.
+  using IsTagged = std::true_type;
+  void save(Encoder& encoder) const {
+    encoder(remaining_bytes, min_wire_version, requires_encryption, max_wire_version);
+    SaveTagged(encoder, program);
+  }
+  void load(Decoder& decoder) {
+    decoder(remaining_bytes, min_wire_version, requires_encryption);
+    max_wire_version = min_wire_version;
+    if (decoder.IsAtEnd()) return;
+    decoder(max_wire_version);
+    LoadTagged(decoder, program);
+  }
+  // NOLINTEND(readability-identifier-naming)
 };
 
 constexpr size_t kMaxGreetingRecordBytes = 256;
+
+std::string FormatVersionRange(uint32_t min_version, uint32_t max_version) {
+  return min_version == max_version ? fmt::format("version {}", min_version)
+                                    : fmt::format("versions {} to {}", min_version, max_version);
+}
 
 Result<> ToResult(error_code error) { return MakeResult(error.value()); }
 
@@ -120,28 +142,32 @@ Task<Result<T>> ReceiveRecord(TransportContext& context, Tcp::socket& socket, Tl
   }
 }
 
-// Returns true if either end requires encryption.
-Task<Result<bool>> ExchangeGreetings(TransportContext& context, Tcp::socket& socket, TlsStream& stream,
-                                     TlsSide side, const ServerIdentity& identity, TimePoint deadline) {
+// Returns the greeting of the peer.
+Task<Result<Greeting>> ExchangeGreetings(TransportContext& context, Tcp::socket& socket, TlsStream& stream,
+                                         TlsSide side, const ServerIdentity& identity, TimePoint deadline) {
   const NetworkOptions& options = context.options;
   SendQueue queue;
-  queue.AppendSegment(Buffer::Adopt(Encode(Greeting{
-      .wire_version = options.wire_version, .requires_encryption = options.requires_encryption ? 1U : 0U})));
+  queue.AppendSegment(
+      Buffer::Adopt(Encode(Greeting{.min_wire_version = options.min_wire_version,
+                                    .requires_encryption = options.requires_encryption ? 1U : 0U,
+                                    .max_wire_version = options.max_wire_version,
+                                    .program = context.program})));
   queue.AppendSegment(Buffer::Adopt(Encode(identity)));
   CO_ASSIGN_OR_RETURN(const bool is_sent, stream.Write(queue));
   if (!is_sent) co_return MakeError(ENOBUFS, "the socket did not accept the greeting");
 
-  CO_ASSIGN_OR_RETURN(const auto greeting,
-                      co_await ReceiveRecord<Greeting>(context, socket, stream, deadline));
-  if (greeting.wire_version != options.wire_version) {
-    co_return MakeError(EPROTO, "the peer has wire version {}, and this program has version {}",
-                        greeting.wire_version, options.wire_version);
+  CO_ASSIGN_OR_RETURN(auto greeting, co_await ReceiveRecord<Greeting>(context, socket, stream, deadline));
+  if (greeting.min_wire_version > options.max_wire_version ||
+      greeting.max_wire_version < options.min_wire_version) {
+    co_return MakeError(EPROTO, "the peer has wire {}, and this program has {}",
+                        FormatVersionRange(greeting.min_wire_version, greeting.max_wire_version),
+                        FormatVersionRange(options.min_wire_version, options.max_wire_version));
   }
   CO_ASSIGN_OR_RETURN(const auto stated_identity,
                       co_await ReceiveRecord<ServerIdentity>(context, socket, stream, deadline));
   CO_RETURN_IF_ERROR(side == TlsSide::kConnector ? CheckIdentity(identity, stated_identity)
                                                  : CheckIdentity(stated_identity, identity));
-  co_return options.requires_encryption || greeting.requires_encryption != 0;
+  co_return greeting;
 }
 
 bool HasPeerClosed(int socket) {
@@ -177,17 +203,18 @@ Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::s
     if (is_complete) break;
     CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
   }
-  CO_ASSIGN_OR_RETURN(const bool is_encrypted,
+  CO_ASSIGN_OR_RETURN(Greeting greeting,
                       co_await ExchangeGreetings(context, socket, *tls, side, identity, deadline));
   const Role role = tls->GetRole();
+  RemoteEnd remote_end{std::move(greeting.program), tls->UsesSecondKey()};
   std::unique_ptr<ByteStream> stream;
-  if (is_encrypted) {
+  if (context.options.requires_encryption || greeting.requires_encryption != 0) {
     tls->EnableReadAhead();
     stream = std::move(tls);
   } else {
     stream = std::make_unique<PlainStream>(socket.native_handle());
   }
-  co_return AuthenticatedSocket{std::move(socket), std::move(stream), role};
+  co_return AuthenticatedSocket{std::move(socket), std::move(stream), role, std::move(remote_end)};
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ struct AuthenticatedSocket {
   Tcp::socket socket;
   std::unique_ptr<ByteStream> stream;
   Role role = Role::kClient;
+  RemoteEnd remote_end;
 };
 
 struct ConnectOptions {

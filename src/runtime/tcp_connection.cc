@@ -49,6 +49,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   size_t GetQueuedBytes() const { return send_queue_.GetSize() + flushed_queue_bytes_; }
   size_t GetIncompleteMessageBytes() const { return incomplete_message_bytes_; }
   Role GetRole() const { return role_; }
+  RemoteEnd GetRemoteEnd() const { return socket_ ? socket_->remote_end : RemoteEnd(); }
   const std::string& GetPeerAddress() const { return peer_address_; }
 
   ConnectionProgress GetProgress() {
@@ -225,6 +226,7 @@ class TcpConnection final : public Connection {
   size_t GetIncompleteMessageBytes() const override { return socket_->GetIncompleteMessageBytes(); }
   ConnectionProgress GetProgress() const override { return socket_->GetProgress(); }
   Role GetRemoteRole() const override { return socket_->GetRole(); }
+  RemoteEnd GetRemoteEnd() const override { return socket_->GetRemoteEnd(); }
   const std::string& GetRemoteAddress() const override { return socket_->GetPeerAddress(); }
   void SetHandler(ConnectionHandler& handler) override { socket_->SetHandler(handler); }
 

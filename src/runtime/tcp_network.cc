@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "runtime/connection_setup.h"
+#include "runtime/host_name.h"
 #include "runtime/tcp_connection.h"
 
 namespace mendfs {
@@ -144,8 +145,10 @@ class TcpListener final : public Listener {
 
 }  // namespace
 
-TcpNetwork::TcpNetwork(EventLoop& loop, NetworkOptions options)
-    : context_(std::make_unique<TransportContext>(loop, std::move(options))) {
+TcpNetwork::TcpNetwork(EventLoop& loop, NetworkOptions options) {
+  program.host_name = GetHostName();
+  program.process_id = getpid();
+  context_ = std::make_unique<TransportContext>(loop, std::move(options), program);
   MENDFS_CHECK(context_->options.client_key || context_->options.admin_key);
 }
 

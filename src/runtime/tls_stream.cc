@@ -2,6 +2,7 @@
 
 #include <openssl/crypto.h>
 #include <openssl/err.h>
+#include <openssl/hmac.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -19,6 +20,9 @@ constexpr size_t kMaxBatchBytes = 256 * 1024;
 constexpr size_t kReadAheadBytes = 64 * 1024;
 // RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
 constexpr size_t kMaxRecordsUnderKey = size_t{1} << 22U;
+// The types from 0xff00 are for private use.
+constexpr unsigned kFingerprintExtensionType = 0xff6d;
+constexpr size_t kFingerprintBytes = 8;
 
 // OpenSSL's exit handler would run before the destructor of a global client, and beside a client's thread.
 // Only its first initialization can omit the handler, so this precedes main.
@@ -30,6 +34,15 @@ std::string FormatIdentity(const NetworkOptions& options, Role role) {
 
 const std::optional<SecretKey>& GetKey(const NetworkOptions& options, Role role) {
   return role == Role::kAdmin ? options.admin_key : options.client_key;
+}
+
+std::string ComputeFingerprint(const SecretKey& key) {
+  constexpr std::string_view kLabel = "mendfs key fingerprint";
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  MENDFS_CHECK(HMAC(EVP_sha256(), key.data(), key.size(),
+                    reinterpret_cast<const unsigned char*>(kLabel.data()), kLabel.size(), digest.data(),
+                    nullptr) != nullptr);
+  return {digest.begin(), digest.begin() + kFingerprintBytes};
 }
 
 SSL_SESSION* CreateKeySession(SSL* ssl, const SecretKey& key) {
@@ -82,6 +95,9 @@ TlsContext::TlsContext() : append_method_(nullptr, BIO_meth_free), context_(null
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_psk_use_session_callback(context, TlsStream::SelectKey);
   SSL_CTX_set_psk_find_session_callback(context, TlsStream::FindKey);
+  SSL_CTX_set_client_hello_cb(context, TlsStream::ReadFingerprint, nullptr);
+  MENDFS_CHECK(SSL_CTX_add_custom_ext(context, kFingerprintExtensionType, SSL_EXT_CLIENT_HELLO,
+                                      TlsStream::AddFingerprint, nullptr, nullptr, nullptr, nullptr) == 1);
 }
 
 TlsStream::TlsStream(const TlsContext& context, const NetworkOptions& options, int socket, TlsSide side)
@@ -103,6 +119,7 @@ TlsStream::TlsStream(const TlsContext& context, const NetworkOptions& options, i
   SSL_set_app_data(ssl_.get(), this);
   if (side == TlsSide::kConnector) {
     identity_ = FormatIdentity(options, role_);
+    fingerprint_ = ComputeFingerprint(*GetKey(options, role_));
     SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);  // No certificate is trusted.
     SSL_set_connect_state(ssl_.get());
   } else {
@@ -119,6 +136,24 @@ int TlsStream::SelectKey(SSL* ssl, const EVP_MD*, const unsigned char** identity
   return 1;
 }
 
+int TlsStream::AddFingerprint(SSL* ssl, unsigned, unsigned, const unsigned char** bytes, size_t* byte_count,
+                              X509*, size_t, int*, void*) {
+  const auto& stream = *static_cast<TlsStream*>(SSL_get_app_data(ssl));
+  *bytes = reinterpret_cast<const unsigned char*>(stream.fingerprint_.data());
+  *byte_count = stream.fingerprint_.size();
+  return 1;
+}
+
+// OpenSSL calls FindKey before it parses custom extensions.
+int TlsStream::ReadFingerprint(SSL* ssl, int*, void*) {
+  auto& stream = *static_cast<TlsStream*>(SSL_get_app_data(ssl));
+  const unsigned char* bytes = nullptr;
+  size_t byte_count = 0;
+  if (SSL_client_hello_get0_ext(ssl, kFingerprintExtensionType, &bytes, &byte_count) == 1)
+    stream.fingerprint_.assign(bytes, bytes + std::min(byte_count, kFingerprintBytes));
+  return SSL_CLIENT_HELLO_SUCCESS;
+}
+
 // Only the first known identity is answered, so `role_` is always the role of the key that OpenSSL verifies.
 int TlsStream::FindKey(SSL* ssl, const unsigned char* identity, size_t identity_bytes,
                        SSL_SESSION** session) {
@@ -132,7 +167,11 @@ int TlsStream::FindKey(SSL* ssl, const unsigned char* identity, size_t identity_
     if (!key || offered != FormatIdentity(stream.options_, role)) continue;
     stream.role_ = role;
     stream.identity_ = offered;
-    *session = CreateKeySession(ssl, *key);
+    const std::optional<SecretKey>& second_key =
+        role == Role::kAdmin ? stream.options_.second_admin_key : stream.options_.second_client_key;
+    stream.uses_second_key_ =
+        second_key && second_key != key && stream.fingerprint_ == ComputeFingerprint(*second_key);
+    *session = CreateKeySession(ssl, stream.uses_second_key_ ? *second_key : *key);
   }
   return 1;
 }

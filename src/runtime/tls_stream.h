@@ -38,7 +38,8 @@ class TlsContext {
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
 };
 
-// The PSK identity is "mendfs/ROLE/CLUSTER_ID", so a handshake binds the role and the cluster to the key.
+// The PSK identity is "mendfs/ROLE/CLUSTER_ID", so a handshake binds the role and the cluster to the key. A
+// listener may have two keys for a role, so the connector names its key by a fingerprint in an extension.
 class TlsStream final : public ByteStream {
  public:
   // `context` and `options` must outlive the stream.
@@ -50,6 +51,7 @@ class TlsStream final : public ByteStream {
   size_t GetQueueNoticeCount() const { return queue_notice_count_; }
   // The key of the handshake.
   Role GetRole() const { return role_; }
+  bool UsesSecondKey() const { return uses_second_key_; }
   // Until this call, Read takes nothing from the socket beyond the record that it returns.
   void EnableReadAhead();
 
@@ -61,6 +63,10 @@ class TlsStream final : public ByteStream {
 
   static int SelectKey(SSL* ssl, const EVP_MD* digest, const unsigned char** identity, size_t* identity_bytes,
                        SSL_SESSION** session);
+  static int AddFingerprint(SSL* ssl, unsigned type, unsigned context, const unsigned char** bytes,
+                            size_t* byte_count, X509* certificate, size_t chain_index, int* alert,
+                            void* argument);
+  static int ReadFingerprint(SSL* ssl, int* alert, void* argument);
   static int FindKey(SSL* ssl, const unsigned char* identity, size_t identity_bytes, SSL_SESSION** session);
 
   // Passes the socket to OpenSSL once its next input is no kQueueNotice.
@@ -73,6 +79,8 @@ class TlsStream final : public ByteStream {
   const NetworkOptions& options_;
   int socket_;
   Role role_;
+  bool uses_second_key_ = false;
+  std::string fingerprint_;  // Of the connector's key.
   bool skips_queue_notices_;
   size_t queue_notice_count_ = 0;
   std::string identity_;          // Empty on the accepting side until the peer has named a known key.

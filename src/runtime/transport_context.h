@@ -58,12 +58,18 @@ class HandshakeThrottle {
 };
 
 struct TransportContext {
-  TransportContext(EventLoop& loop, NetworkOptions options)
-      : loop(loop), reactor(loop.GetReactor()), options(std::move(options)), throttle(loop), resolver(loop) {}
+  TransportContext(EventLoop& loop, NetworkOptions options, ProgramInfo program = GetBuildInfo())
+      : loop(loop),
+        reactor(loop.GetReactor()),
+        options(std::move(options)),
+        program(std::move(program)),
+        throttle(loop),
+        resolver(loop) {}
 
   EventLoop& loop;
   Reactor& reactor;
   const NetworkOptions options;
+  const ProgramInfo program;
   TlsContext tls;
   HandshakeThrottle throttle;
   HostResolver resolver;

@@ -26,6 +26,7 @@ endif()
 target_link_libraries(simulator PRIVATE mendfs_allocator)
 add_simulation_test(seeds --count 5000)
 add_simulation_test(locks --locks --count 1000)
+add_simulation_test(upgrades --upgrade --count 500)
 # An outdated ballot transfer made a client lose its lock.
 add_simulation_test(locks_regression --locks --seed 74010746)
 

@@ -14,9 +14,9 @@
 namespace mendfs {
 namespace {
 
-constexpr std::array kStatusNames = {"ok",       "PREEMPTED", "WRONG_EPOCH", "GUARD_CLOSED",
-                                     "NO_SPACE", "BUSY",      "STARTING",    "REBUILDING",
-                                     "STALLED",  "MALFORMED", "WRONG_SET",   "FORBIDDEN"};
+constexpr std::array kStatusNames = {"ok",        "PREEMPTED", "WRONG_EPOCH",    "GUARD_CLOSED", "NO_SPACE",
+                                     "BUSY",      "STARTING",  "REBUILDING",     "STALLED",      "MALFORMED",
+                                     "WRONG_SET", "FORBIDDEN", "UNKNOWN_REQUEST"};
 
 template <typename T>
 std::string FormatField(const T& field);
@@ -126,6 +126,7 @@ std::string MessageFormatter::operator()(uint64_t connection_number, const Buffe
   }
   Decoder decoder = OpenMessage(message);
   const ReplyHeader header = decoder.DecodeNext<ReplyHeader>().value();
+  if (header.status == Status::kOutdatedProgram) return "OUTDATED_PROGRAM";
   if (header.id == kUnsolicitedId) return "Recall " + FormatField(decoder.DecodeNext<Key>());
   return std::visit([&](const auto& request) { return FormatReply(request, header, decoder); },
                     requests_.at({connection_number, header.id}));

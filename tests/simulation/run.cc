@@ -10,6 +10,7 @@
 #include "simulation/membership_check.h"
 #include "simulation/message_format.h"
 #include "simulation/redundancy_check.h"
+#include "simulation/upgrade_check.h"
 #include "simulation/workload.h"
 
 namespace mendfs {
@@ -17,13 +18,20 @@ namespace {
 
 constexpr Duration kTimeLimit = 100s;
 
+SimulatedClusterOptions MakeClusterOptions(SimulatedClusterOptions cluster, const RunOptions& options) {
+  if (!options.finalizes_upgrade) return cluster;
+  cluster.initial_feature_level = 0;
+  cluster.max_feature_level = std::max<FeatureLevel>(cluster.max_feature_level, 1);
+  return cluster;
+}
+
 class Run final : public TestHooks {
  public:
   Run(uint64_t seed, const RunOptions& options)
       : options_(options),
         simulation_(seed, options.is_tracing),
         scenario_(DrawScenario(simulation_.GetRandom(), options.fault_level)),
-        cluster_(simulation_, scenario_.cluster),
+        cluster_(simulation_, MakeClusterOptions(scenario_.cluster, options)),
         administrator_(cluster_.AddClient("admin", Role::kAdmin)),
         fault_trigger_(administrator_.host),
         takeover_(administrator_.host),
@@ -129,6 +137,8 @@ class Run final : public TestHooks {
       faulty_client.Spawn(SendInvalidValues(cluster_.AddClient("faulty").GetSession(), random,
                                             recorder_.GetHistory(), validation_));
     }
+    std::optional<UpgradeChecker> upgrade;
+    if (options_.finalizes_upgrade) upgrade.emplace(cluster_, simulation_.GetRandom());
     co_await injector.Run();
     is_workload_finished_ = true;
     // The final check would audit the missing blobs of an accepted value until the time limit.
@@ -138,6 +148,8 @@ class Run final : public TestHooks {
     verdict = workload.GetAvailability();
     if (verdict) verdict = co_await online_check.Join();
     if (verdict) verdict = redundancy_;
+    if (upgrade) co_await upgrade->WaitForFinalization();
+    if (verdict && upgrade) verdict = upgrade->GetVerdict();
     if (verdict) verdict = CheckDirectoryTimes(recorder_.GetHistory(), workload.GetObservations());
     if (verdict && scenario_.spare_use != SpareUse::kNone)
       co_await WaitUntilSparesAreFree(administrator_.GetSession());

@@ -17,6 +17,7 @@ struct RunOptions {
   // Replaces the fault level that the seed draws.
   std::optional<FaultLevel> fault_level;
   bool is_tracing = false;
+  bool finalizes_upgrade = false;  // See UpgradeChecker.
 };
 
 // The occurrences of rare branches, faults and operation outcomes.

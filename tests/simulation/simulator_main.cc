@@ -180,6 +180,7 @@ int main(int argument_count, char** arguments) {
       ->excludes(count);
   app.add_flag("--counts", options.prints_counts, "Print how often each branch, fault and outcome occurred");
   app.add_flag("--locks", options.runs_locks, "Run the file lock workload");
+  app.add_flag("--upgrade", options.run.finalizes_upgrade, "Finalize an upgrade during each run");
   mendfs::AddEnumOption(app, "--faults", options.run.fault_level, mendfs::kFaultLevelsByName,
                         "Replace the fault level that the seed draws");
   mendfs::AddEnumOption(app, "--disable", options.run.disabled_rule, mendfs::kRulesByName,

@@ -7,7 +7,9 @@
 namespace mendfs {
 namespace {
 
-Task<> FormatServer(SimulatedServer& server) { MENDFS_CHECK(co_await server.Format()); }
+Task<> FormatServer(SimulatedServer& server, FeatureLevel level) {
+  MENDFS_CHECK(co_await server.Format(level));
+}
 
 }  // namespace
 
@@ -22,7 +24,7 @@ SimulatedServer::SimulatedServer(Simulation& simulation, NetworkFabric& fabric, 
   disk.Attach(host);
 }
 
-Task<Result<>> SimulatedServer::Format() { return FormatNode(host, disk, options_); }
+Task<Result<>> SimulatedServer::Format(FeatureLevel level) { return FormatNode(host, disk, options_, level); }
 
 Task<Result<>> SimulatedServer::RecoverSet() {
   StoreOptions options = options_.store;
@@ -37,6 +39,7 @@ Task<> SimulatedServer::Run() {
   // A service manager restarts a server that met an I/O error while it opened its store.
   do {
     co_await host.Yield();
+    network_.StartProcess(max_feature_level);
     exit_error_ = co_await RunNode(host, network_, disk, options_, &shutdown_);
   } while (exit_error_->code == EIO);
 }
@@ -73,13 +76,16 @@ void SimulatedServer::TakeOver(SimulatedServer& other) {
 }
 
 SimulatedClient::SimulatedClient(SimulatedHost& host, NetworkFabric& fabric, Role role,
-                                 ClusterMap cluster_map, Timing timing)
+                                 ClusterMap cluster_map, Timing timing, FeatureLevel max_feature_level)
     : host(host),
+      max_feature_level(max_feature_level),
       fabric_(fabric),
       network_(fabric, host, role),
       cluster_map_(std::move(cluster_map)),
       timing_(timing),
-      session_(std::in_place, host, network_, cluster_map_, timing_) {}
+      session_(std::in_place, host, network_, cluster_map_, timing_) {
+  network_.StartProcess(max_feature_level);
+}
 
 void SimulatedClient::Restart(CrashType type, const ClusterMap* cluster_map) {
   fabric_.SetPowered(host, type != CrashType::kPowerLoss);
@@ -87,6 +93,7 @@ void SimulatedClient::Restart(CrashType type, const ClusterMap* cluster_map) {
   const bool uses_leases = session_->reader.UsesLeases();
   session_.reset();
   fabric_.SetPowered(host, true);
+  network_.StartProcess(max_feature_level);
   session_.emplace(host, network_, cluster_map != nullptr ? *cluster_map : cluster_map_, timing_);
   if (!uses_leases) session_->reader.DisableLeases();
 }
@@ -103,14 +110,15 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, const SimulatedCluste
     const NodeOptions node_options{
         .cluster_map = cluster_map_, .server_index = index, .timing = options.timing, .store = options.store};
     SimulatedServer& server = servers.emplace_back(simulation, fabric, node_options, options.disk);
-    MENDFS_CHECK(simulation.Run(FormatServer(server), 1min));
+    server.max_feature_level = options.max_feature_level;
+    MENDFS_CHECK(simulation.Run(FormatServer(server, options.initial_feature_level), 1min));
   }
   for (SimulatedServer& server : servers) server.Start();
 }
 
 SimulatedClient& SimulatedCluster::AddClient(std::string name, Role role) {
   return clients_.emplace_back(simulation_.AddHost(std::move(name)), fabric, role, cluster_map_,
-                               options_.timing);
+                               options_.timing, options_.max_feature_level);
 }
 
 SimulatedServer& SimulatedCluster::AddReplacement(size_t server_index, const std::string& address) {
@@ -121,6 +129,7 @@ SimulatedServer& SimulatedCluster::AddReplacement(size_t server_index, const std
   options.cluster_map.SetServerAddress(server_index, address);
   SimulatedServer& server =
       replacements_.emplace_back(simulation_, fabric, std::move(options), options_.disk);
+  server.max_feature_level = options_.max_feature_level;
   server.Start();
   return server;
 }

@@ -21,6 +21,9 @@ struct SimulatedClusterOptions {
   StoreOptions store = MakeSimulatedStoreOptions();
   SimulatedDiskOptions disk;
   NetworkConditions network;
+  FeatureLevel initial_feature_level =
+      GetBuildInfo().max_feature_level;                    // With which the cluster is formatted.
+  FeatureLevel max_feature_level = initial_feature_level;  // Of each program, until it is changed.
 };
 
 enum class CrashType : uint8_t { kProcess, kPowerLoss };
@@ -30,7 +33,7 @@ class SimulatedServer {
   SimulatedServer(Simulation& simulation, NetworkFabric& fabric, NodeOptions options,
                   SimulatedDiskOptions disk_options);
 
-  Task<Result<>> Format();
+  Task<Result<>> Format(FeatureLevel level = GetBuildInfo().max_feature_level);
   // `mendfs server recover --accept-data-loss`. REQUIRES: the server is stopped.
   Task<Result<>> RecoverSet();
   // Does nothing if the server is running.
@@ -43,12 +46,14 @@ class SimulatedServer {
 
   // Changes apply from the next start.
   NodeOptions& GetOptions() { return options_; }
+  const FeatureLevels& GetFeatureLevels() const { return network_.feature_levels.Get(); }
   bool IsRunning() const { return !process_.IsEmpty(); }
   // Set if RunNode ever returned.
   const std::optional<Error>& GetExitError() const { return exit_error_; }
 
   SimulatedHost& host;
   SimulatedDisk disk;
+  FeatureLevel max_feature_level = GetBuildInfo().max_feature_level;  // Applies from the next start.
 
  private:
   Task<> Run();
@@ -64,7 +69,7 @@ class SimulatedServer {
 class SimulatedClient {
  public:
   SimulatedClient(SimulatedHost& host, NetworkFabric& fabric, Role role, ClusterMap cluster_map,
-                  Timing timing);
+                  Timing timing, FeatureLevel max_feature_level = GetBuildInfo().max_feature_level);
 
   // Cancels `tasks`, and replaces the session as a restarted process would.
   // `cluster_map` replaces the cluster's own until the next restart.
@@ -72,6 +77,7 @@ class SimulatedClient {
   Session& GetSession() { return *session_; }
 
   SimulatedHost& host;
+  FeatureLevel max_feature_level;  // Applies from the next restart.
 
  private:
   NetworkFabric& fabric_;
@@ -93,7 +99,8 @@ class SimulatedCluster {
   SimulatedClient& AddClient(std::string name, Role role = Role::kClient);
   // A further client process on `host`.
   SimulatedClient& AddClient(SimulatedHost& host) {
-    return clients_.emplace_back(host, fabric, Role::kClient, cluster_map_, options_.timing);
+    return clients_.emplace_back(host, fabric, Role::kClient, cluster_map_, options_.timing,
+                                 options_.max_feature_level);
   }
   // Starts a further machine with an empty disk, which is not in `servers`.
   SimulatedServer& AddReplacement(size_t server_index, const std::string& address);

@@ -34,7 +34,8 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
         remote_state_(fabric.hosts_[&remote_host]) {}
 
   static std::shared_ptr<Endpoint> Connect(NetworkFabric& fabric, SimulatedHost& host, Role role,
-                                           const std::string& address, const ServerIdentity& expected) {
+                                           const ProgramInfo& program, const std::string& address,
+                                           const ServerIdentity& expected) {
     // An address that nothing has ever listened on refuses the connection.
     const ListeningSocket& socket = fabric.sockets_[fabric.sockets_.contains(address) ? address : ""];
     SimulatedHost& remote_host = socket.host == nullptr ? host : *socket.host;
@@ -42,6 +43,7 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
     auto acceptor = std::make_shared<Endpoint>(fabric, remote_host, host, role);
     initiator->peer_ = acceptor;
     acceptor->peer_ = initiator;
+    acceptor->remote_program = program;
     acceptor->socket_ = &socket;
     acceptor->expected_identity_ = expected;
     initiator->connection_number_ = acceptor->connection_number_ = ++fabric.connection_count_;
@@ -117,6 +119,7 @@ class NetworkFabric::Endpoint : public std::enable_shared_from_this<Endpoint> {
   bool Involves(const SimulatedHost& host) const { return &host == &host_ || &host == &remote_host_; }
 
   const Role remote_role;
+  ProgramInfo remote_program;
   ConnectionHandler* handler = nullptr;
 
  private:
@@ -279,6 +282,7 @@ class NetworkFabric::EndpointHandle final : public Connection {
   ConnectionProgress GetProgress() const override { return endpoint_->GetProgress(); }
   void UseSmallPackets() { endpoint_->UseSmallPackets(); }
   Role GetRemoteRole() const override { return endpoint_->remote_role; }
+  RemoteEnd GetRemoteEnd() const override { return {endpoint_->remote_program}; }
   const std::string& GetRemoteAddress() const override { return endpoint_->GetRemoteName(); }
   void SetHandler(ConnectionHandler& handler) override { endpoint_->handler = &handler; }
 
@@ -389,8 +393,8 @@ Duration NetworkFabric::DrawDelay() {
 std::unique_ptr<Connection> SimulatedNetwork::Connect(const std::string& address,
                                                       const ServerIdentity& expected,
                                                       ConnectionHandler& handler) {
-  auto connection = std::make_unique<NetworkFabric::EndpointHandle>(
-      NetworkFabric::Endpoint::Connect(fabric_, host_, role_, fabric_.ResolveAddress(address), expected));
+  auto connection = std::make_unique<NetworkFabric::EndpointHandle>(NetworkFabric::Endpoint::Connect(
+      fabric_, host_, role_, program, fabric_.ResolveAddress(address), expected));
   connection->SetHandler(handler);
   return connection;
 }

@@ -127,7 +127,15 @@ class NetworkFabric {
 class SimulatedNetwork final : public Network {
  public:
   SimulatedNetwork(NetworkFabric& fabric, SimulatedHost& host, Role role)
-      : fabric_(fabric), host_(host), role_(role) {}
+      : fabric_(fabric), host_(host), role_(role) {
+    program.host_name = host.GetName();
+  }
+
+  // Forgets what the previous process has learned.
+  void StartProcess(FeatureLevel max_feature_level) {
+    program.max_feature_level = max_feature_level;
+    feature_levels = {};
+  }
 
   std::unique_ptr<Connection> Connect(const std::string& address, const ServerIdentity& expected,
                                       ConnectionHandler& handler) override;

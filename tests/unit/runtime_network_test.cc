@@ -13,6 +13,7 @@
 
 #include "protocol/limits.h"
 #include "runtime/connection_setup.h"
+#include "runtime/host_name.h"
 #include "runtime/tcp_network.h"
 #include "unit/known_issues.h"
 
@@ -182,8 +183,39 @@ TEST_P(TcpNetworkTest, RejectsWrongKeyClusterAndVersion) {
   ExpectRejection({.cluster_id = "studio", .client_key = SecretKey{9}}, EACCES, "different client keys");
   ExpectRejection({.cluster_id = "studio", .admin_key = SecretKey{1}}, EACCES, "different admin keys");
   ExpectRejection({.cluster_id = "other", .client_key = SecretKey{1}}, EACCES, "not in cluster \"other\"");
-  ExpectRejection({.cluster_id = "studio", .client_key = SecretKey{1}, .wire_version = 999}, EPROTO,
-                  "this program has version 999");
+  ExpectRejection(
+      {.cluster_id = "studio", .client_key = SecretKey{1}, .min_wire_version = 999, .max_wire_version = 999},
+      EPROTO, "this program has version 999");
+}
+
+TEST_P(TcpNetworkTest, AcceptsAnOverlappingVersionRangeAndStatesTheProgram) {
+  StartServer();
+  ExpectRejection(
+      {.cluster_id = "studio", .client_key = SecretKey{1}, .min_wire_version = 4, .max_wire_version = 5},
+      EPROTO, "this program has versions 4 to 5");
+  client_options.max_wire_version = kMaxWireVersion + 1;
+  ExpectEcho(client_options);
+  const ProgramInfo program = accepted.front().connection->GetRemoteEnd().program;
+  EXPECT_EQ(program.release, GetBuildInfo().release);
+  EXPECT_EQ(program.host_name, GetHostName());
+  EXPECT_EQ(program.process_id, getpid());
+}
+
+TEST_P(TcpNetworkTest, AcceptsASecondKeyForEachRole) {
+  server_options.second_client_key = SecretKey{3};
+  server_options.second_admin_key = SecretKey{4};
+  StartServer();
+  ExpectRejection({.cluster_id = "studio", .admin_key = SecretKey{3}}, EACCES, "different admin keys");
+  ExpectRejection({.cluster_id = "studio", .client_key = SecretKey{9}}, EACCES, "different client keys");
+  const auto expect_key = [&](const NetworkOptions& options, Role role, bool uses_second_key) {
+    ExpectEcho(options);
+    EXPECT_EQ(accepted.back().connection->GetRemoteRole(), role);
+    EXPECT_EQ(accepted.back().connection->GetRemoteEnd().uses_second_key, uses_second_key);
+  };
+  expect_key(client_options, Role::kClient, false);
+  expect_key(server_options, Role::kAdmin, false);
+  expect_key({.cluster_id = "studio", .client_key = SecretKey{3}}, Role::kClient, true);
+  expect_key({.cluster_id = "studio", .admin_key = SecretKey{4}}, Role::kAdmin, true);
 }
 
 TEST_P(TcpNetworkTest, RejectsAnotherServerThanTheExpectedOne) {

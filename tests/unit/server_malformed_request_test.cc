@@ -51,7 +51,9 @@ std::string MakeMessage(std::string_view fields) {
   return std::string(FinishMessage(encoder).front().GetView());
 }
 
-std::string EncodeFields(const Request& request) { return Encode(RequestEnvelope{kRequestId, request}); }
+std::string EncodeFields(const Request& request) {
+  return std::string(EncodeRequest(kRequestId, request).front().GetView().substr(sizeof(MessageHeader)));
+}
 
 std::vector<Request> MakeClientRequests() {
   const Key key = MakeInodeKey(MakeFileId(1000, 1, 0));
@@ -80,6 +82,17 @@ TEST_F(MalformedRequestTest, RefusesTruncatedRequests) {
   EXPECT_EQ(Exchange(MakeMessage(std::string(kMaxMessageBytes - sizeof(MessageHeader), '\xff'))),
             Status::kMalformed);
   EXPECT_EQ(client.ReadFile("/frame").value(), "content");
+}
+
+TEST_F(MalformedRequestTest, RefusesUnknownRequestsAndIgnoresUnknownFields) {
+  for (const uint16_t code : {99, 1000, UINT16_MAX})
+    EXPECT_EQ(Exchange(MakeMessage(Encode(kRequestId) + Encode(code) + "body")), Status::kUnknownRequest)
+        << code;
+  // It expects no reply, so the next reply is that of the read.
+  Send(MakeMessage(Encode(kUnsolicitedId) + Encode(uint16_t{1000})));
+  const std::string unknown_field = "\xf8\x07\x01";
+  EXPECT_EQ(Exchange(MakeMessage(EncodeFields(ReadRequest{.key = MakeInodeKey(kRootId)}) + unknown_field)),
+            Status::kOk);
 }
 
 TEST_F(MalformedRequestTest, RefusesInvalidKeysAndAdministrativeRequests) {

@@ -12,6 +12,7 @@ class AdvancingConnection final : public Connection {
   size_t GetIncompleteMessageBytes() const override { return ++received_bytes_; }
   ConnectionProgress GetProgress() const override { return {.transferred_bytes = received_bytes_}; }
   Role GetRemoteRole() const override { return Role::kAdmin; }
+  RemoteEnd GetRemoteEnd() const override { return {}; }
   const std::string& GetRemoteAddress() const override { return address_; }
   void SetHandler(ConnectionHandler& new_handler) override { *handler = &new_handler; }
 

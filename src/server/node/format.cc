@@ -4,10 +4,11 @@
 #include "server/node/node.h"
 #include "server/node/store_owner.h"
 #include "server/replica/identity.h"
+#include "server/replica/stored_feature_levels.h"
 
 namespace mendfs {
 
-Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options) {
+Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options, FeatureLevel level) {
   Result<> result;
   Signal finished(scheduler);
   const auto handle_failure = [&](const Error& error) {
@@ -29,6 +30,7 @@ Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options)
   metadata.member_index = metadata.server_index;
   metadata.membership = MakeInitialMembership(options.server_index / kReplicaCount);
   SaveMetadata(*store, metadata);
+  SaveFeatureLevels(*store, {level, level});
   AbandonedAddresses(*store).RecordInitialPeers(metadata, options.cluster_map);
 
   // All replicas write the same records, so those are chosen from the start.

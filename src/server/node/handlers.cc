@@ -4,6 +4,7 @@
 #include "server/heal/records/record_transfer.h"
 #include "server/node/server.h"
 #include "server/replica/disk_monitor.h"
+#include "server/replica/stored_feature_levels.h"
 
 namespace mendfs {
 namespace {
@@ -302,6 +303,18 @@ Task<Outcome<ListBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
   std::vector<std::string> blob_keys = co_await replica_.store.ListBlobs({request.begin}, kMaxBatchCount);
   co_await replica_.WaitUntilDurable();
   co_return blob_keys;
+}
+
+Task<Outcome<ProgramList>> Server::Handle(const Caller& /*caller*/,
+                                          const ListOlderProgramsRequest& request) const {
+  co_return rpc_server_.ListOlderPrograms(request);
+}
+
+Task<Outcome<FeatureLevels>> Server::Handle(const Caller& /*caller*/,
+                                            const StoreFeatureLevelsRequest& /*request*/) {
+  const FeatureLevels levels = LoadFeatureLevels(replica_.store);
+  co_await replica_.WaitUntilDurable();
+  co_return levels;
 }
 
 void Server::MarkDamagedFile(const Key& key, uint64_t blob_bytes) {

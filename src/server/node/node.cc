@@ -12,6 +12,7 @@
 #include "server/node/server.h"
 #include "server/node/standby.h"
 #include "server/node/store_owner.h"
+#include "server/replica/stored_feature_levels.h"
 
 namespace mendfs {
 namespace {
@@ -83,8 +84,9 @@ class StoreService {
                                    [this](const Error& error) { Interrupt(error, true); }, ListLostBlobRows};
     CO_ASSIGN_OR_RETURN(store_, co_await OpenStore(scheduler_, disk_, options_.store, callbacks));
     CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
-                        LoadMetadata(*store_, options_.cluster_map, options_.server_index));
+                        LoadMetadata(*store_, options_.cluster_map, options_.server_index, network_.program));
     UpgradeFormat(*store_, metadata);
+    level_recorder_.emplace(*store_, network_);
     co_await SaveOwnerLabel(disk_, options_);
     CO_RETURN_IF_ERROR(co_await RepairTables(scheduler_, *store_, metadata.member_index % kReplicaCount));
     co_return metadata;
@@ -124,6 +126,7 @@ class StoreService {
   std::optional<Interruption> interruption_;
   Signal interrupted_{scheduler_};
   std::unique_ptr<Store> store_;
+  std::optional<FeatureLevelRecorder> level_recorder_;
   std::unique_ptr<Server> server_;
   TaskScope tasks_;
 };

@@ -35,7 +35,8 @@ struct NodeOptions {
 };
 
 // Makes `disk` a voting member or a spare of a new cluster. Fails with EEXIST if it already holds a replica.
-Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options);
+Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options,
+                          FeatureLevel level = GetBuildInfo().max_feature_level);
 
 // Serves until cancelled, which is equivalent to a crash. An empty, corrupt or restored disk is rebuilt from
 // the peers, or waits as a spare if no set names the server. Returns only on an error that needs an operator.

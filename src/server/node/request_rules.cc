@@ -147,7 +147,8 @@ bool NeedsAdminKey(const Request& request) {
                  ListBlobsRequest, SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest,
                  FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest,
                  HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
-                 ConnectBackRequest, RecordMoveRequest>(request);
+                 ConnectBackRequest, RecordMoveRequest, ListOlderProgramsRequest, StoreFeatureLevelsRequest>(
+      request);
 }
 
 bool NeedsVotingReplica(const Request& request) {

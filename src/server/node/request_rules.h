@@ -19,7 +19,7 @@ inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
               OfferBlobsRequest, ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport,
               SurveyClientsRequest, CancelRequest, AnnounceChannelRequest, ListBlobWindowRequest,
-              ReadBlobWindowRequest, ScanLostRangeRequest>;
+              ReadBlobWindowRequest, ScanLostRangeRequest, ListOlderProgramsRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>
@@ -32,7 +32,8 @@ inline constexpr bool kMayWaitForBackground =
     (kNeedsVotingReplica<RequestType> ||
      kIsAnyOf<RequestType, ListBlobWindowRequest, ReadBlobWindowRequest>) &&
     !kIsAnyOf<RequestType, PingRequest, LockRequest, KeepOpenRequest, ListClientsRequest,
-              FetchOpenFilesRequest, DigestRequest, ProbeRequest, ProposeMembershipRequest>;
+              FetchOpenFilesRequest, DigestRequest, ProbeRequest, ProposeMembershipRequest,
+              StoreFeatureLevelsRequest>;
 
 // Nearly all Paxos rounds of a healer delete orphans. But clients wait for a round that holds the FIFO lock,
 // and the readers of a directory's inode wait until a new or rewritten summary is chosen.

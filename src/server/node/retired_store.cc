@@ -5,6 +5,7 @@
 #include "base/key_order.h"
 #include "base/test_hooks.h"
 #include "server/heal/table_cursor.h"
+#include "server/replica/stored_feature_levels.h"
 
 namespace mendfs {
 namespace {
@@ -65,7 +66,8 @@ Task<> DiscardRows(Store& store) {
       if (rows.empty()) break;
       const LogPosition previous_position = store.GetPosition();
       for (const Row& row : rows) {
-        if (table != Table::kMetadata || row.key != kMetadataKey) store.Erase(table, row.key);
+        if (table != Table::kMetadata || (row.key != kMetadataKey && row.key != kFeatureLevelsKey))
+          store.Erase(table, row.key);
       }
       range.begin = GetSuccessorKey(rows.back().key);
       co_await store.WaitUntilDurable(previous_position);

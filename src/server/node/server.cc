@@ -30,7 +30,8 @@ Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeO
       replica_{scheduler, store, options.timing,
                Identity(scheduler, store, options.timing, std::move(metadata), options.GetAdvertisedAddress(),
                         std::move(handle_stop))},
-      rpc_server_([this](const Caller& caller, Request request) { AdmitRequest(caller, request); }),
+      rpc_server_([this](const Caller& caller, Request request) { AdmitRequest(caller, request); },
+                  [this] { return MakeReplyHeader(); }),
       leases_(scheduler, options.timing.lease_duration,
               [this](LeaseTable::HolderId holder, const Key& key) {
                 rpc_server_.Send(channels_.GetConnection(holder), EncodeMessage(MakeReplyHeader(), key));

@@ -97,6 +97,8 @@ class Server {
                                                      const ListBlobOffersRequest& request);
   Task<Outcome<AddressState>> Handle(const Caller& caller, const ConnectBackRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const RecordMoveRequest& request);
+  Task<Outcome<ProgramList>> Handle(const Caller& caller, const ListOlderProgramsRequest& request) const;
+  Task<Outcome<FeatureLevels>> Handle(const Caller& caller, const StoreFeatureLevelsRequest& request);
   // For the requests of a Standby.
   template <typename RequestType>
     requires kIsAnyOf<RequestType, ClaimMemberRequest, HandoverRequest>

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/test_hooks.h"
 #include "server/replica/metadata_encoding.h"
+#include "server/replica/stored_feature_levels.h"
 
 namespace mendfs {
 namespace {
@@ -45,7 +46,9 @@ std::vector<Adoption> ReplicaMetadata::FindOutdatedAdoptions(const std::vector<A
   return outdated;
 }
 
-Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t server_index) {
+Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t server_index,
+                                     const ProgramInfo& program) {
+  RETURN_IF_ERROR(CheckStoredFeatureLevels(store, program));
   ReplicaMetadata expected{.cluster_id = map.cluster_id,
                            .set_count = static_cast<uint32_t>(map.set_addresses.size()),
                            .server_index = static_cast<uint32_t>(server_index)};

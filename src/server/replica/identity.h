@@ -16,7 +16,7 @@
 
 namespace mendfs {
 
-// Rises whenever earlier releases must refuse a key, a value or a row. A new tagged field may not need that.
+// Of the releases from 0.3.0 on. Their later formats have feature levels: see stored_feature_levels.h.
 inline constexpr uint32_t kReplicaFormatVersion = 5;
 
 // A spare's durable promise to join if `successor` is chosen. It ends only with a later epoch than `base`.
@@ -78,8 +78,10 @@ struct ReplicaMetadata {
   std::vector<Adoption> FindOutdatedAdoptions(const std::vector<Adoption>& reported) const;
 };
 
-// Returns metadata without a member id if the store is empty. Fails if it belongs to another server.
-Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t server_index);
+// Returns metadata without a member id if the store is empty. Fails if it belongs to another server, or needs
+// a later release than `program`.
+Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t server_index,
+                                     const ProgramInfo& program = GetBuildInfo());
 void SaveMetadata(Store& store, const ReplicaMetadata& metadata);
 // Saves `metadata` if the store has an earlier format, so that earlier releases refuse the store from now on.
 void UpgradeFormat(Store& store, const ReplicaMetadata& metadata);

@@ -31,6 +31,20 @@ Report ListPeerBacklogs(const HealSummary& summary, size_t member_index) {
   return peers;
 }
 
+Report MakeVersionReport(const ServerStatus& status) {
+  return {{"version", status.program.release},
+          {"max_feature_level", status.program.max_feature_level},
+          {"feature_level", status.feature_levels.usable},
+          {"second_key_connection_count", status.second_key_connection_count}};
+}
+
+Report MakeProgramReport(const ProgramInfo& program) {
+  return {{"host", program.host_name},
+          {"process_id", program.process_id},
+          {"version", program.release},
+          {"max_feature_level", program.max_feature_level}};
+}
+
 }  // namespace
 
 std::string FindFailureDomain(const Config& config, const ServerReport& server) {
@@ -92,6 +106,7 @@ Report MakeStatusReport(const Config& config, const HealSummary& summary) {
                                 {"address", spare.address},
                                 {"state", spare.GetStateName()},
                                 {"failure_domain", FindFailureDomain(config, spare)}});
+    if (spare.status) report["spares"].back().update(MakeVersionReport(*spare.status));
   }
   for (size_t index = 0; index < summary.sets.size(); ++index) {
     report["sets"][index]["health"] = GetHealthName(assessment.set_healths[index]);
@@ -103,6 +118,7 @@ Report MakeStatusReport(const Config& config, const HealSummary& summary) {
     server["failing_client_count"] = summary.servers[index].CountFailingClients();
     const Result<ServerStatus>& status = summary.servers[index].status;
     if (!status) continue;
+    server.update(MakeVersionReport(*status));
     server.update({{"uptime_seconds", status->uptime_nanoseconds / std::nano::den},
                    {"capacity_bytes", status->capacity_bytes},
                    {"free_bytes", status->free_bytes},
@@ -117,6 +133,29 @@ Report MakeStatusReport(const Config& config, const HealSummary& summary) {
                    {"corrupt_message_count", status->corrupt_message_count},
                    {"healed_bytes", status->counters.healed_bytes},
                    {"skipped_range_count", status->counters.skipped_range_count}});
+  }
+  return report;
+}
+
+Report MakeUpgradeReport(const UpgradeStatus& status) {
+  Report report = {{"version", status.target.release},
+                   {"max_feature_level", status.target.max_feature_level},
+                   {"required_feature_level", status.levels.required},
+                   {"feature_level", status.levels.usable},
+                   {"is_finalized", status.is_finalized},
+                   {"older_servers", Report::array()},
+                   {"older_clients", Report::array()},
+                   {"unavailable_servers", Report::array()}};
+  for (const ServerReport& server : status.older_servers) {
+    report["older_servers"].push_back({{"index", server.server_index}, {"address", server.address}});
+    report["older_servers"].back().update(MakeProgramReport(server.status->program));
+  }
+  for (const ProgramInfo& client : status.older_clients)
+    report["older_clients"].push_back(MakeProgramReport(client));
+  for (const ServerReport& server : status.unknown_servers) {
+    report["unavailable_servers"].push_back({{"index", server.server_index},
+                                             {"address", server.address},
+                                             {"error", FormatError(server.status.error())}});
   }
   return report;
 }

@@ -2,7 +2,6 @@ find_package(CLI11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(mendfs ${sources})
-target_compile_definitions(mendfs PRIVATE MENDFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(mendfs PRIVATE mendfs_admin mendfs_allocator mendfs_config mendfs_fuse mendfs_runtime CLI11::CLI11)
 if(NOT MENDFS_CLIENT_ONLY)
   file(GLOB sources CONFIGURE_DEPENDS server/*.cc)

@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <span>
 
+#include "base/program_info.h"
 #include "runtime/standard_error_sink.h"
 #include "tools/cli/command.h"
 
@@ -56,7 +57,7 @@ int main(int argc, char** argv) {
   spdlog::cfg::load_env_levels();
 
   CLI::App app("A replicated file system that repairs itself while clients keep writing.", "mendfs");
-  app.set_version_flag("--version", "mendfs " MENDFS_VERSION);
+  app.set_version_flag("--version", "mendfs " + mendfs::GetBuildInfo().release);
   app.require_subcommand(1);
   mendfs::AddRegisteredCommands(app);
   try {

@@ -62,8 +62,21 @@ class MetricList {
   std::map<std::string, prometheus::MetricFamily> families_;
 };
 
+void AddVersionMetrics(MetricList& metrics, const Labels& labels, const ServerStatus& status) {
+  Labels description = labels;
+  description.push_back({"version", status.program.release});
+  metrics.Add("build_info", "The version that the server runs.", description, 1);
+  metrics.Add("feature_level", "The feature level that the server uses.", labels,
+              status.feature_levels.usable);
+  metrics.Add("max_feature_level", "The highest feature level that the server supports.", labels,
+              status.program.max_feature_level);
+  metrics.Add("second_key_connections", "Connections that have proved a second key of the server.", labels,
+              status.second_key_connection_count);
+}
+
 void AddStatusMetrics(MetricList& metrics, const Labels& labels, const ServerStatus& status) {
   const ReplicaCounters& counters = status.counters;
+  AddVersionMetrics(metrics, labels, status);
   metrics.Add("uptime_seconds", "Time since the server opened its store.", labels,
               status.uptime_nanoseconds / std::nano::den);
   metrics.Add("capacity_bytes", "Size of the server's disk.", labels, status.capacity_bytes);
@@ -105,6 +118,8 @@ void AddSpareMetrics(MetricList& metrics, const HealSummary& summary) {
     metrics.Add("spare_usable",
                 "1 if the server, which is in no set, answers, has a working disk and fits a set.",
                 {{"server", std::to_string(spare.server_index)}}, is_usable);
+    if (spare.status)
+      AddVersionMetrics(metrics, {{"server", std::to_string(spare.server_index)}}, *spare.status);
   }
 }
 

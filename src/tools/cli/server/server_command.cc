@@ -21,12 +21,12 @@ struct ServerArguments {
 
 Result<> RunServer(const ServerArguments& arguments) {
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(arguments.selection));
-  ASSIGN_OR_RETURN(NetworkOptions network_options, server.config.MakeNetworkOptions(Role::kAdmin));
+  ASSIGN_OR_RETURN(NetworkOptions network_options, server.config.MakeServerNetworkOptions());
   ASSIGN_OR_RETURN(NetworkOptions client_options, server.config.MakeNetworkOptions(Role::kClient));
   RETURN_IF_ERROR(CheckTiming(server.node_options.timing));
   server.node_options.listen_address = arguments.listen_address;
   const size_t index = arguments.selection.server_index;
-  spdlog::info("mendfs {}: server {} at {}, directory {}", MENDFS_VERSION, index,
+  spdlog::info("mendfs {}: server {} at {}, directory {}", GetBuildInfo().release, index,
                server.config.GetServerAddress(index), server.directory.string());
 
   RETURN_IF_ERROR(PrepareServerDirectory(server.directory));
