@@ -116,10 +116,8 @@ struct NodeState {
   bool is_wal_index = false;  // See LockWalIndex.
   bool is_wal = false;
   bool has_lmdb_table_name = false;  // See lmdb_locks.h.
-  // When the mount last released the node's mapping lock with all pages saved.
-  TimePoint mapping_release_time = TimePoint::min();
-  pid_t opener_thread_id = 0;      // Of the latest handle.
-  std::list<AccessMode> accesses;  // See PageAccess.
+  pid_t opener_thread_id = 0;        // Of the latest handle.
+  std::list<AccessMode> accesses;    // See PageAccess.
   // Of the cached pages, advanced by this mount's own changes. More than one means that some are outdated.
   std::vector<ContentVersion> page_versions;
   std::vector<ContentVersion> own_versions;  // Consecutive results of this mount's latest changes.

@@ -1,6 +1,7 @@
 """A mount whose clock stops while it is paused, as in a virtual machine."""
 
 import errno
+import fcntl
 import os
 import signal
 import struct
@@ -9,7 +10,10 @@ from pathlib import Path
 
 import pytest
 
+from kernel_support import start_steps
+from lmdb_table import use_table
 from local_cluster import MENDFS_BINARY, kill_processes, run_command, wait_until
+from posix_support import requires_shared_mappings
 
 
 def observe_tree(mount):
@@ -17,15 +21,55 @@ def observe_tree(mount):
             (mount / "shot/absent").exists(), (mount / "shot").stat().st_mtime_ns)
 
 
-def test_mount_without_leases_is_current_after_a_pause(start_cluster, work_directory):
-    cluster = start_cluster(1, 3, mount_options="no_leases")
-    guest, other, observer = cluster.mounts
+def restart_with_skewed_clock(cluster, work_directory):
+    """Restarts mount 0. Returns the file that holds the offsets of its clocks."""
     skew_path = work_directory / "skew"
     skew_path.write_bytes(struct.pack("qq", 0, 0))
     kill_processes([cluster.get_process_id("mount", 0)])
     run_command("env", f"LD_PRELOAD={MENDFS_BINARY.with_name('libskewed_clock.so')}",
                 f"CLOCK_SKEW_FILE={skew_path}", MENDFS_BINARY, "cluster", "up", cluster.directory,
                 "-o", cluster.mount_options)
+    return skew_path
+
+
+def resume_with_old_clock(process_id, skew_path, pause_time):
+    with skew_path.open("r+b") as file:
+        file.write(struct.pack("qq", 0, time.monotonic_ns() - pause_time))
+    os.kill(process_id, signal.SIGCONT)
+
+
+@requires_shared_mappings
+def test_lmdb_table_of_a_stopped_mount_is_not_trusted_after_a_pause(start_cluster, work_directory):
+    def wait_for_other_locks():
+        with open(observer_path, "r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX, 1)
+
+    cluster = start_cluster(1, 3, mount_options="no_leases")
+    skew_path = restart_with_skewed_clock(cluster, work_directory)
+    path, other_path, observer_path = (mount / "lock.mdb" for mount in cluster.mounts)
+    process_id = cluster.get_process_id("mount", 0)
+    with start_steps(use_table(path)) as run_first_step, start_steps(use_table(path)) as run_second_step:
+        assert [run_first_step() for _ in range(3)] == [0, 0, 1]
+        assert run_second_step() == errno.EAGAIN
+        run_first_step()
+        time.sleep(0.5)  # The release of a description is asynchronous.
+        os.kill(process_id, signal.SIGSTOP)
+        pause_time = time.monotonic_ns()
+        try:
+            wait_for_other_locks()
+            with start_steps(use_table(other_path)) as run_other_step:
+                assert [run_other_step() for _ in range(3)] == [0, 0, 1]
+                kill_processes([cluster.get_process_id("mount", 1)], signal.SIGTERM)
+            wait_for_other_locks()
+        finally:
+            resume_with_old_clock(process_id, skew_path, pause_time)
+        assert run_second_step() in (errno.EAGAIN, errno.EIO)
+
+
+def test_mount_without_leases_is_current_after_a_pause(start_cluster, work_directory):
+    cluster = start_cluster(1, 3, mount_options="no_leases")
+    guest, other, observer = cluster.mounts
+    skew_path = restart_with_skewed_clock(cluster, work_directory)
     (other / "shot").mkdir()
     (other / "shot/frame").write_text("old")
     time.sleep(2.5)  # The file becomes old enough for a lease.
@@ -47,9 +91,7 @@ def test_mount_without_leases_is_current_after_a_pause(start_cluster, work_direc
     new_time = (other / "shot").stat().st_mtime_ns
     assert new_time != old_time
     wait_until(lambda: (observer / "shot").stat().st_mtime_ns == new_time, "the mtime is published")
-    with skew_path.open("r+b") as file:
-        file.write(struct.pack("qq", 0, time.monotonic_ns() - pause_time))
-    os.kill(process_id, signal.SIGCONT)
+    resume_with_old_clock(process_id, skew_path, pause_time)
     assert observe_tree(guest) == ("newer", 5, True, new_time)
 
 

@@ -576,17 +576,13 @@ Task<> FileLocks::CloseDescription(FileId file_id, uint64_t description_id) {
   co_await releases.WaitForAll();
 }
 
-void FileLocks::KeepMappingLockAtExit(const LockCaller& caller) {
-  if (const HolderPointer holder = FindHolder(caller, LockFamily::kMapping)) holder->is_kept_at_exit = true;
-}
-
 Task<> FileLocks::ReleaseAll() {
   TaskGroup releases(session_.scheduler);
   // A mapping lock outlasts the other locks of its file.
   for (const bool is_mapping : {false, true}) {
     for (const auto& [file_id, holders] : std::map(holders_by_file_)) {
       for (const HolderPointer& holder : holders) {
-        if ((holder->family == LockFamily::kMapping) == is_mapping && !holder->is_kept_at_exit)
+        if ((holder->family == LockFamily::kMapping) == is_mapping)
           releases.Spawn(ReleaseHolder(file_id, holder));
       }
     }

@@ -66,8 +66,6 @@ class FileLocks {
   // Releases every owner that has locked through the description, and through no other that is open.
   Task<> CloseDescription(FileId file_id, uint64_t description_id);
   Task<> ReleaseAll();
-  // Makes ReleaseAll skip the caller's current mapping lock, which then expires as after a crash.
-  void KeepMappingLockAtExit(const LockCaller& caller);
 
   // An inode loses a link only after the unlink has returned. If this session locks the file, the next change
   // of its locks includes that removal, so that a release cannot overtake it.
@@ -96,7 +94,6 @@ class FileLocks {
     std::set<uint64_t> description_ids;
     LockHolders own_entry;  // A copy of its ranges in the inode. Empty unless it has some.
     bool is_updating = false;
-    bool is_kept_at_exit = false;
     // A change has failed with EIO. The next successful renewal finds its outcome.
     bool has_unresolved_change = false;
     // Unlocks and downgrades that own_entry has, and that the inode may lack. They precede any other change.

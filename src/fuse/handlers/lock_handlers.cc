@@ -87,11 +87,11 @@ Task<Result<>> SetLockAndReply(Request& request, NodeId node_id, FileInfo info, 
     CO_RETURN_IF_ERROR(co_await CheckGuardsOfNewLock(request, caller.file_id, info));
   }
   std::vector<RangeLock> previous_ranges = locks.ListRanges(caller, lock.family);
-  CO_RETURN_IF_ERROR(co_await PrepareLmdbDowngrade(request.adapter, node_id, lock, previous_ranges));
+  CO_RETURN_IF_ERROR(co_await PrepareLmdbLock(request.adapter, node_id, lock, previous_ranges));
   Result<> result = co_await locks.SetLock(caller, lock, check_may_wait, is_owned_by_process);
   // A request that has evicted a mapping lock fails once, and LMDB would then not initialize its table.
   if (HasErrorCode(result, EAGAIN) && MayLockLmdbTable(request.GetNode(node_id), lock) &&
-      !HasRecentMappingLock(request.adapter, node_id))
+      !HasMappingLock(request.adapter, node_id))
     result = co_await locks.SetLock(caller, lock, check_may_wait, is_owned_by_process);
   CO_RETURN_IF_ERROR(result);
   if (mode == LockMode::kUnlocked) {

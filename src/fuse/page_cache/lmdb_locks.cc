@@ -21,13 +21,6 @@ Task<Result<bool>> IsSharedTableLock(Adapter& adapter, NodeId node_id, FileLockR
       std::string_view(reinterpret_cast<const char*>(&kTableMagic), sizeof(kTableMagic));
 }
 
-// A stopping mount cannot save the table, so the lock must outlast HasRecentMappingLock on other mounts.
-Task<Result<>> LockTable(Adapter& adapter, NodeId node_id) {
-  CO_RETURN_IF_ERROR(co_await LockSharedMemory(adapter, node_id, kTableUseRange));
-  adapter.session.file_locks.KeepMappingLockAtExit(MakeMappingCaller(adapter, node_id));
-  co_return {};
-}
-
 }  // namespace
 
 bool MayLockLmdbTable(const NodeState& node, const FileLockRequest& lock) {
@@ -35,22 +28,30 @@ bool MayLockLmdbTable(const NodeState& node, const FileLockRequest& lock) {
          lock.lock.range.begin == kTableUseRange.begin && lock.lock.range.end == kTableUseRange.end;
 }
 
-Task<Result<>> PrepareLmdbDowngrade(Adapter& adapter, NodeId node_id, FileLockRequest lock,
-                                    const std::vector<RangeLock>& previous_ranges) {
-  if (previous_ranges.empty()) co_return {};
+Task<Result<>> PrepareLmdbLock(Adapter& adapter, NodeId node_id, FileLockRequest lock,
+                               const std::vector<RangeLock>& previous_ranges) {
+  if (previous_ranges.empty()) {
+    const NodeState& node = adapter.nodes.GetState(node_id);
+    if (lock.lock.mode == LockMode::kExclusive && MayLockLmdbTable(node, lock))
+      ++node.writers.lock()->table_joiner_count;
+    co_return {};
+  }
   CO_ASSIGN_OR_RETURN(const bool is_table_lock, co_await IsSharedTableLock(adapter, node_id, lock));
   if (!is_table_lock) co_return {};
-  co_return co_await LockTable(adapter, node_id);
+  co_return co_await LockSharedMemory(adapter, node_id, kTableUseRange);
 }
 
 Task<Result<>> JoinLmdbTable(Adapter& adapter, NodeId node_id, FileLockRequest lock,
                              const std::vector<RangeLock>& previous_ranges) {
-  if (!previous_ranges.empty()) co_return {};
+  const NodeState& node = adapter.nodes.GetState(node_id);
+  if (!previous_ranges.empty() || !MayLockLmdbTable(node, lock)) co_return {};
+  // The granted lock now keeps the mapping lock.
+  if (size_t& count = node.writers.lock()->table_joiner_count; count > 0) --count;
   CO_ASSIGN_OR_RETURN(const bool is_table_lock, co_await IsSharedTableLock(adapter, node_id, lock));
   if (!is_table_lock) co_return {};
-  if (!HasRecentMappingLock(adapter, node_id))
+  if (!HasMappingLock(adapter, node_id))
     co_return MakeError(EAGAIN, "the lock table of LMDB was initialized through another mount or name");
-  co_return co_await LockTable(adapter, node_id);
+  co_return co_await LockSharedMemory(adapter, node_id, kTableUseRange);
 }
 
 }  // namespace mendfs::fuse

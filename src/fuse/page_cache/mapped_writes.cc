@@ -6,6 +6,7 @@
 
 #include "client/detached_task.h"
 #include "client/inodes.h"
+#include "fuse/page_cache/lmdb_locks.h"
 #include "fuse/page_cache/page_access.h"
 #include "fuse/page_cache/page_hashes.h"
 #include "fuse/page_cache/writeback.h"
@@ -185,11 +186,7 @@ Task<Result<>> LockSharedMemory(Adapter& adapter, NodeId node_id, ByteRange rang
   co_return CheckOtherNodesUnlocked(adapter, node_id);
 }
 
-bool HasRecentMappingLock(Adapter& adapter, NodeId node_id) {
-  return !ListMappingLocks(adapter, node_id).empty() ||
-         adapter.nodes.GetState(node_id).mapping_release_time >
-             adapter.scheduler.GetTime() - adapter.session.cluster.timing.file_lock_timeout / 2;
-}
+bool HasMappingLock(Adapter& adapter, NodeId node_id) { return !ListMappingLocks(adapter, node_id).empty(); }
 
 Task<Result<>> LockWalIndex(Adapter& adapter, NodeId node_id, FileLockRequest lock) {
   const NodeState& node = adapter.nodes.GetState(node_id);
@@ -251,10 +248,8 @@ Task<> FinishUnlock(Adapter& adapter, NodeId node_id) {
       writers->has_deferred_unlock = true;
       co_return;
     }
-    if (!ListProgramLocks(adapter, node_id).empty()) co_return;
+    if (!ListProgramLocks(adapter, node_id).empty() || IsJoiningLmdbTable(*writers)) co_return;
     writers->has_unlocked_stores = false;
-    if (is_saved && fence.CheckKnownState())
-      adapter.nodes.GetState(node_id).mapping_release_time = adapter.scheduler.GetTime();
   }
   co_await locks.CloseDescription(caller.file_id, caller.description_id);
 }

@@ -19,8 +19,7 @@ LockCaller MakeMappingCaller(Adapter& adapter, NodeId node_id);
 void RecordFileName(NodeState& node, std::string_view name);
 // Takes the mapping lock. Fails with EAGAIN if another mount's lock conflicts, or another node has one.
 Task<Result<>> LockSharedMemory(Adapter& adapter, NodeId node_id, ByteRange range);
-// True if the node has a mapping lock, or had one so recently that no successor can have been evicted.
-bool HasRecentMappingLock(Adapter& adapter, NodeId node_id);
+bool HasMappingLock(Adapter& adapter, NodeId node_id);
 // Must follow each granted lock. Takes the mapping lock at once if `lock` opens the index of a SQLite
 // database in WAL mode. At the first save, connections on another mount could be using their copy of the
 // index already. Fails with EAGAIN if another mount has the index open.
