@@ -30,6 +30,15 @@ bool IsGrantedByCapability(const Credentials& credentials, const Inode& inode, u
          (only_reads && HasCapability(credentials, Capability::kDacReadSearch, GetPermissions(inode)));
 }
 
+std::optional<bool> MayKeepSetgidOfNewFile(const Credentials& credentials, const Inode& directory,
+                                           uint32_t mode) {
+  if ((directory.mode & S_ISGID) == 0 || S_ISDIR(mode) || (mode & S_ISGID) == 0 || (mode & S_IXGRP) == 0)
+    return true;
+  const std::optional<bool> may_keep = MayKeepSetgid(credentials, GetPermissions(directory));
+  // The kernel has removed the bit if it had to.
+  return !may_keep && WasCheckedByKernel(credentials, directory) ? true : may_keep;
+}
+
 }  // namespace
 
 bool IsGroupMember(const Credentials& credentials, uint32_t group_id) {
@@ -37,9 +46,20 @@ bool IsGroupMember(const Credentials& credentials, uint32_t group_id) {
 }
 
 bool HasCapability(const Credentials& credentials, Capability capability, std::optional<Permissions> file) {
-  const bool is_root = credentials.user_id == 0;
-  if (credentials.caller == nullptr) return is_root;
-  return credentials.caller->HasCapability(capability, file).value_or(is_root);
+  return FindCapability(credentials, capability, file).value_or(credentials.user_id == 0);
+}
+
+std::optional<bool> FindCapability(const Credentials& credentials, Capability capability,
+                                   std::optional<Permissions> file) {
+  if (credentials.caller == nullptr) return credentials.user_id == 0;
+  return credentials.caller->HasCapability(capability, file);
+}
+
+tl::unexpected<Error> RefuseUnknownCaller(const Permissions& file) {
+  return MakeError(EPERM,
+                   "the set-id bits after a change of a file with mode {:o}, owner {} and group {} depend on "
+                   "the caller's groups or capabilities",
+                   file.mode & ALLPERMS, file.user_id, file.group_id);
 }
 
 bool WasCheckedByKernel(const Credentials& credentials, const Inode& inode) {
@@ -70,30 +90,38 @@ bool IsRemovalRestricted(const Credentials& credentials, const Inode& directory)
 
 std::optional<bool> MayKeepSetgid(const Credentials& credentials, const Permissions& file) {
   const std::optional<bool> is_member = FindMembership(credentials, file.group_id);
-  return is_member == true || HasCapability(credentials, Capability::kFsetid, file) ? true : is_member;
+  if (is_member == true) return true;
+  const std::optional<bool> is_capable = FindCapability(credentials, Capability::kFsetid, file);
+  return is_capable == false ? is_member : is_capable;
 }
 
-uint32_t GetPrivilegeBits(const Credentials& credentials, const Inode& inode) {
-  const bool clears_setgid =
-      (inode.mode & S_ISGID) != 0 &&
-      ((inode.mode & S_IXGRP) != 0 || MayKeepSetgid(credentials, GetPermissions(inode)) != true);
-  return (inode.mode & S_ISUID) | (clears_setgid ? S_ISGID : 0U);
+Result<uint32_t> GetPrivilegeBits(const Credentials& credentials, const Permissions& file) {
+  const uint32_t bits = file.mode & (S_ISUID | S_ISGID);
+  if ((bits & S_ISGID) == 0 || (file.mode & S_IXGRP) != 0) return bits;
+  const std::optional<bool> keeps_setgid = MayKeepSetgid(credentials, file);
+  if (!keeps_setgid) return RefuseUnknownCaller(file);
+  return *keeps_setgid ? bits & S_ISUID : bits;
 }
 
-void ClearPrivilegeBits(const Credentials& credentials, Inode& inode) {
-  const uint32_t bits = GetPrivilegeBits(credentials, inode);
-  if (bits != 0 && !HasCapability(credentials, Capability::kFsetid)) inode.mode &= ~bits;
+Result<uint32_t> GetModeAfterWrite(const Credentials& credentials, const Permissions& file) {
+  if ((file.mode & (S_ISUID | S_ISGID)) == 0) return file.mode;
+  const std::optional<bool> is_capable = FindCapability(credentials, Capability::kFsetid);
+  if (is_capable == true) return file.mode;
+  ASSIGN_OR_RETURN(const uint32_t bits, GetPrivilegeBits(credentials, file));
+  if (bits != 0 && !is_capable) return RefuseUnknownCaller(file);
+  return file.mode & ~bits;
+}
+
+Result<> CheckNewMode(const Credentials& credentials, const Inode& directory, uint32_t mode) {
+  if (!MayKeepSetgidOfNewFile(credentials, directory, mode))
+    return RefuseUnknownCaller(GetPermissions(directory));
+  return {};
 }
 
 Inode MakeInode(const Credentials& credentials, const Inode& directory, uint32_t mode, WallTime time) {
   const bool inherits_group = (directory.mode & S_ISGID) != 0;
-  if (inherits_group && S_ISDIR(mode)) {
-    mode |= S_ISGID;
-  } else if (inherits_group && (mode & S_ISGID) != 0 && (mode & S_IXGRP) != 0 &&
-             !MayKeepSetgid(credentials, GetPermissions(directory))
-                  .value_or(WasCheckedByKernel(credentials, directory))) {
-    mode &= ~static_cast<uint32_t>(S_ISGID);
-  }
+  if (inherits_group && S_ISDIR(mode)) mode |= S_ISGID;
+  if (MayKeepSetgidOfNewFile(credentials, directory, mode) != true) mode &= ~static_cast<uint32_t>(S_ISGID);
   return {.mode = mode,
           .user_id = credentials.user_id,
           .group_id = inherits_group ? directory.group_id : credentials.group_id,

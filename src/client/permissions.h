@@ -16,6 +16,12 @@ bool IsGroupMember(const Credentials& credentials, uint32_t group_id);
 bool HasCapability(const Credentials& credentials, Capability capability,
                    std::optional<Permissions> file = {});
 
+// Empty for an unknown caller.
+std::optional<bool> FindCapability(const Credentials& credentials, Capability capability,
+                                   std::optional<Permissions> file = {});
+// EPERM, for a change whose effect on set-id bits depends on the groups or capabilities of an unknown caller.
+tl::unexpected<Error> RefuseUnknownCaller(const Permissions& file);
+
 // True if the kernel has admitted the call for a file with the owner, group and mode of `inode`.
 bool WasCheckedByKernel(const Credentials& credentials, const Inode& inode);
 // For devices and trusted attributes. The kernel's check of those depends on no file, so it always stands.
@@ -30,13 +36,15 @@ Result<> CheckPermission(const Credentials& credentials, const Inode& inode, int
 // True if the removal of a name from `directory` depends on the owner of its file.
 bool IsRemovalRestricted(const Credentials& credentials, const Inode& directory);
 
-// Returns the set-id bits of `inode` that a change of its owner or group clears.
-uint32_t GetPrivilegeBits(const Credentials& credentials, const Inode& inode);
-// Follows a change of the content.
-void ClearPrivilegeBits(const Credentials& credentials, Inode& inode);
+// Returns the set-id bits of `file` that a change of its owner or group clears.
+Result<uint32_t> GetPrivilegeBits(const Credentials& credentials, const Permissions& file);
+// Returns the mode of `file` after a change of its content.
+Result<uint32_t> GetModeAfterWrite(const Credentials& credentials, const Permissions& file);
 // Empty if that depends on the groups or capabilities of an unknown caller.
 std::optional<bool> MayKeepSetgid(const Credentials& credentials, const Permissions& file);
 
+// Must precede MakeInode for the caller of a mount.
+Result<> CheckNewMode(const Credentials& credentials, const Inode& directory, uint32_t mode);
 // Returns the inode of a new file in `directory`, with its owner, mode and times set.
 Inode MakeInode(const Credentials& credentials, const Inode& directory, uint32_t mode, WallTime time);
 

@@ -21,32 +21,51 @@ def create_file(path, mode):
     path.chmod(mode)
 
 
-def get_mode_after_truncation(path):
+def truncate_as_group_member(path):
+    """Returns the errno, and the resulting mode and content."""
     create_file(path, 0o2666)
     with start_actor(Actor(OTHER_USER_ID, group_ids=(GROUP_ID,))) as call:
-        assert call(os.truncate, path, 1) == 0
-    return stat.S_IMODE(path.stat().st_mode)
+        return call(os.truncate, path, 1), stat.S_IMODE(path.stat().st_mode), path.read_bytes()
 
 
-@expect_failure("no request carries the caller's supplementary groups")
-def test_truncation_by_a_group_member_keeps_the_setgid_bit_in_another_pid_namespace(start_cluster):
-    cluster = start_cluster()
-    assert get_mode_after_truncation(cluster.mounts[0] / "control") == 0o2666
+def test_truncation_that_depends_on_unknown_groups_is_refused(cluster, capfd):
+    assert truncate_as_group_member(cluster.mounts[0] / "control") == (0, 0o2666, b"c")
     with mount_in_pid_namespaces(cluster) as (mount, _):
-        mode = get_mode_after_truncation(mount / "file")
-    assert mode in (0o666, 0o2666)
-    check_promise(mode == 0o2666, "the truncation has cleared the set-gid bit")
+        assert truncate_as_group_member(mount / "file") == (errno.EPERM, 0o2666, b"content")
+    log = capfd.readouterr().err
+    assert "depend on the caller's groups or capabilities" in log and "hostPID: true" in log
 
 
-@expect_failure("the request equals the one that precedes a fallocate")
-def test_empty_chown_of_a_foreign_setuid_file_is_denied_beside_a_writer(cluster):
-    path = cluster.mounts[0] / "file"
+def change_no_id_by_descriptor(path):
+    with open_descriptor(path) as descriptor:
+        os.fchown(descriptor, -1, -1)
+
+
+def test_empty_chown_of_a_foreign_setuid_file_is_denied_beside_a_writer(mounts):
+    path = mounts[0] / "file"
     create_file(path, 0o4666)
-    with start_actor(Actor(OTHER_USER_ID)) as call:
-        with open_descriptor(path):
-            error_code = call(os.chown, path, -1, -1)
-    assert error_code in (0, errno.EPERM) and stat.S_IMODE(path.stat().st_mode) == 0o4666
-    check_promise(error_code == errno.EPERM, "chown(-1, -1) has succeeded")
+    with start_actor(Actor(OTHER_USER_ID)) as call, open_descriptor(path):
+        assert call(os.chown, path, -1, -1) == call(os.lchown, path, -1, -1) == errno.EPERM
+        assert call(change_no_id_by_descriptor, path) == errno.EPERM
+    assert stat.S_IMODE(path.stat().st_mode) == 0o4666
+
+
+def test_copy_programs_keep_setid_bits_in_another_pid_namespace(cluster, work_directory):
+    modes = {"plain": 0o644, "setuid": 0o4755, "setgid": 0o2755, "setgid-data": 0o2664}
+    (source := work_directory / "source").mkdir()
+    for name, mode in modes.items():
+        create_file(source / name, mode)
+    run_command("tar", "-cf", work_directory / "archive", "-C", source, ".")
+    with mount_in_pid_namespaces(cluster) as (mount, _):
+        (mount / "tar").mkdir()
+        run_command("cp", "-a", source, mount / "cp")
+        for _ in range(2):
+            run_command("rsync", "-a", "--ignore-times", f"{source}/", mount / "rsync")
+            run_command("tar", "-xf", work_directory / "archive", "-C", mount / "tar")
+    for program in ("cp", "rsync", "tar"):
+        assert {path.name: (stat.S_IMODE(path.stat().st_mode), path.stat().st_uid, path.read_bytes())
+                for path in (cluster.mounts[0] / program).iterdir()} == {
+                    name: (mode, OWNER_ID, b"content") for name, mode in modes.items()}
 
 
 @expect_failure("all users share one key, so servers cannot check permissions")

@@ -73,7 +73,19 @@ def read_tree(root):
     return attributes, times
 
 
-def compare_random_calls(local_root, mounts, actors, uses_setid_bits, call_count):
+def may_clear_bits(attributes, function, arguments):
+    mode = int(attributes.get(arguments[0], ["0"])[0], 8)
+    is_writer = function is use_descriptor and arguments[1] != os.O_RDONLY
+    changes_file = is_writer or function in (os.chown, os.truncate)
+    return changes_file and stat.S_ISREG(mode) and mode & (stat.S_ISUID | stat.S_ISGID) != 0
+
+
+def compare_random_calls(local_root, mounts, actors, uses_setid_bits, call_count, may_refuse=False):
+    """With may_refuse, a change that may clear a set-id bit can instead fail with EPERM, without effect."""
+    def call_function(actor, root, function, arguments):
+        return callers[actor](function, *[root / value if value in DIRECTORY_NAMES + NAMES else value
+                                          for value in arguments])
+
     generator = random.Random(1)
     for root in (local_root, mounts[0]):
         for name in DIRECTORY_NAMES:
@@ -85,9 +97,10 @@ def compare_random_calls(local_root, mounts, actors, uses_setid_bits, call_count
         for index in range(call_count):
             actor, mount = generator.choice(actors), generator.choice(mounts)
             function, *arguments = choose_call(generator, uses_setid_bits)
-            expected_code, code = [
-                callers[actor](function, *[root / value if value in DIRECTORY_NAMES + NAMES else value
-                                           for value in arguments]) for root in (local_root, mount)]
+            code = call_function(actor, mount, function, arguments)
+            is_refused = (may_refuse and code == errno.EPERM
+                          and may_clear_bits(attributes, function, arguments))
+            expected_code = code if is_refused else call_function(actor, local_root, function, arguments)
             description = f"call {index} by {actor}: {function.__name__}{arguments} on {attributes}"
             assert code == expected_code, description
             previous_times = times
@@ -105,12 +118,13 @@ def test_random_calls_match_the_local_disk(start_cluster, work_directory, mount_
 
 # The kernel does not tell a mount whether an invisible caller's groups or capabilities preserve a set-id bit.
 @pytest.mark.parametrize(("actors", "uses_setid_bits", "mount_count"),
-                         [(ALL_ACTORS, False, 1), (ALL_ACTORS, False, 2), (PLAIN_ACTORS, True, 1)])
+                         [(ALL_ACTORS, False, 1), (ALL_ACTORS, False, 2), (PLAIN_ACTORS, True, 1),
+                          (ALL_ACTORS, True, 1)])
 def test_random_calls_from_another_pid_namespace(start_cluster, work_directory, actors, uses_setid_bits,
                                                  mount_count):
     with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
         compare_random_calls(work_directory, mounts[:mount_count], actors, uses_setid_bits,
-                             CALL_COUNT // mount_count ** 2)
+                             CALL_COUNT // mount_count ** 2, may_refuse=uses_setid_bits)
 
 
 def test_devices_need_the_capability(mounts):

@@ -39,6 +39,7 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
     RETURN_IF_ERROR(CheckLockIntent(credentials, proposal));
     RETURN_IF_ERROR(CheckRegularFile(current));
     if (capacity) RETURN_IF_ERROR(CheckRangeFits(current, range, capacity->free_bytes));
+    ASSIGN_OR_RETURN(const uint32_t mode, GetModeAfterWrite(credentials, GetPermissions(current)));
     RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kInPlaceChange));
     const uint64_t size = options.keeps_size ? current.size : std::max(current.size, range.end);
     if (options.makes_hole) {
@@ -50,7 +51,7 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
     AdvanceChangeTime(session, inode);
     if (options.makes_hole || size != inode.size) inode.modification_time = inode.change_time;
     inode.size = size;
-    ClearPrivilegeBits(credentials, inode);
+    inode.mode = mode;
     return {};
   };
   co_return co_await EditFile(session, file_id, allocate, std::move(fence));

@@ -29,11 +29,12 @@ Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& c
         !IsUnchangedSince(current, *condition.version, {written_offset, written_offset + bytes.GetSize()}))
       return MakeError(ECANCELED);
     RETURN_IF_ERROR(CheckExtentLimit(current));
+    ASSIGN_OR_RETURN(const uint32_t mode, GetModeAfterWrite(credentials, GetPermissions(current)));
     RETURN_IF_ERROR(proposal.RequireSpace());
     AddDataEdit(proposal, written_offset, bytes);
     Inode& inode = ModifyInode(proposal);
     inode.modification_time = AdvanceChangeTime(session, inode);
-    ClearPrivilegeBits(credentials, inode);
+    inode.mode = mode;
     return {};
   };
   UploadLimiter::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadLimiter());

@@ -63,6 +63,7 @@ struct CreateRequest {
 
 Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file_id) {
   const auto& [session, credentials, location, file, key, directory, existing_link, keep_open] = request;
+  CO_RETURN_IF_ERROR(CheckNewMode(credentials, directory, file.mode));
   if (S_ISDIR(file.mode)) {
     // A directory that cannot be materialized is refused before it commits.
     for (const Key& guard_key : MakeGuardKeys(file_id))

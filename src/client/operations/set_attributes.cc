@@ -21,18 +21,22 @@ bool IsChown(const AttributeChanges& changes) {
          !(changes.mode || changes.size || changes.access_time || changes.modification_time);
 }
 
-uint32_t GetBitsClearedByChown(const Credentials& credentials, const Inode& inode,
-                               const AttributeChanges& changes) {
-  return IsChown(changes) && !S_ISDIR(inode.mode) ? GetPrivilegeBits(credentials, inode) : 0;
+Result<uint32_t> GetBitsClearedByChown(const Credentials& credentials, const Permissions& file,
+                                       const AttributeChanges& changes) {
+  return IsChown(changes) && !S_ISDIR(file.mode) ? GetPrivilegeBits(credentials, file) : 0U;
 }
 
 // The kernel leaves this check to the mount: clearing a bit is a change of the mode.
-bool MayClearBits(const Credentials& credentials, const Inode& inode, const AttributeChanges& changes) {
-  if (GetBitsClearedByChown(credentials, inode, changes) == 0 || IsOwnerOrCapable(credentials, inode))
-    return true;
-  // An unknown caller that the kernel allows to change the ids has CAP_CHOWN, and most likely CAP_FOWNER too.
-  return (changes.user_id || changes.group_id) && WasCheckedByKernel(credentials, inode) &&
-         credentials.caller->ReliesOnKernelCheck();
+Result<> CheckClearedBits(const Credentials& credentials, const Inode& inode,
+                          const AttributeChanges& changes) {
+  ASSIGN_OR_RETURN(const uint32_t bits, GetBitsClearedByChown(credentials, GetPermissions(inode), changes));
+  if (bits == 0 || credentials.user_id == inode.user_id) return {};
+  const std::optional<bool> is_capable =
+      FindCapability(credentials, Capability::kFowner, Permissions{inode.mode, inode.user_id, kAnyGroupId});
+  if (is_capable) return MakeResult(*is_capable ? 0 : EPERM);
+  // For an unknown caller, the right to change the ids suffices, as in POSIX.
+  if (changes.user_id || changes.group_id) return {};
+  return RefuseUnknownCaller(GetPermissions(inode));
 }
 
 // The kernel's check of a chmod, a chown or an explicit time does not depend on the mode.
@@ -48,7 +52,7 @@ bool SetsExplicitTime(const AttributeChanges& changes) {
 }
 
 Result<> CheckOwnership(const Credentials& credentials, const Inode& inode, const AttributeChanges& changes) {
-  if (!MayClearBits(credentials, inode, changes)) return MakeError(EPERM);
+  RETURN_IF_ERROR(CheckClearedBits(credentials, inode, changes));
   if (WasOwnerCheckedByKernel(credentials, inode)) return {};
   if ((changes.mode || SetsExplicitTime(changes)) && !IsOwnerOrCapable(credentials, inode))
     return MakeError(EPERM);
@@ -65,10 +69,6 @@ Result<> CheckChanges(const Credentials& credentials, const Inode& inode, const 
                       bool is_open_for_writing) {
   RETURN_IF_ERROR(CheckOwnership(credentials, inode, changes));
   if (changes.mode && S_ISLNK(inode.mode)) return MakeError(EOPNOTSUPP, "a symbolic link has no mode to set");
-  // Without the caller's groups, only a kernel check against the current group can decide on the bit.
-  if ((changes.mode.value_or(0) & S_ISGID) != 0 && !WasOwnerCheckedByKernel(credentials, inode) &&
-      !MayKeepSetgid(credentials, GetPermissions(inode)).has_value())
-    return MakeError(EPERM);
   if (changes.size) {
     RETURN_IF_ERROR(CheckRegularFile(inode));
     if (*changes.size > kMaxFileBytes) return MakeError(EFBIG);
@@ -81,32 +81,36 @@ Result<> CheckChanges(const Credentials& credentials, const Inode& inode, const 
   return CheckPermission(credentials.IgnoreKernelCheck(), inode, W_OK);
 }
 
-void ApplyPermissions(const Credentials& credentials, Inode& inode, const AttributeChanges& changes) {
-  const uint32_t cleared_bits = GetBitsClearedByChown(credentials, inode, changes);
-  uint32_t mode =
-      changes.mode ? (inode.mode & S_IFMT) | (*changes.mode & ALLPERMS) : inode.mode & ~cleared_bits;
-  const uint32_t group_id = changes.group_id.value_or(inode.group_id);
+Result<uint32_t> GetNewMode(const Credentials& credentials, const Inode& inode,
+                            const AttributeChanges& changes) {
+  Permissions file = GetPermissions(inode);
+  if (changes.size) {
+    ASSIGN_OR_RETURN(file.mode, GetModeAfterWrite(credentials, file));
+  }
+  ASSIGN_OR_RETURN(const uint32_t cleared_bits, GetBitsClearedByChown(credentials, file, changes));
+  const uint32_t mode =
+      changes.mode ? (file.mode & S_IFMT) | (*changes.mode & ALLPERMS) : file.mode & ~cleared_bits;
   // The kernel has already removed the bit from the mode of a chmod that may not set it.
-  if ((mode & S_ISGID) != 0 && (changes.mode || cleared_bits != 0) &&
-      !(changes.mode && WasOwnerCheckedByKernel(credentials, inode)) &&
-      MayKeepSetgid(credentials, {mode, inode.user_id, group_id}) != true)
-    mode &= ~static_cast<uint32_t>(S_ISGID);
-  inode.mode = mode;
-  inode.user_id = changes.user_id.value_or(inode.user_id);
-  inode.group_id = group_id;
+  if ((mode & S_ISGID) == 0 ||
+      (changes.mode ? WasOwnerCheckedByKernel(credentials, inode) : cleared_bits == 0))
+    return mode;
+  const std::optional<bool> keeps_setgid =
+      MayKeepSetgid(credentials, {mode, file.user_id, changes.group_id.value_or(file.group_id)});
+  if (!keeps_setgid) return RefuseUnknownCaller(file);
+  return *keeps_setgid ? mode : mode & ~static_cast<uint32_t>(S_ISGID);
 }
 
-void ApplyChanges(const Credentials& credentials, Proposal& proposal, const AttributeChanges& changes,
-                  WallTime now) {
+void ApplyChanges(Proposal& proposal, const AttributeChanges& changes, uint32_t mode, WallTime now) {
   Inode& inode = ModifyInode(proposal);
   const auto resolve_time = [now](WallTime time) { return time == kCurrentTime ? now : time; };
   if (changes.size) {
     AddHoleEdit(proposal, {.begin = *changes.size});
     inode.size = *changes.size;
     inode.modification_time = now;
-    ClearPrivilegeBits(credentials, inode);
   }
-  ApplyPermissions(credentials, inode, changes);
+  inode.mode = mode;
+  inode.user_id = changes.user_id.value_or(inode.user_id);
+  inode.group_id = changes.group_id.value_or(inode.group_id);
   if (changes.access_time) inode.access_time = resolve_time(*changes.access_time);
   if (changes.modification_time) inode.modification_time = resolve_time(*changes.modification_time);
 }
@@ -123,12 +127,13 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, const Credentials& c
     if (keeps_size && changes.size != inode.size) return MakeError(ERANGE);
     RETURN_IF_ERROR(CheckLockIntent(credentials, proposal));
     RETURN_IF_ERROR(CheckChanges(credentials, inode, changes, is_open_for_writing));
+    ASSIGN_OR_RETURN(const uint32_t mode, GetNewMode(credentials, inode, changes));
     if (S_ISDIR(inode.mode) && !has_read_shards &&
         (changes.modification_time || NeedsShardRead(session, file_id, inode)))
       return MakeError(kNeedsSummary);
     const bool removes_content = changes.size == 0 && inode.size > 0;
     if (!removes_content) RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kInPlaceChange));
-    ApplyChanges(credentials, proposal, changes, AdvanceChangeTime(session, ModifyInode(proposal)));
+    ApplyChanges(proposal, changes, mode, AdvanceChangeTime(session, ModifyInode(proposal)));
     attributes = MakeAttributes(file_id, inode);
     if (!S_ISDIR(inode.mode)) return {};
     if (changes.modification_time) OverrideModificationTime(session, file_id, ModifyInode(proposal));

@@ -2,7 +2,6 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <functional>
 #include <string>
 
 #include "client/inodes.h"
@@ -186,17 +185,48 @@ Task<Result<bool>> ReloadChangedGroup(Request& request, NodeId node_id) {
 // Returns false if only a repetition of the call can show the requested mode.
 Task<Result<bool>> RestoreSetgidBit(Request& request, NodeId node_id, uint32_t& mode) {
   const NodeState& node = request.GetNode(node_id);
-  const bool was_member = node.permissions && node.permissions->group_id == request.credentials.group_id &&
-                          node.owner_current_time <= request.adapter.scheduler.GetTime();
+  // The reply to another request can reach the kernel after its decision.
+  const auto has_new_group = [&] {
+    return node.has_new_group && request.caller.GetArrivalTime() < node.owner_current_time;
+  };
+  const bool had_new_group = has_new_group();
+  const bool was_member =
+      node.permissions && node.permissions->group_id == request.credentials.group_id && !had_new_group;
   if ((mode & S_ISGID) != 0 || was_member) co_return true;
   CO_ASSIGN_OR_RETURN(const SystemCall call,
                       co_await request.adapter.call_inspector.ReadSystemCall(request.GetThreadId()));
-  if (!call.number && request.credentials.user_id != 0)
-    co_return (co_await ReloadChangedGroup(request, node_id)).map(std::logical_not());
+  if (!call.number) {
+    CO_ASSIGN_OR_RETURN(const bool is_reloaded, co_await ReloadChangedGroup(request, node_id));
+    if (!is_reloaded && !had_new_group && !has_new_group()) co_return true;
+    request.LogAmbiguity(
+        {ESTALE,
+         fmt::format("another mount has changed the group of file {}, and the kernel may have removed the "
+                     "set-gid bit from a chmod by the previous group; it repeats only a call by path",
+                     request.GetFileId(node_id))});
+    co_return false;
+  }
   if ((GetModeArgument(call) & ALLPERMS) != ((mode & ALLPERMS) | S_ISGID)) co_return true;
   mode |= S_ISGID;
   request.credentials.accepts_kernel_check = false;
   co_return true;
+}
+
+// For a SETATTR without fields. Returns false if it is, or may be, chown(-1, -1).
+Task<bool> PrecedesContentChange(Request& request, NodeId node_id) {
+  const std::optional<int64_t> number =
+      (co_await request.adapter.call_inspector.ReadSystemCall(request.GetThreadId()))
+          .value_or(SystemCall())
+          .number;
+  if (!number) {
+    request.LogAmbiguity({EPERM, fmt::format("a request for the set-id file {} of another user may come from "
+                                             "chown(-1, -1), fallocate or copy_file_range",
+                                             request.GetFileId(node_id))});
+    co_return false;
+  }
+#ifdef SYS_chown
+  if (number == SYS_chown || number == SYS_lchown) co_return false;
+#endif
+  co_return number != SYS_fchown&& number != SYS_fchownat;
 }
 
 Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat status, int field_mask,
@@ -229,7 +259,8 @@ Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat s
     CO_RETURN_IF_ERROR(co_await ReloadChangedGroup(request, node_id));
   // Before it changes a set-id file, the kernel sends a request that equals chown(-1, -1). The change itself
   // then clears the bits.
-  if (field_mask == 0 && HasErrorCode(attributes, EPERM) && !request.GetNode(node_id).writers.expired())
+  if (field_mask == 0 && HasErrorCode(attributes, EPERM) && !request.GetNode(node_id).writers.expired() &&
+      co_await PrecedesContentChange(request, node_id))
     attributes = co_await GetAttributes(request.session, request.GetFileId(node_id));
   if (attributes && !changes.size)
     attributes = co_await PrepareAppliedReply(request, node_id, *attributes, resize);
