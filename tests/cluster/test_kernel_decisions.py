@@ -81,13 +81,14 @@ def set_setgid_bit_after_a_chgrp(mount, other, group_ids, may_repeat=False):
     os.chown(mount / "shot", USER_ID, 0)
     with open_for_reading(mount / "shot") as descriptor:
         os.chown(other / "shot", USER_ID, GROUP_ID)
+        previous_mode = (other / "shot").stat().st_mode
         time.sleep(CACHE_EXPIRY_SECONDS)
         with switch_user(USER_ID, group_ids):
             code = get_error_code(lambda: os.fchmod(descriptor, 0o2775))
             if may_repeat and code == errno.ESTALE:
+                assert (other / "shot").stat().st_mode == previous_mode
                 code = get_error_code(lambda: os.fchmod(descriptor, 0o2775))
-        assert code in (0, errno.ESTALE)
-        check_promise(code == 0, os.strerror(code))
+        assert code == 0
         return os.fstat(descriptor).st_mode & stat.S_ISGID
 
 
@@ -133,13 +134,15 @@ def test_chmod_beside_a_foreign_chgrp_sets_the_setgid_bit_without_thread_ids(sta
             assert stat.S_IMODE(path.stat().st_mode) == 0o2664
 
 
-@expect_failure("the kernel clears the set-gid bit by its cached group, and the mount cannot read the mode")
-def test_member_of_the_new_group_can_set_the_setgid_bit_without_thread_ids(start_cluster):
-    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
-        check_promise(set_setgid_bit_after_a_chgrp(*mounts, [GROUP_ID]), "the set-gid bit was dropped")
+def test_fchmod_through_a_new_descriptor_sets_the_setgid_bit_without_thread_ids(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
+        (mount / "frame").touch()
+        os.chown(other / "frame", USER_ID, GROUP_ID)
+        with switch_user(USER_ID, [GROUP_ID]), open(mount / "frame", "ab") as file:
+            os.fchmod(file.fileno(), 0o2775)
+        assert stat.S_IMODE((other / "frame").stat().st_mode) == 0o2775
 
 
-@expect_failure("a stat between the kernel's decision and its request hides the chgrp", is_race=True)
 def test_setgid_bit_is_not_dropped_beside_stat_calls_without_thread_ids(start_cluster):
     with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
         (mount / "shot").mkdir()
@@ -150,8 +153,7 @@ def test_setgid_bit_is_not_dropped_beside_stat_calls_without_thread_ids(start_cl
                 with switch_user(USER_ID, [group_id]):
                     code = get_error_code(lambda: os.fchmod(descriptor, 0o2775))
                 assert code in (0, errno.ESTALE)
-                check_promise(code or os.fstat(descriptor).st_mode & stat.S_ISGID,
-                              "fchmod succeeded, but dropped the set-gid bit")
+                assert code or os.fstat(descriptor).st_mode & stat.S_ISGID
 
 
 def check_searches_beside_stat_calls(mount, other, changed_name, checked_modes=(0o777, 0o700)):
@@ -242,7 +244,6 @@ def test_running_binary_is_protected_after_a_foreign_rename_without_thread_ids(s
 
 
 @requires_shared_mappings
-@expect_failure("a mount that cannot identify the caller gives a file a second inode after a foreign rename")
 def test_mappings_share_pages_after_a_foreign_rename_without_thread_ids(start_cluster):
     with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
         (other / "old").write_bytes(b"0")
@@ -251,4 +252,4 @@ def test_mappings_share_pages_after_a_foreign_rename_without_thread_ids(start_cl
             with open(mount / "new", "r+b") as new_file, mmap.mmap(new_file.fileno(), 1) as new_mapping:
                 assert new_mapping[:] == b"0"
                 old_mapping[:] = b"1"
-                check_promise(new_mapping[:] == b"1", "two mappings on one mount differ")
+                assert new_mapping[:] == b"1"

@@ -4,36 +4,15 @@ import errno
 import fcntl
 import os
 import signal
-import struct
 
 import pytest
 
-from kernel_support import map_file, mount_in_pid_namespaces, start_steps, unmap_file
-from local_cluster import get_error_code, kill_processes
+from kernel_support import mount_in_pid_namespaces, start_steps
+from lmdb_table import TABLE_MAGIC, use_table
+from local_cluster import kill_processes
 from posix_support import requires_shared_mappings
 
 pytestmark = requires_shared_mappings
-
-TABLE_BYTES = 8192
-TABLE_MAGIC = 0xBEEFC0DE
-
-
-def use_table(path, magic=TABLE_MAGIC):
-    """Makes the calls of mdb_env_open. Yields the errno of each lock, and then the id of a transaction."""
-    with open(os.open(path, os.O_RDWR | os.O_CREAT), "r+b") as file:
-        exclusive_code = get_error_code(lambda: fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1))
-        yield exclusive_code
-        if exclusive_code == 0:
-            file.truncate(TABLE_BYTES)
-            table = map_file(file.fileno(), TABLE_BYTES)
-            struct.pack_into("II", table, 0, magic, 0)
-        yield get_error_code(lambda: fcntl.lockf(file, fcntl.LOCK_SH, 1))
-        if exclusive_code != 0:
-            table = map_file(file.fileno(), TABLE_BYTES)
-        transaction_id = struct.unpack_from("I", table, 4)[0] + 1
-        struct.pack_into("I", table, 4, transaction_id)
-        yield transaction_id
-        unmap_file(table)
 
 
 @pytest.mark.sanitized
@@ -57,14 +36,27 @@ def test_table_of_another_mount_is_not_trusted(mounts, name, magic, expected_cod
         assert [run_step(), run_step()] == [0, 0]
 
 
-def test_table_is_not_shared_by_two_kernel_inodes(start_cluster):
+def test_table_is_shared_after_a_foreign_rename_without_thread_ids(start_cluster):
     with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
         (other / "old-lock").touch()
         with start_steps(use_table(mount / "old-lock")) as run_old_step:
             assert [run_old_step() for _ in range(3)] == [0, 0, 1]
             os.rename(other / "old-lock", other / "new-lock")
             with start_steps(use_table(mount / "new-lock")) as run_new_step:
-                assert [run_new_step(), run_new_step()] == [errno.EAGAIN] * 2
+                assert [run_new_step() for _ in range(3)] == [errno.EAGAIN, 0, 2]
+
+
+def test_table_stays_locked_for_a_process_whose_predecessor_exits_between_its_locks(cluster):
+    path, other_path = (mount / "lock.mdb" for mount in cluster.mounts)
+    with start_steps(use_table(path)) as run_first_step, start_steps(use_table(path)) as run_second_step:
+        assert [run_first_step() for _ in range(3)] == [0, 0, 1]
+        assert run_second_step() == errno.EAGAIN
+        run_first_step()
+        with start_steps(use_table(other_path)) as run_other_step:
+            assert run_other_step() == errno.EAGAIN
+        assert [run_second_step() for _ in range(3)] == [0, 2, None]
+    with start_steps(use_table(other_path)) as run_other_step:
+        assert [run_other_step(), run_other_step()] == [0, 0]
 
 
 def test_table_of_a_dead_mount_is_initialized_again(cluster):

@@ -78,6 +78,21 @@ Task<Result<Attributes>> CreateOrOpenFile(Request& request, const Location& loca
   co_return attributes;
 }
 
+// Each node has its own pages, so only one node of a file may be open. After ESTALE the kernel looks the name
+// up again, and gets that one. The request must not suspend between this check and AddOpenFile.
+Result<> CheckNoOtherOpenNode(const Request& request, NodeId node_id) {
+  const FileId file_id = request.GetFileId(node_id);
+  const NodeId open_id = request.adapter.nodes.FindOpenNode(file_id).value_or(node_id);
+  if (open_id == node_id) return {};
+  if (!request.adapter.nodes.AdoptLink(node_id, open_id)) {
+    request.LogAmbiguity(
+        {ESTALE, fmt::format("file {} is open under the name that it had before another mount's rename, and "
+                             "a lookup of its new name may have belonged to a rename",
+                             file_id)});
+  }
+  return MakeError(ESTALE);
+}
+
 // Returns the fields of the reply. No release follows a reply that fails.
 fuse_file_info AddOpenFile(const Request& request, NodeId node_id, const fuse_file_info& info,
                            ExecutableUse executable_use) {
@@ -114,6 +129,11 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   request.GetThreadHistory().RecordUse(node_id);
   FinishOpenProbe(request);
   CO_RETURN_IF_ERROR(request.session.open_files.CheckLimit());
+  // An fchmod would be refused until then. See RestoreSetgidBit.
+  if (const NodeState& node = request.GetNode(node_id);
+      node.has_new_group && HasFlag(*info, O_ACCMODE) &&
+      request.GetThreadId() == LeaseExport::kUnknownThreadId)
+    co_await request.adapter.scheduler.SleepUntil(node.owner_current_time);
   const std::shared_ptr<void> handle = request.session.KeepOpen(request.GetFileId(node_id));
   CO_RETURN_IF_ERROR(co_await request.session.open_files.RequireReport(request.GetFileId(node_id)));
   // The file may have been deleted before the report. The kernel has checked the permissions too, but against
@@ -129,6 +149,7 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   const SizeBounds sizes = GetKernelSizes(request.GetNode(node_id));
   if (MayBeOutdated(request.GetNode(node_id)) || (HasFlag(*info, O_ACCMODE) && sizes.min < sizes.max))
     CO_RETURN_IF_ERROR(co_await UpdateNode(request, node_id));
+  CO_RETURN_IF_ERROR(CheckNoOtherOpenNode(request, node_id));
   fuse_file_info reply = AddOpenFile(request, node_id, *info, std::move(executable_use));
   reply.keep_cache = 1;
   if (fuse_reply_open(request.handle, &reply) != 0) RemoveOpenFile(request.adapter, node_id, reply.fh);
@@ -163,7 +184,9 @@ Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string nam
     co_return {};
   }
   CO_RETURN_IF_ERROR(attributes);
-  const NodeId node_id = request.adapter.nodes.AddReference(attributes->file_id);
+  const std::optional<NodeId> open_id = request.adapter.nodes.FindOpenNode(attributes->file_id);
+  if (open_id) request.adapter.nodes.KeepNode(*open_id);
+  const NodeId node_id = open_id ? *open_id : request.adapter.nodes.AddReference(attributes->file_id);
   RecordAttributes(request.adapter, node_id, *attributes);
   if (request.GetThreadId() != LeaseExport::kUnknownThreadId)
     request.GetThreadHistory().created_file = *attributes;
