@@ -26,19 +26,6 @@ constexpr std::array<int64_t, 5> kNameChangeCalls{SYS_rename, SYS_renameat, SYS_
 constexpr std::array<int64_t, 3> kNameChangeCalls{SYS_renameat, SYS_renameat2, SYS_unlinkat};
 #endif
 
-// Returns whether the caller is in a rename or a removal, if /proc shows that.
-Task<std::optional<bool>> IsChangingName(Request& request) {
-  Scheduler& scheduler = request.adapter.scheduler;
-  const TimePoint deadline = scheduler.GetTime() + request.session.cluster.timing.permission_check_delay;
-  SystemCall call = ReadSystemCall(request.GetThreadId());
-  while (call.is_running && scheduler.GetTime() < deadline) {
-    co_await scheduler.Sleep(kSystemCallPollInterval);
-    call = ReadSystemCall(request.GetThreadId());
-  }
-  if (!call.number) co_return std::nullopt;
-  co_return std::ranges::count(kNameChangeCalls, *call.number) > 0;
-}
-
 const LookupRecord* FindOwnLookup(const Request& request, const NodeLocation& location) {
   if (request.GetThreadId() == LeaseExport::kUnknownThreadId) return nullptr;
   return request.GetThreadHistory().FindLookup(location);
@@ -87,6 +74,18 @@ Task<Result<>> EraseRemovedDirectories(Session& session, std::vector<FileId>& di
 }
 
 }  // namespace
+
+Task<std::optional<bool>> IsChangingName(Request& request) {
+  Scheduler& scheduler = request.adapter.scheduler;
+  const TimePoint deadline = scheduler.GetTime() + request.session.cluster.timing.permission_check_delay;
+  SystemCall call = ReadSystemCall(request.GetThreadId());
+  while (call.is_running && scheduler.GetTime() < deadline) {
+    co_await scheduler.Sleep(kSystemCallPollInterval);
+    call = ReadSystemCall(request.GetThreadId());
+  }
+  if (!call.number) co_return std::nullopt;
+  co_return std::ranges::count(kNameChangeCalls, *call.number) > 0;
+}
 
 Task<bool> MayHideLostSource(Request& request, LookupRecord source, FoundLink found) {
   const NodeTable& nodes = request.adapter.nodes;

@@ -8,6 +8,9 @@
 
 namespace mendfs::fuse {
 
+// Returns whether the caller is in a rename or a removal, if /proc shows that.
+Task<std::optional<bool>> IsChangingName(Request& request);
+
 // Returns true if the lookup that found `found` may be that of a rename's target, whose `source` was the same
 // file and has been removed since. The kernel would then report success without a request.
 Task<bool> MayHideLostSource(Request& request, LookupRecord source, FoundLink found);

@@ -1,6 +1,7 @@
 // The lookups by which the notification process reaches a node without a file handle or a descriptor.
 #include <algorithm>
 
+#include "fuse/directory_moves.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/request.h"
@@ -35,6 +36,9 @@ void AddReloadHandlers(fuse_lowlevel_ops& operations) {
         adapter.nodes.GetState(*node_id).directory_attributes == nullptr &&
         adapter.notifier.HasThread(fuse_req_ctx(handle)->pid)) {
       DispatchRequest<HandleReloadLookup, RequestKind::kWrite>(handle, *node_id);
+    } else if (const std::optional<NodeId> moving_id = FindMovingNode(adapter, parent, name);
+               moving_id && adapter.notifier.HasThread(fuse_req_ctx(handle)->pid)) {
+      DispatchRequest<HandleMoveLookup, RequestKind::kRead>(handle, parent, *moving_id, name);
     } else {
       kDispatchLookup(handle, parent, name);
     }

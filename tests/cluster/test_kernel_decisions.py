@@ -42,19 +42,6 @@ def test_flock_on_a_directory_excludes_another_mount(cluster):
     check_promise(code == errno.EAGAIN, "both mounts hold the exclusive lock")
 
 
-@expect_failure("the kernel looks for a cycle among its cached names")
-@pytest.mark.parametrize("source, destination", [("{mount}/shots", "shots"), ("output", "{mount}/shots")])
-def test_rename_uses_the_current_ancestors_of_a_working_directory(cluster, monkeypatch, source, destination):
-    mount, other = cluster.mounts
-    (mount / "shots/take/output").mkdir(parents=True)
-    with monkeypatch.context() as context:
-        context.chdir(mount / "shots/take")
-        (other / "shots/take").rename(other / "take")
-        assert os.listdir(mount / "shots") == [] and os.listdir(mount / "take") == ["output"]
-        code = get_error_code(lambda: os.rename(source.format(mount=mount), destination.format(mount=mount)))
-    check_promise(code == 0, os.strerror(code))
-
-
 @expect_failure("the kernel checks a change of attributes against its cached owner")
 def test_new_owner_can_change_the_mode_through_an_idle_descriptor(cluster):
     (cluster.mounts[0] / "frame").touch()

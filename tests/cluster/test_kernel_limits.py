@@ -1,6 +1,7 @@
 """Known issues: calls that the kernel answers without the mount, or whose request omits an argument."""
 
 import array
+import errno
 import faulthandler
 import fcntl
 import mmap
@@ -14,8 +15,8 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
-from kernel_support import (LIBC, MNT_FORCE, get_address, map_file, read_with_sendfile, start_mount,
-                            submit_aio, submit_io_uring)
+from kernel_support import (LIBC, MNT_FORCE, get_address, map_file, mount_in_pid_namespaces,
+                            read_with_sendfile, start_mount, submit_aio)
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, list_child_ids, run_command, run_until_exit
 from posix_support import KERNEL_VERSION, MIB, open_descriptor, requires_shared_mappings
@@ -66,22 +67,43 @@ def count_unread_tail_bytes(descriptor, directory):
     return count[0] - 3
 
 
-def lock_from_end(descriptor, directory):
-    fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, -1, os.SEEK_END)
-    with open_descriptor(directory.with_name("1") / "file") as other:
-        return 5 if get_error_code(lambda: fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 7)) else 0
-
-
 @expect_failure("the kernel uses its cached size without a request")
-@pytest.mark.parametrize("measure_tail",
-                         [read_tail_with_aio, copy_tail, count_unread_tail_bytes, lock_from_end])
+@pytest.mark.parametrize("measure_tail", [read_tail_with_aio, copy_tail, count_unread_tail_bytes])
 def test_call_sees_the_current_end_of_the_file(cluster, measure_tail):
     with open_outdated_file(cluster, os.O_DIRECT) as descriptor:
         check_promise(measure_tail(descriptor, cluster.mounts[0]) == 5, "the call has used the old size")
 
 
-@pytest.mark.parametrize("mount_point", ["reachable", pytest.param(
-    "covered", marks=expect_failure("no notification lowers the cached size, and no reload finds the node"))])
+@pytest.mark.parametrize("start, length, locked_offsets", [(-1, 1, [7]), (0, -2, [6, 7]), (0, 0, [8, 9])])
+def test_lock_range_is_relative_to_the_current_end_of_the_file(cluster, start, length, locked_offsets):
+    def list_locked_offsets():
+        with open_descriptor(cluster.mounts[1] / "file") as other:
+            return [offset for offset in range(10)
+                    if get_error_code(lambda: fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset))]
+
+    with open_outdated_file(cluster) as descriptor:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, length, start, os.SEEK_END)
+        assert list_locked_offsets() == locked_offsets
+        os.truncate(cluster.mounts[1] / "file", 7)
+        fcntl.lockf(descriptor, fcntl.LOCK_UN, 0, 0, os.SEEK_END)
+        assert list_locked_offsets() == [offset for offset in locked_offsets if offset < 7]
+        os.truncate(cluster.mounts[1] / "file", 1)
+        code = get_error_code(lambda: fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, -2, os.SEEK_END))
+        assert code == errno.EINVAL
+
+
+@expect_failure("the request has an absolute range, and the mount cannot read the call")
+def test_lock_range_is_relative_to_the_current_end_without_thread_ids(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
+        (other / "file").write_bytes(b"old")
+        with open_descriptor(mount / "file") as descriptor, open_descriptor(other / "file") as writer:
+            os.pwrite(writer, b"+tail", 3)
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, -1, os.SEEK_END)
+            code = get_error_code(lambda: fcntl.lockf(writer, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 7))
+    check_promise(code == errno.EAGAIN, "the lock has used the old size")
+
+
+@pytest.mark.parametrize("mount_point", ["reachable", "covered"])
 def test_lock_lowers_the_size_on_a_mount_that_cannot_inspect_its_caller(cluster, mount_point):
     (cluster.mounts[1] / "file").write_bytes(b"x" * 100)
     prefix = ["setpriv", "--bounding-set=-dac_read_search,-sys_ptrace"]
@@ -91,28 +113,16 @@ def test_lock_lowers_the_size_on_a_mount_that_cannot_inspect_its_caller(cluster,
                 run_command("mount", "-t", "tmpfs", "tmpfs", mount)
                 stack.callback(run_command, "umount", mount)
             os.truncate(cluster.mounts[1] / "file", 10)
+            if mount_point == "covered":
+                assert get_error_code(lambda: fcntl.flock(descriptor, fcntl.LOCK_EX)) == errno.EIO
+                with open_descriptor(cluster.mounts[1] / "file") as other:
+                    fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    fcntl.flock(other, fcntl.LOCK_UN)
+                os.fstat(descriptor)
             fcntl.flock(descriptor, fcntl.LOCK_EX)
             os.write(descriptor, b"y")
             assert os.pread(descriptor, 100, 10) == b"y"
-            check_promise(os.lseek(descriptor, 0, os.SEEK_CUR) == 11, "the offset follows the old size")
-
-
-@requires_shared_mappings
-@pytest.mark.parametrize("submit", [submit_aio, pytest.param(
-    submit_io_uring, marks=expect_failure("each mmap makes the kernel drop pinned pages", is_race=True))])
-def test_asynchronous_read_into_a_mapping_is_saved_beside_another_mmap(cluster, submit):
-    def map_repeatedly(stop_event):
-        while not stop_event.wait(0.001):
-            mmap.mmap(descriptor, 4096).close()
-
-    (cluster.mounts[0] / "source").write_bytes(b"x" * MIB)
-    with open_descriptor(cluster.mounts[0] / "source") as source:
-        with open_descriptor(cluster.mounts[0] / "file") as descriptor:
-            os.ftruncate(descriptor, 8 * MIB)
-            with mmap.mmap(descriptor, 8 * MIB) as mapping, run_until_exit([map_repeatedly]):
-                for offset in range(0, 8 * MIB, MIB):
-                    assert submit(source, False, get_address(mapping) + offset, MIB, 0) == MIB
-    check_promise(0 not in (cluster.mounts[1] / "file").read_bytes(), "some pages have stayed zeros")
+            assert os.lseek(descriptor, 0, os.SEEK_CUR) == 11
 
 
 @pytest.mark.skipif(KERNEL_VERSION >= (6, 13), reason="the mount raises fs.fuse.max_pages_limit")

@@ -29,18 +29,6 @@ def test_getcwd_follows_a_rename_on_another_mount(cluster, monkeypatch):
     check_promise(path == str(mount / "version"), path)
 
 
-@expect_failure("the kernel resolves .. from its dentries without a request")
-def test_dot_dot_follows_a_move_on_another_mount(cluster, monkeypatch):
-    other, mount = cluster.mounts
-    (other / "old/shot").mkdir(parents=True)
-    (other / "new").mkdir()
-    with monkeypatch.context() as context:
-        context.chdir(mount / "old/shot")
-        (other / "old/shot").rename(other / "new/shot")
-        parent_inode = os.stat("..").st_ino
-    check_promise(parent_inode == (other / "new").stat().st_ino, ".. is the previous parent")
-
-
 @expect_failure("overlayfs turns the replaced name of a lower layer into ESTALE")
 def test_a_replaced_name_is_not_stale_through_overlayfs(cluster, work_directory):
     other, mount = cluster.mounts

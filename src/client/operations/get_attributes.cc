@@ -1,4 +1,6 @@
 // stat and access.
+#include "client/operations/get_attributes.h"
+
 #include "client/directory/directory_summary.h"
 #include "client/inodes.h"
 #include "client/operations.h"
@@ -8,12 +10,18 @@
 namespace mendfs {
 
 Task<Result<Attributes>> GetAttributes(Session& session, FileId file_id) {
+  FileId parent_id = 0;
+  co_return co_await GetAttributesAndParent(session, file_id, parent_id);
+}
+
+Task<Result<Attributes>> GetAttributesAndParent(Session& session, FileId file_id, FileId& parent_id) {
   const bool has_queued_changes = session.settle_queue.Affects(file_id);
   CO_ASSIGN_OR_RETURN(InodePointer inode, co_await ReadInodeAfterUnlinks(session, file_id));
   if (has_queued_changes && !S_ISDIR(inode->mode)) {
     co_await session.settle_queue.Flush(file_id);
     CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(session, file_id));
   }
+  parent_id = inode->parent_id;
   Attributes attributes = MakeAttributes(file_id, *inode);
   if (S_ISDIR(inode->mode)) {
     if (NeedsShardRead(session, file_id, *inode)) co_await CompleteSummary(session, file_id);

@@ -4,6 +4,8 @@
 #include <optional>
 #include <utility>
 
+#include "fuse/caller/caller_locks.h"
+
 namespace mendfs::fuse {
 
 // A thread may stay blocked until after the loop has been destroyed.
@@ -56,6 +58,20 @@ Task<Result<std::vector<MappedSegment>>> CallInspector::FindMappedSegments(pid_t
                                                                            FileId file_id, ByteRange range) {
   return RunInThread<std::vector<MappedSegment>>(
       [=] { return ListMappedSegments(thread_id, device_number, file_id, range); });
+}
+
+Task<Result<std::optional<std::vector<FileId>>>> CallInspector::FindBufferCandidates(pid_t thread_id,
+                                                                                     dev_t device_number,
+                                                                                     FileId file_id,
+                                                                                     uint64_t offset) {
+  if (thread_id == 0) co_return std::nullopt;
+  co_return co_await RunInThread<std::optional<std::vector<FileId>>>(
+      [=] { return ListBufferCandidates(thread_id, device_number, file_id, offset); });
+}
+
+Task<Result<std::optional<int64_t>>> CallInspector::ReadLockStartFromEnd(pid_t thread_id) {
+  if (thread_id == 0) co_return std::nullopt;
+  co_return co_await RunInThread<std::optional<int64_t>>([=] { return FindLockStartFromEnd(thread_id); });
 }
 
 }  // namespace mendfs::fuse

@@ -35,6 +35,11 @@ class CallInspector {
   // See ListMappedSegments.
   Task<Result<std::vector<MappedSegment>>> FindMappedSegments(pid_t thread_id, dev_t device_number,
                                                               FileId file_id, ByteRange range);
+  // See ListBufferCandidates.
+  Task<Result<std::optional<std::vector<FileId>>>> FindBufferCandidates(pid_t thread_id, dev_t device_number,
+                                                                        FileId file_id, uint64_t offset);
+  // See FindLockStartFromEnd.
+  Task<Result<std::optional<int64_t>>> ReadLockStartFromEnd(pid_t thread_id);
 
  private:
   struct LoopReference;

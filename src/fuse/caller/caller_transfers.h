@@ -38,4 +38,9 @@ WriteMode FindWriteMode(pid_t thread_id, FileId file_id, uint64_t offset, bool h
 std::vector<MappedSegment> ListMappedSegments(pid_t thread_id, dev_t device_number, FileId file_id,
                                               ByteRange range);
 
+// For the READ request at `offset` in `file_id`. Returns the files of `device_number` whose mappings may
+// contain a buffer that ListMappedSegments cannot find. Nothing if /proc hides the caller's mappings.
+std::optional<std::vector<FileId>> ListBufferCandidates(pid_t thread_id, dev_t device_number, FileId file_id,
+                                                        uint64_t offset);
+
 }  // namespace mendfs::fuse

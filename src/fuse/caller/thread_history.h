@@ -49,6 +49,12 @@ class ThreadHistory {
     return previous_lookup_.location == location ? &previous_lookup_ : nullptr;
   }
 
+  // True if the two latest lookups fit a rename or removal in the directory, or a rename of it.
+  bool HasLookupAt(NodeId node_id) const {
+    return latest_lookup_.location.parent_id == node_id || previous_lookup_.location.parent_id == node_id ||
+           previous_lookup_.link.node_id == node_id;
+  }
+
   // A request on the node that the thread has just looked up shows that the lookup was not part of a rename.
   void RecordUse(NodeId node_id) {
     if (latest_lookup_.link.node_id == node_id) ForgetLookups();

@@ -7,11 +7,13 @@
 #include "client/inodes.h"
 #include "client/locks/executables.h"
 #include "client/operations.h"
+#include "client/operations/get_attributes.h"
 #include "client/operations/set_attributes.h"
 #include "fuse/caller/cached_sizes.h"
 #include "fuse/caller/call_age.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
+#include "fuse/directory_moves.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/page_cache/local_writes.h"
 #include "fuse/page_cache/mapped_writes.h"
@@ -34,8 +36,10 @@ Result<> ReplyAttributes(const Request& request, NodeId node_id, const Result<At
   });
 }
 
-Task<Result<Attributes>> GetNodeAttributes(Request& request, NodeId node_id) {
-  Result<Attributes> attributes = co_await GetAttributes(request.session, request.GetFileId(node_id));
+Task<Result<Attributes>> GetNodeAttributes(Request& request, NodeId node_id, FileId* parent_id = nullptr) {
+  FileId unused_id = 0;
+  Result<Attributes> attributes = co_await GetAttributesAndParent(
+      request.session, request.GetFileId(node_id), parent_id != nullptr ? *parent_id : unused_id);
   if (const auto& last_attributes = request.GetNode(node_id).directory_attributes;
       last_attributes != nullptr && HasErrorCode(attributes, ESTALE)) {
     attributes = *last_attributes;
@@ -87,10 +91,11 @@ Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo info
     co_return ReplyAttributes(request, node_id, co_await UpdateNode(request, node_id, ReplyUse::kSize));
   if (NeedsUpdateBeforeReply(request, node_id)) co_return co_await UpdateAndReply(request, node_id);
   Result<Attributes> attributes;
+  FileId parent_id = 0;
   auto leased = request.adapter.leases.ExportAttributes(file_id);
   bool is_resizing = MayBeResizing(request.adapter, request.GetNode(node_id));
   if (!leased && !is_resizing) {
-    attributes = co_await GetNodeAttributes(request, node_id);
+    attributes = co_await GetNodeAttributes(request, node_id, &parent_id);
     // The file may have been opened meanwhile.
     if (attributes && NeedsUpdateBeforeReply(request, node_id))
       co_return co_await UpdateAndReply(request, node_id);
@@ -98,6 +103,12 @@ Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo info
     is_resizing = attributes && MayBeResizing(request.adapter, request.GetNode(node_id));
   }
   if (leased) attributes = leased->attributes;
+  if (MayHaveOtherParent(request, node_id, leased ? leased->parent_id : parent_id)) {
+    CO_ASSIGN_OR_RETURN(const bool has_followed, co_await FollowMove(request, node_id));
+    if (!has_followed) co_return {};
+    leased.reset();
+    attributes = co_await GetNodeAttributes(request, node_id);
+  }
   if (attributes && NeedsPermissionReload(request, node_id, *attributes)) {
     CO_RETURN_IF_ERROR(co_await ReloadPermissions(request, node_id, *attributes));
     co_return ReplyAttributes(request, node_id, co_await GetNodeAttributes(request, node_id));

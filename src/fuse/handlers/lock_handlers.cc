@@ -7,6 +7,7 @@
 #include <fstream>
 #include <functional>
 
+#include "client/inodes.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
 #include "fuse/page_cache/lmdb_locks.h"
@@ -33,6 +34,26 @@ FileLockRequest ConvertToRequest(const struct flock& lock) {
           .lock = {SelectMode(lock.l_type == F_RDLCK, lock.l_type == F_WRLCK),
                    {begin, lock.l_len == 0 ? kWholeLockRange.end : begin + lock.l_len}},
           .process_id = static_cast<uint32_t>(lock.l_pid)};
+}
+
+// The kernel has converted a range that is relative to SEEK_END with its cached size.
+Task<Result<FileLockRequest>> ResolveLockRequest(Request& request, NodeId node_id, struct flock lock) {
+  CO_ASSIGN_OR_RETURN(const std::optional<int64_t> start_from_end,
+                      co_await request.adapter.call_inspector.ReadLockStartFromEnd(request.GetThreadId()));
+  if (!start_from_end) co_return ConvertToRequest(lock);
+  CO_ASSIGN_OR_RETURN(const InodePointer inode,
+                      co_await ReadInode(request.session, request.GetFileId(node_id)));
+  if (__builtin_add_overflow(inode->size, *start_from_end, &lock.l_start) ||
+      (lock.l_start > 0 && lock.l_len - 1 > INT64_MAX - lock.l_start))
+    co_return MakeError(EOVERFLOW);
+  if (lock.l_start < 0) co_return MakeError(EINVAL);
+  co_return ConvertToRequest(lock);
+}
+
+// A program that has locked a file relies on the kernel's size, for example for the offset after an append.
+Task<Result<>> UpdateLockedNode(Request& request, NodeId node_id) {
+  CO_RETURN_IF_ERROR(co_await UpdateNode(request, node_id, ReplyUse::kCachedSize));
+  co_return {};
 }
 
 struct flock ConvertToFlock(const std::optional<LockConflict>& conflict) {
@@ -101,7 +122,7 @@ Task<Result<>> SetLockAndReply(Request& request, NodeId node_id, FileInfo info, 
     Result<> updated;
     if (!is_blocking) updated = co_await LockWalIndex(request.adapter, node_id, lock);
     if (updated) updated = co_await JoinLmdbTable(request.adapter, node_id, lock, previous_ranges);
-    if (updated) updated = (co_await UpdateNode(request, node_id)).map([](const Attributes&) {});
+    if (updated) updated = co_await UpdateLockedNode(request, node_id);
     if (!updated) co_await locks.RevertLock(caller, lock, std::move(previous_ranges));
     // EINTR would promise that nothing has changed, but a downgrade is not reverted.
     if (HasErrorCode(updated, EROFS)) updated.error().code = EIO;
@@ -111,9 +132,11 @@ Task<Result<>> SetLockAndReply(Request& request, NodeId node_id, FileInfo info, 
 }
 
 Task<Result<>> HandleGetlk(Request& request, fuse_ino_t node_id, FileInfo info, struct flock lock) {
-  CO_ASSIGN_OR_RETURN(const std::optional<LockConflict> conflict,
-                      co_await request.session.file_locks.FindConflict(MakeCaller(request, node_id, *info),
-                                                                       ConvertToRequest(lock)));
+  CO_ASSIGN_OR_RETURN(const FileLockRequest lock_request,
+                      co_await ResolveLockRequest(request, node_id, lock));
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<LockConflict> conflict,
+      co_await request.session.file_locks.FindConflict(MakeCaller(request, node_id, *info), lock_request));
   const struct flock reply = ConvertToFlock(conflict);
   fuse_reply_lock(request.handle, &reply);
   co_return {};
@@ -121,7 +144,9 @@ Task<Result<>> HandleGetlk(Request& request, fuse_ino_t node_id, FileInfo info, 
 
 Task<Result<>> HandleSetlk(Request& request, fuse_ino_t node_id, FileInfo info, struct flock lock,
                            int is_blocking) {
-  return SetLockAndReply(request, node_id, info, ConvertToRequest(lock), is_blocking != 0);
+  CO_ASSIGN_OR_RETURN(const FileLockRequest lock_request,
+                      co_await ResolveLockRequest(request, node_id, lock));
+  co_return co_await SetLockAndReply(request, node_id, info, lock_request, is_blocking != 0);
 }
 
 Task<Result<>> HandleFlock(Request& request, fuse_ino_t node_id, FileInfo info, int operation) {

@@ -17,8 +17,6 @@
 namespace mendfs::fuse {
 namespace {
 
-// Bounds the time from the kernel's last page read or writeback for a pinned buffer to its READ request.
-constexpr Duration kMaxPinDuration = 10s;
 constexpr Duration kSignalPollInterval = 100ms;
 
 // A pin makes a page dirty, so the kernel cannot drop it without a writeback.
@@ -87,6 +85,7 @@ Task<> DetectInterruptedSplice(Request& request) {
 
 Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset, FileInfo info) {
   const LockFence fence = MakeReadFence(request, node_id, *info);
+  const TimePoint request_time = request.adapter.scheduler.GetTime();
   // Only a direct read has a lock owner. A page fault whose read fails raises SIGBUS.
   const bool is_direct = info->lock_owner != 0;
   request.ignores_caught_signals = !is_direct;
@@ -101,6 +100,10 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
     std::vector<LockGuard> guards = ListLockGuards(request, request.GetFileId(node_id), info);
     std::erase_if(guards, [](const LockGuard& guard) { return !guard.is_mapping; });
     CO_RETURN_IF_ERROR(co_await CheckLockGuards(request.adapter, std::move(guards)));
+  }
+  if (is_direct && bytes.GetSize() > 0) {
+    CO_RETURN_IF_ERROR(co_await request.adapter.pinned_pages.CheckBuffer(
+        request, request.GetFileId(node_id), offset, info->lock_owner, request_time));
   }
   const std::string_view view = bytes.GetView();
   fuse_reply_buf(request.handle, view.data(), view.size());

@@ -179,8 +179,10 @@ Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, W
 Task<Result<>> HandleWrite(Request& request, fuse_ino_t node_id, const char* bytes, size_t length,
                            off_t offset, FileInfo info) {
   Adapter& adapter = request.adapter;
-  if (info->writepage != 0)
+  if (info->writepage != 0) {
+    adapter.pinned_pages.RecordWriteback(request, node_id, offset, {bytes, length});
     return WritePagesAndReply(request, node_id, offset, TakeRequestBytes(adapter, {bytes, length}));
+  }
   request.caller.SetKeepsSetidBits(KeepsSetidBits(adapter));
   const bool is_append = HasFlag(*info, O_APPEND);
   const WriteTarget target{

@@ -268,11 +268,17 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
     CO_RETURN_IF_ERROR(co_await RaiseSize(adapter, node_id, attributes.size));
   }
   // Without a reload, only this request's reply can lower i_size, unless the kernel discards it.
-  is_lowered |= reply_use != ReplyUse::kNone && !has_notified &&
+  is_lowered |= reply_use != ReplyUse::kNone && reply_use != ReplyUse::kCachedSize && !has_notified &&
                 adapter.scheduler.GetTime() >= node.larger_applied_time;
   sizes = {attributes.size, is_lowered ? attributes.size : sizes.max};
-  if (reply_use == ReplyUse::kSize && !is_lowered)
-    co_return MakeError(EIO, "cannot lower the kernel's size of file {} to {}", file_id, attributes.size);
+  if ((reply_use == ReplyUse::kSize || reply_use == ReplyUse::kCachedSize) && !is_lowered) {
+    // The kernel applies the reply to the caller's next GETATTR only if no older reply overtakes it.
+    co_await adapter.scheduler.SleepUntil(std::max(node.larger_applied_time, adapter.scheduler.GetTime()));
+    co_return MakeError(EIO,
+                        "cannot lower the kernel's size of file {} to {}, because neither the mount point "
+                        "nor a descriptor of the caller leads to it; call fstat and repeat the call",
+                        file_id, attributes.size);
+  }
   if (reply_use == ReplyUse::kPermissions)
     CO_RETURN_IF_ERROR(co_await ReloadDiscardedFields(request, node_id, attributes, has_notified));
   co_return attributes;

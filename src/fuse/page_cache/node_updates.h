@@ -24,7 +24,8 @@ Task<> RecordTruncation(Adapter& adapter, NodeId node_id);
 void RecordOwnVersion(NodeState& node, ContentVersion old_version, ContentVersion new_version);
 
 // What the kernel needs of the reply that follows an update. It discards the attributes after a notification.
-enum class ReplyUse : uint8_t { kNone, kPermissions, kSize };
+// kCachedSize is for a reply without attributes, after which the caller relies on i_size.
+enum class ReplyUse : uint8_t { kNone, kPermissions, kSize, kCachedSize };
 
 // True if the reply may carry the node's attributes only after UpdateNode: a larger i_size would expose the
 // zeros at the end of an outdated page.

@@ -127,6 +127,15 @@ bool ReloadByLookup(const std::filesystem::path& mount_point, const Notification
   return FindFileId(mount_point, notification.device_number) != 0 && look_up_node() && look_up_node();
 }
 
+// Returns an errno. The result may be on another file system, if one is mounted on the directory.
+int LookUpPath(const std::filesystem::path& mount_point, const std::string& path, dev_t device_number) {
+  if (FindFileId(mount_point, device_number) == 0) return EPERM;
+  struct statx status = {};
+  const int flags = AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT;
+  if (statx(AT_FDCWD, (mount_point / path).c_str(), flags, 0, &status) == 0) return 0;
+  return errno == EACCES ? EPERM : EAGAIN;
+}
+
 // Returns an errno.
 int Perform(int device, const std::filesystem::path& initial_mount_point, const Notification& notification,
             const std::string& path) {
@@ -154,6 +163,8 @@ int Perform(int device, const std::filesystem::path& initial_mount_point, const 
                      ReloadByPath(mount_point / path, notification)
                  ? 0
                  : EPERM;
+    case Notification::Kind::kLookUpPath:
+      return LookUpPath(mount_point, path, notification.device_number);
     case Notification::Kind::kReloadAttributes:
       const auto reload = [&](pid_t thread_id) { return ReloadByDescriptors(thread_id, notification); };
       if (!ReloadByHandle(mount_point, notification) && std::ranges::none_of(notification.thread_ids, reload))

@@ -26,6 +26,9 @@ struct Notification {
     // locks
     // of the ancestors.
     kReloadByPath,
+    // Looks up the path that follows in the message. Fails with EAGAIN unless the mount point is unreachable,
+    // or the search is denied.
+    kLookUpPath,
   };
 
   Kind kind = Kind::kInvalidatePages;

@@ -1,0 +1,193 @@
+#include "fuse/directory_moves.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <climits>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "client/inodes.h"
+#include "fuse/name_races.h"
+#include "fuse/page_cache/node_updates.h"
+
+namespace mendfs::fuse {
+namespace {
+
+constexpr Duration kMoveTimeout = 1s;
+constexpr Duration kLockedMoveTimeout = 50ms;
+constexpr Duration kMoveRetryDelay = 1ms;
+
+// Fails with ENOENT if `parent_id` has no name for the directory.
+Task<Result<std::string>> FindDirectoryName(Adapter& adapter, FileId parent_id, FileId directory_id) {
+  // Most moves keep the name, which saves the listing.
+  for (const NodeId node_id : adapter.nodes.GetNodeIds(directory_id)) {
+    const Location location{parent_id, adapter.nodes.GetDirectoryName(node_id)};
+    if (location.name.empty()) continue;
+    const Result<DirectoryEntry> entry = co_await LookUpEntry(adapter.session, {}, location);
+    if (entry && entry->file_id == directory_id) co_return location.name;
+  }
+  for (DirectoryCursor cursor;;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
+                        co_await ReadDirectory(adapter.session, parent_id, cursor));
+    if (entries.empty())
+      co_return MakeError(ENOENT, "directory {} has no name in {}", directory_id, parent_id);
+    const auto entry = std::ranges::find(entries, directory_id, &DirectoryEntry::file_id);
+    if (entry != entries.end()) co_return entry->name;
+  }
+}
+
+// Relative to the root, with a trailing slash unless it is empty.
+Task<Result<std::string>> FindCurrentPath(Adapter& adapter, FileId directory_id) {
+  std::string path;
+  while (directory_id != kRootId) {
+    CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(adapter.session, directory_id));
+    CO_ASSIGN_OR_RETURN(const std::string name,
+                        co_await FindDirectoryName(adapter, inode->parent_id, directory_id));
+    path.insert(0, name + "/");
+    if (path.size() >= PATH_MAX - NAME_MAX) co_return MakeError(ENAMETOOLONG);
+    directory_id = inode->parent_id;
+  }
+  co_return path;
+}
+
+bool IsUnderParent(const NodeTable& nodes, NodeId node_id, FileId parent_id) {
+  const std::optional<NodeLocation> location = nodes.FindDirectoryLocation(node_id);
+  return !location || nodes.GetFileId(location->parent_id) == parent_id;
+}
+
+bool IsMoveNeeded(const Adapter& adapter, NodeId node_id, FileId parent_id) {
+  return !IsUnderParent(adapter.nodes, node_id, parent_id) || adapter.directory_moves.contains(node_id);
+}
+
+struct MoveTarget {
+  FileId parent_id = 0;
+  std::string parent_path;
+  std::string name;
+};
+
+// Empty if the dentry needs no move. Fails with ENOENT or ESTALE beside a further move.
+Task<Result<std::optional<MoveTarget>>> FindMoveTarget(Adapter& adapter, NodeId node_id) {
+  const NodeTable& nodes = adapter.nodes;
+  const FileId file_id = nodes.GetFileId(node_id);
+  const Result<InodePointer> inode = co_await ReadInode(adapter.session, file_id);
+  if (HasErrorCode(inode, ESTALE)) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(inode);
+  MoveTarget target{.parent_id = (*inode)->parent_id};
+  if ((*inode)->link_ids.empty() || !IsMoveNeeded(adapter, node_id, target.parent_id)) co_return std::nullopt;
+  // The inode follows a move after its commit, so a lookup can be more recent.
+  const Location old_location{nodes.GetFileId(nodes.FindDirectoryLocation(node_id)->parent_id),
+                              nodes.GetDirectoryName(node_id)};
+  if (!adapter.directory_moves.contains(node_id) && !old_location.name.empty()) {
+    const Result<DirectoryEntry> entry = co_await LookUpEntry(adapter.session, {}, old_location);
+    if (entry && entry->file_id == file_id) co_return std::nullopt;
+  }
+  CO_ASSIGN_OR_RETURN(target.name, co_await FindDirectoryName(adapter, target.parent_id, file_id));
+  CO_ASSIGN_OR_RETURN(target.parent_path, co_await FindCurrentPath(adapter, target.parent_id));
+  co_return target;
+}
+
+// `name` is the one for which the lookups return the node.
+Task<Result<>> LookUpPath(Adapter& adapter, NodeId node_id, std::string path, std::string name) {
+  DirectoryMove& move = adapter.directory_moves.at(node_id);
+  move.name = std::move(name);
+  Notification notification = MakeReloadNotification(adapter, node_id);
+  notification.kind = Notification::Kind::kLookUpPath;
+  const Result<> result = co_await adapter.notifier.Send(notification, std::move(path));
+  const std::optional<NodeLocation> old_location = std::exchange(move.old_location, std::nullopt);
+  if (!result && old_location) adapter.nodes.SetDirectoryLocation(node_id, *old_location);
+  co_return result;
+}
+
+// Outlives its request, whose caller may hold a lock that the lookups need.
+Task<> MoveDentry(Adapter& adapter, NodeId node_id, MoveTarget target, std::shared_ptr<Result<>> output) {
+  const NodeReference reference(adapter.nodes, node_id);
+  Result<> result = co_await LookUpPath(adapter, node_id, target.parent_path + target.name, target.name);
+  if (result && !IsUnderParent(adapter.nodes, node_id, target.parent_id)) {
+    // An alias has the name, and would lose its mounts and working directories. The node gets a temporary
+    // name, which a second lookup removes, so that getcwd fails instead of showing it.
+    const std::string name = MakeReloadName(node_id);
+    result = co_await LookUpPath(adapter, node_id, target.parent_path + name, name);
+    std::ignore = co_await LookUpPath(adapter, node_id, target.parent_path + name, {});
+  }
+  if (result) adapter.nodes.SetDirectoryName(node_id, target.name);
+  *output = result;
+  adapter.directory_moves.erase(node_id);
+  adapter.node_progress.NotifyAll();
+}
+
+// Fails with EAGAIN if the kernel's locks or further moves have prevented the move until `deadline`.
+Task<Result<>> TryMoveDentry(Adapter& adapter, NodeId node_id, MoveTarget target, TimePoint deadline) {
+  const auto result = std::make_shared<Result<>>(MakeError(EAGAIN));
+  if (adapter.directory_moves.try_emplace(node_id, DirectoryMove{.parent_id = target.parent_id}).second)
+    adapter.SpawnTask(MoveDentry(adapter, node_id, std::move(target), result));
+  while (adapter.directory_moves.contains(node_id) && adapter.scheduler.GetTime() < deadline)
+    co_await adapter.node_progress.Wait(deadline);
+  co_return *result;
+}
+
+}  // namespace
+
+bool MayHaveOtherParent(const Request& request, NodeId node_id, FileId parent_id) {
+  return parent_id != 0 && IsMoveNeeded(request.adapter, node_id, parent_id) &&
+         !request.adapter.notifier.HasThread(request.GetThreadId());
+}
+
+Task<Result<bool>> FollowMove(Request& request, NodeId node_id) {
+  Adapter& adapter = request.adapter;
+  // A rename checks its directories again under the locks that a move needs. ESTALE makes it release them.
+  const bool may_hold_locks =
+      request.GetThreadHistory().HasLookupAt(node_id) && co_await IsChangingName(request) == true;
+  std::optional<TimePoint> deadline;
+  Result<> result;
+  do {
+    Result<std::optional<MoveTarget>> target = co_await FindMoveTarget(adapter, node_id);
+    if (target && !*target) co_return true;
+    if (HasErrorCode(target, ENOENT) || HasErrorCode(target, ESTALE)) target.error().code = EAGAIN;
+    if (!HasErrorCode(target, EAGAIN) && !HasErrorCode(target, ENAMETOOLONG)) CO_RETURN_IF_ERROR(target);
+    if (!deadline)
+      deadline = adapter.scheduler.GetTime() + (may_hold_locks ? kLockedMoveTimeout : kMoveTimeout);
+    result = target.map([](const auto&) {});
+    if (target) result = co_await TryMoveDentry(adapter, node_id, std::move(**target), *deadline);
+    if (result) co_return true;
+    co_await adapter.scheduler.Sleep(kMoveRetryDelay);
+  } while (HasErrorCode(result, EAGAIN) && adapter.scheduler.GetTime() < *deadline);
+  if (adapter.scheduler.GetTime() >= adapter.next_error_log_time) {
+    adapter.next_error_log_time = adapter.scheduler.GetTime() + kMoveTimeout;
+    spdlog::warn("a call gets ESTALE, because another client has moved directory {} and {}; use its new path",
+                 request.GetFileId(node_id),
+                 HasErrorCode(result, EAGAIN) ? "the kernel's locks have stayed busy"
+                                              : "the mount point does not lead there");
+  }
+  fuse_reply_err(request.handle, ESTALE);
+  co_return false;
+}
+
+std::optional<NodeId> FindMovingNode(const Adapter& adapter, NodeId parent_id, std::string_view name) {
+  const NodeTable& nodes = adapter.nodes;
+  for (const auto& [node_id, move] : adapter.directory_moves) {
+    if (move.name != name || move.parent_id != nodes.GetFileId(parent_id)) continue;
+    const NodeId other_id = nodes.FindNode({parent_id, name}).value_or(node_id);
+    if (other_id == node_id || nodes.GetFileId(other_id) != nodes.GetFileId(node_id)) return node_id;
+  }
+  return std::nullopt;
+}
+
+Task<Result<>> HandleMoveLookup(Request& request, fuse_ino_t parent_id, NodeId node_id, std::string name) {
+  Adapter& adapter = request.adapter;
+  const NodeReference reference(adapter.nodes, node_id);
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await GetAttributes(request.session, request.GetFileId(node_id)));
+  const auto move = adapter.directory_moves.find(node_id);
+  if (move == adapter.directory_moves.end()) co_return MakeError(ENOENT);
+  if (!move->second.old_location) move->second.old_location = adapter.nodes.FindDirectoryLocation(node_id);
+  adapter.nodes.SetDirectoryLocation(node_id, {parent_id, name});
+  RecordAttributes(adapter, node_id, attributes);
+  const fuse_entry_param entry = ConvertToEntry(node_id, attributes);
+  if (fuse_reply_entry(request.handle, &entry) == 0) adapter.nodes.KeepNode(node_id);
+  co_return {};
+}
+
+}  // namespace mendfs::fuse

@@ -1,0 +1,26 @@
+// The kernel resolves "..", and looks for the cycle of a rename, among its own dentries. A path that starts
+// in a working directory or a descriptor sends no lookup that would show another mount's move of that
+// directory, but it does send GETATTR. Before that reply, a lookup by the notification process moves the
+// dentry.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "fuse/request.h"
+
+namespace mendfs::fuse {
+
+// True if the kernel may have the node under another directory than `parent_id`, which is that of its inode.
+bool MayHaveOtherParent(const Request& request, NodeId node_id, FileId parent_id);
+
+// Moves the node's dentry to the directory's current parent. Returns false after a reply with ESTALE, if the
+// mount point is covered or detached, or if the kernel's locks stay busy. The kernel repeats a call by name.
+Task<Result<bool>> FollowMove(Request& request, NodeId node_id);
+
+// Returns the node that a lookup by the notification process must get at `name` in `parent_id`, if any.
+std::optional<NodeId> FindMovingNode(const Adapter& adapter, NodeId parent_id, std::string_view name);
+Task<Result<>> HandleMoveLookup(Request& request, fuse_ino_t parent_id, NodeId node_id, std::string name);
+
+}  // namespace mendfs::fuse
