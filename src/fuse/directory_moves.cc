@@ -12,6 +12,7 @@
 #include "client/inodes.h"
 #include "fuse/name_races.h"
 #include "fuse/page_cache/node_updates.h"
+#include "fuse/permission_reloads.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -128,6 +129,19 @@ Task<Result<>> TryMoveDentry(Adapter& adapter, NodeId node_id, MoveTarget target
   co_return *result;
 }
 
+// The directories from `node_id` up to the child of `ancestor_id`, as the kernel has them. Empty if there is
+// no such path.
+std::vector<NodeId> ListPathBelow(const NodeTable& nodes, NodeId ancestor_id, NodeId node_id) {
+  std::vector<NodeId> node_ids;
+  // A reply that the kernel has rejected can leave a cycle.
+  while (node_id != ancestor_id) {
+    const std::optional<NodeLocation> location = nodes.FindDirectoryLocation(node_id);
+    if (!location || node_ids.size() == PATH_MAX) return {};
+    node_ids.push_back(std::exchange(node_id, location->parent_id));
+  }
+  return node_ids;
+}
+
 }  // namespace
 
 bool MayHaveOtherParent(const Request& request, NodeId node_id, FileId parent_id) {
@@ -163,6 +177,35 @@ Task<Result<bool>> FollowMove(Request& request, NodeId node_id) {
   }
   fuse_reply_err(request.handle, ESTALE);
   co_return false;
+}
+
+Task<bool> CheckRenameCycle(Request& request, const LookupRecord& previous_lookup, NodeLocation location) {
+  Adapter& adapter = request.adapter;
+  const NodeId source_id = previous_lookup.link.node_id;
+  if (source_id == 0 || source_id == location.parent_id) co_return true;
+  std::vector<NodeId> node_ids = ListPathBelow(adapter.nodes, source_id, location.parent_id);
+  if (const std::optional<NodeId> target_id = adapter.nodes.FindNode(location); target_id && node_ids.empty())
+    node_ids = ListPathBelow(adapter.nodes, *target_id, previous_lookup.location.parent_id);
+  if (node_ids.empty() || adapter.notifier.HasThread(request.GetThreadId()) ||
+      co_await IsChangingName(request) == false)
+    co_return true;
+  for (const NodeId node_id : node_ids) {
+    if (!adapter.nodes.FindDirectoryLocation(node_id)) break;
+    const NodeReference reference(adapter.nodes, node_id);
+    if (const auto target = co_await FindMoveTarget(adapter, node_id); !target || !*target) continue;
+    request.GetThreadHistory().moved_ancestor_id = node_id;
+    InvalidateAttributes(adapter, location.parent_id);
+    fuse_reply_err(request.handle, ESTALE);
+    co_return false;
+  }
+  co_return true;
+}
+
+Task<Result<bool>> FollowAncestorMove(Request& request) {
+  const NodeId node_id = std::exchange(request.GetThreadHistory().moved_ancestor_id, 0);
+  if (!request.adapter.nodes.FindDirectoryLocation(node_id)) co_return true;
+  const NodeReference reference(request.adapter.nodes, node_id);
+  co_return co_await FollowMove(request, node_id);
 }
 
 std::optional<NodeId> FindMovingNode(const Adapter& adapter, NodeId parent_id, std::string_view name) {

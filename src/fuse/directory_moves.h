@@ -19,6 +19,12 @@ bool MayHaveOtherParent(const Request& request, NodeId node_id, FileId parent_id
 // mount point is covered or detached, or if the kernel's locks stay busy. The kernel repeats a call by name.
 Task<Result<bool>> FollowMove(Request& request, NodeId node_id);
 
+// For the lookup of `location` after `previous_lookup`. If these may be the source and the target of a rename
+// in which the kernel would find a cycle that another mount's move has ended, replies with ESTALE and returns
+// false. The repeated call then sends a GETATTR, which must call FollowAncestorMove.
+Task<bool> CheckRenameCycle(Request& request, const LookupRecord& previous_lookup, NodeLocation location);
+Task<Result<bool>> FollowAncestorMove(Request& request);
+
 // Returns the node that a lookup by the notification process must get at `name` in `parent_id`, if any.
 std::optional<NodeId> FindMovingNode(const Adapter& adapter, NodeId parent_id, std::string_view name);
 Task<Result<>> HandleMoveLookup(Request& request, fuse_ino_t parent_id, NodeId node_id, std::string name);

@@ -108,3 +108,25 @@ def test_rename_uses_the_current_ancestors_of_a_working_directory(cluster, sourc
         inode_number = (other / ("take/output" if source == "output" else "shots")).stat().st_ino
         os.rename(source.format(mount=mount), destination.format(mount=mount))
     assert (other / new_path).stat().st_ino == inode_number
+
+
+@pytest.mark.parametrize("cache_seconds", [0, LEASE_AGE_SECONDS])
+@pytest.mark.parametrize("source, destination, new_path", [
+    ("{mount}/shots", "shots", "take/work/shots"), ("output", "{mount}/shots", "shots")])
+def test_rename_follows_the_move_of_an_ancestor(cluster, source, destination, new_path, cache_seconds):
+    mount, other = cluster.mounts
+    (mount / "shots/take/work/output").mkdir(parents=True)
+    inode_number = (other / ("shots/take/work/output" if source == "output" else "shots")).stat().st_ino
+    time.sleep(cache_seconds)
+    with chdir(mount / "shots/take/work"):
+        (other / "shots/take").rename(other / "take")
+        os.stat(".")
+        os.rename(source.format(mount=mount), destination.format(mount=mount))
+    assert (other / new_path).stat().st_ino == inode_number
+
+
+def test_rename_into_a_descendant_is_still_refused(cluster):
+    mount = cluster.mounts[0]
+    (mount / "shots/take/work").mkdir(parents=True)
+    with chdir(mount / "shots/take/work"):
+        assert get_error_code(lambda: os.rename(mount / "shots", "shots")) == errno.EINVAL

@@ -84,6 +84,7 @@ class ThreadHistory {
   // Until then, the next request continues the system call whose announcement was refused.
   TimePoint refused_call_deadline = TimePoint::min();
   OpenProbe open_probe;
+  NodeId moved_ancestor_id = 0;  // See CheckRenameCycle.
 
  private:
   LookupRecord latest_lookup_;

@@ -70,6 +70,10 @@ Task<Result<>> ReplyToReload(Request& request, NodeId node_id) {
 Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo info) {
   request.ConfirmEarlierReplies();
   request.GetThreadHistory().RecordUse(node_id);
+  if (request.GetThreadHistory().moved_ancestor_id != 0) {
+    CO_ASSIGN_OR_RETURN(const bool has_followed, co_await FollowAncestorMove(request));
+    if (!has_followed) co_return {};
+  }
   if (request.session.cluster.timing.WaitsForOutages() && co_await ProbeQueuedOpen(request, node_id)) {
     fuse_reply_err(request.handle, ESTALE);
     co_return {};

@@ -7,6 +7,7 @@
 #include "fuse/caller/call_age.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
+#include "fuse/directory_moves.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/name_races.h"
 #include "fuse/page_cache/mapped_writes.h"
@@ -138,6 +139,7 @@ Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string nam
   request.call.is_refused = adapter.scheduler.GetTime() < history.repeated_lookup_deadline;
   request.call.queue_duration = GetCallAge(request, parent);
   RecordLookupAfterProbe(request);
+  if (!co_await CheckRenameCycle(request, previous_lookup, found.location)) co_return {};
   const Location location{request.GetFileId(parent), std::move(name)};
   Result<Attributes> attributes = co_await LookUpAfterWrites(request, location, found.link_id);
   RecordTargetLookup(request, found.location);
