@@ -50,6 +50,8 @@ Result<> Notifier::Stop() {
   return previous_state;
 }
 
+void Notifier::Disconnect() const { shutdown(socket_, SHUT_WR); }
+
 Task<Result<>> Notifier::Send(Notification notification, std::string path) {
   notification.id = ++last_id_;
   const std::string message =

@@ -33,6 +33,9 @@ class Notifier {
   // Fails the current and all later notifications, since a mount that reads no more requests cannot complete
   // them. Returns an error if the child had exited before.
   Result<> Stop();
+  // Makes the child fail the kernel's further requests, such as those that an unmount waits for. Follows
+  // Stop.
+  void Disconnect() const;
 
   // Fails with EPERM if a reload cannot reach the node.
   Task<Result<>> Send(Notification notification, std::string path = {});
