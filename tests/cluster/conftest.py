@@ -14,7 +14,8 @@ from store_files import delete_volatile_watermarks
 
 BUSY_MODULES = {
     "availability", "client_counters", "farm_load", "frame_load", "full_disks", "hung_disk", "kernel_limits",
-    "kernel_lock_queues", "kernel_name_races", "network", "recorded_runs", "scenarios", "sqlite_contention",
+    "kernel_lock_queues", "kernel_name_races", "network", "recorded_runs", "scenarios", "silent_clients",
+    "sqlite_contention",
 }
 
 

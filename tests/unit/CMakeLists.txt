@@ -24,3 +24,4 @@ if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
 endif()
 gtest_discover_tests(unit_tests TEST_FILTER "-${excluded_tests}"
                      DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT ${timeout_seconds})
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/long_tests.cmake)
