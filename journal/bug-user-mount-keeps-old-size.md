@@ -16,3 +16,6 @@ but its lookup waits for the lock of that directory, which a lookup that waits f
 
 If a changed mode cannot be reloaded either, ESTALE makes the kernel repeat the call. The first version let LOOKUP turn that into ENOENT, which a review of the code found.
 It has no test: the kernel repeats a failed lookup of a cached name anyway, so a single change did not show it.
+
+**Later.** A lock that cannot lower the size now fails with EIO and is reverted. The refusal waits until older replies have been applied, up to 0.25 s; without that wait, the `fstat` that the log advises did not count.
+A descriptor of the mount's root in the notifier would reach a covered mount, but it would make `umount` fail with EBUSY.

@@ -1,22 +1,100 @@
-# What the kernel's cache still makes impossible
+# What the kernel makes impossible
 
-The kernel's functions were read in Linux 6.12 and in a recent tree of the FUSE maintainer, by an independent model-run study. The runs were on Linux 7.3.
-Each case has an expected-failure test, in `tests/cluster/test_kernel_limits.py` or `test_kernel_saves.py`.
+Line numbers are those of Debian's Linux 6.12.124. The runs were on Linux 7.3, whose source was not available; each expected-failure test shows the same behaviour there.
+The proofs are by a model-run study, and describe the lines without quoting them.
+
+## The argument that three limits share
+
+`i_size`, `i_uid` and a dentry's name have no invalid state. `FUSE_NOTIFY_INVAL_INODE` (`fs/fuse/inode.c:544`) only marks them for the callers that ask for a refresh, and the calls below do not ask.
+Nor can a notification make those calls fail: an inode becomes bad only through a reply (`fs/fuse/dir.c:1236`, `1290`, `2020`, `inode.c:505`), and that is permanent.
+
+Take two runs. In both, mount M is cut off from the servers, or stopped, at time t. In run 1 nothing else happens. In run 2 another mount makes a change after t, which is acknowledged: a silent client
+may delay others by 1 s, and a dead one looks the same. A program on M then makes the call. M's kernel has the same state in both runs and sends no request, so it gives the same answer, and one of the two is wrong.
+
+Pushing each change to every opener would help only connected mounts. It must follow the commit, so it cannot be a recall, and a writer that dies after its commit pushes nothing.
+Commit da7f354 built it for sizes and was reverted: see `bug-cached-pages-outlive-foreign-write.md`.
+
+| limit | the kernel's lines | test | instead |
+|---|---|---|---|
+| `getcwd` shows an old name | The system call (`fs/d_path.c:412` to `434`) formats the dentries under the RCU lock, and calls no method of the file system. | `test_getcwd_follows_a_rename_on_another_mount` | `chdir` to the new path |
+| An AIO read with `O_DIRECT`, `copy_file_range` and `FIONREAD` use the cached size | `fuse_direct_IO` returns 0 at or beyond `i_size` (`fs/fuse/file.c:3081`). `generic_copy_file_checks` cuts the length at `i_size` (`fs/read_write.c:1555` to `1559`), and a length of 0 returns at line 1606. `do_vfs_ioctl` answers from `i_size` (`fs/ioctl.c:862`). All precede any request. | `test_call_sees_the_current_end_of_the_file` | `fstat` or a lock first |
+| A new owner gets EPERM | `fchmod` reaches `notify_change` (`fs/open.c:651`) without a permission check, and `fuse_do_setattr` calls `setattr_prepare` (`fs/fuse/dir.c:1930`), which denies by `i_uid` (`fs/attr.c:193`, `205`, `220`) before the request. | `test_new_owner_can_change_the_mode_through_an_idle_descriptor` | `fstat` first |
+
+A size that is always too large would send those requests, but every reply with attributes sets `i_size` (`fs/fuse/inode.c:362`), and `stat` needs the right one in that reply.
+
+The owner check is skipped only without `default_permissions` (`fs/fuse/dir.c:1927`), a flag of the whole connection. Without it `fuse_permission` checks no open and no search (lines 1559 to 1587), and a FIFO
+is opened without a request (`inode.c:422` to `425`), so any user could open any FIFO: see `bug-new-owner-is-denied.md`. No cached owner suits every caller, since the check is an equality.
+
+One part of that limit is a choice. By path, a busy directory gives EPERM until its cached name times out, within 60 ms. The `chown` could wait for those names on all mounts, but it would have to recall the lease
+of a name that it does not know. Tying the name to the inode's lease instead would end the caching of every directory that is being published into. Neither was built.
+
+## A lock relative to `SEEK_END`
+
+`flock64_to_posix_lock` adds `i_size` (`fs/locks.c:502`), and the request has only the absolute range (`struct fuse_lk_in`). The mount now reads the caller's `struct flock`, and computes the range from the current size.
+Two parts remain. A range that starts below 0 by the cached size gets EINVAL without a request. For a caller that `/proc` hides, the request equals that of the same range with `SEEK_SET`, and as the offset
+is arbitrary, every `fcntl` lock is ambiguous, so refusing it would refuse SQLite (`test_lock_range_is_relative_to_the_current_end_without_thread_ids`).
+
+## `flock` on a directory
+
+The system call uses the file system's method if there is one, and a local lock otherwise (`fs/locks.c:2176` to `2181`). `fuse_dir_operations` (`fs/fuse/dir.c:2201` to `2210`) has neither `.flock` nor `.lock`.
+A run that opens a directory and locks it therefore sends the same requests as one that only opens it. The only refusal would be that of every `opendir`. Test: `test_flock_on_a_directory_excludes_another_mount`.
+
+## `syncfs` with `buffered_writes`
+
+`fuse_sync_fs` returns 0 unless `fc->sync_fs` is set (`fs/fuse/inode.c:730`), which in 6.12 only virtiofs does (`virtio_fs.c:1789`). A run with `syncfs` sends the same requests as one without, so the mount could be right only
+by acknowledging no write early, which is the default. Test: `test_syncfs_waits_for_buffered_writes`.
+
+| way to get the request | verdict |
+|---|---|
+| `FUSE_HAS_SYNCFS`, protocol 7.47, for a server with `CAP_SYS_ADMIN` | The mount sets it. Linux 7.3 has 7.46, so that was **not run**; the bit, 44, is from patches on the kernel's mailing list. |
+| a `fuseblk` mount, from Linux 6.18 on (commit d3906d8f3cee) | It works on 7.3 with `-o blkdev,fsname=/dev/loopN` (`test_kernel_syncfs.py`). **So on 6.18 to 7.3, with root, the limit is a choice.** It is not automatic, because the mount's source must then be a block device and its type `fuseblk`: `mount -a` recognizes a mount by its source, and the helper and the commands by its type. |
+| a dirty inode as a signal | Only `FUSE_WRITEBACK_CACHE` makes the kernel dirty an inode, and it then ignores other mounts' sizes (`inode.c:332`). |
+
+## A thread that stalls after a reply
+
+A timeout is relative. The calling thread adds it to the current time when it runs again (`fuse_time_to_jiffies`, `fs/fuse/dir.c:103`, called at lines 261, 451 and 1294), and tells nobody.
+Take a run in which the thread applies the reply at once and exits, and one in which it stalls for a time T first. The mount sees the same requests until T. It must release the lease at some time in the first run, and the servers end it
+after 1 s anyway, so for a larger T the second run caches the name after a foreign rename. An invalidation at the release does not help: line 261 sets the timeout again afterwards.
+Only a timeout of 0 is safe, which is `-o no_leases`. `test_old_name_is_gone_after_a_thread_has_stalled_in_its_lookup` stalls the thread behind a real-time process, and showed the old name.
+The same gap lets a stalled truncation apply its size late (`fuse/page_cache/resizes`); that has no test.
+
+## A call of over 256 pages
+
+A request holds at most `fc->max_pages`, which cannot exceed 256 before Linux 6.13 (`fs/fuse/fuse_i.h:39`, `inode.c:975`). `fuse_direct_io` sends the parts one by one, each after the reply to the previous one (`file.c:1631` to `1675`),
+and `struct fuse_write_in` has no mark for a part. One `writev` of 512 one-byte buffers and two of 256 send the same two requests. In the second run, the first call must be durable and visible at its reply; in the first run it must not be visible.
+Any request of 256 bytes or more can be such a part, so a refusal would refuse nearly all writes. Test: `test_write_of_many_buffers_is_atomic_with_small_requests`, skipped from 6.13 on.
+
+That proof holds for a caller that `/proc` hides. For the others, the mount could read each call's buffers from `/proc` and apply the whole call at its first part. That would add an inspection to every read and write on such a kernel,
+which is the publishing path, and was not built.
+
+## A read into a shared mapping
+
+The kernel pins the buffer (`fuse_get_user_pages`, `fs/fuse/file.c:1545`), and sends a READ without its address. Each `mmap` of a descriptor with `FOPEN_DIRECT_IO` drops all pages of its file (line 2647), and `invalidate_inode_pages2_range`
+(`mm/truncate.c:628`) ignores pins. The bytes then go to a page that has left the file. For a call that `/proc` shows, the mount writes them itself (`bug-read-into-mapping-loses-data.md`).
+
+| option for the other calls | verdict |
+|---|---|
+| no `FOPEN_DIRECT_IO` | An `mmap` of any descriptor of the file drops the pages, so all would have to be cached, and cached reads tear. The mount's own invalidations would still drop pinned pages. |
+| delay the reply to the writeback | The drop can precede the READ, and the `mmap` holds a lock that the pin needs. |
+| keep references to the dropped pages, by `FUSE_NOTIFY_RETRIEVE` and `splice` | It would be a fix, but every request must then fit a pipe, and one of 256 pages exceeds the largest pipe of a user. Rejected by reasoning. |
+| EIO | Few programs repeat it, and a read into private memory can be refused too. |
+| **EINTR if a writeback may have overtaken the pin** | Chosen. A pin dirties its page, so a writeback precedes the drop. The pin is later than the thread's previous read, so the repeated call succeeds unless there is another writeback. |
+
+If `/proc/PID/maps` is readable, as for io_uring and 32-bit programs, any writeback of a file that the process maps counts. That closes the case, except on Linux 6.12 for a writeback whose copy is made between the check and the reply.
+
+Two cases remain:
+
+- **The source is on another file system or mount.** The pin sends at most the page reads of a store, and the read sends nothing (`test_direct_read_from_another_file_system_is_saved_beside_another_mmap`).
+- **`/proc` hides the caller.** In run 1 a program stores to a page and then reads into that page. In run 2 it stores to the page, and any program reads into private memory. With an `mmap` or an unlock beside them, both send one WRITE of the
+  same changed page and one READ. Run 2 is each transaction of SQLite's WAL mode, so a refusal would fail every program's reads on such a mount. The mount refuses only after the writeback of an *unchanged* page, which a store rarely causes and
+  a pin usually does (`test_read_into_a_page_is_saved_beside_one_mmap_without_thread_ids`). It knows such a caller only by its process, so another thread's read can also hide the writeback.
+
+## Other limits
 
 | case | proof |
 |---|---|
-| A mapping, and `sendfile` on Linux 7.3, show old bytes | A cached page has no expiry, and its use sends no request. With the mount stopped, both returned old bytes 5 s after a foreign write. |
-| AIO reads, `copy_file_range`, `FIONREAD` and locks relative to `SEEK_END` use the cached size | `fuse_direct_IO` and `generic_copy_file_checks` return 0 from `i_size` before any request, so not even an error is possible. The other two were only observed. |
-| A pinned read into a shared mapping, by io_uring or another file system, beside a second `mmap` | `fuse_file_mmap` calls `invalidate_inode_pages2`, which ignores pins, and the mount never learns the buffer's address. |
-| `RWF_APPEND` by io_uring | The request equals that of a `pwrite` at the cached size, and the flags are not among the arguments of the caller's system call. |
 | A caught signal does not end `sendfile` in an outage, if the mount cannot inspect the caller | `filemap_splice_read` waits for a page, not for a request. Only `/proc` shows the signal. |
-| A conflict after the last `close` is not reported | `fuse_vma_close` has no result. The mount logs it. |
-| `syncfs` does not wait for buffered writes | `fuse_sync_fs` returns 0 unless `fc->sync_fs` is set, which only virtiofs and fuseblk get. The opt-in flag `FUSE_HAS_SYNCFS` belongs to protocol 7.47, and Linux 7.3 has 7.46. The mount received no request, and `syncfs` returned 0 during an outage. |
-| A call of over 256 pages tears before Linux 6.13, or without root | The kernel splits it, and the requests do not show that they belong together. |
 | Callers hang if the mount and its notifier are killed together | The notifier's thread waits uninterruptibly inside a write to the device, which keeps the connection alive. A third process can be killed with them. The notifier now has its own session, so a signal to a process group no longer does that. |
-
-A lease on cached pages, with a recall that drops them before a foreign write is acknowledged, would end the first two cases for a running mount. It cannot cover a frozen one,
-which drops nothing. One was built and reverted: see `bug-cached-pages-outlive-foreign-write.md`.
 
 The only complete measure for mappings is to refuse shared ones, as Linux 6.1 does. That was rejected: mold, SQLite's WAL mode, LMDB and `numpy.memmap` then fail.
 

@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from kernel_support import mount_in_pid_namespaces, start_mount
+from kernel_support import mount_in_pid_namespaces, poll_attributes, start_mount
+from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, run_command, run_until_exit
 
 # Longer than the age at which an inode gets leases.
@@ -123,6 +124,17 @@ def test_rename_follows_the_move_of_an_ancestor(cluster, source, destination, ne
         os.stat(".")
         os.rename(source.format(mount=mount), destination.format(mount=mount))
     assert (other / new_path).stat().st_ino == inode_number
+
+
+@expect_failure("the kernel finds the cycle without a lookup of its cached source", is_race=True)
+def test_rename_of_a_busy_directory_follows_the_move_of_an_ancestor(cluster):
+    mount, other = cluster.mounts
+    (mount / "shots/take/work").mkdir(parents=True)
+    with chdir(mount / "shots/take/work"), poll_attributes(mount / "shots", 1):
+        (other / "shots/take").rename(other / "take")
+        time.sleep(LEASE_AGE_SECONDS)
+        code = get_error_code(lambda: os.rename(mount / "shots", "shots"))
+    check_promise(code == 0, os.strerror(code))
 
 
 def test_rename_into_a_descendant_is_still_refused(cluster):
