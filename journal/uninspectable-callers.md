@@ -59,6 +59,16 @@ before the alias existed can still look that name up. An alias that is older tha
 
 **Cost.** One repeated `open` after each such rename. An open without a name, as through `/proc/self/fd`, or one that a second rename overtakes, fails with ESTALE.
 
+## Measured cost
+
+Medians in ms on a mount in its own PID namespace, in three alternating runs. The load average reached 97 on 32 cores, so the noise exceeds most differences.
+
+| call | release 0.2.2 | now |
+|---|---|---|
+| publish a frame of 4 KiB | 11.2, 14.1, 12.2 | 10.4, 14.5, 12.1 |
+| `pwrite` at an outdated end, with its repetition | 3.1, 4.1, 1.9 | 2.1, 4.0, 5.5 |
+| `open` after another mount's rename of an open file | 1.4, 2.9, 2.3 | 2.6, 5.0, 2.3 |
+
 ## LMDB's lock table
 
 A mount [trusted the table](bug-lmdb-trusts-foreign-lock-table.md) for 5 s after it had released the mapping lock. With a clock that stood still during a pause, it admitted a process after another mount had stopped

@@ -11,6 +11,7 @@ import pytest
 
 from kernel_support import (LIBC, get_address, make_servers_full, mount_in_pid_namespaces, poll_attributes,
                             start_mount, submit_aio, submit_io_uring)
+from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, run_until_exit
 from posix_support import open_descriptor
 
@@ -111,6 +112,18 @@ def test_no_append_flag_is_refused_without_thread_ids(cluster):
         with open_descriptor(mount / "file", os.O_APPEND) as descriptor:
             assert write_once(descriptor, b"b", 0, RWF_NOAPPEND) == -errno.EOPNOTSUPP
     assert (cluster.mounts[0] / "file").read_bytes() == b"aaa"
+
+
+@expect_failure("the request equals that of an ordinary append")
+def test_no_append_flag_at_an_outdated_end_writes_at_its_offset_without_thread_ids(cluster):
+    with mount_in_pid_namespaces(cluster) as (mount, other):
+        with open_descriptor(mount / "file", os.O_APPEND) as descriptor:
+            (other / "file").write_bytes(b"aaa")
+            if write_once(descriptor, b"b", 0, RWF_NOAPPEND) == -errno.EOPNOTSUPP:
+                pytest.skip("RWF_NOAPPEND needs Linux 6.9")
+        content = (other / "file").read_bytes()
+    assert content in (b"baa", b"aaab")
+    check_promise(content == b"baa", "the write was appended")
 
 
 def test_buffered_write_with_the_append_flag_overwrites_nothing_without_thread_ids(cluster):

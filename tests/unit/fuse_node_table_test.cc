@@ -82,6 +82,20 @@ TEST(NodeTable, GivesEachForeignMoveAnAliasIfTheSourceOfARenameIsUnknown) {
   EXPECT_NE(nodes.AddReference(FindFile("c", NodeLink())), kFileId);
 }
 
+TEST(NodeTable, MovesALinkToTheOpenNodeOnlyFromAnAliasThatIsNewerThanItsLookups) {
+  NodeTable nodes;
+  nodes.GetState(nodes.AddReference(FindFile("a", std::nullopt))).handle_count = 1;
+  const NodeId old_alias_id = nodes.AddReference(FindFile("b", std::nullopt));
+  // The file has moved back, and this may be the source of a rename to "b".
+  EXPECT_EQ(nodes.AddReference(FindFile("a", std::nullopt)), kFileId);
+  EXPECT_FALSE(nodes.AdoptLink(old_alias_id, kFileId));
+
+  const NodeId alias_id = nodes.AddReference(FindFile("b", std::nullopt));
+  EXPECT_THAT(nodes.GetNodeIds(kFileId), ElementsAre(kFileId, old_alias_id, alias_id));
+  EXPECT_TRUE(nodes.AdoptLink(alias_id, kFileId));
+  EXPECT_EQ(nodes.AddReference(FindFile("b", std::nullopt)), kFileId);
+}
+
 TEST(NodeTable, KeepsTheNodeOfAFileBelowEachAliasOfItsDirectory) {
   NodeTable nodes;
   const auto look_up_file = [&](NodeId parent_id) {
