@@ -56,5 +56,7 @@ inline constexpr int kIsExistingFileDeleted = MakeInternalCode(14);
 inline constexpr int kRoleChangeCode = MakeInternalCode(15);
 // The set of a retired member has three copies without it, so its store may be erased.
 inline constexpr int kReleaseCode = MakeInternalCode(16);
+// The set no longer needs the store of a retired member, but only an operator may delete it.
+inline constexpr int kQuarantineCode = MakeInternalCode(30);
 
 }  // namespace mendfs

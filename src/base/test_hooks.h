@@ -32,6 +32,12 @@ enum class SafetyRule : uint8_t {
   kRepliesSpreadFeatureLevels,   // A rebuilt server votes, and serves older programs.
   kFeatureLevelsAreStored,       // A restarted set serves older programs.
   kFinalizationHasTwoPhases,     // One set has the new formats while another serves older programs.
+  kSupersedingNeedsHistory,      // An old replica with a higher epoch supersedes a restored set.
+  kClientChecksHistory,          // A client uses the old replicas of a restored set.
+  kDivergedSetStopsVotes,        // Two histories of a set serve clients.
+  kDivergedStoreIsKept,          // A retired member erases the only store of its history.
+  kAdoptionPrecedesWrites,       // An old replica supersedes the writes to adopted backups.
+  kOldStoreIsQuarantined,        // A store is erased that is newer than an unrecorded adoption.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,

@@ -3,13 +3,20 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
+
+#include "base/test_hooks.h"
 
 namespace mendfs {
 namespace {
 
 // Replica formats 1 and 2 counted ids up from 0.
 constexpr MemberId kMinDrawnId = MemberId{1} << 31U;
+
+constexpr Epoch kMinEpochMargin = 3000;
+// An Epoch holds at least 8,000 such margins.
+constexpr Epoch kMaxRandomEpochMargin = Epoch{1} << 18U;
 
 std::string DescribeReplacement(const Member& previous, const Member& current) {
   const std::string replacement =
@@ -38,13 +45,26 @@ std::string Member::GetAddress(const ClusterMap& map) const {
                                                                 : address;
 }
 
-bool Membership::Merge(const Membership& other) {
-  if (other.epoch <= epoch) return false;
-  *this = other;
-  return true;
+bool Membership::Supersedes(const Membership& other) const {
+  return epoch > other.epoch &&
+         (std::ranges::includes(history, other.history) || !IsEnabled(SafetyRule::kSupersedingNeedsHistory));
 }
 
-Membership Membership::MakeSuccessor() const { return {epoch + 1, members}; }
+bool Membership::DivergesFrom(const Membership& other) const {
+  return history != other.history && !Supersedes(other) && !other.Supersedes(*this);
+}
+
+bool Membership::HasHistoryId(HistoryId id) const { return std::ranges::binary_search(history, id); }
+
+void Membership::AddHistoryId(HistoryId id) {
+  if (!HasHistoryId(id)) history.insert(std::ranges::lower_bound(history, id), id);
+}
+
+uint32_t Membership::ComputeHistoryDigest() const {
+  return std::accumulate(history.begin(), history.end(), uint32_t{0});
+}
+
+Membership Membership::MakeSuccessor() const { return {epoch + 1, members, history}; }
 
 Membership Membership::MakeSuccessor(size_t replica_index, Member member) const {
   Membership successor = MakeSuccessor();
@@ -65,6 +85,12 @@ Membership MakeInitialMembership(size_t set_index) {
 
 MemberId DrawMemberId(Scheduler& scheduler) {
   return static_cast<MemberId>(scheduler.DrawRandom()) | kMinDrawnId;
+}
+
+HistoryId DrawHistoryId(Scheduler& scheduler) { return static_cast<HistoryId>(scheduler.DrawRandom()) | 1U; }
+
+Epoch DrawHistoryEpoch(Scheduler& scheduler, Epoch epoch) {
+  return epoch + kMinEpochMargin + static_cast<Epoch>(scheduler.DrawRandom() % kMaxRandomEpochMargin);
 }
 
 std::string DescribeChange(const Membership& previous, const Membership& current) {

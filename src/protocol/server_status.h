@@ -124,7 +124,7 @@ struct ServerStatus {
   ReplicaCounters counters;
   uint32_t client_count = 0;  // The connected clients that send a ReachabilityReport.
   std::vector<ClientFailure> client_failures;
-  TrailingAdoptions adoptions;
+  std::vector<Adoption> adoptions;
   // RpcServer sets the next three.
   ProgramInfo program;
   FeatureLevels feature_levels;

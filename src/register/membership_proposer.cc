@@ -48,7 +48,7 @@ Task<> AnnounceMembership(ReplicaSet& set, const Membership& membership) {
 }  // namespace
 
 Task<Result<Membership>> ProposeMembership(ReplicaSet& set, Membership current, Membership successor) {
-  MENDFS_CHECK(successor.epoch > current.epoch);
+  MENDFS_CHECK(successor.Supersedes(current));
   Scheduler& scheduler = set.GetCluster().scheduler;
   set.MergeMembership(current);
   uint64_t max_round = 0;

@@ -334,7 +334,9 @@ Duration Channel::GetSilence() const {
   return now - silence_start_ - (scheduler_.GetTurnOverrun(now) - initial_turn_overrun_);
 }
 
-void Channel::RecordStatus(Status status) {
+void Channel::RecordStatus(const ReplyHeader& header) {
+  const Status status = header.status;
+  const HistoryFilter& filter = set_.history_filter_;
   if (status == Status::kStarting) {
     failure_time_ = silence_start_;  // The failure is about to end, so callers wait their full timeout.
     last_error_ = {EAGAIN, "the server is starting"};
@@ -342,6 +344,12 @@ void Channel::RecordStatus(Status status) {
     failure_time_ = failure_time_.value_or(silence_start_);
     last_error_ = {EAGAIN, status == Status::kStalled ? "the server's disk completes no write"
                                                       : "the server is rebuilding"};
+  } else if (filter.HasDivergedVoter() || filter.IsFromOtherHistory(replica_index_, header)) {
+    failure_time_ = failure_time_.value_or(silence_start_);
+    last_error_ = {EAGAIN,
+                   filter.HasDivergedVoter()
+                       ? "the set has diverged histories; see `mendfs status`, and restart this client"
+                       : "the server has missed a `server recover` or `server adopt`"};
   } else {
     failure_time_.reset();
     last_error_ = {};
@@ -375,7 +383,7 @@ void Channel::HandleMessage(Buffer message) {
   }
   if (header->id == kPingId) FinishPing();
   if (const auto cost = cost_bytes_by_id_.extract(header->id)) control_cost_bytes_ -= cost.mapped();
-  RecordStatus(header->status);
+  RecordStatus(*header);
   set_.UpdateDelays();
   set_.HandleReply(replica_index_, *header, decoder);
 }

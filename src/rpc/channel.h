@@ -128,7 +128,7 @@ class Channel final : public ConnectionHandler {
   void RecordDelays(const ReplyHeader& header);
   void RecordLatency(Duration latency);
   void FinishPing();
-  void RecordStatus(Status status);
+  void RecordStatus(const ReplyHeader& header);
 
   ReplicaSet& set_;
   Scheduler& scheduler_;

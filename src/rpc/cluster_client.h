@@ -69,6 +69,7 @@ class ClusterClient {
   LogicalClock clock;
   PeakDelay peak_delay{scheduler, timing};  // Of the requests to any set.
   PathDelay path_delay{scheduler, timing};
+  HistorySwitch history_switch = HistorySwitch::kBeforeFirstVote;
   CorruptionLog corruptions;
   CallTracer tracer{scheduler, timing};
   // Invalidates whatever is cached under the key's lease. If some of it stays in use, returns until when, and

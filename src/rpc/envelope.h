@@ -56,6 +56,7 @@ struct ReplyHeader {
   Status status = Status::kOk;
   Clock clock = 0;
   Epoch epoch = 0;
+  uint32_t history_digest = 0;  // Of the replica's membership.
   uint8_t free_reserve_percent = 100;
   bool is_catching_up = false;           // The replica is learning records that it missed.
   uint32_t sync_microseconds = 0;        // SyncLatency::GetEstimate, or a longer ReadProgress::GetStall.

@@ -84,9 +84,10 @@ Task<> MemberDiscovery::AskServer(size_t server_index) {
   if (status) answered_indexes_.insert(server_index);
   const std::optional<size_t> set_index = status ? status->GetSetIndex() : std::nullopt;
   ReplicaSet* set = set_index ? cluster.FindSet(*set_index) : nullptr;
-  if (set == nullptr || status->membership.epoch <= set->GetMembership().epoch) co_return;
-  if (set_index == set_index_) CountBranch("members found by a search");
-  set->MergeMembership(status->membership);
+  if (set == nullptr) co_return;
+  if (set_index == set_index_ && status->membership.Supersedes(set->GetMembership()))
+    CountBranch("members found by a search");
+  set->MergeStatus(*status);
 }
 
 }  // namespace mendfs

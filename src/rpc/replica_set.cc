@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/test_hooks.h"
 #include "rpc/call.h"
 #include "rpc/cluster_client.h"
 
@@ -17,6 +18,8 @@ constexpr int kUnscaledHedgeDivisor = 16;
 constexpr int kMaxSilenceScale = 4;
 // In hedge delays.
 constexpr int kMinLateReplyFactor = 10;
+// No call begins in this epoch, so a reply with it is no vote.
+constexpr Epoch kOtherHistoryEpoch = UINT32_MAX;
 
 }  // namespace
 
@@ -40,7 +43,36 @@ ServerIdentity ReplicaSet::MakeIdentity(size_t replica_index) const {
 }
 
 void ReplicaSet::MergeMembership(const Membership& membership) {
-  if (!membership_.Merge(membership)) return;
+  if (membership.Supersedes(membership_)) SetMembership(membership);
+}
+
+void ReplicaSet::MergeStatus(const ServerStatus& status) {
+  if (status.state == ReplicaState::kVoting) {
+    MergeVoterMembership(status.membership);
+  } else {
+    MergeMembership(status.membership);
+  }
+}
+
+void ReplicaSet::MergeVoterMembership(const Membership& membership) {
+  if (!membership.DivergesFrom(membership_)) {
+    MergeMembership(membership);
+    if (membership.history == membership_.history) history_filter_.RecordKnownVote();
+    return;
+  }
+  const Duration duration = history_filter_.RecordDivergedVote(cluster_.scheduler.GetTime());
+  if (cluster_.history_switch == HistorySwitch::kNever) return;
+  if (epoch_ == 0 || !IsEnabled(SafetyRule::kClientChecksHistory) ||
+      (cluster_.history_switch == HistorySwitch::kAfterTimeout && duration > GetTiming().quorum_timeout / 2))
+    SetMembership(membership);
+}
+
+void ReplicaSet::SetMembership(const Membership& membership) {
+  if (membership.history != membership_.history) {
+    history_filter_ = {};
+    epoch_ = std::min(epoch_, membership.epoch);
+  }
+  membership_ = membership;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const std::string address = membership_.members[index].GetAddress(cluster_.map);
     if (!address.empty()) channels_[index].SetAddress(address);
@@ -136,7 +168,11 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   has_received_reply_ = true;
   prober_.HandleReply();
   cluster_.clock.Observe(header.clock);
-  ObserveEpoch(header.epoch);
+  if (header.id == kPingId) HandlePingReply(replica_index, header, decoder);
+  const bool is_known_history = header.history_digest == membership_.ComputeHistoryDigest() ||
+                                !IsEnabled(SafetyRule::kClientChecksHistory);
+  if (is_known_history && header.epoch > 0) history_filter_.RecordKnownVote();
+  if (is_known_history) ObserveEpoch(header.epoch);
   lagging_peer_masks_[replica_index] = header.lagging_peer_mask;
   cluster_.peak_delay.Record(std::chrono::microseconds(header.peak_queue_microseconds));
   sync_reports_.Record(replica_index, std::chrono::microseconds(header.sync_microseconds),
@@ -146,13 +182,26 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
     if (key && key->empty() && cluster_.handle_survey) cluster_.handle_survey(set_index_);
     if (key && IsValidKey(*key)) StartLeaseRelease(replica_index, std::move(*key));
   } else if (header.id == kPingId) {
-    if (header.status != Status::kOk) return;
-    if (const Result<Membership> membership = decoder.DecodeNext<Membership>()) MergeMembership(*membership);
+    return;
   } else if (const auto call = calls_.find(header.id); call != calls_.end()) {
-    call->second->HandleReply(replica_index, header, decoder);
+    ReplyHeader checked_header = header;
+    if (!is_known_history || history_filter_.HasDivergedVoter()) checked_header.epoch = kOtherHistoryEpoch;
+    call->second->HandleReply(replica_index, checked_header, decoder);
   }
   if (header.status == Status::kRebuilding) SearchMembersIfLost();
-  if (header.epoch > membership_.epoch) channels_[replica_index].SendPing();
+  if (is_known_history
+          ? header.epoch > membership_.epoch
+          : header.status <= Status::kBusy && !history_filter_.IsFromOtherHistory(replica_index, header))
+    channels_[replica_index].SendPing();
+}
+
+void ReplicaSet::HandlePingReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder) {
+  history_filter_.ForgetVoter(replica_index);
+  if (header.status != Status::kOk) return;
+  const Result<Membership> membership = decoder.DecodeNext<Membership>();
+  if (!membership) return;
+  MergeVoterMembership(*membership);
+  history_filter_.RecordVoter(replica_index, *membership, membership_);
 }
 
 void ReplicaSet::StartLeaseRelease(size_t replica_index, Key key) {
@@ -230,6 +279,7 @@ Duration ReplicaSet::ScaleSilence(Duration limit) const {
 }
 
 void ReplicaSet::HandleDisconnect(size_t replica_index, DisconnectType type) {
+  if (type == DisconnectType::kControl) history_filter_.ForgetVoter(replica_index);
   for (const auto& [id, call] : std::map(calls_.begin(), calls_.end()))
     call->HandleDisconnect(replica_index, type);
   SearchMembersIfLost();

@@ -10,6 +10,7 @@
 #include "cluster/membership.h"
 #include "cluster/timing.h"
 #include "rpc/channel.h"
+#include "rpc/history_filter.h"
 #include "rpc/member_discovery.h"
 #include "rpc/quorum_prober.h"
 #include "rpc/sync_reports.h"
@@ -52,7 +53,10 @@ class ReplicaSet {
   void ObserveEpoch(Epoch epoch) { epoch_ = std::max(epoch_, epoch); }
   // The latest that any server has reported. Its epoch may be ahead of the voters'.
   const Membership& GetMembership() const { return membership_; }
+  // Ignores `membership` unless it supersedes the known one.
   void MergeMembership(const Membership& membership);
+  // For a server of this set. A voter's membership may also replace a diverged one: see HistorySwitch.
+  void MergeStatus(const ServerStatus& status);
   // From the latest reply of each replica.
   const LaggingPeerMasks& GetLaggingPeerMasks() const { return lagging_peer_masks_; }
   MemberDiscovery& GetDiscovery() { return discovery_; }
@@ -93,6 +97,9 @@ class ReplicaSet {
   friend class Channel;
 
   void HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
+  void HandlePingReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
+  void MergeVoterMembership(const Membership& membership);
+  void SetMembership(const Membership& membership);
   Task<> ReleaseLease(size_t replica_index, Key key);
   void UpdateDelays();
   void HandleDisconnect(size_t replica_index, DisconnectType type);
@@ -106,6 +113,7 @@ class ReplicaSet {
   bool has_received_reply_ = false;
   Epoch epoch_ = 0;
   Membership membership_;
+  HistoryFilter history_filter_;
   LaggingPeerMasks lagging_peer_masks_{};
   RequestId last_request_id_ = kPingId;
   absl::flat_hash_map<RequestId, CallBase*> calls_;

@@ -23,6 +23,16 @@ def expect_failure(cluster: Cluster, expected_text: str, *arguments: object) -> 
     return result.stdout
 
 
+def make_recover_command(survivor_index: int, *destroyed_indexes: int) -> list[object]:
+    options = [word for index in destroyed_indexes for word in ("--destroyed-server", index)]
+    return ["server", "recover", "--index", survivor_index, "--accept-data-loss", *options]
+
+
+def recover_from(cluster: Cluster, survivor_index: int, *destroyed_indexes: int) -> str:
+    """Returns the standard output."""
+    return run_on_cluster(cluster, *make_recover_command(survivor_index, *destroyed_indexes)).stdout
+
+
 def get_status(cluster: Cluster) -> dict[str, Any]:
     return parse_report(run_on_cluster(cluster, "status", "--json", check=False))
 

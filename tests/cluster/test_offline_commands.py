@@ -10,10 +10,10 @@ from pathlib import Path
 
 import pytest
 
-import known_issues
 from frames import publish_frames
 from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs, run_until_exit, wait_until
-from operator_support import back_up, expect_failure, get_status, run_in_background, run_on_cluster
+from operator_support import (back_up, expect_failure, get_status, make_recover_command, recover_from,
+                              run_in_background, run_on_cluster, wait_for_states)
 from store_files import get_store_path, read_server_log, write_zeros
 
 SERVER_USER_ID = 65534
@@ -69,7 +69,7 @@ def test_recover_restores_a_table_footer_except_in_a_dry_run(start_cluster):
     assert "Server 0 holds" in expect_failure(cluster, "nothing was changed", "server", "recover",
                                               "--index", 0)
     assert describe_files(cluster.get_server_directory(0)) == files
-    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+    recover_from(cluster, 0, 1, 2)
     cluster.start()
     assert run_on_cluster(cluster, "get", "/file", "-").stdout == cluster.config.read_text()
 
@@ -102,8 +102,8 @@ def test_commands_of_root_leave_the_files_to_their_owner(start_cluster):
     directory = cluster.get_server_directory(0)
     run_command("chown", "-R", f"{SERVER_USER_ID}:{SERVER_USER_ID}", directory)
     directory.parent.chmod(0o700)
-    for arguments in (["adopt"], ["recover", "--accept-data-loss"]):
-        run_on_cluster(cluster, "server", *arguments, "--index", 0)
+    for arguments in (["server", "adopt", "--index", 0], make_recover_command(0, 1, 2)):
+        run_on_cluster(cluster, *arguments)
         assert list_owners() == {(SERVER_USER_ID, SERVER_USER_ID)}, arguments
     expect_failure(cluster, "cannot format", "format", "server", "--index", 0)
     cluster.control_server("wipe", 1, 2)
@@ -161,7 +161,7 @@ def test_repair_removes_no_name_that_it_cannot_report(start_cluster):
     publish_frames(cluster.mounts[0], "frame", 40)
     cluster.stop()
     cluster.control_server("wipe", 4, 5)
-    run_on_cluster(cluster, "server", "recover", "--index", 3, "--accept-data-loss")
+    recover_from(cluster, 3, 4, 5)
     cluster.start()
     names = run_on_cluster(cluster, "ls").stdout
     result = run_command("sh", "-c", '"$0" repair --config "$1" > /dev/full', MENDFS_BINARY, cluster.config,
@@ -172,8 +172,8 @@ def test_repair_removes_no_name_that_it_cannot_report(start_cluster):
     assert not any("mendfs repair" in note for note in get_status(cluster)["notes"])
 
 
-def recover_at_new_addresses(cluster, work_directory):
-    """Deletes /file after the recovery. Returns the old configuration."""
+def give_peers_new_addresses(cluster, work_directory):
+    """Leaves /file, and all servers stopped. Returns the old configuration."""
     old_config = shutil.copy(cluster.config, cluster.directory / "old.toml")
     run_on_cluster(cluster, "put", old_config, "/file")
     cluster.wait_for_heal()
@@ -182,7 +182,13 @@ def recover_at_new_addresses(cluster, work_directory):
         cluster.get_server_directory(index).rename(work_directory / f"old{index}")
         host, port = cluster.get_server_address(index)
         cluster.config.write_text(cluster.config.read_text().replace(f":{port}", f":{port + 1000}"))
-    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+    return old_config
+
+
+def recover_at_new_addresses(cluster, work_directory):
+    """Deletes /file after the recovery. Returns the old configuration."""
+    old_config = give_peers_new_addresses(cluster, work_directory)
+    recover_from(cluster, 0, 1, 2)
     cluster.start()
     run_on_cluster(cluster, "rm", "/file")
     return old_config
@@ -200,7 +206,7 @@ def run_old_replicas(old_config, work_directory):
         yield processes
 
 
-def can_read_deleted_file(config):
+def can_read_file(config):
     return any(run_mendfs("get", "--config", config, "/file", "-", check=False).stdout for _ in range(3))
 
 
@@ -210,7 +216,7 @@ def test_old_replicas_form_no_second_set(start_cluster, work_directory):
     cluster.control_server("kill", 0)
     with run_old_replicas(old_config, work_directory) as processes:
         wait_until(lambda: all(process.poll() == 1 for process in processes), "the old servers exit")
-        assert not can_read_deleted_file(old_config)
+        assert not can_read_file(old_config)
 
 
 def test_another_set_stops_old_replicas(start_cluster, work_directory):
@@ -222,16 +228,46 @@ def test_another_set_stops_old_replicas(start_cluster, work_directory):
     wait_until(lambda: any(map(has_stored_recovery, (3, 4, 5))), "set 1 knows of the recovery")
     with cluster.kill_temporarily(0, 1, 2), run_old_replicas(old_config, work_directory) as processes:
         wait_until(lambda: all(process.poll() == 1 for process in processes), "the old servers exit")
-        assert not can_read_deleted_file(old_config)
+        assert not can_read_file(old_config)
 
 
-@known_issues.expect_failure("two old replicas alone cannot know of the recovery", is_race=True)
 def test_isolated_old_replicas_form_no_second_set(start_cluster, work_directory):
     cluster = start_cluster(1, 0)
-    old_config = recover_at_new_addresses(cluster, work_directory)
-    cluster.control_server("kill", 0, 1, 2)
+    old_addresses = ["{}:{}".format(*cluster.get_server_address(index)) for index in (1, 2)]
+    old_config = give_peers_new_addresses(cluster, work_directory)
+    files = describe_files(cluster.get_server_directory(0))
+    # The answers at the new addresses prove nothing about the old ones.
+    cluster.control_server("start", 1, 2)
+    wait_for_states(cluster, "unreachable", "rebuilding", "rebuilding")
+    expect_failure(cluster, f"from server 1 at {old_addresses[0]}, server 2 at {old_addresses[1]};",
+                   *make_recover_command(0))
+    expect_failure(cluster, f"from server 2 at {old_addresses[1]};", *make_recover_command(0, 1))
+    assert "add --destroyed-server 1 --destroyed-server 2" in expect_failure(
+        cluster, "nothing was changed", "server", "recover", "--index", 0)
     with run_old_replicas(old_config, work_directory):
-        known_issues.check_promise(not can_read_deleted_file(old_config), "a deleted file was read")
+        expect_failure(cluster, "has a usable replica", *make_recover_command(0, 1, 2))
+        wait_until(lambda: can_read_file(old_config), "the old servers are the only set")
+    assert describe_files(cluster.get_server_directory(0)) == files
+    for index in (1, 2):
+        shutil.rmtree(work_directory / f"old{index}")
+    with run_old_replicas(old_config, work_directory):
+        recover_from(cluster, 0)
+    cluster.start()
+    assert run_on_cluster(cluster, "get", "/file", "-").stdout == old_config.read_text()
+
+
+def test_recover_needs_an_answer_from_each_spare(start_with_spares):
+    cluster = start_with_spares(2, 100000, mount_count=0)
+    cluster.stop()
+    cluster.control_server("wipe", 1, 2)
+    expect_failure(cluster, "add --destroyed-server 3 --destroyed-server 4", *make_recover_command(0, 1, 2))
+    expect_failure(cluster, "names the survivor", *make_recover_command(0, 0))
+    expect_failure(cluster, "server index 5 is out of range", *make_recover_command(0, 5))
+    cluster.control_server("start", 1, 2, 3, 4)
+    wait_for_states(cluster, "unreachable", "rebuilding", "rebuilding")
+    wait_until(lambda: run_on_cluster(cluster, *make_recover_command(0), check=False).returncode == 0,
+               "the recovery")
+    cluster.start()
 
 
 def test_repair_links_a_directory_cycle(start_cluster, tmp_path):
@@ -250,7 +286,7 @@ def test_repair_links_a_directory_cycle(start_cluster, tmp_path):
     run_on_cluster(cluster, "mv", outer_path, f"{moved_path}/{backup_name}")
     cluster.stop()
     cluster.control_server("wipe", 1, 2)
-    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+    recover_from(cluster, 0, 1, 2)
     cluster.start()
     assert "inside itself" in run_on_cluster(cluster, "repair").stdout
     content = run_on_cluster(cluster, "get", f"/lost+found/{inner_id}/{backup_name}/file", "-").stdout
@@ -273,7 +309,7 @@ def test_repair_does_not_skip_an_unnamed_file_that_is_being_written(start_cluste
     with open(f"{cluster.mounts[0]}{path}", "ab", buffering=0) as log:
         with cluster.kill_temporarily(1, 2):
             cluster.control_server("wipe", 1, 2)
-            run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+            recover_from(cluster, 0, 1, 2)
             cluster.control_server("start", 0)
         cluster.wait_for_heal()
         with run_until_exit([append_lines]):

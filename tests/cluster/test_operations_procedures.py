@@ -11,7 +11,7 @@ import pytest
 
 from frames import PublishLoad, find_damaged_frames, publish_frames
 from local_cluster import Cluster, parse_report, run_mendfs, wait_until
-from operator_support import (expect_failure, get_status, run_in_background, run_on_cluster,
+from operator_support import (expect_failure, get_status, recover_from, run_in_background, run_on_cluster,
                               wait_for_states)
 
 pytestmark = pytest.mark.sanitized
@@ -33,7 +33,7 @@ def replace_machine(cluster, server_index):
 
 
 def recover_set(cluster, survivor_index):
-    run_on_cluster(cluster, "server", "recover", "--index", survivor_index, "--accept-data-loss")
+    recover_from(cluster, survivor_index, *{0, 1, 2} - {survivor_index})
     cluster.control_server("start", survivor_index)
 
 

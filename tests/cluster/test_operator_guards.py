@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from local_cluster import Cluster, run_mendfs, wait_until
-from operator_support import expect_failure, get_status, run_on_cluster
+from operator_support import expect_failure, get_status, make_recover_command, recover_from, run_on_cluster
 
 NEVER_SECONDS = 100000
 
@@ -62,22 +62,30 @@ def test_recover_refuses_a_replaced_server_of_a_working_set(start_with_spares):
     assert run_on_cluster(cluster, "ls").stdout == "file\n"
 
 
-def test_recover_uses_a_retired_server_whose_successor_has_no_replica(start_with_spares):
+@pytest.mark.parametrize("is_successor_destroyed", [False, True])
+def test_recover_uses_a_retired_server_whose_successor_has_no_replica(start_with_spares,
+                                                                      is_successor_destroyed):
     cluster = start_with_spares(1, NEVER_SECONDS, mount_count=0)
     run_on_cluster(cluster, "put", cluster.config, "/file")
     cluster.wait_for_heal()
     wait_for_free_spare(cluster)
     run_on_cluster(cluster, "server", "replace", "--index", 1)
+    wait_until(lambda: "as a member of set 0" in cluster.read_logs()["server-3.log"], "the spare joins",
+               interval_seconds=0.001)
     cluster.control_server("kill", 3)
     wait_until(lambda: "retired from its set" in cluster.read_logs()["server-1.log"], "the retirement")
     cluster.control_server("kill", 0, 1, 2)
-    if "erases its store" in cluster.read_logs()["server-1.log"]:
+    if "voting in epoch" in cluster.read_logs()["server-3.log"]:
         pytest.skip("the replacement had finished before the failure")
-    cluster.control_server("wipe", 0, 2, 3)
-    recover = ["server", "recover", "--index", 1, "--accept-data-loss"]
-    expect_failure(cluster, "replaced by server 3, which does not answer", *recover)
-    cluster.control_server("start", 3)
-    run_on_cluster(cluster, *recover)
+    cluster.control_server("wipe", 0, 2)
+    expect_failure(cluster, "recover the set from server 1", *make_recover_command(3, 0, 1, 2))
+    expect_failure(cluster, "no answer from server 3 at", *make_recover_command(1, 0, 2))
+    if is_successor_destroyed:
+        cluster.control_server("wipe", 3)
+        recover_from(cluster, 1, 0, 2, 3)
+    else:
+        cluster.control_server("start", 3)
+        recover_from(cluster, 1, 0, 2)
     cluster.start()
     assert run_on_cluster(cluster, "get", "/file", "-").stdout == cluster.config.read_text()
 
@@ -94,7 +102,8 @@ def test_recover_refuses_the_old_disk_of_a_moved_member(start_cluster, work_dire
     cluster.wait_for_heal()
     assert "has been replaced" in run_mendfs("server", "--config", old_config, *selection, check=False).stderr
     cluster.control_server("kill", 0, 2)
-    recover = ["server", "recover", *selection, "--accept-data-loss"]
+    recover = ["server", "recover", *selection, "--accept-data-loss", "--destroyed-server", 0,
+               "--destroyed-server", 2]
     result = run_mendfs(*recover, "--config", old_config, check=False)
     assert result.returncode == 1 and f"has moved to {address}" in result.stderr, result
     cluster.control_server("kill", 1)

@@ -6,7 +6,8 @@ import shutil
 import pytest
 
 from local_cluster import parse_report, wait_until
-from operator_support import back_up, get_status, run_on_cluster, wait_for_states
+from operator_support import (back_up, get_status, make_recover_command, recover_from, run_on_cluster,
+                              wait_for_states)
 from store_files import read_server_log, write_zeros
 
 NEVER_SECONDS = 100000
@@ -39,7 +40,7 @@ def test_recover_names_no_member_of_another_set(start_with_spares, work_director
     cluster.control_server("kill", 0, 6, 2)
     cluster.control_server("wipe", 6, 2)
     adopt_backup(cluster, 0, work_directory)
-    output = run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss").stdout
+    output = recover_from(cluster, 0, 6, 2)
     peer_indexes = [int(index) for index in re.findall(r"Start server (\d+) on an empty directory", output)]
     assert peer_indexes in ([4, 2], [6, 2], [7, 2])
     cluster.control_server("start", 0, 6, 2)
@@ -86,11 +87,11 @@ def restore_pair_without_newer_file(cluster, late_index, backup_directory):
     run_on_cluster(cluster, "repair")
 
 
-def check_recovery_of_newer_file(cluster, late_index, other_indexes):
+def check_recovery_of_newer_file(cluster, late_index, other_indexes, destroyed_indexes=()):
     with cluster.kill_temporarily(late_index, *other_indexes):
         cluster.control_server("wipe", *other_indexes)
     with cluster.kill_temporarily(late_index):
-        command = ["server", "recover", "--index", late_index, "--accept-data-loss"]
+        command = make_recover_command(late_index, *destroyed_indexes)
         wait_until(lambda: run_on_cluster(cluster, *command, check=False).returncode == 0, "the recovery")
     cluster.wait_for_heal()
     assert run_on_cluster(cluster, "get", "/newer", "-").stdout == cluster.config.read_text()
@@ -114,7 +115,10 @@ def test_late_member_that_an_adopted_pair_supersedes_keeps_its_store(start_with_
     wait_until(lambda: decision.search(read_server_log(cluster, 2)), "server 2 decides on its store")
     assert decision.findall(read_server_log(cluster, 2)) == ["is newer than the adopted backup"]
     wait_until(lambda: any(map(decision.search, get_status(cluster)["notes"])), "a note in the status")
-    check_recovery_of_newer_file(cluster, 2, [0, 1, 3] if cause == "spare" else [0, 1])
+    if cause == "spare":
+        check_recovery_of_newer_file(cluster, 2, [0, 1, 3])
+    else:
+        check_recovery_of_newer_file(cluster, 2, [0, 1], destroyed_indexes=[3, 4])
 
 
 def test_late_member_refuses_an_adopted_pair_whose_logs_have_grown(start_cluster, work_directory):
@@ -125,6 +129,30 @@ def test_late_member_refuses_an_adopted_pair_whose_logs_have_grown(start_cluster
     cluster.control_server("kill", 0, 1)
     cluster.control_server("start", 0, 1, 2)
     wait_for_states(cluster, "damaged", "damaged", "starting")
+    check_recovery_of_newer_file(cluster, 2, [0, 1])
+
+
+def test_replica_of_a_diverged_history_is_refused_and_keeps_its_store(start_cluster, work_directory):
+    cluster = start_cluster(1, 0)
+    back_up(cluster, [0], work_directory)
+    with cluster.kill_temporarily(0):
+        run_on_cluster(cluster, "server", "adopt", "--index", 0)
+    cluster.wait_for_heal()
+    run_on_cluster(cluster, "put", cluster.config, "/newer")
+    run_on_cluster(cluster, "repair")
+    cluster.wait_for_heal()
+    cluster.stop()
+    old_directory = cluster.get_server_directory(2).rename(work_directory / "old2")
+    cluster.control_server("wipe", 1)
+    adopt_backup(cluster, 0, work_directory)
+    recover_from(cluster, 0, 1, 2)
+    old_directory.rename(cluster.get_server_directory(2))
+    cluster.control_server("start", 2, 0, 1)
+    wait_for_states(cluster, "voting", "voting", "starting")
+    run_on_cluster(cluster, "put", cluster.config, "/restored")
+    wait_until(lambda: any("the store of server 2 has a diverged history" in note
+                           for note in get_status(cluster)["notes"]), "a note in the status")
+    assert run_on_cluster(cluster, "ls").stdout == "restored\n"
     check_recovery_of_newer_file(cluster, 2, [0, 1])
 
 

@@ -5,7 +5,7 @@ import shutil
 from contextlib import contextmanager
 
 from local_cluster import wait_until
-from operator_support import expect_failure, get_status, run_in_background, run_on_cluster
+from operator_support import expect_failure, get_status, recover_from, run_in_background, run_on_cluster
 
 NEVER_SECONDS = 100000
 
@@ -60,7 +60,7 @@ def test_spares_replace_the_lost_members_after_recover(start_with_spares):
     cluster.wait_for_heal()
     cluster.control_server("kill", 0, 1, 2)
     cluster.control_server("wipe", 1, 2)
-    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+    recover_from(cluster, 0, 1, 2)
     cluster.control_server("start", 0)
     for voting_count, index in enumerate([1, 2], 1):
         wait_until(lambda: [server["state"] for server in get_status(cluster)["servers"]].count("voting")

@@ -7,8 +7,8 @@ import pytest
 
 from frames import PublishLoad, find_damaged_frames, publish_frames
 from local_cluster import MENDFS_BINARY, Cluster, parse_report, run_mendfs, wait_until
-from operator_support import (expect_failure, fetch_url, get_status, run_in_background, run_monitor,
-                              run_on_cluster)
+from operator_support import (expect_failure, fetch_url, get_status, recover_from, run_in_background,
+                              run_monitor, run_on_cluster)
 
 pytestmark = pytest.mark.sanitized
 
@@ -125,8 +125,8 @@ def test_spare_survives_the_loss_of_both_peers(start_with_spares):
     cluster.wait_for_heal()
     cluster.control_server("kill", 0, 1, 2, 3)
     cluster.control_server("wipe", 0, 2)
-    result = run_on_cluster(cluster, "server", "recover", "--index", 3, "--accept-data-loss")
-    assert re.findall(r"Start server (\d)", result.stdout) == ["3", "2", "0"]
+    output = recover_from(cluster, 3, 0, 1, 2)
+    assert re.findall(r"Start server (\d)", output) == ["3", "2", "0"]
     cluster.start()
     assert run_on_cluster(cluster, "ls").stdout == "file\n"
 

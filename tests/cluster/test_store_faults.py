@@ -13,7 +13,7 @@ import pytest
 from frames import find_damaged_frames, publish_frames
 from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, get_error_code, run_command, wait_until
-from operator_support import get_status, run_in_background, run_on_cluster, wait_for_states
+from operator_support import get_status, recover_from, run_in_background, run_on_cluster, wait_for_states
 from store_files import (delete_redundancy, delete_volatile_watermarks, find_volatile_watermark, flip_bit,
                          get_store_path, read_server_log, write_zeros)
 
@@ -220,7 +220,7 @@ def test_recover_accepts_a_manifest_with_an_unwritten_tail(start_cluster):
     cluster.control_server("kill", 0, 1, 2)
     cluster.control_server("wipe", 1, 2)
     append_torn_manifest_record(cluster, 0)
-    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+    recover_from(cluster, 0, 1, 2)
     cluster.control_server("start", 0, 1, 2)
     cluster.wait_for_heal()
 
@@ -235,7 +235,7 @@ def test_recover_restores_a_zeroed_log_sector(start_cluster, work_directory):
     delete_redundancy(cluster, 0)
     segment = get_store_path(cluster, 0, "segments/*")
     write_zeros(segment, segment.read_bytes().index(cluster.config.read_bytes()) // 512 * 512, 512)
-    run_on_cluster(cluster, "server", "recover", "--index", 0, "--accept-data-loss")
+    recover_from(cluster, 0, 1, 2)
     cluster.control_server("start", 0, 1, 2)
     cluster.wait_for_heal()
     run_on_cluster(cluster, "get", "/file", work_directory / "copy")

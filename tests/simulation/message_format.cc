@@ -63,8 +63,6 @@ std::string FormatField(const Inode& inode) {
                      inode.extent_map.edits.size(), inode.parent_id);
 }
 
-std::string FormatField(const TrailingAdoptions& adoptions) { return FormatField(adoptions.values); }
-
 std::string FormatField(const Record& record) {
   const Result<Value> value = Decode<Value>(record.value);
   if (!value) return FormatField(record.version);

@@ -609,6 +609,7 @@ Task<Result<>> SimulatedDisk::DeleteSetAsideSegment(std::string path) {
 
 Task<Result<std::string>> SimulatedDisk::QuarantineVolume() {
   co_await WaitForLatency();
+  quarantined_image_ = image_;
   Wipe();
   co_await WaitForLatency();
   co_return "the quarantine";

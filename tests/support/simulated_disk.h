@@ -107,6 +107,7 @@ class SimulatedDisk final : public Disk {
   void RestoreSnapshot(const Image& snapshot, RestoreMode mode);
 
   Image TakeSnapshot() const { return image_; }
+  const std::optional<Image>& GetQuarantinedImage() const { return quarantined_image_; }
 
   // The faults below may be injected at any time. Those that return bool return false without a target.
   // Flips one bit of a random blob, live or garbage, in a synced batch.
@@ -188,6 +189,7 @@ class SimulatedDisk final : public Disk {
   SimulatedDevice device_;
   std::vector<DeviceAccess> job_accesses_;  // Of the running job.
   Image image_;
+  std::optional<Image> quarantined_image_;
   std::string synced_watermark_;
   std::map<uint64_t, LogPosition> volatile_watermarks_;
   uint64_t boot_id_ = 1;

@@ -101,6 +101,7 @@ TEST(RowEncodingTest, UpgradeMarksTheStoreOnce) {
   UpgradeFormat(store, metadata);
   ReplicaMetadata expected = MakeGoldenMetadata();
   expected.format_version = kReplicaFormatVersion;
+  expected.may_have_missed_adoption = true;
   EXPECT_EQ(store.Get(Table::kMetadata, kMetadataKey), EncodeMetadata(expected));
   fixture.Sync();
   const LogPosition position = store.GetPosition();

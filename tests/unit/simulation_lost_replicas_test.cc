@@ -1,6 +1,5 @@
 // Replicas that start again after `server recover` has declared them lost.
-#include "server/node/offline_changes.h"
-#include "unit/known_issues.h"
+#include "unit/offline_commands.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs::simulation_lost_replicas_test {
@@ -42,20 +41,8 @@ class LostReplicasTest : public testing::Test, public SparesRun {
     for (SimulatedServer* server : new_members_) server->Crash(CrashType::kProcess);
   }
 
-  static Task<> AdoptAndStart(SimulatedServer& server, bool records_adoption = true) {
-    {
-      const auto store =
-          (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
-      EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
-      if (!records_adoption) {  // Like release 0.2.0.
-        const NodeOptions& options = server.GetOptions();
-        ReplicaMetadata metadata = LoadMetadata(*store, options.cluster_map, options.server_index).value();
-        metadata.adoptions.clear();
-        metadata.own_adoption_id = 0;
-        SaveMetadata(*store, metadata);
-      }
-      co_await store->WaitUntilDurable(store->GetPosition());
-    }
+  static Task<> AdoptAndStart(SimulatedServer& server) {
+    co_await AdoptStore(server);
     server.Start();
   }
 
@@ -135,31 +122,19 @@ TEST_F(LostReplicasTest, AFenceLeavesTheEvidenceOfAnOutdatedAdoption) {
   EXPECT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
-TEST_F(LostReplicasTest, KnownIssueLateServerKeepsItsStoreAfterAnUnrecordedAdoption) {
-  const auto scenario = [&]() -> Task<> {
-    co_await CrashAllServers();
-    const std::array backups{GetServer(0).disk.TakeSnapshot(), GetServer(1).disk.TakeSnapshot()};
-    for (const size_t index : {0, 1, 2}) GetServer(index).Start();
-    co_await Publish(client_, "file");
-    co_await CrashAllServers();
-    for (const size_t index : {0, 1}) {
-      GetServer(index).disk.RestoreSnapshot(backups[index], SimulatedDisk::RestoreMode::kBlockLevel);
-      co_await AdoptAndStart(GetServer(index), /*records_adoption=*/false);
-    }
-    GetServer(3).Start();
-    EXPECT_TRUE(co_await WaitForState(3, ReplicaState::kVoting, 5min));
-    GetServer(2).Start();
-    const bool is_erased = co_await WaitForState(2, ReplicaState::kSpare);
-    ExpectBrokenPromise(!is_erased, "the server with the only copy of a file has erased its store");
-  };
-  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
-}
-
 TEST(AdoptionTest, AStoreThatHasReachedTheMinimumEpochIsNotNewer) {
   const std::vector<Adoption> adoptions{{.id = 1, .member_id = 7, .min_epoch = 5000}};
   ReplicaMetadata metadata{.is_learner = false, .membership = {.epoch = 1}};
   EXPECT_EQ(metadata.FindOutdatedAdoptions(adoptions), adoptions);
   metadata.membership.epoch = 5001;
+  EXPECT_THAT(metadata.FindOutdatedAdoptions(adoptions), testing::IsEmpty());
+}
+
+TEST(AdoptionTest, OnlyTheHistoryIdShowsThatAStoreHasSeenAnAdoption) {
+  const std::vector<Adoption> adoptions{{.id = 1, .member_id = 7}};
+  ReplicaMetadata metadata{.is_learner = false, .membership = {.epoch = 1U << 30U}};
+  EXPECT_EQ(metadata.FindOutdatedAdoptions(adoptions), adoptions);
+  metadata.membership.AddHistoryId(1);
   EXPECT_THAT(metadata.FindOutdatedAdoptions(adoptions), testing::IsEmpty());
 }
 
@@ -221,26 +196,6 @@ TEST_F(LostReplicasOfTwoSetsTest, AnotherSetDoesNotStopTheLearnerOfAnAdoptedPair
       EXPECT_TRUE(co_await WaitForState(index, ReplicaState::kVoting, 10s)) << index;
   };
   EXPECT_TRUE(simulation_.Run(scenario(), 1h));
-}
-
-// Release 0.2.0 obeys any header with a valid clock, also after an adoption.
-TEST_F(LostReplicasOfTwoSetsTest, RelayedHeadersHaveAnInvalidClock) {
-  std::vector<Clock> clocks;
-  const auto scenario = [&]() -> Task<> {
-    co_await CrashAllServers();
-    co_await RecoverAndCutPower();
-    cluster_.fabric.observe_request = [&](const Buffer& message) {
-      const RequestEnvelope envelope = DecodeRequest(message).value();
-      const auto* hello = std::get_if<HelloRequest>(&envelope.request);
-      if (hello != nullptr && hello->header.member_index == 0) clocks.push_back(hello->header.clock);
-    };
-    co_await AdoptAndStart(GetServer(1));
-    co_await Sleep(10s);
-    cluster_.fabric.observe_request = {};
-  };
-  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
-  EXPECT_THAT(clocks,
-              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Gt(kMaxClock))));
 }
 
 }  // namespace

@@ -4,13 +4,13 @@
 #include "base/key_order.h"
 #include "client/health/pending_repair.h"
 #include "client/operations.h"
-#include "server/node/offline_changes.h"
 #include "server/replica/lost_keys.h"
 #include "tools/admin/fsck.h"
 #include "tools/admin/repair_tree.h"
 #include "tools/admin/repair_unnamed.h"
 #include "tools/admin/server_statuses.h"
 #include "unit/known_issues.h"
+#include "unit/offline_commands.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs::simulation_rolled_back_set_test {
@@ -139,12 +139,6 @@ class RolledBackSetTest : public testing::Test, public DirectedRun {
     for (const FsckProblem& problem : report.problems)
       ADD_FAILURE() << FormatKey(problem.key) << ": " << problem.description;
     EXPECT_EQ(report.orphan_count, 0);
-  }
-
-  static Task<> AdoptStore(SimulatedServer& server) {
-    const auto store = (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
-    EXPECT_TRUE(AdoptReplica(server.host, *store, server.GetOptions()));
-    co_await store->WaitUntilDurable(store->GetPosition());
   }
 
   // Server 2 starts long after the other two. REQUIRES: the servers of set 0 are stopped.
@@ -553,67 +547,6 @@ TEST_F(RolledBackSetTest, FsckAcceptsPostponedDeletions) {
     const FsckReport report = (co_await RunFsck(session_)).value();
     EXPECT_EQ(report.orphan_count, 1);
     EXPECT_EQ(report.problem_count, 0);
-  };
-  Run(scenario());
-}
-
-TEST_F(RolledBackSetTest, RecoveryExceedsTheEpochsOfAdoptionsThatTheSurvivorHasMissed) {
-  const auto scenario = [&]() -> Task<> {
-    co_await GetServer(0).ShutDown();
-    const SimulatedDisk::Image backup = GetServer(0).disk.TakeSnapshot();
-    for (int count = 0; count < 3; ++count) {
-      co_await AdoptStore(GetServer(0));
-      GetServer(0).Start();
-      co_await Sleep(10s);
-      co_await GetServer(0).ShutDown();
-    }
-    const Epoch lost_epoch = (co_await GetServerStatuses(writer_))[1].status.value().membership.epoch;
-    for (const size_t index : {1, 2}) GetServer(index).Crash(CrashType::kProcess);
-    GetServer(0).Crash(CrashType::kPowerLoss);
-    GetServer(0).disk.RestoreSnapshot(backup, SimulatedDisk::RestoreMode::kBlockLevel);
-    EXPECT_TRUE(co_await GetServer(0).RecoverSet());
-    GetServer(0).Start();
-    co_await Sleep(5s);
-    EXPECT_GT((co_await GetServerStatuses(session_))[0].status.value().membership.epoch, lost_epoch);
-  };
-  Run(scenario());
-}
-
-TEST_F(RolledBackSetTest, AdoptionExceedsTheEpochOfARecoveryThatTheBackupsHaveMissed) {
-  const auto scenario = [&]() -> Task<> {
-    for (const size_t index : {0, 1, 2}) co_await GetServer(index).ShutDown();
-    const SimulatedDisk::Image backup = GetServer(0).disk.TakeSnapshot();
-    EXPECT_TRUE(co_await GetServer(0).RecoverSet());
-    GetServer(0).Start();
-    co_await Sleep(5s);
-    const Epoch lost_epoch = (co_await GetServerStatuses(writer_))[0].status.value().membership.epoch;
-    GetServer(0).Crash(CrashType::kPowerLoss);
-    GetServer(0).disk.RestoreSnapshot(backup, SimulatedDisk::RestoreMode::kBlockLevel);
-    co_await AdoptFirstSet();
-    co_await Sleep(5s);
-    EXPECT_GT((co_await GetServerStatuses(session_))[0].status.value().membership.epoch, lost_epoch);
-  };
-  Run(scenario());
-}
-
-TEST_F(RolledBackSetTest, KnownIssueRecoveryExceedsTheEpochOfAnAdoptionWithAFastClock) {
-  const auto scenario = [&]() -> Task<> {
-    co_await GetServer(0).ShutDown();
-    const SimulatedDisk::Image backup = GetServer(0).disk.TakeSnapshot();
-    GetServer(0).host.SetWallClockSkew(24h);
-    co_await AdoptStore(GetServer(0));
-    GetServer(0).host.SetWallClockSkew({});
-    GetServer(0).Start();
-    co_await Sleep(10s);
-    const Epoch lost_epoch = (co_await GetServerStatuses(writer_))[1].status.value().membership.epoch;
-    for (const size_t index : {0, 1, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
-    GetServer(0).disk.RestoreSnapshot(backup, SimulatedDisk::RestoreMode::kBlockLevel);
-    EXPECT_TRUE(co_await GetServer(0).RecoverSet());
-    GetServer(0).Start();
-    co_await Sleep(5s);
-    const Epoch epoch = (co_await GetServerStatuses(session_))[0].status.value().membership.epoch;
-    ExpectBrokenPromise(epoch > lost_epoch,
-                        fmt::format("epoch {} of the lost replicas supersedes epoch {}", lost_epoch, epoch));
   };
   Run(scenario());
 }

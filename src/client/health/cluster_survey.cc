@@ -54,7 +54,7 @@ Task<> ClusterSurvey::AskServer(Server& server) {
   if (!status) co_return;
   if (const std::optional<size_t> set_index = status->GetSetIndex();
       set_index && *set_index < cluster_.GetSetCount())
-    cluster_.GetSet(*set_index).MergeMembership(status->membership);
+    cluster_.GetSet(*set_index).MergeStatus(*status);
   server.status = std::move(*status);
 }
 
@@ -94,7 +94,7 @@ const ServerStatus* ClusterSurvey::FindMemberStatus(size_t member_index) const {
 bool ClusterSurvey::IsVoting(size_t member_index) const {
   const ServerStatus* status = FindMemberStatus(member_index);
   return status != nullptr && status->state == ReplicaState::kVoting &&
-         status->membership.epoch == GetMembership(member_index / kReplicaCount).epoch;
+         status->membership.HasSameEpoch(GetMembership(member_index / kReplicaCount));
 }
 
 size_t ClusterSurvey::CountVoters(size_t set_index) const {
@@ -108,28 +108,6 @@ bool ClusterSurvey::HasSources(size_t member_index) const {
   const auto [next_index, previous_index] = GetPeerServerIndexes(member_index);
   return IsVoting(previous_index) &&
          (IsVoting(next_index) || FindMemberStatus(previous_index)->is_sole_survivor);
-}
-
-bool ClusterSurvey::HasRestoredSet() const {
-  std::map<size_t, size_t> outdated_voter_counts;
-  std::set<size_t> current_set_indexes;
-  for (const auto& [address, server] : servers_) {
-    if (!server.status) continue;
-    const size_t set_index = server.status->GetSetIndex().value_or(SIZE_MAX);
-    if (set_index >= cluster_.GetSetCount()) continue;
-    const Membership& reported = server.status->membership;
-    const Membership& known = GetMembership(set_index);
-    // The restored set may have reached the known epoch again, with other members.
-    if (reported.epoch == known.epoch &&
-        std::ranges::equal(reported.members, known.members, {}, &Member::id, &Member::id)) {
-      current_set_indexes.insert(set_index);
-    } else if (server.status->state == ReplicaState::kVoting) {
-      ++outdated_voter_counts[set_index];
-    }
-  }
-  return std::ranges::any_of(outdated_voter_counts, [&](const auto& entry) {
-    return entry.second >= kQuorumSize && !current_set_indexes.contains(entry.first);
-  });
 }
 
 bool ClusterSurvey::IsSetComplete(size_t set_index) const {

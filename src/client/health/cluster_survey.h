@@ -15,7 +15,9 @@ namespace mendfs {
 
 class ClusterSurvey {
  public:
-  explicit ClusterSurvey(ClusterClient& cluster) : cluster_(cluster) {}
+  explicit ClusterSurvey(ClusterClient& cluster) : cluster_(cluster) {
+    cluster.history_switch = HistorySwitch::kAfterTimeout;
+  }
 
   // Asks all servers again, and merges their memberships into the sets of the ClusterClient. One caller at a
   // time.
@@ -40,8 +42,6 @@ class ClusterSurvey {
   bool HasSources(size_t member_index) const;
   // All members vote, and have no old blobs left to copy.
   bool IsSetComplete(size_t set_index) const;
-  // Two servers of a set vote, but no server reports the latest known membership of that set.
-  bool HasRestoredSet() const;
 
  private:
   // A server index and an address. Two machines that were started as one spare may have joined two sets.

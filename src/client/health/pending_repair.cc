@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "register/membership_proposer.h"
+
 namespace mendfs {
 namespace {
 
@@ -47,6 +49,16 @@ void RecordRevivedName(Session& session, Proposal& proposal, const Key& entry_ke
   } else {
     inode.recovered_name_slot = slot;
   }
+}
+
+Task<> ExceedLostEpoch(ReplicaSet& set, Epoch epoch) {
+  // Any client can store a creation, and must not use up the epochs.
+  constexpr Epoch kMaxLostEpoch = Epoch{3} << 30U;
+  const Membership current = set.GetMembership();
+  if (!AwaitsRepair(current) || epoch <= current.epoch || epoch > kMaxLostEpoch) co_return;
+  Membership successor = current;
+  successor.epoch = DrawHistoryEpoch(set.GetCluster().scheduler, epoch);
+  std::ignore = co_await ProposeMembership(set, current, successor);
 }
 
 Task<Result<bool>> IsKeptForRepair(Session& session, const Key& inode_key, const Value& value) {

@@ -17,6 +17,10 @@ bool MayBeRevivedName(Session& session, const Key& entry_key);
 // Keeps the proposal's inode until the set of `entry_key` is repaired, if MayBeRevivedName.
 void RecordRevivedName(Session& session, Proposal& proposal, const Key& entry_key);
 
+// Proposes an epoch above `epoch`, which a history that the set has given up may have left in a creation on
+// another set. Has no effect unless the set awaits `repair`, or without the admin key.
+Task<> ExceedLostEpoch(ReplicaSet& set, Epoch epoch);
+
 // Whether the deletion of the orphan must wait for `repair`.
 Task<Result<bool>> IsKeptForRepair(Session& session, const Key& inode_key, const Value& value);
 

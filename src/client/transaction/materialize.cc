@@ -3,6 +3,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "client/change_times.h"
+#include "client/health/pending_repair.h"
 #include "client/transaction/entries.h"
 #include "protocol/value_rules.h"
 #include "register/fifo_lock.h"
@@ -79,6 +80,7 @@ Task<Result<SnapshotPointer>> ReadInEpoch(Session& session, const Key& key, Epoc
     Result<SnapshotPointer> snapshot = co_await session.reader.Read(key);
     if (!snapshot || session.cluster.GetSetOfKey(key).GetEpoch() >= epoch) co_return snapshot;
     CountBranch("materialization waits for an epoch");
+    co_await ExceedLostEpoch(session.cluster.GetSetOfKey(key), epoch);
   } while (co_await retry.BackOff());
   co_return MakeError(EROFS, "no replica of {} has reached epoch {} of its creation", FormatKey(key), epoch);
 }

@@ -20,7 +20,10 @@ class HealContext {
       : replica(replica),
         scheduler(replica.scheduler),
         peer_connections_(scheduler, network, map, replica.timing),
-        session_(scheduler, network, map, replica.timing) {}
+        session_(scheduler, network, map, replica.timing) {
+    peer_connections_.history_switch = HistorySwitch::kNever;
+    session_.cluster.history_switch = HistorySwitch::kAfterTimeout;
+  }
 
   // The replica's own set, over connections that carry only heal traffic.
   ReplicaSet& GetPeers();

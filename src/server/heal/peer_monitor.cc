@@ -17,9 +17,9 @@ constexpr int kSteadyHelloInterval = 5;
 // A server of another set remembers a membership for ever, also one that a restoration has given up.
 void MergeRelayedMembership(Identity& identity, const PeerHeader& header) {
   const ReplicaMetadata& metadata = identity.GetMetadata();
-  Epoch min_epoch = metadata.min_epoch;
-  for (const Adoption& adoption : metadata.adoptions) min_epoch = std::max(min_epoch, adoption.min_epoch);
-  if (header.member_index / kReplicaCount == identity.GetSetIndex() && header.membership.epoch >= min_epoch)
+  const auto is_known = [&](const Adoption& adoption) { return adoption.IsPartOf(header.membership); };
+  if (header.member_index / kReplicaCount == identity.GetSetIndex() &&
+      header.membership.epoch >= metadata.min_epoch && std::ranges::all_of(metadata.adoptions, is_known))
     identity.MergeMembership(header.membership);
 }
 
@@ -38,7 +38,7 @@ Task<> PeerMonitor::Run(size_t peer_index) {
                                                 [&](size_t index) { return GetHeader(index).has_value(); });
     const bool announces = is_checked && !std::exchange(has_announced_, true);
     HelloRequest request{announces ? identity.AnnouncePosition() : identity.MakeHeader(),
-                         TrailingAdoptions(identity.GetMetadata().adoptions)};
+                         identity.GetMetadata().adoptions};
     if (is_copy_complete_ && request.header.state == ReplicaState::kRebuilding)
       request.header.state = ReplicaState::kStarting;
     co_await replica.WaitUntilDurable();
@@ -47,16 +47,16 @@ Task<> PeerMonitor::Run(size_t peer_index) {
                              context_.scheduler.GetTime() + replica.timing.round_timeout);
     headers_[peer_index].reset();
     if (reply && reply->header.member_index == identity.GetSetIndex() * kReplicaCount + peer_index) {
-      const bool has_older_history =
-          !identity.GetMetadata().FindOutdatedAdoptions(reply->adoptions.values).empty();
+      const bool is_diverged = diverged_replicas_.ObserveHeader(reply->header);
+      const bool has_older_history = !identity.GetMetadata().FindOutdatedAdoptions(reply->adoptions).empty();
       const bool is_peer_current =
-          identity.ObserveHello(reply->header, reply->adoptions.values) == PeerHistory::kCurrent;
-      if (has_older_history && !is_peer_current) {
+          identity.ObserveHello(reply->header, reply->adoptions) == PeerHistory::kCurrent;
+      if (has_older_history && !is_peer_current && !is_diverged) {
         if (!std::exchange(has_logged_refusal, true)) {
           spdlog::error("server {} is refused, because its state is from an outdated backup that was adopted",
                         reply->header.membership.members[peer_index].server_index);
         }
-      } else if (reply->is_sender_rolled_back) {
+      } else if (reply->is_sender_rolled_back && !is_diverged) {
         CountBranch("rollback detected");
         identity.Stop(
             {ESTALE, fmt::format("server {} has seen a later state of this directory",
@@ -70,7 +70,7 @@ Task<> PeerMonitor::Run(size_t peer_index) {
       // Both peers may have been replaced while this server was away.
       context_.GetPeers().GetDiscovery().StartSearch();
       const Membership& found = context_.GetPeers().GetMembership();
-      if (found.epoch > identity.GetEpoch()) identity.MergeMembership(found);
+      if (found.Supersedes(identity.GetMetadata().membership)) identity.MergeMembership(found);
     }
     const bool is_steady = reply && identity.IsVoterInSameEpoch(reply->header);
     const Duration interval = replica.timing.digest_interval;
@@ -88,9 +88,10 @@ Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) 
     co_return tl::unexpected(Status::kWrongSet);
   }
   if (!identity.IsFromPeer(request.header)) co_return tl::unexpected(Status::kMalformed);
+  diverged_replicas_.ObserveHeader(request.header);
   const Epoch epoch = identity.GetEpoch();
   const bool is_sender_rolled_back =
-      identity.ObserveHello(request.header, request.adoptions.values) == PeerHistory::kRolledBack;
+      identity.ObserveHello(request.header, request.adoptions) == PeerHistory::kRolledBack;
   if (identity.GetEpoch() != epoch) wake_.NotifyAll();
   if (identity.IsStalled()) co_return tl::unexpected(Status::kStalled);
   const size_t peer_index = request.header.member_index % kReplicaCount;
@@ -105,8 +106,7 @@ Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) 
         .SetAddress(context_.GetMap().GetServerAddress(member.server_index));
   }
   const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back,
-                         identity.GetMetadata().peer_positions[peer_index],
-                         TrailingAdoptions(identity.GetMetadata().adoptions)};
+                         identity.GetMetadata().peer_positions[peer_index], identity.GetMetadata().adoptions};
   const MemberId voter_id = reply.known_position.member_id;
   if (std::exchange(saved_voter_ids_[peer_index], voter_id) != voter_id) identity.Save();
   co_await context_.replica.WaitUntilDurable();

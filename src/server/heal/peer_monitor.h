@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "server/heal/heal_context.h"
+#include "server/heal/membership/diverged_replicas.h"
 
 namespace mendfs {
 
@@ -30,12 +31,14 @@ class PeerMonitor {
   // Returns once a peer that is no learner has stored that this learner may vote. A successor can therefore
   // prove that it never has. See RecordLastVoter.
   Task<> AnnounceCompleteCopy();
+  const DivergedReplicas& GetDivergedReplicas() const { return diverged_replicas_; }
   Waiter WaitForHeader() { return header_received_.Wait(); }
   // Waits until `is_ready` holds for the latest replies of at least `peer_count` peers.
   Task<> WaitForPeers(size_t peer_count, absl::FunctionRef<bool(const PeerHeader&)> is_ready);
 
  private:
   HealContext& context_;
+  DivergedReplicas diverged_replicas_{context_.replica};
   std::array<std::optional<PeerHeader>, kReplicaCount> headers_;
   std::array<PeerPosition, kReplicaCount> known_positions_;
   std::array<MemberId, kReplicaCount> saved_voter_ids_{};  // Of ReplicaMetadata::peer_positions.

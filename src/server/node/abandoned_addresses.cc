@@ -44,11 +44,15 @@ AbandonedAddresses::AbandonedAddresses(Store& store) : store_(store) {
 
 Task<> AbandonedAddresses::RecordRecoveredSet(uint32_t set_index, Membership membership) {
   const auto known = recovered_sets_.find(set_index);
-  if (membership.epoch <= (known != recovered_sets_.end() ? known->second.epoch : 0)) co_return;
+  if (known == recovered_sets_.end()
+          ? membership.epoch == 0
+          : !membership.Supersedes(known->second) && !membership.DivergesFrom(known->second))
+    co_return;
   if (known == recovered_sets_.end())
     spdlog::info("this server will stop the lost replicas of set {}", set_index);
   const RowPins pins = co_await PinRow();
-  if (recovered_sets_[set_index].Merge(membership)) Save();
+  recovered_sets_[set_index] = std::move(membership);
+  Save();
 }
 
 bool AbandonedAddresses::Contains(uint32_t server_index, const std::string& address) const {

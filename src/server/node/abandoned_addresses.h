@@ -30,7 +30,9 @@ class AbandonedAddresses {
   // Stores where the peer at `replica_index` answers, because the configuration of a later recovery may no
   // longer have that address.
   Task<> RecordPeerAddress(const ReplicaMetadata& metadata, size_t replica_index, const ClusterMap& map);
-  // The same for both peers of a store that is being formatted.
+  // Its address is empty if none was recorded.
+  const ReplicaAddress& GetPeerAddress(size_t replica_index) const { return row_.peers[replica_index]; }
+  // Records both peers of a store that is being formatted.
   void RecordInitialPeers(const ReplicaMetadata& metadata, const ClusterMap& map);
   // Adds both peers in `metadata` to the lost replicas, with their recorded and their current addresses.
   // REQUIRES: the server is stopped.

@@ -361,7 +361,7 @@ ServerStatus Server::GetStatus() {
       .counters = replica_.counters,
       .client_count = reachability_.CountClients(),
       .client_failures = reachability_.ListFailures(),
-      .adoptions = TrailingAdoptions(replica_.identity.GetMetadata().adoptions)};
+      .adoptions = replica_.identity.GetMetadata().adoptions};
   for (const size_t peer_index : replica_.identity.GetPeerIndexes()) {
     status.backlogs[peer_index] = replica_.records.GetWorkTables().GetBacklog(peer_index);
     // The missed log counts a file once for each of its logged versions.

@@ -50,8 +50,7 @@ Task<> FollowRecoveredSets(HealContext& context, AbandonedAddresses& addresses) 
   }
 }
 
-// For another set, the header has only the membership. See PeerMonitor::HandleHello. Its clock makes
-// release 0.2.0 refuse it, which would not spare an adopted store.
+// For another set, the header has only the membership. See PeerMonitor::HandleHello.
 std::optional<PeerHeader> MakeFenceHeader(Identity& identity, const AbandonedAddresses& addresses,
                                           uint32_t set_index) {
   if (set_index == identity.GetSetIndex()) return identity.MakeHeader();
@@ -59,8 +58,7 @@ std::optional<PeerHeader> MakeFenceHeader(Identity& identity, const AbandonedAdd
   if (recovered == addresses.GetRecoveredSets().end()) return std::nullopt;
   return PeerHeader{.member_index = static_cast<uint32_t>(set_index * kReplicaCount),
                     .state = ReplicaState::kDamaged,
-                    .membership = recovered->second,
-                    .clock = kMaxClock + 1};
+                    .membership = recovered->second};
 }
 
 bool NeedsFence(const ReplicaAddress& lost, const Membership& membership, const ClusterMap& map) {
@@ -75,7 +73,7 @@ bool NeedsFence(const ReplicaAddress& lost, const Membership& membership, const 
 }
 
 // Two lost replicas are a quorum of their epoch. Each waits for lease_duration before it votes, and stops
-// once it has received a header with a later epoch.
+// once it has received a header that supersedes its own, or a voter's of a diverged history.
 Task<> FenceLostReplicas(HealContext& context, const AbandonedAddresses& addresses) {
   Replica& replica = context.replica;
   const auto send_header = [&](ServerConnection& server, PeerHeader header) -> Task<> {

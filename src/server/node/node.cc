@@ -185,6 +185,17 @@ Task<Result<>> ReplaceUnusableStore(Scheduler& scheduler, Network& network, Disk
   co_return {};
 }
 
+Task<Result<>> QuarantineRetiredStore(Disk& disk) {
+  CountBranch("retired store quarantined");
+  CO_ASSIGN_OR_RETURN(const std::string path, co_await disk.QuarantineVolume());
+  spdlog::warn(
+      "this server was replaced before it had voted in this release, so its store may be newer than backups "
+      "that "
+      "release 0.2.0 has adopted; it stays in {} until an operator deletes it",
+      path);
+  co_return {};
+}
+
 // Without spares, nobody would act on a report, and an exit tells the service manager.
 bool IsDeadDiskError(const Error& error, const NodeOptions& options) {
   return !options.cluster_map.spare_addresses.empty() &&
@@ -242,6 +253,8 @@ Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOpti
     if (error.code == kReleaseCode) {
       result = co_await SetStoreAside(disk);
       if (result) std::ignore = co_await DeleteSetAsideStores(disk);  // A spare tries again.
+    } else if (error.code == kQuarantineCode) {
+      result = co_await QuarantineRetiredStore(disk);
     } else if (error.code == EUCLEAN || error.code == ESTALE) {
       salvage_count = 0;
       result = co_await ReplaceUnusableStore(scheduler, network, disk, options, error);

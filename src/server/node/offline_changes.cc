@@ -9,21 +9,6 @@
 namespace mendfs {
 namespace {
 
-// The lost replicas may have chosen epochs that this store has not seen. The smaller margin applies if the
-// wall clock is plausible, because an epoch far beyond it would exceed that of a later command.
-constexpr Epoch kEpochMargin = 3000;
-constexpr Epoch kEpochMarginWithClock = 10;
-
-// Above the epochs that the set may have reached after a store in `epoch`. The seconds since 2026 order the
-// adoptions and recoveries of stores that know nothing of each other.
-Epoch ComputeAdoptionEpoch(Scheduler& scheduler, Epoch epoch) {
-  constexpr std::chrono::sys_days kOrigin = std::chrono::year(2026) / 1 / 1;
-  const int64_t seconds = (Duration(scheduler.GetWallTime()) - kOrigin.time_since_epoch()) / 1s;
-  const bool is_clock_plausible = seconds > kEpochMargin && seconds + kEpochMargin > epoch;
-  return std::max(epoch + (is_clock_plausible ? kEpochMarginWithClock : kEpochMargin),
-                  static_cast<Epoch>(std::clamp<int64_t>(seconds, 0, INT32_MAX)));
-}
-
 // For a store that all other members will copy, so no peer needs a mark.
 void AdvanceCounter(Scheduler& scheduler, Store& store, const Key& key, const Ballot& ballot) {
   const std::optional<std::string> row = store.Get(Table::kRecords, key);
@@ -67,14 +52,13 @@ Result<> AdoptReplica(Scheduler& scheduler, Store& store, const NodeOptions& opt
       member.address.clear();
   }
   if (metadata.predecessor) metadata.predecessor->address.clear();
-  metadata.min_epoch = ComputeAdoptionEpoch(scheduler, metadata.membership.epoch);
   metadata.needs_repair_mark = true;
   if (metadata.IsMember() && !metadata.is_learner) {
-    metadata.own_adoption_id = static_cast<uint32_t>(scheduler.DrawRandom()) | 1U;
+    metadata.own_adoption_id = DrawHistoryId(scheduler);
     const auto replica_index = static_cast<uint32_t>(metadata.member_index % kReplicaCount);
     metadata.adoptions.push_back({metadata.own_adoption_id, replica_index,
                                   metadata.membership.members[replica_index].id, metadata.membership.epoch,
-                                  metadata.min_epoch, metadata.announced_position});
+                                  /*min_epoch=*/0, metadata.announced_position});
   }
   SaveMetadata(store, metadata);
   AbandonedAddresses(store).EraseConfiguredAddresses(options.cluster_map);
@@ -95,8 +79,13 @@ Result<> AcceptKeyLoss(Store& store, const NodeOptions& options) {
 Result<> CheckSurvivor(Store& store, const ReplicaMetadata& metadata) {
   if (!metadata.member_id) return MakeError(EINVAL, "server {} is no member of a set", metadata.server_index);
   if (metadata.is_learner) {
-    return MakeError(EINVAL, "server {} was being rebuilt and holds only a part of the set's records",
-                     metadata.server_index);
+    const std::string advice =
+        metadata.predecessor
+            ? fmt::format("; start it, and recover the set from server {}, which it was replacing",
+                          metadata.predecessor->server_index)
+            : "";
+    return MakeError(EINVAL, "server {} was being rebuilt and holds only a part of the set's records{}",
+                     metadata.server_index, advice);
   }
   if (store.Get(Table::kMetadata, kLostRangesKey)) {
     return MakeError(EINVAL,
@@ -128,7 +117,10 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
     members[index].cause = JoinCause::kRecovery;
     metadata.recovery_member_id = members[index].id;
   }
-  metadata.membership.epoch = ComputeAdoptionEpoch(scheduler, metadata.membership.epoch);
+  for (const HistoryId id : metadata.ListPendingHistoryIds()) metadata.membership.AddHistoryId(id);
+  metadata.membership.AddHistoryId(DrawHistoryId(scheduler));
+  metadata.membership.epoch =
+      DrawHistoryEpoch(scheduler, std::max(metadata.membership.epoch, metadata.min_epoch));
   metadata.vote = {};
   metadata.verified_membership.reset();
 

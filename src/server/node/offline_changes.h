@@ -13,9 +13,10 @@ Result<> AdoptReplica(Scheduler& scheduler, Store& store, const NodeOptions& opt
 // Fails with EINVAL unless the store has voted, and its tables agree. It may have retired since.
 Result<> CheckSurvivor(Store& store, const ReplicaMetadata& metadata);
 
-// Declares this replica the only copy of its set, at the addresses in `options`. The set starts a new epoch,
-// in which the next member is rebuilt from this replica alone. Loses every change that this replica lacks.
-// `peer_server_indexes` replaces the stored peers. Fails as CheckSurvivor does. See journal/set-recovery.md.
+// Declares this replica the only copy of its set, at the addresses in `options`. The set starts a new
+// history, in which the next member is rebuilt from this replica alone. Loses every change that this replica
+// lacks. `peer_server_indexes` replaces the stored peers. Fails as CheckSurvivor does. See
+// journal/set-recovery.md.
 Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptions& options,
                              std::optional<std::array<size_t, 2>> peer_server_indexes = std::nullopt);
 

@@ -14,8 +14,12 @@ bool AreValidKeys(const std::vector<Key>& keys) {
   return keys.size() <= kMaxBatchCount && std::ranges::all_of(keys, IsValidKey);
 }
 
+// More than the epochs allow. See DrawHistoryEpoch.
+constexpr size_t kMaxHistorySize = size_t{1} << 17U;
+
 bool IsValidMembership(const Membership& membership) {
-  return std::ranges::all_of(membership.members,
+  return membership.history.size() <= kMaxHistorySize && std::ranges::is_sorted(membership.history) &&
+         std::ranges::all_of(membership.members,
                              [](const Member& member) { return member.address.size() <= kMaxAddressBytes; });
 }
 

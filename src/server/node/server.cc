@@ -126,6 +126,7 @@ ReplyHeader Server::MakeReplyHeader(const Caller& caller) {
   };
   return {.clock = identity.GetClock().Tick(),
           .epoch = identity.IsVoting() ? identity.GetEpoch() : 0,
+          .history_digest = identity.GetMetadata().membership.ComputeHistoryDigest(),
           .free_reserve_percent = replica_.space.GetFreeReservePercent(),
           .is_catching_up = replica_.IsCatchingUp(),
           .sync_microseconds = to_microseconds(
@@ -143,6 +144,9 @@ Status Server::CheckRequest(const Caller& caller, const Request& request) const 
     return Status::kWrongSet;
   // A lease may have passed to the channel's next connection, and a late release must not end it.
   if (!rpc_server_.IsConnected(caller)) return Status::kBusy;
+  if (std::holds_alternative<AcceptRequest>(request) && caller.role != Role::kAdmin &&
+      replica_.identity.IsVoting() && !replica_.identity.AcceptsClientWrites())
+    return Status::kBusy;
   if (!NeedsVotingReplica(request) || replica_.identity.IsVoting()) return Status::kOk;
   if (replica_.identity.GetState() == ReplicaState::kStalled) return Status::kStalled;
   return replica_.identity.GetState() <= ReplicaState::kVoting ? Status::kStarting : Status::kRebuilding;

@@ -44,6 +44,7 @@ Task<> LogServerIncidents(HealContext& context, const PeerMonitor& peers, Incide
     Faults faults;
     AddDiskFaults(context.replica, faults);
     AddPeerFaults(context, peers, faults);
+    peers.GetDivergedReplicas().AddFaults(faults);
     log.Update(faults, context.scheduler.GetTime());
   }
 }

@@ -51,8 +51,8 @@ class Standby {
       ObserveSurvey();
       if (metadata_.member_id && GetState() != ReplicaState::kStalled) OfferBlobs();
       if (!metadata_.claim) CO_RETURN_IF_ERROR(co_await ChooseAction());
-      if (metadata_.claim) co_await AdvanceClaim(*metadata_.claim);
-      if (metadata_.IsMember() || NeedsRestart()) co_return {};
+      if (metadata_.claim) CO_RETURN_IF_ERROR(co_await AdvanceClaim(*metadata_.claim));
+      if (metadata_.IsMember()) co_return {};
       if (store_.GetSpaceLevel() != SpaceLevel::kExhausted) store_.StartSync();  // Shows a disk that hangs.
       const Timing& timing = options_.timing;
       const Duration interval =
@@ -75,11 +75,31 @@ class Standby {
     const size_t first_index = metadata_.member_index - metadata_.member_index % kReplicaCount;
     return std::ranges::any_of(std::views::iota(first_index, first_index + kReplicaCount), [&](size_t index) {
       const ServerStatus* status = survey_.FindMemberStatus(index);
-      return status != nullptr && !metadata_.FindOutdatedAdoptions(status->adoptions.values).empty();
+      return status != nullptr && !metadata_.FindOutdatedAdoptions(status->adoptions).empty();
     });
   }
 
+  // The set continues from a store that lacks a `server recover` or `server adopt` of this one.
+  bool IsDivergedFromMembers() const {
+    return metadata_.member_id && !metadata_.is_learner && IsEnabled(SafetyRule::kDivergedStoreIsKept) &&
+           survey_.GetMembership(metadata_.member_index / kReplicaCount).DivergesFrom(metadata_.membership);
+  }
+
+  // Precedes each step that erases records. See ReplicaMetadata::may_have_missed_adoption.
+  Result<> CheckStoreIsErasable() const {
+    if (!metadata_.may_have_missed_adoption || metadata_.is_learner ||
+        !IsEnabled(SafetyRule::kOldStoreIsQuarantined))
+      return {};
+    return MakeError(kQuarantineCode);
+  }
+
   Faults FindObstacles() const {
+    if (IsDivergedFromMembers()) {
+      return {{"its store",
+               fmt::format("has a diverged history of set {}; recover the set from it with `mendfs server "
+                           "recover`, or empty its directory to give up its changes",
+                           metadata_.member_index / kReplicaCount)}};
+    }
     if (IsNewerThanMembers()) {
       return {
           {"its store",
@@ -98,14 +118,7 @@ class Standby {
     return {{"the spare", "can replace no member, because " + cause}};
   }
 
-  // A known epoch never decreases, so a free spare restarts to follow a set that has returned to a backup.
-  bool NeedsRestart() const {
-    return !metadata_.member_id && !metadata_.claim && survey_.HasRestoredSet() &&
-           scheduler_.GetTime() - consistent_survey_time_ > options_.timing.quorum_timeout;
-  }
-
   void ObserveSurvey() {
-    if (!survey_.HasRestoredSet()) consistent_survey_time_ = scheduler_.GetTime();
     incidents_.Update(FindObstacles(), scheduler_.GetTime());
     const bool was_limited = policy_.IsLimited();
     policy_.ObserveSurvey(scheduler_.GetTime());
@@ -123,7 +136,7 @@ class Standby {
   }
 
   Task<Result<>> ChooseAction() {
-    if (IsNewerThanMembers()) co_return {};
+    if (IsNewerThanMembers() || IsDivergedFromMembers()) co_return {};
     if (const std::optional<size_t> member_index = survey_.FindMemberIndex(options_.server_index)) {
       // The survey may be outdated, or `server replace` may not have been run yet, so the server waits.
       const Result<> at_address =
@@ -139,8 +152,10 @@ class Standby {
       const Member& successor = metadata_.membership.members[metadata_.member_index % kReplicaCount];
       if (successor.server_index == metadata_.server_index
               ? survey_.CountVoters(*member_index / kReplicaCount) > 0
-              : survey_.HasSources(*member_index))
+              : survey_.HasSources(*member_index)) {
+        CO_RETURN_IF_ERROR(CheckStoreIsErasable());
         co_return MakeError(ESTALE, "the server has joined a set since this directory was written");
+      }
     }
     required_capacity_bytes_ = 0;
     CO_RETURN_IF_ERROR(co_await CheckNotMoved());
@@ -212,6 +227,8 @@ class Standby {
     // A rejoin would discard the records.
     if (IsNewerThanMembers())
       return MakeError(EBUSY, "its store is newer than the adopted backup of set {}", own_set_index);
+    if (IsDivergedFromMembers())
+      return MakeError(EBUSY, "its store has a diverged history of set {}", own_set_index);
     if (retired_store_ && HasLostKeys(survey, own_set_index))
       return MakeError(EBUSY, "it may have the only records of the keys that set {} has lost", own_set_index);
     return CheckReplacement(survey, member_index, store_, options_.failure_domain);
@@ -298,12 +315,12 @@ class Standby {
   }
 
   // Proposes the claim while it is still needed, and otherwise the same members, which ends it too.
-  Task<> AdvanceClaim(MemberClaim claim) {
+  Task<Result<>> AdvanceClaim(MemberClaim claim) {
     const size_t replica_index = claim.member_index % kReplicaCount;
     ReplicaSet& set = GetSet(claim.member_index);
     const Membership& latest = set.GetMembership();
     const bool has_sources = survey_.HasSources(claim.member_index);
-    if (latest.epoch == claim.base.epoch &&
+    if (latest.HasSameEpoch(claim.base) &&
         (has_sources || survey_.CountVoters(claim.member_index / kReplicaCount) >= kQuorumSize)) {
       const JoinCause cause = claim.successor.cause;
       const bool needs_absence = cause == JoinCause::kSilence || cause == JoinCause::kDeadDisk;
@@ -315,13 +332,15 @@ class Standby {
                                                    : claim.base.MakeSuccessor());
     }
     if (latest.members[replica_index].id == claim.successor.id) {
-      co_await JoinSet(claim, latest);
-    } else if (latest.epoch > claim.base.epoch) {
+      co_return co_await JoinSet(claim, latest);
+    }
+    if (latest.Supersedes(claim.base) || latest.DivergesFrom(claim.base)) {
       CountBranch("claim ended without a replacement");
       claim_deadline_ = kNoDeadline;
       metadata_.claim.reset();
       co_await SaveDurably();
     }
+    co_return {};
   }
 
   // The check of a handover from this store to itself: both peers, in the epoch of `membership`, name it as
@@ -349,7 +368,7 @@ class Standby {
     co_return true;
   }
 
-  Task<> JoinSet(const MemberClaim& claim, Membership membership) {
+  Task<Result<>> JoinSet(const MemberClaim& claim, Membership membership) {
     CountBranch("standby joins a set");
     spdlog::info("set {} enters epoch {}: {}", claim.member_index / kReplicaCount, membership.epoch,
                  DescribeChange(claim.base, membership));
@@ -365,8 +384,10 @@ class Standby {
         metadata_.vote = {};
         metadata_.claim.reset();
         metadata_.predecessor.reset();
-        co_return co_await SaveDurably();
+        co_await SaveDurably();
+        co_return {};
       }
+      CO_RETURN_IF_ERROR(CheckStoreIsErasable());
       metadata_.is_learner = true;  // The records are about to be incomplete.
       co_await SaveDurably();
       if (IsEnabled(SafetyRule::kRejoinDiscardsRecords)) co_await DiscardRows(store_);
@@ -381,11 +402,13 @@ class Standby {
                  .has_old_blobs = store_.GetStatistics().blob_count > 0};
     if (predecessor.server_index != metadata_.server_index) metadata_.predecessor = predecessor;
     co_await SaveDurably();
+    co_return {};
   }
 
   Result<> CheckRelease() {
     const size_t set_index = metadata_.member_index / kReplicaCount;
     if (has_passed_barriers_ || !IsEnabled(SafetyRule::kReleaseNeedsBarriers)) {
+      RETURN_IF_ERROR(CheckStoreIsErasable());
       CountBranch("retired member released");
       spdlog::info("set {} has three copies without this server, which erases its store and becomes a spare",
                    set_index);
@@ -496,7 +519,6 @@ class Standby {
   const NodeOptions& options_;
   ReplicaMetadata metadata_;
   const TimePoint start_time_ = scheduler_.GetTime();
-  TimePoint consistent_survey_time_ = start_time_;  // Of the latest survey without a restored set.
   ClusterClient cluster_;
   ClusterSurvey survey_{cluster_};
   ReplacementPolicy policy_{survey_, options_.timing.replace_after};

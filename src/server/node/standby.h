@@ -7,9 +7,9 @@
 
 namespace mendfs {
 
-// Succeeds once the store has joined a set as a learner, or if a free spare must forget the epochs that it
-// knows. Fails with kReleaseCode, with ESTALE if the store is outdated, or with an error that needs an
-// operator. REQUIRES: `metadata` is durable, and not a member's.
+// Succeeds once the store has joined a set as a learner. Fails with kReleaseCode, with kQuarantineCode, with
+// ESTALE if the store is outdated, or with an error that needs an operator. REQUIRES: `metadata` is durable,
+// and not a member's.
 Task<Result<>> RunStandby(Scheduler& scheduler, Network& network, Disk& disk, Store& store,
                           const NodeOptions& options, ReplicaMetadata metadata);
 

@@ -17,6 +17,7 @@ namespace {
 constexpr int kCeilingLeadsPerHistory = 30;
 
 constexpr unsigned kAdoptionIdShift = 32;
+constexpr uint32_t kFirstFormatWithHistory = 5;
 
 uint64_t DrawBootId(Scheduler& scheduler, uint64_t adoption_id) {
   const uint64_t random = scheduler.DrawRandom();
@@ -24,6 +25,18 @@ uint64_t DrawBootId(Scheduler& scheduler, uint64_t adoption_id) {
 }
 
 }  // namespace
+
+std::vector<HistoryId> ReplicaMetadata::ListPendingHistoryIds() const {
+  std::vector<HistoryId> ids;
+  for (const Adoption& adoption : adoptions) {
+    if (adoption.min_epoch == 0 && !adoption.IsPartOf(membership)) ids.push_back(adoption.id);
+  }
+  return ids;
+}
+
+bool ReplicaMetadata::IsOwnAdoptionPending() const {
+  return own_adoption_id != 0 && std::ranges::count(ListPendingHistoryIds(), own_adoption_id) > 0;
+}
 
 std::vector<Adoption> ReplicaMetadata::FindOutdatedAdoptions(const std::vector<Adoption>& reported) const {
   if (is_learner) return {};
@@ -35,8 +48,8 @@ std::vector<Adoption> ReplicaMetadata::FindOutdatedAdoptions(const std::vector<A
     const size_t index = adoption.replica_index % kReplicaCount;
     const PeerPosition& known = peer_positions[index];
     if (known.boot_id == 0 || known.member_id != adoption.member_id) {
-      // A store of release 0.2.0 reaches `min_epoch` without recording the adoption.
-      return verified.epoch > adoption.epoch && verified.epoch < adoption.min_epoch &&
+      // A store can get the membership that completes an adoption without the record of it.
+      return verified.epoch > adoption.epoch && !adoption.IsPartOf(verified) &&
              verified.members[index].id != adoption.member_id;
     }
     // A position from a boot after the adoption is no evidence.
@@ -62,6 +75,7 @@ Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t
   ASSIGN_OR_RETURN(ReplicaMetadata metadata, DecodeMetadata(*row));
   // Format 1 may have announced any batch before the one of this recovery.
   if (format_version == 1) metadata.announced_position = store.GetDurablePosition() - 1;
+  if (format_version < kFirstFormatWithHistory) metadata.may_have_missed_adoption = true;
   metadata.format_version = kReplicaFormatVersion;
   if (metadata.cluster_id != expected.cluster_id || metadata.set_count != expected.set_count ||
       metadata.server_index != expected.server_index) {
@@ -109,6 +123,10 @@ std::array<size_t, 2> Identity::GetPeerIndexes() const { return GetPeerServerInd
 
 void Identity::Save() { SaveMetadata(store_, metadata_); }
 
+bool Identity::AcceptsClientWrites() const {
+  return !metadata_.IsOwnAdoptionPending() || !IsEnabled(SafetyRule::kAdoptionPrecedesWrites);
+}
+
 LogPosition Identity::CoverClock(Clock clock) {
   clock_.Observe(clock);
   if (store_.GetDurablePosition() >= ceiling_position_) durable_ceiling_ = metadata_.ceiling;
@@ -127,7 +145,7 @@ void Identity::RaiseHorizon(Clock horizon) {
 }
 
 void Identity::MergeMembership(const Membership& membership) {
-  if (membership.epoch > GetEpoch()) {
+  if (membership.Supersedes(metadata_.membership)) {
     spdlog::info("set {} enters epoch {}: {}", GetSetIndex(), membership.epoch,
                  DescribeChange(metadata_.membership, membership));
     if (!metadata_.verified_membership) metadata_.verified_membership = metadata_.membership;
@@ -216,6 +234,7 @@ bool Identity::IsFromPeer(const PeerHeader& header) const {
 
 bool Identity::ObserveHeader(const PeerHeader& header) {
   const size_t peer_index = header.member_index % kReplicaCount;
+  if (header.membership.DivergesFrom(metadata_.membership)) return false;
   clock_.Observe(header.clock);
   MergeMembership(header.membership);
   if (header.member_id != metadata_.membership.members[peer_index].id) return true;
@@ -232,19 +251,24 @@ bool Identity::ObserveHeader(const PeerHeader& header) {
     known.boot_id = header.boot_id;
     known.position = std::max(known.position, header.position);
     voting_epochs_[peer_index] = header.membership.epoch;
+    // The next Save stores this.
+    if (AreAllVoting()) metadata_.may_have_missed_adoption = false;
   }
   return true;
 }
 
 PeerHistory Identity::ObserveHello(const PeerHeader& header, const std::vector<Adoption>& adoptions) {
   const size_t peer_index = header.member_index % kReplicaCount;
+  if (header.membership.DivergesFrom(metadata_.membership)) return PeerHistory::kDiverged;
+  const bool is_replaced = header.membership.Supersedes(metadata_.membership) &&
+                           header.membership.members[GetReplicaIndex()].id != metadata_.member_id;
   const std::vector<Adoption> outdated = metadata_.FindOutdatedAdoptions(adoptions);
+  // The positions that this store knows say nothing about a set that was restored without it.
+  if (is_replaced && (!outdated.empty() || header.membership.history != metadata_.membership.history)) {
+    MergeMembership(header.membership);
+    return PeerHistory::kDiverged;
+  }
   if (!outdated.empty()) {
-    if (header.membership.members[GetReplicaIndex()].id != metadata_.member_id &&
-        header.membership.epoch > GetEpoch()) {
-      MergeMembership(header.membership);
-      return PeerHistory::kDiverged;
-    }
     const auto is_of_sender = [&](const Adoption& adoption) {
       return adoption.replica_index == peer_index && adoption.member_id == header.member_id;
     };
@@ -273,7 +297,8 @@ PeerHistory Identity::ObserveHello(const PeerHeader& header, const std::vector<A
 }
 
 bool Identity::IsVoterInSameEpoch(const PeerHeader& header) const {
-  return IsVoting() && header.state == ReplicaState::kVoting && header.membership.epoch == GetEpoch();
+  return IsVoting() && header.state == ReplicaState::kVoting &&
+         header.membership.HasSameEpoch(metadata_.membership);
 }
 
 bool Identity::AreAllVoting() const {

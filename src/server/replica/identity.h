@@ -62,18 +62,24 @@ struct ReplicaMetadata {
   uint32_t lagging_peers =
       0;  // A mask of the replica indexes that missed changes while the other peer voted.
   // The next two are set by offline commands. See ProposeOfflineChanges.
-  Epoch min_epoch = 0;
+  Epoch min_epoch = 0;  // Of an adoption up to replica format 3.
   bool needs_repair_mark = false;
   std::vector<Adoption> adoptions;  // Of all members in this store's history of the set.
-  uint32_t own_adoption_id = 0;     // Of the latest adoption of this store, or 0.
+  HistoryId own_adoption_id = 0;    // Of the latest adoption of this store, or 0.
   // An earlier value of `membership`, until a peer's adoptions have shown that the current one follows from
   // it.
   std::optional<Membership> verified_membership;
+  // The store has not voted beside both peers since replica format 3, so it may be newer than the backups of
+  // an adoption by release 0.2.0, which left no record.
+  bool may_have_missed_adoption = false;
   UnknownFields unknown_fields;
 
   // The store belongs to its set, as far as it knows.
   bool IsMember() const { return member_id == membership.members[member_index % kReplicaCount].id; }
   bool IsRetired() const { return member_id && !IsMember(); }
+  // The ids of the adoptions that the set has yet to add to its history.
+  std::vector<HistoryId> ListPendingHistoryIds() const;
+  bool IsOwnAdoptionPending() const;
   // Those of `reported` that have returned the set to a state before one that this store has seen.
   std::vector<Adoption> FindOutdatedAdoptions(const std::vector<Adoption>& reported) const;
 };
@@ -92,7 +98,7 @@ Result<> CheckAddress(const Member& member, const std::string& address);
 enum class PeerHistory : uint8_t {
   kCurrent,
   kRolledBack,  // The peer's store is older than this replica has seen it.
-  kDiverged,    // The peer has copied such stores.
+  kDiverged,    // The peer has copied such stores, or is of another history.
 };
 
 class Identity {
@@ -114,6 +120,9 @@ class Identity {
   bool IsVoting() const {
     return GetState() == ReplicaState::kVoting && store_.GetDurablePosition() >= epoch_position_;
   }
+  // False from `server adopt` until the set has its history id, without which an old replica could supersede
+  // the writes.
+  bool AcceptsClientWrites() const;
   Epoch GetEpoch() const { return metadata_.membership.epoch; }
   const ReplicaMetadata& GetMetadata() const { return metadata_; }
   LogicalClock& GetClock() { return clock_; }
@@ -122,7 +131,7 @@ class Identity {
   // Raises the ceiling if needed. Returns the log position at which it covers `clock`.
   LogPosition CoverClock(Clock clock);
   void RaiseHorizon(Clock horizon);
-  // REQUIRES: `membership` is chosen.
+  // Ignores `membership` unless it supersedes the stored one. REQUIRES: it is chosen.
   void MergeMembership(const Membership& membership);
   // The reply may be sent once the store's position is durable. REQUIRES: the request is for this epoch.
   ProposeMembershipReply VoteOnMembership(const ProposeMembershipRequest& request);
@@ -140,7 +149,8 @@ class Identity {
   // The same, for a peer that will rely on the current records, and must detect their loss.
   PeerHeader AnnouncePosition();
   bool IsFromPeer(const PeerHeader& header) const;
-  // Learns from a peer's header. Returns false if the peer's disk is older than this replica has seen it.
+  // Learns from a peer's header. Returns false if the peer's disk is older than this replica has seen it, or
+  // is of a diverged history.
   bool ObserveHeader(const PeerHeader& header);
   // The same for a header with its sender's `adoptions`.
   PeerHistory ObserveHello(const PeerHeader& header, const std::vector<Adoption>& adoptions);

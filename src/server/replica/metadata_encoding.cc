@@ -30,6 +30,7 @@ inline constexpr auto kFields<ReplicaMetadata> = std::tuple{
     Field{22, &ReplicaMetadata::adoptions},
     Field{23, &ReplicaMetadata::own_adoption_id},
     Field{24, &ReplicaMetadata::verified_membership},
+    Field{25, &ReplicaMetadata::may_have_missed_adoption},
 };
 
 namespace {

@@ -58,6 +58,7 @@ class ReportCollector {
  public:
   ReportCollector(Session& session, ServerAddresses addresses)
       : session_(session), addresses_(std::move(addresses)) {
+    session.cluster.history_switch = HistorySwitch::kAfterTimeout;
     reports_.members.resize(session.cluster.map.GetMemberCount());
   }
 
@@ -110,7 +111,7 @@ class ReportCollector {
     report.status = co_await std::move(call);
     const std::optional<size_t> set_index = report.status ? report.status->GetSetIndex() : std::nullopt;
     if (set_index && *set_index < session_.cluster.GetSetCount())
-      session_.cluster.GetSet(*set_index).MergeMembership(report.status->membership);
+      session_.cluster.GetSet(*set_index).MergeStatus(*report.status);
   }
 
   Session& session_;

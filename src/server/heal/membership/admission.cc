@@ -113,6 +113,7 @@ Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor, BlobCopier& copi
   });
   if (is_learner) co_await monitor.AnnounceCompleteCopy();
   if (!is_learner && !replica.store.IsLogComplete()) co_await WaitUntilPeersAgree(context, monitor);
+  co_await monitor.GetDivergedReplicas().WaitUntilNoneServes();
   replica.store.DeclareLogComplete();
   // The peers' clocks also cover a ceiling that was in a discarded batch.
   if (IsEnabled(SafetyRule::kCeilingAfterRestart)) replica.records.RaiseFloorToClock();

@@ -48,15 +48,20 @@ Task<> ProposeOfflineChanges(HealContext& context, const PeerMonitor& monitor) {
   const ReplicaMetadata& metadata = identity.GetMetadata();
   while (true) {
     if (metadata.needs_repair_mark && AwaitsRepair(metadata.membership)) identity.ClearRepairMarkRequest();
-    if (identity.GetEpoch() >= metadata.min_epoch && !metadata.needs_repair_mark) co_return;
-    // Two outdated copies alone must not jump past the later epochs of a member that still has its disk. They
-    // serve clients, so the mark cannot wait for it.
+    const std::vector<HistoryId> history_ids = metadata.ListPendingHistoryIds();
+    const bool has_changes = metadata.needs_repair_mark || metadata.IsOwnAdoptionPending();
+    if (identity.GetEpoch() >= metadata.min_epoch && !has_changes) co_return;
+    // Without a history id, two outdated copies alone must not jump past the later epochs of a member that
+    // still has its disk.
     std::optional<Membership> current = FindPeerMembership(identity, monitor, 2);
     const Epoch min_epoch = current ? metadata.min_epoch : 0;
-    if (!current && metadata.needs_repair_mark) current = FindPeerMembership(identity, monitor, 1);
+    if (!current && has_changes) current = FindPeerMembership(identity, monitor, 1);
     if (current && CheckAddress(current->members[identity.GetReplicaIndex()],
                                 context.GetMap().GetServerAddress(metadata.server_index))) {
-      Membership successor{std::max(current->epoch + 1, min_epoch), current->members};
+      Membership successor = current->MakeSuccessor();
+      successor.epoch = std::max(successor.epoch, min_epoch);
+      for (const HistoryId id : history_ids) successor.AddHistoryId(id);
+      if (!history_ids.empty()) successor.epoch = DrawHistoryEpoch(context.scheduler, successor.epoch);
       if (metadata.needs_repair_mark)
         successor.members[identity.GetReplicaIndex()].cause = JoinCause::kRecovery;
       if (const Result<Membership> chosen =

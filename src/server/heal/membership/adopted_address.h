@@ -11,8 +11,8 @@ namespace mendfs {
 Task<> ProposeAdoptedAddress(HealContext& context, const PeerMonitor& monitor);
 
 // After `server adopt` or `server recover-keys`, the set may have an older state than the other sets, so this
-// proposes a membership that awaits `repair`. A backup may also have missed epochs that running processes and
-// the creations on other sets still have, so its epoch is at least ReplicaMetadata::min_epoch.
+// proposes a membership that awaits `repair`, and has the history ids of all known adoptions. The command
+// cannot add its id by itself, because one outdated copy would then supersede a working set.
 Task<> ProposeOfflineChanges(HealContext& context, const PeerMonitor& monitor);
 
 }  // namespace mendfs

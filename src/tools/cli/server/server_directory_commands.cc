@@ -1,5 +1,4 @@
 // mendfs server adopt, mendfs server recover.
-#include <ranges>
 #include <span>
 
 #include "server/disk/posix_disk.h"
@@ -15,6 +14,7 @@
 #include "server/replica/record_store.h"
 #include "tools/admin/heal_summary.h"
 #include "tools/cli/command_client.h"
+#include "tools/cli/server/lost_replica_proof.h"
 #include "tools/cli/server/server_directory.h"
 #include "tools/cli/server/server_selection.h"
 #include "tools/cli/server/server_subcommands.h"
@@ -26,6 +26,7 @@ namespace {
 struct RecoverArguments {
   ServerSelection selection;
   bool accepts_data_loss = false;
+  std::vector<size_t> destroyed_indexes;  // Of servers. Only for `server recover`.
 };
 
 enum class StoreAccess : uint8_t { kReadOnly, kReadWrite };
@@ -119,27 +120,6 @@ Result<> CheckPeersAreLost(const HealSummary& summary, size_t member_index, size
   return {};
 }
 
-// A server that has died does not know of its replacement, so only its store names the set to examine.
-Result<> CheckSetIsLost(const HealSummary& summary, const ReplicaMetadata& metadata) {
-  RETURN_IF_ERROR(CheckPeersAreLost(summary, metadata.member_index, metadata.server_index));
-  const ServerBacklog& reported = summary.servers[metadata.member_index];
-  const size_t stored_index = metadata.membership.members[metadata.member_index % kReplicaCount].server_index;
-  // Without any answer, the report only assumes the initial membership.
-  const bool is_reported = std::ranges::any_of(
-      std::views::iota(size_t{0}, summary.servers.size() + summary.spares.size()), [&](size_t index) {
-        const ServerStatus* status = summary.FindStatus(index);
-        return status != nullptr && status->GetSetIndex() == metadata.member_index / kReplicaCount &&
-               status->membership.epoch > metadata.membership.epoch;
-      });
-  const size_t successor_index = is_reported ? reported.server_index : stored_index;
-  if (successor_index == metadata.server_index || summary.FindStatus(successor_index) != nullptr) return {};
-  return MakeError(
-      EBUSY,
-      "server {0} has been replaced by server {1}, which does not answer and may have a newer replica; "
-      "start server {1}, on an empty directory if its disk is lost",
-      metadata.server_index, successor_index);
-}
-
 // A move keeps the server index, so only the address or the id distinguishes the old store.
 Result<> CheckNotMoved(const ReplicaMetadata& metadata, const std::string& address) {
   const Member& member = metadata.membership.members[metadata.member_index % kReplicaCount];
@@ -157,23 +137,6 @@ std::array<size_t, 2> GetPeerServers(const ReplicaMetadata& metadata) {
   const auto [next_index, previous_index] = GetPeerServerIndexes(metadata.member_index % kReplicaCount);
   return {metadata.membership.members[next_index].server_index,
           metadata.membership.members[previous_index].server_index};
-}
-
-// Ignores the initial membership that the summary assumes for a set without any answer.
-std::optional<size_t> FindOtherSet(const HealSummary& summary, size_t server_index, size_t set_index) {
-  const ServerStatus* status = summary.FindStatus(server_index);
-  if (status != nullptr && status->GetSetIndex().value_or(set_index) != set_index)
-    return status->GetSetIndex();
-  for (size_t index = 0; index < summary.sets.size(); ++index) {
-    const auto members = std::span(summary.servers).subspan(index * kReplicaCount, kReplicaCount);
-    const auto reports_set = [&](const ServerBacklog& member) {
-      return member.status && member.status->GetSetIndex() == index;
-    };
-    if (index != set_index && std::ranges::any_of(members, reports_set) &&
-        std::ranges::count(members, server_index, &ServerBacklog::server_index) > 0)
-      return index;
-  }
-  return std::nullopt;
 }
 
 // The servers that a backup or a replaced server names may have joined other sets since.
@@ -247,16 +210,16 @@ Result<> RecoverKeys(const RecoverArguments& arguments) {
   return {};
 }
 
-Result<HealSummary> FetchSummary(const std::filesystem::path& config_path) {
-  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(config_path));
-  return client->FetchSummary();
-}
-
 Result<> RecoverSet(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(arguments.selection));
   server.config.store.discards_corrupt_tail = arguments.accepts_data_loss;
   const size_t index = arguments.selection.server_index;
-  ASSIGN_OR_RETURN(const HealSummary summary, FetchSummary(arguments.selection.config_path));
+  for (const size_t destroyed_index : arguments.destroyed_indexes) {
+    RETURN_IF_ERROR(CheckServerIndex(server.config, destroyed_index));
+    if (destroyed_index == index) return MakeError(EINVAL, "--destroyed-server {} names the survivor", index);
+  }
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.selection.config_path));
+  ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
   RETURN_IF_ERROR(CheckNoServerRejects(summary));
   if (const std::optional<size_t> member_index = summary.FindMemberIndex(index))
     RETURN_IF_ERROR(CheckPeersAreLost(summary, *member_index, index));
@@ -264,18 +227,28 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
     return MakeError(EBUSY, "server {} is running; stop it first", index);
   ReplicaMetadata metadata;
   std::array<size_t, 2> peer_indexes{};
+  ServerAddressSet possible_replicas;
   RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadOnly, [&](Store& store, Scheduler&) -> Result<> {
     ASSIGN_OR_RETURN(metadata, LoadMetadata(store, server.config.cluster_map, index));
     RETURN_IF_ERROR(CheckSurvivor(store, metadata));
-    RETURN_IF_ERROR(CheckSetIsLost(summary, metadata));
+    // A server that has died does not know of its replacement, so only its store names the set to examine.
+    RETURN_IF_ERROR(CheckPeersAreLost(summary, metadata.member_index, index));
     RETURN_IF_ERROR(CheckNotMoved(metadata, server.node_options.GetAdvertisedAddress()));
     ASSIGN_OR_RETURN(peer_indexes,
                      ChoosePeerServers(summary, metadata, server.config.cluster_map.GetServerCount()));
+    possible_replicas = ListPossibleReplicas(summary, store, metadata, server.config.cluster_map);
     DescribeLoss(store, metadata);
     return {};
   }));
   if (!metadata.member_id) return MakeError(ENOENT, "{} holds no replica", server.directory.string());
+  ASSIGN_OR_RETURN(const ServerAddressSet silent_servers,
+                   client->loop.RunUntilComplete(ListSilentServers(client->session.cluster, possible_replicas,
+                                                                   metadata.member_index / kReplicaCount)));
+  const Result<> proof = CheckSilentServersAreDestroyed(silent_servers, arguments.destroyed_indexes);
+  if (!proof && !arguments.accepts_data_loss)
+    fmt::print("The recovery is not possible yet: {}.\n", proof.error().message);
   RETURN_IF_ERROR(CheckLossIsAccepted(arguments));
+  RETURN_IF_ERROR(proof);
   RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
     return DeclareSoleSurvivor(scheduler, store, server.node_options, peer_indexes);
   }));
@@ -283,17 +256,17 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
   fmt::print(
       "\nServer {0} is now the only replica of set {3}. Next:\n"
       "  1. Start server {0}.\n"
-      "  2. Start server {1} on an empty directory. The set serves again once it votes.\n"
-      "  3. Start server {2} on an empty directory.\n"
+      "  2. Start server {1} on an empty directory, unless it runs. The set serves again once it votes.\n"
+      "  3. Start server {2} on an empty directory, unless it runs.\n"
       "  4. When all three vote, run `mendfs repair` and `mendfs fsck`, and remount the clients.\n"
       "Never start a server on an old directory of server {1} or {2}.\n",
       index, first_peer, second_peer, metadata.member_index / kReplicaCount);
   return {};
 }
 
-CLI::App& AddRecoverOptions(CLI::App& command, const std::string& loss_description,
-                            Result<> (*recover)(const RecoverArguments&)) {
-  const auto arguments = std::make_shared<RecoverArguments>();
+CLI::App& AddRecoverOptions(
+    CLI::App& command, const std::string& loss_description, Result<> (*recover)(const RecoverArguments&),
+    const std::shared_ptr<RecoverArguments>& arguments = std::make_shared<RecoverArguments>()) {
   AddServerSelectionOptions(command, arguments->selection);
   command.add_flag("--accept-data-loss", arguments->accepts_data_loss, loss_description);
   SetAction(command, [arguments, recover] { return recover(*arguments); });
@@ -312,9 +285,14 @@ void AddDirectorySubcommands(CLI::App& server) {
   AddServerSelectionOptions(adopt, *selection);
   SetAction(adopt, [selection] { return AdoptDirectory(*selection); });
 
-  AddRecoverOptions(
-      *server.add_subcommand("recover", "Rebuild a set that has lost two disks from its one survivor"),
-      "Give up every change that the survivor lacks", RecoverSet)
+  const auto arguments = std::make_shared<RecoverArguments>();
+  CLI::App& recover =
+      *server.add_subcommand("recover", "Rebuild a set that has lost two disks from its one survivor");
+  recover
+      .add_option("--destroyed-server", arguments->destroyed_indexes,
+                  "A server that does not answer, and whose store can never run again; may be repeated")
+      ->allow_extra_args(false);
+  AddRecoverOptions(recover, "Give up every change that the survivor lacks", RecoverSet, arguments)
       .footer(
           "Run it on the survivor's machine, with its server stopped, and only if both other disks are lost "
           "for\n"

@@ -1,0 +1,26 @@
+// Changes to the store of a stopped simulated server.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "server/node/offline_changes.h"
+#include "support/simulated_cluster.h"
+
+namespace mendfs {
+
+inline Task<> ChangeStore(SimulatedServer& server, std::function<void(Store&)> change_store) {
+  const auto store = (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
+  change_store(*store);
+  co_await store->SealLog();
+}
+
+// Like `server adopt`.
+inline Task<> AdoptStore(SimulatedServer& server) {
+  return ChangeStore(server, [&server](Store& store) {
+    EXPECT_TRUE(AdoptReplica(server.host, store, server.GetOptions()));
+  });
+}
+
+}  // namespace mendfs
