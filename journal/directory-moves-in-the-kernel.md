@@ -14,6 +14,10 @@ and the notifier looks it up before the reply. That lookup gets the node itself,
 
 The first version of that last step invalidated the attributes of the lowest directory of the cycle, which the repeated call need not visit. It now invalidates those of the lookup's directory.
 
+The node table first took the new location at the reply, and undid that after a rejection. Beside 27 moves a second, 5 of 4,761 listings by absolute path then gave ESTALE, against none before the change:
+their lookups got the node where the kernel did not have it. The table now waits for the notifier's result, and so does a lookup of that directory.
+The same load crashed the mount: the search for the new name used an alias that the kernel had forgotten during a read.
+
 **What remains.** A busy source has a cached name and sends no lookup, so that last check does not start (`test_rename_of_a_busy_directory_follows_the_move_of_an_ancestor`). Without it, every lookup below a busy directory would have to inspect its caller.
 
 **Cost.** Medians in µs, in three alternating runs at a load average of 16 to 27. The noise exceeds any difference. The lock column includes the inspection for `SEEK_END` (`kernel-limits.md`), which each `fcntl` lock request now has.

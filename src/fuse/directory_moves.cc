@@ -24,8 +24,10 @@ constexpr Duration kMoveRetryDelay = 1ms;
 // Fails with ENOENT if `parent_id` has no name for the directory.
 Task<Result<std::string>> FindDirectoryName(Adapter& adapter, FileId parent_id, FileId directory_id) {
   // Most moves keep the name, which saves the listing.
-  for (const NodeId node_id : adapter.nodes.GetNodeIds(directory_id)) {
-    const Location location{parent_id, adapter.nodes.GetDirectoryName(node_id)};
+  std::vector<Location> locations;
+  for (const NodeId node_id : adapter.nodes.GetNodeIds(directory_id))
+    locations.push_back({parent_id, adapter.nodes.GetDirectoryName(node_id)});
+  for (const Location& location : locations) {
     if (location.name.empty()) continue;
     const Result<DirectoryEntry> entry = co_await LookUpEntry(adapter.session, {}, location);
     if (entry && entry->file_id == directory_id) co_return location.name;
@@ -97,8 +99,9 @@ Task<Result<>> LookUpPath(Adapter& adapter, NodeId node_id, std::string path, st
   Notification notification = MakeReloadNotification(adapter, node_id);
   notification.kind = Notification::Kind::kLookUpPath;
   const Result<> result = co_await adapter.notifier.Send(notification, std::move(path));
-  const std::optional<NodeLocation> old_location = std::exchange(move.old_location, std::nullopt);
-  if (!result && old_location) adapter.nodes.SetDirectoryLocation(node_id, *old_location);
+  const std::optional<NodeLocation> location = std::exchange(move.new_location, std::nullopt);
+  if (result && location) adapter.nodes.SetDirectoryLocation(node_id, *location);
+  adapter.node_progress.NotifyAll();
   co_return result;
 }
 
@@ -192,7 +195,11 @@ Task<bool> CheckRenameCycle(Request& request, const LookupRecord& previous_looku
   for (const NodeId node_id : node_ids) {
     if (!adapter.nodes.FindDirectoryLocation(node_id)) break;
     const NodeReference reference(adapter.nodes, node_id);
-    if (const auto target = co_await FindMoveTarget(adapter, node_id); !target || !*target) continue;
+    const auto target = co_await FindMoveTarget(adapter, node_id);
+    if (!target || !*target) continue;
+    // The lookups may belong to path walks, which hold no lock that the move needs.
+    if (co_await TryMoveDentry(adapter, node_id, **target, adapter.scheduler.GetTime() + kLockedMoveTimeout))
+      continue;
     request.GetThreadHistory().moved_ancestor_id = node_id;
     InvalidateAttributes(adapter, location.parent_id);
     fuse_reply_err(request.handle, ESTALE);
@@ -208,10 +215,21 @@ Task<Result<bool>> FollowAncestorMove(Request& request) {
   co_return co_await FollowMove(request, node_id);
 }
 
-std::optional<NodeId> FindMovingNode(const Adapter& adapter, NodeId parent_id, std::string_view name) {
+Task<> WaitForDentryMoves(Adapter& adapter, FileId file_id) {
+  const auto is_undecided = [&](const auto& entry) {
+    return entry.second.new_location && adapter.nodes.GetFileId(entry.first) == file_id;
+  };
+  // After a rejection, the next lookup of the notification process can wait for this one.
+  const TimePoint deadline = adapter.scheduler.GetTime() + kLockedMoveTimeout;
+  while (std::ranges::any_of(adapter.directory_moves, is_undecided) && adapter.scheduler.GetTime() < deadline)
+    co_await adapter.node_progress.Wait(deadline);
+}
+
+std::optional<NodeId> FindMovingNode(Adapter& adapter, NodeId parent_id, std::string_view name) {
   const NodeTable& nodes = adapter.nodes;
-  for (const auto& [node_id, move] : adapter.directory_moves) {
+  for (auto& [node_id, move] : adapter.directory_moves) {
     if (move.name != name || move.parent_id != nodes.GetFileId(parent_id)) continue;
+    move.new_location.reset();  // A further lookup shows that the kernel has rejected the reply.
     const NodeId other_id = nodes.FindNode({parent_id, name}).value_or(node_id);
     if (other_id == node_id || nodes.GetFileId(other_id) != nodes.GetFileId(node_id)) return node_id;
   }
@@ -225,8 +243,7 @@ Task<Result<>> HandleMoveLookup(Request& request, fuse_ino_t parent_id, NodeId n
                       co_await GetAttributes(request.session, request.GetFileId(node_id)));
   const auto move = adapter.directory_moves.find(node_id);
   if (move == adapter.directory_moves.end()) co_return MakeError(ENOENT);
-  if (!move->second.old_location) move->second.old_location = adapter.nodes.FindDirectoryLocation(node_id);
-  adapter.nodes.SetDirectoryLocation(node_id, {parent_id, name});
+  move->second.new_location = NodeLocation(parent_id, name);
   RecordAttributes(adapter, node_id, attributes);
   const fuse_entry_param entry = ConvertToEntry(node_id, attributes);
   if (fuse_reply_entry(request.handle, &entry) == 0) adapter.nodes.KeepNode(node_id);

@@ -25,8 +25,11 @@ Task<Result<bool>> FollowMove(Request& request, NodeId node_id);
 Task<bool> CheckRenameCycle(Request& request, const LookupRecord& previous_lookup, NodeLocation location);
 Task<Result<bool>> FollowAncestorMove(Request& request);
 
+// A lookup that has found the directory chooses its node only once the outcome of its move is known.
+Task<> WaitForDentryMoves(Adapter& adapter, FileId file_id);
+
 // Returns the node that a lookup by the notification process must get at `name` in `parent_id`, if any.
-std::optional<NodeId> FindMovingNode(const Adapter& adapter, NodeId parent_id, std::string_view name);
+std::optional<NodeId> FindMovingNode(Adapter& adapter, NodeId parent_id, std::string_view name);
 Task<Result<>> HandleMoveLookup(Request& request, fuse_ino_t parent_id, NodeId node_id, std::string name);
 
 }  // namespace mendfs::fuse

@@ -36,8 +36,10 @@ void AddReloadHandlers(fuse_lowlevel_ops& operations) {
         adapter.nodes.GetState(*node_id).directory_attributes == nullptr &&
         adapter.notifier.HasThread(fuse_req_ctx(handle)->pid)) {
       DispatchRequest<HandleReloadLookup, RequestKind::kWrite>(handle, *node_id);
-    } else if (const std::optional<NodeId> moving_id = FindMovingNode(adapter, parent, name);
-               moving_id && adapter.notifier.HasThread(fuse_req_ctx(handle)->pid)) {
+    } else if (const std::optional<NodeId> moving_id =
+                   !adapter.directory_moves.empty() && adapter.notifier.HasThread(fuse_req_ctx(handle)->pid)
+                       ? FindMovingNode(adapter, parent, name)
+                       : std::nullopt) {
       DispatchRequest<HandleMoveLookup, RequestKind::kRead>(handle, parent, *moving_id, name);
     } else {
       kDispatchLookup(handle, parent, name);

@@ -82,6 +82,25 @@ def test_dot_dot_follows_a_move_and_keeps_the_mounts_below_the_new_name(cluster)
     assert (other / "shot/frame").read_text() == "pixels"
 
 
+def test_absolute_paths_are_never_stale_beside_a_moving_working_directory(cluster):
+    def move_repeatedly(stop_event):
+        while not stop_event.wait(0.01):
+            index = int((other / "1/shot").exists())
+            (other / f"{index}/shot").rename(other / f"{1 - index}/shot")
+
+    def publish_relatively(stop_event):
+        while not stop_event.is_set():
+            get_error_code(Path("temporary").touch)
+            get_error_code(lambda: os.rename("temporary", "../frame"))
+
+    mount, other = cluster.mounts
+    (other / "0/shot/take").mkdir(parents=True)
+    (other / "1").mkdir()
+    with chdir(mount / "0/shot/take"), run_until_exit([move_repeatedly, publish_relatively]):
+        codes = {get_error_code(lambda: os.listdir(mount / f"{index % 2}/shot")) for index in range(2000)}
+    assert codes == {0, errno.ENOENT}
+
+
 def test_moved_directory_is_stale_on_a_covered_mount(cluster):
     mount, other = cluster.mounts
     (other / "old/shot").mkdir(parents=True)

@@ -76,6 +76,7 @@ Task<NodeId> AddLookupReference(Request& request, const Attributes& attributes, 
   if (co_await MayHideLostSource(request, previous_lookup, found))
     found.rename_source = NodeLink{previous_lookup.link.node_id, found.link_id};
   const bool is_private = found.is_directory && co_await IsRetriedTarget(request, found.location);
+  if (!request.adapter.directory_moves.empty()) co_await WaitForDentryMoves(request.adapter, found.file_id);
   const NodeId node_id = is_private ? nodes.AddPrivateReference(found.file_id) : nodes.AddReference(found);
   request.GetThreadHistory().FinishLookup(found.location, {node_id, found.link_id});
   co_return node_id;
