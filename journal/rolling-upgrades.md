@@ -22,4 +22,6 @@ could not be undone. Every planned feature changes messages.
 ## Wrong guesses
 
 - The first design kept the levels in `ClusterClient`. A server has at least two of those, and more for short tasks, so the levels moved to `Network`, of which a process has one.
+- The first run between two builds never finished its first `heal wait`. `HelloRequest` ended in an optional positional list, which took the new trailing field for its own
+  bytes. Only a tagged extension may be optional.
 - Closing the connections of older programs at finalization would discard the queued refusal. A server instead replaces each later reply by the refusal.

@@ -30,7 +30,7 @@ constexpr std::string_view kDebianHostnameAddress = "127.0.1.1";
 // The first TLS record in each direction. It starts alike in every wire version, so that any two programs can
 // report their versions. The second record is a ServerIdentity.
 struct Greeting {
-  uint32_t remaining_bytes = 2 * sizeof(uint32_t);
+  uint32_t remaining_bytes = 2 * sizeof(uint32_t);  // Of the fields that every version has.
   uint32_t min_wire_version = 0;
   uint32_t requires_encryption = 0;
   uint32_t max_wire_version = 0;  // Absent before version 6.

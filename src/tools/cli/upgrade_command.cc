@@ -37,6 +37,8 @@ void PrintOlderPrograms(const UpgradeStatus& status) {
 std::string DescribeUpgradeLevels(const UpgradeStatus& status) {
   const FeatureLevel level = status.target.max_feature_level;
   if (status.is_finalized) return fmt::format("{}; nothing is left to finalize", level);
+  if (status.levels.usable >= level && !status.unready_set_indexes.empty())
+    return fmt::format("{}, as far as the servers answer", level);
   if (status.levels.required < level) {
     return fmt::format("{} of {}; programs can roll back until `mendfs upgrade finalize`",
                        status.levels.usable, level);
