@@ -16,7 +16,10 @@ void RestrictToCurrentSizes(const NodeState& node, uint64_t first_handle = 0) {
 
 void StartSizeHistory(NodeState& node, uint64_t handle) {
   WriterState& writers = *node.writers.lock();
-  if (!writers.handles.empty()) return RestrictToCurrentSizes(node, handle);
+  if (!writers.handles.empty()) {
+    RestrictToCurrentSizes(node, handle);
+    return;
+  }
   const SizeBounds sizes = GetKernelSizes(node);
   writers.size_history = {};
   writers.size_history.AddRange(sizes.min, sizes.max);
