@@ -1,4 +1,4 @@
-# Mappings and `sendfile` show old bytes, and several calls use an old size (open)
+# Mappings and `sendfile` show old bytes, and several calls use an old size
 
 Listed among the known bugs at the start of the round.
 
@@ -18,4 +18,6 @@ The expected-failure tests passed with it. Commit 9f41c07 reverted it, because a
 
 **What no lease can fix.** A frozen mount drops nothing, and a cached page has no expiry. Nobody recalls a change whose client has died before its reply. See `kernel-limits.md`.
 
-**Test.** The expected failures in `tests/cluster/test_kernel_limits.py`.
+**Fix of the pages.** See `page-leases.md`. The sizes remain.
+
+**Test.** `tests/cluster/test_kernel_page_leases.py`, and the expected failures in `tests/cluster/test_kernel_limits.py`.

@@ -8,4 +8,4 @@
 - **Test:** `test_evicted_sqlite_transaction_reads_no_later_commit`.
 - **Cost:** Without leases, one more round trip for each such `read` of a process that has a WAL database open. Not timed.
 - **With `mmap_size`:** At first page faults were exempt, because a refused one raises SIGBUS. That gave a wrong answer in 3 of 3 runs of the test's other case, so page reads now have the same check.
-  A page that a process without locks has loaded needs no request: see `kernel-limits.md`.
+  A page that a process without locks has loaded needs no request, so a page read now checks the locks of all processes: see `page-leases.md`.

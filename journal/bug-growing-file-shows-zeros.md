@@ -18,10 +18,16 @@ An independent model-run test of that fix still saw zeros, or SIGBUS, beside `fa
 newer size without an update. The first two now update the node, and the reload reports no more than the updated size. The kernel applies the replies to SETATTR and LINK even if they are old,
 so an update that finds a larger size waits for them, until the thread's next request or for 0.25 s. Raising the size again afterwards still gave zeros once in 1,412 checks. Test: `test_growing_file_shows_no_zeros_beside_another_reply_with_a_size`.
 
-Still open: beside `link`, one of two later runs of that script saw zeros in 4 of 1,414 checks, on an overloaded machine. The likely cause is a reply that the kernel applied after those 0.25 s;
-that was not confirmed. The same can happen after `chmod`, which passed both runs. These two cases of the test are marked as known issues.
+Beside `link`, 4 of 1,414 checks still saw zeros on an overloaded machine, and the plain case did once. The guess was a reply that the kernel applied after those 0.25 s.
+`test_growing_file_shows_no_zeros_beside_a_link_whose_thread_does_not_run` confirmed it: with the linking thread starved by a real-time one, release 0.2.2 showed zeros within 3 s.
 
-The plain case also showed 30 zeros once, under AddressSanitizer at a load average of 65 on 32 cores; the next run passed. Its cause was not traced, and it is marked as a known issue too.
+| option | result |
+|---|---|
+| `FUSE_NOTIFY_INVAL_ENTRY` with the file as the parent, as a barrier on the inode's lock | Not built. The next holder of that lock can be the thread whose GETATTR waits for the barrier. |
+| Hold the page lease until the reply is applied | Not built. It ends after 1 s, and the thread may not have run by then. |
+| Wait until the thread sleeps again, or has run for 1 ms, by `/proc` (`fuse/caller/thread_progress`) | Built. It has no timeout, and ends sooner than 0.25 s if the thread is idle. A caller in another PID namespace still gets the 0.25 s. |
 
-The kernel's source has a race that fits, and that no mount can close. `filemap_splice_read` takes its references to the pages, and only then reads `i_size`, with no page lock. A thread that is preempted in between
-splices the zeros of a page that has since been dropped, up to the raised size. The mount cannot see such a thread. That this caused the observed cases is not confirmed.
+With [page leases](page-leases.md) the last page is also dropped before another mount's append commits, and a page read raises no size beside such a reply.
+
+The kernel's source has a further race, which no mount can close. `filemap_splice_read` takes its references to the pages, and only then reads `i_size`, with no page lock. A thread that is preempted in between
+splices the zeros of a page that has since been dropped, up to the raised size. The mount cannot see such a thread. No run is known to have hit it.

@@ -38,6 +38,9 @@ enum class SafetyRule : uint8_t {
   kDivergedStoreIsKept,          // A retired member erases the only store of its history.
   kAdoptionPrecedesWrites,       // An old replica supersedes the writes to adopted backups.
   kOldStoreIsQuarantined,        // A store is erased that is newer than an unrecorded adoption.
+  kPageLeaseChecksVersion,       // A change that one replica had accepted before its grant passes the lease.
+  kPageLeaseHasNoGap,            // A renewal keeps the pages from before a change.
+  kRewriteRecallsOwnPages,       // The holder completes the change of another client, and keeps its pages.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,
@@ -66,6 +69,9 @@ enum class SafetyRule : uint8_t {
   kCacheChecksVersion,
   kLearnerCopiesBothPeers,
   kRecallWaitsForKernel,
+  kAcceptWaitsForPageLeases,
+  kRecallWaitsForPages,
+  kPageReadChecksRecall,
   kTimersStopWithoutQuorum,
   kAcceptChecksValue,
   kLostKeysAreRestored,

@@ -125,6 +125,11 @@ struct Timing {
   Duration GetKernelAttributeTimeout() const { return lease_duration / 10; }
   Duration GetKernelEntryTimeout() const { return lease_duration / 20; }
   Duration GetKernelTimeoutMargin() const { return lease_duration / 4; }
+  // The next three are those of PageLeases. The kernel's pages are dropped this long before a lease expires.
+  Duration GetPageDeadlineMargin() const { return lease_duration / 10; }
+  Duration GetPageRenewalInterval() const { return 2 * lease_duration / 5; }
+  // A recall leaves new pages in place for this long, so that the threads that have waited can use them.
+  Duration GetPageUseDuration() const { return hedge_delay / 20; }
   // Other clients see a change of a directory's names in its attributes after at most this long.
   Duration GetSummaryLag() const { return 2 * summary_interval + lease_duration; }
   // A client remembers its own changes of a directory for this long, in case an outage delays their summary.

@@ -45,6 +45,8 @@ Adapter::Adapter(EventLoop& loop, Session& session, Notifier& notifier)
   session.on_content_change = [this](FileId file_id, ContentVersion old_version, ContentVersion new_version) {
     // A buffered write drops no page, and a change through one node drops none of an alias.
     const NodeTable::NodeIds node_ids = nodes.GetNodeIds(file_id);
+    page_leases.RecordOwnChange(file_id, old_version, new_version);
+    if (node_ids.size() > 1) page_leases.EndLease(file_id);
     if (node_ids.size() == 1 && !write_buffer.HasWrites(file_id))
       RecordOwnVersion(nodes.GetState(node_ids.front()), old_version, new_version);
   };

@@ -11,41 +11,20 @@
 #include <optional>
 #include <vector>
 
-#include "base/buffer.h"
 #include "base/result.h"
 #include "base/scheduler.h"
 #include "client/credentials.h"
-#include "client/data/content_version.h"
 #include "fuse/caller/size_history.h"
+#include "fuse/caller/thread_progress.h"
+#include "fuse/page_cache/cached_page.h"
 #include "mendfs/types.h"
+#include "protocol/content_version.h"
 
 namespace mendfs {
 struct BufferedWriter;
 }  // namespace mendfs
 
 namespace mendfs::fuse {
-
-// Of the first `length` stored bytes of a page.
-struct PageHash {
-  uint64_t value = 0;
-  size_t length = 0;
-
-  bool operator==(const PageHash&) const = default;
-};
-
-// A page that the kernel may have.
-struct CachedPage {
-  PageHash hash;             // What the servers have, unless another mount has changed it.
-  uint64_t read_number = 0;  // WriterState::read_count when the kernel read it.
-};
-
-// A page whose writeback the kernel may regard as complete, and which the servers may lack.
-struct UnsavedPage {
-  Buffer bytes;
-  std::vector<ByteRange> missed_ranges;    // See WriterState.
-  std::vector<PageHash> attempted_hashes;  // Of the attempts whose outcome is unknown.
-  std::shared_ptr<void> token;             // A copy of Adapter::unsaved_page_token.
-};
 
 enum class AccessMode : uint8_t { kRead, kSave, kChange, kUpdate };
 
@@ -89,6 +68,7 @@ struct SizeBounds {
 
 struct Truncation {
   uint64_t size = 0;
+  mutable ThreadProgress caller;
   std::optional<TimePoint> applied_time;  // The kernel has applied the reply by then. Empty until the reply.
   bool keeps_size = false;                // See PrepareAppliedReply.
 };

@@ -29,6 +29,10 @@ bool IsWellFormedReply(std::type_identity<ReadRequest> /*type*/, const ReadReply
          std::ranges::all_of(reply.renewal_nanoseconds, IsValidDuration) && IsValidShard(reply.shard);
 }
 
+bool IsWellFormedReply(std::type_identity<PageLeaseRequest> /*type*/, const PageLeaseRequest::Reply& reply) {
+  return std::ranges::all_of(reply, IsValidDuration, &PageLeaseGrant::nanoseconds);
+}
+
 bool IsWellFormedReply(std::type_identity<ScanRequest> /*type*/, const ScanReply& reply) {
   const auto is_valid = [](const ScanRow& row) {
     return IsValidKey(row.key) && row.record.version.HasRecord() && HasValidClock(row.record) &&

@@ -20,6 +20,7 @@ bool IsWellFormedReply(std::type_identity<ListAuditsRequest> type, const ListAud
 bool IsWellFormedReply(std::type_identity<ListClientsRequest> type, const ListClientsRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<FetchOpenFilesRequest> type,
                        const FetchOpenFilesRequest::Reply& reply);
+bool IsWellFormedReply(std::type_identity<PageLeaseRequest> type, const PageLeaseRequest::Reply& reply);
 inline bool IsWellFormedReply(std::type_identity<HandoverRequest> /*type*/, const HandoverReply& reply) {
   return IsWellFormedReply(std::type_identity<ScanRequest>(), reply.page);
 }

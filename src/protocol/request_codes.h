@@ -66,6 +66,8 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<ListOlderProgramsRequest>{44},
     CodeOf<StoreFeatureLevelsRequest>{45},
     CodeOf<AnnounceUnlinkRequest>{46},
+    CodeOf<PageLeaseRequest>{47},
+    CodeOf<ReleasePageLeaseRequest>{48},
 };
 // clang-format on
 

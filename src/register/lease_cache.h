@@ -24,6 +24,9 @@ struct Snapshot {
 
 using SnapshotPointer = std::shared_ptr<const Snapshot>;
 
+// The client ends a lease early by a twentieth, which bounds the tolerated clock rate error.
+inline Duration SubtractLeaseMargin(Duration duration) { return duration - duration / 20; }
+
 class LeaseCache {
  public:
   struct Lease {

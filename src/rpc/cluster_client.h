@@ -75,6 +75,8 @@ class ClusterClient {
   // Invalidates whatever is cached under the key's lease. If some of it stays in use, returns until when, and
   // is called again then.
   std::function<TimePoint(const Key& key)> handle_recall;
+  // See PageLeaseRequest.
+  std::function<void(const Key& key, size_t replica_index)> handle_page_recall;
   // A server of the set asks for a new ReachabilityReport.
   std::function<void(size_t set_index)> handle_survey;
 

@@ -13,7 +13,8 @@ namespace mendfs {
 
 using RequestId = uint64_t;
 
-// A request with this id gets no reply. A reply with this id recalls the lease on the key that follows.
+// A request with this id gets no reply. A reply with this id recalls the lease on the key that follows, or
+// its page lease if `true` follows the key.
 inline constexpr RequestId kUnsolicitedId = 0;
 inline constexpr RequestId kPingId = 1;
 

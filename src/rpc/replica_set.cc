@@ -180,7 +180,10 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   if (header.id == kUnsolicitedId) {
     Result<Key> key = decoder.DecodeNext<Key>();
     if (key && key->empty() && cluster_.handle_survey) cluster_.handle_survey(set_index_);
-    if (key && IsValidKey(*key)) StartLeaseRelease(replica_index, std::move(*key));
+    const bool is_page_recall = decoder.DecodeNext<bool>().value_or(false);
+    if (key && IsValidKey(*key) && !is_page_recall) StartLeaseRelease(replica_index, std::move(*key));
+    if (key && is_page_recall && IsValidKey(*key) && cluster_.handle_page_recall)
+      cluster_.handle_page_recall(*key, replica_index);
   } else if (header.id == kPingId) {
     return;
   } else if (const auto call = calls_.find(header.id); call != calls_.end()) {
@@ -209,7 +212,11 @@ void ReplicaSet::StartLeaseRelease(size_t replica_index, Key key) {
 }
 
 Task<> ReplicaSet::ReleaseLease(size_t replica_index, Key key) {
-  for (TimePoint time; (time = cluster_.handle_recall(key)) > cluster_.scheduler.GetTime();) {
+  while (true) {
+    // The clock is read first, because a preemption after the call must not turn a poll time into a release.
+    const TimePoint now = cluster_.scheduler.GetTime();
+    const TimePoint time = cluster_.handle_recall(key);
+    if (time <= now) break;
     co_await cluster_.scheduler.SleepUntil(time);
   }
   channels_[replica_index].SendOneWay(ReleaseLeasesRequest{{std::move(key)}});

@@ -5,6 +5,7 @@ import errno
 import mmap
 import multiprocessing
 import os
+import resource
 import struct
 import subprocess
 import time
@@ -91,6 +92,13 @@ def map_file(descriptor: int, length: int) -> "ctypes.Array[ctypes.c_char]":
 
 def unmap_file(mapping: "ctypes.Array[ctypes.c_char]") -> None:
     assert LIBC.munmap(mapping, ctypes.c_size_t(len(mapping))) == 0
+
+
+def needs_page_read(mapping: mmap.mmap, offset: int) -> bool:
+    """Reads one byte. Returns True if the kernel had to ask the mount for its page."""
+    fault_count = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
+    mapping[offset]
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_majflt > fault_count
 
 
 def punch_hole(descriptor: int, offset: int, length: int) -> None:

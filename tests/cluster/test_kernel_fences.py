@@ -11,12 +11,11 @@ import signal
 import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
 
 from kernel_support import punch_hole, start_steps
-from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, wait_until
 from lock_support import EXCLUSIVE, call_fcntl
 from posix_support import open_descriptor, requires_shared_mappings
@@ -145,6 +144,12 @@ def read_in_evicted_transaction(cluster, mmap_size, preloads_pages=False):
                 rows = connection.execute("SELECT name FROM frames").fetchall()
             yield rows
 
+    def preload_pages():
+        faulthandler.disable()
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        with open(cluster.mounts[0] / "assets.db", "rb") as file:
+            yield b"successor" in mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ).read()
+
     with connect_to_database(cluster.mounts[1]) as connection:
         connection.executescript("PRAGMA journal_mode=WAL; CREATE TABLE frames(name); CREATE TABLE shots(id)")
     with start_steps(read_in_transaction()) as run_step:
@@ -156,10 +161,11 @@ def read_in_evicted_transaction(cluster, mmap_size, preloads_pages=False):
                 wait_until(lambda: insert_row(connection), "a commit succeeds", interval_seconds=1)
                 connection.execute("PRAGMA wal_checkpoint").fetchall()
             (cluster.mounts[0] / "assets.db").stat()  # Drops the pages that were read ahead.
-            with open(cluster.mounts[0] / "assets.db", "rb") if preloads_pages else nullcontext() as file:
+            with ExitStack() as stack:
                 if preloads_pages:
-                    with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
-                        assert b"successor" in mapping.read()
+                    # The process has no lock. Its page fault is refused, or it keeps the file open.
+                    with suppress(EOFError):
+                        assert stack.enter_context(start_steps(preload_pages()))()
                 try:
                     return run_step()
                 except EOFError:
@@ -175,10 +181,8 @@ def test_evicted_sqlite_transaction_reads_no_later_commit(cluster, mmap_size):
 
 
 @requires_shared_mappings
-@expect_failure("the use of a page that another process has loaded sends no request", is_race=True)
 def test_evicted_sqlite_transaction_reads_no_later_commit_from_cached_pages(cluster):
-    result = read_in_evicted_transaction(cluster, 65536, preloads_pages=True)
-    check_promise(result in ([], signal.SIGBUS), f"the transaction has read the later commit {result}")
+    assert read_in_evicted_transaction(cluster, 65536, preloads_pages=True) == signal.SIGBUS
 
 
 @requires_shared_mappings

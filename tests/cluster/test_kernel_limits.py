@@ -34,23 +34,6 @@ def open_outdated_file(cluster, flags=0):
         yield descriptor
 
 
-@requires_cached_sendfile
-@expect_failure("the kernel uses a cached page without a request")
-def test_sendfile_is_current_without_a_request(cluster):
-    with open_outdated_file(cluster) as descriptor:
-        check_promise(read_with_sendfile(descriptor, 8) == b"new+tail", "sendfile has returned old bytes")
-
-
-@expect_failure("the kernel uses a cached page without a request")
-def test_mapping_is_current_without_a_request(cluster):
-    (cluster.mounts[1] / "file").write_bytes(b"old")
-    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
-        with mmap.mmap(descriptor, 3, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
-            assert mapping[:] == b"old"
-            (cluster.mounts[1] / "file").write_bytes(b"new")
-            check_promise(mapping[:] == b"new", "the mapping shows old bytes")
-
-
 def read_tail_with_aio(descriptor, directory):
     buffer = bytearray(5)
     return submit_aio(descriptor, False, get_address(buffer), 5, 3)

@@ -63,9 +63,19 @@ def test_no_locked_increment_is_lost(cluster, lock_file):
 
 
 @requires_shared_mappings
-def test_writeback_that_would_undo_another_change_fails(cluster):
+def test_stores_of_two_mounts_to_different_bytes_of_a_page_are_merged(cluster):
     with map_on_each_mount(cluster.mounts) as (descriptors, mappings):
         mappings[0][0] = mappings[1][1] = 1
+        for mapping in mappings:
+            mapping.flush()
+        assert os.pread(descriptors[0], 3, 0) == mappings[0][:3] == mappings[1][:3] == b"\1\1\0"
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("second_value", [1, 2])
+def test_writeback_that_would_undo_another_change_fails(cluster, second_value):
+    with map_on_each_mount(cluster.mounts) as (descriptors, mappings):
+        mappings[0][0], mappings[1][0] = 1, second_value
         mappings[0].flush()
         with expect_errno(errno.EIO):
             mappings[1].flush()

@@ -1,6 +1,5 @@
 """A mount's own writes, holes and truncations keep the stores to its mappings, and other mounts' changes."""
 
-import errno
 import fcntl
 import mmap
 import multiprocessing
@@ -12,8 +11,7 @@ from contextlib import ExitStack
 import pytest
 
 from kernel_support import poll_attributes, punch_hole, run_processes
-from local_cluster import get_error_code
-from posix_support import MIB, expect_errno, open_descriptor, requires_shared_mappings
+from posix_support import MIB, open_descriptor, requires_shared_mappings
 
 pytestmark = requires_shared_mappings
 
@@ -44,10 +42,9 @@ def test_writeback_after_an_own_change_undoes_no_foreign_write(cluster, change_f
         assert mapping[:1] == b"."
         os.pwrite(other, b"foreign", 500)
         mapping[:1] = b"A"
-        with expect_errno(errno.EIO):
-            mapping.flush()
-        assert os.pread(other, 7, 500) == b"foreign"
-    assert get_error_code(lambda: os.close(descriptor)) == errno.EIO
+        mapping.flush()
+        assert (os.pread(other, 1, 0), os.pread(other, 7, 500)) == (b"A", b"foreign")
+    os.close(descriptor)
 
 
 def test_writeback_keeps_an_append_that_preceded_the_page_read(cluster):

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from kernel_support import LIBC, make_servers_full, map_file, start_steps, unmap_file
+from kernel_support import LIBC, make_servers_full, map_file, needs_page_read, start_steps, unmap_file
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, wait_until
 from lock_support import is_locked
@@ -116,12 +116,11 @@ def test_page_hashes_of_a_large_file_are_bounded(cluster):
     with open_descriptor(cluster.mounts[0] / "file") as descriptor, open(os.devnull, "wb") as sink:
         os.ftruncate(descriptor, size)
         with open_descriptor(cluster.mounts[1] / "file") as other, mmap.mmap(descriptor, MIB) as mapping:
-            assert mapping[-1] == 0
+            assert needs_page_read(mapping, -1) and not needs_page_read(mapping, -1)
             mapping[0] = 1
-            os.pwrite(other, b"\2", MIB - 1)
             for offset in range(0, size, 256 * MIB):
                 assert os.sendfile(sink.fileno(), descriptor, offset, 256 * MIB) == 256 * MIB
-            wait_until(lambda: mapping[-1] == 2, "the pages are dropped", 30)
+            wait_until(lambda: needs_page_read(mapping, -1), "the pages are dropped", 30)
             mapping[1] = 3
             mapping.flush()
             assert os.pread(other, 2, 0) == b"\1\3"
@@ -258,7 +257,6 @@ def test_rename_waits_for_the_buffered_writes_of_its_file(start_cluster):
 
 
 @requires_shared_mappings
-@expect_failure("munmap has no result, so a conflict after the last close is only logged", is_race=True)
 def test_store_after_the_last_close_is_saved_or_reported(cluster):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     path.write_bytes(b"ab")
@@ -269,7 +267,7 @@ def test_store_after_the_last_close_is_saved_or_reported(cluster):
         os.pwrite(other, b"B", 1)
     unmap_file(mapping)
     time.sleep(1)
-    check_promise(other_path.read_bytes() == b"AB", "the store has been lost without an error")
+    assert other_path.read_bytes() == b"AB"
 
 
 @requires_shared_mappings

@@ -16,7 +16,7 @@ import pytest
 
 from kernel_support import (LIBC, UNMAPPED_ADDRESS, map_file, mount_in_pid_namespaces, poll_attributes,
                             read_with_sendfile, start_mount, start_steps, submit_aio, unmap_file)
-from known_issues import check_promise, expect_failure
+from known_issues import check_promise
 from local_cluster import get_error_code, list_child_ids, run_command, run_mendfs, run_until_exit, wait_until
 from posix_support import MIB, open_descriptor, requires_shared_mappings, switch_user
 
@@ -40,8 +40,7 @@ def test_mapping_is_current_after_fstat(cluster, step):
 
 
 @pytest.mark.sanitized
-@pytest.mark.parametrize("writer_index", [0, pytest.param(1, marks=expect_failure(
-    "an overloaded machine rarely still shows zeros", is_race=True))])
+@pytest.mark.parametrize("writer_index", [0, 1])
 def test_growing_file_shows_no_zeros_beside_stat(cluster, writer_index):
     def append_records(stop_event):
         with open_descriptor(cluster.mounts[writer_index] / "file", os.O_APPEND) as writer:
@@ -57,12 +56,10 @@ def test_growing_file_shows_no_zeros_beside_stat(cluster, writer_index):
             for _ in range(10):
                 content = read_with_sendfile(descriptor, 4096, size - 100)
                 assert len(content) >= min(100, 4096 - (size - 100) % 4096)
-                check_promise(set(content) == set(b"x"), content)
+                assert set(content) == set(b"x"), content
 
 
-@pytest.mark.parametrize("call", ["allocate"] + [
-    pytest.param(call, marks=expect_failure("the kernel applies the size in an old reply", is_race=True))
-    for call in ("link", "chmod")])
+@pytest.mark.parametrize("call", ["allocate", "link", "chmod"])
 def test_growing_file_shows_no_zeros_beside_another_reply_with_a_size(cluster, call):
     def append_records(stop_event):
         with open_descriptor(cluster.mounts[1] / "file", os.O_APPEND) as writer:
@@ -80,7 +77,7 @@ def test_growing_file_shows_no_zeros_beside_another_reply_with_a_size(cluster, c
             size = os.fstat(descriptor).st_size
             for _ in range(10):
                 content = read_with_sendfile(descriptor, 4096, size - 1)
-                check_promise(set(content) == set(b"x"), "the tail is missing or has zeros")
+                assert set(content) == set(b"x"), "the tail is missing or has zeros"
 
     path = cluster.mounts[0] / "file"
     path.write_bytes(b"x" * 100)

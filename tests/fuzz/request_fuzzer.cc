@@ -100,6 +100,8 @@ std::vector<Request> MakeValidRequests() {
       LockRequest{inode_key},
       KeepOpenRequest{1, 1, {{0, 1, {link.file_id}}}},
       FindSilentHoldersRequest{inode_key},
+      PageLeaseRequest{1, {inode_key}},
+      ReleasePageLeaseRequest{inode_key},
       AnnounceUnlinkRequest{inode_key, entry_key, 1},
       CountOtherUsersRequest{1, link.file_id},
       DigestRequest{{.member_index = 2, .state = ReplicaState::kVoting}, {{inode_key, blob.version, true}}},

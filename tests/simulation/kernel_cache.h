@@ -1,4 +1,4 @@
-// The entry and attribute caches of a kernel above a mount, as LeaseExport must assume them to behave.
+// The caches of a kernel above a mount, as LeaseExport and PageLeases must assume them to behave.
 #pragma once
 
 #include <map>
@@ -7,6 +7,7 @@
 
 #include "client/lease_export.h"
 #include "simulation/history.h"
+#include "simulation/page_cache.h"
 
 namespace mendfs {
 
@@ -19,6 +20,7 @@ class KernelCache {
   bool Answer(RecordedOperation& operation);
   // Caches the result of a successful operation for as long as LeaseExport allows.
   void Fill(const RecordedOperation& operation);
+  PageCache& GetPageCache() { return page_cache_; }
 
  private:
   // The kernel sees a reply, and starts its timeout, when the calling thread runs again.
@@ -39,6 +41,7 @@ class KernelCache {
   std::map<FileId, Cached<Attributes>> attributes_;
   std::map<std::pair<FileId, std::string>, Cached<FileId>> entries_;
   LeaseExport leases_;
+  PageCache page_cache_{session_};
   LeaseExport::ThreadId last_thread_id_ = LeaseExport::kUnknownThreadId;
   TaskScope threads_;
 };

@@ -140,7 +140,13 @@ Task<const RecordedOperation*> Recorder::Execute(Session& session, RecordedOpera
   CallTable& calls = session.cluster.tracer.calls;
   if (const CallContext* current = calls.FindCurrentCall(); current == nullptr || current->trace == nullptr)
     call.emplace(calls);
-  if (kernel == nullptr || !kernel->Answer(operation)) {
+  PageCache* pages = kernel != nullptr && IsByFileId(operation.type) ? &kernel->GetPageCache() : nullptr;
+  if (pages != nullptr && operation.type == kRead && pages->MayCache(operation.file_id)) {
+    result = StoreValue(co_await pages->Read(operation.file_id, operation.offset, operation.length),
+                        operation.bytes);
+  } else if (pages != nullptr && IsMutation(operation.type)) {
+    result = co_await pages->ApplyOwnChange(operation.file_id, ExecuteByFileId(session, operation));
+  } else if (kernel == nullptr || !kernel->Answer(operation)) {
     result = co_await (IsByFileId(operation.type) ? ExecuteByFileId(session, operation)
                                                   : ExecuteByName(session, user_id_, operation));
     if (kernel != nullptr) kernel->Fill(operation);

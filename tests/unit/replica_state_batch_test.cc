@@ -119,7 +119,8 @@ TEST_F(StateBatchTest, ReadWaitsUntilALearnedRecordIsDurable) {
   const LogPosition position = store->GetPosition();
   ASSERT_LT(store->GetDurablePosition(), position);
   LeaseTable leases(host, 1s, nullptr);
-  Acceptor acceptor(replica, leases);
+  PageLeaseTable page_leases(replica, nullptr);
+  Acceptor acceptor(replica, leases, page_leases);
   const auto read_record = [&]() -> Task<> {
     const ReadRequest request{.key = key};
     const Outcome<ReadReply> reply = co_await acceptor.Read(request, 0);

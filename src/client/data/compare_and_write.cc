@@ -1,10 +1,10 @@
 #include "client/data/compare_and_write.h"
 
-#include "client/data/content_version.h"
 #include "client/data/pages.h"
 #include "client/data/read_cache.h"
 #include "client/inodes.h"
 #include "client/operations.h"
+#include "protocol/content_version.h"
 
 namespace mendfs {
 namespace {

@@ -6,8 +6,8 @@
 #include <string_view>
 
 #include "client/credentials.h"
-#include "client/data/content_version.h"
 #include "client/session.h"
+#include "protocol/content_version.h"
 
 namespace mendfs {
 

@@ -1,23 +1,19 @@
 // Requests that read regular files.
-#include <sys/syscall.h>
-
 #include <algorithm>
 #include <utility>
 #include <vector>
 
 #include "client/operations.h"
 #include "fuse/caller/caller_fences.h"
-#include "fuse/caller/thread_credentials.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/page_cache/local_writes.h"
 #include "fuse/page_cache/node_updates.h"
+#include "fuse/page_cache/page_reads.h"
 #include "fuse/page_cache/writeback.h"
 #include "fuse/request.h"
 
 namespace mendfs::fuse {
 namespace {
-
-constexpr Duration kSignalPollInterval = 100ms;
 
 // A pin makes a page dirty, so the kernel cannot drop it without a writeback.
 bool MayHaveDroppedPinnedPage(const Adapter& adapter, TimePoint request_time) {
@@ -70,38 +66,21 @@ Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, uint64_t off
   co_return bytes;
 }
 
-// sendfile and splice wait for a page, not for its request. Unlike a page fault, they may fail.
-Task<> DetectInterruptedSplice(Request& request) {
-  const pid_t thread_id = request.GetThreadId();
-  for (bool was_pending = false; !request.has_pending_signal;) {
-    co_await request.adapter.scheduler.Sleep(kSignalPollInterval);
-    // Another thread may be about to take a signal that is pending only once.
-    const bool is_pending = HasPendingSignal(thread_id);
-    if (!std::exchange(was_pending, is_pending) || !is_pending) continue;
-    const Result<SystemCall> call = co_await request.adapter.call_inspector.ReadSystemCall(thread_id);
-    request.has_pending_signal = call && (call->number == SYS_sendfile || call->number == SYS_splice);
-  }
-}
-
 Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset, FileInfo info) {
+  // Only a direct read has a lock owner.
+  if (info->lock_owner == 0)
+    co_return co_await ServePageRead(request, node_id, info,
+                                     {static_cast<uint64_t>(offset), offset + length});
   const LockFence fence = MakeReadFence(request, node_id, *info);
   const TimePoint request_time = request.adapter.scheduler.GetTime();
-  // Only a direct read has a lock owner. A page fault whose read fails raises SIGBUS.
-  const bool is_direct = info->lock_owner != 0;
-  request.ignores_caught_signals = !is_direct;
-  TaskScope signal_detection;
-  if (!is_direct && request.session.cluster.timing.WaitsForOutages())
-    signal_detection.Spawn(DetectInterruptedSplice(request));
-  CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                      co_await (is_direct ? ReadDirectly(request, node_id, offset, length, fence)
-                                          : ReadPages(request.adapter, node_id, offset, length, fence)));
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await ReadDirectly(request, node_id, offset, length, fence));
   if (!fence.grants.empty() || request.GetNode(node_id).is_wal) {
     // The locks on SQLite's WAL index keep the locked database and its log from changing.
     std::vector<LockGuard> guards = ListLockGuards(request, request.GetFileId(node_id), info);
     std::erase_if(guards, [](const LockGuard& guard) { return !guard.is_mapping; });
     CO_RETURN_IF_ERROR(co_await CheckLockGuards(request.adapter, std::move(guards)));
   }
-  if (is_direct && bytes.GetSize() > 0) {
+  if (bytes.GetSize() > 0) {
     CO_RETURN_IF_ERROR(co_await request.adapter.pinned_pages.CheckBuffer(
         request, request.GetFileId(node_id), offset, info->lock_owner, request_time));
   }

@@ -7,6 +7,7 @@
 
 #include "fuse/page_cache/page_access.h"
 #include "fuse/page_cache/page_hashes.h"
+#include "fuse/page_cache/page_merges.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -18,7 +19,7 @@ ByteRange GetPagePart(ByteRange range, uint64_t index) {
 }
 
 // Returns the page's hash after `change`, or nothing if another mount has changed the bytes that remain.
-Task<Result<std::optional<PageHash>>> HashChangedPage(Session& session, FileId file_id,
+Task<Result<std::optional<PageHash>>> HashChangedPage(Adapter& adapter, FileId file_id,
                                                       const WriterState& writers, const OwnChange& change,
                                                       uint64_t index) {
   const ByteRange part = GetPagePart(change.range, index);
@@ -26,7 +27,7 @@ Task<Result<std::optional<PageHash>>> HashChangedPage(Session& session, FileId f
   std::string page;
   if (length < GetPageBytes()) {
     CO_ASSIGN_OR_RETURN(const Buffer stored,
-                        co_await Read(session, file_id, index * GetPageBytes(), GetPageBytes()));
+                        co_await Read(adapter.session, file_id, index * GetPageBytes(), GetPageBytes()));
     const std::optional<PageHash> old_hash = FindMatchingHash(writers, index, stored.GetView(), 0);
     if (!old_hash) co_return std::nullopt;
     page = stored.GetView().substr(0, old_hash->length);
@@ -38,11 +39,11 @@ Task<Result<std::optional<PageHash>>> HashChangedPage(Session& session, FileId f
   } else if (!change.is_truncation) {
     page.replace(part.begin, length, length, '\0');
   }
-  co_return HashPage(page);
+  co_return RetainPage(adapter, page);
 }
 
 // Returns the new hashes of the cached pages, by page index.
-Task<Result<std::map<uint64_t, PageHash>>> HashChangedPages(Session& session, FileId file_id,
+Task<Result<std::map<uint64_t, PageHash>>> HashChangedPages(Adapter& adapter, FileId file_id,
                                                             const WriterState& writers,
                                                             const OwnChange& change) {
   std::map<uint64_t, PageHash> hashes;
@@ -52,7 +53,7 @@ Task<Result<std::map<uint64_t, PageHash>>> HashChangedPages(Session& session, Fi
        page != writers.cached_pages.end() && page->first * GetPageBytes() < end;) {
     const uint64_t index = page->first;
     CO_ASSIGN_OR_RETURN(const std::optional<PageHash> hash,
-                        co_await HashChangedPage(session, file_id, writers, change, index));
+                        co_await HashChangedPage(adapter, file_id, writers, change, index));
     if (hash) hashes[index] = *hash;
     page = writers.cached_pages.upper_bound(index);
   }
@@ -102,15 +103,16 @@ Task<Result<uint64_t>> ApplyOwnChange(Adapter& adapter, NodeId node_id, OwnChang
     // Only a truncation by path has no writable handle.
     const std::shared_ptr<WriterState> writers =
         node.writers.expired() ? std::make_shared<WriterState>() : node.writers.lock();
-    CO_ASSIGN_OR_RETURN(
-        const auto hashes,
-        co_await HashChangedPages(adapter.session, adapter.nodes.GetFileId(node_id), *writers, change));
+    CO_ASSIGN_OR_RETURN(const auto hashes, co_await HashChangedPages(
+                                               adapter, adapter.nodes.GetFileId(node_id), *writers, change));
     CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await apply_change());
     if (offset != change.range.begin) {
-      node.has_mixed_pages |= !node.page_versions.empty();
-      co_return offset;
+      if (change.is_truncation) node.has_mixed_pages |= !node.page_versions.empty();
+      change.range = {offset, offset + change.bytes.GetSize()};
+      if (change.is_truncation || node.page_versions.empty()) co_return offset;
+    } else {
+      for (const auto& [index, hash] : hashes) writers->cached_pages[index].hash = hash;
     }
-    for (const auto& [index, hash] : hashes) writers->cached_pages[index].hash = hash;
     // The kernel adapts its pages to a truncation itself, and suspends their writeback until the reply.
     if (change.is_truncation) {
       TruncatePages(*writers, offset);

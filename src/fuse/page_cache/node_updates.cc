@@ -102,8 +102,9 @@ Task<Result<bool>> ReloadAttributes(Request& request, NodeId node_id, uint64_t s
 // If such a reply followed a raise of i_size, the kernel would zero the cached bytes beyond its older size.
 bool HasUnappliedReplyBelow(const Adapter& adapter, const NodeState& node, uint64_t size) {
   const std::shared_ptr<const Truncation> reply = node.truncation.lock();
-  return reply != nullptr && reply->keeps_size && reply->size < size &&
-         adapter.scheduler.GetTime() < reply->applied_time;
+  if (reply == nullptr || !reply->keeps_size || reply->size >= size) return false;
+  return !reply->applied_time ||
+         !reply->caller.HasProcessedReply().value_or(adapter.scheduler.GetTime() >= reply->applied_time);
 }
 
 // The kernel checks callers against its copy of the mode. It also refuses a link once its own unlinks have
@@ -207,11 +208,11 @@ bool MayBeOutdated(const NodeState& node) {
   return node.is_updating || HasPages(node) || node.kernel_sizes.min < node.latest_size;
 }
 
-Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size) {
+Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size, Notification::Kind kind) {
   NodeState& node = adapter.nodes.GetState(node_id);
   ++node.pending_raise_count;
   if (const auto writers = node.writers.lock()) writers->size_history.AddRaise(size);
-  const Result<> result = co_await adapter.notifier.Send({Notification::Kind::kRaiseSize, node_id, size});
+  const Result<> result = co_await adapter.notifier.Send({kind, node_id, size});
   --node.pending_raise_count;
   RecordWrite(node, size);
   adapter.node_progress.NotifyAll();
@@ -284,10 +285,11 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
   co_return attributes;
 }
 
-Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, uint64_t offset, uint32_t length,
-                               LockFence fence) {
+Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, LockFence fence,
+                               ContentVersion& version) {
   NodeState& node = adapter.nodes.GetState(node_id);
-  ContentVersion version;
+  const uint64_t offset = range.begin;
+  const auto length = static_cast<uint32_t>(range.end - range.begin);
   PageAccess access(adapter, node_id, AccessMode::kRead);
   CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
   ++node.page_read_count;
@@ -302,7 +304,14 @@ Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, uint64_t offset
     if (const auto writers = node.writers.lock())
       writers->size_history.AddReply(std::max(offset, version.size));
   }
-  co_return RecordPageRead(adapter, node_id, {offset, offset + length}, *bytes);
+  // sendfile ends at i_size. The conditions are those of UpdateNode, for which locked pages must not wait.
+  if (GetKernelSizes(node).min < version.size && node.own_invalidation_count == 0 && !node.has_mixed_pages &&
+      node.resize_request_count == 0 && !HasUnappliedReplyBelow(adapter, node, version.size)) {
+    node.kernel_sizes.Include(version.size);
+    CO_RETURN_IF_ERROR(
+        co_await RaiseSize(adapter, node_id, version.size, Notification::Kind::kRaiseSizeBesideRead));
+  }
+  co_return RecordPageRead(adapter, node_id, range, *bytes);
 }
 
 }  // namespace mendfs::fuse

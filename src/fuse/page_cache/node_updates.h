@@ -17,7 +17,8 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
 void RecordWrite(NodeState& node, uint64_t end_offset);
 
 // Raises i_size. REQUIRES: the node's `truncation_count` has not changed since the read of `size` began.
-Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size);
+Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size,
+                         Notification::Kind kind = Notification::Kind::kRaiseSize);
 // Must precede the reply to a truncation, so that no raise to an earlier size follows it.
 Task<> RecordTruncation(Adapter& adapter, NodeId node_id);
 // Follows a change by this mount, which leaves the cached pages current.
@@ -42,8 +43,9 @@ bool MayBeOutdated(const NodeState& node);
 // A truncation must not wait for it, because the kernel suspends the writeback that it may wait for.
 Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse reply_use = ReplyUse::kNone);
 
-// Serves a READ that fills the page cache.
-Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, uint64_t offset, uint32_t length,
-                               LockFence fence);
+// Returns the reply to a READ that fills the page cache, and raises i_size to the size in `version`.
+// REQUIRES: the node's other pages are current.
+Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, LockFence fence,
+                               ContentVersion& version);
 
 }  // namespace mendfs::fuse

@@ -65,6 +65,10 @@ Task<Result<>> Notifier::Send(Notification notification, std::string path) {
   co_return state_ ? MakeResult(completion.error_code) : state_;
 }
 
+bool Notifier::TryPost(const Notification& notification) {
+  return send(socket_, &notification, sizeof(notification), MSG_NOSIGNAL) > 0;
+}
+
 bool Notifier::HasThread(pid_t thread_id) const {
   return !completions_.empty() && thread_id != 0 && tgkill(child_id_, thread_id, 0) == 0;
 }

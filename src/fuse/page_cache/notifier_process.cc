@@ -20,6 +20,7 @@
 #include "base/result.h"
 #include "fuse/caller/thread_credentials.h"
 #include "fuse/caller/thread_pool.h"
+#include "fuse/page_cache/page_watchdog.h"
 #include "mendfs/types.h"
 #include "protocol/keys.h"
 
@@ -27,7 +28,7 @@ namespace mendfs::fuse {
 namespace {
 
 // A user's other processes can exhaust its limit of threads later.
-constexpr size_t kMinThreadCount = 4;
+constexpr size_t kMinThreadCount = 5;
 constexpr int kMaxReloadCount = 8;
 
 struct Message {
@@ -150,7 +151,10 @@ int Perform(int device, const std::filesystem::path& initial_mount_point, const 
                                                     static_cast<int64_t>(notification.size)},
                         0);
       break;
+    case Notification::Kind::kSetPageDeadline:
+      return EINVAL;
     case Notification::Kind::kRaiseSize:
+    case Notification::Kind::kRaiseSizeBesideRead:
       // A store of the last byte raises i_size before it copies the byte. The failed copy changes no page.
       WriteNotification(device, FUSE_NOTIFY_STORE,
                         fuse_notify_store_out{.nodeid = node_id, .offset = notification.size - 1, .size = 1},
@@ -202,16 +206,30 @@ void RunNotifierProcess(int socket, int device, const std::filesystem::path& mou
   std::shared_ptr<void> exit_guard(nullptr, [](void*) { _exit(0); });
   // One file whose set is unreachable must not delay the notifications of the others.
   ThreadPool threads(kMinThreadCount);
+  PageWatchdog watchdog(threads, [device](uint64_t node_id, uint64_t offset, uint64_t length) {
+    Perform(device, {}, {.node_id = node_id, .size = length, .offset = offset}, {});
+  });
+  std::ignore = threads.Run([&watchdog, exit_guard] { watchdog.Run(); });
   for (Message message; recv(socket, &message, sizeof(message), 0) > 0; message = {}) {
     const Notification notification = message.notification;
     const auto reply = [socket, id = notification.id](int error_code) {
       const NotificationResult result{id, error_code};
       send(socket, &result, sizeof(result), MSG_NOSIGNAL);
     };
-    if (!threads.Run([reply, device, &mount_point, notification, path = std::string(message.path.data()),
-                      exit_guard] { reply(Perform(device, mount_point, notification, path)); }))
+    const auto perform = [device, &mount_point, notification, path = std::string(message.path.data()),
+                          exit_guard] { return Perform(device, mount_point, notification, path); };
+    if (notification.kind == Notification::Kind::kSetPageDeadline) {
+      watchdog.SetDeadline(notification.node_id, notification.deadline, notification.size);
+    } else if (notification.kind == Notification::Kind::kRaiseSizeBesideRead) {
+      std::ignore = threads.Run([reply, call = WatchedCall(threads, perform)] {
+        while (call.GetStatus() == WatchedCall::Status::kRunning) WatchedCall::SleepForPollInterval();
+        reply(0);
+      });
+    } else if (!threads.Run([reply, perform] { reply(perform()); })) {
       reply(ENOMEM);
+    }
   }
+  watchdog.Stop();
   exit_guard.reset();
   FailRequests(device);
   _exit(0);

@@ -8,6 +8,8 @@
 #include <filesystem>
 #include <string>
 
+#include "base/scheduler.h"
+
 namespace mendfs::fuse {
 
 struct Notification {
@@ -17,6 +19,11 @@ struct Notification {
     // Raises i_size to `size`, which is positive. If it was lower, the kernel discards the attributes in the
     // replies to all requests that it has started.
     kRaiseSize,
+    // The same, but it does not wait for the lock of the last page.
+    kRaiseSizeBesideRead,
+    // Drops the pages below the offset `size` at `deadline`, or when the mount ends. Replaces the node's
+    // previous deadline, and has no NotificationResult.
+    kSetPageDeadline,
     // Makes the kernel ask for the attributes, because no notification lowers i_size. Without
     // CAP_DAC_READ_SEARCH, or if the mount has been moved, it needs a descriptor of one of `thread_ids`.
     kReloadAttributes,
@@ -35,6 +42,7 @@ struct Notification {
   uint64_t node_id = 0;
   uint64_t size = 0;
   uint64_t offset = 0;
+  TimePoint deadline = kNoDeadline;
   // For a reload.
   uint64_t generation = 0;
   uint64_t file_id = 0;

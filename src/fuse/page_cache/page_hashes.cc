@@ -7,6 +7,9 @@
 #include <utility>
 #include <vector>
 
+#include "fuse/page_cache/page_merges.h"
+#include "fuse/page_cache/writeback.h"
+
 namespace mendfs::fuse {
 namespace {
 
@@ -75,6 +78,26 @@ Task<Result<>> InvalidatePages(Adapter& adapter, NodeId node_id, ByteRange range
   co_return {};
 }
 
+// The kernel has dropped the page, so it gets the stored one as its base if another mount has changed that.
+void RebaseUnsavedPage(Adapter& adapter, NodeId node_id, WriterState& writers, uint64_t index,
+                       std::string_view stored_page) {
+  UnsavedPage& page = writers.unsaved_pages.at(index);
+  if (stored_page.size() >= page.bytes.GetSize() &&
+      FindMatchingHash(writers, index, stored_page, stored_page.size()))
+    return;
+  PageHash& base = writers.cached_pages.at(index).hash;
+  std::optional<MergedStores> merged = MergeStores(base, page, stored_page);
+  if (!merged && FindMatchingHash(writers, index, stored_page, page.bytes.GetSize())) return;
+  if (!merged || merged->has_overwritten_store)
+    RecordDiscardedPages(adapter, node_id, writers, MakePageConflictError(index));
+  if (!merged || stored_page.empty()) {
+    writers.unsaved_pages.erase(index);
+    return;
+  }
+  page = {.bytes = Buffer::Adopt(std::move(merged->bytes)), .token = page.token};
+  base = RetainPage(adapter, stored_page);
+}
+
 }  // namespace
 
 uint64_t GetPageBytes() { return getpagesize(); }
@@ -85,7 +108,8 @@ std::string_view GetPage(std::string_view bytes, size_t begin) {
 
 // Ignores trailing zeros, with which the kernel fills the last page of a file that may grow.
 PageHash HashPage(std::string_view page) {
-  return {HashBytes(page.substr(0, page.find_last_not_of('\0') + 1)), page.size()};
+  const std::string_view used_bytes = page.substr(0, page.find_last_not_of('\0') + 1);
+  return {HashBytes(used_bytes), page.size(), used_bytes.empty() ? std::optional(Buffer()) : std::nullopt};
 }
 
 std::optional<PageHash> FindMatchingHash(const WriterState& writers, uint64_t index,
@@ -125,10 +149,12 @@ Buffer RecordPageRead(Adapter& adapter, NodeId node_id, ByteRange range, Buffer 
     const std::string_view stored_page = GetPage(stored_bytes.GetView(), begin);
     ++adapter.uncounted_page_count;
     writers->missed_ranges.erase(index);
+    if (writers->unsaved_pages.contains(index))
+      RebaseUnsavedPage(adapter, node_id, *writers, index, stored_page);
     CachedPage& cached = writers->cached_pages[index];
     cached.read_number = writers->read_count;
     if (const auto unsaved = writers->unsaved_pages.find(index); unsaved == writers->unsaved_pages.end()) {
-      cached.hash = HashPage(stored_page);
+      cached.hash = RetainPage(adapter, stored_page);
     } else if (!stored_page.empty()) {
       if (merged.empty()) merged = stored_bytes.GetView();
       merged.replace(begin, stored_page.size(), MergePage(stored_page, unsaved->second));

@@ -54,7 +54,7 @@ ResizeRequest::ResizeRequest(Request& request, NodeId node_id, std::optional<uin
     : adapter_(request.adapter), node_(request.GetNode(node_id)) {
   ++node_.resize_request_count;
   if (!truncated_size) return;
-  truncation_ = std::make_shared<Truncation>(*truncated_size);
+  truncation_ = std::make_shared<Truncation>(*truncated_size, ThreadProgress(request.GetThreadId()));
   node_.truncation = request.GetThreadHistory().truncation = truncation_;
 }
 
@@ -95,6 +95,7 @@ Task<Result<Attributes>> GetAttributesDuringResize(Request& request, NodeId node
 Task<Attributes> PrepareAppliedReply(Request& request, NodeId node_id, Attributes attributes,
                                      std::optional<ResizeRequest>& resize) {
   if (!NeedsUpdateBeforeReply(request, node_id)) co_return attributes;
+  const ResizeRequest update(request, node_id);  // No page read raises i_size meanwhile.
   // The change has been applied, so a failed update must not fail the call.
   attributes = (co_await UpdateNode(request, node_id)).value_or(attributes);
   resize.emplace(request, node_id, attributes.size).MarkSizeKept();

@@ -14,6 +14,7 @@
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/page_access.h"
 #include "fuse/page_cache/page_hashes.h"
+#include "fuse/page_cache/page_merges.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -32,19 +33,14 @@ struct PageRun {
 
   uint64_t first_index = 0;
   std::vector<UnsavedPage> pages;
-  std::vector<PageHash> new_hashes;  // Of the latest merge.
+  // Of the latest merge.
+  std::vector<PageHash> new_hashes;
+  std::optional<uint64_t> overwritten_index;  // See MergedStores.
 };
 
 bool IsOverLimit(const Adapter& adapter, const WriterState& writers) {
   const bool is_small = writers.unsaved_pages.size() * GetPageBytes() <= kMaxSmallFileBytes;
   return adapter.unsaved_page_token.use_count() * GetPageBytes() > kMaxUnsavedBytes / (is_small ? 1 : 2);
-}
-
-void RecordDiscardedPages(Adapter& adapter, NodeId node_id, WriterState& writers, const Error& error) {
-  adapter.nodes.GetState(node_id).has_mixed_pages = true;
-  if (!writers.writeback_result) return;
-  spdlog::warn("discarded mapped pages of file {}: {}", adapter.nodes.GetFileId(node_id), FormatError(error));
-  writers.writeback_result = ConvertSaveResult(tl::unexpected(error));
 }
 
 // Returns the run that starts at the first unsaved page from `min_index` on. It is empty if there is none.
@@ -63,26 +59,33 @@ PageRun CopyPageRun(const WriterState& writers, uint64_t min_index) {
   return run;
 }
 
-// Fails if another mount has changed `stored_bytes`.
-Result<Buffer> MergePageRun(const WriterState& writers, PageRun& run, std::string_view stored_bytes) {
-  if (stored_bytes.size() < run.GetLength())
-    return MakeError(EIO, "the file has been truncated below {} bytes", run.GetOffset() + run.GetLength());
+// Fails if another mount has changed a page whose base is unknown, or has truncated all of them.
+Result<Buffer> MergePageRun(const Adapter& adapter, const WriterState& writers, PageRun& run,
+                            std::string_view stored_bytes) {
+  if (stored_bytes.empty())
+    return MakeError(EIO, "the file has been truncated below {} bytes", run.GetOffset() + 1);
   std::string bytes;
   run.new_hashes.clear();
+  run.overwritten_index.reset();
   for (uint64_t index = run.first_index; const UnsavedPage& page : run.pages) {
     const std::string_view stored_page = GetPage(stored_bytes, bytes.size());
     const std::optional<PageHash> old_hash =
-        FindMatchingHash(writers, index++, stored_page, page.bytes.GetSize());
-    if (!old_hash) {
-      return MakeError(EIO, "another mount has changed the mapped page at offset {}",
-                       run.GetOffset() + bytes.size());
+        FindMatchingHash(writers, index, stored_page, page.bytes.GetSize());
+    if (old_hash && stored_page.size() >= page.bytes.GetSize()) {
+      const std::string merged = MergePage(stored_page, page);
+      const size_t length = std::max(old_hash->length, page.bytes.GetSize());
+      run.new_hashes.push_back(RetainPage(adapter, std::string_view(merged).substr(0, length)));
+      bytes += merged;
+    } else {
+      const auto merged = MergeStores(writers.cached_pages.at(index).hash, page, stored_page);
+      if (!merged) return tl::unexpected(MakePageConflictError(index));
+      if (merged->has_overwritten_store) run.overwritten_index = index;
+      run.new_hashes.push_back(merged->written_hash);
+      bytes += merged->bytes;
     }
-    const std::string merged = MergePage(stored_page, page);
-    run.new_hashes.push_back(
-        HashPage(std::string_view(merged).substr(0, std::max(old_hash->length, page.bytes.GetSize()))));
-    bytes += merged;
+    ++index;
   }
-  bytes.resize(run.GetLength());
+  bytes.resize(std::min<size_t>(bytes.size(), run.GetLength()));
   return Buffer::Adopt(std::move(bytes));
 }
 
@@ -114,7 +117,7 @@ Task<Result<>> SavePageRun(Adapter& adapter, NodeId node_id, WriterState& writer
   // The request names whichever handle mapped the file last, so the fence covers the whole mount.
   const LockFence fence = adapter.session.file_locks.MakeFileFence(file_id);
   const auto merge_pages = [&](std::string_view stored_bytes) {
-    Result<Buffer> bytes = MergePageRun(writers, run, stored_bytes);
+    Result<Buffer> bytes = MergePageRun(adapter, writers, run, stored_bytes);
     has_conflict = !bytes;
     if (bytes) RecordStores(adapter, node_id, writers, offset, stored_bytes, bytes->GetView());
     return bytes;
@@ -127,6 +130,7 @@ Task<Result<>> SavePageRun(Adapter& adapter, NodeId node_id, WriterState& writer
                         HasErrorCode(result, EFBIG);
   RecordSaveOutcome(writers, run, result, is_final);
   if (!is_final) co_return result;
+  if (result && run.overwritten_index) result = tl::unexpected(MakePageConflictError(*run.overwritten_index));
   if (!result) RecordDiscardedPages(adapter, node_id, writers, result.error());
   co_return {};
 }
@@ -202,6 +206,13 @@ bool AddUnsavedPages(const Adapter& adapter, WriterState& writers, uint64_t offs
 
 }  // namespace
 
+void RecordDiscardedPages(Adapter& adapter, NodeId node_id, WriterState& writers, const Error& error) {
+  adapter.nodes.GetState(node_id).has_mixed_pages = true;
+  if (!writers.writeback_result) return;
+  spdlog::warn("discarded mapped pages of file {}: {}", adapter.nodes.GetFileId(node_id), FormatError(error));
+  writers.writeback_result = ConvertSaveResult(tl::unexpected(error));
+}
+
 Task<> WritePages(Adapter& adapter, NodeId node_id, uint64_t offset, Buffer bytes) {
   const std::shared_ptr<WriterState> writers = adapter.nodes.GetState(node_id).writers.lock();
   MENDFS_CHECK(writers != nullptr);  // The request names a writable handle.
@@ -214,8 +225,12 @@ Task<> WritePages(Adapter& adapter, NodeId node_id, uint64_t offset, Buffer byte
   ++adapter.writeback_count;
   // The kernel's wait for the reply is uninterruptible, so within the limit it ends at the first failure.
   OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress);
+  // The save may wait for the change of another mount, which waits for an invalidation.
+  const auto may_wait = [&] {
+    return writers->save_result && !adapter.kernel_pages.IsInvalidating(node_id) && !outage.IsConfirmed();
+  };
   while (writers->is_saving && writers->finished_save_count < save_count &&
-         (IsOverLimit(adapter, *writers) || (writers->save_result && !outage.IsConfirmed())))
+         (IsOverLimit(adapter, *writers) || may_wait()))
     co_await adapter.node_progress.Wait();
   if (!writers->save_result && IsOverLimit(adapter, *writers)) {
     writers->unsaved_pages.erase(writers->unsaved_pages.lower_bound(offset / GetPageBytes()),

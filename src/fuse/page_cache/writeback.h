@@ -1,6 +1,6 @@
 // Saves the pages that the kernel writes back. The kernel marks them clean whatever the reply, so the mount
-// keeps them until they are saved. It writes whole pages, at any time, so a save fails if it would undo
-// another mount's change, or if a program on another mount could rely on a lock to see it.
+// keeps them until they are saved. It writes whole pages, at any time, so a save keeps
+// another mount's change, and fails if a program on another mount could rely on a lock to see it.
 #pragma once
 
 #include <string_view>
@@ -9,6 +9,7 @@
 
 namespace mendfs::fuse {
 
+void RecordDiscardedPages(Adapter& adapter, NodeId node_id, WriterState& writers, const Error& error);
 // Serves a WRITE of mapped pages. Only a conflict, a lost lock or the limit of unsaved pages discards them.
 // That fails all later calls of GetWritebackResult, until the node's last writable handle is released.
 Task<> WritePages(Adapter& adapter, NodeId node_id, uint64_t offset, Buffer bytes);

@@ -101,9 +101,20 @@ Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const UnlockR
 }
 
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const AnnounceChannelRequest& request) {
-  if (channels_.AddConnection(caller.connection_id, request))
+  if (channels_.AddConnection(caller.connection_id, request)) {
     leases_.RepeatRecalls(channels_.GetChannelId(caller.connection_id));
+    page_leases_.RepeatRecalls(channels_.GetChannelId(caller.connection_id));
+  }
   co_return EmptyReply{};
+}
+
+Task<Outcome<PageLeaseRequest::Reply>> Server::Handle(const Caller& caller, const PageLeaseRequest& request) {
+  co_return co_await page_leases_.GrantLeases(request, channels_.GetChannelId(caller.connection_id));
+}
+
+Task<Outcome<bool>> Server::Handle(const Caller& caller, const ReleasePageLeaseRequest& request) {
+  page_leases_.Release(request.key, channels_.GetChannelId(caller.connection_id));
+  co_return true;
 }
 
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const ReleaseLeasesRequest& request) {

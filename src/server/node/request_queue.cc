@@ -20,7 +20,8 @@ bool HoldsAnyOf(const Request& request) {
 // end.
 bool IsUrgent(const Request& request) {
   return HoldsAnyOf<PingRequest, StatusRequest, ProbeRequest, ReachabilityReport, RenewLockRequest,
-                    KeepOpenRequest, CancelRequest, AnnounceChannelRequest>(request);
+                    KeepOpenRequest, CancelRequest, AnnounceChannelRequest, PageLeaseRequest,
+                    ReleasePageLeaseRequest>(request);
 }
 
 }  // namespace

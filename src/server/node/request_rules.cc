@@ -45,6 +45,8 @@ bool HasValidFields(const ReadRequest& request) {
          std::ranges::all_of(request.renewals, IsValidKey, &LeaseRenewal::key);
 }
 
+bool HasValidFields(const PageLeaseRequest& request) { return request.keys.size() <= kMaxRenewalCount; }
+
 // The acceptor checks the value.
 bool HasValidFields(const AcceptRequest& request) {
   return request.record.value.size() <= kMaxValueBytes && request.blobs.size() <= kMaxNewBlobCount &&

@@ -17,9 +17,10 @@ inline constexpr bool kIsAnyOf = (std::is_same_v<RequestType, Types> || ...);
 template <typename RequestType>
 inline constexpr bool kNeedsVotingReplica =
     !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
-              OfferBlobsRequest, ReleaseLeasesRequest, UnlockRequest, RenewLockRequest, ReachabilityReport,
-              SurveyClientsRequest, CancelRequest, AnnounceChannelRequest, ListBlobWindowRequest,
-              ReadBlobWindowRequest, ScanLostRangeRequest, ListOlderProgramsRequest>;
+              OfferBlobsRequest, ReleaseLeasesRequest, ReleasePageLeaseRequest, UnlockRequest,
+              RenewLockRequest, ReachabilityReport, SurveyClientsRequest, CancelRequest,
+              AnnounceChannelRequest, ListBlobWindowRequest, ReadBlobWindowRequest, ScanLostRangeRequest,
+              ListOlderProgramsRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>

@@ -19,8 +19,9 @@ class RetiredStore {
 
  private:
   Replica replica_;
-  LeaseTable leases_;  // Stays empty.
-  Acceptor acceptor_{replica_, leases_};
+  LeaseTable leases_;                              // Stays empty.
+  PageLeaseTable page_leases_{replica_, nullptr};  // The same.
+  Acceptor acceptor_{replica_, leases_, page_leases_};
 };
 
 // For a server that does not vote. Blobs are immutable, so any stored one is current.

@@ -36,8 +36,13 @@ Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeO
               [this](LeaseTable::HolderId holder, const Key& key) {
                 rpc_server_.Send(channels_.GetConnection(holder), EncodeMessage(MakeReplyHeader(), key));
               }),
+      page_leases_(replica_,
+                   [this](LeaseTable::HolderId holder, const Key& key) {
+                     rpc_server_.Send(channels_.GetConnection(holder),
+                                      EncodeMessage(MakeReplyHeader(), key, true));
+                   }),
       locks_(scheduler, options.timing.lock_duration),
-      acceptor_(replica_, leases_),
+      acceptor_(replica_, leases_, page_leases_),
       heal_context_(replica_, network, options.cluster_map),
       peer_monitor_(heal_context_),
       digests_(heal_context_, peer_monitor_),
@@ -113,6 +118,7 @@ Task<> Server::EvictExpiredState() {
     replica_.records.SetPromiseLifetime(replica_.queue_delay.ExtendTimeout(replica_.timing.promise_lifetime));
     replica_.records.EvictStates(kMaxVisitCount);
     leases_.EvictExpired(kMaxVisitCount);
+    page_leases_.EvictExpired(kMaxVisitCount);
     channels_.EvictExpired();
     locks_.EvictExpired();
     blob_windows_.EvictExpired();

@@ -61,6 +61,8 @@ class Server {
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const RenewLockRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const UnlockRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const AnnounceChannelRequest& request);
+  Task<Outcome<PageLeaseRequest::Reply>> Handle(const Caller& caller, const PageLeaseRequest& request);
+  Task<Outcome<bool>> Handle(const Caller& caller, const ReleasePageLeaseRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const ReleaseLeasesRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const RecallLeasesRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const AnnounceUnlinkRequest& request);
@@ -113,6 +115,7 @@ class Server {
   RpcServer rpc_server_;
   ChannelTable channels_{replica_.scheduler, replica_.timing.lease_duration, rpc_server_};
   LeaseTable leases_;
+  PageLeaseTable page_leases_;
   LockTable locks_;
   Acceptor acceptor_;
   HealContext heal_context_;

@@ -215,6 +215,7 @@ Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_rec
   KeyState& state = replica_.records.LoadState(request.key);
   if (const Status status = CheckAccept(request, *value, state); status != Status::kOk) return status;
   if (!has_recalled_leases && ConflictsWithLeases(request, *value, state)) return Status::kPending;
+  if (page_leases_.ConflictsWithAccept(request, *value)) return Status::kPending;
   // A fence above every clock would refuse all later commits on the key.
   replica_.identity.CoverClock(max_clock);
   const bool changes_shard = GetKind(request.key) == KeyKind::kEntry &&
@@ -260,9 +261,14 @@ Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, Role rol
     return replica_.identity.IsVoting() ? TryAccept(request, role, has_recalled_leases, stamp)
                                         : Status::kRebuilding;
   };
-  if (const Status status = try_accept(false); status != Status::kPending) co_return status;
-  co_await leases_.Recall(request.key);
-  co_return try_accept(true);
+  const auto recall_leases = [&]() -> Task<> {
+    if (leases_.HasLeases(request.key)) co_await leases_.Recall(request.key);
+  };
+  Status status = try_accept(false);
+  // A page lease can be granted during a recall of the other leases alone.
+  for (; status == Status::kPending; status = try_accept(true))
+    co_await page_leases_.RecallForAccept(request, *DecodeAcceptedValue(request, role), recall_leases());
+  co_return status;
 }
 
 Task<Outcome<AcceptReply>> Acceptor::Accept(const AcceptRequest& request, Role role) {

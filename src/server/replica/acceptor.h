@@ -9,6 +9,7 @@
 #include "server/replica/announced_unlinks.h"
 #include "server/replica/clock_limit.h"
 #include "server/replica/lease_table.h"
+#include "server/replica/page_lease_table.h"
 #include "server/replica/replica.h"
 #include "server/replica/request_row_loader.h"
 
@@ -17,7 +18,8 @@ namespace mendfs {
 // The handlers require a voting replica and valid keys.
 class Acceptor {
  public:
-  Acceptor(Replica& replica, LeaseTable& leases) : replica_(replica), leases_(leases) {}
+  Acceptor(Replica& replica, LeaseTable& leases, PageLeaseTable& page_leases)
+      : replica_(replica), leases_(leases), page_leases_(page_leases) {}
 
   Task<Outcome<ReadReply>> Read(const ReadRequest& request, LeaseTable::HolderId holder);
   Task<Outcome<AcceptReply>> Accept(const AcceptRequest& request, Role role);
@@ -54,6 +56,7 @@ class Acceptor {
 
   Replica& replica_;
   LeaseTable& leases_;
+  PageLeaseTable& page_leases_;
   RequestRowLoader row_loader_{replica_};
   AnnouncedUnlinks announced_unlinks_{replica_, leases_};
   ClockLimit clock_limit_{replica_.scheduler, replica_.identity.GetClock()};

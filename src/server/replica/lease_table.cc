@@ -46,25 +46,50 @@ bool LeaseTable::HasUnexpiredLeases(const Key& key) {
   return leases != nullptr && std::ranges::any_of(leases->expiry_by_holder, is_unexpired);
 }
 
-Task<> LeaseTable::Recall(const Key& key) {
+bool LeaseTable::IsHeldBy(const Key& key, HolderId holder) {
+  const Leases* leases = leases_.Find(key);
+  if (leases == nullptr) return false;
+  const auto lease = leases->expiry_by_holder.find(holder);
+  return lease != leases->expiry_by_holder.end() && lease->second > scheduler_.GetTime();
+}
+
+std::optional<TimePoint> LeaseTable::FindOtherExpiry(const Key& key, HolderId holder) {
+  Leases* leases = leases_.Find(key);
+  if (leases == nullptr) return std::nullopt;
+  auto& holders = leases->expiry_by_holder;
+  for (auto lease = holders.begin(); lease != holders.end();) {
+    if (lease->second <= scheduler_.GetTime()) {
+      lease = holders.erase(lease);
+    } else if (lease->first == holder) {
+      ++lease;
+    } else {
+      return lease->second;
+    }
+  }
+  return std::nullopt;
+}
+
+Task<> LeaseTable::Recall(const Key& key, HolderId exempt_holder, std::optional<Task<>> next_step) {
   Leases& leases = *leases_.Find(key);
   auto& holders = leases.expiry_by_holder;
-  const auto erase_expired = [&] {
-    absl::erase_if(holders, [now = scheduler_.GetTime()](const auto& lease) { return lease.second <= now; });
-  };
-  erase_expired();
-  if (leases.waiting_change_count++ == 0 && !holders.empty()) {
-    recalled_keys_.insert(key);
-    for (const auto& [holder, expiry] : holders) send_recall_(holder, key);
+  absl::erase_if(holders, [now = scheduler_.GetTime()](const auto& lease) { return lease.second <= now; });
+  if (leases.waiting_change_count++ == 0) {
+    leases.exempt_holder = exempt_holder;
+    if (!holders.empty()) recalled_keys_.insert(key);
+    for (const auto& [holder, expiry] : holders) {
+      if (holder != exempt_holder) send_recall_(holder, key);
+    }
+  } else if (leases.exempt_holder != exempt_holder) {
+    const HolderId holder = std::exchange(leases.exempt_holder, kNoHolder);
+    if (holders.contains(holder)) send_recall_(holder, key);
   }
-  while (!holders.empty()) {
-    if (co_await released_.Wait(holders.begin()->second)) continue;
-    CountBranch("accept waited for a lease to expire");
-    erase_expired();
+  while (const std::optional<TimePoint> expiry = FindOtherExpiry(key, exempt_holder)) {
+    if (!co_await released_.Wait(*expiry)) CountBranch("accept waited for a lease to expire");
   }
+  if (next_step) co_await *next_step;
   if (--leases.waiting_change_count > 0) co_return;
   recalled_keys_.erase(key);
-  leases_.Erase(key);
+  if (holders.empty()) leases_.Erase(key);
 }
 
 void LeaseTable::RepeatRecalls(HolderId holder) {

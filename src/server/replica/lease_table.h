@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "base/expiring_map.h"
 #include "base/scheduler.h"
@@ -16,6 +17,7 @@ namespace mendfs {
 class LeaseTable {
  public:
   using HolderId = uint64_t;
+  static constexpr HolderId kNoHolder = UINT64_MAX;
 
   LeaseTable(Scheduler& scheduler, Duration duration, std::function<void(HolderId, const Key&)> send_recall);
 
@@ -25,15 +27,23 @@ class LeaseTable {
   bool HasLeases(const Key& key) { return leases_.Find(key) != nullptr; }
   bool HasUnexpiredLeases(const Key& key);
   // Returns when the key has no lease. The caller must apply its change before it suspends again.
-  Task<> Recall(const Key& key);
+  Task<> Recall(const Key& key) { return Recall(key, kNoHolder, std::nullopt); }
   // Sends the recalls again that `holder` has not answered.
   void RepeatRecalls(HolderId holder);
   void EvictExpired(size_t max_visit_count);
+
+ protected:
+  bool IsHeldBy(const Key& key, HolderId holder);
+  // Of some unexpired lease of another holder.
+  std::optional<TimePoint> FindOtherExpiry(const Key& key, HolderId holder);
+  // Leaves the lease of `exempt_holder`, and grants none until `next_step` has returned too.
+  Task<> Recall(const Key& key, HolderId exempt_holder, std::optional<Task<>> next_step);
 
  private:
   struct Leases {
     absl::btree_map<HolderId, TimePoint> expiry_by_holder;
     size_t waiting_change_count = 0;
+    HolderId exempt_holder = kNoHolder;  // Of all waiting changes.
   };
 
   Scheduler& scheduler_;

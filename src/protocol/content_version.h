@@ -9,13 +9,13 @@
 namespace mendfs {
 
 // Each change of the bytes appends an edit, removes edits or grows the file, so equal versions have equal
-// bytes.
+// bytes, and a later version is greater.
 struct ContentVersion {
   uint64_t generation = 0;
   uint64_t edit_count = 0;
   uint64_t size = 0;
 
-  bool operator==(const ContentVersion&) const = default;
+  auto operator<=>(const ContentVersion&) const = default;
 };
 
 inline ContentVersion GetContentVersion(const Inode& inode) {

@@ -1,0 +1,85 @@
+# The kernel's pages are under a lease
+
+**Problem.** The kernel uses a cached page without a request. After another mount's write, a mapping and `sendfile` showed old bytes in 1,000 of 1,000 checks of a prototype's harness.
+The same cause lost a store after the last `close`, and let an evicted SQLite transaction read later commits. `bug-cached-pages-outlive-foreign-write.md` has the first attempt, which notified *after* the commit.
+
+## The protocol
+
+A page READ is answered only while two replicas withhold every other client's change of the file's bytes (`client/data/page_leases`, `server/replica/page_lease_table`).
+
+| option | result |
+|---|---|
+| The read lease of the inode, without its minimum age | The prototype: 0 stale of 1,000. Rejected by reading the code. An orphan is never leased, so a binary that was replaced by `rename` could load no page. Each lock request, lock renewal, own write and rename over the file would drop all pages, on all mounts. A save of a dirty page would wait for its own lease. |
+| A lease on the bytes and the size, from which the holder's own changes are exempt | Built. It costs two requests and a second `LeaseTable`. |
+| The request names the version that the client has read | Rejected: beside a continuous writer that version is always old. A replica grants unconditionally and reports its version instead. The read follows under the lease. |
+
+**Why a grant is safe.** Content versions rise along the chosen values, and an accepted value with a higher Paxos version derives from each chosen one. Let R be chosen, and let two replicas have reported at most R at their grants.
+A later chosen change needs one of them. It was not there at the grant, so it arrived afterwards, and waited for the recall.
+
+| rule | without it | detected by |
+|---|---|---|
+| `AcceptWaitsForPageLeases` | Nothing recalls the pages. | random seeds |
+| `RecallWaitsForPages` | The release precedes the invalidation. | random seeds |
+| `PageReadChecksRecall` | A slow READ is answered after the invalidation. | random seeds |
+| `PageLeaseChecksVersion` | A replica that has accepted a change before its grant counts for the older bytes. | script |
+| `PageLeaseHasNoGap` | A replica that was asked again after an expiry counts with its first version. | script |
+| `RewriteRecallsOwnPages` | The holder's proposer completes another client's change, and is exempt. | script |
+
+A renewal keeps the version of the first grant only if the replica says that the lease has had no gap, *and* the reply arrives before the previous expiry. The first covers a virtual machine whose clock has stopped, and the second a grant whose reply was lost.
+An own write that failed with EIO can take effect later, and is exempt then too. It was never acknowledged; two renewals that report a version above the pages' end the lease.
+
+A recall waits up to 10 ms for a running READ, twice as long after each failed attempt, and 0.5 ms after its reply. Otherwise a continuous writer would starve the faults.
+
+## Locked pages
+
+`invalidate_inode_pages2_range` locks each page in rising order (`mm/truncate.c:669`; all lines are of Linux 6.12). A READ keeps its pages locked until the reply, which waits for the next lease.
+
+- **A running mount** knows those ranges, and invalidates around them (`fuse/page_cache/kernel_pages`). `max_background` is now always 65,535, so that no READ hides in the kernel's queue.
+- **A stopped mount** does not. The prototype's watchdog sent one invalidation, which blocked at a pending fault, and the pages behind it stayed stale. `mendfs-notify` now reads the state of the invalidating thread from `/proc`,
+  and splits a blocked range into eight, down to single pages (`fuse/page_cache/page_watchdog`). A timer of 10 ms for each halving was rejected: 20 levels exceed the margin of 0.1 s.
+  Reading the pending requests from the device was rejected too: the notifier would have to answer them, and would miss those that the mount has read.
+- **A killed mount** closes the socket, and the notifier drops all pages before it exits. Programs then get SIGBUS instead of old bytes.
+
+Each locked or dirty page of a stopped mount costs a thread, up to 4,096. Beyond that, and if the kernel needs over 0.1 s to drop a file's pages, the rest can be old for that long.
+
+## Impossible: the mount and the notifier are both stopped
+
+1. A load from a mapped page runs no kernel code. After an unmapping, `filemap_fault` returns a cached page that is up to date without calling the file system (`mm/filemap.c:3330`, `3388`, `3432`). FUSE installs that function itself (`fuse_file_vm_ops`, `fs/fuse/file.c:2670`).
+2. A page has no expiry. The timeouts of a reply cover names and attributes, and neither path reads them.
+3. Pages are dropped on behalf of the server only in `fuse_reverse_inval_inode` (`fs/fuse/inode.c:569`) and when a reply changes the attributes. Both need a write to the device, so a process of the mount must run.
+
+Take two runs in which the mount and the notifier stop at the same time. In the first no other mount writes, in the second one does. The reader's machine executes the same instructions in both, so it returns the old byte in both.
+The only way out is that the write never completes, and one dead machine must not block a file for ever. A further watchdog can be stopped with the others.
+Hence the assumption in docs/guarantees.md. `read` does not depend on it. Both processes stop in a frozen cgroup, for example. A paused virtual machine is the same case until its next renewal, 0.4 s after it resumes.
+
+## Stores
+
+The invalidation writes dirty pages back. The mount answers those WRITEs at once, because it owns unsaved pages anyway, and the other mount's change commits first. The save then finds another hash.
+
+| option | result |
+|---|---|
+| Save before the release | The own accept is exempt, but its prepare can find the other change on the third replica and must rewrite it, or queue behind its writer. Two mounts with dirty pages wait for each other. |
+| Merge the bytes that differ from the page as the kernel read it | Built (`fuse/page_cache/page_merges`). `kernel-limits.md` had rejected it, because a store of the old value over another mount's byte equals no store. Under the lease each store precedes that change, so the later change rightly wins. |
+| Merge by the extents that the other mount has written | A save writes whole pages, so it would overwrite every store. |
+
+The mount keeps 64 MiB of such bases, and zero pages cost nothing. It reads further ones before the release, while the stored bytes still are the base.
+That was a linearizable read at first. In 2 of 16 runs on a busy machine it lost the store, once after the writer had waited 0.73 s, until the expiry. The likely cause is a read repair that waited for the lease itself. It now reads single replicas, and checks the hashes.
+If both mounts have changed one byte, the other mount's value stands and `msync` fails as before, also for equal values: two increments must not count as one.
+A page is still discarded if its base is beyond the 64 MiB *and* the lease has expired, with the error and the log line of before.
+
+## Sizes
+
+`sendfile` ends at `i_size`, so a READ first raises it. The store that does so blocks on the READ's own last page after the raise, so the notifier reports as soon as its thread sleeps.
+A short reply lowers `i_size` only if no notification has followed the request (`fs/fuse/file.c:858`). After a recall, `sendfile` would copy zeros up to the old size. The mount fails that readahead, and the kernel repeats it with a new request.
+
+## Lost locks
+
+A page serves every process of the mount, so a page READ checks all locks of the mount on its file, and the mapping locks of their owners.
+The first version also refused the pages of the file that has the mapping lock. Evicted SQLite connections then died of SIGBUS in their index, where they had got an error: `test_evicted_sqlite_connection_destroys_no_commit`. Such a file is exempt now.
+
+## Outages
+
+Pages are dropped 0.8 s after the last renewal, also those of a running binary. A page fault then waits without a timeout, and a fatal signal ends it. `sendfile` and `splice` are refused like other calls, if the mount can inspect their thread.
+
+## Cost
+

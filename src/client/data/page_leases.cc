@@ -1,0 +1,250 @@
+#include "client/data/page_leases.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/task_group.h"
+#include "base/test_hooks.h"
+#include "register/lease_cache.h"
+#include "rpc/call.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+constexpr ContentVersion kMaxContentVersion{UINT64_MAX, UINT64_MAX, UINT64_MAX};
+// The time for which a recall waits for a read doubles with each attempt, up to this exponent.
+constexpr int kMaxReadDelayExponent = 7;
+
+size_t CountGrants(const Call<PageLeaseRequest>& call, size_t key_index) {
+  return std::ranges::count_if(call.replies, [key_index](const auto& reply) {
+    return reply && key_index < reply->size() && (*reply)[key_index].nanoseconds > 0;
+  });
+}
+
+}  // namespace
+
+// A later chosen version needs one of any two replicas. If it had been there before the grant, that replica
+// would have reported more than `chosen_version`.
+TimePoint PageLeases::Lease::GetExpiry(ContentVersion chosen_version) const {
+  std::array<TimePoint, kReplicaCount> expiries;
+  std::ranges::transform(grants, expiries.begin(), [&](const Grant& grant) {
+    const bool is_ahead = grant.version > chosen_version && IsEnabled(SafetyRule::kPageLeaseChecksVersion);
+    return is_ahead ? TimePoint::min() : grant.expiry;
+  });
+  std::ranges::sort(expiries);
+  return expiries[kReplicaCount - kQuorumSize];
+}
+
+PageLeases::PageLeases(Session& session, LeasedPageCache& cache)
+    : session_(session), scheduler_(session.scheduler), timing_(session.cluster.timing), cache_(cache) {
+  session_.cluster.handle_page_recall = std::bind_front(&PageLeases::HandleRecall, this);
+}
+
+PageLeases::~PageLeases() { session_.cluster.handle_page_recall = nullptr; }
+
+TimePoint PageLeases::GetEndTime(const Lease& lease, ContentVersion version) const {
+  const TimePoint expiry = lease.GetExpiry(version);
+  return expiry == TimePoint::min() ? expiry : expiry - 3 * timing_.GetPageDeadlineMargin() / 2;
+}
+
+bool PageLeases::SetCacheDeadline(const Lease& lease, ContentVersion version) {
+  return scheduler_.GetTime() < GetEndTime(lease, version) &&
+         cache_.SetDeadline(lease.file_id, lease.GetExpiry(version) - timing_.GetPageDeadlineMargin());
+}
+
+Task<PageLeases::LeasePointer> PageLeases::JoinLease(FileId file_id) {
+  for (auto found = leases_.find(file_id); found != leases_.end(); found = leases_.find(file_id)) {
+    const LeasePointer lease = found->second;
+    if (!lease->is_ending) co_return lease;
+    co_await lease->changed.Wait();
+  }
+  const LeasePointer lease(new Lease{file_id, Signal(scheduler_)});
+  leases_[file_id] = lease;
+  const size_t set_index = session_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(file_id)));
+  const bool is_renewing = file_ids_by_set_.contains(set_index);
+  file_ids_by_set_[set_index].insert(file_id);
+  const TraceId trace_id = scheduler_.GetTraceId();
+  scheduler_.SetTraceId(kNoTrace);
+  tasks_.Spawn(RunLease(lease));
+  if (!is_renewing) tasks_.Spawn(RenewLeasesOfSet(set_index));
+  scheduler_.SetTraceId(trace_id);
+  co_return lease;
+}
+
+Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index,
+                                       absl::FunctionRef<Task<Result<ContentVersion>>()> read_pages) {
+  const LeasePointer lease = co_await JoinLease(file_id);
+  ++lease->read_count;
+  const absl::Cleanup finish_read = [&] {
+    --lease->read_count;
+    lease->changed.NotifyAll();
+  };
+  const Duration read_delay = timing_.hedge_delay * (1 << std::min(attempt_index, kMaxReadDelayExponent));
+  lease->read_deadline = std::max(lease->read_deadline, scheduler_.GetTime() + read_delay);
+  const auto has_grants = [&] { return scheduler_.GetTime() < GetEndTime(*lease, kMaxContentVersion); };
+  while (lease->is_requesting && !has_grants()) co_await lease->changed.Wait();
+  // After a failed attempt, one of the grants may be for a version that is never chosen.
+  if (!lease->is_requesting && !lease->is_invalidating && (!has_grants() || attempt_index > 0))
+    co_await RequestGrants(std::vector(1, lease), attempt_index > 1 ? kReplicaCount : kQuorumSize);
+  if (!has_grants() || lease->is_invalidating) co_return false;
+  CO_ASSIGN_OR_RETURN(const ContentVersion version, co_await read_pages());
+  if (lease->is_invalidating && IsEnabled(SafetyRule::kPageReadChecksRecall)) co_return false;
+  const ContentVersion page_version = lease->page_version.value_or(version);
+  if (!SetCacheDeadline(*lease, std::min(version, page_version))) co_return false;
+  lease->page_version = page_version;
+  lease->use_deadline = scheduler_.GetTime() + timing_.GetPageUseDuration();
+  co_return true;
+}
+
+Task<Result<>> PageLeases::ReadUnderLease(FileId file_id,
+                                          absl::FunctionRef<Task<Result<ContentVersion>>()> read_pages) {
+  Retry retry(session_.cluster);
+  int attempt_index = 0;
+  do {
+    CO_RETURN_IF_ERROR(co_await GetSet(file_id).WaitForQuorum());
+    CO_ASSIGN_OR_RETURN(const bool is_leased, co_await TryRead(file_id, attempt_index++, read_pages));
+    if (is_leased) co_return {};
+    CountBranch("page read repeated for a new lease");
+  } while (co_await retry.BackOff());
+  co_return MakeError(EBUSY, "cannot get a lease on the pages of file {}", file_id);
+}
+
+void PageLeases::AddGrant(Lease& lease, size_t replica_index, const PageLeaseGrant& reply,
+                          TimePoint start_time) {
+  Grant& grant = lease.grants[replica_index];
+  // Only own changes have passed a replica whose lease has had no gap. Its flag covers a stopped clock, and
+  // the expiry covers a grant whose reply was lost.
+  const bool is_extended = (reply.was_held && scheduler_.GetTime() < grant.expiry) ||
+                           (grant.expiry != TimePoint::min() && !IsEnabled(SafetyRule::kPageLeaseHasNoGap));
+  grant = {start_time + SubtractLeaseMargin(Duration(reply.nanoseconds)),
+           is_extended ? std::min(grant.version, reply.version) : reply.version};
+  lease.release_mask.set(replica_index);
+  lease.reported_version = std::max(lease.reported_version, reply.version);
+}
+
+Task<> PageLeases::RequestGrants(std::vector<LeasePointer> leases, size_t min_grant_count) {
+  PageLeaseRequest request{.client_id = session_.proposer.GetId()};
+  for (const LeasePointer& lease : leases) {
+    request.keys.push_back(MakeInodeKey(lease->file_id));
+    lease->is_requesting = true;
+  }
+  const absl::Cleanup finish_request = [&] {
+    for (const LeasePointer& lease : leases) {
+      lease->is_requesting = false;
+      lease->changed.NotifyAll();
+    }
+  };
+  ReplicaSet& set = GetSet(leases.front()->file_id);
+  const TimePoint start_time = scheduler_.GetTime();
+  Call call(set, std::move(request));
+  // A client keeps its two replicas, so that their leases have no gap.
+  const GatherPlan plan{.order = set.OrderReplicas(session_.proposer.GetId()),
+                        .initial_count = min_grant_count};
+  co_await call.Gather(plan, [&] {
+    for (size_t index = 0; index < leases.size(); ++index) {
+      if (CountGrants(call, index) < kQuorumSize && !leases[index]->is_ending) return false;
+    }
+    return call.CountStatus(Status::kOk) >= kQuorumSize;
+  });
+  for (size_t index = 0; index < leases.size(); ++index) {
+    Lease& lease = *leases[index];
+    // An own change whose outcome was unknown has taken effect, so the cache has not followed it.
+    if (std::exchange(lease.reported_version, {}) > lease.page_version.value_or(kMaxContentVersion))
+      lease.is_ending = true;
+    for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+      const auto& reply = call.replies[replica_index];
+      if (reply && index < reply->size() && (*reply)[index].nanoseconds > 0)
+        AddGrant(lease, replica_index, (*reply)[index], start_time);
+    }
+    if (lease.page_version && !lease.is_ending && !SetCacheDeadline(lease, *lease.page_version))
+      lease.is_ending = true;
+  }
+}
+
+Task<> PageLeases::RenewLeasesOfSet(size_t set_index) {
+  std::set<FileId>& file_ids = file_ids_by_set_.at(set_index);
+  for (TimePoint start_time = scheduler_.GetTime(); !file_ids.empty();) {
+    co_await scheduler_.SleepUntil(start_time + timing_.GetPageRenewalInterval());
+    start_time = scheduler_.GetTime();
+    std::erase_if(file_ids, [this](FileId file_id) { return !leases_.contains(file_id); });
+    std::vector<LeasePointer> leases;
+    for (const FileId file_id : file_ids) {
+      const LeasePointer& lease = leases.emplace_back(leases_.at(file_id));
+      if (lease->read_count == 0 && !(lease->page_version && cache_.IsOpen(file_id))) EndLease(file_id);
+    }
+    // A replica refuses a renewal while a change waits, which may be an own one.
+    const auto needs_no_request = [&](const LeasePointer& lease) {
+      return lease->is_ending || lease->is_requesting ||
+             lease->GetExpiry(kMaxContentVersion) >= start_time + SubtractLeaseMargin(timing_.lease_duration);
+    };
+    for (std::erase_if(leases, needs_no_request); !leases.empty(); std::erase_if(leases, needs_no_request)) {
+      TaskGroup requests(scheduler_);
+      for (auto begin = leases.begin(); begin != leases.end();) {
+        const auto end = begin + std::min<ptrdiff_t>(kMaxRenewalCount, leases.end() - begin);
+        requests.Spawn(RequestGrants({std::exchange(begin, end), end}, kQuorumSize));
+      }
+      co_await requests.WaitForAll();
+      if (scheduler_.GetTime() >= start_time + timing_.GetPageRenewalInterval()) break;
+      if (!std::ranges::all_of(leases, needs_no_request))
+        co_await scheduler_.Sleep(timing_.GetPageRenewalInterval() / 8);
+    }
+  }
+  file_ids_by_set_.erase(set_index);
+}
+
+Task<> PageLeases::RunLease(LeasePointer lease) {
+  const auto get_end_time = [&] {
+    return lease->page_version ? GetEndTime(*lease, *lease->page_version) : kNoDeadline;
+  };
+  while (!lease->is_ending && scheduler_.GetTime() < get_end_time())
+    co_await lease->changed.Wait(get_end_time());
+  lease->is_ending = true;
+  // Without these delays, a continuous writer would starve the readers.
+  const auto get_start_time = [&] {
+    const TimePoint read_deadline = lease->read_count > 0 ? lease->read_deadline : TimePoint::min();
+    return std::min(std::max(read_deadline, lease->use_deadline), get_end_time());
+  };
+  while (scheduler_.GetTime() < get_start_time()) co_await lease->changed.Wait(get_start_time());
+  lease->is_invalidating = true;
+  bool is_invalidated = true;
+  if (lease->page_version) {
+    CountBranch("leased pages invalidated");
+    is_invalidated =
+        co_await cache_.Invalidate(lease->file_id, scheduler_.GetTime() + timing_.lease_duration);
+  }
+  for (size_t index = 0; index < kReplicaCount && is_invalidated; ++index) {
+    if (lease->release_mask[index])
+      GetSet(lease->file_id)
+          .GetChannel(index)
+          .SendOneWay(ReleasePageLeaseRequest{MakeInodeKey(lease->file_id)});
+  }
+  leases_.erase(lease->file_id);
+  lease->changed.NotifyAll();
+}
+
+void PageLeases::HandleRecall(const Key& key, size_t replica_index) {
+  const auto found = leases_.find(GetFileId(key));
+  if (found == leases_.end() || !IsEnabled(SafetyRule::kRecallWaitsForPages))
+    session_.cluster.GetSetOfKey(key).GetChannel(replica_index).SendOneWay(ReleasePageLeaseRequest{key});
+  if (found == leases_.end()) return;
+  found->second->release_mask.set(replica_index);
+  EndLease(found->first);
+}
+
+void PageLeases::RecordOwnChange(FileId file_id, ContentVersion old_version, ContentVersion new_version) {
+  const auto found = leases_.find(file_id);
+  if (found != leases_.end() && found->second->page_version == old_version)
+    found->second->page_version = new_version;
+}
+
+void PageLeases::EndLease(FileId file_id) {
+  const auto found = leases_.find(file_id);
+  if (found == leases_.end()) return;
+  found->second->is_ending = true;
+  found->second->changed.NotifyAll();
+}
+
+}  // namespace mendfs

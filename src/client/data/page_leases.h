@@ -1,0 +1,99 @@
+// Lets a cache outside the session, the kernel's, keep the bytes of open files while no other client can
+// change them. See PageLeaseRequest and journal/page-leases.md.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <bitset>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "client/session.h"
+#include "protocol/content_version.h"
+
+namespace mendfs {
+
+// The cache follows the session's own changes by itself.
+class LeasedPageCache {
+ public:
+  virtual ~LeasedPageCache() = default;
+
+  virtual bool IsOpen(FileId file_id) = 0;
+  // The cache drops the file's pages at `deadline`, also if this process does not run then. Replaces the
+  // previous deadline, or returns false.
+  virtual bool SetDeadline(FileId file_id, TimePoint deadline) = 0;
+  // Drops the file's pages and its deadline. Returns false if that is incomplete at `timeout_time`.
+  virtual Task<bool> Invalidate(FileId file_id, TimePoint timeout_time) = 0;
+};
+
+class PageLeases {
+ public:
+  PageLeases(Session& session, LeasedPageCache& cache);
+  PageLeases(const PageLeases&) = delete;
+  PageLeases& operator=(const PageLeases&) = delete;
+  ~PageLeases();
+
+  // Repeats `read_pages` until a lease covers the version that it returns. The caller must pass those pages
+  // to the cache before it suspends. Fails with EROFS without a quorum, and with EBUSY after a timeout.
+  Task<Result<>> ReadUnderLease(FileId file_id, absl::FunctionRef<Task<Result<ContentVersion>>()> read_pages);
+  // Follows Session::on_content_change.
+  void RecordOwnChange(FileId file_id, ContentVersion old_version, ContentVersion new_version);
+  // Starts to invalidate the file's pages, and then releases its lease.
+  void EndLease(FileId file_id);
+
+ private:
+  // The replica has accepted no change of another client since it stored `version`, and does not until
+  // `expiry`.
+  struct Grant {
+    TimePoint expiry = TimePoint::min();
+    ContentVersion version;
+  };
+
+  struct Lease {
+    // Returns until when no other client can change the bytes of `chosen_version`.
+    TimePoint GetExpiry(ContentVersion chosen_version) const;
+
+    FileId file_id = 0;
+    Signal changed;
+    std::array<Grant, kReplicaCount> grants{};
+    std::bitset<kReplicaCount> release_mask{};
+    std::optional<ContentVersion> page_version{};  // Empty while the cache has no pages.
+    ContentVersion reported_version{};             // The highest in the latest replies.
+    size_t read_count = 0;
+    TimePoint read_deadline = TimePoint::min();  // A recall waits for the running reads until then,
+    TimePoint use_deadline = TimePoint::min();   // and for the threads that have waited for the pages.
+    bool is_requesting = false;
+    bool is_ending = false;
+    bool is_invalidating = false;
+  };
+  using LeasePointer = std::shared_ptr<Lease>;
+
+  ReplicaSet& GetSet(FileId file_id) { return session_.cluster.GetSetOfKey(MakeInodeKey(file_id)); }
+  // The time at which the invalidation must begin, unless the lease is renewed.
+  TimePoint GetEndTime(const Lease& lease, ContentVersion version) const;
+  bool SetCacheDeadline(const Lease& lease, ContentVersion version);
+  Task<LeasePointer> JoinLease(FileId file_id);
+  // Returns false if the read must be repeated.
+  Task<Result<bool>> TryRead(FileId file_id, int attempt_index,
+                             absl::FunctionRef<Task<Result<ContentVersion>>()> read_pages);
+  // REQUIRES: the files are in one set.
+  Task<> RequestGrants(std::vector<LeasePointer> leases, size_t min_grant_count);
+  void AddGrant(Lease& lease, size_t replica_index, const PageLeaseGrant& reply, TimePoint start_time);
+  Task<> RenewLeasesOfSet(size_t set_index);
+  Task<> RunLease(LeasePointer lease);
+  void HandleRecall(const Key& key, size_t replica_index);
+
+  Session& session_;
+  Scheduler& scheduler_;
+  const Timing& timing_;
+  LeasedPageCache& cache_;
+  std::map<FileId, LeasePointer> leases_;
+  std::map<size_t, std::set<FileId>> file_ids_by_set_;  // A set is present while its renewal task runs.
+  TaskScope tasks_;
+};
+
+}  // namespace mendfs

@@ -1,0 +1,11 @@
+// Serves the READ requests that fill the page cache.
+#pragma once
+
+#include "fuse/request.h"
+
+namespace mendfs::fuse {
+
+// Replies under a page lease. A failure raises SIGBUS in a page fault, so that waits through any outage.
+Task<Result<>> ServePageRead(Request& request, NodeId node_id, FileInfo info, ByteRange range);
+
+}  // namespace mendfs::fuse
