@@ -1,15 +1,40 @@
-# A replaced file's link count lags behind the rename (open)
+# A replaced file's link count lagged behind the rename
 
-- **Found by** an independent model-run test, with [the same lag after an unlink](bug-link-count-lags-behind-unlink.md).
-- **Symptom.** Right after a rename over a file, `fstat` on another mount returns the old link count.
-- **Cause.** The rename leaves the replaced inode to the settling in the background, unless it has seen the file locked.
-- **Attempt.** Rename and `PublishFile` set `EntryChange::settles_link_count`, as unlink does. Two real mounts then showed the right count for 20 of 20 files.
-  But in the simulator a call took up to 122 ms in `HungDiskLatencyTest` (limit 40 ms), and 230 ms beside a frozen server (limit 200 ms). It was reverted.
-- **Second attempt.** The rename prepared the replaced inode beside its commit, and then waited only for the removal of that link. The test below and the 63 contention tests passed.
-  Two of 30 cases of `HungDiskLatencyTest` took 61 and 71 ms, so it was left out. The slow calls were creates and listings, which read the directory's inode just as a server with hung reads began to stall its log.
-  They waited up to 60 ms for that server. If such reads repeat their poll instead, this design may pass.
-- **Third attempt.** The same design on two real mounts gave the right count for 20 of 20 files, against 1 of 20. But the link is then often gone between another mount's lookup and its next request.
-  Beside a publisher, 6 of 391 calls of `link` on the name gave `ENOENT`, and 4 calls of `stat` the link count 0. Without the change none of 401 did, since that needs a delay of 20 ms.
-  The guarantees allow the lag, and forbid that `ENOENT`, so the change was left out. The kernel repeats a call only once, and does not tell `stat` from `fstat`.
-- **No fix in the reader.** An inode does not know its names, so a reader cannot find the receipt.
-- **Test.** `LockFaultTest.KnownIssueHolderSeesTheLinkCountAfterARenameOverAnUnlockedFile`.
+**Found by** an independent model-run test, with [the same lag after an unlink](bug-link-count-lags-behind-unlink.md).
+
+**Symptom.** Right after a rename over a file, `fstat` on another mount returned the old link count for about 20 ms.
+
+**Cause.** The rename left the replaced inode to the settling in the background, unless it had seen the file locked. An inode does not know its names, so a reader could not find the receipt.
+
+## Options
+
+| option | result |
+|---|---|
+| Flush the settle queue, as unlink does. | Right counts, but calls of up to 122 ms in `HungDiskLatencyTest` (limit 40 ms), and 230 ms beside a frozen server (limit 200 ms). |
+| Prepare the inode beside the commit, and always wait for the removal of the link. | Right counts. Two cases of that test took 61 and 71 ms then, in creates and listings. One more round to disk in the main job. |
+| Wait only if a replica reports the file as open, or it has a second link. | Not built, because it is wrong. A descriptor with `O_PATH` and a library call by file id are never reported. An `open` whose lookup precedes the commit can report after the check, wherever that is placed. |
+| A durable intent on the replaced inode, beside the commit. | Not built. It needs a prepare first, and a third accept on the inode for each frame. |
+| **Chosen: an announcement in the replicas' memory.** | Below. |
+
+## Design
+
+Beside its commit, a rename tells all three replicas of the replaced inode which entry will decide its last link. A replica that accepts that adds the entry's key to its replies to reads, and grants no lease.
+`GetAttributes` then reads that entry, applies the receipt if there is one, and reads the inode again. So the observer pays, and only if there is one.
+
+A replica refuses if another client has the file open, if it has a lease, or if it has a second link. The rename then waits for the removal, as it does if one of the three has not answered by the end of the commit.
+These are the cases that must survive restarts of the servers, and for a lease the reader would ask nobody. All three must accept, so that every read quorum still has the announcement after one restart.
+A replica drops it when it stores the removal, or after 30 s.
+
+**What can still lag.** The count stays old until a server has settled the receipt if the inode's set has no quorum during the rename, which succeeds nevertheless, like an unlink.
+For an observer that no replica knew of, it also does if the renaming client dies within 20 ms *and* two replicas of the inode restart, or the entry's set then has no quorum for 30 s.
+
+**A side effect.** The link is now often gone between another mount's lookup and its next request. With the second option, beside a publisher, 6 of 391 calls of `link` on the name gave `ENOENT`, and 4 calls of `stat` the link count 0.
+That was the reason to drop it. But ext4 does both: of 117,324 calls each beside a rename loop, 46,372 gave `ENOENT` and 53 a count of 0. The guarantees now allow it.
+
+**Tests.** `ReplacedFileObserverTest`, `ReplacedFileTest` (with the removal of each of the three rules), `HolderSeesTheLinkCountAfterARenameOverAnUnlockedFile`, and `test_replaced_file.py` on two mounts.
+
+## Cost
+
+Three small messages for each rename over a file. The prepare of the replaced inode only moves forward from the settling.
+
+COSTS

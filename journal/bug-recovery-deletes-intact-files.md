@@ -17,3 +17,8 @@ so that its own set waits too. The membership carries the mark because every cli
 Only that walk restored links. Now the kept name of each shared link is checked again after the second walk, and the scan for unnamed files restores a link that an entry still holds.
 Tests: `RolledBackSetTest.UnlinkOfARevivedName*`, which both failed before. Cost: one more read for each such file.
 An unlink that preceded the first walk and stayed unsettled until `repair` had ended still deleted the file. The scan now settles such receipts, and then checks their files (`UnsettledUnlinkOfARevivedNameKeepsTheFile`). The manual still says to run `repair` before clients remove or rename anything.
+
+**Follow-up: a revived name that moves.** After a rename to a set that awaits no repair, its removal recorded nothing, and the file was deleted under its current name.
+A rename out of such a set now records the slot before its commit, unless the file was just created. The inode had room for one slot, so with two recovered sets the file was deleted as soon as the recorded one was marked as repaired;
+it now lists one for each set. Clearing the marks of all sets together was rejected, because those are separate Paxos instances. A removal also records the slot if the link is already gone, as after a lock holder's own update.
+Tests: `RevivedNameTest`, `TwoRevivedNamesTest`. Cost: until `repair`, one more update of the inode for a rename of an older file to another set.

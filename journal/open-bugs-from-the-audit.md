@@ -4,7 +4,6 @@ A model-run audit compared the journal and the manual with the README. These cas
 
 | bug | why it is open | test |
 |---|---|---|
-| Removing a revived name after its rename to another set deletes the file. | The postponement [follows the set of the removed name](bug-recovery-deletes-intact-files.md). A rename would have to mark the link or the inode. | `KnownIssueRemovalOfARevivedNameAfterItsMoveKeepsTheFile` |
 | Wall clocks order `server adopt` and `server recover`. | Two offline stores that know nothing of each other [share no other order](bug-recovery-epoch-below-adoption.md). The test checks only the epochs. | `KnownIssueRecoveryExceedsTheEpochOfAnAdoptionWithAFastClock` |
 | `client.key` gives access to every file. | Servers cannot tell the holders of one key apart. A fix needs a credential for each user, and checks on the servers. | `test_holder_of_the_client_key_cannot_read_a_private_file` |
 | Set-id bits follow a guess for a caller in another PID namespace. | [Proof](permissions.md#what-the-kernel-makes-impossible). | `test_truncation_by_a_group_member_keeps_the_setgid_bit_in_another_pid_namespace` |

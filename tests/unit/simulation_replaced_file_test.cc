@@ -157,6 +157,30 @@ TEST_F(ReplacedFileTest, RacersSeeTheLinkCountsOfAllEarlierFiles) {
   RunWhenHealed(scenario());
 }
 
+TEST_F(ReplacedFileTest, UnobservedFileAddsNoRoundToThePublish) {
+  const auto measure_publishes = [&](const char* name, bool is_open) -> Task<int> {
+    constexpr int kCount = 300;
+    Duration duration{};
+    for (int count = 0; count < kCount; ++count) {
+      handle_ = is_open ? observer_.KeepOpen(file_id_) : nullptr;
+      co_await Sleep(50ms);
+      const Duration start_time = simulation_.GetTrueTime();
+      file_id_ = co_await Replace(publisher_.GetSession());
+      duration += simulation_.GetTrueTime() - start_time;
+    }
+    RecordProperty(name, static_cast<int>(duration / kCount / 1us));
+    co_return static_cast<int>(duration / kCount / 1us);
+  };
+  const auto scenario = [&]() -> Task<> {
+    file_id_ = co_await Replace(publisher_.GetSession());
+    const int unobserved_microseconds = co_await measure_publishes("unobserved_us", false);
+    EXPECT_GT(co_await measure_publishes("open_us", true), unobserved_microseconds * 1.15);
+    hooks_.rule = SafetyRule::kRenameWaitsForLinkCount;
+    EXPECT_GT(co_await measure_publishes("never_waiting_us", false), unobserved_microseconds * 0.95);
+  };
+  RunWhenHealed(scenario());
+}
+
 TEST_F(ReplacedFileTest, OpenFileKeepsItsLinkCountIfTheRenameDoesNotWait) {
   ExpectOldLinkCount(SafetyRule::kRenameWaitsForLinkCount, Observer::kOpenFile);
 }

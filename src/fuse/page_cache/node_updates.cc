@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/inodes.h"
 #include "client/locks/executables.h"
 #include "client/permissions.h"
+#include "client/transaction/displaced_file.h"
 #include "fuse/page_cache/page_access.h"
 #include "fuse/page_cache/page_hashes.h"
 
@@ -46,13 +46,13 @@ Task<Result<InodePointer>> UpdatePages(Adapter& adapter, NodeId node_id, bool& h
   const FileId file_id = adapter.nodes.GetFileId(node_id);
   InodePointer inode;
   if (!HasPages(node)) {
-    CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(adapter.session, file_id));
+    CO_ASSIGN_OR_RETURN(inode, co_await ReadInodeAfterUnlinks(adapter.session, file_id));
     if (!HasPages(node)) co_return inode;
   }
   {
     PageAccess access(adapter, node_id, AccessMode::kUpdate);
     CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
-    CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(adapter.session, file_id));
+    CO_ASSIGN_OR_RETURN(inode, co_await ReadInodeAfterUnlinks(adapter.session, file_id));
     // The inode may have a merge of this mount that has not reported its version yet.
     const TimePoint deadline =
         adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
