@@ -9,6 +9,7 @@
 #include "protocol/value_rules.h"
 #include "tools/admin/fsck_cursor.h"
 #include "tools/admin/fsck_findings.h"
+#include "tools/admin/fsck_lost_data.h"
 #include "tools/admin/fsck_namespace.h"
 #include "tools/admin/referenced_blobs.h"
 #include "tools/admin/server_statuses.h"
@@ -21,6 +22,8 @@ constexpr size_t kMaxConcurrentSets = 16;
 constexpr int kMinPassCountForProblem = 3;
 // Each replica gets a turn to settle a change, and a settled receipt may leave work on another key.
 constexpr int kSettleDelayCount = 6;
+// A healer sends several digests before it rewrites a version that only its replica holds.
+constexpr int kDigestIntervalCount = 8;
 constexpr Duration kMaxAbsence = 30min;
 
 using SetContent = std::array<ReplicaContent, kReplicaCount>;
@@ -102,6 +105,8 @@ class Pass {
     const Result<std::set<BlobId>> referenced_ids = co_await ListReferencedBlobs(key, *value);
     if (!referenced_ids) report("a page of the extent map is unreadable");
     if (referenced_ids) findings_.report.blob_count += referenced_ids->size();
+    if (const Inode* inode = value->FindInode())
+      co_await CheckForLostData(key, newest.version, *inode, content, referenced_ids);
     const auto has_record = [](const ReplicaContent& replica) { return replica.record.version.HasRecord(); };
     // The other two may have deleted the record and dropped its tombstone.
     if (!value->IsTombstone() && std::ranges::count_if(content, has_record) == 1) {
@@ -115,6 +120,19 @@ class Pass {
         report(fmt::format("server {} {}", membership.members[index].server_index, difference));
       }
     }
+  }
+
+  Task<> CheckForLostData(const Key& key, const Version& version, const Inode& inode,
+                          const SetContent& content, const Result<std::set<BlobId>>& referenced_ids) {
+    const auto has_blob = [&](const BlobId& id) {
+      return std::ranges::any_of(content, [&](const ReplicaContent& replica) {
+        return std::ranges::binary_search(replica.blob_ids, id);
+      });
+    };
+    if (referenced_ids && std::ranges::all_of(*referenced_ids, has_blob)) co_return;
+    std::vector<ByteRange> ranges = co_await ListLostRanges(session_, key, inode, has_blob);
+    if (!ranges.empty() && findings_.Confirm(key, HashVersion(version), "lost data"))
+      findings_.report.damaged_files.push_back({GetFileId(key), std::move(ranges)});
   }
 
   void CountValue(const Version& version, const Value& value) {
@@ -187,10 +205,14 @@ Task<Result<FsckReport>> RunFsck(Session& session) {
         pass_count >= kMinPassCountForProblem && session.scheduler.GetTime() >= confirmation_time;
     CO_RETURN_IF_ERROR(co_await Pass(session, reports, findings, &suspects).Run());
     FsckReport report = findings.FinishPass();
-    if (report.problem_count == 0 || is_last) co_return report;
+    if (report.problem_count == 0 || is_last) {
+      CO_RETURN_IF_ERROR(co_await FindPaths(session, report.damaged_files));
+      co_return report;
+    }
     if (pass_count == 1) {
       confirmation_time = session.scheduler.GetTime() + timing.orphan_lifetime +
-                          kSettleDelayCount * timing.server_settle_delay;
+                          kSettleDelayCount * timing.server_settle_delay +
+                          kDigestIntervalCount * timing.digest_interval;
     }
     co_await session.scheduler.Sleep(pause);
     pause = std::min(2 * pause, timing.server_settle_delay);

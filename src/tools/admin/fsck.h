@@ -14,6 +14,13 @@ struct FsckProblem {
   std::string description;
 };
 
+// A file with bytes that no member of its set has.
+struct DamagedFile {
+  FileId file_id = 0;
+  std::vector<ByteRange> lost_ranges;
+  std::vector<std::string> paths;  // Empty if it has no name.
+};
+
 struct FsckReport {
   uint64_t file_count = 0;
   uint64_t directory_count = 0;
@@ -25,7 +32,8 @@ struct FsckReport {
   // them, and they are no problems.
   uint64_t misplaced_record_count = 0;
   uint64_t problem_count = 0;
-  std::vector<FsckProblem> problems;  // The first thousand.
+  std::vector<FsckProblem> problems;       // The first thousand.
+  std::vector<DamagedFile> damaged_files;  // All of them. Each is also a problem.
 };
 
 // Compares the three replicas of every register, checks that each replica holds exactly the referenced blobs,

@@ -16,11 +16,17 @@ namespace mendfs {
 // Keeps the findings that every pass so far has made.
 class FsckFindings {
  public:
-  // `state_hash` covers the versions of the records that the finding rests on.
-  void Add(const Key& key, uint64_t state_hash, std::string description) {
+  // Returns whether every earlier pass has made the finding too. `state_hash` covers the versions of the
+  // records that it rests on.
+  bool Confirm(const Key& key, uint64_t state_hash, const std::string& description) {
     const uint64_t hash = HashBytes(key + description) ^ state_hash;
-    if (previous_hashes_ && !previous_hashes_->contains(hash)) return;
+    if (previous_hashes_ && !previous_hashes_->contains(hash)) return false;
     hashes_.insert(hash);
+    return true;
+  }
+
+  void Add(const Key& key, uint64_t state_hash, std::string description) {
+    if (!Confirm(key, state_hash, description)) return;
     ++report.problem_count;
     if (report.problems.size() < kMaxListedCount) report.problems.push_back({key, std::move(description)});
   }

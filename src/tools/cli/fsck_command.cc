@@ -1,5 +1,7 @@
 // mendfs fsck.
 
+#include <fmt/ranges.h>
+
 #include "tools/admin/fsck.h"
 #include "tools/admin/reports.h"
 #include "tools/cli/command.h"
@@ -18,6 +20,13 @@ void PrintJson(const FsckReport& report) {
   for (const FsckProblem& problem : report.problems) {
     problems.push_back({{"key", FormatKey(problem.key)}, {"description", problem.description}});
   }
+  Report damaged_files = Report::array();
+  for (const DamagedFile& file : report.damaged_files) {
+    Report ranges = Report::array();
+    for (const ByteRange& range : file.lost_ranges)
+      ranges.push_back({{"offset", range.begin}, {"length", range.end - range.begin}});
+    damaged_files.push_back({{"inode", file.file_id}, {"paths", file.paths}, {"lost_ranges", ranges}});
+  }
   const Report summary = {{"problem_count", report.problem_count},
                           {"file_count", report.file_count},
                           {"directory_count", report.directory_count},
@@ -25,13 +34,20 @@ void PrintJson(const FsckReport& report) {
                           {"orphan_count", report.orphan_count},
                           {"tombstone_count", report.tombstone_count},
                           {"misplaced_record_count", report.misplaced_record_count},
-                          {"problems", problems}};
+                          {"problems", problems},
+                          {"damaged_files", damaged_files}};
   fmt::print("{}\n", SerializeReport(summary));
 }
 
 void PrintText(const FsckReport& report) {
   for (const FsckProblem& problem : report.problems) {
     fmt::print("{}: {}\n", FormatKey(problem.key), problem.description);
+  }
+  for (const DamagedFile& file : report.damaged_files) {
+    const std::string names =
+        file.paths.empty() ? "no name" : fmt::format("{:?}", fmt::join(file.paths, ", "));
+    for (const ByteRange& range : file.lost_ranges)
+      fmt::print("{} (inode {}): bytes {} to {} are lost\n", names, file.file_id, range.begin, range.end - 1);
   }
   if (report.misplaced_record_count > 0) {
     fmt::print(

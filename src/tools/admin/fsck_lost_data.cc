@@ -1,0 +1,77 @@
+#include "tools/admin/fsck_lost_data.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+
+#include "client/data/pages.h"
+#include "tools/admin/repair_keys.h"
+
+namespace mendfs {
+namespace {
+
+// A directory that has no name, or is inside itself, starts the path with its inode number.
+std::string FormatEntryPath(Key key, const absl::flat_hash_map<FileId, Key>& directory_keys) {
+  std::string path;
+  for (absl::flat_hash_set<FileId> visited_ids;;) {
+    path.insert(0, fmt::format("/{}", GetName(key)));
+    const FileId directory_id = GetFileId(key);
+    if (directory_id == kRootId) return path;
+    const auto parent = directory_keys.find(directory_id);
+    if (parent == directory_keys.end() || !visited_ids.insert(directory_id).second)
+      return fmt::format("<directory {}>{}", directory_id, path);
+    key = parent->second;
+  }
+}
+
+}  // namespace
+
+Task<std::vector<ByteRange>> ListLostRanges(Session& session, const Key& inode_key, const Inode& inode,
+                                            std::function<bool(const BlobId&)> has_blob) {
+  std::vector<ByteRange> ranges;
+  const auto add_range = [&](ByteRange range) {
+    range.end = std::min(range.end, inode.size);
+    if (range.begin >= range.end) return;
+    if (ranges.empty() || ranges.back().end != range.begin) ranges.push_back(range);
+    ranges.back().end = range.end;
+  };
+  const ExtentMap& map = inode.extent_map;
+  for (size_t index = 0; index < map.GetPageCount(); ++index) {
+    if (!map.pages.empty() && !has_blob(map.pages[index].blob)) {
+      add_range(map.GetPageRange(index));
+      continue;
+    }
+    // The caller reports a page that is unreadable for another reason.
+    const Result<Extents> extents = co_await LoadExtents(session, inode_key, map, map.GetPageRange(index));
+    for (const Extent& extent : extents.value_or(Extents())) {
+      if (extent.blob && !has_blob(*extent.blob)) add_range(extent.range);
+    }
+  }
+  co_return ranges;
+}
+
+Task<Result<>> FindPaths(Session& session, std::span<DamagedFile> files) {
+  if (files.empty()) co_return {};
+  std::map<FileId, std::vector<Key>> file_keys;
+  for (const DamagedFile& file : files) file_keys.try_emplace(file.file_id);
+  absl::flat_hash_map<FileId, Key> directory_keys;
+  const auto add_entry = [&](const ScanRow& row, const Value& value, bool is_newest) {
+    const std::optional<Link>& link = value.GetEntry().link;
+    if (!link || !is_newest) return;
+    if (link->IsDirectory()) directory_keys[link->file_id] = row.key;
+    if (const auto file = file_keys.find(link->file_id); file != file_keys.end())
+      file->second.push_back(row.key);
+  };
+  CO_RETURN_IF_ERROR(co_await ScanAllSets(session, [&](const ScanRowPair& pair) -> Task<Result<>> {
+    VisitValues(pair, add_entry);
+    co_return {};
+  }));
+  for (DamagedFile& file : files) {
+    for (const Key& key : file_keys[file.file_id]) file.paths.push_back(FormatEntryPath(key, directory_keys));
+    std::ranges::sort(file.paths);
+  }
+  co_return {};
+}
+
+}  // namespace mendfs
