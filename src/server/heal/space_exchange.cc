@@ -1,6 +1,7 @@
 #include "server/heal/space_exchange.h"
 
 #include "rpc/call.h"
+#include "server/replica/complete_time.h"
 
 namespace mendfs {
 namespace {
@@ -17,7 +18,9 @@ Task<Outcome<ServerStatus>> FetchPeerStatus(HealContext& context, size_t peer_in
 
 Task<> PollPeerSpace(HealContext& context, size_t peer_index) {
   while (true) {
+    const WallTime request_time = context.scheduler.GetWallTime();
     const Outcome<ServerStatus> status = co_await FetchPeerStatus(context, peer_index);
+    if (status) UpdateCompleteTime(context.replica, *status, request_time);
     context.replica.space.ObservePeer(peer_index, status ? &*status : nullptr);
     const bool is_nearly_full = status && status->space.growth_bytes <= status->capacity_bytes / 4;
     co_await context.scheduler.Sleep((is_nearly_full ? 1 : kSlowPollInterval) *

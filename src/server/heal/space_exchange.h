@@ -5,7 +5,7 @@
 
 namespace mendfs {
 
-// Keeps Replica::space current for one peer.
+// Keeps Replica::space current for one peer. Its replies also serve UpdateCompleteTime.
 Task<> PollPeerSpace(HealContext& context, size_t peer_index);
 
 }  // namespace mendfs

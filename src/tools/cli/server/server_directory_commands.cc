@@ -1,4 +1,6 @@
 // mendfs server adopt, mendfs server recover.
+#include <fmt/chrono.h>
+
 #include <span>
 
 #include "server/disk/posix_disk.h"
@@ -9,6 +11,7 @@
 #include "server/node/offline_changes.h"
 #include "server/node/store_owner.h"
 #include "server/replica/audit_table.h"
+#include "server/replica/complete_time.h"
 #include "server/replica/identity.h"
 #include "server/replica/lost_keys.h"
 #include "server/replica/record_store.h"
@@ -185,6 +188,13 @@ void DescribeLoss(Store& store, const ReplicaMetadata& metadata) {
     fmt::print("  - {}, which it has lost to damage.\n", FormatKey(lost.key));
   if (const size_t range_count = lost_keys.GetUnlistedRanges().size(); range_count > 0)
     fmt::print("  - the names and files in {} damaged key ranges of its index.\n", range_count);
+  if (const std::optional<WallTime> time = LoadCompleteTime(store)) {
+    fmt::print("Server {} was last known to be up to date at {:%F %T} UTC. It may lack any later change.\n",
+               metadata.server_index,
+               std::chrono::sys_seconds(std::chrono::floor<std::chrono::seconds>(Duration(*time))));
+  } else {
+    fmt::print("Server {} has no record of when it was last up to date.\n", metadata.server_index);
+  }
 }
 
 Result<> CheckLossIsAccepted(const RecoverArguments& arguments) {
