@@ -4,14 +4,16 @@ import errno
 import filecmp
 import os
 import random
+import re
 import shutil
 import struct
 import subprocess
+from datetime import UTC, datetime
 
 import pytest
 
 from frames import find_damaged_frames, publish_frames
-from known_issues import check_promise, expect_failure
+from known_issues import check_promise
 from local_cluster import MENDFS_BINARY, get_error_code, run_command, wait_until
 from operator_support import get_status, recover_from, run_in_background, run_on_cluster, wait_for_states
 from store_files import (delete_redundancy, delete_volatile_watermarks, find_volatile_watermark, flip_bit,
@@ -178,13 +180,16 @@ def test_only_the_volatile_watermarks_of_one_directory_are_deleted(start_cluster
     assert [path.exists() for path in paths] == [False, True]
 
 
-def publish_frames_with_one_copy(cluster):
+def publish_frames_with_one_copy(cluster, crashes=False):
     """Stops all servers. Only server 0 has the frames."""
     cluster.terminate_server(2)
     names = publish_frames(cluster.mounts[0], "frame", 10)
     cluster.control_server("kill", 1)
     cluster.control_server("wipe", 1)
-    cluster.terminate_server(0)
+    if crashes:
+        cluster.control_server("kill", 0)
+    else:
+        cluster.terminate_server(0)
     return names
 
 
@@ -341,7 +346,7 @@ def create_table_and_stop_server(cluster):
     return path
 
 
-def test_table_sector_that_stays_unreadable_is_salvaged(start_cluster):
+def test_table_with_a_sector_that_stays_unreadable_is_copied(start_cluster):
     cluster = start_cluster(mount_count=0)
     link = cluster.directory / "unreadable"
     link.hardlink_to(create_table_and_stop_server(cluster))
@@ -353,8 +358,10 @@ def test_table_sector_that_stays_unreadable_is_salvaged(start_cluster):
         return link.stat().st_nlink == 1
 
     wait_until(is_table_deleted, "the table with the unreadable sector is deleted")
-    assert "restored the block" not in read_server_log(cluster, 0)
     cluster.wait_for_heal()
+    log = read_server_log(cluster, 0)
+    assert "restored the block" not in log and log.count("to a new file") == 1
+    assert set(re.findall(r"without (\d+) unreadable rows", log)) <= {"0"}
 
 
 def test_table_block_in_an_unreadable_folio_is_restored(start_cluster):
@@ -390,8 +397,6 @@ def test_damaged_current_file_beside_an_empty_manifest(start_cluster):
     check_frames_after_start(cluster, names)
 
 
-@expect_failure("a damaged CURRENT is replaced only beside one nonempty MANIFEST")
-@pytest.mark.unrecoverable
 def test_damaged_current_file_beside_a_second_manifest(start_cluster):
     cluster = start_cluster(mount_count=1)
     names = publish_frames_with_one_copy(cluster)
@@ -399,6 +404,33 @@ def test_damaged_current_file_beside_a_second_manifest(start_cluster):
     # As after an open on a disk with one or two free blocks.
     path.with_name("MANIFEST-900000").write_bytes(path.with_name(path.read_text().strip()).read_bytes())
     write_zeros(path, 0, path.stat().st_size)
+    check_frames_after_start(cluster, names)
+
+
+def test_damaged_current_file_beside_a_torn_and_an_outdated_manifest(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    cluster.set_store_option("memory_bytes", 1 << 20)
+    with cluster.kill_temporarily(0):
+        outdated_manifest = get_store_path(cluster, 0, "index/MANIFEST-*").read_bytes()
+    cluster.wait_for_heal()
+    names = publish_frames(cluster.mounts[0], "checkpointed", 600) + publish_frames_with_one_copy(cluster)
+    path = get_store_path(cluster, 0, "index/CURRENT")
+    table_names = {table.name for table in path.parent.glob("*.sst")}
+    path.with_name("MANIFEST-900000").write_bytes(outdated_manifest)
+    path.with_name("MANIFEST-900001").write_bytes(outdated_manifest[:60])
+    write_zeros(path, 0, path.stat().st_size)
+    command = [MENDFS_BINARY, "server", "recover-keys", "--config", cluster.config, "--index", 0]
+    opened_paths = run_command("strace", "-f", "-e", "trace=openat", *command).stderr
+    last_open = opened_paths[opened_paths.rindex("/MANIFEST-"):]
+    assert not last_open.startswith("/MANIFEST-9") and any(name in last_open for name in table_names)
+    check_frames_after_start(cluster, names)
+
+
+@pytest.mark.parametrize("pattern", ["index/CURRENT", "index/MANIFEST-*", "superblock"])
+def test_missing_redundant_file_beside_a_dead_disk(start_cluster, pattern):
+    cluster = start_cluster(mount_count=1)
+    names = publish_frames_with_one_copy(cluster)
+    get_store_path(cluster, 0, pattern).unlink()
     check_frames_after_start(cluster, names)
 
 
@@ -421,9 +453,10 @@ def test_unreadable_index_identity_is_replaced(start_cluster):
     check_frames_after_start(cluster, names)
 
 
-def test_damaged_first_unused_log_block_beside_a_dead_disk(start_cluster):
+@pytest.mark.parametrize("crashes", [False, True], ids=["shutdown", "crash"])
+def test_damaged_first_unused_log_block_beside_a_dead_disk(start_cluster, crashes):
     cluster = start_cluster(mount_count=1)
-    names = publish_frames_with_one_copy(cluster)
+    names = publish_frames_with_one_copy(cluster, crashes)
     path = max(path for path in get_store_path(cluster, 0, "segments").glob("*[02468].segment")
                if path.read_bytes().rstrip(b"\0"))
     with path.open("r+b") as file:
@@ -431,44 +464,81 @@ def test_damaged_first_unused_log_block_beside_a_dead_disk(start_cluster):
     check_frames_after_start(cluster, names)
 
 
-@expect_failure("an unusable store stops its set while the other current member is lost")
 @pytest.mark.unrecoverable
-def test_two_zeroed_blocks_beside_a_dead_disk(start_cluster):
+def test_two_zeroed_blocks_beside_a_dead_disk_give_an_error(start_cluster):
+    """No copy of two batches is left. See journal/destroyed-copies.md."""
     cluster = start_cluster(mount_count=1)
     names = publish_frames_with_one_copy(cluster)
     write_zeros(get_store_path(cluster, 0, "segments/*"), 0, 8192)
-    check_frames_after_start(cluster, names)
+    cluster.control_server("start", 0, 1, 2)
+    wait_until(lambda: get_status(cluster)["servers"][0]["state"] == "damaged", "the refusal of the store")
+    result = run_on_cluster(cluster, "get", f"/{names[0]}", "-", check=False)
+    assert result.returncode == 1 and result.stdout == "" and "Read-only file system" in result.stderr
+    assert get_status(cluster)["servers"][0]["state"] == "damaged"
+    cluster.control_server("kill", 2)
+    result = run_on_cluster(cluster, "server", "recover", "--index", 2, check=False)
+    assert "--accept-data-loss" in result.stderr
 
 
-@expect_failure("the parity restores only the blocks that recovery replays")
+def test_recover_prints_since_when_the_survivor_lags(start_cluster):
+    start_time = datetime.now(UTC).replace(microsecond=0)
+    cluster = start_cluster(mount_count=0)
+    segment = get_store_path(cluster, 2, "segments/*")
+    wait_until(lambda: b"complete until" in segment.read_bytes(), "the first stored time")
+    cluster.terminate_server(2)
+    stop_time = datetime.now(UTC)
+    run_on_cluster(cluster, "put", cluster.config, "/missed")
+    cluster.control_server("kill", 0, 1)
+    cluster.control_server("wipe", 0, 1)
+    cluster.control_server("start", 0, 1)
+    wait_until(lambda: all(server["state"] != "unreachable" for server in get_status(cluster)["servers"][:2]),
+               "the start of the empty servers")
+    output = run_on_cluster(cluster, "server", "recover", "--index", 2, "--accept-data-loss").stdout
+    printed_time = datetime.fromisoformat(re.search(r"up to date at (.{19}) UTC", output)[1] + "Z")
+    assert start_time <= printed_time <= stop_time
+
+
 @pytest.mark.unrecoverable
-def test_zeroed_block_of_checkpointed_data_beside_a_dead_disk(start_cluster, work_directory):
+def test_zeroed_block_of_checkpointed_data_beside_a_dead_disk_gives_an_error(start_cluster):
+    """No copy of the block is left. See journal/destroyed-copies.md."""
     cluster = start_cluster(mount_count=1)
     cluster.stop()
     cluster.set_store_option("memory_bytes", 1 << 20)
     cluster.start()
     cluster.terminate_server(2)
-    content = random.Random(0).randbytes(16 << 10)
-    (cluster.mounts[0] / "file").write_bytes(content)
-    publish_frames(cluster.mounts[0], "checkpointed", 600)
+    content, path = random.Random(0).randbytes(48 << 10), cluster.mounts[0] / "shot/file"
+    path.parent.mkdir()
+    with path.open("wb", buffering=0) as file:
+        for offset in range(0, len(content), 16 << 10):
+            file.write(content[offset:offset + (16 << 10)])
+    names = publish_frames(cluster.mounts[0], "checkpointed", 600)
     cluster.control_server("kill", 1)
     cluster.control_server("wipe", 1)
     cluster.terminate_server(0)
-    for path in get_store_path(cluster, 0, "segments").iterdir():
-        if (offset := path.read_bytes().find(content[8192:8256])) >= 0:
-            write_zeros(path, offset // 4096 * 4096, 4096)
-    cluster.control_server("start", 0, 2)
-    wait_for_states(cluster, "voting", "unreachable", "voting")
-    result = run_on_cluster(cluster, "get", "/file", work_directory / "copy", check=False)
-    check_promise(result.returncode == 0, result.stderr)
-    assert (work_directory / "copy").read_bytes() == content
+    for segment in get_store_path(cluster, 0, "segments").iterdir():
+        if (offset := segment.read_bytes().find(content[24 << 10:][:64])) >= 0:
+            write_zeros(segment, offset // 4096 * 4096, 4096)
+    cluster.control_server("start", 0, 1, 2)
+    wait_for_states(cluster, "voting", "voting", "voting")
+    result = run_on_cluster(cluster, "get", "/shot/file", "-", check=False)
+    assert result.returncode == 1 and "Input/output error" in result.stderr
+    assert find_damaged_frames(cluster.mounts[0], names) == []
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        assert get_error_code(lambda: os.pread(descriptor, 4096, 24 << 10)) == errno.EIO
+    finally:
+        os.close(descriptor)
+    result = run_on_cluster(cluster, "fsck", check=False)
+    assert result.returncode == 1
+    assert [line for line in result.stdout.splitlines() if line.endswith("are lost")] == [
+        f'"/shot/file" (inode {path.stat().st_ino}): bytes 16384 to 32767 are lost']
 
 
-@expect_failure("recovery reads a restored block from the disk again")
-@pytest.mark.unrecoverable
 def test_log_sector_that_stays_unreadable_beside_a_dead_disk(start_cluster):
     cluster = start_cluster(mount_count=1)
     names = publish_frames_with_one_copy(cluster)
-    prefix = make_unreadable_folio_prefix(get_store_path(cluster, 0, "segments/*"), 8192)
-    cluster.control_server("start", 0, command_prefix=prefix)
+    link = cluster.directory / "unreadable"  # The bad sector stays with this inode.
+    link.hardlink_to(get_store_path(cluster, 0, "segments/*"))
+    cluster.control_server("start", 0, command_prefix=make_unreadable_folio_prefix(link, 8192))
     check_frames_after_start(cluster, names, stopped_indexes=(1, 2))
+    assert link.stat().st_nlink == 1

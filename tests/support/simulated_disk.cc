@@ -359,6 +359,15 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     return {};
   }
 
+  Result<> ReplaceSegment(SegmentNumber number, std::string_view bytes) override {
+    const std::string_view written_bytes = bytes.substr(0, RoundUpToBlock(bytes.find_last_not_of('\0') + 1));
+    if (written_bytes.size() > disk_.GetFreeBytes()) return MakeError(ENOSPC);
+    Segment& segment = image_.segments[number] = {};
+    segment.bytes = written_bytes;
+    segment.size = bytes.size();
+    return {};
+  }
+
   Result<uint64_t> AllocateSegment(SegmentNumber number, uint64_t size, bool may_create) override {
     if (!may_create && !image_.segments.contains(number)) return 0;
     const uint64_t free_bytes = disk_.GetFreeBytes() / kBlockBytes * kBlockBytes;

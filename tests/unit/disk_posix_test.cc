@@ -315,8 +315,9 @@ TEST_F(DiskPosixTest, RowIsLoadedWithoutAThreadOnlyFromTheCache) {
 }
 
 TEST_F(DiskPosixTest, MissingIndexFileIsCorruption) {
-  for (const std::string_view part : {".sst", "CURRENT", "MANIFEST"}) {
+  for (const std::string_view part : {".sst", "MANIFEST"}) {
     CreateStore(300);
+    for (const fs::path& path : FindIndexFiles("manifest-copy")) fs::remove(path);
     for (const fs::path& path : FindIndexFiles(part)) fs::remove(path);
     EXPECT_EQ(RealStore(directory).Reopen(), EUCLEAN) << part;
     fs::remove_all(directory);

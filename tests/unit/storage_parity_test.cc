@@ -82,7 +82,7 @@ TEST_F(StorageParityTest, BlockInTheGroupOfTheCheckpointIsRestored) {
   }
 }
 
-TEST_F(StorageParityTest, UnreadableBlockEndsTheLogOnlyAboveAFinalWatermark) {
+TEST_F(StorageParityTest, UnreadableBlockEndsTheLogOnlyAboveAnExactWatermark) {
   const auto damage_first_unused_block = [&] {
     store.reset();
     for (auto& [number, segment] : disk.GetImage().segments | std::views::reverse) {
@@ -95,6 +95,10 @@ TEST_F(StorageParityTest, UnreadableBlockEndsTheLogOnlyAboveAFinalWatermark) {
   Run(store->SealLog());
   damage_first_unused_block();
   ASSERT_EQ(Reopen(), 0);
+  // A crash of the process leaves the volatile watermark.
+  ApplyDurableSteps(3);
+  damage_first_unused_block();
+  ExpectIntactStore();
   damage_first_unused_block();
   CutPower();
   EXPECT_EQ(Reopen(), EUCLEAN);

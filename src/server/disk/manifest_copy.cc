@@ -2,16 +2,20 @@
 
 #include <fcntl.h>
 
+#include <set>
+
 #include "server/disk/rocksdb_manifest.h"
 
 namespace mendfs {
 namespace {
 
 constexpr std::string_view kManifestPrefix = "MANIFEST-";
-
 // RocksDB ignores this name.
+constexpr std::string_view kCopyPrefix = "manifest-copy-";
+
 std::filesystem::path GetCopyPath(std::filesystem::path path) {
-  return path.replace_filename("manifest-copy-" + path.filename().native().substr(kManifestPrefix.size()));
+  return path.replace_filename(std::string(kCopyPrefix) +
+                               path.filename().native().substr(kManifestPrefix.size()));
 }
 
 // An unreadable block reads as zeros, and sets `block_result`.
@@ -41,6 +45,24 @@ void ManifestCopy::Append(std::string_view bytes) {
   size_ += bytes.size();
 }
 
+std::vector<std::string> ListManifests(const std::filesystem::path& directory) {
+  std::set<std::pair<size_t, std::string>> numbers;  // With their number of digits.
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    std::error_code size_error;
+    for (const std::string_view prefix : {kManifestPrefix, kCopyPrefix}) {
+      if (name.starts_with(prefix) && entry->file_size(size_error) != 0)
+        numbers.emplace(name.size() - prefix.size(), name.substr(prefix.size()));
+    }
+  }
+  std::vector<std::string> names;
+  if (error) return names;
+  for (const auto& [digit_count, number] : numbers) names.push_back(std::string(kManifestPrefix) + number);
+  return names;
+}
+
 Result<> DeleteManifestCopy(const std::filesystem::path& manifest_path) {
   return DeleteTree(GetCopyPath(manifest_path));
 }
@@ -49,8 +71,10 @@ Result<std::string> ReadManifest(const std::filesystem::path& path, bool may_tru
   Result<> copy_result;
   const std::string copy = ReadBlocks(GetCopyPath(path), copy_result).value_or("");
   Result<> block_result;
-  ASSIGN_OR_RETURN(std::string manifest, ReadBlocks(path, block_result));
-  if (!RepairManifest(manifest, copy, may_truncate)) RETURN_IF_ERROR(block_result);
+  Result<std::string> manifest = ReadBlocks(path, block_result);
+  if (HasErrorCode(manifest, ENOENT) && may_truncate && !copy.empty()) manifest = std::string();
+  RETURN_IF_ERROR(manifest);
+  if (!RepairManifest(*manifest, copy, may_truncate)) RETURN_IF_ERROR(block_result);
   return manifest;
 }
 

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "server/disk/file.h"
 
@@ -24,8 +25,12 @@ class ManifestCopy {
   uint64_t size_ = 0;
 };
 
+// Returns the ascending names of the MANIFEST files that have content, or a copy with content. An open on a
+// full disk leaves an empty one.
+std::vector<std::string> ListManifests(const std::filesystem::path& directory);
 Result<> DeleteManifestCopy(const std::filesystem::path& manifest_path);
 // Returns the result of RepairManifest. Fails for an unreadable block unless the copy has its records.
+// With `may_truncate`, the copy also replaces a missing file.
 Result<std::string> ReadManifest(const std::filesystem::path& path, bool may_truncate);
 
 }  // namespace mendfs

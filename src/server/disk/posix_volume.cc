@@ -12,6 +12,7 @@
 #include "runtime/worker_pool.h"
 #include "server/disk/file.h"
 #include "server/disk/file_allocation.h"
+#include "server/disk/file_replacement.h"
 #include "server/disk/guarded_copy.h"
 #include "server/disk/posix_segment_file.h"
 #include "server/disk/rocksdb_index.h"
@@ -122,8 +123,10 @@ class PosixVolume final : public Volume {
 
   Result<IdentifiedFile> ReadSuperblockBackup() override {
     ASSIGN_OR_RETURN(IdentifiedFile backup, ReadIdentifiedFile(directory_ / kSuperblockBackupName));
-    ASSIGN_OR_RETURN(backup.identity,
-                     File::Open(directory_ / kSuperblockName, O_RDONLY).and_then(&File::GetIdentity));
+    const Result<FileIdentity> identity =
+        File::Open(directory_ / kSuperblockName, O_RDONLY).and_then(&File::GetIdentity);
+    if (!HasErrorCode(identity, ENOENT)) RETURN_IF_ERROR(identity);
+    backup.identity = identity.value_or(FileIdentity());
     return backup;
   }
 
@@ -242,6 +245,10 @@ class PosixVolume final : public Volume {
   }
 
   Result<> DeleteSegment(SegmentNumber number) override { return DeleteTree(GetSegmentPath(number)); }
+
+  Result<> ReplaceSegment(SegmentNumber number, std::string_view bytes) override {
+    return ReplaceFile(GetSegmentPath(number), bytes);
+  }
 
   Result<uint64_t> AllocateSegment(SegmentNumber number, uint64_t size, bool may_create) override {
     return AllocateFile(GetSegmentPath(number), size, may_create);

@@ -1,5 +1,6 @@
 #include "server/disk/rocksdb_environment.h"
 
+#include <rocksdb/db.h>
 #include <rocksdb/file_system.h>
 #include <unistd.h>
 
@@ -90,27 +91,18 @@ rocksdb::IOStatus MakeIoStatus(const std::string& path, int code) {
   return rocksdb::IOStatus::IOError(path, std::generic_category().message(code));
 }
 
-// Returns the file name, or nothing unless `directory` has exactly one MANIFEST. An open on a full disk
-// leaves an empty one, which does not count.
-std::optional<std::string> FindOnlyManifest(const std::filesystem::path& directory) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
-       entry.increment(error)) {
-    std::error_code size_error;
-    if (IsManifestPath(entry->path()) && entry->file_size(size_error) != 0)
-      names.push_back(entry->path().filename());
-  }
-  return !error && names.size() == 1 ? std::optional(names[0]) : std::nullopt;
-}
+bool IsCurrentPath(const std::filesystem::path& path) { return path.filename() == "CURRENT"; }
 
 class IndexFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  IndexFileSystem(std::filesystem::path commit_path, bool may_truncate_manifest, bool may_write)
+  // `manifest_name` overrides CURRENT.
+  IndexFileSystem(std::filesystem::path commit_path, bool may_truncate_manifest, bool may_write,
+                  std::optional<std::string> manifest_name = std::nullopt)
       : FileSystemWrapper(rocksdb::FileSystem::Default()),
         commit_path_(std::move(commit_path)),
         may_truncate_manifest_(may_truncate_manifest),
-        may_write_(may_write) {}
+        may_write_(may_write),
+        manifest_name_(std::move(manifest_name)) {}
 
   const char* Name() const override { return "IndexFileSystem"; }
 
@@ -118,11 +110,8 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& options,
                                       std::unique_ptr<rocksdb::FSSequentialFile>* file,
                                       rocksdb::IODebugContext* context) override {
-    // CURRENT has no checksum, and matters only with several MANIFEST files. An earlier one is as safe as a
-    // truncated one.
-    if (may_truncate_manifest_ && std::filesystem::path(path).filename() == "CURRENT") {
-      if (const std::optional<std::string> name = FindOnlyManifest(commit_path_.parent_path());
-          name && access(path.c_str(), R_OK) == 0) {
+    if (may_truncate_manifest_ && IsCurrentPath(path)) {
+      if (const std::optional<std::string> name = manifest_name_ ? manifest_name_ : ChooseManifest(path)) {
         *file = std::make_unique<MemoryFile>(*name + '\n');
         return rocksdb::IOStatus::OK();
       }
@@ -145,6 +134,11 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                         rocksdb::IODebugContext* context) override {
+    // RocksDB opens CURRENT in this way only to test its options.
+    if (may_truncate_manifest_ && IsCurrentPath(path)) {
+      *file = std::make_unique<MemoryTableFile>("");
+      return rocksdb::IOStatus::OK();
+    }
     std::optional<std::string> bytes =
         !may_write_ && IsTablePath(path) ? ReadRestoredTable(path) : std::nullopt;
     if (!bytes) return target()->NewRandomAccessFile(path, options, file, context);
@@ -168,8 +162,10 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus FileExists(const std::string& path, const rocksdb::IOOptions&,
                                rocksdb::IODebugContext*) override {
     if (access(path.c_str(), F_OK) == 0) return rocksdb::IOStatus::OK();
-    if (errno == ENOENT) return rocksdb::IOStatus::NotFound();
-    return MakeIoStatus(path, errno);
+    if (errno != ENOENT) return MakeIoStatus(path, errno);
+    const bool is_replaceable =
+        may_truncate_manifest_ && IsCurrentPath(path) && !ListManifests(commit_path_.parent_path()).empty();
+    return is_replaceable ? rocksdb::IOStatus::OK() : rocksdb::IOStatus::NotFound();
   }
 
   // An ingestion links the commit's file. The index works without the parity.
@@ -193,9 +189,41 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
   }
 
  private:
+  // CURRENT has no checksum, and matters only with several MANIFEST files. If it names none of them, the one
+  // with the latest checkpoint is used. An earlier one is as safe as a truncated one.
+  std::optional<std::string> ChooseManifest(const std::filesystem::path& current_path) const {
+    const Result<std::string> content = ReadAroundDamage(current_path, /*skips_damage=*/true);
+    if (!content && !IsDamage(content.error())) return std::nullopt;
+    const std::vector<std::string> names = ListManifests(current_path.parent_path());
+    for (const std::string& name : names) {
+      if (names.size() == 1 || content == name + '\n') return name;
+    }
+    std::optional<std::string> chosen_name;
+    rocksdb::SequenceNumber max_sequence = 0;
+    for (const std::string& name : names) {
+      const std::optional<rocksdb::SequenceNumber> sequence = ReadLastSequence(name);
+      if (sequence && *sequence >= max_sequence)
+        std::tie(chosen_name, max_sequence) = std::tie(name, *sequence);
+    }
+    return chosen_name;
+  }
+
+  // Each checkpoint raises it. Returns nothing if the MANIFEST is incomplete, or names a deleted table file.
+  std::optional<rocksdb::SequenceNumber> ReadLastSequence(const std::string& manifest_name) const {
+    const std::unique_ptr<rocksdb::Env> environment =
+        rocksdb::NewCompositeEnv(std::make_shared<IndexFileSystem>(commit_path_, may_truncate_manifest_,
+                                                                   /*may_write=*/false, manifest_name));
+    rocksdb::Options options;
+    options.env = environment.get();
+    rocksdb::DB* opened = nullptr;
+    if (!rocksdb::DB::OpenForReadOnly(options, commit_path_.parent_path(), &opened).ok()) return std::nullopt;
+    return std::unique_ptr<rocksdb::DB>(opened)->GetLatestSequenceNumber();
+  }
+
   std::filesystem::path commit_path_;
   bool may_truncate_manifest_;
   bool may_write_;
+  std::optional<std::string> manifest_name_;
 };
 
 }  // namespace

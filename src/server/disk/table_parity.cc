@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/disk/file.h"
+#include "server/disk/file_replacement.h"
 #include "server/storage/block_parity.h"
 #include "server/storage/bytes.h"
 #include "server/storage/damage.h"
@@ -57,15 +58,27 @@ Result<> WriteTableBlock(const File& table, const RestoredBlock& block) {
   return table.Write(block.offset, block.bytes);
 }
 
+Result<> WriteAndVerifyBlock(const File& table, RestoredBlock block) {
+  RETURN_IF_ERROR(WriteTableBlock(table, block));
+  RETURN_IF_ERROR(table.SyncData());
+  RETURN_IF_ERROR(table.DropCachedPages());
+  RETURN_IF_ERROR(table.ReadBlock(block.offset, block.bytes));
+  return {};
+}
+
 Result<> RestoreTableFile(const std::filesystem::path& path, uint64_t& restored_count) {
-  ASSIGN_OR_RETURN(RestoredTable restored, RestoreTableInMemory(path));
+  ASSIGN_OR_RETURN(const RestoredTable restored, RestoreTableInMemory(path));
   ASSIGN_OR_RETURN(const File table, File::Open(path, O_RDWR));
-  for (RestoredBlock& block : restored.blocks) {
-    RETURN_IF_ERROR(WriteTableBlock(table, block));
-    RETURN_IF_ERROR(table.SyncData());
-    // A sector that stays unreadable needs a salvage.
-    RETURN_IF_ERROR(table.DropCachedPages());
-    RETURN_IF_ERROR(table.ReadBlock(block.offset, block.bytes));
+  for (const RestoredBlock& block : restored.blocks) {
+    const Result<> written = WriteAndVerifyBlock(table, block);
+    if (HasDeviceError(written)) {
+      RETURN_IF_ERROR(ReplaceFile(path, restored.bytes));
+      spdlog::warn("copied {} to a new file, because its block at offset {} stays unreadable", path.native(),
+                   block.offset);
+      ++restored_count;
+      return WriteTableParity(path);
+    }
+    RETURN_IF_ERROR(written);
     spdlog::warn("restored the block at offset {} of {} from its parity", block.offset, path.native());
     ++restored_count;
   }

@@ -18,8 +18,8 @@ Result<> WriteTableParity(const std::filesystem::path& table_path);
 Result<> DeleteTableParity(const std::filesystem::path& table_path);
 // Writes nothing. Returns the whole file if its parity restores at least one block.
 std::optional<std::string> ReadRestoredTable(const std::filesystem::path& table_path);
-// Durably overwrites the damaged blocks that the parity restores, and returns their count. REQUIRES: the
-// index is closed.
+// Durably overwrites the damaged blocks that the parity restores, or replaces their file, and returns the
+// number of such repairs. REQUIRES: the index is closed.
 uint64_t RestoreTableBlocks(const std::filesystem::path& index_directory);
 
 }  // namespace mendfs

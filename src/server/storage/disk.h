@@ -105,6 +105,9 @@ class Index {
   virtual uint64_t GetDiskBytes() = 0;
   // The free space that the index's own compaction needs at this size. Never blocks.
   virtual uint64_t GetCompactionBytes(uint64_t disk_bytes) const { return disk_bytes / 8; }
+  // Frees the space of all replaced and erased rows now, if the disk can hold the result beside them. The
+  // next Commit reports a failure. REQUIRES: the caller of Commit.
+  virtual void Compact() {}
   // Fails with EUCLEAN if a file of the index is missing.
   virtual Result<> CheckFiles() = 0;
   // Whether a scan or compaction that the index runs by itself has failed since the last call. Never blocks.
@@ -131,7 +134,7 @@ class Volume {
   virtual Result<IdentifiedFile> ReadSuperblock() = 0;
   // Atomically and durably replaces the superblock with a new file that holds encode(its identity).
   virtual Result<> WriteSuperblock(const std::function<std::string(FileIdentity)>& encode) = 0;
-  // Returns the bytes of the backup, with the identity of the superblock itself.
+  // Returns the bytes of the backup, with the identity of the superblock itself, if that exists.
   virtual Result<IdentifiedFile> ReadSuperblockBackup() = 0;
   virtual Result<> WriteSuperblockBackup(std::string_view bytes) = 0;
 
@@ -174,6 +177,9 @@ class Volume {
                                      CacheMode mode) = 0;
   // Succeeds if the segment is missing. The deletion need not be durable.
   virtual Result<> DeleteSegment(SegmentNumber number) = 0;
+
+  // Atomically and durably replaces the segment with a new file that holds `bytes`. REQUIRES: it is not open.
+  virtual Result<> ReplaceSegment(SegmentNumber number, std::string_view bytes) = 0;
 
   // Allocates the first `size` bytes of the segment as far as the disk has space, and changes no content.
   // Returns how many leading bytes are allocated, which is 0 for a segment that stays missing.

@@ -8,6 +8,7 @@
 
 #include "base/test_hooks.h"
 #include "server/storage/batch_parity.h"
+#include "server/storage/block_writes.h"
 #include "server/storage/checkpoint.h"
 #include "server/storage/segment_reader.h"
 
@@ -71,14 +72,6 @@ size_t CountSetBits(std::string_view bytes) {
   return bit_count;
 }
 
-// Pads `bytes` with zeros.
-Result<> WriteBlock(SegmentFile& file, uint64_t offset, std::string_view bytes) {
-  AlignedBuffer buffer;
-  const std::span<char> block = buffer.Allocate(kBlockBytes);
-  std::fill(std::ranges::copy(bytes, block.begin()).out, block.end(), '\0');
-  return file.Overwrite(offset, {block.data(), block.size()});
-}
-
 // Returns false for an intact blob, and for one whose damage no torn write explains.
 Result<bool> HasTornChunk(SegmentReader& reader, const StoredBlob& blob) {
   const uint64_t stored_size = GetStoredBlobSize(blob.location.size);
@@ -106,7 +99,7 @@ class LogReplayer {
     ASSIGN_OR_RETURN(const bool is_last_synced, ReadBatches());
     RETURN_IF_ERROR(CheckNoLaterBatch());
     RETURN_IF_ERROR(CheckReachesWatermark());
-    if (!is_last_synced && IsAboveFinalWatermark()) RETURN_IF_ERROR(RestoreFirstUnusedBlock());
+    if (!is_last_synced && IsAboveExactWatermark()) RETURN_IF_ERROR(RestoreFirstUnusedBlock());
     if (last_ && !is_last_synced && last_->cursor.position > store_.watermark.GetPosition())
       RETURN_IF_ERROR(SyncOrDiscardLastBatch());
     RETURN_IF_ERROR(ApplyLastBatch());
@@ -169,14 +162,16 @@ class LogReplayer {
   Result<bool> ReadBatches() {
     for (LogCursor& cursor = store_.cursor;; cursor = cursor.GetSuccessor(last_->header)) {
       if (!std::ranges::binary_search(files_, cursor.segment)) {
-        return MakeError(EUCLEAN, "log segment {} is missing", cursor.segment);
+        if (cursor.offset > 0 || !IsAboveExactWatermark())
+          return MakeError(EUCLEAN, "log segment {} is missing", cursor.segment);
+        RETURN_IF_ERROR(volume_.OpenSegment(cursor.segment, store_.superblock.segment_bytes));
       }
       RETURN_IF_ERROR(RestoreParityGroup(cursor));
       if (!IsReadable(cursor)) RETURN_IF_ERROR(RestoreBatch(cursor));
       SegmentReader& reader = GetReader(cursor.segment);
       const Result<BatchHeader> header = reader.ReadHeader(cursor.offset);
       if (HasErrorCode(header, EUCLEAN)) {
-        if (!IsAboveFinalWatermark()) RETURN_IF_ERROR(CheckHeaderIsUnwritten());
+        if (!IsAboveExactWatermark()) RETURN_IF_ERROR(CheckHeaderIsUnwritten());
         return false;
       }
       RETURN_IF_ERROR(header);
@@ -227,9 +222,7 @@ class LogReplayer {
   Result<> WriteRestoredBlock(SegmentNumber number, const RestoredBlock& block) {
     has_restored_sector_ = true;
     reader_.reset();
-    ASSIGN_OR_RETURN(const auto file, volume_.OpenSegment(number, store_.superblock.segment_bytes));
-    RETURN_IF_ERROR(WriteBlock(*file, block.offset, block.bytes));
-    return file->Sync();
+    return WriteRestoredBlockDurably(volume_, store_.superblock, number, block);
   }
 
   // Fails with EUCLEAN unless a torn write explains the damage to this range of the batch at the cursor.
@@ -248,15 +241,20 @@ class LogReplayer {
     return CheckIsTorn(reader, store_.cursor.offset, sizeof(BatchHeader));
   }
 
-  bool IsAboveFinalWatermark() const {
-    return store_.watermark.IsFinal() && store_.cursor.position == store_.watermark.GetPosition() + 1;
+  // Whether a shutdown, or the machine's memory after a crash, proves that the batch at the cursor was never
+  // acknowledged.
+  bool IsAboveExactWatermark() const {
+    const Watermark& watermark = store_.watermark;
+    return (watermark.IsFinal() && store_.cursor.position == watermark.GetPosition() + 1) ||
+           watermark.IsAboveVolatileWatermark(store_.cursor.position);
   }
 
   // Precedes Watermark::Reopen, so that the watermark is still final after a crash.
   Result<> RestoreFirstUnusedBlock() {
     if (Result<> checked = CheckHeaderIsUnwritten(); !HasErrorCode(checked, EUCLEAN)) return checked;
-    RETURN_IF_ERROR(WriteRestoredBlock(store_.cursor.segment, {store_.cursor.offset, {}}));
-    // The log cannot continue in a sector that stays unreadable.
+    RETURN_IF_ERROR(
+        WriteRestoredBlock(store_.cursor.segment, {store_.cursor.offset, std::string(kBlockBytes, '\0')}));
+    // The log cannot continue in a sector that stays unreadable on a full disk.
     return CheckHeaderIsUnwritten();
   }
 

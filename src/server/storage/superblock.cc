@@ -4,6 +4,7 @@
 
 #include "server/storage/bytes.h"
 #include "server/storage/damage.h"
+#include "server/storage/watermark.h"
 
 namespace mendfs {
 namespace {
@@ -64,12 +65,20 @@ Result<StoredSuperblock> DecodeStoredSuperblock(const IdentifiedFile& file) {
   return StoredSuperblock{content, content.identity != file.identity, bytes != file.bytes};
 }
 
+// Without the superblock's file, only the identity of the watermark shows that the directory is no copy.
+bool HasOriginalWatermark(Volume& volume, const SuperblockContent& content) {
+  const Result<Watermark> watermark = Watermark::Load(volume, content.superblock.store_id, {});
+  return content.version > 1 && watermark && watermark->GetPosition() > 0;
+}
+
 // The backup counts only for the file whose identity it holds.
 Result<StoredSuperblock> ReadSuperblockOrBackup(Volume& volume) {
   Result<StoredSuperblock> stored = volume.ReadSuperblock().and_then(DecodeStoredSuperblock);
-  if (!HasErrorCode(stored, EUCLEAN) && !HasDeviceError(stored)) return stored;
+  if (stored || (!IsDamage(stored.error()) && !HasDeviceError(stored))) return stored;
   const Result<StoredSuperblock> backup = volume.ReadSuperblockBackup().and_then(DecodeStoredSuperblock);
-  if (!backup || backup->is_copy) return stored;
+  if (!backup ||
+      (HasErrorCode(stored, ENOENT) ? !HasOriginalWatermark(volume, backup->content) : backup->is_copy))
+    return stored;
   return StoredSuperblock{.content = backup->content, .is_damaged = true};
 }
 

@@ -26,6 +26,10 @@ class Watermark {
   Result<> Save();
 
   LogPosition GetPosition() const { return content_.position; }
+  // Whether the volatile watermark proves that no batch from `position` on was acknowledged.
+  bool IsAboveVolatileWatermark(LogPosition position) const {
+    return content_.position > 0 && min_last_position_ >= content_.position && position > min_last_position_;
+  }
   // Whether a shutdown proves that no batch above GetPosition was acknowledged.
   bool IsFinal() const {
     return content_.boot_id == kAnyBootId && content_.position > 0 && content_.position >= min_last_position_;
