@@ -15,3 +15,10 @@ Attribute changes and unlinks need no reserve, but their checkpoints add table f
 
 **Tried.** With twice the index's size in the reserve, the test passed on a disk of 80 MiB, where it had failed, and still failed on 48 MiB (one run each). That only moves the limit, and was dropped.
 A fix must slow those changes to the rate of the compaction, or compact by key range. Neither was built.
+
+**Fix of that case.** Before a checkpoint that could take the blocks of the next compaction, the store compacts the index itself, and the log pauses if the disk runs out meanwhile. That slows the changes to the rate of the compaction.
+This alone still failed, in 3 of 3 runs. A listing of the directory every 40 ms showed why: if a reader uses the inputs of a compaction when it ends, RocksDB deletes them only after the next one, so the disk held three copies of the index.
+The store now makes RocksDB delete obsolete files before and after its compaction. The test then passed on its disk of 48 MiB.
+
+**Cost.** In that test a compaction of 14 MB took about 0.2 s, and followed every one to six checkpoints. It starts only when the free blocks are fewer than the compaction's share of the reserve, four segments and the checkpoint.
+An index that exceeds the free space is left to RocksDB's own compaction, as before; the reserve covers a whole index only up to 1 GiB.

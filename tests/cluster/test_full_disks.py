@@ -11,7 +11,7 @@ from itertools import count
 
 import pytest
 
-from known_issues import check_promise, expect_failure
+from known_issues import check_promise
 from local_cluster import get_error_code, parse_report, run_command, run_mendfs, wait_until
 from loop_disks import MEBIBYTE, format_on_loop_disks, keep_disks_full, replace_disk, unmount_disks_at_exit
 from store_files import (delete_redundancy, find_volatile_watermark, flip_bit, get_store_path,
@@ -284,7 +284,6 @@ def test_superblock_is_rewritten_without_a_free_block(start_on_disks):
         assert superblock.read_bytes() == content
 
 
-@expect_failure("checkpoints take the blocks that the compaction of the index needs", is_race=True)
 @pytest.mark.unrecoverable
 def test_attribute_changes_do_not_fill_a_disk_that_is_full_of_metadata(start_cluster):
     def create_and_change_files(directory):

@@ -257,6 +257,20 @@ class RocksDbIndex final : public Index {
     return std::max(Index::GetCompactionBytes(disk_bytes), std::min(disk_bytes, 2 * kBaseLevelBytes));
   }
 
+  void Compact() override {
+    if (HasRunOutOfSpace()) return;
+    DeleteObsoleteFiles();
+    uint64_t live_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kEstimateLiveDataSize, &live_bytes);
+    std::error_code error;
+    if (live_bytes >= std::filesystem::space(directory_, error).available || error) return;
+    rocksdb::CompactRangeOptions options;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kSkip;
+    // The listener gets the error.
+    std::ignore = database_->CompactRange(options, nullptr, nullptr);
+    DeleteObsoleteFiles();
+  }
+
   Result<> CheckFiles() override {
     const std::shared_lock lock(database_mutex_);
     // RocksDB cannot pin its files then. ReopenForWriting finds any that is missing.
@@ -300,6 +314,11 @@ class RocksDbIndex final : public Index {
     database_.swap(database);
     is_read_only_ = mode == OpenMode::kReadOnly;
     return {};
+  }
+
+  // The inputs of a compaction that a reader still used at its end would stay until the end of the next one.
+  void DeleteObsoleteFiles() {
+    if (database_->DisableFileDeletions().ok()) std::ignore = database_->EnableFileDeletions(/*force=*/false);
   }
 
   bool HasRunOutOfSpace() const { return is_read_only_ || HasErrorCode(listener_->GetResult(), ENOSPC); }
@@ -357,7 +376,7 @@ class RocksDbIndex final : public Index {
   // An ingestion reads the disk under RocksDB's mutex, which a read takes after each change of the file set.
   std::atomic<bool> is_ingesting_ = false;
   std::shared_ptr<ErrorListener> listener_ = std::make_shared<ErrorListener>();
-  // Guards the next two. Only Open and Commit replace them, so these read them without it.
+  // Guards the next two. Only Open and Commit replace them, so their caller reads them without it.
   std::shared_mutex database_mutex_;
   bool is_read_only_ = false;
   std::unique_ptr<rocksdb::DB> database_;

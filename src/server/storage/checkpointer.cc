@@ -47,6 +47,7 @@ bool Checkpointer::IsCheckpointDue() {
 
 Task<Result<>> Checkpointer::WriteCheckpoint() {
   CountBranch("store writes a checkpoint");
+  const uint64_t memory_bytes = core_.state.GetMemoryBytes();
   const LogCursor cursor = core_.log.SealBatch();
   auto checkpoint = std::make_shared<Checkpoint>(core_.state, cursor, GetOverlayLimit() / kCarryDivisor,
                                                  std::exchange(queued_runs_, {}));
@@ -54,6 +55,7 @@ Task<Result<>> Checkpointer::WriteCheckpoint() {
   TaskScope back_pressure;
   back_pressure.Spawn(ApplyBackPressure());
   co_await WaitForIndexCompaction();
+  if (space_.CouldBlockIndexCompaction(memory_bytes)) co_await CompactIndex();
   Result<> result;
   while (HasErrorCode(result = co_await Commit(checkpoint), ENOSPC)) {
     CountBranch("checkpoint waits for space");
@@ -91,6 +93,14 @@ Task<> Checkpointer::WaitForIndexCompaction() {
     while (!space_.IsRunningOut() && core_.scheduler.GetTime() < deadline)
       co_await core_.log.WaitForSync(deadline);
   }
+}
+
+// Changes that need no reserve add table files, and only a compaction frees the rows that they replace.
+Task<> Checkpointer::CompactIndex() {
+  CountBranch("index compacted before a checkpoint");
+  TaskScope pause;
+  pause.Spawn(space_.PauseLogWhenRunningOut());
+  co_await core_.volume.Execute(WorkQueue::kBackground, [&index = core_.index] { index.Compact(); });
 }
 
 Task<Result<>> Checkpointer::Commit(std::shared_ptr<Checkpoint> checkpoint) {

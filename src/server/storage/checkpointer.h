@@ -23,6 +23,7 @@ class Checkpointer {
   bool IsCheckpointDue();
   Task<Result<>> WriteCheckpoint();
   Task<> WaitForIndexCompaction();
+  Task<> CompactIndex();
   Task<Result<>> Commit(std::shared_ptr<Checkpoint> checkpoint);
   Task<> ApplyBackPressure();
 

@@ -45,6 +45,7 @@ class DamageDetectingIndex final : public Index {
   uint64_t GetCompactionBytes(uint64_t disk_bytes) const override {
     return index_->GetCompactionBytes(disk_bytes);
   }
+  void Compact() override { index_->Compact(); }
   Result<> CheckFiles() override { return index_->CheckFiles(); }
   bool TakeBackgroundFailure() override { return index_->TakeBackgroundFailure(); }
 

@@ -82,6 +82,12 @@ uint64_t SpaceMonitor::GetSpareBytes() const {
   return SubtractSaturating(space_.free_bytes, kept_bytes);
 }
 
+bool SpaceMonitor::CouldBlockIndexCompaction(uint64_t memory_bytes) const {
+  const uint64_t log_bytes = kReservedSegmentCount / 2 * core_.superblock.segment_bytes;
+  return EstimateFreeBytes() <
+         log_bytes + memory_bytes + core_.index.GetCompactionBytes(index_bytes_ + memory_bytes);
+}
+
 bool SpaceMonitor::IsRunningOut() const {
   return HasFreeBlocks() && EstimateFreeBytes() < kReservedSegmentCount / 2 * core_.superblock.segment_bytes;
 }

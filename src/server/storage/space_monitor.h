@@ -27,6 +27,8 @@ class SpaceMonitor {
   // Whether the file system, whatever the capacity option, can allocate `byte_count` bytes and a few more.
   bool HasFreeBlocks(uint64_t byte_count = 0) const;
   bool HasBlocksForCheckpoint() const { return HasFreeBlocks(GetCheckpointBytes()); }
+  // Whether a checkpoint of `memory_bytes` could take the blocks that the index's compaction needs.
+  bool CouldBlockIndexCompaction(uint64_t memory_bytes) const;
   // Whether the log is about to take the last free blocks. Without them, nothing could release its segments.
   bool IsRunningOut() const;
   // Runs beside work that releases space, and pauses the log from IsRunningOut until it is cancelled.
