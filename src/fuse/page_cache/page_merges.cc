@@ -20,7 +20,7 @@ PageHash CopyBasePage(std::string_view page) {
 
 // Returns the first run of unsaved pages without a base from `min_offset` on. It is empty if there is none.
 ByteRange FindRunWithoutBases(const WriterState& writers, uint64_t min_offset) {
-  ByteRange run{};
+  ByteRange run{0, 0};
   for (auto page = writers.unsaved_pages.lower_bound(min_offset / GetPageBytes());
        page != writers.unsaved_pages.end() && run.end - run.begin < kMaxAtomicBytes; ++page) {
     if (writers.cached_pages.at(page->first).hash.bytes) continue;
