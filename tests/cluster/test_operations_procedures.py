@@ -33,7 +33,8 @@ def replace_machine(cluster, server_index):
 
 
 def recover_set(cluster, survivor_index):
-    recover_from(cluster, survivor_index, *{0, 1, 2} - {survivor_index})
+    peer_indexes = [survivor_index - survivor_index % 3 + (survivor_index + step) % 3 for step in (1, 2)]
+    recover_from(cluster, survivor_index, *peer_indexes)
     cluster.control_server("start", survivor_index)
 
 

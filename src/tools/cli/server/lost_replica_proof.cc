@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/task_group.h"
+#include "rpc/retry.h"
 #include "rpc/server_connection.h"
 #include "server/node/abandoned_addresses.h"
 
@@ -48,13 +49,19 @@ ServerAddressSet ListPossibleReplicas(const HealSummary& summary, Store& store,
 }
 
 Task<Result<ServerAddressSet>> ListSilentServers(ClusterClient& cluster, ServerAddressSet servers,
-                                                 size_t set_index) {
+                                                 size_t set_index,
+                                                 std::span<const size_t> destroyed_indexes) {
   ServerAddressSet silent_servers;
   const auto ask_server = [&](size_t server_index, std::string address) -> Task<Result<>> {
     ServerConnection server(cluster, server_index, address);
-    const Result<ServerStatus> status =
-        co_await server.Call(StatusRequest{}, 2 * cluster.timing.round_timeout);
-    if (!status) silent_servers.emplace(server_index, address);
+    const bool is_destroyed = std::ranges::count(destroyed_indexes, server_index) > 0;
+    const Duration timeout = cluster.timing.round_timeout;
+    Result<ServerStatus> status = co_await server.Call(StatusRequest{}, timeout);
+    // A server does not listen while it changes its role.
+    Retry retry(cluster, timeout);
+    while (!status && !is_destroyed && co_await retry.BackOff())
+      status = co_await server.Call(StatusRequest{}, timeout);
+    if (!status && !is_destroyed) silent_servers.emplace(server_index, address);
     if (!status || status->state > ReplicaState::kVoting || status->GetSetIndex() != set_index) co_return {};
     co_return MakeError(EBUSY, "server {} at {} has a usable replica, so the set needs no recovery",
                         server_index, address);
@@ -65,12 +72,10 @@ Task<Result<ServerAddressSet>> ListSilentServers(ClusterClient& cluster, ServerA
   co_return silent_servers;
 }
 
-Result<> CheckSilentServersAreDestroyed(const ServerAddressSet& silent_servers,
-                                        const std::vector<size_t>& destroyed_indexes) {
+Result<> CheckNoServerIsSilent(const ServerAddressSet& silent_servers) {
   std::vector<std::string> names;
   std::set<size_t> server_indexes;
   for (const auto& [server_index, address] : silent_servers) {
-    if (std::ranges::count(destroyed_indexes, server_index) > 0) continue;
     names.push_back(fmt::format("server {} at {}", server_index, address));
     server_indexes.insert(server_index);
   }

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <set>
+#include <span>
 #include <string>
-#include <vector>
 
 #include "server/replica/identity.h"
 #include "tools/cli/command_client.h"
@@ -22,12 +22,12 @@ std::optional<size_t> FindOtherSet(const HealSummary& summary, size_t server_ind
 ServerAddressSet ListPossibleReplicas(const HealSummary& summary, Store& store,
                                       const ReplicaMetadata& metadata, const ClusterMap& map);
 
-// Returns those of `servers` that do not answer. Fails with EBUSY if one has a usable replica of the set.
+// Returns those of `servers` that do not answer, except `destroyed_indexes`. Fails with EBUSY if one has a
+// usable replica of the set.
 Task<Result<ServerAddressSet>> ListSilentServers(ClusterClient& cluster, ServerAddressSet servers,
-                                                 size_t set_index);
+                                                 size_t set_index, std::span<const size_t> destroyed_indexes);
 
-// Fails with EBUSY unless `destroyed_indexes` has each of `silent_servers`.
-Result<> CheckSilentServersAreDestroyed(const ServerAddressSet& silent_servers,
-                                        const std::vector<size_t>& destroyed_indexes);
+// Fails with EBUSY unless `silent_servers` is empty.
+Result<> CheckNoServerIsSilent(const ServerAddressSet& silent_servers);
 
 }  // namespace mendfs

@@ -253,8 +253,9 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
   if (!metadata.member_id) return MakeError(ENOENT, "{} holds no replica", server.directory.string());
   ASSIGN_OR_RETURN(const ServerAddressSet silent_servers,
                    client->loop.RunUntilComplete(ListSilentServers(client->session.cluster, possible_replicas,
-                                                                   metadata.member_index / kReplicaCount)));
-  const Result<> proof = CheckSilentServersAreDestroyed(silent_servers, arguments.destroyed_indexes);
+                                                                   metadata.member_index / kReplicaCount,
+                                                                   arguments.destroyed_indexes)));
+  const Result<> proof = CheckNoServerIsSilent(silent_servers);
   if (!proof && !arguments.accepts_data_loss)
     fmt::print("The recovery is not possible yet: {}.\n", proof.error().message);
   RETURN_IF_ERROR(CheckLossIsAccepted(arguments));
