@@ -107,3 +107,9 @@ and the rewrite that decides it costs the full one a batch too.
 
 A larger allocation alone only postpones the failure, so it was not tried by itself. The share of removals is still finite. Renewals of held locks, records that
 the full member copies from its peers, and renames that fail for another reason than space draw on it too.
+
+## Rows that deferred keys still owe
+
+`BoundsTheTombstonesOfRenamesWhileAServerIsDown` began to fail after three unrelated changes of timing: the two running servers ended above their capacity, wrote no further checkpoint, and used up their logs.
+Its 228 renames take about two digest intervals, and each leaves a pending row for the absent server only when its deferred batch is retired, after the check of the reserve.
+That check now subtracts the deferred keys of the peer with the most, at the index's average size of a row. It does so only below a full reserve, so it costs nothing elsewhere. The cause was derived from the servers' figures, not from a trace.

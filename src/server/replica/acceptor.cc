@@ -6,6 +6,7 @@
 #include "base/key_order.h"
 #include "base/test_hooks.h"
 #include "protocol/value_rules.h"
+#include "server/replica/deferred_space.h"
 
 namespace mendfs {
 namespace {
@@ -162,8 +163,7 @@ bool Acceptor::HasSpace(const AcceptRequest& request, const Value& value) {
   if (log_space == LogSpace::kScarce && request.predecessor && GetKind(request.key) == KeyKind::kEntry &&
       value.IsUnsettled())
     return false;
-  if (request.space_need != SpaceNeed::kNone &&
-      !IsSatisfied(request.space_need, replica_.space.GetFreeReservePercent()))
+  if (request.space_need != SpaceNeed::kNone && !HasSpaceBesideDeferredKeys(replica_, request.space_need))
     return false;
   if (request.blobs.empty() || HasSpaceForBlobs(request)) return true;
   const auto has_blob = [&](const BlobId& id) {
