@@ -25,3 +25,5 @@ so any vote could deny an acknowledged write.
 
 **Cost.** One more XOR and checksum pass over each batch and table file, a thread with at most 100 rounds of buffered writes a second, and two syncs at each start. Replay reads the blobs too.
 Up to 4.3 MB for the log, and 0.4% of the index. The speed was not measured.
+
+The cases that are left open above were later fixed, or proved impossible: see [destroyed-copies.md](destroyed-copies.md).

@@ -25,3 +25,5 @@ Keeping it in memory was not built: recovery deletes the parity before it writes
 
 **The parity in the simulator.** An uncommitted change kept the superblock's backup and the log's parity, with groups of 16 KiB in half of the stores. A crash lost up to 3 of the latest parity updates, and a power cut up to 99 more and could tear one.
 In seeds 1 to 12,000 at `4cee4ac`, recovery restored 1,961 blocks, and no seed lost data. One failed with a directory's link count of 1. The change alters the schedules of the existing seeds.
+
+The cases that are left open above were later fixed, or proved impossible: see [destroyed-copies.md](destroyed-copies.md).

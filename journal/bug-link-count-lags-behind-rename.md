@@ -37,4 +37,22 @@ That was the reason to drop it. But ext4 does both: of 117,324 calls each beside
 
 Three small messages for each rename over a file. The prepare of the replaced inode only moves forward from the settling.
 
-COSTS
+| simulator, at production timing | before | after |
+|---|---|---|
+| one publisher onto one name: create, write and rename, µs (`UnobservedFileAddsNoRoundToThePublish`; "before" disables the wait) | 1,263 | 1,260 |
+| the same if another client has the replaced file open | 1,263 | 1,688 |
+| 20 racers, publishes/s and longest call (`SimulatedContentionTest.RenamesOntoOneName`) | 1,704, 13 ms | 1,700, 12 ms |
+| the same with a server frozen for 0.4 s | 1,637, 31 ms | 1,571, 43 ms |
+| the same with a server killed | 1,667, 14 ms | 1,613, 14 ms |
+| 20 racers in a sticky directory | 1,067, 19 ms | 1,059, 21 ms |
+
+The longest call in the 15 cases of `HungDiskLatencyTest.NoCallWaitsForTheServer` took 33 ms, against the limit of 40.
+A mount reports a new file as open until up to a second after its close, so racers on different mounts usually take the wait.
+
+`mendfs bench publish --directories 1 --raced-share 1 --duration 3` on one set, in three alternating runs each, on 32 cores with a load average of 34 to 86. That noise exceeds any difference.
+
+| publishes/s | 0.2.2 | after |
+|---|---|---|
+| `--clients 1` | 88, 167, 93 | 105, 121, 103 |
+| `--clients 1 --publish-file` | 372, 338, 130 | 179, 145, 157 |
+| `--clients 20 --sessions 20` | 306, 279, 257 | 316, 260, 283 |

@@ -12,3 +12,5 @@
 
 The same test found that a damaged `CURRENT` still makes a store unusable on a disk with one or two free blocks, where the failed open leaves a second, nonempty MANIFEST.
 No fix was tried: `test_damaged_current_file_beside_a_second_manifest`.
+
+The cases that are left open above were later fixed, or proved impossible: see [destroyed-copies.md](destroyed-copies.md).

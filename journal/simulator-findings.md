@@ -61,3 +61,9 @@ value: an unlock of one range marked the holder as released if that value lacked
 fencing. The holder now keeps a copy of its ranges. `OutdatedTransferTest` scripts both.
 
 Seeds 71006523 and 71283754 reached the limit of the search, and passed with a larger one.
+
+## `fsck` beside the restoration of a lost key (seed 400340337 at `4cee4ac`)
+
+The restoration leaves a version on one replica, which a healer rewrites after about four digest intervals. `fsck` confirmed a finding after `orphan_lifetime` and six `server_settle_delay`, without any term for digests.
+The seed draws a digest interval of 9.9 ms and a settle delay of 3.0 ms, so `fsck` gave up after 30 ms, and the rewrite came after 36 ms. At production timing those are 28 s and about 1 s.
+The period now includes eight digest intervals.
