@@ -13,34 +13,41 @@ namespace mendfs {
 // Rules that the simulator disables one at a time, to show that its checkers detect the consequence.
 enum class SafetyRule : uint8_t {
   // Scripted runs detect the removal of the rules that have a comment, which says what goes wrong.
-  kConnectionNamesMember,        // A reused server answers for its former set.
-  kMembershipNeedsQuorum,        // An epoch has two memberships.
-  kMembershipAdoptsAccepted,     // The same.
-  kClaimIsDurable,               // A spare is in two sets.
-  kNewStoreGetsNewId,            // Its peers take it for a rollback of the lost one.
-  kVotesShareEpoch,              // A vote of a lost disk completes a quorum.
-  kPredecessorWasVoter,          // A learner takes over an incomplete copy.
-  kPredecessorIsDirect,          // It takes over the records of an earlier member.
-  kPredecessorLogIsChecked,      // It takes over a backup.
-  kSuccessorWaitsForLeases,      // It changes a value on which its predecessor has granted a lease.
-  kReleaseNeedsBarriers,         // A retired member erases a copy that the set needs.
-  kRejoinDiscardsRecords,        // A returning member revives a deleted name.
-  kOutdatedCallerIsRefused,      // An older client reads formats that it does not know.
-  kOutdatedServerRefuses,        // An older server stores them.
-  kOutdatedProgramRefusesStore,  // An older server opens a store that has them.
-  kNewFormatsNeedRequiredLevel,  // A server stores them, and still serves older programs.
-  kRepliesSpreadFeatureLevels,   // A rebuilt server votes, and serves older programs.
-  kFeatureLevelsAreStored,       // A restarted set serves older programs.
-  kFinalizationHasTwoPhases,     // One set has the new formats while another serves older programs.
-  kSupersedingNeedsHistory,      // An old replica with a higher epoch supersedes a restored set.
-  kClientChecksHistory,          // A client uses the old replicas of a restored set.
-  kDivergedSetStopsVotes,        // Two histories of a set serve clients.
-  kDivergedStoreIsKept,          // A retired member erases the only store of its history.
-  kAdoptionPrecedesWrites,       // An old replica supersedes the writes to adopted backups.
-  kOldStoreIsQuarantined,        // A store is erased that is newer than an unrecorded adoption.
-  kPageLeaseChecksVersion,       // A change that one replica had accepted before its grant passes the lease.
-  kPageLeaseHasNoGap,            // A renewal keeps the pages from before a change.
-  kRewriteRecallsOwnPages,       // The holder completes the change of another client, and keeps its pages.
+  kConnectionNamesMember,         // A reused server answers for its former set.
+  kMembershipNeedsQuorum,         // An epoch has two memberships.
+  kMembershipAdoptsAccepted,      // The same.
+  kClaimIsDurable,                // A spare is in two sets.
+  kNewStoreGetsNewId,             // Its peers take it for a rollback of the lost one.
+  kVotesShareEpoch,               // A vote of a lost disk completes a quorum.
+  kPredecessorWasVoter,           // A learner takes over an incomplete copy.
+  kPredecessorIsDirect,           // It takes over the records of an earlier member.
+  kPredecessorLogIsChecked,       // It takes over a backup.
+  kSuccessorWaitsForLeases,       // It changes a value on which its predecessor has granted a lease.
+  kReleaseNeedsBarriers,          // A retired member erases a copy that the set needs.
+  kRejoinDiscardsRecords,         // A returning member revives a deleted name.
+  kOutdatedCallerIsRefused,       // An older client reads formats that it does not know.
+  kOutdatedServerRefuses,         // An older server stores them.
+  kOutdatedProgramRefusesStore,   // An older server opens a store that has them.
+  kNewFormatsNeedRequiredLevel,   // A server stores them, and still serves older programs.
+  kRepliesSpreadFeatureLevels,    // A rebuilt server votes, and serves older programs.
+  kFeatureLevelsAreStored,        // A restarted set serves older programs.
+  kFinalizationHasTwoPhases,      // One set has the new formats while another serves older programs.
+  kSupersedingNeedsHistory,       // An old replica with a higher epoch supersedes a restored set.
+  kClientChecksHistory,           // A client uses the old replicas of a restored set.
+  kDivergedSetStopsVotes,         // Two histories of a set serve clients.
+  kDivergedStoreIsKept,           // A retired member erases the only store of its history.
+  kAdoptionPrecedesWrites,        // An old replica supersedes the writes to adopted backups.
+  kOldStoreIsQuarantined,         // A store is erased that is newer than an unrecorded adoption.
+  kPageLeaseChecksVersion,        // A change that one replica had accepted before its grant passes the lease.
+  kPageLeaseHasNoGap,             // A renewal keeps the pages from before a change.
+  kRewriteRecallsOwnPages,        // The holder completes the change of another client, and keeps its pages.
+  kUnprovenLogNeedsBothPeers,     // A disk votes without writes that it lost in a power cut.
+  kCrashNeedsVolatileWatermark,   // The same for a disk that was detached.
+  kStartNeedsWitness,             // The same after a rollback to a shutdown.
+  kWitnessStoresStart,            // The same.
+  kLostVotesAreReplaced,          // A lost write stays on one replica.
+  kLostMembershipVoteIsReplaced,  // An epoch has two memberships.
+  kPeersRefuseEarlierBallots,     // A late accept completes a quorum with a lost vote.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,

@@ -135,11 +135,12 @@ class ConfigParser {
   }
 
   Result<> ParseStore(const toml::node& node) {
-    ASSIGN_OR_RETURN(
-        const auto table,
-        TomlTable::Create(node, "store", {"memory_bytes", "capacity_bytes", "scrub_bytes_per_second"}));
+    ASSIGN_OR_RETURN(const auto table, TomlTable::Create(node, "store",
+                                                         {"memory_bytes", "capacity_bytes",
+                                                          "scrub_bytes_per_second", "trust_disk_flushes"}));
     RETURN_IF_ERROR(table.ReadInteger("memory_bytes", kMinMemoryBytes, config_.store.memory_bytes));
     RETURN_IF_ERROR(table.ReadInteger("capacity_bytes", 0, config_.store.capacity_bytes));
+    RETURN_IF_ERROR(table.ReadBoolean("trust_disk_flushes", config_.store.trusts_disk_flushes));
     return table.ReadInteger("scrub_bytes_per_second", 0, config_.store.scrub_bytes_per_second);
   }
 
@@ -233,6 +234,7 @@ std::string FormatConfig(const Config& config, const fs::path& base_directory) {
       format_optional_path("second_admin_key_file", config.second_admin_key_file), config.encryption,
       replace_after, config.store.memory_bytes, config.store.capacity_bytes,
       config.store.scrub_bytes_per_second);
+  if (config.store.trusts_disk_flushes) text += "trust_disk_flushes = true\n";
   for (size_t set_index = 0; set_index < config.cluster_map.set_addresses.size(); ++set_index) {
     text += fmt::format("\n[[sets]]  # set {}\nservers = [\n", set_index);
     for (size_t index = 0; index < kReplicaCount; ++index) {

@@ -37,7 +37,7 @@ struct Config {
   // network path can change the traffic. See journal/transport-encryption.md.
   bool encryption = true;
   Duration replace_after = Timing().replace_after;  // The file holds whole seconds.
-  // The file holds memory_bytes, capacity_bytes and scrub_bytes_per_second.
+  // The file holds memory_bytes, capacity_bytes, scrub_bytes_per_second and trusts_disk_flushes.
   StoreOptions store;
   // The paths that the file has in absolute form.
   std::set<std::filesystem::path> absolute_paths;

@@ -17,6 +17,10 @@ struct StoreOptions {
   // Limits the disk space of the store. 0 means the size of the underlying file system.
   uint64_t capacity_bytes = 0;
   uint64_t scrub_bytes_per_second = uint64_t{32} << 20U;
+  // After a power cut, the replica votes beside one peer. That saves an operator's command if the other
+  // machine stays silent. It is off because a disk that loses its cache then causes stale reads; turn it on
+  // for disks with power-loss protection. See journal/admission.md.
+  bool trusts_disk_flushes = false;
   // Takes a directory that was copied or moved to another file system as the original.
   bool adopts_copy = false;
   // Discards a corrupt last batch of the log like a torn one, although it may have been acknowledged.

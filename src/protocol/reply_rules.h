@@ -1,6 +1,7 @@
 // What a reply must satisfy before its caller sees it. Callers check values when they decode them.
 #pragma once
 
+#include <algorithm>
 #include <type_traits>
 
 #include "protocol/messages.h"
@@ -26,6 +27,13 @@ inline bool IsWellFormedReply(std::type_identity<HandoverRequest> /*type*/, cons
 }
 inline bool IsWellFormedReply(std::type_identity<ScanLostRangeRequest> /*type*/, const ScanReply& reply) {
   return IsWellFormedReply(std::type_identity<ScanRequest>(), reply);
+}
+inline bool IsWellFormedReply(std::type_identity<PrepareRewriteRequest> /*type*/, const ReadReply& reply) {
+  return IsWellFormedReply(std::type_identity<ReadRequest>(), reply);
+}
+inline bool IsWellFormedReply(std::type_identity<ListUndecidedKeysRequest> /*type*/,
+                              const ListUndecidedKeysReply& reply) {
+  return std::ranges::all_of(reply.keys, IsValidKey, &KeyVersion::key);
 }
 bool IsWellFormedReply(const auto& /*request_type*/, const auto& /*reply*/) { return true; }
 

@@ -68,6 +68,10 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<AnnounceUnlinkRequest>{46},
     CodeOf<PageLeaseRequest>{47},
     CodeOf<ReleasePageLeaseRequest>{48},
+    CodeOf<ListUndecidedKeysRequest>{49},
+    CodeOf<ReadVersionsRequest>{50},
+    CodeOf<PrepareRewriteRequest>{51},
+    CodeOf<SkipPeerRequest>{52},
 };
 // clang-format on
 

@@ -87,6 +87,7 @@ inline constexpr auto kFields<ServerStatus> = std::tuple{
     Field{38, &ServerStatus::program},
     Field{39, &ServerStatus::feature_levels},
     Field{40, &ServerStatus::second_key_connection_count},
+    Field{41, &ServerStatus::awaited_peers},
 };
 
 void save(Encoder& encoder, const ServerStatus& status) { SaveTagged(encoder, status); }

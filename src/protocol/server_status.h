@@ -91,10 +91,11 @@ struct ServerStatus {
   uint32_t member_index = 0;  // With `member_id`.
   Membership membership;      // With `member_id`: of that set.
   std::string failure_domain;
-  bool is_disk_dead = false;            // The store fails again whenever the server opens it.
-  bool is_replacement_limited = false;  // See ReplacementPolicy::IsLimited.
-  bool is_sole_survivor = false;        // See Identity::IsSoleSurvivor.
-  bool needs_repair_mark = false;       // See ProposeOfflineChanges.
+  bool is_disk_dead = false;                        // The store fails again whenever the server opens it.
+  bool is_replacement_limited = false;              // See ReplacementPolicy::IsLimited.
+  bool is_sole_survivor = false;                    // See Identity::IsSoleSurvivor.
+  bool needs_repair_mark = false;                   // See ProposeOfflineChanges.
+  std::array<bool, kReplicaCount> awaited_peers{};  // See LogVerifier::GetAwaitedPeers.
   int64_t uptime_nanoseconds = 0;
   int64_t pending_sync_nanoseconds = 0;  // For how long the disk has owed the completion of a write.
   std::array<PeerBacklog, kReplicaCount> backlogs;  // By replica index; the server's own is empty.

@@ -13,6 +13,7 @@ from store_files import delete_redundancy
 from sync_trace import classify_acknowledgments, trace_server
 
 MEBIBYTE = 1 << 20
+SEALED_LOG_STATE, ADOPTED_LOG_STATE = 4, 5
 
 
 @pytest.mark.sanitized
@@ -57,19 +58,19 @@ def test_sigterm_under_load_seals_the_log(cluster):
     assert "stopped by a signal" in cluster.read_logs()["server-0.log"]
     *_, previous_size, last_size = (size for _, _, size in list_batches(cluster.get_server_directory(0)))
     assert previous_size > 0 and last_size == 0
-    _, boot_id, is_log_complete = read_watermark(cluster.get_server_directory(0))
-    assert (boot_id, is_log_complete) == (0, 1)
+    _, boot_id, log_state, witness_index = read_watermark(cluster.get_server_directory(0))
+    assert (boot_id, log_state, witness_index) == (0, SEALED_LOG_STATE, 1)
 
 
 def test_offline_command_leaves_a_final_watermark(cluster):
     cluster.terminate_server(0)
     run_mendfs("server", "adopt", "--config", cluster.config, "--index", 0)
-    _, boot_id, is_log_complete = read_watermark(cluster.get_server_directory(0))
-    assert (boot_id, is_log_complete) == (0, 1)
+    _, boot_id, log_state, _ = read_watermark(cluster.get_server_directory(0))
+    assert (boot_id, log_state) == (0, ADOPTED_LOG_STATE)
 
 
 def read_watermark(directory):
-    return struct.unpack_from("<QQQ", (directory / "mendfs-store/watermark").read_bytes())
+    return struct.unpack_from("<QQII", (directory / "mendfs-store/watermark").read_bytes())
 
 
 def kill_server_under_load(cluster):
@@ -85,7 +86,7 @@ def test_zeroed_last_batch_after_sigkill_causes_a_rebuild(cluster):
     names = kill_server_under_load(cluster)
     directory = cluster.get_server_directory(0)
     delete_redundancy(cluster, 0)
-    position, _, _ = read_watermark(directory)
+    position, *_ = read_watermark(directory)
     batches = list_batches(directory)
     assert position in (len(batches) - 1, len(batches))
     for path, offset, size in batches[position - 1:]:
@@ -105,7 +106,7 @@ def test_restarted_server_waits_for_its_peers_only_without_a_watermark(cluster, 
         (cluster.get_server_directory(0) / "mendfs-store/watermark").unlink()
     cluster.start()
     log = cluster.read_logs()["server-0.log"]
-    assert ("waiting for the peers to agree" in log) != has_watermark
+    assert ("may lack confirmed writes" in log) != has_watermark
     assert "rebuil" not in log
 
 

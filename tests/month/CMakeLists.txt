@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-add_executable(month_simulator main.cc fault_schedule.cc frame_publisher.cc redundancy_monitor.cc)
+add_executable(month_simulator main.cc fault_schedule.cc frame_publisher.cc operator_model.cc redundancy_monitor.cc)
 target_link_libraries(month_simulator PRIVATE CLI11::CLI11 mendfs_simulation mendfs_workload)
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   return()

@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kMinRebootDuration = 2min;
 constexpr Duration kFaultMargin = 30s;
+// For each reboot. Far above any real rate.
+constexpr double kLostWritesProbability = 0.2;
+// Covers a reboot, the replacement of a silent server, and the rebuild.
+constexpr Duration kDiskFailureMargin = 30min;
 
 Duration DrawUniformDuration(Random& random, Duration low, Duration high) {
   return Duration(random.DrawBetween(low.count(), high.count()));
@@ -72,15 +76,35 @@ Task<> FaultSchedule::RebootServer(size_t server_index) {
       simulation_.GetTrueTime() + DrawUniformDuration(random_, kMinRebootDuration, kMaxRebootDuration);
   fault_times_.insert(end_time);
   const bool is_clean = !failures_[server_index] && random_.DrawChance(0.5);
+  const bool loses_writes = server_index < member_count_ && !failures_[server_index] &&
+                            !IsNearDiskFailure() && random_.DrawChance(kLostWritesProbability);
   RecordFault(is_clean ? "clean reboot" : "power cycle", server_index);
+  std::optional<SimulatedDisk::Image> earlier_image;
   TaskScope shutdown;
   if (is_clean) {
     shutdown.Spawn(server.ShutDown());
     co_await host_.Sleep(10s);
+    if (const auto image = shutdown_images_.find(server_index);
+        loses_writes && image != shutdown_images_.end())
+      earlier_image = std::move(image->second);
+    shutdown_images_[server_index] = server.disk.TakeSnapshot();
+  } else if (loses_writes) {
+    earlier_image = server.disk.TakeSnapshot();
+    co_await host_.Sleep(random_.DrawDuration(10ms, 2s));
   }
   server.Crash(CrashType::kPowerLoss);
+  if (earlier_image) {
+    RecordFault(is_clean ? "rollback to a shutdown" : "loss of confirmed writes", server_index);
+    server.disk.RestoreSnapshot(*earlier_image, SimulatedDisk::RestoreMode::kBlockLevel);
+  }
   co_await SleepUntil(end_time);
   if (failures_[server_index] != DiskFailure::kDeadMachine) server.Start();
+}
+
+bool FaultSchedule::IsNearDiskFailure() const {
+  return std::ranges::any_of(disk_failure_times_, [this](Duration time) {
+    return std::chrono::abs(time - simulation_.GetTrueTime()) < kDiskFailureMargin;
+  });
 }
 
 Task<> FaultSchedule::RunDiskFailures(Duration end_time) {
@@ -94,6 +118,7 @@ Task<> FaultSchedule::RunDiskFailures(Duration end_time) {
           *reboot_time + DrawUniformDuration(random_, {}, 2 * kMaxRebootDuration) - kMaxRebootDuration;
     }
     fault_times_.insert(failure_time);
+    disk_failure_times_.push_back(failure_time);
     co_await SleepUntil(failure_time);
     size_t server_index = random_.DrawBelow(member_count_);
     while (failures_[server_index]) server_index = (server_index + 1) % failures_.size();

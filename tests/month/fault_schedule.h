@@ -1,7 +1,8 @@
-// The faults of a studio whose servers no operator attends: reboots, failed disks and bit rot.
+// The faults of a studio: reboots, some of which lose confirmed writes, failed disks and bit rot.
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -41,6 +42,8 @@ class FaultSchedule {
 
   Task<> RunReboots();
   Task<> RebootServer(size_t server_index);
+  // A lost write and a failed disk together could destroy both copies of a change.
+  bool IsNearDiskFailure() const;
   Task<> RunDiskFailures(Duration end_time);
   Task<> RunBitRot(Duration end_time);
   void FailDisk(size_t server_index, DiskFailure failure);
@@ -59,6 +62,9 @@ class FaultSchedule {
   std::vector<std::optional<DiskFailure>> failures_;  // By server index.
   std::vector<Duration> reboot_times_;
   std::set<Duration> fault_times_;
+  std::vector<Duration> disk_failure_times_;  // Up to the next one.
+  // By server index: the disk after its latest clean shutdown.
+  std::map<size_t, SimulatedDisk::Image> shutdown_images_;
   EventCounts counts_;
 };
 

@@ -1,4 +1,4 @@
-// Runs a cluster at production timing for weeks of simulated time, with faults and without an operator.
+// Runs a cluster at production timing for weeks of simulated time, with faults.
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
@@ -10,6 +10,7 @@
 #include "client/operations.h"
 #include "month/fault_schedule.h"
 #include "month/frame_publisher.h"
+#include "month/operator_model.h"
 #include "month/redundancy_monitor.h"
 #include "simulation/final_check.h"
 #include "tools/admin/wait_for_heal.h"
@@ -32,6 +33,7 @@ struct MonthOptions {
   SimulatedClusterOptions cluster = {
       .spare_count = 4, .timing = {.outage_timeout = 900s}, .store = {.segment_bytes = 256U << 10U}};
   FaultIntervals intervals;
+  Duration operator_reaction_time = 3min;
 };
 
 class TrueTimeFormatter final : public spdlog::custom_flag_formatter {
@@ -66,6 +68,7 @@ class Month {
 
   void PrintReport() const {
     for (const auto& [name, count] : faults_.GetCounts()) fmt::print("{}: {}\n", name, count);
+    fmt::print("commands of an operator: {}\n", command_count_);
     uint64_t publish_count = 0;
     for (const FramePublisher& publisher : publishers_) publish_count += publisher.GetPublishCount();
     fmt::print("publishes: {}\nseconds without a quorum: {:.0f}\nhours with two copies: {:.2f}\n",
@@ -81,6 +84,7 @@ class Month {
       sessions[index] = &cluster_.AddClient(fmt::format("c{}", index)).GetSession();
     TaskScope monitor;
     monitor.Spawn(MonitorRedundancy(administrator_, redundancy_times_));
+    monitor.Spawn(EndWaitsAsOperator(administrator_, options_.operator_reaction_time, command_count_));
     TaskGroup tasks(administrator_.scheduler);
     tasks.Spawn(faults_.Run(options_.duration));
     const Duration end_time = simulation_.GetTrueTime() + options_.duration;
@@ -126,6 +130,7 @@ class Month {
   FaultSchedule faults_;
   std::deque<FramePublisher> publishers_;
   RedundancyTimes redundancy_times_;
+  uint64_t command_count_ = 0;
   Result<> first_error_;
 };
 
@@ -133,7 +138,7 @@ int RunCommand(int argument_count, char** arguments) {
   MonthOptions options;
   bool is_logging = false;
   CLI::App app(
-      "Simulates a studio's month without an operator. Fails if a call fails, a frame is wrong, or fsck "
+      "Simulates a studio's month. Fails if a call fails, a frame is wrong, or fsck "
       "finds a problem.");
   app.add_option("--seed", options.seed, "Replays a run exactly");
   app.add_option("--hours", options.duration, "The simulated time (default: 720)");
@@ -151,6 +156,8 @@ int RunCommand(int argument_count, char** arguments) {
                      "The silence that ends a membership");
   add_seconds_option("--reboot-interval", options.intervals.reboot, "Of each server");
   add_seconds_option("--disk-failure-interval", options.intervals.disk_failure, "Of the whole cluster");
+  add_seconds_option("--operator-reaction-time", options.operator_reaction_time,
+                     "Until `server replace` ends a wait for a silent server");
   app.add_flag("--log", is_logging, "Print the faults and the servers' log");
   CLI11_PARSE(app, argument_count, arguments);
 

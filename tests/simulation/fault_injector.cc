@@ -75,6 +75,11 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::GetFaultTypes() {
       {"fail reads", &FaultInjector::FailReads, false},
       {"kill a disk", &FaultInjector::KillDisk, true, DiskDamage::kEndsWithRebuild},
       {"replace a live server", &FaultInjector::ReplaceLiveServer, false},
+      {"reboot", &FaultInjector::RebootServer, true},
+      {"restart a container", &FaultInjector::RestartContainer, true},
+      {"lose confirmed writes", &FaultInjector::LoseConfirmedWrites, false, DiskDamage::kEndsWithRebuild},
+      {"roll back to a shutdown", &FaultInjector::RollBackToShutdown, false, DiskDamage::kEndsWithRebuild},
+      {"cut the power and skip a server", &FaultInjector::CutPowerAndSkipServer, false},
   };
   return kFaultTypes;
 }
@@ -136,13 +141,27 @@ Task<> FaultInjector::Run() {
 }
 
 std::optional<Duration> FaultInjector::GetSilenceAfter(Fault fault) const {
-  constexpr std::array kServerFaults{
-      &FaultInjector::CrashServer,   &FaultInjector::FreezeServer, &FaultInjector::ResetServerConnections,
-      &FaultInjector::SlowDownDisk,  &FaultInjector::HangDisk,     &FaultInjector::WipeDisk,
-      &FaultInjector::RestoreDisk,   &FaultInjector::CorruptDisk,  &FaultInjector::FailSync,
-      &FaultInjector::FillDisk,      &FaultInjector::KillClient,   &FaultInjector::CutAllPower,
-      &FaultInjector::RollBackDisk,  &FaultInjector::SkewClock,    &FaultInjector::StopBeyondHistoryLifetime,
-      &FaultInjector::ZeroLastBatch, &FaultInjector::DamageIndex,  &FaultInjector::FailReads};
+  constexpr std::array kServerFaults{&FaultInjector::CrashServer,
+                                     &FaultInjector::FreezeServer,
+                                     &FaultInjector::ResetServerConnections,
+                                     &FaultInjector::SlowDownDisk,
+                                     &FaultInjector::HangDisk,
+                                     &FaultInjector::WipeDisk,
+                                     &FaultInjector::RestoreDisk,
+                                     &FaultInjector::CorruptDisk,
+                                     &FaultInjector::FailSync,
+                                     &FaultInjector::FillDisk,
+                                     &FaultInjector::KillClient,
+                                     &FaultInjector::CutAllPower,
+                                     &FaultInjector::RollBackDisk,
+                                     &FaultInjector::SkewClock,
+                                     &FaultInjector::StopBeyondHistoryLifetime,
+                                     &FaultInjector::ZeroLastBatch,
+                                     &FaultInjector::DamageIndex,
+                                     &FaultInjector::FailReads,
+                                     &FaultInjector::RebootServer,
+                                     &FaultInjector::RestartContainer,
+                                     &FaultInjector::CutPowerAndSkipServer};
   // The latter records its own period.
   if (std::ranges::count(kServerFaults, fault) > 0 || fault == &FaultInjector::TakeQuorumAway ||
       fault == &FaultInjector::IsolateServersBeyondAllTimers)
@@ -177,7 +196,9 @@ Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
   if (is_masked) co_await administrator_.host.Sleep(scenario_.cluster.network.keepalive_timeout);
   MENDFS_CHECK(co_await WaitForHeal(administrator_.GetSession()));
   set.is_impaired = false;
-  if (set.damage_count == damage_count) set.damaged_server_index.reset();
+  if (set.damage_count != damage_count) co_return;
+  set.damaged_server_index.reset();
+  set.may_have_lost_writes = false;
 }
 
 Waiter FaultInjector::WaitForFaultDuration() {

@@ -49,6 +49,7 @@ class FaultInjector {
     std::optional<size_t> replaced_server_index;
     uint64_t damage_count = 0;
     bool is_being_damaged = false;
+    bool may_have_lost_writes = false;  // On the damaged server. An operator must then skip no peer.
   };
 
   static const std::vector<FaultType>& GetFaultTypes();
@@ -115,6 +116,17 @@ class FaultInjector {
   Task<> ReplaceMachine(size_t server_index);
   Task<> KillDisk(size_t server_index);
   Task<> ReplaceLiveServer(size_t server_index);
+  Task<> RebootServer(size_t server_index);
+  Task<> RestartContainer(size_t server_index);
+  Task<> LoseConfirmedWrites(size_t server_index);
+  Task<> RollBackToShutdown(size_t server_index);
+  Task<> CutPowerAndSkipServer(size_t server_index);
+  Task<> PowerOffCleanly(SimulatedServer& server);
+  // Blocks the server's links to all clients and to its peers.
+  std::vector<Link> IsolateMember(size_t server_index);
+  Task<> StartBesideLaggingPeer(size_t server_index, size_t holder_index, const std::vector<Link>& links);
+  // The first step of `mendfs server replace`.
+  Task<> SkipIfAwaited(size_t server_index);
   Task<Result<>> AnnounceNewAddress(size_t server_index, const std::string& address);
 
   Simulation& simulation_;

@@ -100,7 +100,10 @@ Task<> FaultInjector::ReplaceMachine(size_t server_index) {
   SimulatedServer& server = cluster_.servers[server_index];
   const std::vector<Link> links = BlockLinks({&server.host}, GetServerHosts(), false);
   const std::string address = fmt::format("r{}:1", random_.Draw());
-  while (!co_await AnnounceNewAddress(server_index, address)) co_await WaitForFaultDuration();
+  while (!co_await AnnounceNewAddress(server_index, address)) {
+    co_await SkipIfAwaited(server_index);
+    co_await WaitForFaultDuration();
+  }
   SimulatedServer& replacement = cluster_.AddReplacement(server_index, address);
   // TakeOver copies the image to the disk of `server`, so it must fit that capacity.
   replacement.disk.SetCapacity(capacities_[server_index]);

@@ -287,12 +287,9 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     return IdentifiedFile{image_.watermark, image_.watermark_identity};
   }
 
-  bool IsWatermarkCached() override { return !disk_.is_remounted_; }
-
   Result<> OpenWatermark(const std::function<std::string(FileIdentity)>& encode) override {
     SimulatedSegmentFile::CompleteSyncs(image_, std::exchange(job_syncs_, {}));
     disk_.has_opened_watermark_ = true;
-    disk_.is_remounted_ = false;
     image_.watermark = encode(image_.watermark_identity);
     return {};
   }

@@ -90,7 +90,7 @@ class SimulatedDisk final : public Disk {
     hang_mode_changed_.emplace(scheduler);
   }
 
-  // REQUIRES for these six: the store is destroyed.
+  // REQUIRES for these: the store is destroyed.
   // Unsynced writes stay readable and stay unsynced.
   void CrashProcess() const;
   // Keeps, drops or tears the unsynced writes of each segment, by 512-byte sector, and starts a new boot.
@@ -99,8 +99,6 @@ class SimulatedDisk final : public Disk {
   void CutPowerBeforeWriteback();
   // By default the superblock backup and the log parity are lost, so that damage reaches the later repairs.
   void KeepRedundancy() { keeps_redundancy_ = true; }
-  // Mounts the file system again in the same boot.
-  void Remount() { is_remounted_ = true; }
   // As the restart of a container does.
   void DeleteVolatileWatermarks() { volatile_watermarks_.clear(); }
   void Wipe();
@@ -196,7 +194,6 @@ class SimulatedDisk final : public Disk {
   uint64_t job_count_ = 0;
   bool has_opened_watermark_ = false;   // In this boot.
   bool has_unexamined_damage_ = false;  // From ZeroLastBatch until the watermark is read.
-  bool is_remounted_ = false;           // Until the watermark is opened.
   bool is_open_ = false;
   std::vector<std::string> set_aside_labels_;
   std::vector<std::string> set_aside_segments_;

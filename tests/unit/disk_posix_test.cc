@@ -161,19 +161,6 @@ int64_t RunAndKillWriter(const fs::path& directory, Duration delay) {
   return step_count;
 }
 
-TEST_F(DiskPosixTest, ReadOfTheWatermarkDoesNotCacheIt) {
-  CreateStore(1);
-  const Result<File> file = File::Open(directory / "mendfs-store/watermark", O_RDONLY);
-  ASSERT_TRUE(file && file->SyncData());
-  RealStore real(directory);
-  const std::unique_ptr<Volume> volume = real.loop.RunUntilComplete(real.disk.OpenVolume()).value();
-  const std::string expected_bytes = volume->ReadWatermark().value().bytes;
-  ASSERT_EQ(posix_fadvise(file->GetDescriptor(), 0, 0, POSIX_FADV_DONTNEED), 0);
-  if (volume->IsWatermarkCached()) GTEST_SKIP() << "the file system did not evict the watermark";
-  EXPECT_EQ(volume->ReadWatermark().value().bytes, expected_bytes);
-  EXPECT_FALSE(volume->IsWatermarkCached());
-}
-
 TEST_F(DiskPosixTest, ScanOfLargeRowsEndsNearItsByteLimit) {
   constexpr size_t kRowCount = 32;
   constexpr size_t kRowBytes = size_t{1} << 20U;

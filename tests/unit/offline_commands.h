@@ -10,17 +10,20 @@
 
 namespace mendfs {
 
-inline Task<> ChangeStore(SimulatedServer& server, std::function<void(Store&)> change_store) {
-  const auto store = (co_await OpenStore(server.host, server.disk, server.GetOptions().store, {})).value();
+inline Task<> ChangeStore(SimulatedServer& server, std::function<void(Store&)> change_store,
+                          bool adopts_copy = false) {
+  StoreOptions options = server.GetOptions().store;
+  options.adopts_copy |= adopts_copy;
+  const auto store = (co_await OpenStore(server.host, server.disk, options, {})).value();
   change_store(*store);
   co_await store->SealLog();
 }
 
 // Like `server adopt`.
 inline Task<> AdoptStore(SimulatedServer& server) {
-  return ChangeStore(server, [&server](Store& store) {
-    EXPECT_TRUE(AdoptReplica(server.host, store, server.GetOptions()));
-  });
+  return ChangeStore(
+      server, [&server](Store& store) { EXPECT_TRUE(AdoptReplica(server.host, store, server.GetOptions())); },
+      /*adopts_copy=*/true);
 }
 
 }  // namespace mendfs

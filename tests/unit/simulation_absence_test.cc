@@ -20,6 +20,7 @@ class SimulatedAbsenceTest : public testing::Test, public DirectedRun {
 };
 
 TEST_F(SimulatedAbsenceTest, NoDeletedNameReturnsAfterTwoHours) {
+  cluster_.servers[0].GetOptions().store.trusts_disk_flushes = true;
   constexpr int kNameCount = 60;
   const auto scenario = [&]() -> Task<> {
     for (int index = 0; index < kNameCount; ++index) co_await PublishFrame(std::to_string(index), "old");

@@ -72,6 +72,7 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
 
   // Each listed server loses the inodes of its frames, and any other one stays down.
   Task<> RestartWithDamagedIndexes(std::vector<std::vector<int>> frame_indexes_by_server) {
+    if (frame_indexes_by_server.size() < kReplicaCount) TrustDiskFlushes();
     co_await PublishFrames(2500);
     std::array<Key, 3> keys;
     for (int index = 0; index < 3; ++index) keys[index] = MakeInodeKey(co_await FindFrame(500 * index));
@@ -121,7 +122,9 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
     co_await PublishFrames(50, "later");
     GetServer(2).Crash(CrashType::kProcess);
     DamageRow(Table::kRecords, MakeInodeKey(file_id), /*is_unreadable=*/true);
-    co_await RestartServer(0);
+    // After a shutdown it would wait for server 2, its witness.
+    GetServer(0).Crash(CrashType::kProcess);
+    GetServer(0).Start();
     GetServer(1).Start();
     co_await Sleep(10s);
     co_await ExpectOnlyFrameIsRefused(7);

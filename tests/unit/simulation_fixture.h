@@ -54,6 +54,11 @@ class DirectedRun {
         {.type = OperationType::kPublish, .location = std::move(location), .bytes = std::move(bytes)});
   }
 
+  // Takes effect at each server's next start. It then needs only one peer after a power cut.
+  void TrustDiskFlushes() {
+    for (SimulatedServer& server : cluster_.servers) server.GetOptions().store.trusts_disk_flushes = true;
+  }
+
   Waiter Sleep(Duration duration) { return client_.host.Sleep(duration); }
   SimulatedServer& GetServer(size_t server_index) { return cluster_.servers[server_index]; }
 

@@ -231,6 +231,7 @@ TEST_F(FullMemberTest, SetAcceptsOnlyWhatItsSmallestMemberHolds) {
 }
 
 TEST_F(FullMemberTest, SmallestMemberBoundsTheSetWhileItIsDown) {
+  TrustDiskFlushes();
   const auto scenario = [&]() -> Task<> {
     GetServer(0).disk.SetCapacity(kSmallDiskBytes);
     co_await Sleep(3s);
@@ -429,6 +430,7 @@ TEST_F(FullMemberTest, RefusedRenamesLeaveLogForRemovals) {
 }
 
 TEST_F(FullMemberTest, ReadsContinueAfterTheLogIsUsedUp) {
+  TrustDiskFlushes();
   const auto scenario = [&]() -> Task<> {
     co_await PublishFrames(8);
     SetAllDisksFilled(true);

@@ -1,42 +1,24 @@
 // A server whose disk may have lost its last acknowledged writes.
-#include <gtest/gtest-spi.h>
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
-#include "rpc/call.h"
 #include "server/replica/lost_keys.h"
+#include "tools/admin/health.h"
+#include "unit/incomplete_log_fixture.h"
 #include "unit/known_issues.h"
-#include "unit/simulation_fixture.h"
 
 namespace mendfs::simulation_incomplete_log_test {
 namespace {
 
-using RestoreMode = SimulatedDisk::RestoreMode;
-
-class IncompleteLogTest : public ::testing::Test, public DirectedRun {
+class IncompleteLogTest : public ::testing::Test, public IncompleteLogRun {
  protected:
-  Task<> CreateFile() {
-    file_id_ = co_await MakeFile({kRootId, "frame"}, "old");
-    co_await Sleep(10s);
-  }
-
-  // The disk of server 0 loses the write, in a power cut or while it is detached.
-  Task<> WriteAndLoseBatch(CrashType crash_type, RestoreMode restore_mode = RestoreMode::kBlockLevel) {
-    const SimulatedDisk::Image snapshot = GetServer(0).disk.TakeSnapshot();
-    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
-    GetServer(0).Crash(crash_type);
-    if (!is_watermark_cached_) GetServer(0).disk.Remount();
-    GetServer(0).disk.RestoreSnapshot(snapshot, restore_mode);
-    client_.Restart(CrashType::kPowerLoss);
-  }
-
-  // Server 0 crashes while server 2 lags, and its watermark is evicted. Then server 1 dies.
-  Task<> RestartAfterEviction(bool keeps_volatile_watermark) {
+  // Server 0 crashes while server 2 lags. Then server 1 dies.
+  Task<> RestartBesideDeadPeer(bool keeps_volatile_watermark) {
     co_await CreateFile();
     GetServer(2).Crash(CrashType::kProcess);
     co_await Sleep(10s);
-    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
+    co_await WriteFile();
     GetServer(0).Crash(CrashType::kProcess);
-    GetServer(0).disk.Remount();
     if (!keeps_volatile_watermark) GetServer(0).disk.DeleteVolatileWatermarks();
     GetServer(2).Start();
     co_await Sleep(30s);
@@ -45,32 +27,40 @@ class IncompleteLogTest : public ::testing::Test, public DirectedRun {
     GetServer(0).Start();
   }
 
-  // Server 0 loses a write and the mark that server 2 lags. Server 1 stays down.
-  Task<> RestartWithoutLaggingPeerMark(RestoreMode restore_mode) {
-    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+  // Each server in turn stays silent after a power cut of all three.
+  Task<> CutPowerWithEachDeadServer(bool needs_operator) {
     co_await CreateFile();
-    GetServer(2).Crash(CrashType::kProcess);
-    co_await WriteAndLoseBatch(CrashType::kProcess, restore_mode);
-    GetServer(1).Crash(CrashType::kProcess);
-    for (const size_t index : {0, 2}) GetServer(index).Start();
-    co_await Sleep(10s);
+    for (const size_t dead_index : {0, 1, 2}) {
+      co_await WriteFile();
+      for (const size_t index : {1, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
+      co_await Sleep(10s);
+      GetServer(0).Crash(CrashType::kPowerLoss);
+      for (const size_t index : GetPeerServerIndexes(dead_index)) GetServer(index).Start();
+      co_await Sleep(5s);
+      if (needs_operator) co_await ExpectSetWaitsForOperator(dead_index);
+      EXPECT_EQ((co_await ReadFile())->bytes, "new");
+      GetServer(dead_index).Start();
+      co_await Sleep(20s);
+    }
   }
 
-  // Server 0 returns to the image of a shutdown, and server 2 has missed the later write. Server 1 stays
-  // down.
-  Task<> RestartFromShutdownImage(RestoreMode restore_mode) {
-    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
-    co_await CreateFile();
-    for (const size_t index : {2, 0}) co_await GetServer(index).ShutDown();
-    const SimulatedDisk::Image snapshot = GetServer(0).disk.TakeSnapshot();
-    GetServer(0).Start();
-    co_await Sleep(5s);
-    co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
-    for (const size_t index : {0, 1}) co_await GetServer(index).ShutDown();
-    GetServer(0).disk.RestoreSnapshot(snapshot, restore_mode);
-    client_.Restart(CrashType::kPowerLoss);
-    for (const size_t index : {0, 2}) GetServer(index).Start();
-    co_await Sleep(10s);
+  Task<> ExpectSetWaitsForOperator(size_t silent_index) {
+    co_await Sleep(20min);
+    EXPECT_EQ((co_await ReadFile())->error_code, EROFS);
+    const Assessment assessment = AssessHealth((co_await FetchHealSummary(client_.GetSession())).value());
+    const std::string problems = fmt::format("{}", fmt::join(assessment.problems, "\n"));
+    const size_t command_offset =
+        problems.find(fmt::format("`mendfs server replace --index {}`", silent_index));
+    EXPECT_NE(command_offset, std::string::npos) << problems;
+    EXPECT_LT(problems.find(fmt::format("start server {}", silent_index)), command_offset) << problems;
+    EXPECT_EQ(co_await SkipServer(silent_index), true);
+  }
+
+  Task<> RebootServer(size_t server_index) {
+    co_await GetServer(server_index).ShutDown();
+    GetServer(server_index).Crash(CrashType::kPowerLoss);
+    co_await Sleep(1min);
+    GetServer(server_index).Start();
   }
 
   Task<> ExpectSetWaitsForServer1() {
@@ -79,15 +69,6 @@ class IncompleteLogTest : public ::testing::Test, public DirectedRun {
     GetServer(1).Start();
     co_await Sleep(10s);
     EXPECT_EQ((co_await ReadFile())->bytes, "new");
-  }
-
-  Task<bool> IsVoting(size_t server_index) {
-    co_return (co_await CallReplica(client_.GetSession().cluster.GetSet(0), server_index, PingRequest{}))
-        .has_value();
-  }
-
-  Task<const RecordedOperation*> ReadFile() {
-    return Record(client_, {.type = OperationType::kRead, .file_id = file_id_, .length = 3});
   }
 
   // Returns the number of segments in which it has flipped a bit of `content`.
@@ -115,6 +96,17 @@ class IncompleteLogTest : public ::testing::Test, public DirectedRun {
     EXPECT_EQ(DamageBlob(0, content), 1);
   }
 
+  // Only that replica gets the accept, which repeats the current value.
+  Task<> StoreUndecidedVersion(size_t replica_index, const Key& key) {
+    const Ballot ballot = client_.GetSession().proposer.MakeBallot(key);
+    const mendfs::Record record =
+        (co_await CallReplica(GetSet(), replica_index, ReadRequest{.key = key})).value().record;
+    Value value = DecodeValue(key, record.value).value();
+    value.new_blobs.clear();
+    EXPECT_TRUE(
+        co_await CallReplica(GetSet(), replica_index, AcceptRequest{key, {{ballot, 1}, Encode(value)}}));
+  }
+
   Task<> StartServers1And2() {
     for (const size_t index : {1, 2}) {
       GetServer(index).Start();
@@ -135,9 +127,6 @@ class IncompleteLogTest : public ::testing::Test, public DirectedRun {
     server.Start();
     co_await Sleep(1min);
   }
-
-  FileId file_id_ = 0;
-  bool is_watermark_cached_ = false;  // A program reads it before server 0 starts.
 };
 
 TEST_F(IncompleteLogTest, ServerWaitsForTheOnlyOtherHolderOfItsLastWrites) {
@@ -151,7 +140,7 @@ TEST_F(IncompleteLogTest, ServerWaitsForTheOnlyOtherHolderOfItsLastWrites) {
     co_await Sleep(30min);
     EXPECT_EQ((co_await ReadFile())->error_code, EROFS);
     GetServer(1).Start();
-    while (!co_await IsVoting(0)) co_await Sleep(10ms);
+    co_await WaitUntilVoting(0);
     GetServer(1).Crash(CrashType::kProcess);
     EXPECT_EQ((co_await ReadFile())->bytes, "new");
     GetServer(1).Start();
@@ -168,7 +157,7 @@ TEST_F(IncompleteLogTest, ServerRepairsPeersThatCannotReachEachOtherBeforeItVote
     cluster_.fabric.ResetConnections(client_.host);
     cluster_.fabric.Unblock(client_.host, GetServer(2).host);
     GetServer(0).Start();
-    while (!co_await IsVoting(0)) co_await Sleep(10ms);
+    co_await WaitUntilVoting(0);
     GetServer(1).Crash(CrashType::kProcess);
     EXPECT_EQ((co_await ReadFile())->bytes, "new");
     GetServer(1).Start();
@@ -208,7 +197,7 @@ TEST_F(IncompleteLogTest, ServerRepairsANewDirectoryOfPartitionedPeers) {
     cluster_.fabric.Unblock(client_.host, GetServer(2).host);
     for (const size_t index : {1, 2}) cluster_.fabric.Unblock(GetServer(0).host, GetServer(index).host);
     GetServer(0).Start();
-    while (!co_await IsVoting(0)) co_await Sleep(10ms);
+    co_await WaitUntilVoting(0);
     GetServer(1).Crash(CrashType::kProcess);
     co_await Execute({.type = OperationType::kLookUp, .location = {directory_id, "frame"}});
     EXPECT_EQ((co_await ReadFile())->bytes, "new");
@@ -258,7 +247,6 @@ TEST_F(IncompleteLogTest, WaitEndsWhenTheHolderStartsWithAnEmptyDisk) {
     co_await Sleep(5s);
     co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
     for (const size_t index : {0, 1}) GetServer(index).Crash(CrashType::kProcess);
-    GetServer(0).disk.Remount();
     GetServer(0).disk.DeleteVolatileWatermarks();
     GetServer(1).disk.Wipe();
     for (SimulatedServer& server : cluster_.servers) server.Start();
@@ -268,20 +256,113 @@ TEST_F(IncompleteLogTest, WaitEndsWhenTheHolderStartsWithAnEmptyDisk) {
   ExpectCorrectRun(run_scenario());
 }
 
-TEST_F(IncompleteLogTest, PowerCutWithADeadServerEndsWithoutAnOperator) {
+TEST_F(IncompleteLogTest, PowerCutWithADeadServerEndsWithoutAnOperatorIfFlushesAreTrusted) {
+  TrustDiskFlushes();
+  ExpectCorrectRun(CutPowerWithEachDeadServer(/*needs_operator=*/false));
+}
+
+TEST_F(IncompleteLogTest, PowerCutWithADeadServerEndsWithServerReplace) {
+  ExpectCorrectRun(CutPowerWithEachDeadServer(/*needs_operator=*/true));
+}
+
+TEST_F(IncompleteLogTest, PowerCutWithADeadDiskEndsWithoutAnOperator) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    co_await WriteFile();
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    GetServer(1).disk.FailNextReads(SIZE_MAX);
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    co_await Sleep(10s);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+    EXPECT_FALSE(GetServer(1).GetExitError());
+    GetServer(1).disk.FailNextReads(0);
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+// Each server alone holds the latest version of one file, so none can wait until the other two vote.
+TEST_F(IncompleteLogTest, SiteWidePowerCutWithUndecidedWritesEndsWithoutAnOperator) {
+  const auto run_scenario = [&]() -> Task<> {
+    std::vector<FileId> file_ids;
+    for (const char* name : {"a", "b", "c"}) file_ids.push_back(co_await MakeFile({kRootId, name}, "old"));
+    co_await Sleep(10s);
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      co_await StoreUndecidedVersion(index, MakeInodeKey(file_ids[index]));
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    client_.Restart(CrashType::kPowerLoss);
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    co_await Sleep(2s);
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      const ServerStatus status = (co_await CallReplica(GetSet(), index, StatusRequest{})).value();
+      EXPECT_EQ(status.state, ReplicaState::kVoting);
+      EXPECT_EQ(status.lost_key_count, 0);
+    }
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, AcceptedMembershipOfAPartitionedPeerBlocksNoAdmission) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
+    cluster_.fabric.Block(GetServer(2).host, GetServer(1).host);
+    const Membership current = GetSet().GetMembership();
+    const ProposeMembershipRequest accept{current.epoch, {1, 1}, current.MakeSuccessor()};
+    EXPECT_TRUE(co_await CallReplica(GetSet(), 1, accept));
+    co_await Sleep(10s);
+    GetServer(0).Start();
+    co_await Sleep(5s);
+    EXPECT_TRUE(co_await IsVoting(0));
+    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
+    cluster_.fabric.Unblock(GetServer(2).host, GetServer(1).host);
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+// The peer dies just before the shutdown, when its last reply still shows it voting.
+TEST_F(IncompleteLogTest, RebootsWorkBesideEachDeadPeer) {
   const auto run_scenario = [&]() -> Task<> {
     co_await CreateFile();
     for (const size_t dead_index : {0, 1, 2}) {
-      co_await Execute({.type = OperationType::kWrite, .file_id = file_id_, .bytes = "new"});
-      for (const size_t index : {1, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
-      co_await Sleep(10s);
-      GetServer(0).Crash(CrashType::kPowerLoss);
-      for (const size_t index : GetPeerServerIndexes(dead_index)) GetServer(index).Start();
-      co_await Sleep(5s);
-      EXPECT_EQ((co_await ReadFile())->bytes, "new");
+      GetServer(dead_index).Crash(CrashType::kPowerLoss);
+      for (const size_t index : GetPeerServerIndexes(dead_index)) {
+        co_await RebootServer(index);
+        co_await Sleep(2s);
+        EXPECT_TRUE(co_await IsVoting(index));
+        co_await WriteFile();
+      }
       GetServer(dead_index).Start();
       co_await Sleep(20s);
     }
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, WitnessThatDiesDuringARebootNeedsServerReplace) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    co_await GetServer(0).ShutDown();
+    co_await WriteFile();
+    for (const size_t index : {0, 1}) GetServer(index).Crash(CrashType::kPowerLoss);
+    GetServer(0).Start();
+    co_await ExpectSetWaitsForOperator(1);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+    GetServer(1).Start();
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+TEST_F(IncompleteLogTest, OperatorCannotSkipAServerBesideAnotherSilentOne) {
+  const auto run_scenario = [&]() -> Task<> {
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    GetServer(0).Start();
+    co_await Sleep(10s);
+    EXPECT_TRUE(HasErrorCode(co_await SkipServer(1), EBUSY));
+    GetServer(2).Start();
+    co_await Sleep(10s);
+    EXPECT_FALSE(co_await IsVoting(0)) << "the refused command must have no effect";
+    GetServer(1).Start();
   };
   ExpectCorrectRun(run_scenario());
 }
@@ -308,9 +389,9 @@ TEST_F(IncompleteLogTest, StartingServerServesTheBlobThatThePeersBarrierNeeds) {
   ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
 }
 
-TEST_F(IncompleteLogTest, IntactServerWithAnEvictedWatermarkVotesBesideADeadPeer) {
+TEST_F(IncompleteLogTest, CrashedServerVotesBesideADeadPeer) {
   const auto run_scenario = [&]() -> Task<> {
-    co_await RestartAfterEviction(/*keeps_volatile_watermark=*/true);
+    co_await RestartBesideDeadPeer(/*keeps_volatile_watermark=*/true);
     co_await Sleep(5s);
     EXPECT_EQ((co_await ReadFile())->bytes, "new");
     GetServer(1).Start();
@@ -320,7 +401,7 @@ TEST_F(IncompleteLogTest, IntactServerWithAnEvictedWatermarkVotesBesideADeadPeer
 
 TEST_F(IncompleteLogTest, DetachedDiskThatLostTheLaggingPeerMarkDoesNotVote) {
   const auto run_scenario = [&]() -> Task<> {
-    co_await RestartWithoutLaggingPeerMark(RestoreMode::kDiskOnly);
+    co_await RestartWithoutWrite(CrashType::kProcess, RestoreMode::kDiskOnly);
     co_await ExpectSetWaitsForServer1();
   };
   ExpectCorrectRun(run_scenario());
@@ -334,20 +415,21 @@ TEST_F(IncompleteLogTest, RollbackToAShutdownOfTheSameBootDoesNotVote) {
   ExpectCorrectRun(run_scenario());
 }
 
-// Recovery then cannot distinguish an eviction of the watermark's page from a new mount.
-TEST_F(IncompleteLogTest, KnownIssueServerWithoutAVolatileWatermarkWaitsForADeadPeer) {
+// Its store equals that of a detached disk which has lost a write of the dead peer.
+TEST_F(IncompleteLogTest, ServerWithoutAVolatileWatermarkWaitsForServerReplace) {
+  TrustDiskFlushes();
   const auto run_scenario = [&]() -> Task<> {
-    co_await RestartAfterEviction(/*keeps_volatile_watermark=*/false);
-    co_await Sleep(5min);
-    const bool is_voting = co_await IsVoting(0);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_voting), "is_voting");
+    co_await RestartBesideDeadPeer(/*keeps_volatile_watermark=*/false);
+    co_await ExpectSetWaitsForOperator(1);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+    GetServer(1).Start();
   };
-  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+  ExpectCorrectRun(run_scenario());
 }
 
-TEST_F(IncompleteLogTest, DetachedDiskWithoutAVolatileWatermarkOrAMarkWaitsForBothPeers) {
+TEST_F(IncompleteLogTest, DetachedDiskWithoutAVolatileWatermarkWaitsForBothPeers) {
   const auto run_scenario = [&]() -> Task<> {
-    co_await RestartWithoutLaggingPeerMark(RestoreMode::kBlockLevel);
+    co_await RestartWithoutWrite(CrashType::kProcess, RestoreMode::kBlockLevel);
     co_await ExpectSetWaitsForServer1();
   };
   ExpectCorrectRun(run_scenario());
@@ -368,38 +450,33 @@ TEST_F(IncompleteLogTest, DetachedDiskDoesNotTrustAnOutdatedMarkOfALaggingPeer) 
   ExpectCorrectRun(run_scenario());
 }
 
-// The store then equals an intact one in a new container.
-TEST_F(IncompleteLogTest, KnownIssueDetachedDiskWithoutAVolatileWatermarkVotesWithoutItsWrites) {
-  is_watermark_cached_ = true;
+TEST_F(IncompleteLogTest, DiskThatLostWritesInAPowerCutWaitsForBothPeers) {
   const auto run_scenario = [&]() -> Task<> {
-    co_await RestartWithoutLaggingPeerMark(RestoreMode::kBlockLevel);
-    const std::string bytes = (co_await ReadFile())->bytes;
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(bytes, "old") << "stale read", "stale read");
+    co_await RestartWithoutWrite(CrashType::kPowerLoss);
+    co_await ExpectSetWaitsForServer1();
   };
-  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+  ExpectCorrectRun(run_scenario());
 }
 
-TEST_F(IncompleteLogTest, KnownIssueWritesLostInAPowerCutAreNotDetectedWithoutTheOtherHolder) {
-  const auto run_scenario = [&]() -> Task<> {
-    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
-    co_await CreateFile();
-    GetServer(2).Crash(CrashType::kProcess);
-    co_await WriteAndLoseBatch(CrashType::kPowerLoss);
-    GetServer(1).Crash(CrashType::kPowerLoss);
-    for (const size_t index : {0, 2}) GetServer(index).Start();
-    co_await Sleep(10s);
-    const std::string bytes = (co_await ReadFile())->bytes;
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(bytes, "old") << "stale read", "stale read");
-  };
-  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
-}
-
-// The stores of servers 0 and 2 equal those after a shutdown of all three without the write.
-TEST_F(IncompleteLogTest, KnownIssueRollbackToAShutdownIsNotDetectedWithoutTheOtherHolder) {
+TEST_F(IncompleteLogTest, RollbackToAShutdownOfAnEarlierBootWaitsForTheWitness) {
   const auto run_scenario = [&]() -> Task<> {
     co_await RestartFromShutdownImage(RestoreMode::kBlockLevel);
-    const std::string bytes = (co_await ReadFile())->bytes;
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(bytes, "old") << "stale read", "stale read");
+    co_await ExpectSetWaitsForServer1();
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+// The command's risk: the write is missing until the skipped server returns with its store.
+TEST_F(IncompleteLogTest, SkippedServerKeepsTheWriteThatADiskHasLost) {
+  const auto run_scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await RestartWithoutWrite(CrashType::kPowerLoss);
+    co_await ExpectSetWaitsForOperator(1);
+    EXPECT_EQ((co_await ReadFile())->bytes, "old");
+    GetServer(1).Start();
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await Sleep(5s);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
   };
   ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
 }

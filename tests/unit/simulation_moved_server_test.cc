@@ -79,6 +79,7 @@ TEST_F(MovedServerTest, TheAdoptedDiskOfAFormerSpareRestoresTheQuorumAtANewAddre
 }
 
 TEST_F(MovedServerTest, TheOutdatedDiskOfAMemberThatMovesBackHidesNoFile) {
+  TrustDiskFlushes();
   const auto scenario = [&]() -> Task<> {
     co_await PublishThroughMovedCopy();
     EXPECT_TRUE(co_await MoveMember(client_.GetSession(), 2, "s2:1"));

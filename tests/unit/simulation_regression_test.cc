@@ -133,13 +133,14 @@ TEST_F(SimulatedRegressionTest, RestartedServerWaitsForItsPeersOnlyAfterAPowerCu
   };
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await WriteWithoutServer2();
-    GetServer(0).Crash(CrashType::kProcess);
+    for (const size_t index : {0, 2}) GetServer(index).Crash(CrashType::kProcess);
     EXPECT_TRUE(co_await restart_and_ping());
     co_await GetServer(0).ShutDown();
     GetServer(0).Crash(CrashType::kPowerLoss);
     EXPECT_TRUE(co_await restart_and_ping());
     GetServer(0).Crash(CrashType::kPowerLoss);
     EXPECT_FALSE(co_await restart_and_ping());
+    GetServer(2).Start();
     KillAndUnblock(other_, {2});
     cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
     co_await Sleep(kTiming.operation_timeout);

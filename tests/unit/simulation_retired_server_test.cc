@@ -118,7 +118,7 @@ TEST_F(RetiredServerTest, RestoresALostKeyAfterItsSuccessorVotes) {
     const std::string index_key = static_cast<char>(Table::kRecords) + MakeInodeKey(file_id);
     while (!GetServer(0).disk.GetImage().index->contains(index_key)) co_await Sleep(1s);
     GetServer(2).Crash(CrashType::kProcess);
-    co_await GetServer(0).ShutDown();
+    GetServer(0).Crash(CrashType::kProcess);
     GetServer(0).disk.GetImage().index_damage.push_back({index_key, index_key});
     Unblock(GetServer(1).host, {0, 2});
     GetServer(0).Start();

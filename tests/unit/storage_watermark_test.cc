@@ -15,10 +15,12 @@ class StorageWatermarkTest : public ::testing::Test, public SimulatedStore {
     ApplyDurableSteps(3);
   }
 
-  bool ReopenAndCheckLog() {
+  LogState ReopenAndGetLogState() {
     MENDFS_CHECK(Reopen() == 0);
-    return store->IsLogComplete();
+    return store->GetLogEvidence().state;
   }
+
+  bool ReopenAndCheckLog() { return ReopenAndGetLogState() == LogState::kComplete; }
 
   void WriteLastBatch() {
     store->Insert(Table::kRecords, "key", "marker");
@@ -49,12 +51,26 @@ TEST_F(StorageWatermarkTest, LogIsCompleteAfterProcessCrashAtAnyTime) {
   }
 }
 
-TEST_F(StorageWatermarkTest, LogIsCompleteAfterShutdownAndReboot) {
+TEST_F(StorageWatermarkTest, WitnessOutlastsRebootAndCrashesUntilDeclaredComplete) {
+  store->SetWitness(2);
   Run(store->SealLog());
   CutPower();
-  EXPECT_TRUE(ReopenAndCheckLog());
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    EXPECT_EQ(ReopenAndGetLogState(), LogState::kSealed);
+    store->SetWitness(1);
+    EXPECT_EQ(store->GetLogEvidence().witness_index, 2);
+  }
   CutPower();
-  EXPECT_FALSE(ReopenAndCheckLog()) << "the final watermark must not outlast the next start";
+  EXPECT_EQ(ReopenAndGetLogState(), LogState::kIncomplete)
+      << "the final watermark must not outlast the next start";
+}
+
+TEST_F(StorageWatermarkTest, ShutdownWithoutAWitnessProvesNothingAfterAReboot) {
+  Run(store->SealLog());
+  EXPECT_TRUE(ReopenAndCheckLog());
+  Run(store->SealLog());
+  CutPower();
+  EXPECT_EQ(ReopenAndGetLogState(), LogState::kIncomplete);
 }
 
 TEST_F(StorageWatermarkTest, LogStaysIncompleteAfterPowerCutUntilDeclaredComplete) {
@@ -149,22 +165,24 @@ TEST_F(StorageWatermarkTest, AcceptedRollbackLowersTheVolatileWatermark) {
   EXPECT_EQ(Reopen(), 0);
 }
 
-TEST_F(StorageWatermarkTest, RemountWithoutLostBatchesKeepsLogComplete) {
+TEST_F(StorageWatermarkTest, CrashNeedsTheVolatileWatermark) {
   WriteLastBatch();
-  disk.Remount();
   EXPECT_TRUE(ReopenAndCheckLog());
+  store.reset();
+  disk.DeleteVolatileWatermarks();
+  EXPECT_EQ(ReopenAndGetLogState(), LogState::kDetached);
+  CutPower();
+  EXPECT_EQ(ReopenAndGetLogState(), LogState::kDetached);
 }
 
 TEST_F(StorageWatermarkTest, DetachmentOutlastsAFailedReplay) {
   WriteLastBatch();
-  disk.Remount();
   disk.DeleteVolatileWatermarks();
   const SimulatedDisk::Image snapshot = disk.TakeSnapshot();
   ZeroPattern("marker", kBlockBytes);
   ASSERT_EQ(Reopen(), EUCLEAN);
   disk.GetImage().segments = snapshot.segments;
-  EXPECT_FALSE(ReopenAndCheckLog());
-  EXPECT_TRUE(store->WasDiskDetached());
+  EXPECT_EQ(ReopenAndGetLogState(), LogState::kDetached);
 }
 
 TEST_F(StorageWatermarkTest, CorruptionOutlastsTheUnsyncedBatchThatRevealedIt) {

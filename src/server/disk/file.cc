@@ -111,13 +111,6 @@ Result<FileIdentity> File::GetIdentity() const {
   return FileIdentity{status.stx_ino, status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec};
 }
 
-Result<bool> File::IsFirstPageCached() const {
-  ASSIGN_OR_RETURN(const std::shared_ptr<char> page, Map(1));
-  unsigned char flags = 0;
-  RETURN_IF_ERROR(CheckStatus("inspect the cache of", mincore(page.get(), 1, &flags)));
-  return (flags & 1U) != 0;
-}
-
 Result<std::string> ReadAroundDamage(const std::filesystem::path& path, bool skips_damage) {
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
   ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());

@@ -50,8 +50,6 @@ class File {
   Result<> Lock() const;
   Result<uint64_t> GetSize() const;
   Result<FileIdentity> GetIdentity() const;
-  // Reads nothing. REQUIRES: the file is open for writing.
-  Result<bool> IsFirstPageCached() const;
 
  private:
   File(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}

@@ -62,15 +62,12 @@ Result<IdentifiedFile> ReadIdentifiedFile(const std::filesystem::path& path) {
   return content;
 }
 
-Result<IdentifiedFile> ReadBlockUncached(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY | O_DIRECT));
+bool CanReadBlockUncached(const std::filesystem::path& path) {
+  const Result<File> file = File::Open(path, O_RDONLY | O_DIRECT);
   AlignedBuffer buffer;
   const std::span<char> block = buffer.Allocate(kBlockBytes);
   // One call, because a second one after a short read would be unaligned.
-  const ssize_t size = pread(file.GetDescriptor(), block.data(), block.size(), 0);
-  if (size < 0) return MakeFileError("read", path, errno);
-  ASSIGN_OR_RETURN(const FileIdentity identity, file.GetIdentity());
-  return IdentifiedFile{std::string(block.data(), size), identity};
+  return file && pread(file->GetDescriptor(), block.data(), block.size(), 0) >= 0;
 }
 
 Result<> WriteAndReadBlock(const std::filesystem::path& path) {
@@ -158,18 +155,7 @@ class PosixVolume final : public Volume {
     if (log_parity_file_) log_parity_file_->QueueWrite(offset, std::move(bytes));
   }
 
-  // A buffered read would change IsWatermarkCached before the caller has stored its result.
-  Result<IdentifiedFile> ReadWatermark() override {
-    const std::filesystem::path path = directory_ / kWatermarkName;
-    if (!IsWatermarkCached()) {
-      if (Result<IdentifiedFile> file = ReadBlockUncached(path)) return file;
-    }
-    return ReadIdentifiedFile(path);
-  }
-
-  bool IsWatermarkCached() override {
-    return File::Open(directory_ / kWatermarkName, O_RDWR).and_then(&File::IsFirstPageCached).value_or(false);
-  }
+  Result<IdentifiedFile> ReadWatermark() override { return ReadIdentifiedFile(directory_ / kWatermarkName); }
 
   Result<> OpenWatermark(const std::function<std::string(FileIdentity)>& encode) override {
     ASSIGN_OR_RETURN(File file, File::Open(directory_ / kWatermarkName, O_RDWR | O_CREAT));
@@ -282,7 +268,7 @@ class PosixVolume final : public Volume {
     const std::lock_guard lock(probe_mutex_);
     Result<> result = WriteAndReadBlock(directory_ / "probe");
     for (const std::string_view name : {kSuperblockName, kWatermarkName}) {
-      if (HasErrorCode(result, ENOSPC) && ReadBlockUncached(directory_ / name)) return {};
+      if (HasErrorCode(result, ENOSPC) && CanReadBlockUncached(directory_ / name)) return {};
     }
     return result;
   }

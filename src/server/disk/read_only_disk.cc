@@ -80,7 +80,6 @@ class ReadOnlyVolume final : public Volume {
     return index_.get();
   }
   Result<> OpenWatermark(const std::function<std::string(FileIdentity)>&) override { return {}; }
-  bool IsWatermarkCached() override { return true; }
   bool UpdateWatermark(std::string_view) override { return true; }
   Result<> DeleteWatermark() override { return {}; }
   LogPosition ReadVolatileWatermark(uint64_t id) override { return volume_->ReadVolatileWatermark(id); }

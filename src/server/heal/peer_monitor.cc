@@ -64,6 +64,7 @@ Task<> PeerMonitor::Run(size_t peer_index) {
       }
       if (is_peer_current) headers_[peer_index] = reply->header;
       has_received_header_ |= is_peer_current;
+      if (IsVoting(peer_index)) voting_times_[peer_index] = context_.scheduler.GetTime();
       known_positions_[peer_index] = reply->known_position;
       header_received_.NotifyAll();
     } else if (std::ranges::none_of(headers_, &std::optional<PeerHeader>::has_value)) {
@@ -107,8 +108,11 @@ Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) 
   }
   const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back,
                          identity.GetMetadata().peer_positions[peer_index], identity.GetMetadata().adoptions};
-  const MemberId voter_id = reply.known_position.member_id;
-  if (std::exchange(saved_voter_ids_[peer_index], voter_id) != voter_id) identity.Save();
+  const PeerPosition& known = reply.known_position;
+  if (const PeerPosition saved = std::exchange(saved_positions_[peer_index], known);
+      saved.member_id != known.member_id ||
+      (saved.boot_id != known.boot_id && request.header.state == ReplicaState::kStarting))
+    identity.Save();
   co_await context_.replica.WaitUntilDurable();
   co_return reply;
 }

@@ -2,6 +2,7 @@
 #include "base/task_group.h"
 #include "server/heal/membership/range_export.h"
 #include "server/heal/records/record_transfer.h"
+#include "server/heal/records/undecided_keys.h"
 #include "server/node/server.h"
 #include "server/replica/disk_monitor.h"
 #include "server/replica/stored_feature_levels.h"
@@ -328,6 +329,24 @@ Task<Outcome<FeatureLevels>> Server::Handle(const Caller& /*caller*/,
   co_return levels;
 }
 
+Task<Outcome<ListUndecidedKeysReply>> Server::Handle(const Caller& /*caller*/,
+                                                     const ListUndecidedKeysRequest& request) {
+  return HandleListUndecidedKeys(replica_, request);
+}
+
+Task<Outcome<ReadVersionsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                         const ReadVersionsRequest& request) {
+  return HandleReadVersions(replica_, request);
+}
+
+Task<Outcome<ReadReply>> Server::Handle(const Caller& /*caller*/, const PrepareRewriteRequest& request) {
+  return HandlePrepareRewrite(replica_, acceptor_, request);
+}
+
+Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const SkipPeerRequest& request) {
+  co_return log_verifier_.HandleSkipPeer(request);
+}
+
 void Server::MarkDamagedFile(const Key& key, uint64_t blob_bytes) {
   const uint64_t file_bytes = std::max(replica_.records.LoadState(key).traits.file_bytes, blob_bytes);
   replica_.records.GetAudits().Mark(key, file_bytes, /*may_have_garbage=*/false);
@@ -380,6 +399,7 @@ ServerStatus Server::GetStatus() {
         std::min(status.backlogs[peer_index].file_bytes, status.blob_bytes);
     status.backlogs[peer_index].age_nanoseconds = CountNanoseconds(digests_.GetBacklogAge(peer_index));
     status.backlogs[peer_index].was_recently_behind = digests_.WasRecentlyBehind(peer_index);
+    status.awaited_peers[peer_index] = log_verifier_.GetAwaitedPeers()[peer_index];
     status.backlogs[peer_index].is_reachable = peer_monitor_.GetHeader(peer_index).has_value();
   }
   return status;

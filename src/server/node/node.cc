@@ -65,6 +65,7 @@ class StoreService {
 
   Task<> WaitForShutdown(Signal& shutdown) {
     co_await shutdown.Wait();
+    if (server_ != nullptr) store_->SetWitness(co_await server_->ChooseWitness());
     Interrupt({ECANCELED}, false);
   }
 
@@ -87,6 +88,8 @@ class StoreService {
                         LoadMetadata(*store_, options_.cluster_map, options_.server_index, network_.program));
     UpgradeFormat(*store_, metadata);
     level_recorder_.emplace(*store_, network_);
+    // Whichever member this store becomes has not voted yet.
+    if (!metadata.member_id) store_->DeclareLogComplete();
     co_await SaveOwnerLabel(disk_, options_);
     CO_RETURN_IF_ERROR(co_await RepairTables(scheduler_, *store_, metadata.member_index % kReplicaCount));
     co_return metadata;
@@ -196,10 +199,8 @@ Task<Result<>> QuarantineRetiredStore(Disk& disk) {
   co_return {};
 }
 
-// Without spares, nobody would act on a report, and an exit tells the service manager.
-bool IsDeadDiskError(const Error& error, const NodeOptions& options) {
-  return !options.cluster_map.spare_addresses.empty() &&
-         (error.code == EIO || error.code == EROFS || error.code == ENXIO || error.code == ENODEV);
+bool IsDeadDiskError(const Error& error) {
+  return error.code == EIO || error.code == EROFS || error.code == ENXIO || error.code == ENODEV;
 }
 
 // The failures of a store that has not worked in between.
@@ -209,15 +210,15 @@ struct FailureSeries {
   std::string logged_cause;
 };
 
-// Waits before the store is opened again. If the disk is dead, spares replace the server meanwhile. It keeps
-// trying that disk, which an operator may swap.
+// Waits before the store is opened again. If the disk is dead, the server says so meanwhile: spares replace
+// it, and its peers stop waiting for it. It keeps trying that disk, which an operator may swap.
 Task<Result<>> PauseAfterFailure(Scheduler& scheduler, Network& network, const NodeOptions& options,
                                  const Error& error, FailureSeries& failures) {
   CountBranch(error.code == ENOSPC ? "store reopened on a full disk" : "store reopened after an I/O error");
   if (failures.count++ == 0) failures.start_time = scheduler.GetTime();
   if (const std::string cause = FormatError(error); std::exchange(failures.logged_cause, cause) != cause)
     spdlog::error("the store has failed, and will be recovered from its log: {}", cause);
-  if (failures.count < kDeadDiskFailureCount || !IsDeadDiskError(error, options)) {
+  if (failures.count < kDeadDiskFailureCount || !IsDeadDiskError(error)) {
     co_await scheduler.Sleep(options.timing.round_timeout);
     co_return {};
   }
@@ -234,8 +235,14 @@ Task<Result<>> PauseAfterFailure(Scheduler& scheduler, Network& network, const N
 
 Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options,
                     Signal* shutdown) {
-  if (const Result<> owner = co_await CheckOwnerLabels(disk, options); !owner) co_return owner.error();
   FailureSeries failures;
+  while (true) {
+    const Result<> owner = co_await CheckOwnerLabels(disk, options);
+    if (owner) break;
+    if (!IsDeadDiskError(owner.error())) co_return owner.error();
+    const Result<> paused = co_await PauseAfterFailure(scheduler, network, options, owner.error(), failures);
+    if (!paused) co_return paused.error();
+  }
   for (int salvage_count = 0;;) {
     const TimePoint start_time = scheduler.GetTime();
     auto [error, is_store_failure] = co_await StoreService(scheduler, network, disk, options).Run(shutdown);
@@ -258,7 +265,7 @@ Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOpti
     } else if (error.code == EUCLEAN || error.code == ESTALE) {
       salvage_count = 0;
       result = co_await ReplaceUnusableStore(scheduler, network, disk, options, error);
-    } else if (is_store_failure || error.code == ENOSPC || IsDeadDiskError(error, options)) {
+    } else if (is_store_failure || error.code == ENOSPC || IsDeadDiskError(error)) {
       result = co_await PauseAfterFailure(scheduler, network, options, error, failures);
     } else {
       co_return error;

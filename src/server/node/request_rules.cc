@@ -87,6 +87,10 @@ bool HasValidFields(const ScanRequest& request) {
 
 bool HasValidFields(const ScanLostRangeRequest& request) { return HasValidFields(request.MakeScan()); }
 
+bool HasValidFields(const ListUndecidedKeysRequest& request) {
+  return request.fence_clock <= kMaxClock && request.cursor.pending_begin.size() <= kMaxScanBoundBytes;
+}
+
 bool HasValidFields(const ProposeMembershipRequest& request) {
   return !request.successor ||
          (request.successor->epoch > request.epoch && IsValidMembership(*request.successor));
@@ -148,7 +152,8 @@ bool IsWellFormed(const Request& request) {
 }
 
 bool NeedsAdminKey(const Request& request) {
-  return IsAnyOf<ScanLostRangeRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest,
+  return IsAnyOf<ScanLostRangeRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
+                 SkipPeerRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest,
                  FetchRequest, ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest,
                  ListBlobsRequest, SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest,
                  FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest,

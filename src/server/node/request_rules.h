@@ -20,7 +20,8 @@ inline constexpr bool kNeedsVotingReplica =
               OfferBlobsRequest, ReleaseLeasesRequest, ReleasePageLeaseRequest, UnlockRequest,
               RenewLockRequest, ReachabilityReport, SurveyClientsRequest, CancelRequest,
               AnnounceChannelRequest, ListBlobWindowRequest, ReadBlobWindowRequest, ScanLostRangeRequest,
-              ListOlderProgramsRequest>;
+              ListOlderProgramsRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
+              SkipPeerRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>

@@ -10,7 +10,7 @@
 #include "server/heal/membership/admission.h"
 #include "server/heal/membership/adopted_address.h"
 #include "server/heal/membership/handover.h"
-#include "server/heal/membership/incomplete_log.h"
+#include "server/heal/membership/lagging_peer.h"
 #include "server/heal/open_file_exchange.h"
 #include "server/heal/records/lost_key_repair.h"
 #include "server/heal/space_exchange.h"
@@ -45,6 +45,7 @@ Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeO
       acceptor_(replica_, leases_, page_leases_),
       heal_context_(replica_, network, options.cluster_map),
       peer_monitor_(heal_context_),
+      log_verifier_(heal_context_, peer_monitor_, options.store.trusts_disk_flushes),
       digests_(heal_context_, peer_monitor_),
       blob_copier_(heal_context_),
       blob_auditor_(heal_context_, blob_copier_, blob_stream_),
@@ -68,7 +69,7 @@ Result<> Server::Start(Network& network, const std::string& listen_address, cons
 
 Task<> Server::RunHealers() {
   co_await heal_context_.open_files.Load();
-  co_await AdmitReplica(heal_context_, peer_monitor_, blob_copier_);
+  co_await AdmitReplica(heal_context_, peer_monitor_, log_verifier_, blob_copier_);
   replica_.store.ForbidBlockingReads();
   tasks_.Spawn(digests_.ReportDeferredKeys());
   tasks_.Spawn(RestoreRemainingLostKeys(heal_context_, peer_monitor_));

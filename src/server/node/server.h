@@ -11,6 +11,7 @@
 #include "server/heal/maintenance/lock_evictor.h"
 #include "server/heal/maintenance/open_orphans.h"
 #include "server/heal/maintenance/summary_writer.h"
+#include "server/heal/membership/incomplete_log.h"
 #include "server/heal/peer_monitor.h"
 #include "server/heal/records/catch_up_receiver.h"
 #include "server/heal/records/digest_exchange.h"
@@ -35,6 +36,7 @@ class Server {
   ServerStatus GetStatus();
   // Queues the copy of a blob that the store has erased.
   void MarkDamagedFile(const Key& key, uint64_t blob_bytes);
+  Task<size_t> ChooseWitness() { return log_verifier_.ChooseWitness(); }
   Store& GetStore() const { return replica_.store; }
   WindowInstaller MakeWindowInstaller() { return {replica_, blob_copier_, blob_stream_.GetCopiedPages()}; }
 
@@ -101,6 +103,10 @@ class Server {
   Task<Outcome<bool>> Handle(const Caller& caller, const RecordMoveRequest& request);
   Task<Outcome<ProgramList>> Handle(const Caller& caller, const ListOlderProgramsRequest& request) const;
   Task<Outcome<FeatureLevels>> Handle(const Caller& caller, const StoreFeatureLevelsRequest& request);
+  Task<Outcome<ListUndecidedKeysReply>> Handle(const Caller& caller, const ListUndecidedKeysRequest& request);
+  Task<Outcome<ReadVersionsRequest::Reply>> Handle(const Caller& caller, const ReadVersionsRequest& request);
+  Task<Outcome<ReadReply>> Handle(const Caller& caller, const PrepareRewriteRequest& request);
+  Task<Outcome<bool>> Handle(const Caller& caller, const SkipPeerRequest& request);
   // For the requests of a Standby.
   template <typename RequestType>
     requires kIsAnyOf<RequestType, ClaimMemberRequest, HandoverRequest>
@@ -120,6 +126,7 @@ class Server {
   Acceptor acceptor_;
   HealContext heal_context_;
   PeerMonitor peer_monitor_;
+  LogVerifier log_verifier_;
   IncidentLog incidents_{replica_.timing};
   DigestExchange digests_;
   CatchUpReceiver catch_up_receiver_{heal_context_};

@@ -66,7 +66,8 @@ Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) {
   if (!clock_limit_.AdmitClock(ballot.clock)) return Status::kMalformed;
   if (ballot.epoch != replica_.identity.GetEpoch() && IsEnabled(SafetyRule::kVotesShareEpoch))
     return Status::kWrongEpoch;
-  return ballot < state.promise ? Status::kPreempted : Status::kOk;
+  return ballot < state.promise || ballot.clock < replica_.min_ballot_clock ? Status::kPreempted
+                                                                            : Status::kOk;
 }
 
 int64_t Acceptor::GrantLease(const Key& key, LeaseTable::HolderId holder) {

@@ -220,7 +220,7 @@ PeerHeader Identity::MakeHeader() {
 }
 
 PeerHeader Identity::AnnouncePosition() {
-  MENDFS_CHECK(state_ == ReplicaState::kVoting);  // Not IsVoting, which any failed read makes false.
+  MENDFS_CHECK(state_ <= ReplicaState::kVoting);  // Not IsVoting, which any failed read makes false.
   const LogPosition position = store_.GetPosition();
   if (std::exchange(metadata_.announced_position, position) != position) Save();
   return MakeHeader();
@@ -247,9 +247,13 @@ bool Identity::ObserveHeader(const PeerHeader& header) {
     known = {.member_id = header.member_id};
   }
   if (known.boot_id != header.boot_id && header.boot_position < known.position) return false;
-  if (header.state == ReplicaState::kVoting) {
+  // A replica that is starting announces a position only after the check of its witness.
+  const bool is_witnessed = header.state == ReplicaState::kStarting && header.position > header.boot_position;
+  if (header.state == ReplicaState::kVoting || is_witnessed) {
     known.boot_id = header.boot_id;
     known.position = std::max(known.position, header.position);
+  }
+  if (header.state == ReplicaState::kVoting) {
     voting_epochs_[peer_index] = header.membership.epoch;
     // The next Save stores this.
     if (AreAllVoting()) metadata_.may_have_missed_adoption = false;

@@ -132,8 +132,8 @@ std::vector<BlobId> RecordTable::ListReplacedPages(const Key& key, const KeyStat
 
 void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value, KeyState& state) {
   const Ballot& ballot = request.record.version.ballot;
-  // Not IsVoting, which a failed read of `state` has just made false.
-  MENDFS_CHECK(identity_.GetState() == ReplicaState::kVoting);
+  // Not IsVoting: a failed read of `state` has just made it false, and an admission rewrites records too.
+  MENDFS_CHECK(identity_.GetState() != ReplicaState::kDamaged && !identity_.IsStalled());
   MENDFS_CHECK(ballot.epoch == identity_.GetEpoch() || !IsEnabled(SafetyRule::kVotesShareEpoch));
   MENDFS_CHECK(ballot >= state.promise);
   MENDFS_CHECK(request.blobs.size() == value.new_blobs.size() ||

@@ -22,6 +22,7 @@ struct Replica {
   LostKeys lost_keys{store};
   SetSpace space{store};
   ReplicaCounters counters;
+  Clock min_ballot_clock = 0;  // See ListUndecidedKeysRequest::fence_clock.
   // Until this time clients prefer the peers, because this replica is being repaired.
   TimePoint catch_up_expiry = TimePoint::min();
   // Until this time no tombstone is dropped, because a higher horizon would refuse the old records that

@@ -146,8 +146,6 @@ class Volume {
   virtual void UpdateLogParity(uint64_t offset, std::string bytes) = 0;
 
   virtual Result<IdentifiedFile> ReadWatermark() = 0;
-  // False from the mount of the file system until the file is read, and after its eviction from the cache.
-  virtual bool IsWatermarkCached() = 0;
   // Overwrites or creates the file with encode(its identity), and maps it until the next call or the volume's
   // destruction.
   virtual Result<> OpenWatermark(const std::function<std::string(FileIdentity)>& encode) = 0;

@@ -144,8 +144,8 @@ class LogStore final : public Store {
   SyncLatency GetSyncLatency() const override { return core_.log.GetSyncLatency(); }
   Duration GetReadStall() const override { return core_.tables.GetReadStall(); }
   Task<> SealLog() override { return core_.log.SealTail(); }
-  bool IsLogComplete() const override { return core_.recovered.watermark.IsLogComplete(); }
-  bool WasDiskDetached() const override { return core_.recovered.watermark.WasDiskDetached(); }
+  LogEvidence GetLogEvidence() const override { return core_.recovered.watermark.GetEvidence(); }
+  void SetWitness(size_t replica_index) override { core_.recovered.watermark.SetWitness(replica_index); }
   void DeclareLogComplete() override { core_.failure.Check(core_.recovered.watermark.DeclareLogComplete()); }
 
   BackgroundBudget& GetBackgroundBudget() override { return core_.budget; }

@@ -21,6 +21,7 @@
 #include "base/task.h"
 #include "config/store_options.h"
 #include "server/storage/background_budget.h"
+#include "server/storage/log_evidence.h"
 
 namespace mendfs {
 
@@ -226,15 +227,12 @@ class Store {
   virtual SyncLatency GetSyncLatency() const = 0;
   // For how long the reads of foreground tasks have made no progress. Zero for a wait that a seek explains.
   virtual Duration GetReadStall() const = 0;
-  // Ends the log with an empty batch and syncs the watermark, so that the log is complete after a reboot too.
+  // Ends the log with an empty batch and syncs the watermark, so that its end is known after a reboot too.
   // REQUIRES: no later mutation is acknowledged.
   virtual Task<> SealLog() = 0;
-  // False if a recovery may have taken a durable batch for a torn write, as after a power cut. It then stays
-  // false, across restarts, until DeclareLogComplete.
-  virtual bool IsLogComplete() const = 0;
-  // The log is incomplete because the disk was detached without a shutdown of the store or a reboot. Such a
-  // disk may have lost any number of durable batches.
-  virtual bool WasDiskDetached() const = 0;
+  virtual LogEvidence GetLogEvidence() const = 0;
+  // Precedes SealLog. Without it, a complete log is incomplete after a reboot.
+  virtual void SetWitness(size_t replica_index) = 0;
   virtual void DeclareLogComplete() = 0;
 
   virtual BackgroundBudget& GetBackgroundBudget() = 0;

@@ -38,13 +38,13 @@ tl::unexpected<Error> MakeRollbackError() {
 
 Result<> Watermark::Create(Volume& volume, uint64_t store_id) {
   Watermark watermark(volume, store_id);
-  watermark.content_.log_state = LogState::kComplete;
+  watermark.content_.evidence = {LogState::kComplete};
   return watermark.Save();
 }
 
 Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, const StoreOptions& options) {
   Watermark watermark(volume, store_id);
-  const bool was_cached = volume.IsWatermarkCached();
+  watermark.is_adopted_ = options.adopts_copy;
   const Result<IdentifiedFile> file = volume.ReadWatermark();
   if (!file && (IsDamage(file.error()) || HasDeviceError(file))) return watermark;
   RETURN_IF_ERROR(file);
@@ -55,24 +55,13 @@ Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, const Store
       !options.adopts_copy)
     return MakeError(ESTALE, "the store is a copy: its watermark is not the original file");
   const bool accepts_rollback = options.adopts_copy || options.discards_corrupt_tail;
-  if (watermark.content_.log_state == LogState::kRolledBack && !accepts_rollback) return MakeRollbackError();
+  if (watermark.content_.evidence.state == LogState::kRolledBack && !accepts_rollback)
+    return MakeRollbackError();
   watermark.identity_ = file->identity;
   ASSIGN_OR_RETURN(const uint64_t boot_id, volume.ReadBootId());
-  const LogPosition volatile_position = volume.ReadVolatileWatermark(watermark.ComputeVolatileId(boot_id));
-  if (!accepts_rollback) watermark.min_last_position_ = volatile_position;
-  // Without a current volatile watermark, as in a new container, only the page cache shows a disk that was
-  // mounted again. The mount's id cannot, because a service manager gives each start its own mount namespace.
-  const bool is_volatile_current = volatile_position > 0 && volatile_position >= watermark.GetPosition();
-  // The start after a failed replay may find the page cached, and could not detect the detachment again.
-  if (!is_volatile_current && !was_cached && watermark.content_.boot_id == boot_id)
-    RETURN_IF_ERROR(watermark.SaveLogState(LogState::kDetached));
+  watermark.volatile_position_ = volume.ReadVolatileWatermark(watermark.ComputeVolatileId(boot_id));
+  if (!accepts_rollback) watermark.min_last_position_ = watermark.volatile_position_;
   return watermark;
-}
-
-Result<> Watermark::SaveLogState(LogState log_state) {
-  content_.log_state = log_state;
-  Result<> saved = Save();
-  return HasErrorCode(saved, ENOSPC) ? Result<>() : saved;
 }
 
 // The copies of a store have different ids, and other users cannot predict them.
@@ -80,28 +69,50 @@ uint64_t Watermark::ComputeVolatileId(uint64_t boot_id) const {
   return ComputeChecksum(AsBytes(identity_), ComputeChecksum(AsBytes(boot_id), store_id_));
 }
 
+LogState Watermark::DecideLogState(LogPosition last_position, bool has_torn_batch, uint64_t boot_id) const {
+  const LogState state = content_.evidence.state;
+  if (is_adopted_) return LogState::kAdopted;
+  if (state == LogState::kRolledBack) return LogState::kDetached;
+  // An older volatile watermark belongs to an earlier container.
+  if (volatile_position_ > 0 && volatile_position_ >= content_.position &&
+      last_position >= volatile_position_)
+    return state;
+  if (content_.boot_id == boot_id)
+    return IsEnabled(SafetyRule::kCrashNeedsVolatileWatermark) ? LogState::kDetached : state;
+  const bool ends_at_shutdown =
+      content_.boot_id == kAnyBootId && !has_torn_batch &&
+      (last_position == content_.position || last_position == content_.position + 1);
+  // Nobody would detect a second start from a shutdown without a witness, as of an offline command.
+  if (ends_at_shutdown && (state != LogState::kComplete || content_.position == 0)) return state;
+  return state == LogState::kDetached ? state : LogState::kIncomplete;
+}
+
 Result<> Watermark::Reopen(LogPosition last_position, bool has_torn_batch) {
   if (last_position < min_last_position_) {
     CountBranch("the volatile watermark reveals a rollback");
-    RETURN_IF_ERROR(SaveLogState(LogState::kRolledBack));
+    content_.evidence = {LogState::kRolledBack};
+    if (Result<> saved = Save(); !saved && !HasErrorCode(saved, ENOSPC)) return saved;
     return MakeRollbackError();
   }
   ASSIGN_OR_RETURN(const uint64_t boot_id, volume_->ReadBootId());
-  const bool is_boot_valid = content_.boot_id == boot_id || content_.boot_id == kAnyBootId;
-  // A file system can lose its cache without a reboot. The log then shows that the watermark is stale.
-  const bool matches_log =
-      !has_torn_batch && (last_position == content_.position || last_position == content_.position + 1);
-  const bool was_detached = WasDiskDetached();
-  const bool is_log_complete = IsLogComplete() && is_boot_valid && matches_log && !was_detached;
-  CountBranch(is_log_complete ? "recovery proves the log complete"
-                              : "recovery cannot prove the log complete");
-  content_ = {last_position, boot_id, is_log_complete ? LogState::kComplete : LogState::kIncomplete};
-  if (was_detached) content_.log_state = LogState::kDetached;
-  if (Result<> saved = Save(); !saved) return HasErrorCode(saved, ENOSPC) ? DeleteFile() : saved;
-  if (const Result<> opened = volume_->OpenVolatileWatermark(ComputeVolatileId(boot_id)); !opened)
-    spdlog::warn("a rollback of the disk may go undetected: {}", FormatError(opened.error()));
-  volume_->UpdateVolatileWatermark(last_position);
-  return {};
+  const LogState state = DecideLogState(last_position, has_torn_batch, boot_id);
+  CountBranch(state == LogState::kComplete ? "recovery proves the log complete"
+                                           : "recovery cannot prove the log complete");
+  content_ = {last_position, boot_id, {state, content_.evidence.witness_index}};
+  Result<> saved = WriteFile();
+  // This precedes the sync, during which a crash would otherwise leave no current volatile watermark.
+  if (saved) {
+    if (const Result<> opened = volume_->OpenVolatileWatermark(ComputeVolatileId(boot_id)); !opened)
+      spdlog::warn("after a crash this server will need both peers: {}", FormatError(opened.error()));
+    volume_->UpdateVolatileWatermark(last_position);
+    saved = volume_->SyncWatermark();
+  }
+  return HasErrorCode(saved, ENOSPC) ? DeleteFile() : saved;
+}
+
+void Watermark::SetWitness(size_t replica_index) {
+  if (content_.evidence.state == LogState::kComplete)
+    content_.evidence = {LogState::kSealed, static_cast<uint32_t>(replica_index)};
 }
 
 Result<> Watermark::Advance(LogPosition position) {
@@ -111,7 +122,7 @@ Result<> Watermark::Advance(LogPosition position) {
 }
 
 Result<> Watermark::DeclareLogComplete() {
-  content_.log_state = LogState::kComplete;
+  content_.evidence = {LogState::kComplete};
   return Update();
 }
 
@@ -121,6 +132,11 @@ Result<> Watermark::Finalize() {
 }
 
 Result<> Watermark::Save() {
+  RETURN_IF_ERROR(WriteFile());
+  return volume_->SyncWatermark();
+}
+
+Result<> Watermark::WriteFile() {
   RETURN_IF_ERROR(volume_->OpenWatermark([this](FileIdentity identity) {
     identity_ = identity;
     std::string bytes(AsBytes(Section(content_, store_id_)));
@@ -128,7 +144,7 @@ Result<> Watermark::Save() {
     return bytes;
   }));
   has_file_ = true;
-  return volume_->SyncWatermark();
+  return {};
 }
 
 // A process that is killed during the copy leaves a wrong checksum.

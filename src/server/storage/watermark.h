@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "server/storage/disk.h"
+#include "server/storage/log_evidence.h"
 
 namespace mendfs {
 
@@ -19,7 +20,7 @@ class Watermark {
   // A missing or damaged file gives the position 0, as a lower bound. Fails with ESTALE if the file is a
   // copy, unless `options` adopts it.
   static Result<Watermark> Load(Volume& volume, uint64_t store_id, const StoreOptions& options);
-  // Decides IsLogComplete for a log that ends at `last_position`, and saves that durably. REQUIRES: the log
+  // Decides GetEvidence for a log that ends at `last_position`, and saves that durably. REQUIRES: the log
   // is durable up to there, and the remains of a torn batch have not been erased yet. Fails with ESTALE if
   // the log has been rolled back, unless the options of Load adopt a copy or discard a corrupt tail.
   Result<> Reopen(LogPosition last_position, bool has_torn_batch);
@@ -34,10 +35,9 @@ class Watermark {
   bool IsFinal() const {
     return content_.boot_id == kAnyBootId && content_.position > 0 && content_.position >= min_last_position_;
   }
-  // See Store::IsLogComplete.
-  bool IsLogComplete() const { return content_.log_state == LogState::kComplete; }
-  // See Store::WasDiskDetached.
-  bool WasDiskDetached() const { return content_.log_state == LogState::kDetached; }
+  LogEvidence GetEvidence() const { return content_.evidence; }
+  // See Store::SetWitness.
+  void SetWitness(size_t replica_index);
 
   // These three delete a file that they cannot write. REQUIRES: Reopen has succeeded.
   Result<> Advance(LogPosition position);
@@ -48,19 +48,16 @@ class Watermark {
  private:
   static constexpr uint64_t kAnyBootId = 0;
 
-  // NOLINTNEXTLINE(performance-enum-size)
-  enum class LogState : uint64_t { kIncomplete, kComplete, kDetached, kRolledBack };
-
   struct Content {
     LogPosition position = 0;
     uint64_t boot_id = kAnyBootId;
-    LogState log_state = LogState::kIncomplete;
+    LogEvidence evidence;
   };
 
   Watermark(Volume& volume, uint64_t store_id) : volume_(&volume), store_id_(store_id) {}
 
-  // Saves `log_state` unless the disk is full.
-  Result<> SaveLogState(LogState log_state);
+  LogState DecideLogState(LogPosition last_position, bool has_torn_batch, uint64_t boot_id) const;
+  Result<> WriteFile();
   uint64_t ComputeVolatileId(uint64_t boot_id) const;
   Result<> Update();
   Result<> DeleteFile();
@@ -69,8 +66,10 @@ class Watermark {
   uint64_t store_id_ = 0;
   Content content_;
   FileIdentity identity_;
-  // The volatile watermark that Load found, which the log must reach.
+  LogPosition volatile_position_ = 0;  // As Load has found it.
+  // The same, unless a rollback is accepted. The log must reach it.
   LogPosition min_last_position_ = 0;
+  bool is_adopted_ = false;
   bool has_file_ = false;
 };
 

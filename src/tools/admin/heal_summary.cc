@@ -233,6 +233,17 @@ std::optional<size_t> HealSummary::FindMemberIndex(size_t server_index) const {
   return member_index;
 }
 
+std::vector<size_t> HealSummary::ListWaitingPeers(size_t member_index) const {
+  std::vector<size_t> server_indexes;
+  for (const size_t index : GetPeerServerIndexes(member_index)) {
+    const ServerBacklog& peer = servers[index];
+    if (peer.status && peer.status->awaited_peers[member_index % kReplicaCount])
+      server_indexes.push_back(peer.server_index);
+  }
+  std::ranges::sort(server_indexes);
+  return server_indexes;
+}
+
 const ServerStatus* HealSummary::FindStatus(size_t server_index) const {
   for (const auto* reports : {&servers, &spares}) {
     for (const ServerBacklog& server : *reports) {

@@ -77,6 +77,8 @@ struct HealSummary {
 
   bool AreAllVoting() const { return voting_count == servers.size(); }
   std::optional<size_t> FindMemberIndex(size_t server_index) const;
+  // The server indexes of the peers that do not vote because this member is silent.
+  std::vector<size_t> ListWaitingPeers(size_t member_index) const;
   // Returns null if the server has not answered, in whatever role.
   const ServerStatus* FindStatus(size_t server_index) const;
   // Those that can replace a member of any set now.

@@ -1,5 +1,7 @@
 #include "tools/admin/health.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
 #include <functional>
@@ -21,11 +23,27 @@ std::string DescribeBacklog(const ServerBacklog& server) {
                      server.record_count, server.file_count, age);
 }
 
+// Returns nothing unless a peer waits for the member.
+std::optional<std::string> DescribeWait(const HealSummary& summary, size_t member_index) {
+  const std::vector<size_t> waiting_indexes = summary.ListWaitingPeers(member_index);
+  if (waiting_indexes.empty()) return std::nullopt;
+  return fmt::format(
+      "start server {0}, without which server {1} cannot prove that no confirmed write is lost from disk. "
+      "If server {0} cannot start, `mendfs server replace --index {0}` ends the wait and erases no store; "
+      "any write that such a disk has lost and only server {0} shares is then missing",
+      summary.servers[member_index].server_index, fmt::join(waiting_indexes, " and server "));
+}
+
 std::vector<std::string> FindServerProblems(const HealSummary& summary, size_t member_index) {
   const ServerBacklog& server = summary.servers[member_index];
   const size_t server_index = server.server_index;
-  if (!server.IsVoting()) return {server.DescribeState()};
   std::vector<std::string> problems;
+  if (!server.IsVoting()) {
+    problems.push_back(server.DescribeState());
+    if (std::optional<std::string> wait = DescribeWait(summary, member_index))
+      problems.push_back(std::move(*wait));
+    return problems;
+  }
   if (server.probe_error) problems.push_back(server.DescribeProbeError());
   if (server.client_failure) problems.push_back(server.DescribeClientFailure(member_index));
   if (server.is_behind) problems.push_back(DescribeBacklog(server));

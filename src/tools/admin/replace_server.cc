@@ -75,6 +75,34 @@ Task<bool> RestoreMemberId(ReplicaSet& set, const Membership& moved, uint8_t rep
 
 }  // namespace
 
+Task<Result<bool>> EndWaitForServer(Session& session, const HealSummary& summary, size_t member_index) {
+  if (summary.ListWaitingPeers(member_index).empty()) co_return false;
+  const size_t set_index = member_index / kReplicaCount;
+  const std::array<size_t, 2> peer_indexes = GetPeerServerIndexes(member_index);
+  for (const size_t index : peer_indexes) {
+    if (summary.servers[index].HasUsableStore()) continue;
+    co_return MakeError(EBUSY, "set {} needs server {}, because {}", set_index,
+                        summary.servers[member_index].server_index, summary.servers[index].DescribeState());
+  }
+  ReplicaSet& set = session.cluster.GetSet(set_index);
+  const Member member = set.GetMembership().members[member_index % kReplicaCount];
+  const TimePoint deadline = session.scheduler.GetTime() + set.GetTiming().operation_timeout;
+  // A peer that restarts forgets the request.
+  while (session.scheduler.GetTime() < deadline) {
+    size_t voting_count = 0;
+    for (const size_t index : peer_indexes) {
+      const size_t replica_index = index % kReplicaCount;
+      std::ignore =
+          co_await CallReplica(set, replica_index, SkipPeerRequest{member.server_index, member.id}, deadline);
+      voting_count += co_await CallReplica(set, replica_index, PingRequest{}, deadline) ? 1 : 0;
+    }
+    if (voting_count == peer_indexes.size()) co_return true;
+    co_await session.scheduler.Sleep(set.GetTiming().digest_interval / 2);
+  }
+  co_return MakeError(EAGAIN, "the other servers of set {} do not both vote yet; run the command again",
+                      set_index);
+}
+
 Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::string& address,
                    const std::string& failure_domain) {
   RETURN_IF_ERROR(CheckPeersVote(summary, member_index));

@@ -8,6 +8,10 @@
 
 namespace mendfs {
 
+// Lets the peers that wait for the member's silent server vote without it, and returns once they do. A write
+// that only this server shares with a disk that has lost it is then missing. Returns false if no peer waits.
+Task<Result<bool>> EndWaitForServer(Session& session, const HealSummary& summary, size_t member_index);
+
 // Fails with EBUSY, and names the cause, if a peer of the member does not vote or its old machine still does,
 // and with EINVAL if a peer is in `failure_domain`, which must be normalized.
 Result<> CheckMove(const HealSummary& summary, size_t member_index, const std::string& address,

@@ -9,7 +9,6 @@
 #include "rpc/call.h"
 #include "server/heal/blobs/omitted_blobs.h"
 #include "server/heal/membership/handover.h"
-#include "server/heal/membership/incomplete_log.h"
 #include "server/heal/membership/range_copy.h"
 #include "server/heal/open_file_exchange.h"
 #include "server/heal/records/lost_key_repair.h"
@@ -100,7 +99,7 @@ Task<> CopyRegisters(HealContext& context, PeerMonitor& monitor) {
 
 }  // namespace
 
-Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor, BlobCopier& copier) {
+Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor, LogVerifier& verifier, BlobCopier& copier) {
   Replica& replica = context.replica;
   const bool is_learner = replica.identity.GetMetadata().is_learner;
   co_await (is_learner ? CopyRegisters(context, monitor) : ListAndRestoreLostKeys(context, monitor));
@@ -108,11 +107,11 @@ Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor, BlobCopier& copi
   // The leases that an earlier boot or incarnation granted must expire first.
   if (!is_learner || IsEnabled(SafetyRule::kSuccessorWaitsForLeases))
     co_await context.scheduler.Sleep(replica.timing.lease_duration);
+  co_await verifier.VerifyLog();
   co_await monitor.WaitForPeers(replica.identity.IsSoleSurvivor() ? 0 : 1, [](const PeerHeader& header) {
     return header.state <= ReplicaState::kVoting;
   });
   if (is_learner) co_await monitor.AnnounceCompleteCopy();
-  if (!is_learner && !replica.store.IsLogComplete()) co_await WaitUntilPeersAgree(context, monitor);
   co_await monitor.GetDivergedReplicas().WaitUntilNoneServes();
   replica.store.DeclareLogComplete();
   // The peers' clocks also cover a ceiling that was in a discarded batch.

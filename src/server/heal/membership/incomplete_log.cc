@@ -9,129 +9,136 @@
 #include "server/heal/records/peer_reconciliation.h"
 
 namespace mendfs {
-namespace {
 
-size_t GetOtherPeerIndex(const Identity& identity, size_t peer_index) {
-  const auto [next_index, previous_index] = identity.GetPeerIndexes();
-  return peer_index == next_index ? previous_index : next_index;
-}
-
-TimePoint GetRoundDeadline(HealContext& context) {
-  return context.scheduler.GetTime() + context.replica.timing.round_timeout;
-}
-
-Task<Outcome<ServerStatus>> FetchStatus(HealContext& context, size_t peer_index) {
-  return CallReplica(context.GetPeers(), peer_index, StatusRequest{}, GetRoundDeadline(context));
-}
-
-// Whether the peer answers without the records that it had as a voter.
-Task<bool> HasLostItsStore(HealContext& context, size_t peer_index) {
-  const Outcome<ServerStatus> status = co_await FetchStatus(context, peer_index);
-  co_return status && status->state > ReplicaState::kVoting;
-}
-
-// While one peer lagged, each change that this replica acknowledged had its only other copy on the holder.
-// Returns once the holder votes, or cannot help.
-Task<> WaitForHolder(HealContext& context, const PeerMonitor& monitor, size_t holder_index) {
-  const Identity& identity = context.replica.identity;
-  const Timing& timing = context.replica.timing;
-  if (!monitor.GetHeader(holder_index)) {
-    CountBranch("replica waits for the only other holder of its last writes");
-    spdlog::warn(
-        "waiting for server {}, which alone may share the last writes; start it, on an empty directory if "
-        "its disk is lost",
-        identity.GetMetadata().membership.members[holder_index].server_index);
-  }
-  const size_t lagging_index = GetOtherPeerIndex(identity, holder_index);
-  for (TimePoint vote_deadline = kNoDeadline; !monitor.IsVoting(holder_index);) {
-    if (!monitor.GetHeader(holder_index) && co_await HasLostItsStore(context, holder_index)) co_return;
-    const std::optional<PeerHeader>& header = monitor.GetHeader(holder_index);
-    if (header && header->state > ReplicaState::kVoting) co_return;
-    // A holder that keeps starting has an incomplete log too, and waits for this replica. Without the lagging
-    // peer, it is in every quorum.
-    vote_deadline =
-        header ? std::min(vote_deadline, GetRoundDeadline(context) + timing.lease_duration) : kNoDeadline;
-    if (header && (!monitor.GetHeader(lagging_index) || context.scheduler.GetTime() >= vote_deadline))
+Task<> LogVerifier::VerifyLog() {
+  Replica& replica = context_.replica;
+  const Identity& identity = replica.identity;
+  const LogEvidence evidence = replica.store.GetLogEvidence();
+  if (evidence.state == LogState::kComplete) co_return;
+  if (evidence.state == LogState::kSealed) {
+    // The sources of a learner, and its later peers if it is a sole survivor, have checked it.
+    if (identity.GetMetadata().is_learner || identity.IsSoleSurvivor() ||
+        !IsEnabled(SafetyRule::kStartNeedsWitness) || co_await WaitForWitness(evidence.witness_index))
       co_return;
-    co_await context.scheduler.Sleep(timing.digest_interval / 2);
+  } else {
+    spdlog::info("the log may lack confirmed writes, as after a power cut; comparing it with the peers");
   }
+  const bool is_trusted = evidence.state == LogState::kAdopted ||
+                          (evidence.state == LogState::kIncomplete && trusts_disk_flushes_);
+  co_await ReplaceLostVotes(!is_trusted && !identity.IsSoleSurvivor() &&
+                            IsEnabled(SafetyRule::kUnprovenLogNeedsBothPeers));
 }
 
-// Sets `is_blocked` if the barrier still fails after Timing::quorum_timeout.
-Task<> RequestBarrier(HealContext& context, size_t peer_index, bool& is_blocked) {
-  const HealBarrierRequest request{HealStage::kRecords, context.replica.identity.GetReplicaIndex()};
-  const TimePoint deadline = context.scheduler.GetTime() + context.replica.timing.quorum_timeout;
-  while (!co_await CallReplica(context.GetPeers(), peer_index, request)) {
-    is_blocked |= context.scheduler.GetTime() >= deadline;
-    // A key that a peer has lost, or has no space to decide, may need this replica's vote.
-    for (const size_t index : context.replica.identity.GetPeerIndexes()) {
-      const Outcome<ServerStatus> status = co_await FetchStatus(context, index);
-      if (status && (status->lost_key_count > 0 || status->is_full)) co_return;
+Outcome<bool> LogVerifier::HandleSkipPeer(const SkipPeerRequest& request) {
+  const Identity& identity = context_.replica.identity;
+  for (const size_t peer_index : identity.GetPeerIndexes()) {
+    const Member& member = identity.GetMetadata().membership.members[peer_index];
+    if (member.server_index != request.server_index || member.id != request.member_id) continue;
+    if (std::exchange(skipped_member_ids_[peer_index], member.id) != member.id &&
+        awaited_peers_[peer_index]) {
+      CountBranch("operator ends the wait for a peer");
+      spdlog::warn("an operator has ended the wait for server {}", member.server_index);
     }
-    co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
+    return true;
+  }
+  return tl::unexpected(Status::kWrongEpoch);
+}
+
+// The lower index has priority, so that two members name each other if a whole set shuts down.
+Task<size_t> LogVerifier::ChooseWitness() {
+  std::array<size_t, 2> peer_indexes = context_.replica.identity.GetPeerIndexes();
+  std::ranges::sort(peer_indexes);
+  // The monitor's headers may be a second old.
+  std::array<std::optional<ReplicaState>, kReplicaCount> states;
+  const TimePoint deadline = context_.scheduler.GetTime() + context_.replica.timing.digest_interval / 2;
+  const auto fetch_state = [&](size_t index) -> Task<> {
+    const Outcome<ServerStatus> status =
+        co_await CallReplica(context_.GetPeers(), index, StatusRequest{}, deadline);
+    if (status) states[index] = status->state;
+  };
+  TaskScope calls;
+  for (const size_t index : peer_indexes) calls.Spawn(fetch_state(index));
+  while (!calls.IsEmpty() && states[peer_indexes[0]] != ReplicaState::kVoting &&
+         context_.scheduler.GetTime() < deadline)
+    co_await context_.scheduler.Sleep(context_.replica.timing.vote_hedge_delay);
+  co_return std::ranges::max(peer_indexes, {}, [&](size_t index) {
+    return std::tuple(states[index] == ReplicaState::kVoting, states[index] == ReplicaState::kStarting,
+                      states[index] ? std::nullopt : monitor_.GetVotingTime(index));
+  });
+}
+
+Task<LogVerifier::PeerAnswer> LogVerifier::AskPeer(size_t peer_index) {
+  const std::optional<PeerHeader>& header = monitor_.GetHeader(peer_index);
+  if (!header) {
+    const Outcome<ServerStatus> status =
+        co_await CallReplica(context_.GetPeers(), peer_index, StatusRequest{},
+                             context_.scheduler.GetTime() + context_.replica.timing.round_timeout);
+    if (status && status->state > ReplicaState::kVoting) co_return PeerAnswer::kNoStore;
+  }
+  if (header) co_return header->state <= ReplicaState::kVoting ? PeerAnswer::kChecked : PeerAnswer::kNoStore;
+  const Member& member = context_.replica.identity.GetMetadata().membership.members[peer_index];
+  co_return skipped_member_ids_[peer_index] == member.id ? PeerAnswer::kNoStore : PeerAnswer::kSilent;
+}
+
+void LogVerifier::SetAwaitedPeers(ReplicaMask peers) {
+  const Identity& identity = context_.replica.identity;
+  const ReplicaMask new_peers = peers & ~std::exchange(awaited_peers_, peers);
+  for (const size_t peer_index : identity.GetPeerIndexes()) {
+    if (!new_peers[peer_index]) continue;
+    CountBranch("replica waits for a silent peer");
+    spdlog::warn(
+        "waiting for server {}, which alone may share writes that this disk has lost; start it, or see "
+        "`mendfs status`",
+        identity.GetMetadata().membership.members[peer_index].server_index);
   }
 }
 
-// The peers are a quorum meanwhile. Returns false if they stop being one.
-Task<bool> PassBarriers(HealContext& context, const PeerMonitor& monitor) {
-  const std::array<size_t, 2> peer_indexes = context.replica.identity.GetPeerIndexes();
-  const auto is_voting = [&](size_t peer_index) { return monitor.IsVoting(peer_index); };
-  bool is_blocked = false;
-  TaskScope barriers;
-  for (const size_t peer_index : peer_indexes)
-    barriers.Spawn(RequestBarrier(context, peer_index, is_blocked));
-  std::optional<TaskScope> reconciliation;
-  while (!barriers.IsEmpty() && !(reconciliation && reconciliation->IsEmpty())) {
-    if (!std::ranges::all_of(peer_indexes, is_voting)) co_return false;
-    if (is_blocked && !reconciliation) reconciliation.emplace().Spawn(ReconcilePeers(context));
-    co_await context.scheduler.Sleep(context.replica.timing.hedge_delay);
-  }
-  co_return true;
-}
-
-}  // namespace
-
-Task<> TrackLaggingPeer(HealContext& context, const PeerMonitor& monitor, const DigestExchange& digests,
-                        size_t peer_index) {
-  Replica& replica = context.replica;
-  Identity& identity = replica.identity;
-  for (TimePoint absence_time = context.scheduler.GetTime();;) {
-    co_await context.scheduler.Sleep(replica.timing.digest_interval / 2);
-    const TimePoint now = context.scheduler.GetTime();
-    if (!monitor.IsVoting(peer_index)) absence_time = now;
-    if (replica.store.GetLogSpace() == LogSpace::kExhausted) continue;
-    const std::optional<Duration> age = digests.GetBacklogAge(peer_index);
-    const bool was_lagging = identity.IsPeerLagging(peer_index);
-    bool is_lagging = was_lagging;
-    if (age && *age < std::min(now - absence_time, replica.timing.max_backlog_age)) {
-      is_lagging = false;
-    } else if (!was_lagging && (absence_time == now || age > replica.timing.max_backlog_age)) {
-      // Without the other peer, no change is acknowledged.
-      is_lagging = (co_await CallReplica(context.GetPeers(), GetOtherPeerIndex(identity, peer_index),
-                                         PingRequest{}, GetRoundDeadline(context)))
-                       .has_value();
+// All starts from one image of the disk have the same witness. It remembers the position of the first, and
+// therefore detects the others as rollbacks.
+Task<bool> LogVerifier::WaitForWitness(size_t witness_index) {
+  Identity& identity = context_.replica.identity;
+  for (bool has_announced = false;;) {
+    const PeerAnswer answer = co_await AskPeer(witness_index);
+    SetAwaitedPeers(answer == PeerAnswer::kSilent ? 1U << witness_index : 0);
+    if (answer == PeerAnswer::kNoStore) co_return false;
+    // The new position would hide a rollback from the next start, so it follows the check.
+    if (answer == PeerAnswer::kChecked && identity.GetState() == ReplicaState::kStarting) {
+      if (!IsEnabled(SafetyRule::kWitnessStoresStart) ||
+          monitor_.GetKnownPosition(witness_index).boot_id == identity.GetBootId())
+        co_return true;
+      if (!std::exchange(has_announced, true)) {
+        identity.AnnouncePosition();
+        monitor_.SendHellos();
+      }
     }
-    if (is_lagging == was_lagging) continue;
-    identity.SetPeerLagging(peer_index, is_lagging);
-    co_await replica.WaitUntilDurable();
-    spdlog::info("server {} {}", identity.GetMetadata().membership.members[peer_index].server_index,
-                 is_lagging ? "may miss changes" : "has caught up");
+    co_await monitor_.WaitForHeader(context_.scheduler.GetTime() + context_.replica.timing.digest_interval);
   }
 }
 
-Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor) {
-  const Identity& identity = context.replica.identity;
-  const std::array<size_t, 2> peer_indexes = identity.GetPeerIndexes();
-  spdlog::info("the log may lack its last batch, as after a power cut; waiting for the peers to agree");
-  do {
-    // The lost writes may have changed which peer lags, so either one can be the holder.
-    for (const size_t peer_index : peer_indexes) {
-      if (context.replica.store.WasDiskDetached() && !identity.IsSoleSurvivor())
-        co_await WaitForHolder(context, monitor, GetOtherPeerIndex(identity, peer_index));
+Task<> LogVerifier::ReplaceLostVotes(bool waits_for_silent_peers) {
+  // A new one for each attempt would preempt the clients each time.
+  std::optional<Clock> fence_clock;
+  while (true) {
+    std::vector<PeerHeader> headers;
+    ReplicaMask silent_peers;
+    for (const size_t peer_index : context_.replica.identity.GetPeerIndexes()) {
+      if (!waits_for_silent_peers && !monitor_.GetHeader(peer_index)) co_return;
+      const PeerAnswer answer = co_await AskPeer(peer_index);
+      silent_peers[peer_index] = answer == PeerAnswer::kSilent;
+      if (const std::optional<PeerHeader>& header = monitor_.GetHeader(peer_index);
+          header && answer == PeerAnswer::kChecked)
+        headers.push_back(*header);
     }
-    const auto is_voting = [&](size_t peer_index) { return monitor.IsVoting(peer_index); };
-    if (!std::ranges::all_of(peer_indexes, is_voting)) co_return;
-  } while (!co_await PassBarriers(context, monitor));
+    // Every quorum has included a sole survivor.
+    if (std::ranges::any_of(headers, &PeerHeader::is_sole_survivor)) silent_peers.reset();
+    SetAwaitedPeers(silent_peers);
+    if (headers.empty() && !waits_for_silent_peers) co_return;
+    if (silent_peers.none() && !headers.empty()) {
+      if (!fence_clock) fence_clock = context_.replica.identity.GetClock().Tick();
+      if (co_await ReconcilePeers(context_, std::move(headers), *fence_clock)) co_return;
+    }
+    co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval / 2);
+  }
 }
 
 }  // namespace mendfs

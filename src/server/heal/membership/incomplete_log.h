@@ -1,15 +1,47 @@
-// A replica whose log is not known to be complete may have lost changes that it acknowledged. Each is on one
-// peer, and is safe once the other peer has it too. See journal/bug-lost-writes-beside-lagging-peer.md.
+// Decides which peers a replica needs before it votes. A log that may lack confirmed batches needs both,
+// because either may be the only one that shares the lost writes. A shutdown needs only its witness. See
+// journal/admission.md.
 #pragma once
 
-#include "server/heal/records/digest_exchange.h"
+#include <array>
+#include <optional>
+
+#include "server/heal/heal_context.h"
+#include "server/heal/peer_monitor.h"
 
 namespace mendfs {
 
-// Keeps ReplicaMetadata::lagging_peers current for this peer. REQUIRES: the replica has been admitted.
-Task<> TrackLaggingPeer(HealContext& context, const PeerMonitor& monitor, const DigestExchange& digests,
-                        size_t peer_index);
-// Returns once the replica with such a log may vote.
-Task<> WaitUntilPeersAgree(HealContext& context, const PeerMonitor& monitor);
+class LogVerifier {
+ public:
+  LogVerifier(HealContext& context, PeerMonitor& monitor, bool trusts_disk_flushes)
+      : context_(context), monitor_(monitor), trusts_disk_flushes_(trusts_disk_flushes) {}
+
+  // Returns once a vote of the replica cannot hide a write that its disk has lost. It has no timeout.
+  Task<> VerifyLog();
+  // By replica index: the silent peers for which VerifyLog waits.
+  ReplicaMask GetAwaitedPeers() const { return awaited_peers_; }
+  Outcome<bool> HandleSkipPeer(const SkipPeerRequest& request);
+  // For a shutdown: the replica index of the peer that is most likely to answer at the next start.
+  Task<size_t> ChooseWitness();
+
+ private:
+  enum class PeerAnswer : uint8_t {
+    kChecked,  // It has its store, and has compared this replica's log with what it remembers.
+    kNoStore,  // Or an operator has skipped it.
+    kSilent,
+  };
+
+  Task<PeerAnswer> AskPeer(size_t peer_index);
+  void SetAwaitedPeers(ReplicaMask peers);
+  // Returns false if the witness has no store.
+  Task<bool> WaitForWitness(size_t witness_index);
+  Task<> ReplaceLostVotes(bool waits_for_silent_peers);
+
+  HealContext& context_;
+  PeerMonitor& monitor_;
+  bool trusts_disk_flushes_;
+  ReplicaMask awaited_peers_;
+  std::array<std::optional<MemberId>, kReplicaCount> skipped_member_ids_;
+};
 
 }  // namespace mendfs

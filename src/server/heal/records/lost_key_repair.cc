@@ -9,8 +9,8 @@
 #include "base/key_order.h"
 #include "base/task_group.h"
 #include "base/test_hooks.h"
-#include "register/blob_fetch.h"
 #include "rpc/call.h"
+#include "server/heal/records/local_rewrite.h"
 #include "server/replica/counter_margin.h"
 
 namespace mendfs {
@@ -120,33 +120,6 @@ Task<std::optional<PeerRecord>> PreparePeers(HealContext& context, const LostKey
   co_return base;
 }
 
-// The promises and this replica are a quorum for `ballot`, so this is the first vote of an ordinary rewrite.
-Task<bool> AcceptRewrite(HealContext& context, const Key& key, const Record& record, Value value,
-                         Ballot ballot) {
-  Replica& replica = context.replica;
-  const BlobFetchOptions options{.is_repair = true, .excluded_replica = replica.identity.GetReplicaIndex()};
-  Result<std::vector<BlobBytes>> blobs =
-      co_await FetchWholeBlobs(context.GetPeers(), key, value.new_blobs, options);
-  std::vector<RowKey> blob_rows;
-  blob_rows.reserve(value.new_blobs.size());
-  for (const BlobId& id : value.new_blobs) blob_rows.push_back({Table::kBlobs, MakeBlobKey(key, id)});
-  const RowPins pins = co_await replica.store.PinRows(std::move(blob_rows));
-  if (!blobs || !replica.identity.IsVoting() || ballot.epoch != replica.identity.GetEpoch()) co_return false;
-  if (GetKind(key) == KeyKind::kEntry) {
-    const Key guard_key = GetGuardKey(key);
-    if (replica.lost_keys.Contains(guard_key) ||
-        replica.records.LoadState(guard_key).traits.RefusesEntry(value))
-      co_return false;
-  }
-  KeyState& state = replica.records.LoadState(key);
-  if (state.version >= record.version) co_return true;
-  if (ballot < state.promise) co_return false;
-  CountBranch("unchosen record of a lost key rewritten");
-  replica.identity.CoverClock(std::max(ballot.clock, value.GetMaxClock()));
-  replica.records.StoreAccepted({key, {{ballot, 1}, record.value}, {}, std::move(*blobs)}, value, state);
-  co_return true;
-}
-
 // An audit frees only the blobs up to the version of the record, and needs a record.
 Task<> EraseBlobsOfLaterVersions(Replica& replica, const Key& key) {
   for (KeyRange range{key, GetPrefixEnd(key)};;) {
@@ -172,6 +145,8 @@ Task<> RestoreKey(HealContext& context, const LostKey& lost, std::vector<Key>& r
   const Ballot ballot = context.GetSession().proposer.MakeBallot(key);
   const std::optional<PeerRecord> base = co_await PreparePeers(context, lost, ballot);
   if (!base || ballot.epoch != replica.identity.GetEpoch()) co_return;
+  const bool needs_vote = IsCounterKey(key) || (base->record.version.HasRecord() && !base->is_chosen);
+  if (needs_vote && !replica.identity.IsVoting()) co_return;
   if (IsCounterKey(key)) {
     // After an accepted loss, the peer's count may be below numbers that are in use.
     const Value value = AddCounterMargin(context.scheduler, key, base->record);

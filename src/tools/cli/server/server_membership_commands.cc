@@ -65,10 +65,35 @@ Result<> MoveServer(CommandClient& client, const ReplaceArguments& arguments, co
   return {};
 }
 
+// Returns whether a peer has waited for the server.
+Result<bool> EndWait(CommandClient& client, size_t server_index) {
+  ASSIGN_OR_RETURN(const HealSummary summary, client.FetchSummary());
+  const std::optional<size_t> member_index = summary.FindMemberIndex(server_index);
+  if (!member_index) return false;
+  ASSIGN_OR_RETURN(const bool has_ended_wait,
+                   client.loop.RunUntilComplete(EndWaitForServer(client.session, summary, *member_index)));
+  if (!has_ended_wait) return false;
+  fmt::print(
+      "Set {0} votes again without server {1}. If the disk of server {2} has lost writes that it had "
+      "confirmed,\nthose that only server {1} shares are missing now.\n",
+      *member_index / kReplicaCount, server_index,
+      fmt::join(summary.ListWaitingPeers(*member_index), " or "));
+  return true;
+}
+
 Result<> ReplaceServer(const ReplaceArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   RETURN_IF_ERROR(CheckServerIndex(client->config, arguments.server_index));
+  ASSIGN_OR_RETURN(const bool has_ended_wait, EndWait(*client, arguments.server_index));
   if (arguments.address) return MoveServer(*client, arguments, *arguments.address);
+  // A replaced server erases its store, which may have the only copy of a lost write.
+  if (has_ended_wait && !arguments.spare_index) {
+    fmt::print(
+        "Server {0} stays a member and keeps its store, so start it again if you can. To give it up, run "
+        "this\ncommand again for a spare, or with --address for a new machine.\n",
+        arguments.server_index);
+    return {};
+  }
   ASSIGN_OR_RETURN(const size_t spare_index,
                    client->loop.RunUntilComplete(
                        ReplaceBySpare(client->session, arguments.server_index, arguments.spare_index)));
@@ -104,7 +129,12 @@ void AddMembershipSubcommands(CLI::App& server) {
       "that\n"
       "votes. With it, a dead server moves to a new machine; that rewrites the configuration file, and is "
       "safe\n"
-      "to repeat.");
+      "to repeat.\n\n"
+      "If the other servers wait for a silent one, as after a power cut, it first lets them vote without "
+      "it,\n"
+      "and then stops unless --address or --spare is given. Writes that their disks have lost, and that "
+      "only\n"
+      "the silent server shares, are then missing.");
   AddConfigOption(replace, replacement->config_path);
   replace.add_option("--index", replacement->server_index, "The index of the server to replace")->required();
   CLI::Option* address =
