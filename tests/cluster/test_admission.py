@@ -59,7 +59,7 @@ def lose_write_on_server_0(cluster, restores_shutdown=False):
 
 def wait_for_advice(cluster):
     def find_advice():
-        return [problem for problem in get_status(cluster)["problems"] if problem.startswith("start server 1")]
+        return [text for text in get_status(cluster)["problems"] if text.startswith("start server 1")]
 
     wait_until(find_advice, "the advice of status")
     assert "`mendfs server replace --index 1`" in find_advice()[0]
