@@ -18,7 +18,10 @@ The node table first took the new location at the reply, and undid that after a 
 their lookups got the node where the kernel did not have it. The table now waits for the notifier's result, and so does a lookup of that directory.
 The same load crashed the mount: the search for the new name used an alias that the kernel had forgotten during a read.
 
-**What remains.** A busy source has a cached name and sends no lookup, so that last check does not start (`test_rename_of_a_busy_directory_follows_the_move_of_an_ancestor`). Without it, every lookup below a busy directory would have to inspect its caller.
+**A busy source** has a cached name and sends no lookup, but the target always does (`LOOKUP_RENAME_TARGET`, `fs/fuse/dir.c:207` in Linux 6.12). It first seemed that every lookup below a busy directory would have to inspect its caller.
+A lookup now lists the directories between it and each cached name, and skips those whose entry or inode is leased with the same parent. A walk by absolute path has just leased them all.
+Only the rest lead to an inspection, and only a rename, or a caller without an id, reads their inodes. Trusting the thread's previous lookups instead would be wrong: those of `chdir` look the same.
+Test: `test_rename_of_a_busy_directory_follows_the_move_of_an_ancestor`, with the cycle in both directions.
 
 **Cost.** Medians in µs, in three alternating runs at a load average of 16 to 27. The noise exceeds any difference. The lock column includes the inspection for `SEEK_END` (`kernel-limits.md`), which each `fcntl` lock request now has.
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <iterator>
 #include <memory>
 #include <string>
 #include <utility>
@@ -20,27 +21,6 @@ namespace {
 constexpr Duration kMoveTimeout = 1s;
 constexpr Duration kLockedMoveTimeout = 50ms;
 constexpr Duration kMoveRetryDelay = 1ms;
-
-// Fails with ENOENT if `parent_id` has no name for the directory.
-Task<Result<std::string>> FindDirectoryName(Adapter& adapter, FileId parent_id, FileId directory_id) {
-  // Most moves keep the name, which saves the listing.
-  std::vector<Location> locations;
-  for (const NodeId node_id : adapter.nodes.GetNodeIds(directory_id))
-    locations.push_back({parent_id, adapter.nodes.GetDirectoryName(node_id)});
-  for (const Location& location : locations) {
-    if (location.name.empty()) continue;
-    const Result<DirectoryEntry> entry = co_await LookUpEntry(adapter.session, {}, location);
-    if (entry && entry->file_id == directory_id) co_return location.name;
-  }
-  for (DirectoryCursor cursor;;) {
-    CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
-                        co_await ReadDirectory(adapter.session, parent_id, cursor));
-    if (entries.empty())
-      co_return MakeError(ENOENT, "directory {} has no name in {}", directory_id, parent_id);
-    const auto entry = std::ranges::find(entries, directory_id, &DirectoryEntry::file_id);
-    if (entry != entries.end()) co_return entry->name;
-  }
-}
 
 // Relative to the root, with a trailing slash unless it is empty.
 Task<Result<std::string>> FindCurrentPath(Adapter& adapter, FileId directory_id) {
@@ -145,7 +125,83 @@ std::vector<NodeId> ListPathBelow(const NodeTable& nodes, NodeId ancestor_id, No
   return node_ids;
 }
 
+// True if a lease shows, without a request, that the directory is still under the node's parent.
+bool HasLeasedParent(Adapter& adapter, NodeId node_id) {
+  const NodeTable& nodes = adapter.nodes;
+  const FileId file_id = nodes.GetFileId(node_id);
+  const FileId parent_id = nodes.GetFileId(nodes.FindDirectoryLocation(node_id)->parent_id);
+  Reader& reader = adapter.session.reader;
+  if (const auto entry = reader.FindLeasedValue(MakeEntryKey(parent_id, nodes.GetDirectoryName(node_id)))) {
+    const std::optional<Link>& link = entry->value.GetEntry().link;
+    return link && link->file_id == file_id;
+  }
+  const SnapshotPointer snapshot = reader.FindLeasedValue(MakeInodeKey(file_id));
+  const Inode* inode = snapshot != nullptr ? snapshot->value.FindInode() : nullptr;
+  return inode != nullptr && inode->parent_id == parent_id;
+}
+
+// The directories that may have left a cycle between `target` and a source whose name the kernel has cached.
+std::vector<NodeId> ListCyclesOfCachedSources(Adapter& adapter, NodeLocation target) {
+  const NodeTable& nodes = adapter.nodes;
+  const auto is_cached = [&, time = adapter.scheduler.GetTime()](NodeId node_id) {
+    const auto expiry = adapter.cached_name_expiries.find(node_id);
+    return expiry != adapter.cached_name_expiries.end() && time < expiry->second;
+  };
+  std::vector<NodeId> node_ids = ListPathBelow(nodes, kRootNodeId, target.parent_id);
+  const auto highest_source = std::ranges::find_if(node_ids.rbegin(), node_ids.rend(), is_cached);
+  node_ids.resize(highest_source == node_ids.rend() ? 0 : node_ids.rend() - highest_source - 1);
+  if (const std::optional<NodeId> target_id = nodes.FindNode(target);
+      target_id && nodes.HasDirectoryAt(target)) {
+    for (const auto& [source_id, expiry] : adapter.cached_name_expiries) {
+      if (const auto source = nodes.FindDirectoryLocation(source_id); source && is_cached(source_id))
+        std::ranges::copy(ListPathBelow(nodes, *target_id, source->parent_id), std::back_inserter(node_ids));
+    }
+  }
+  std::erase_if(node_ids, [&](NodeId node_id) { return HasLeasedParent(adapter, node_id); });
+  return node_ids;
+}
+
+// The directories of a cycle between `target` and the result of `source_lookup`.
+std::vector<NodeId> ListCycleOfLookups(const NodeTable& nodes, const LookupRecord& source_lookup,
+                                       NodeLocation target) {
+  const NodeId source_id = source_lookup.link.node_id;
+  if (source_id == 0 || source_id == target.parent_id) return {};
+  std::vector<NodeId> node_ids = ListPathBelow(nodes, source_id, target.parent_id);
+  if (const std::optional<NodeId> target_id = nodes.FindNode(target); target_id && node_ids.empty())
+    node_ids = ListPathBelow(nodes, *target_id, source_lookup.location.parent_id);
+  return node_ids;
+}
+
 }  // namespace
+
+Task<Result<std::string>> FindDirectoryName(Adapter& adapter, FileId parent_id, FileId directory_id) {
+  // Most moves keep the name, which saves the listing.
+  std::vector<Location> locations;
+  for (const NodeId node_id : adapter.nodes.GetNodeIds(directory_id))
+    locations.push_back({parent_id, adapter.nodes.GetDirectoryName(node_id)});
+  for (const Location& location : locations) {
+    if (location.name.empty()) continue;
+    const Result<DirectoryEntry> entry = co_await LookUpEntry(adapter.session, {}, location);
+    if (entry && entry->file_id == directory_id) co_return location.name;
+  }
+  for (DirectoryCursor cursor;;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
+                        co_await ReadDirectory(adapter.session, parent_id, cursor));
+    if (entries.empty())
+      co_return MakeError(ENOENT, "directory {} has no name in {}", directory_id, parent_id);
+    const auto entry = std::ranges::find(entries, directory_id, &DirectoryEntry::file_id);
+    if (entry != entries.end()) co_return entry->name;
+  }
+}
+
+void RecordCachedName(Adapter& adapter, NodeId node_id, Duration timeout) {
+  const TimePoint now = adapter.scheduler.GetTime();
+  const Duration margin = adapter.session.cluster.timing.GetKernelTimeoutMargin();
+  std::erase_if(adapter.cached_name_expiries, [now](const auto& entry) { return entry.second <= now; });
+  // The second margin is for the thread that has used the name, until its next request.
+  TimePoint& expiry = adapter.cached_name_expiries[node_id];
+  expiry = std::max(expiry, now + timeout + 2 * margin);
+}
 
 bool MayHaveOtherParent(const Request& request, NodeId node_id, FileId parent_id) {
   return parent_id != 0 && IsMoveNeeded(request.adapter, node_id, parent_id) &&
@@ -184,16 +240,14 @@ Task<Result<bool>> FollowMove(Request& request, NodeId node_id) {
 
 Task<bool> CheckRenameCycle(Request& request, const LookupRecord& previous_lookup, NodeLocation location) {
   Adapter& adapter = request.adapter;
-  const NodeId source_id = previous_lookup.link.node_id;
-  if (source_id == 0 || source_id == location.parent_id) co_return true;
-  std::vector<NodeId> node_ids = ListPathBelow(adapter.nodes, source_id, location.parent_id);
-  if (const std::optional<NodeId> target_id = adapter.nodes.FindNode(location); target_id && node_ids.empty())
-    node_ids = ListPathBelow(adapter.nodes, *target_id, previous_lookup.location.parent_id);
+  std::vector<NodeId> node_ids = ListCycleOfLookups(adapter.nodes, previous_lookup, location);
+  if (!adapter.cached_name_expiries.empty())
+    std::ranges::copy(ListCyclesOfCachedSources(adapter, location), std::back_inserter(node_ids));
   if (node_ids.empty() || adapter.notifier.HasThread(request.GetThreadId()) ||
       co_await IsChangingName(request) == false)
     co_return true;
   for (const NodeId node_id : node_ids) {
-    if (!adapter.nodes.FindDirectoryLocation(node_id)) break;
+    if (!adapter.nodes.FindDirectoryLocation(node_id)) continue;
     const NodeReference reference(adapter.nodes, node_id);
     const auto target = co_await FindMoveTarget(adapter, node_id);
     if (!target || !*target) continue;

@@ -12,6 +12,9 @@
 
 namespace mendfs::fuse {
 
+// Fails with ENOENT if `parent_id` has no name for the directory.
+Task<Result<std::string>> FindDirectoryName(Adapter& adapter, FileId parent_id, FileId directory_id);
+
 // True if the kernel may have the node under another directory than `parent_id`, which is that of its inode.
 bool MayHaveOtherParent(const Request& request, NodeId node_id, FileId parent_id);
 
@@ -19,9 +22,12 @@ bool MayHaveOtherParent(const Request& request, NodeId node_id, FileId parent_id
 // mount point is covered or detached, or if the kernel's locks stay busy. The kernel repeats a call by name.
 Task<Result<bool>> FollowMove(Request& request, NodeId node_id);
 
-// For the lookup of `location` after `previous_lookup`. If these may be the source and the target of a rename
-// in which the kernel would find a cycle that another mount's move has ended, replies with ESTALE and returns
-// false. The repeated call then sends a GETATTR, which must call FollowAncestorMove.
+// Must precede each reply that lets the kernel cache the node's name, which a rename then does not look up.
+void RecordCachedName(Adapter& adapter, NodeId node_id, Duration timeout);
+
+// For the lookup of `location` after `previous_lookup`. If it may be the target of a rename in which the
+// kernel would find a cycle that another mount's move has ended, replies with ESTALE and returns false. The
+// repeated call then sends a GETATTR, which must call FollowAncestorMove.
 Task<bool> CheckRenameCycle(Request& request, const LookupRecord& previous_lookup, NodeLocation location);
 Task<Result<bool>> FollowAncestorMove(Request& request);
 

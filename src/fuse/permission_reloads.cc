@@ -1,10 +1,14 @@
 #include "fuse/permission_reloads.h"
 
 #include <algorithm>
+#include <string>
 #include <utility>
 
+#include "client/inodes.h"
 #include "client/permissions.h"
+#include "fuse/directory_moves.h"
 #include "fuse/page_cache/node_updates.h"
+#include "rpc/call.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -93,6 +97,20 @@ bool InvalidateAttributes(Adapter& adapter, NodeId node_id) {
   if (!needs_reset()) return true;
   adapter.SpawnTask(ResetAttributeTimeout(adapter, node_id));
   return false;
+}
+
+Task<Result<>> RecallCachedName(Adapter& adapter, FileId directory_id) {
+  if (directory_id == kRootId) co_return {};
+  Session& session = adapter.session;
+  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, directory_id));
+  if (inode->link_ids.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(const std::string name,
+                      co_await FindDirectoryName(adapter, inode->parent_id, directory_id));
+  const Key key = MakeEntryKey(inode->parent_id, name);
+  ReplicaSet& set = session.cluster.GetSetOfKey(key);
+  Call call(set, RecallLeasesRequest{key});
+  co_await call.GatherQuorum({.order = set.OrderVoters(), .initial_count = kReplicaCount});
+  co_return {};
 }
 
 bool MayExportName(Adapter& adapter, NodeId directory_id) {

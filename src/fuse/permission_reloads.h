@@ -19,6 +19,10 @@ Task<Result<>> ReloadPermissions(Request& request, NodeId node_id, Attributes at
 // with the old mode, so a directory with cached names first gets a reply without a timeout.
 bool InvalidateAttributes(Adapter& adapter, NodeId node_id);
 
+// Follows a chown. Waits until no kernel caches the directory's name, because a chmod through a cached name
+// is checked against the cached owner, without a request.
+Task<Result<>> RecallCachedName(Adapter& adapter, FileId directory_id);
+
 bool MayExportName(Adapter& adapter, NodeId directory_id);
 // Must precede each reply that lets the kernel cache a name in the directory.
 void RecordExportedName(Adapter& adapter, NodeId directory_id, Duration timeout);

@@ -53,6 +53,18 @@ def test_new_owner_can_change_the_mode_through_an_idle_descriptor(cluster):
     check_promise(code == 0, os.strerror(code))
 
 
+def test_new_owner_can_change_the_mode_of_a_busy_directory_by_path(cluster):
+    path, other_path = (mount / "shot" for mount in cluster.mounts)
+    path.mkdir()
+    time.sleep(CACHE_EXPIRY_SECONDS)
+    for user_id in range(USER_ID, USER_ID + 10):
+        for _ in range(100):
+            path.stat()
+        os.chown(other_path, user_id, 0)
+        with switch_user(user_id):
+            path.chmod(0o755)
+
+
 def test_new_owner_can_change_the_group_through_an_idle_descriptor(cluster):
     (cluster.mounts[0] / "frame").touch()
     with open_for_reading(cluster.mounts[0] / "frame") as descriptor:

@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from kernel_support import mount_in_pid_namespaces, poll_attributes, start_mount
-from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, run_command, run_until_exit
 
 # Longer than the age at which an inode gets leases.
@@ -145,15 +144,29 @@ def test_rename_follows_the_move_of_an_ancestor(cluster, source, destination, ne
     assert (other / new_path).stat().st_ino == inode_number
 
 
-@expect_failure("the kernel finds the cycle without a lookup of its cached source", is_race=True)
-def test_rename_of_a_busy_directory_follows_the_move_of_an_ancestor(cluster):
-    mount, other = cluster.mounts
-    (mount / "shots/take/work").mkdir(parents=True)
-    with chdir(mount / "shots/take/work"), poll_attributes(mount / "shots", 1):
+def check_rename_of_a_busy_directory(mount, other, source, destination, new_path, delay_seconds):
+    (mount / "shots/take/work/output").mkdir(parents=True)
+    inode_number = (other / ("shots/take/work/output" if source == "output" else "shots")).stat().st_ino
+    source = source.format(mount=mount)
+    with chdir(mount / "shots/take/work"), poll_attributes(Path(source), 1):
+        time.sleep(LEASE_AGE_SECONDS - delay_seconds)
         (other / "shots/take").rename(other / "take")
-        time.sleep(LEASE_AGE_SECONDS)
-        code = get_error_code(lambda: os.rename(mount / "shots", "shots"))
-    check_promise(code == 0, os.strerror(code))
+        time.sleep(delay_seconds)
+        os.rename(source, destination.format(mount=mount))
+    assert (other / new_path).stat().st_ino == inode_number
+
+
+@pytest.mark.parametrize("delay_seconds", [0, LEASE_AGE_SECONDS])
+@pytest.mark.parametrize("source, destination, new_path", [
+    ("{mount}/shots", "shots", "take/work/shots"), ("output", "{mount}/shots", "shots")])
+def test_rename_of_a_busy_directory_follows_the_move_of_an_ancestor(cluster, source, destination, new_path,
+                                                                    delay_seconds):
+    check_rename_of_a_busy_directory(*cluster.mounts, source, destination, new_path, delay_seconds)
+
+
+def test_rename_of_a_busy_directory_follows_the_move_of_an_ancestor_without_thread_ids(start_cluster):
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
+        check_rename_of_a_busy_directory(*mounts, "{mount}/shots", "shots", "take/work/shots", 0)
 
 
 def test_rename_into_a_descendant_is_still_refused(cluster):

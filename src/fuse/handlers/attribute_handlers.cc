@@ -277,6 +277,9 @@ Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat s
   if (field_mask == 0 && HasErrorCode(attributes, EPERM) && !request.GetNode(node_id).writers.expired() &&
       co_await PrecedesContentChange(request, node_id))
     attributes = co_await GetAttributes(request.session, request.GetFileId(node_id));
+  // The chown has been applied. A move recalls the name too, and its leases end in an outage.
+  if (attributes && changes.user_id && S_ISDIR(attributes->mode))
+    std::ignore = co_await RecallCachedName(request.adapter, attributes->file_id);
   if (attributes && !changes.size)
     attributes = co_await PrepareAppliedReply(request, node_id, *attributes, resize);
   if (attributes && (changes.mode || changes.user_id || changes.group_id)) {

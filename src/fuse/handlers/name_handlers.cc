@@ -169,6 +169,7 @@ Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string nam
   if (entry_timeout > Duration::zero()) {
     adapter.nodes.PinLinks(node_id);
     RecordExportedName(adapter, parent, entry_timeout);
+    RecordCachedName(adapter, node_id, entry_timeout);
   }
   const auto leased = adapter.leases.ExportAttributes(attributes->file_id);
   ReplyEntry(request, node_id, leased ? leased->attributes : *attributes,
