@@ -17,7 +17,8 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
-from kernel_support import map_file, needs_page_read, read_with_sendfile, start_mount, start_steps, unmap_file
+from kernel_support import (LIBC, MNT_FORCE, map_file, needs_page_read, read_with_sendfile, start_mount,
+                            start_steps, unmap_file)
 from local_cluster import get_error_code, kill_processes, wait_until
 from posix_support import MIB, open_descriptor, requires_shared_mappings
 
@@ -173,6 +174,34 @@ def test_killed_mount_shows_no_old_page(cluster):
         (cluster.mounts[1] / "file").write_bytes(b"n")
         with pytest.raises(EOFError):  # SIGBUS.
             run_step()
+
+
+@pytest.mark.unrecoverable
+def test_page_faults_end_if_a_stopped_mount_is_killed(cluster):
+    """The notifier's invalidations wait for their pages, so it must fail their requests before it exits."""
+    def fault_after_stop(offset):
+        faulthandler.disable()
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        stop_event.wait()
+        mapping[offset]
+
+    (cluster.mounts[1] / "file").write_bytes(b"o" * 16 * MIB)
+    stop_event = multiprocessing.Event()
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_RDONLY)
+    with ExitStack() as stack:
+        stack.callback(get_error_code, lambda: os.close(descriptor))
+        mapping = stack.enter_context(map_privately(descriptor, 16 * MIB))
+        faults = [lambda index=index: fault_after_stop(index * MIB) for index in range(8)]
+        processes = stack.enter_context(start_processes(faults))
+        stack.callback(LIBC.umount2, bytes(cluster.mounts[0]), MNT_FORCE)
+        assert mapping[-1] == ord("o")
+        process_id = cluster.get_process_id("mount", 0)
+        os.kill(process_id, signal.SIGSTOP)
+        stop_event.set()
+        time.sleep(1.5)
+        os.kill(process_id, signal.SIGKILL)
+        wait_until(lambda: all(process.exitcode == -signal.SIGBUS for process in processes),
+                   "the faults end", 20)
 
 
 def test_running_executable_waits_through_an_outage(cluster):

@@ -206,7 +206,9 @@ void RunNotifierProcess(int socket, int device, const std::filesystem::path& mou
   std::shared_ptr<void> exit_guard(nullptr, [](void*) { _exit(0); });
   // One file whose set is unreachable must not delay the notifications of the others.
   ThreadPool threads(kMinThreadCount);
-  PageWatchdog watchdog(threads, [device](uint64_t node_id, uint64_t offset, uint64_t length) {
+  PageWatchdog watchdog(threads, [device, weak_guard = std::weak_ptr(exit_guard)](
+                                     uint64_t node_id, uint64_t offset, uint64_t length) {
+    const std::shared_ptr<void> guard = weak_guard.lock();
     Perform(device, {}, {.node_id = node_id, .size = length, .offset = offset}, {});
   });
   std::ignore = threads.Run([&watchdog, exit_guard] { watchdog.Run(); });
