@@ -45,6 +45,13 @@ def wait_for_states(cluster: Cluster, *expected_states: str) -> None:
     wait_until(lambda: get_states() == expected_states, f"server states {expected_states}")
 
 
+def end_wait_for_server(cluster: Cluster, server_index: int) -> None:
+    """Runs `server replace` once `status` advises it."""
+    command = f"`mendfs server replace --index {server_index}`"
+    wait_until(lambda: command in str(get_status(cluster)["problems"]), "the advice of status")
+    run_on_cluster(cluster, "server", "replace", "--index", server_index)
+
+
 def wait_for_io(process: subprocess.Popen[bytes], field: str, byte_count: int) -> None:
     def read_count() -> int:
         with open(f"/proc/{process.pid}/io") as file:

@@ -7,6 +7,7 @@ import pytest
 
 from frames import find_damaged_frames, generate_content, publish_frame, publish_frames
 from local_cluster import MENDFS_BINARY, get_error_code, run_mendfs, wait_until
+from operator_support import end_wait_for_server
 from store_files import delete_redundancy
 
 MOCK_PREFIX = ["env", f"LD_PRELOAD={MENDFS_BINARY.with_name('libfailing_read.so')}"]
@@ -110,6 +111,7 @@ def test_operator_accepts_the_loss_of_keys_that_the_peer_missed(start_cluster):
     with cluster.kill_temporarily(1):
         names = publish_frames(cluster.mounts[0], "frame", 400)
         lose_disk_and_entries(cluster, None)
+    end_wait_for_server(cluster, 2)  # The witness of server 0.
     wait_until(lambda: "keys that are refused" in read_server_log(cluster, 0), "the vote")
     cluster.terminate_server(0)
     command = ["server", "recover-keys", "--config", cluster.config, "--index", 0,

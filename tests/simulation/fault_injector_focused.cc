@@ -112,6 +112,13 @@ Task<> FaultInjector::ReplaceMachine(size_t server_index) {
   UnblockLinks(links);
   co_await WaitForFaultDuration();
   server.TakeOver(replacement);
+  // Peers that lose power before they learn of the move wait for the old address.
+  while (true) {
+    const Result<HealSummary> summary = co_await FetchHealSummary(administrator_.GetSession());
+    if (summary && summary->servers[server_index].IsVoting()) co_return;
+    co_await SkipIfAwaited(server_index);
+    co_await WaitForFaultDuration();
+  }
 }
 
 }  // namespace mendfs
