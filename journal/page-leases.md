@@ -83,3 +83,21 @@ Pages are dropped 0.8 s after the last renewal, also those of a running binary. 
 
 ## Cost
 
+Two mounts and one set on loopback, at a load average of about 50 on 32 cores. Three alternating runs of 200 calls each; medians in ms. The noise exceeds most differences.
+
+| | release 0.2.2 | page leases |
+|---|---|---|
+| old byte in the mapping after a foreign write | 600 of 600 | 0 of 600 |
+| that write | 1.3, 0.8, 4.1 | 3.5, 3.0, 2.2 |
+| the next access to the mapping | 0.01 | 7.4, 5.6, 5.4 |
+| an access beside a continuous writer | 0.01 | 8.6, 8.6, 10.4; at most 281 |
+| a write to a file without pages | 8.1, 2.0, 5.6 | 6.6, 7.1, 4.3 |
+| open, map and first fault, which has one more round trip | 13.2, 2.6, 3.8 | 2.4, 6.8, 7.7 |
+
+A file without pages sends no further request, and costs an accept one lookup in a hash table.
+
+**Renewals.** In the simulator, 400 mounts that each keep 20 files of one set mapped sent 2,000 requests a second, and none after the files were closed (`PageLeaseCostTest` with that count; 40 mounts sent 200).
+That is 5 a second for each mount and set, for up to 32 files. Extrapolated, 4,000 mounts that run one binary send 20,000 a second to its set, or 6,700 to each server. A run with 4,000 did not end within 400 s, because the simulator visits every host for each event.
+Their processor time on a real server was not measured. Each key costs the decoding of its inode.
+
+**A trap.** A default `ByteRange` covers the whole file. For four minutes of the history, the search for missing bases therefore ran until its timeout at each recall of a writable mapping.

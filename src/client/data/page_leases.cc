@@ -215,11 +215,9 @@ Task<> PageLeases::RunLease(LeasePointer lease) {
     is_invalidated =
         co_await cache_.Invalidate(lease->file_id, scheduler_.GetTime() + timing_.lease_duration);
   }
+  const ReleasePageLeaseRequest release{MakeInodeKey(lease->file_id)};
   for (size_t index = 0; index < kReplicaCount && is_invalidated; ++index) {
-    if (lease->release_mask[index])
-      GetSet(lease->file_id)
-          .GetChannel(index)
-          .SendOneWay(ReleasePageLeaseRequest{MakeInodeKey(lease->file_id)});
+    if (lease->release_mask[index]) GetSet(lease->file_id).GetChannel(index).SendOneWay(release);
   }
   leases_.erase(lease->file_id);
   lease->changed.NotifyAll();

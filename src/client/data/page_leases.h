@@ -60,9 +60,9 @@ class PageLeases {
     FileId file_id = 0;
     Signal changed;
     std::array<Grant, kReplicaCount> grants{};
-    std::bitset<kReplicaCount> release_mask{};
-    std::optional<ContentVersion> page_version{};  // Empty while the cache has no pages.
-    ContentVersion reported_version{};             // The highest in the latest replies.
+    std::bitset<kReplicaCount> release_mask;
+    std::optional<ContentVersion> page_version;  // Empty while the cache has no pages.
+    ContentVersion reported_version{};           // The highest in the latest replies.
     size_t read_count = 0;
     TimePoint read_deadline = TimePoint::min();  // A recall waits for the running reads until then,
     TimePoint use_deadline = TimePoint::min();   // and for the threads that have waited for the pages.

@@ -65,7 +65,7 @@ Task<Result<>> Notifier::Send(Notification notification, std::string path) {
   co_return state_ ? MakeResult(completion.error_code) : state_;
 }
 
-bool Notifier::TryPost(const Notification& notification) {
+bool Notifier::TryPost(const Notification& notification) const {
   return send(socket_, &notification, sizeof(notification), MSG_NOSIGNAL) > 0;
 }
 

@@ -40,7 +40,7 @@ class Notifier {
   // Fails with EPERM if a reload cannot reach the node.
   Task<Result<>> Send(Notification notification, std::string path = {});
   // Sends a notification that has no result. Returns false if the socket is full.
-  bool TryPost(const Notification& notification);
+  bool TryPost(const Notification& notification) const;
   // True for a thread of the child, whose requests must not wait for a notification.
   bool HasThread(pid_t thread_id) const;
 

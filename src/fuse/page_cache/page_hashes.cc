@@ -114,11 +114,11 @@ PageHash HashPage(std::string_view page) {
 
 std::optional<PageHash> FindMatchingHash(const WriterState& writers, uint64_t index,
                                          std::string_view stored_page, size_t used_length) {
-  const auto matches = [&](PageHash hash) {
+  const auto matches = [&](const PageHash& hash) {
     return HashPage(stored_page.substr(0, std::max(hash.length, used_length))).value == hash.value;
   };
   const auto cached = writers.cached_pages.find(index);
-  const PageHash expected = cached != writers.cached_pages.end() ? cached->second.hash : HashPage({});
+  PageHash expected = cached != writers.cached_pages.end() ? cached->second.hash : HashPage({});
   if (matches(expected)) return expected;
   const auto unsaved = writers.unsaved_pages.find(index);
   if (unsaved == writers.unsaved_pages.end()) return std::nullopt;

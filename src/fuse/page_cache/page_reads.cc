@@ -82,7 +82,8 @@ Task<Result<>> TryServePageRead(Request& request, NodeId node_id, FileInfo info,
   };
   CO_RETURN_IF_ERROR(co_await adapter.page_leases.ReadUnderLease(file_id, read_pages));
   if (is_stale_size_kept) co_return MakeError(EINTR);
-  fuse_reply_buf(request.handle, bytes.GetView().data(), bytes.GetSize());
+  const std::string_view view = bytes.GetView();
+  fuse_reply_buf(request.handle, view.data(), view.size());
   co_return {};
 }
 
