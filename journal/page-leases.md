@@ -29,6 +29,8 @@ A renewal keeps the version of the first grant only if the replica says that the
 An own write that failed with EIO can take effect later, and is exempt then too. It was never acknowledged; two renewals that report a version above the pages' end the lease.
 
 A recall waits up to 10 ms for a running READ, twice as long after each failed attempt, and 0.5 ms after its reply. Otherwise a continuous writer would starve the faults.
+It still does if each read takes longer than a lease. Seed 41106791, with a lease of 2.4 ms, showed that as EBUSY. A mount repeats a page fault after that error, which the simulator's page cache had omitted and now does too.
+The starvation remains: the fault waits until the writer pauses, and `sendfile` fails with EBUSY after 20 s. Keeping a read whose range has not changed would narrow it, and was not built.
 
 ## Locked pages
 

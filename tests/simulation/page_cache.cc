@@ -32,7 +32,10 @@ Task<Result<std::string>> PageCache::Read(FileId file_id, uint64_t offset, uint3
     CO_ASSIGN_OR_RETURN(bytes, co_await mendfs::Read(session_, file_id, 0, kMaxAtomicBytes, {}, &version));
     co_return version;
   };
-  CO_RETURN_IF_ERROR(co_await leases_.ReadUnderLease(file_id, read_pages));
+  // As in a mount, a page fault waits on while the changes of other clients end each lease before its read.
+  Result<> result = MakeError(EBUSY);
+  while (HasErrorCode(result, EBUSY)) result = co_await leases_.ReadUnderLease(file_id, read_pages);
+  CO_RETURN_IF_ERROR(result);
   if (bytes.GetSize() == kMaxAtomicBytes) {
     CO_ASSIGN_OR_RETURN(bytes, co_await mendfs::Read(session_, file_id, offset, length));
     co_return std::string(bytes.GetView());
