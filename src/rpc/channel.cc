@@ -147,6 +147,7 @@ bool Channel::Transmit(const Fragments& request) {
   if (outstanding_count_++ == 0) {
     RestartSilence();
     first_request_time_ = silence_start_;
+    if (failure_time_ && !recheck_time_ && silence_start_ > failure_expiry_) recheck_time_ = silence_start_;
   }
   connection_->Send(request);
   return true;
@@ -318,6 +319,7 @@ bool Channel::IsAnswering() const {
 }
 
 std::optional<TimePoint> Channel::GetFailureTime() const {
+  if (recheck_time_) return recheck_time_;
   if (failure_time_ || GetStallDuration() < set_.ScaleSilence(GetTiming().failure_silence))
     return failure_time_;
   return silence_start_ + progress_sampler_.GetExplainedSilence() +
@@ -334,7 +336,23 @@ Duration Channel::GetSilence() const {
   return now - silence_start_ - (scheduler_.GetTurnOverrun(now) - initial_turn_overrun_);
 }
 
+void Channel::FinishRecheck(TimePoint now) {
+  recheck_time_.reset();
+  failure_expiry_ = now + GetTiming().GetRefusalProbeTime();
+}
+
+void Channel::RecordFailure(const Error& error, TimePoint now) {
+  // A timeout does not confirm an earlier failure of another kind.
+  const bool is_timeout = error.code == ETIMEDOUT;
+  const bool is_silent_outage = is_timeout && GetFailureTime() && !set_.HasQuorum();
+  if (is_timeout || !recheck_time_) failure_time_ = GetFailureTime().value_or(now);
+  FinishRecheck(now);
+  // Only a further silence can confirm it, and each call would wait for Timing::quorum_timeout again.
+  if (is_silent_outage) failure_expiry_ = kNoDeadline;
+}
+
 void Channel::RecordStatus(const ReplyHeader& header) {
+  FinishRecheck(last_reply_time_);
   const Status status = header.status;
   const HistoryFilter& filter = set_.history_filter_;
   if (status == Status::kStarting) {
@@ -391,7 +409,7 @@ void Channel::HandleMessage(Buffer message) {
 void Channel::HandleClose(const Error& error) {
   const TimePoint now = scheduler_.GetTime();
   const Duration hedge_delay = set_.GetTiming().hedge_delay;
-  failure_time_ = GetFailureTime().value_or(now);
+  RecordFailure(error, now);
   // A system call on a mount can show only an errno.
   if (error.code == kIdentityMismatchCode && error.message != last_error_.message)
     GetLogger().warn("{}: {}", address_, error.message);

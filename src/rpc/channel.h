@@ -56,7 +56,8 @@ class Channel final : public ConnectionHandler {
   // A recent transfer advanced only slowly. A silence then means a full queue or TCP's backoff, and a new
   // connection would only add to the load.
   bool IsCongested() const { return scheduler_.GetRecentTime() < congestion_expiry_; }
-  // Since when the replica has been unreachable or not voting, if it is.
+  // Since when the replica has been unreachable or not voting, if it is. The replica may have recovered while
+  // the channel was idle, so that failure counts from the next request, until a close or a reply confirms it.
   std::optional<TimePoint> GetFailureTime() const;
   // For how long a reply has been due, without Scheduler::GetTurnOverrun.
   Duration GetSilence() const;
@@ -129,6 +130,8 @@ class Channel final : public ConnectionHandler {
   void RecordLatency(Duration latency);
   void FinishPing();
   void RecordStatus(const ReplyHeader& header);
+  void RecordFailure(const Error& error, TimePoint now);
+  void FinishRecheck(TimePoint now);
 
   ReplicaSet& set_;
   Scheduler& scheduler_;
@@ -159,6 +162,9 @@ class Channel final : public ConnectionHandler {
   TimePoint next_connect_time_ = TimePoint::min();
   Duration connect_backoff_{};
   std::optional<TimePoint> failure_time_;
+  // A request after this time begins a recheck of failure_time_.
+  TimePoint failure_expiry_ = kNoDeadline;
+  std::optional<TimePoint> recheck_time_;  // Replaces failure_time_ until the next close or reply.
   Error last_error_;
   TimePoint last_reply_time_ = TimePoint::min();
   TimePoint progress_time_ = TimePoint::min();
