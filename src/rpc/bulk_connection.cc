@@ -27,6 +27,7 @@ std::optional<TransferNumber> BulkConnection::Enqueue(const OutgoingRequest& req
     connection_ = has_small_packets_ ? channel_.OpenReplacement(*this) : channel_.OpenConnection(*this);
     is_ping_outstanding_ = false;
     progress_ = {};
+    incomplete_reply_bytes_ = 0;
   }
   const bool was_idle = sent_.empty();
   if (was_idle) {
@@ -124,7 +125,10 @@ bool BulkConnection::Poll() {
   if (now < std::max(next_poll_time_, GetSilenceStart() + timing_.hedge_delay)) return false;
   next_poll_time_ = now + timing_.hedge_delay;
   const ConnectionProgress previous = std::exchange(progress_, connection_->GetProgress());
-  if (progress_.transferred_bytes >= previous.transferred_bytes + kMinProgressBytes) {
+  // The notices of a server that waits for memory to receive a request count as bytes of its next reply.
+  const size_t reply_bytes = progress_.is_established ? connection_->GetIncompleteMessageBytes() : 0;
+  if (std::exchange(incomplete_reply_bytes_, reply_bytes) < reply_bytes ||
+      progress_.transferred_bytes >= previous.transferred_bytes + kMinProgressBytes) {
     DetectCongestion();
     progress_time_ = now;
     return false;
@@ -217,6 +221,7 @@ void BulkConnection::HandleClose(const Error& error) {
 }
 
 void BulkConnection::HandleMessage(Buffer message) {
+  incomplete_reply_bytes_ = 0;
   Decoder decoder = OpenMessage(message);
   const Result<ReplyHeader> header = DecodeReplyHeader(decoder, channel_.set_.GetCluster().network);
   if (!header) {

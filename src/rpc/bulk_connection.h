@@ -103,6 +103,7 @@ class BulkConnection final : public ConnectionHandler {
   TransferNumber last_number_ = 0;
   TransferNumber last_answered_number_ = 0;
   ConnectionProgress progress_;
+  size_t incomplete_reply_bytes_ = 0;  // At the latest sample.
   TimePoint progress_time_ = TimePoint::min();
   TimePoint slow_progress_time_ = TimePoint::min();  // The first progress in the latest long GetReplyGap.
   TimePoint reply_time_ = TimePoint::min();

@@ -37,11 +37,8 @@ void SendQueue::AppendMessage(std::span<const Buffer> fragments) {
   size_t message_bytes = 0;
   for (const Buffer& fragment : fragments) message_bytes += fragment.GetSize();
   MENDFS_CHECK(message_bytes <= kMaxMessageBytes);
-  size_ += kFrameHeaderBytes + message_bytes;
-
-  if (tail_.size() >= kMaxTailBytes) SealTail();
-  const FrameHeader header = MakeFrameHeader(message_bytes);
-  tail_.append(reinterpret_cast<const char*>(header.data()), header.size());
+  AppendHeader(message_bytes);
+  size_ += message_bytes;
   for (const Buffer& fragment : fragments) {
     if (fragment.GetSize() <= kMaxCoalescedFragmentBytes) {
       tail_.append(fragment.GetView());
@@ -50,6 +47,15 @@ void SendQueue::AppendMessage(std::span<const Buffer> fragments) {
       segments_.push_back(fragment);
     }
   }
+}
+
+void SendQueue::AppendWaitNotice() { AppendHeader(kWaitNoticeLength); }
+
+void SendQueue::AppendHeader(uint32_t length) {
+  if (tail_.size() >= kMaxTailBytes) SealTail();
+  const FrameHeader header = MakeFrameHeader(length);
+  tail_.append(reinterpret_cast<const char*>(header.data()), header.size());
+  size_ += header.size();
 }
 
 void SendQueue::AppendSegment(Buffer bytes) {
@@ -77,25 +83,37 @@ void SendQueue::SealTail() {
   if (!tail_.empty()) segments_.push_back(Buffer::Adopt(std::exchange(tail_, {})));
 }
 
-Result<> FrameParser::Parse(std::string_view& input) {
+Result<> FrameParser::Parse(std::string_view& input, size_t max_allocation_bytes) {
   if (header_size_ < kFrameHeaderBytes) {
     header_size_ += MovePrefix(input, &header_[header_size_], kFrameHeaderBytes - header_size_);
     if (header_size_ < kFrameHeaderBytes) return {};
     const size_t message_bytes = boost::endian::load_little_u32(header_.data());
     if (header_ != MakeFrameHeader(message_bytes))
       return MakeError(kCorruptionCode, "a frame header has a wrong checksum");
+    if (message_bytes == kWaitNoticeLength) {
+      header_size_ = 0;
+      return {};
+    }
     if (message_bytes > kMaxMessageBytes) {
       return MakeError(EMSGSIZE, "message of {} bytes exceeds the limit of {}", message_bytes,
                        kMaxMessageBytes);
     }
-    message_ = Buffer::Create(message_bytes, [&](char* body) { missing_body_ = {body, message_bytes}; });
+    unallocated_bytes_ = message_bytes;
+    if (message_bytes > max_allocation_bytes) return {};
+    AllocateBody();
   }
   CommitBody(MovePrefix(input, missing_body_.data(), missing_body_.size()));
   return {};
 }
 
+void FrameParser::AllocateBody() {
+  const size_t message_bytes = std::exchange(unallocated_bytes_, 0);
+  message_ = Buffer::Create(message_bytes, [&](char* body) { missing_body_ = {body, message_bytes}; });
+}
+
 std::optional<Buffer> FrameParser::TakeMessage() {
-  if (header_size_ < kFrameHeaderBytes || !missing_body_.empty()) return std::nullopt;
+  if (header_size_ < kFrameHeaderBytes || unallocated_bytes_ > 0 || !missing_body_.empty())
+    return std::nullopt;
   header_size_ = 0;
   return std::exchange(message_, {});
 }

@@ -17,7 +17,9 @@ constexpr size_t kMaxReadBytesPerTurn = 1U << 20U;
 constexpr size_t kMinDirectReadBytes = 16 * 1024;
 
 // Shared with its pending Asio handlers. After Close it uses nothing outside itself.
-class MessageSocket final : public FlushTarget, public std::enable_shared_from_this<MessageSocket> {
+class MessageSocket final : public FlushTarget,
+                            public ReceiveBudget::Receiver,
+                            public std::enable_shared_from_this<MessageSocket> {
   // The handler keeps this object alive, and does nothing after Close. It ignores Asio's error code: the next
   // read or write reports a socket error.
   template <typename Function>
@@ -69,6 +71,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   void Close() {
     is_closed_ = true;
     unlink();
+    reservation_.Release();
     setup_scope_.CancelAll();
     send_queue_ = {};
     parser_ = {};
@@ -116,6 +119,24 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   }
 
  private:
+  size_t GetMissingBytes() override { return parser_.GetMissingBody().size(); }
+
+  void HandleGrant() override {
+    parser_.AllocateBody();
+    PostRead();
+  }
+
+  void SendWaitNotice() override {
+    if (GetQueuedBytes() > 0) return;
+    send_queue_.AppendWaitNotice();
+    RequestFlush();
+  }
+
+  void HandleEviction(const Error& error) override {
+    const std::shared_ptr<MessageSocket> self = shared_from_this();
+    Fail(error);
+  }
+
   Task<> RunSetup(ServerIdentity expected, ConnectOptions options) {
     Result<AuthenticatedSocket> socket =
         co_await ConnectAndAuthenticate(context_, peer_address_, std::move(expected), options);
@@ -152,6 +173,7 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
         Fail(output.error());
         return;
       }
+      if (parser_.GetUnallocatedBytes() > 0) return;  // HandleGrant resumes.
       if (output->is_drained) {
         WaitForInput();
         return;
@@ -179,8 +201,12 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   // One read can hold a thousand requests, each with a large reply.
   Result<> DeliverMessages(std::string_view input) {
     do {
-      RETURN_IF_ERROR(parser_.Parse(input));
-      if (std::optional<Buffer> message = parser_.TakeMessage()) {
+      RETURN_IF_ERROR(parser_.Parse(input, is_accepted_ ? kMaxUnbudgetedMessageBytes : SIZE_MAX));
+      if (const size_t message_bytes = parser_.GetUnallocatedBytes(); message_bytes > 0) {
+        if (!reservation_.Acquire(message_bytes)) break;
+        parser_.AllocateBody();
+      } else if (std::optional<Buffer> message = parser_.TakeMessage()) {
+        reservation_.Release();
         incomplete_message_bytes_ = input.size();
         handler_->HandleMessage(std::move(*message));
       }
@@ -210,8 +236,9 @@ class MessageSocket final : public FlushTarget, public std::enable_shared_from_t
   size_t flushed_queue_bytes_ = 0;
   Result<bool> write_result_;
   FrameParser parser_;
+  ReceiveBudget::Reservation reservation_{context_.receive_budget, *this};
   size_t incomplete_message_bytes_ = 0;
-  Buffer undelivered_input_;  // Received before the back pressure began.
+  Buffer undelivered_input_;  // Received before the back pressure or the wait for memory began.
   int setup_socket_ = -1;
   TaskScope setup_scope_;
 };

@@ -12,6 +12,7 @@
 #include "runtime/host_resolver.h"
 #include "runtime/network_options.h"
 #include "runtime/reactor.h"
+#include "runtime/receive_budget.h"
 #include "runtime/tls_stream.h"
 
 namespace mendfs {
@@ -64,7 +65,8 @@ struct TransportContext {
         options(std::move(options)),
         program(std::move(program)),
         throttle(loop),
-        resolver(loop) {}
+        resolver(loop),
+        receive_budget(loop) {}
 
   EventLoop& loop;
   Reactor& reactor;
@@ -73,6 +75,7 @@ struct TransportContext {
   TlsContext tls;
   HandshakeThrottle throttle;
   HostResolver resolver;
+  ReceiveBudget receive_budget;  // Of the accepted connections.
   // By HOST:PORT: the index of the host's address at which the next connection attempt starts.
   std::map<std::string, size_t> next_address_indexes;
   // Receives for every connection, so that an idle one holds no buffer.

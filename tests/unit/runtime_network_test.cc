@@ -15,7 +15,6 @@
 #include "runtime/connection_setup.h"
 #include "runtime/host_name.h"
 #include "runtime/tcp_network.h"
-#include "unit/known_issues.h"
 
 namespace mendfs::runtime_network_test {
 namespace {
@@ -75,6 +74,28 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
     Tcp::socket socket(loop.GetReactor().GetContext());
     socket.connect(port_reservation.local_endpoint());
     return socket;
+  }
+
+  AuthenticatedSocket ConnectWithoutFraming() {
+    return loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address, expected_identity)).value();
+  }
+
+  // Returns connections that have sent only the header of a message.
+  std::vector<AuthenticatedSocket> ReserveReceiveBudget() {
+    constexpr size_t kMessageBytes = 16U << 20U;
+    std::vector<AuthenticatedSocket> sockets;
+    SendQueue message;
+    message.AppendMessage(std::array{Buffer::Adopt(std::string(kMessageBytes, 'x'))});
+    while (sockets.size() * kMessageBytes < kMaxIncompleteMessageBytes) {
+      SendQueue header;
+      header.AppendSegment(message.GetSegments().front());
+      EXPECT_EQ(sockets.emplace_back(ConnectWithoutFraming()).stream->Write(header), true);
+      EXPECT_TRUE(WaitUntil([&] {
+        return accepted.size() == sockets.size() &&
+               accepted.back().connection->GetIncompleteMessageBytes() == kFrameHeaderBytes;
+      }));
+    }
+    return sockets;
   }
 
   bool WaitUntil(const std::function<bool()>& condition, Duration timeout = 60s) {
@@ -145,29 +166,76 @@ TEST_P(TcpNetworkTest, DeliversMessagesOfAllSizesInOrder) {
   EXPECT_EQ(client.connection->GetQueuedBytes(), 0);
 }
 
-TEST_P(TcpNetworkTest, KnownIssueIncompleteMessagesStayWithinTheMemoryLimitOfRequests) {
+TEST_P(TcpNetworkTest, IncompleteMessagesStayWithinTheMemoryLimitOfRequests) {
   if (GetParam() || __has_feature(thread_sanitizer)) GTEST_SKIP() << "transfers more than 1 GiB";
   StartServer();
   // Each connection sends all but the last fragment of its message.
   const std::array fragments{MakeRandomBytes(8U << 20U), MakeRandomBytes(4096)};
   SendQueue message;
   message.AppendMessage(fragments);
-  std::vector<AuthenticatedSocket> sockets;
-  while (sockets.size() * fragments[0].GetSize() <= kMaxReservedBytes) {
-    const AuthenticatedSocket& socket = sockets.emplace_back(
-        loop.RunUntilComplete(ConnectAndAuthenticate(raw_context, address, expected_identity)).value());
-    SendQueue prefix;
+  std::list<std::pair<AuthenticatedSocket, SendQueue>> senders;
+  while (senders.size() * fragments[0].GetSize() <= kMaxReservedBytes) {
+    SendQueue& prefix = senders.emplace_back(ConnectWithoutFraming(), SendQueue()).second;
     prefix.AppendSegment(message.GetSegments().front());
     prefix.AppendSegment(fragments[0]);
-    if (!WaitUntil([&] { return socket.stream->Write(prefix).value_or(true); })) break;
   }
-  const bool exceeds_limit = WaitUntil([&] {
+  size_t peak_bytes = 0;
+  EXPECT_TRUE(WaitUntil([&] {
     size_t byte_count = 0;
     for (const Peer& peer : accepted)
       byte_count += peer.close_error ? 0 : peer.connection->GetIncompleteMessageBytes();
-    return byte_count > kMaxReservedBytes;
-  });
-  ExpectBrokenPromise(!exceeds_limit, "incomplete messages hold more than kMaxReservedBytes");
+    peak_bytes = std::max(peak_bytes, byte_count);
+    for (auto& [socket, prefix] : senders) std::ignore = socket.stream->Write(prefix);
+    return std::ranges::all_of(accepted, [&](const Peer& peer) {
+      return peer.connection->GetIncompleteMessageBytes() >= fragments[0].GetSize();
+    });
+  }));
+  EXPECT_LE(peak_bytes, kMaxIncompleteMessageBytes + senders.size() * kMaxUnbudgetedMessageBytes);
+  EXPECT_LE(peak_bytes, kMaxReservedBytes);
+}
+
+TEST_P(TcpNetworkTest, DeliversMessagesThatWaitForMemoryInOrder) {
+  const std::array expected{MakeRandomBytes(1U << 20U), MakeRandomBytes(100), MakeRandomBytes(100'000)};
+  size_t message_count = 0;
+  server_callback = [&](Peer& peer) {
+    EXPECT_TRUE(peer.messages.back().GetView() == expected.at(peer.messages.size() - 1).GetView());
+    peer.messages.back() = {};
+    ++message_count;
+  };
+  StartServer();
+  std::vector<AuthenticatedSocket> holders = ReserveReceiveBudget();
+  for (size_t index = 0; index < 50; ++index) {
+    const Peer& client = Connect(client_options);
+    for (const Buffer& message : expected) client.Send(message);
+  }
+  // The wait notices, which are no messages.
+  ASSERT_TRUE(WaitUntil([&] {
+    return message_count > 0 || std::ranges::all_of(clients, [](const Peer& client) {
+             return client.connection->GetProgress().is_established &&
+                    client.connection->GetIncompleteMessageBytes() >= kFrameHeaderBytes;
+           });
+  }));
+  holders.clear();
+  EXPECT_TRUE(WaitUntil([&] { return message_count == clients.size() * expected.size(); }));
+  for (const Peer& client : clients) EXPECT_TRUE(client.messages.empty() && !client.close_error);
+}
+
+TEST_P(TcpNetworkTest, StalledSendersDelayOnlyLargeMessages) {
+  StartServer();
+  const std::vector<AuthenticatedSocket> holders = ReserveReceiveBudget();
+  Peer& large_sender = Connect(client_options);
+  large_sender.Send(MakeRandomBytes(1U << 20U));
+  Peer& small_sender = Connect(client_options);
+  small_sender.Send(MakeRandomBytes(kMaxUnbudgetedMessageBytes));
+  const auto count_closed = [&] {
+    return std::ranges::count_if(accepted, [](const Peer& peer) { return peer.close_error.has_value(); });
+  };
+  ASSERT_TRUE(WaitUntil([&] { return !small_sender.messages.empty(); }));
+  EXPECT_EQ(count_closed(), 0);
+  EXPECT_TRUE(large_sender.messages.empty());
+  ASSERT_TRUE(WaitUntil([&] { return !large_sender.messages.empty(); }));
+  ASSERT_EQ(count_closed(), 1);
+  EXPECT_THAT(accepted.front().close_error.value().message, HasSubstr("has stalled for 2 s"));
 }
 
 TEST_P(TcpNetworkTest, DerivesTheRoleFromTheKey) {
