@@ -1,6 +1,7 @@
 // Rolling upgrades from feature level 0 to 1, and for each of their safety rules a schedule that needs it.
 #include <gmock/gmock.h>
 
+#include "base/test_hooks.h"
 #include "rpc/call.h"
 #include "tools/admin/upgrade.h"
 #include "unit/simulation_fixture.h"
