@@ -29,3 +29,25 @@ A refusal still sleeps for 0.1 ms. Without a suspension, a caller that retries a
 My first version ended a series when the task stopped probing, which it noticed only at its next probe. A call exactly 0.1 s after the
 last one was then refused on the old series, although the servers had been started. The arrival of a caller now decides, which also
 covers a pause of the process and removed one field.
+
+## Old failures after a rolling restart
+
+A channel kept the time at which its connection had closed until a new one answered. A client that was idle on a set while two of its
+servers restarted therefore had a quorum loss of any age, and refused its next call once the handshakes had taken 0.5 s. The guard for
+advancing handshakes did not help, because a handshake between busy processes can be silent for that long. The simulator shows it in four
+forms (`simulation_rolling_restart_test.cc`), one of them with an open connection whose last reply was "starting".
+
+| option | result |
+|---|---|
+| Forget a failure when a new connection opens. | Not built: each refused attempt of a real outage would restart the 5 s. |
+| Count only the time in which the client has probed. | Not built: an idle client would wait 5 s instead of 0.5 s in a real outage, and one that had seen an earlier outage would still refuse. |
+| After 0.5 s without a request, count the failure from the next request, and restore its time when a refusal or a reply confirms it. **Chosen.** | The four forms pass, and no existing test of refusal times changed. |
+
+A timeout that was seen without a quorum does not expire, because nothing but a further 5 s could confirm it. A client that has seen
+such an outage, and has been idle since, therefore still refuses if the returned servers are silent for 0.5 s.
+
+The cost: if a server's process has ended and its host then stops answering, the first call of an idle client waits 5 s instead of 0.5 s.
+
+With 30 server processes, 300 sessions and a mount, two rolling restarts that `check-stop` approved, and a pause of all servers for 0.9 s
+between them, the old build gave 4 EROFS in 25,804 calls, and the new one none in 30,189. That is one run each, side by side, at a load
+average of 60 to 76 on 32 cores. Three of the four came with the pause. The slowest calls took 8.3 and 7.0 s, which is not explained.
