@@ -1,6 +1,8 @@
 """A read into a shared mapping is saved or refused, although each mmap makes the kernel drop pinned pages."""
 
+import ctypes
 import errno
+import itertools
 import mmap
 import os
 import signal
@@ -10,8 +12,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from kernel_support import (get_address, map_file, mount_in_pid_namespaces, submit_aio, submit_io_uring,
-                            unmap_file)
+from kernel_support import (LIBC, get_address, map_file, mount_in_pid_namespaces, submit_aio,
+                            submit_io_uring, unmap_file)
 from known_issues import check_promise, expect_failure
 from local_cluster import run_until_exit
 from posix_support import MIB, open_descriptor, requires_shared_mappings
@@ -83,8 +85,7 @@ def test_writeback_of_changed_pages_refuses_no_read_without_thread_ids(start_clu
                 assert submit_aio(source, False, get_address(buffer), 100, 0) == 100
 
 
-@pytest.mark.parametrize("first_byte", [0, pytest.param(
-    1, marks=expect_failure("the requests equal those of a store, and of a read into private memory"))])
+@pytest.mark.parametrize("first_byte", [0, 1])
 def test_read_into_a_page_is_saved_beside_one_mmap_without_thread_ids(start_cluster, first_byte):
     def read_page():
         return submit_aio(source, False, get_address(mapping), 4096, 0)
@@ -108,7 +109,40 @@ def test_read_into_a_page_is_saved_beside_one_mmap_without_thread_ids(start_clus
             finally:
                 signal_servers(signal.SIGCONT)
             assert result.result() == 4096 or (result.result() == -errno.EINTR and read_page() == 4096)
-        check_promise((other / "output").read_bytes()[:4096] == b"x" * 4096, "the page lacks the bytes")
+        assert (other / "output").read_bytes()[:4096] == b"x" * 4096
+
+
+def test_reads_of_several_threads_into_a_mapping_are_saved_without_thread_ids(start_cluster):
+    def map_repeatedly(stop_event):
+        while not stop_event.wait(0.02):
+            unmap_file(map_file(output, 4096))
+
+    def read_tile(index):
+        return submit_aio(source, False, get_address(mapping) + index * MIB, MIB, index * MIB)
+
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, other):
+        with map_output(mount) as (source, output, mapping), ThreadPoolExecutor(TILE_COUNT) as executor:
+            (mount / "source").write_bytes(b"x" * TILE_COUNT * MIB)
+            with run_until_exit([map_repeatedly]):
+                results = list(executor.map(read_tile, range(TILE_COUNT)))
+            for index, result in enumerate(results):
+                # The first repetition is refused if a writeback has followed the refusal.
+                assert result == MIB or (result == -errno.EINTR and MIB in map(read_tile, [index] * 2))
+        assert 0 not in (other / "output").read_bytes()
+
+
+def test_simultaneous_writebacks_of_changed_pages_refuse_no_read_without_thread_ids(start_cluster):
+    def store_repeatedly(stop_event):
+        for value in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count(1)):
+            mapping[:8] = value.to_bytes(8)
+            os.fsync(output)
+
+    buffer = bytearray(100)
+    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as (mount, _):
+        with map_output(mount) as (source, output, mapping), run_until_exit([store_repeatedly]):
+            results = {LIBC.pread(source, ctypes.c_void_p(get_address(buffer)), 100, ctypes.c_long(0))
+                       for _ in range(5000)}
+    assert results == {100}
 
 
 @expect_failure("the mount receives no request for the read", is_race=True)

@@ -72,7 +72,7 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
     co_return co_await ServePageRead(request, node_id, info,
                                      {static_cast<uint64_t>(offset), offset + length});
   const LockFence fence = MakeReadFence(request, node_id, *info);
-  const TimePoint request_time = request.adapter.scheduler.GetTime();
+  PinnedPages::PendingRead pending_read(request);
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await ReadDirectly(request, node_id, offset, length, fence));
   if (!fence.grants.empty() || request.GetNode(node_id).is_wal) {
     // The locks on SQLite's WAL index keep the locked database and its log from changing.
@@ -80,10 +80,9 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
     std::erase_if(guards, [](const LockGuard& guard) { return !guard.is_mapping; });
     CO_RETURN_IF_ERROR(co_await CheckLockGuards(request.adapter, std::move(guards)));
   }
-  if (bytes.GetSize() > 0) {
-    CO_RETURN_IF_ERROR(co_await request.adapter.pinned_pages.CheckBuffer(
-        request, request.GetFileId(node_id), offset, info->lock_owner, request_time));
-  }
+  if (bytes.GetSize() > 0)
+    CO_RETURN_IF_ERROR(
+        co_await pending_read.CheckBuffer(request.GetFileId(node_id), offset, info->lock_owner));
   const std::string_view view = bytes.GetView();
   fuse_reply_buf(request.handle, view.data(), view.size());
   co_return {};

@@ -128,7 +128,9 @@ Task<Result<>> WriteAndReply(Request& request, NodeId node_id, FileInfo info, Wr
 
 Task<Result<>> WritePagesAndReply(Request& request, NodeId node_id, uint64_t offset, Buffer bytes) {
   const size_t length = bytes.GetSize();
+  const uint64_t hash = HashBytes(bytes.GetView());
   co_await WritePages(request.adapter, node_id, offset, std::move(bytes));
+  co_await request.adapter.pinned_pages.SaveReadBytes(request, node_id, {offset, offset + length}, hash);
   fuse_reply_write(request.handle, length);
   co_return {};
 }

@@ -254,10 +254,15 @@ Task<> FinishUnlock(Adapter& adapter, NodeId node_id) {
   co_await locks.CloseDescription(caller.file_id, caller.description_id);
 }
 
-void HandleRetrieveReply(fuse_req_t handle, void* /*cookie*/, fuse_ino_t /*node_id*/, off_t /*offset*/,
-                         fuse_bufvec* /*bytes*/) {
+void HandleRetrieveReply(fuse_req_t handle, void* cookie, fuse_ino_t /*node_id*/, off_t /*offset*/,
+                         fuse_bufvec* bytes) {
   Adapter& adapter = *static_cast<Adapter*>(fuse_req_userdata(handle));
-  ++adapter.received_barrier_count;
+  if (cookie == nullptr) {
+    ++adapter.received_barrier_count;
+  } else {
+    adapter.pinned_pages.RecordRetrievedBytes(
+        cookie, {static_cast<const char*>(bytes->buf[0].mem), bytes->buf[0].size});
+  }
   adapter.node_progress.NotifyAll();
   fuse_reply_none(handle);
 }

@@ -37,7 +37,8 @@ Task<Result<>> WaitForDeferredReleases(Adapter& adapter, NodeId node_id);
 // Must follow the release of a lock or a handle. Releases the mapping lock if it has become unnecessary.
 Task<> FinishUnlock(Adapter& adapter, NodeId node_id);
 
-// The libfuse callback for the kernel's reply to a retrieve notification, which DropPages uses as a barrier.
+// The libfuse callback for the kernel's reply to a retrieve notification. DropPages uses one without a cookie
+// as a barrier.
 void HandleRetrieveReply(fuse_req_t handle, void* cookie, fuse_ino_t node_id, off_t offset,
                          fuse_bufvec* bytes);
 
