@@ -5,9 +5,11 @@
 
 namespace mendfs::fuse {
 
+struct Adapter;
+
 // Raises the kernel's limit on the pages of one request, so that every buffer of kMaxAtomicBytes fits.
 // Logs a warning if it cannot. Call it before mounting.
-void RaiseRequestPageLimit();
+void RaiseRequestPageLimit(Adapter& adapter);
 
 // The init callback.
 void NegotiateCapabilities(void* adapter, fuse_conn_info* connection);

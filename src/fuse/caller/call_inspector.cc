@@ -53,6 +53,16 @@ Task<Result<WriteMode>> CallInspector::ReadWriteMode(pid_t thread_id, FileId fil
       [=] { return FindWriteMode(thread_id, file_id, offset, has_append_mode); });
 }
 
+Task<Result<std::optional<ByteRange>>> CallInspector::FindSplitRead(pid_t thread_id, FileId file_id,
+                                                                    ByteRange range) {
+  return RunInThread<std::optional<ByteRange>>([=] { return FindSplitReadRange(thread_id, file_id, range); });
+}
+
+Task<Result<Buffer>> CallInspector::ReadSplitWrite(pid_t thread_id, FileId file_id, ByteRange range,
+                                                   bool has_append_mode) {
+  return RunInThread<Buffer>([=] { return ReadSplitWriteBytes(thread_id, file_id, range, has_append_mode); });
+}
+
 Task<Result<std::vector<MappedSegment>>> CallInspector::FindMappedSegments(pid_t thread_id,
                                                                            dev_t device_number,
                                                                            FileId file_id, ByteRange range) {

@@ -32,6 +32,9 @@ class CallInspector {
   // See FindWriteMode.
   Task<Result<WriteMode>> ReadWriteMode(pid_t thread_id, FileId file_id, uint64_t offset,
                                         bool has_append_mode);
+  // See FindSplitReadRange and ReadSplitWriteBytes.
+  Task<Result<std::optional<ByteRange>>> FindSplitRead(pid_t thread_id, FileId file_id, ByteRange range);
+  Task<Result<Buffer>> ReadSplitWrite(pid_t thread_id, FileId file_id, ByteRange range, bool has_append_mode);
   // See ListMappedSegments.
   Task<Result<std::vector<MappedSegment>>> FindMappedSegments(pid_t thread_id, dev_t device_number,
                                                               FileId file_id, ByteRange range);

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <linux/aio_abi.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
@@ -73,16 +74,18 @@ std::vector<Transfer> ListAioTransfers(pid_t thread_id, const SystemCall& call) 
   return transfers;
 }
 
-// Omits the writes that can have no flags.
 std::vector<Transfer> ListCallTransfers(pid_t thread_id, const SystemCall& call) {
-  const int64_t number = call.number.value_or(-1);
-  if (number == SYS_io_submit) return ListAioTransfers(thread_id, call);
-  const bool has_flags = number == SYS_preadv2 || number == SYS_pwritev2;
-  const bool has_offset = has_flags || number == SYS_pread64 || number == SYS_preadv;
-  const bool is_vectored = has_flags || number == SYS_readv || number == SYS_preadv;
-  if (!has_offset && !is_vectored && number != SYS_read) return {};
-  return {{number == SYS_pwritev2, static_cast<int>(call.arguments[0]),
-           has_offset ? call.arguments[3] : kCurrentOffset, has_flags ? call.arguments[5] : 0,
+  const auto is_one_of = [&](std::initializer_list<int64_t> numbers) {
+    return std::ranges::count(numbers, call.number.value_or(-1)) > 0;
+  };
+  if (call.number == SYS_io_submit) return ListAioTransfers(thread_id, call);
+  const bool is_write = is_one_of({SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
+  if (!is_write && !is_one_of({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2})) return {};
+  const bool has_flags = is_one_of({SYS_preadv2, SYS_pwritev2});
+  const bool has_offset = !is_one_of({SYS_read, SYS_write, SYS_readv, SYS_writev});
+  const bool is_vectored = !is_one_of({SYS_read, SYS_write, SYS_pread64, SYS_pwrite64});
+  return {{is_write, static_cast<int>(call.arguments[0]), has_offset ? call.arguments[3] : kCurrentOffset,
+           has_flags ? call.arguments[5] : 0,
            ListBuffers(thread_id, is_vectored, call.arguments[1], call.arguments[2])}};
 }
 
@@ -113,10 +116,36 @@ std::vector<Transfer> ListFileTransfers(pid_t thread_id, const SystemCall& call,
   return transfers;
 }
 
+uint64_t GetTransferLength(const Transfer& transfer) {
+  uint64_t length = 0;
+  for (const iovec& buffer : transfer.buffers) length += buffer.iov_len;
+  return length;
+}
+
 bool CoversOffset(const Transfer& transfer, uint64_t offset) {
-  uint64_t end = transfer.offset;
-  for (const iovec& buffer : transfer.buffers) end += buffer.iov_len;
-  return transfer.offset <= offset && offset < end;
+  return transfer.offset <= offset && offset < transfer.offset + GetTransferLength(transfer);
+}
+
+bool IsAppend(const Transfer& transfer, bool has_append_mode) {
+  return (transfer.flags & RWF_APPEND) != 0 || (has_append_mode && (transfer.flags & kNoAppendFlag) == 0);
+}
+
+// Empty unless exactly one transfer can have sent the request for `range`, and that is longer, but atomic.
+std::optional<Transfer> FindSplitTransfer(pid_t thread_id, FileId file_id, ByteRange range, bool is_write,
+                                          bool has_append_mode) {
+  const auto is_split = [&](const Transfer& transfer) {
+    const uint64_t length = GetTransferLength(transfer);
+    return range.end - range.begin < length && length <= kMaxAtomicBytes;
+  };
+  const SystemCall call = WaitForSystemCall(thread_id);
+  if (std::ranges::none_of(ListCallTransfers(thread_id, call), is_split)) return std::nullopt;
+  std::vector<Transfer> transfers = ListFileTransfers(thread_id, call, file_id, is_write);
+  for (Transfer& transfer : transfers) {
+    if (is_write && IsAppend(transfer, has_append_mode)) transfer.offset = range.begin;
+  }
+  std::erase_if(transfers, [&](const Transfer& transfer) { return !CoversOffset(transfer, range.begin); });
+  if (transfers.size() != 1 || !is_split(transfers.front())) return std::nullopt;
+  return std::move(transfers.front());
 }
 
 struct Mapping {
@@ -199,13 +228,34 @@ WriteMode FindWriteMode(pid_t thread_id, FileId file_id, uint64_t offset, bool h
   bool has_append = false;
   bool has_overwrite = false;
   for (const Transfer& transfer : transfers) {
-    const bool is_append =
-        (transfer.flags & RWF_APPEND) != 0 || (has_append_mode && (transfer.flags & kNoAppendFlag) == 0);
+    const bool is_append = IsAppend(transfer, has_append_mode);
     has_append |= is_append;
     has_overwrite |= !is_append && CoversOffset(transfer, offset);
   }
   if (has_append && has_overwrite) return WriteMode::kMixed;
   return has_append || (has_append_mode && !has_overwrite) ? WriteMode::kAppend : WriteMode::kAtOffset;
+}
+
+std::optional<ByteRange> FindSplitReadRange(pid_t thread_id, FileId file_id, ByteRange range) {
+  const std::optional<Transfer> read =
+      FindSplitTransfer(thread_id, file_id, range, /*is_write=*/false, /*has_append_mode=*/false);
+  if (!read) return std::nullopt;
+  return ByteRange{read->offset, read->offset + GetTransferLength(*read)};
+}
+
+Buffer ReadSplitWriteBytes(pid_t thread_id, FileId file_id, ByteRange range, bool has_append_mode) {
+  const std::optional<Transfer> write =
+      FindSplitTransfer(thread_id, file_id, range, /*is_write=*/true, has_append_mode);
+  if (!write || write->offset != range.begin) return {};
+  // The kernel shortens the call to the caller's RLIMIT_FSIZE.
+  rlimit limit{};
+  if (prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) != 0) return {};
+  std::string bytes(std::min<uint64_t>(GetTransferLength(*write), limit.rlim_cur - range.begin), '\0');
+  const iovec local{bytes.data(), bytes.size()};
+  if (process_vm_readv(thread_id, &local, 1, write->buffers.data(), write->buffers.size(), 0) !=
+      static_cast<ssize_t>(bytes.size()))
+    return {};
+  return Buffer::Adopt(std::move(bytes));
 }
 
 std::vector<MappedSegment> ListMappedSegments(pid_t thread_id, dev_t device_number, FileId file_id,
@@ -246,7 +296,7 @@ std::optional<std::vector<FileId>> ListBufferCandidates(pid_t thread_id, dev_t d
   const auto covers_offset = [&](const Transfer& read) { return CoversOffset(read, offset); };
   // Calls such as sendfile and execve read into the kernel's own pages.
   if (call.number && call.number != SYS_io_uring_enter &&
-      (ListCallTransfers(thread_id, call).empty() ||
+      (std::ranges::all_of(ListCallTransfers(thread_id, call), &Transfer::is_write) ||
        std::ranges::count_if(ListFileTransfers(thread_id, call, file_id, /*is_write=*/false),
                              covers_offset) == 1))
     return file_ids;

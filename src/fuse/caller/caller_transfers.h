@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/buffer.h"
 #include "fuse/caller/thread_credentials.h"
 #include "mendfs/types.h"
 #include "protocol/extent_map.h"
@@ -33,6 +34,12 @@ enum class WriteMode : uint8_t {
 
 // For the WRITE request at `offset` in `file_id`, whose handle may have O_APPEND.
 WriteMode FindWriteMode(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode);
+
+// For the READ request of `range` in `file_id`. Returns the range of its call, if that is longer, and has at
+// most kMaxAtomicBytes.
+std::optional<ByteRange> FindSplitReadRange(pid_t thread_id, FileId file_id, ByteRange range);
+// The same for the first WRITE request of a call. Returns the bytes of the call, or none.
+Buffer ReadSplitWriteBytes(pid_t thread_id, FileId file_id, ByteRange range, bool has_append_mode);
 
 // For the READ request of `range` in `file_id`. Considers only mapped files of `device_number`.
 std::vector<MappedSegment> ListMappedSegments(pid_t thread_id, dev_t device_number, FileId file_id,

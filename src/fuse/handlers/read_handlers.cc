@@ -5,6 +5,7 @@
 
 #include "client/operations.h"
 #include "fuse/caller/caller_fences.h"
+#include "fuse/caller/split_calls.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/page_cache/local_writes.h"
 #include "fuse/page_cache/node_updates.h"
@@ -55,12 +56,19 @@ Task<Result<>> WriteMappedBuffer(Request& request, FileId file_id, uint64_t offs
   co_return {};
 }
 
-Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, uint64_t offset, uint32_t length,
-                                  LockFence fence) {
+Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, uint64_t handle, uint64_t offset,
+                                  uint32_t length, LockFence fence) {
   const TimePoint request_time = request.adapter.scheduler.GetTime();
   const FileId file_id = request.GetFileId(node_id);
-  CO_RETURN_IF_ERROR(co_await WaitForSavedPages(request.adapter, node_id, {offset, offset + length}));
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await Read(request.session, file_id, offset, length, fence));
+  const auto read = [&](ByteRange range) -> Task<Result<Buffer>> {
+    CO_RETURN_IF_ERROR(co_await WaitForSavedPages(request.adapter, node_id, range));
+    co_return co_await Read(request.session, file_id, range.begin, range.end - range.begin, fence);
+  };
+  const ByteRange range{offset, offset + length};
+  Task<Result<Buffer>> task = MayBeCallPart(request, handle, length)
+                                  ? ReadCallPart(request, node_id, handle, range, read)
+                                  : read(range);
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await task);
   if (bytes.GetSize() > 0 && MayHaveDroppedPinnedPage(request.adapter, request_time))
     CO_RETURN_IF_ERROR(co_await WriteMappedBuffer(request, file_id, offset, bytes));
   co_return bytes;
@@ -73,7 +81,8 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
                                      {static_cast<uint64_t>(offset), offset + length});
   const LockFence fence = MakeReadFence(request, node_id, *info);
   PinnedPages::PendingRead pending_read(request);
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await ReadDirectly(request, node_id, offset, length, fence));
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await ReadDirectly(request, node_id, info->fh, offset, length, fence));
   if (!fence.grants.empty() || request.GetNode(node_id).is_wal) {
     // The locks on SQLite's WAL index keep the locked database and its log from changing.
     std::vector<LockGuard> guards = ListLockGuards(request, request.GetFileId(node_id), info);

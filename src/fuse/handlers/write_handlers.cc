@@ -12,6 +12,7 @@
 #include "client/operations.h"
 #include "fuse/caller/cached_sizes.h"
 #include "fuse/caller/caller_fences.h"
+#include "fuse/caller/split_calls.h"
 #include "fuse/conversions.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/page_cache/local_writes.h"
@@ -26,10 +27,12 @@ namespace {
 struct WriteTarget {
   uint64_t offset = 0;  // For an append, only the size that the kernel saw last.
   bool is_append = false;
-  bool must_be_end = false;  // The write fails with ECANCELED unless the file ends at `offset`.
+  bool must_be_end = false;          // The write fails with ECANCELED unless the file ends at `offset`.
+  size_t request_length = SIZE_MAX;  // Less than the written length for the first part of a split call.
 };
 
 void ReplyWrite(const Request& request, NodeId node_id, WriteTarget target, size_t length) {
+  length = std::min(length, target.request_length);
   const uint64_t end_offset = target.offset + length;
   if (length > 0) RecordLockedWrite(request, node_id, end_offset);
   // The next part of a long append starts there, whatever i_size has become.
@@ -178,6 +181,25 @@ Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, W
   co_return {};
 }
 
+Task<Result<>> StartWrite(Request& request, NodeId node_id, FileInfo info, WriteTarget target, Buffer bytes) {
+  const auto write = MayBufferWrite(request, node_id, info) ? BufferAndReply : WriteAndReply;
+  return write(request, node_id, info, target, std::move(bytes));
+}
+
+Task<Result<>> WriteCallPart(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
+                             Buffer part) {
+  target.request_length = part.GetSize();
+  CO_ASSIGN_OR_RETURN(Buffer bytes, co_await GetBytesToWrite(request, node_id, info->fh, target.offset,
+                                                             std::move(part), target.is_append));
+  if (bytes.GetSize() == 0) {
+    ReplyWrite(request, node_id, target, target.request_length);
+    co_return {};
+  }
+  const Result<> result = co_await StartWrite(request, node_id, info, target, std::move(bytes));
+  if (!result) ForgetCallParts(request, info->fh);
+  co_return result;
+}
+
 Task<Result<>> HandleWrite(Request& request, fuse_ino_t node_id, const char* bytes, size_t length,
                            off_t offset, FileInfo info) {
   Adapter& adapter = request.adapter;
@@ -190,7 +212,7 @@ Task<Result<>> HandleWrite(Request& request, fuse_ino_t node_id, const char* byt
   const WriteTarget target{
       static_cast<uint64_t>(offset), is_append,
       is_append || adapter.open_files.Get(info->fh).writers->size_history.Contains(offset, info->fh)};
-  const auto write = MayBufferWrite(request, node_id, info) ? BufferAndReply : WriteAndReply;
+  const auto write = MayBeCallPart(request, info->fh, length) ? WriteCallPart : StartWrite;
   return write(request, node_id, info, target, TakeRequestBytes(adapter, {bytes, length}));
 }
 
