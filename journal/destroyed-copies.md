@@ -37,6 +37,10 @@ More parity raises the number of blocks in this argument, and nothing else.
 kernel has written the watermark and the parity. In both, that block then becomes unreadable. The disks are equal. A vote with batch N is wrong in run 2, where C has missed the change and B is dead.
 A sync of the watermark before each acknowledgment would separate the runs, at twice the latency of every write, and a damaged watermark beside that block would join them again.
 
+**Second check.** A second, model-run check found the three arguments right, with these corrections. They also assume that no mount has the bytes in its cache, and that A has no older copy in a compacted segment.
+Counting shows only that some two pairs of batches leave the same bytes. That they can differ in any chosen name needs enough file data in them to match the parity and the checksums, which no reader can exclude.
+"No name" is too strong for a key that a later, intact batch has rewritten, but the set cannot list its other keys, so it still must not vote.
+
 **What users get.** A read of the range gives EIO, and `fsck` prints the path and the bytes (`test_zeroed_block_of_checkpointed_data_beside_a_dead_disk_gives_an_error`).
 A store that has lost batches does not vote, so calls give EROFS (`test_two_zeroed_blocks_beside_a_dead_disk_give_an_error`). `server recover` on C then prints when C was last known to be up to date.
 

@@ -1,12 +1,13 @@
 # What the kernel makes impossible
 
 Line numbers are those of Debian's Linux 6.12.124. The runs were on Linux 7.3, whose source was not available; each expected-failure test shows the same behaviour there.
-The proofs are by a model-run study, and describe the lines without quoting them.
+The proofs are by a model-run study, and describe the lines without quoting them. A second, model-run study read each cited line in the same source, and found them all right.
+What it found about each conclusion is under "Second check". It made no run on Linux 6.12.
 
 ## The argument that three limits share
 
 `i_size`, `i_uid` and a dentry's name have no invalid state. `FUSE_NOTIFY_INVAL_INODE` (`fs/fuse/inode.c:544`) only marks them for the callers that ask for a refresh, and the calls below do not ask.
-Nor can a notification make those calls fail: an inode becomes bad only through a reply (`fs/fuse/dir.c:1236`, `1290`, `2020`, `inode.c:505`), and that is permanent.
+Nor can a notification make the inode fail them: an inode becomes bad only through a reply (`fs/fuse/dir.c:1236`, `1290`, `2020`, `inode.c:505`), and that is permanent.
 
 Take two runs. In both, mount M is cut off from the servers, or stopped, at time t. In run 1 nothing else happens. In run 2 another mount makes a change after t, which is acknowledged: a silent client
 may delay others by 1 s, and a dead one looks the same. A program on M then makes the call. M's kernel has the same state in both runs and sends no request, so it gives the same answer, and one of the two is wrong.
@@ -25,8 +26,16 @@ A size that is always too large would send those requests, but every reply with 
 The owner check is skipped only without `default_permissions` (`fs/fuse/dir.c:1927`), a flag of the whole connection. Without it `fuse_permission` checks no open and no search (lines 1559 to 1587), and a FIFO
 is opened without a request (`inode.c:422` to `425`), so any user could open any FIFO: see `bug-new-owner-is-denied.md`. No cached owner suits every caller, since the check is an equality.
 
-One part of that limit is a choice. By path, a busy directory gives EPERM until its cached name times out, within 60 ms. The `chown` could wait for those names on all mounts, but it would have to recall the lease
-of a name that it does not know. Tying the name to the inode's lease instead would end the caching of every directory that is being published into. Neither was built.
+By path, a busy directory gave EPERM until its cached name timed out. That is fixed: the inode names its parent, so a directory's `chown` finds the name and recalls its leases after the commit
+(`test_new_owner_can_change_the_mode_of_a_busy_directory_by_path`). It costs two reads and a round without a disk write, and about 60 ms for a busy directory. A path that ends at a mount point or with `..` has no lookup, and stays like a descriptor.
+
+**Second check.** The two runs prove the limit for a stopped mount. For a mount that runs, also one that is cut off, the first version claimed too much:
+
+| call | what a running mount could do | why it is not built |
+|---|---|---|
+| `getcwd` | `FUSE_NOTIFY_INVAL_ENTRY` unhashes a dentry (`fs/fuse/dir.c:1392`), and `getcwd` then gives ENOENT (`fs/d_path.c:424`). | `chdir` sends no request of its own, so every directory that the kernel holds would need a lease. Each outage of 1 s would end `getcwd` for every program, and detach every mount below. |
+| AIO reads, `copy_file_range` | At a recall, `FUSE_NOTIFY_STORE` can raise `i_size` far beyond the end. Both calls then send their request. | Every open file would need a lease, which each append recalls. `FIONREAD`, page faults and the offset after an append would use that false size. |
+| `FIONREAD`, the owner check | Nothing. The second is an error without effect. | |
 
 ## A lock relative to `SEEK_END`
 
@@ -34,10 +43,15 @@ of a name that it does not know. Tying the name to the inode's lease instead wou
 Two parts remain. A range that starts below 0 by the cached size gets EINVAL without a request. For a caller that `/proc` hides, the request equals that of the same range with `SEEK_SET`, and as the offset
 is arbitrary, every `fcntl` lock is ambiguous, so refusing it would refuse SQLite (`test_lock_range_is_relative_to_the_current_end_without_thread_ids`).
 
+**Second check.** The requests are equal, so no answer is right. A lock is ambiguous only if another mount has changed the size since the kernel learned it. Refusing those would still fail
+the first `SEEK_SET` lock after each foreign append, which is the ordinary use of a lock, so it is not built.
+
 ## `flock` on a directory
 
 The system call uses the file system's method if there is one, and a local lock otherwise (`fs/locks.c:2176` to `2181`). `fuse_dir_operations` (`fs/fuse/dir.c:2201` to `2210`) has neither `.flock` nor `.lock`.
 A run that opens a directory and locks it therefore sends the same requests as one that only opens it. The only refusal would be that of every `opendir`. Test: `test_flock_on_a_directory_excludes_another_mount`.
+
+**Second check.** It holds.
 
 ## `syncfs` with `buffered_writes`
 
@@ -48,7 +62,11 @@ by acknowledging no write early, which is the default. Test: `test_syncfs_waits_
 |---|---|
 | `FUSE_HAS_SYNCFS`, protocol 7.47, for a server with `CAP_SYS_ADMIN` | The mount sets it. Linux 7.3 has 7.46, so that was **not run**; the bit, 44, is from patches on the kernel's mailing list. |
 | a `fuseblk` mount, from Linux 6.18 on (commit d3906d8f3cee) | It works on 7.3 with `-o blkdev,fsname=/dev/loopN` (`test_kernel_syncfs.py`). **So on 6.18 to 7.3, with root, the limit is a choice.** It is not automatic, because the mount's source must then be a block device and its type `fuseblk`: `mount -a` recognizes a mount by its source, and the helper and the commands by its type. |
-| a dirty inode as a signal | Only `FUSE_WRITEBACK_CACHE` makes the kernel dirty an inode, and it then ignores other mounts' sizes (`inode.c:332`). |
+| a dirty inode as a signal | Only `FUSE_WRITEBACK_CACHE` makes a write dirty an inode, and the kernel then ignores other mounts' sizes (`inode.c:332`). |
+| a dirty mapped page as a signal | `syncfs` would send its WRITE, but not wait for the reply: 6.12 ends the writeback once it has copied the page, and 7.3 exempts FUSE from that wait (`SB_I_NO_DATA_INTEGRITY`, by the kernel's mailing list). |
+
+**Second check.** It holds for a mount of the type `fuse`, and added the last row. The default, without `buffered_writes`, is right on every kernel. With the option, the only refusal is that of the option itself,
+on every released kernel. An automatic `fuseblk` mount would help only root on 6.18 to 7.3, would need a loop device, which containers lack, and would break existing `fstab` lines. So it stays a choice there.
 
 ## A thread that stalls after a reply
 
@@ -58,14 +76,29 @@ after 1 s anyway, so for a larger T the second run caches the name after a forei
 Only a timeout of 0 is safe, which is `-o no_leases`. `test_old_name_is_gone_after_a_thread_has_stalled_in_its_lookup` stalls the thread behind a real-time process, and showed the old name.
 The same gap lets a stalled truncation apply its size late (`fuse/page_cache/resizes`); that has no test.
 
+**Second check.** It holds for a mount that is stopped as well. A running one could unhash the name at the end of each lease (`fs/fuse/dir.c:1392`), after which line 261 has no effect.
+That detaches the mounts below every busy directory, and needs the parent's lock, which the stalled thread can hold. `FUSE_NOTIFY_INC_EPOCH` of Linux 6.16 needs no lock, but detaches them too (`busy-directories.md`).
+
 ## A call of over 256 pages
 
 A request holds at most `fc->max_pages`, which cannot exceed 256 before Linux 6.13 (`fs/fuse/fuse_i.h:39`, `inode.c:975`). `fuse_direct_io` sends the parts one by one, each after the reply to the previous one (`file.c:1631` to `1675`),
 and `struct fuse_write_in` has no mark for a part. One `writev` of 512 one-byte buffers and two of 256 send the same two requests. In the second run, the first call must be durable and visible at its reply; in the first run it must not be visible.
-Any request of 256 bytes or more can be such a part, so a refusal would refuse nearly all writes. Test: `test_write_of_many_buffers_is_atomic_with_small_requests`, skipped from 6.13 on.
+Any request of 256 bytes or more can be such a part, so a refusal would refuse nearly all writes. Test: `test_split_write_is_atomic_without_thread_ids`.
 
-That proof holds for a caller that `/proc` hides. For the others, the mount could read each call's buffers from `/proc` and apply the whole call at its first part. That would add an inspection to every read and write on such a kernel,
-which is the publishing path, and was not built.
+**Second check.** That proof holds only for a call that `/proc` does not show. For the others the limit is fixed (`fuse/caller/split_calls`, `test_kernel_split_calls.py`): the first part performs the whole call.
+
+| which requests are inspected | verdict |
+|---|---|
+| those of nearly 1 MiB | It covers an unaligned buffer, but 256 buffers of one byte fill a request too. |
+| those of 256 bytes or more, on the event loop | Not built. A read of `/proc/PID/syscall` waits until the thread has left its processor. |
+| **the same in a thread, and only if the connection's requests are too small** | Chosen. |
+
+A mount by root on Linux 6.13 or later inspects nothing. Medians in µs on 7.3, in three alternating runs on a busy machine:
+
+| | publish of 4 KiB | cached read of 4 KiB | cached read of 600 KiB |
+|---|---|---|---|
+| requests of 2,304 pages | 4766, 5428, 7341 | 30, 30, 28 | 196, 196, 246 |
+| requests of 256 pages | 4568, 7505, 3864 | 140, 79, 101 | 242, 284, 219 |
 
 ## A read into a shared mapping
 
@@ -76,18 +109,31 @@ The kernel pins the buffer (`fuse_get_user_pages`, `fs/fuse/file.c:1545`), and s
 |---|---|
 | no `FOPEN_DIRECT_IO` | An `mmap` of any descriptor of the file drops the pages, so all would have to be cached, and cached reads tear. The mount's own invalidations would still drop pinned pages. |
 | delay the reply to the writeback | The drop can precede the READ, and the `mmap` holds a lock that the pin needs. |
-| keep references to the dropped pages, by `FUSE_NOTIFY_RETRIEVE` and `splice` | It would be a fix, but every request must then fit a pipe, and one of 256 pages exceeds the largest pipe of a user. Rejected by reasoning. |
+| keep references to the dropped pages, by `FUSE_NOTIFY_RETRIEVE` and `splice` | It would be a fix, but every request must then fit a pipe, and one of 256 pages exceeds the largest pipe of a user. A `splice` from a cached descriptor avoids that, but each read would still compare all pages of the last 10 s. Not built. |
 | EIO | Few programs repeat it, and a read into private memory can be refused too. |
 | **EINTR if a writeback may have overtaken the pin** | Chosen. A pin dirties its page, so a writeback precedes the drop. The pin is later than the thread's previous read, so the repeated call succeeds unless there is another writeback. |
 
-If `/proc/PID/maps` is readable, as for io_uring and 32-bit programs, any writeback of a file that the process maps counts. That closes the case, except on Linux 6.12 for a writeback whose copy is made between the check and the reply.
+If `/proc/PID/maps` is readable, as for io_uring and 32-bit programs, any writeback of a file that the process maps counts. That closes the case, except before Linux 6.16 for a writeback whose copy is made between the check and the reply.
 
-Two cases remain:
+**The source is on another file system or mount.** The pin sends at most the page reads of a store, and the read sends nothing (`test_direct_read_from_another_file_system_is_saved_beside_another_mmap`).
 
-- **The source is on another file system or mount.** The pin sends at most the page reads of a store, and the read sends nothing (`test_direct_read_from_another_file_system_is_saved_beside_another_mmap`).
-- **`/proc` hides the caller.** In run 1 a program stores to a page and then reads into that page. In run 2 it stores to the page, and any program reads into private memory. With an `mmap` or an unlock beside them, both send one WRITE of the
-  same changed page and one READ. Run 2 is each transaction of SQLite's WAL mode, so a refusal would fail every program's reads on such a mount. The mount refuses only after the writeback of an *unchanged* page, which a store rarely causes and
-  a pin usually does (`test_read_into_a_page_is_saved_beside_one_mmap_without_thread_ids`). It knows such a caller only by its process, so another thread's read can also hide the writeback.
+**`/proc` hides the caller.** In run 1 a program stores to a page and then reads into that page. In run 2 it stores to the page, and any program reads into private memory. With an `mmap` or an unlock beside them, both send one WRITE of the
+same changed page and one READ. Run 2 is each transaction of SQLite's WAL mode, so a refusal would fail every program's reads on such a mount, and `fread` repeats none. The mount refuses after the writeback of an *unchanged* page,
+which a store rarely causes and a pin usually does.
+
+**Second check.** The first case holds: the mount cannot know when the bytes have arrived. The second was no proof, because the mount can ask for more than those requests.
+
+- A page stays in its file until the reply to its WRITE. That reply now waits for the pending reads of hidden callers, and `FUSE_NOTIFY_RETRIEVE` then shows what they have written. A read that takes over 1 s is refused instead.
+  So a read into a changed page is saved, and one into private memory succeeds (`test_read_into_a_page_is_saved_beside_one_mmap_without_thread_ids`, `test_simultaneous_writebacks_of_changed_pages_refuse_no_read_without_thread_ids`).
+- Before Linux 6.16 the WRITE has a copy, and the page can be dropped and allocated again meanwhile. The check at `fs/fuse/dev.c:1792` may be missing there, so retrieved bytes are not saved: a difference gives EIO. **That path was not run.**
+- A refusal used to clear the next read of the whole process. It now clears only a read of the same file and offset, so each read within 10 s of such a writeback is refused once.
+
+**Neither fixed nor impossible,** and without a test:
+
+- For a hidden caller, a changed page whose WRITE is answered between the pin and the arrival of the READ, with no unchanged page beside it; and two threads that read the same offset of one file at once.
+- Before Linux 6.16, the copy between the check and the reply, for io_uring; and for a hidden caller, a changed page that is dropped during a writeback that `mmap` has not started.
+
+Keeping references to dropped pages would fix them, and refusing all reads after any writeback would refuse the first.
 
 ## Other limits
 
@@ -144,9 +190,6 @@ A probe with default writeback read the 4 MiB on the other mount, for a rename o
 
 Another probe on 6.12 ran the loops of three tests that had timed out, for 35 s each. None stalled: `stat` after `chmod` made 143 rounds (at most 0.5 s each), `link` 29 (2.5 s), and `SEEK_END` 704 (0.4 s).
 
-## Options that were rejected by reasoning
+## Options that were rejected by reasoning, and built later
 
-| case | option | why not |
-|---|---|---|
-| a conflict after the last `close` | merge the bytes that differ from what the kernel had read | A store of the old value over another mount's byte equals no store, so it would be lost, now also with `msync` and without an error. |
-| `RWF_APPEND` by io_uring | refuse every uninspectable write at an outdated cached size | That is also the ordinary request of containers that write their own ranges of one file. |
+Merging the bytes of a page that differ from what the kernel had read is right under a lease (`page-leases.md`). Refusing a write at an outdated cached size needed an exact history of sizes (`uninspectable-callers.md`).

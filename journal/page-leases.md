@@ -54,6 +54,8 @@ Take two runs in which the mount and the notifier stop at the same time. In the 
 The only way out is that the write never completes, and one dead machine must not block a file for ever. A further watchdog can be stopped with the others.
 Hence the assumption in docs/guarantees.md. `read` does not depend on it. Both processes stop in a frozen cgroup, for example. A paused virtual machine is the same case until its next renewal, 0.4 s after it resumes.
 
+A second, model-run check read the cited lines, and found the proof right. Memory pressure and an `mmap` also drop pages, but in both runs alike. The kernel's request timeout does not help, because a cached page sends no request.
+
 ## Stores
 
 The invalidation writes dirty pages back. The mount answers those WRITEs at once, because it owns unsaved pages anyway, and the other mount's change commits first. The save then finds another hash.

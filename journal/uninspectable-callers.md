@@ -30,6 +30,8 @@ With `buffered_writes` the write has returned before the condition is known, so 
 
 **Left.** `RWF_NOAPPEND` at exactly a cached size, through a descriptor with `O_APPEND`, equals an ordinary append in every field. Refusing both would fail appends beside another mount's, so it is appended.
 At any other offset it gives EOPNOTSUPP, as before Linux 6.9.
+A second, model-run check confirmed that the requests are equal: a WRITE has the flags of its descriptor, and of the call only those for syncing. So no answer is right for both.
+The refusal that `RWF_APPEND` gets would work here too, but would give EINTR to an ordinary append after each append of another mount.
 
 ## Set-id bits
 

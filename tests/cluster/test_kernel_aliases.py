@@ -1,9 +1,11 @@
 """A mount without thread ids gives a moved file a second kernel inode, but opens only one at a time."""
 
 import errno
+import fcntl
 import mmap
 import os
 import sqlite3
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -88,3 +90,19 @@ def test_only_one_of_two_equal_renames_of_an_open_file_succeeds(container_mounts
             (container_mounts[1] / str(index)).touch()
             with open_descriptor(container_mounts[0] / str(index)), run_until_exit([open_new_name]):
                 assert sorted(executor.map(rename_file, container_mounts)) == [0, errno.ENOENT]
+
+
+def test_wal_index_keeps_its_locks_after_a_foreign_rename(container_mounts):
+    def lock_index(descriptor, lock_type):
+        request = struct.pack("hhqqi4x", lock_type, os.SEEK_SET, 128, 1, 0)
+        return get_error_code(lambda: fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, request))
+
+    mount, other = container_mounts
+    (other / "old-shm").touch()
+    with open_descriptor(mount / "old-shm") as old_index:
+        assert lock_index(old_index, fcntl.F_RDLCK) == 0
+        os.rename(other / "old-shm", other / "new-shm")
+        with open_descriptor(mount / "new-shm") as new_index, open_descriptor(other / "new-shm") as remote:
+            assert lock_index(new_index, fcntl.F_WRLCK) == errno.EAGAIN
+            assert lock_index(new_index, fcntl.F_RDLCK) == 0
+            assert lock_index(remote, fcntl.F_RDLCK) == errno.EAGAIN

@@ -4,7 +4,6 @@ import array
 import errno
 import faulthandler
 import fcntl
-import mmap
 import multiprocessing
 import os
 import resource
@@ -18,7 +17,7 @@ import pytest
 from kernel_support import (LIBC, MNT_FORCE, get_address, map_file, mount_in_pid_namespaces,
                             read_with_sendfile, start_mount, submit_aio)
 from known_issues import check_promise, expect_failure
-from local_cluster import get_error_code, list_child_ids, run_command, run_until_exit
+from local_cluster import get_error_code, list_child_ids, run_command
 from posix_support import KERNEL_VERSION, MIB, open_descriptor, requires_shared_mappings
 
 requires_cached_sendfile = pytest.mark.skipif(KERNEL_VERSION < (7, 3), reason="sendfile reads directly")
@@ -106,22 +105,6 @@ def test_lock_lowers_the_size_on_a_mount_that_cannot_inspect_its_caller(cluster,
             os.write(descriptor, b"y")
             assert os.pread(descriptor, 100, 10) == b"y"
             assert os.lseek(descriptor, 0, os.SEEK_CUR) == 11
-
-
-@pytest.mark.skipif(KERNEL_VERSION >= (6, 13), reason="the mount raises fs.fuse.max_pages_limit")
-@expect_failure("the kernel splits a call of over 256 pages", is_race=True)
-def test_write_of_many_buffers_is_atomic_with_small_requests(cluster):
-    def write_repeatedly(stop_event):
-        while not stop_event.is_set():
-            for byte in (b"a", b"b"):
-                os.pwritev(writer, [byte] * 1024, 0)
-
-    path, other_path = (mount / "file" for mount in cluster.mounts)
-    path.write_bytes(b"a" * 1024)
-    with open_descriptor(path) as writer, open_descriptor(other_path) as reader:
-        with run_until_exit([write_repeatedly]):
-            is_atomic = all(len(set(os.pread(reader, 1024, 0))) == 1 for _ in range(300))
-    check_promise(is_atomic, "a read has seen a part of a write")
 
 
 @requires_cached_sendfile

@@ -18,7 +18,8 @@ from posix_support import MIB, open_descriptor
 
 # Hides the sysctl behind a read-only file, in the mount namespace of the mount's process only.
 START_SCRIPT = """
-if [ -e /proc/sys/fs/fuse/max_pages_limit ]; then mount --bind -o ro "$0" /proc/sys/fs/fuse/max_pages_limit; fi
+sysctl_path=/proc/sys/fs/fuse/max_pages_limit
+if [ -e $sysctl_path ]; then mount --bind -o ro "$0" $sysctl_path; fi
 exec "$@"
 """
 
@@ -27,8 +28,8 @@ exec "$@"
 def mount_with_small_requests(cluster, options="rw", prefix=()):
     (limit_path := cluster.directory / "max_pages_limit").write_text("256")
     (mount_point := cluster.directory / "small").mkdir()
-    with subprocess.Popen(["unshare", "--mount", "sh", "-ec", START_SCRIPT, limit_path, *prefix, MENDFS_BINARY,
-                           "mount", "--foreground", "--config", cluster.config, "-o", options,
+    with subprocess.Popen(["unshare", "--mount", "sh", "-ec", START_SCRIPT, limit_path, *prefix,
+                           MENDFS_BINARY, "mount", "--foreground", "--config", cluster.config, "-o", options,
                            mount_point]) as process:
         path = Path(f"/proc/{process.pid}/root{mount_point}")
         try:
@@ -88,7 +89,8 @@ def test_split_appends_of_two_mounts_do_not_interleave(cluster):
 
     (path := cluster.mounts[0] / "file").touch()
     with mount_with_small_requests(cluster) as mount:
-        run_processes(cluster, lambda: append_records(mount / "file", b"a"), lambda: append_records(path, b"b"))
+        run_processes(cluster, lambda: append_records(mount / "file", b"a"),
+                      lambda: append_records(path, b"b"))
     content = path.read_bytes()
     assert sorted(content[offset:offset + 1024] for offset in range(0, len(content), 1024)) == (
         [b"a" * 1024] * 50 + [b"b" * 1024] * 50)

@@ -75,6 +75,9 @@ def read_tree(root):
 
 def may_clear_bits(attributes, function, arguments):
     mode = int(attributes.get(arguments[0], ["0"])[0], 8)
+    # With new ids, only the set-gid bit of a file that its group cannot execute depends on the caller.
+    if function is os.chown and list(arguments[1:]) != [-1, -1]:
+        return stat.S_ISREG(mode) and mode & (stat.S_ISGID | stat.S_IXGRP) == stat.S_ISGID
     is_writer = function is use_descriptor and arguments[1] != os.O_RDONLY
     changes_file = is_writer or function in (os.chown, os.truncate)
     return changes_file and stat.S_ISREG(mode) and mode & (stat.S_ISUID | stat.S_ISGID) != 0
