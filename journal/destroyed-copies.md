@@ -52,3 +52,6 @@ A read or the scrub erases such a blob, and takes it from a peer.
 C cannot know what it missed, but a change that it lacks is in the backlog of both peers. It already polls their status for free space, which has the age of that backlog.
 It stores its own wall time minus that age, at most every 30 s, so the printed time is up to 30 s too early.
 The newest change time among its records would be wrong: a catch-up delivers the newest changes first. The time of its last log write would be wrong too, because a returning server writes before it has caught up.
+
+A new set first stored the time at once. That one write changed the schedule of `KnownIssueRestartBlocksNoCallFor200Milliseconds`, whose longest call in the 20 s *before* any fault became 319 ms, against its limit of 200.
+The first time is now stored after one interval, which restores the old schedule and fixes nothing: at two thirds of the capacity, that limit holds only in some schedules even without a fault.

@@ -485,8 +485,9 @@ def test_two_zeroed_blocks_beside_a_dead_disk_give_an_error(start_cluster):
 def test_recover_prints_since_when_the_survivor_lags(start_cluster):
     start_time = datetime.now(UTC).replace(microsecond=0)
     cluster = start_cluster(mount_count=0)
-    segment = get_store_path(cluster, 2, "segments/*")
-    wait_until(lambda: b"complete until" in segment.read_bytes(), "the first stored time")
+    with get_store_path(cluster, 2, "segments/*").open("rb", buffering=0) as segment:
+        wait_until(lambda: b"complete until" in os.pread(segment.fileno(), 4 << 20, 0),
+                   "the first stored time", timeout_seconds=60)
     cluster.terminate_server(2)
     stop_time = datetime.now(UTC)
     run_on_cluster(cluster, "put", cluster.config, "/missed")

@@ -24,6 +24,8 @@ void UpdateCompleteTime(Replica& replica, const ServerStatus& status, WallTime r
     return;
   const WallTime time = request_time - *age;
   const std::optional<WallTime> stored_time = LoadCompleteTime(replica.store);
+  // A new set stores its first time after one interval, like each later one.
+  if (!stored_time && Duration(status.uptime_nanoseconds) < kMinUpdateInterval) return;
   // The wall clock may have been set back.
   if (stored_time && *stored_time <= request_time && time < *stored_time + kMinUpdateInterval.count()) return;
   replica.store.InsertOrReplace(Table::kMetadata, kCompleteTimeKey, Encode(time), stored_time.has_value());
