@@ -49,5 +49,6 @@ such an outage, and has been idle since, therefore still refuses if the returned
 The cost: if a server's process has ended and its host then stops answering, the first call of an idle client waits 5 s instead of 0.5 s.
 
 With 30 server processes, 300 sessions and a mount, two rolling restarts that `check-stop` approved, and a pause of all servers for 0.9 s
-between them, the old build gave 4 EROFS in 25,804 calls, and the new one none in 30,189. That is one run each, side by side, at a load
-average of 60 to 76 on 32 cores. Three of the four came with the pause. The slowest calls took 8.3 and 7.0 s, which is not explained.
+between them, the old build gave 4 and 3 EROFS in 25,804 and 31,291 calls, and the new one none in 30,189 and 30,935. The two builds ran
+side by side, at load averages of 60 to 111 on 32 cores. Five of the seven errors came with the pause. The slowest calls took 8.3 and
+10.6 s with the old build, and 7.0 and 5.9 s with the new one, which is not explained.

@@ -28,7 +28,10 @@ Three servers on a shared machine, with the old and the new build alternating. N
 | 1 MiB, 600 clients at once, publishes/s | 143, 438, 376 | 130, 366, 493 |
 
 On loopback a message arrives almost at once, and no server exceeded 255 MiB, so the last row does not reach the limit. The tests reach
-it with connections that send only a header.
+it with connections that send only a header. Even 1,500 clients never waited for a budget of 24 MiB. With one of 2 MiB, about 4,000 messages
+waited in each run, no publish failed, and the rate was 378, 454 and 435 a second, against 391, 426 and 388 with 256 MiB.
+
+Without the notices as progress, a write that waits for 8 s fails with EIO, because its transfers seem to stall.
 
 ## Costs
 
