@@ -23,6 +23,7 @@ class CallTable {
     const auto found = calls_.find(id);
     return found == calls_.end() ? nullptr : found->second;
   }
+  size_t GetCount() const { return calls_.size(); }
   // Returns the call of the running task.
   CallContext* FindCurrentCall() const { return FindCall(scheduler_.GetTraceId()); }
 

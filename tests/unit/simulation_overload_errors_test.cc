@@ -188,8 +188,7 @@ TEST_F(RepairLatencyTest, KnownIssueSaturatedServerLinksBlockNoSmallCallForASeco
   RunScenario(scenario());
 }
 
-// One restart exceeds the limit only in some schedules.
-TEST_F(RepairLatencyTest, KnownIssueRestartBlocksNoCallFor200Milliseconds) {
+TEST_F(RepairLatencyTest, RestartBlocksNoCallFor200Milliseconds) {
   const auto scenario = [&]() -> Task<> {
     co_await StartFarm({.server_costs = kServerCosts});
     TaskScope load;
@@ -203,7 +202,7 @@ TEST_F(RepairLatencyTest, KnownIssueRestartBlocksNoCallFor200Milliseconds) {
       GetServer(index % kReplicaCount).Start();
       co_await Sleep(20s);
     }
-    ExpectBrokenPromise(max_latency_ <= 200ms, fmt::format("a call took {} ms", max_latency_ / 1ms));
+    EXPECT_TRUE(max_latency_ <= 200ms) << "a call took " << max_latency_ / 1ms << " ms";
   };
   RunScenario(scenario());
 }

@@ -8,6 +8,11 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxUnfinishedCount = 16384;
+// A server starts the requests of a connection in their order, so a call waits for every creation that is
+// being settled on its set. See journal/repair-latency.md.
+constexpr size_t kMinCreationWorkerCount = 4;
+// Settling takes more rounds than the call that creates the file.
+constexpr size_t kCreationWorkersPerCall = 2;
 
 }  // namespace
 
@@ -75,10 +80,30 @@ void SettleQueue::StartBatch(TimePoint creation_deadline) {
   for (const auto& [shard, change] : std::exchange(unpublished_changes_, {}))
     tasks_.Spawn(SettleUnpublishedChange(change));
   while (!creations_.empty() && creations_.front().first <= creation_deadline) {
-    const FileId file_id = creations_.front().second;
+    const auto [due_time, file_id] = creations_.front();
     creations_.pop_front();
-    if (session_.local_creations.contains(file_id)) tasks_.Spawn(SettleCreation(file_id));
+    if (!session_.local_creations.contains(file_id)) continue;
+    DueCreations& due = due_creations_[session_.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetIndex()];
+    const bool is_expedited = due_time == TimePoint::min();
+    due.file_ids.insert(is_expedited ? due.file_ids.begin() : due.file_ids.end(), file_id);
+    if (due.worker_count < GetCreationWorkerLimit() || is_expedited || creation_deadline == kNoDeadline)
+      tasks_.Spawn(SettleDueCreations(due));
   }
+}
+
+size_t SettleQueue::GetCreationWorkerLimit() const {
+  return std::max(kMinCreationWorkerCount,
+                  kCreationWorkersPerCall * session_.cluster.tracer.calls.GetCount());
+}
+
+Task<> SettleQueue::SettleDueCreations(DueCreations& due) {
+  ++due.worker_count;
+  do {
+    const FileId file_id = due.file_ids.front();
+    due.file_ids.pop_front();
+    if (session_.local_creations.contains(file_id)) co_await SettleCreation(file_id);
+  } while (!due.file_ids.empty() && due.worker_count <= GetCreationWorkerLimit());
+  --due.worker_count;
 }
 
 Task<> SettleQueue::SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> receipts) {

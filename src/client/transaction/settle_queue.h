@@ -37,7 +37,15 @@ class SettleQueue {
   Task<> Run();
 
  private:
+  // Of one set.
+  struct DueCreations {
+    std::deque<FileId> file_ids;
+    size_t worker_count = 0;
+  };
+
   void StartBatch(TimePoint creation_deadline);
+  size_t GetCreationWorkerLimit() const;
+  Task<> SettleDueCreations(DueCreations& due);
   Task<> SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> receipts);
   Task<> SettleCreation(FileId file_id);
   Task<> SettleUnpublishedChange(UnpublishedChange change);
@@ -47,6 +55,7 @@ class SettleQueue {
   Session& session_;
   std::map<Key, std::vector<Receipt>> receipts_;
   std::deque<std::pair<TimePoint, FileId>> creations_;
+  std::map<size_t, DueCreations> due_creations_;  // By set index.
   std::map<std::pair<FileId, Slot>, UnpublishedChange> unpublished_changes_;
   absl::flat_hash_map<FileId, int> receipt_counts_;
   size_t unfinished_count_ = 0;

@@ -16,6 +16,32 @@ constexpr size_t kOrphanBatchSize = 256;
 constexpr size_t kTombstoneRowsPerScan = 32;
 constexpr int kSweepsPerDelay = 4;
 
+// Spreads the deletions of a sweep over time. A burst would queue ahead of the clients on all three replicas.
+class DeletionPacer {
+ public:
+  explicit DeletionPacer(Replica& replica) : replica_(replica) {}
+
+  // The table holds the orphans of one orphan_lifetime, so the pace follows their creation, and rises in
+  // proportion to a backlog. Any quorum of replicas together keeps up with the creation.
+  Task<> WaitForTurn() {
+    Store& store = replica_.store;
+    if (!store.GetBackgroundBudget().IsBusy() || store.GetSpaceLevel() != SpaceLevel::kAvailable) co_return;
+    const uint64_t row_count = std::max(replica_.records.GetWorkTables().GetUnsettledCount(), kMinRowCount);
+    const TimePoint now = replica_.scheduler.GetTime();
+    next_time_ = std::max(next_time_, now - replica_.timing.hedge_delay) +
+                 replica_.timing.orphan_lifetime * int64_t{kQuorumSize} / static_cast<int64_t>(row_count);
+    if (next_time_ > now) co_await replica_.scheduler.SleepUntil(next_time_ + kMinSleep);
+  }
+
+ private:
+  static constexpr uint64_t kMinRowCount = 1000;
+  // At a high rate, the deletions of this interval share their messages and disk writes.
+  static constexpr Duration kMinSleep = 2ms;
+
+  Replica& replica_;
+  TimePoint next_time_ = TimePoint::min();
+};
+
 // A client has that long to report a file that it has open.
 bool IsDue(const HealContext& context, const Key& key, const UnsettledRow& row) {
   const Replica& replica = context.replica;
@@ -75,6 +101,7 @@ Task<> DeleteUnusedOrphans(HealContext& context, OpenOrphans& open_orphans) {
   Replica& replica = context.replica;
   co_await open_orphans.Load();
   SettlePool pool(context);
+  DeletionPacer pacer(replica);
   while (true) {
     co_await pool.WaitForNextSweep();
     co_await open_orphans.RestoreClosed();
@@ -85,6 +112,7 @@ Task<> DeleteUnusedOrphans(HealContext& context, OpenOrphans& open_orphans) {
       for (const Row& row : rows) {
         if (!IsDue(context, row.key, DecodeTrusted<UnsettledRow>(row.value))) continue;
         co_await pool.StartTask(row.key, DeleteOrPark(context, row.key, open_orphans));
+        co_await pacer.WaitForTurn();
         co_await context.scheduler.YieldIfStepOver();
       }
     }
