@@ -87,6 +87,7 @@ class Simulation {
   // time.
   [[nodiscard]] bool Run(Task<> task, Duration time_limit);
 
+  const std::deque<SimulatedHost>& GetHosts() const { return hosts_; }
   Duration GetTrueTime() const { return true_time_; }
   Random& GetRandom() { return random_; }
   void ChargeRequest() { running_host_->ConsumeCpu(running_host_->cpu_costs.request); }
