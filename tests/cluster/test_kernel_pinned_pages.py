@@ -16,7 +16,7 @@ from kernel_support import (LIBC, get_address, map_file, mount_in_pid_namespaces
                             submit_io_uring, unmap_file)
 from known_issues import check_promise, expect_failure
 from local_cluster import run_until_exit
-from posix_support import MIB, open_descriptor, requires_shared_mappings
+from posix_support import KERNEL_VERSION, MIB, open_descriptor, requires_shared_mappings
 
 pytestmark = requires_shared_mappings
 TILE_COUNT = 8
@@ -85,7 +85,8 @@ def test_writeback_of_changed_pages_refuses_no_read_without_thread_ids(start_clu
                 assert submit_aio(source, False, get_address(buffer), 100, 0) == 100
 
 
-@pytest.mark.parametrize("first_byte", [0, 1])
+@pytest.mark.parametrize("first_byte", [0, pytest.param(
+    1, marks=pytest.mark.skipif(KERNEL_VERSION < (6, 16), reason="close reports EIO instead"))])
 def test_read_into_a_page_is_saved_beside_one_mmap_without_thread_ids(start_cluster, first_byte):
     def read_page():
         return submit_aio(source, False, get_address(mapping), 4096, 0)

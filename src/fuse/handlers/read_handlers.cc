@@ -89,9 +89,10 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
     std::erase_if(guards, [](const LockGuard& guard) { return !guard.is_mapping; });
     CO_RETURN_IF_ERROR(co_await CheckLockGuards(request.adapter, std::move(guards)));
   }
-  if (bytes.GetSize() > 0)
+  if (bytes.GetSize() > 0) {
     CO_RETURN_IF_ERROR(
         co_await pending_read.CheckBuffer(request.GetFileId(node_id), offset, info->lock_owner));
+  }
   const std::string_view view = bytes.GetView();
   fuse_reply_buf(request.handle, view.data(), view.size());
   co_return {};
