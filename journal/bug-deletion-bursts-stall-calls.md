@@ -1,4 +1,6 @@
-# Bursts of deletions stall calls for seconds after a restart (open)
+# Bursts of deletions stall calls for seconds after a restart
+
+Fixed later, together with the second cause: see repair-latency.md.
 
 **Found by** a model-run trace of `KnownIssueRestartBlocksNoCallFor200Milliseconds`, continued through all twelve restarts. At 100 publishes a second, a create took up to 20 s of simulated time.
 
