@@ -91,11 +91,20 @@ enum class SafetyRule : uint8_t {
   kAuthorsOutlastOutages,
   kSummaryIsRepublished,
   kOvertakenChangeIsRestamped,
+  kListingIsObservation,    // A directory's times miss a change that a listing has missed.
+  kLookupIsObservation,     // The same for a lookup.
+  kLeaseIsObservation,      // The same for a lookup under a lease.
+  kShardReadIsObservation,  // They miss a delayed change, although they were read during the delay.
+  kClockJumpChecksStamp,    // They miss the change of a client whose logical clock is behind.
+  kOnlyChosenStampsShow,    // They show a change before it is chosen, and then miss it.
+  kClientPublishesStamps,   // They stand still while the servers of a set reach no peer.
   kStreamedGarbageIsFreed,
 };
 
 // A fault of the simulator waits for this branch.
 inline constexpr std::string_view kTakeoverBranch = "promise supersedes another proposer";
+// After this branch, a directory's times may change although no call is running.
+inline constexpr std::string_view kAbandonedStampBranch = "abandoned change restamped";
 
 class TestHooks {
  public:

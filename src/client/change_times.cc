@@ -39,17 +39,17 @@ void StampEntry(Session& session, Entry& entry) {
 }
 
 void RestampEntry(Session& session, Entry& entry) {
-  const Clock link_clock = entry.link ? entry.GetLinkClock() : 0;
+  const Clock link_clock = entry.GetLinkClock();
   StampEntry(session, entry);
   entry.link_clock = link_clock;
 }
 
-NameChange MakeSourceChange(const Key& source_key, Clock previous_clock, const Receipt& receipt) {
-  return MakeNameChange(source_key, std::max(previous_clock + 1, receipt.id.clock), receipt.time);
+ShardStamp MakeSourceStamp(const Key& source_key, Clock previous_clock, const Receipt& receipt) {
+  return {GetSlot(source_key), std::max(previous_clock + 1, receipt.id.clock), receipt.time};
 }
 
-bool StampsSource(const Key& source_key, const Key& commit_key, bool is_directory) {
-  return is_directory || GetFileId(source_key) != GetFileId(commit_key);
+bool StampsSource(const Key& source_key, const Key& commit_key) {
+  return GetFileId(source_key) != GetFileId(commit_key);
 }
 
 }  // namespace mendfs

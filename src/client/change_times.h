@@ -18,12 +18,11 @@ void AdvanceChangeTime(const Session& session, Inode& inode, const Receipt& rece
 void StampEntry(Session& session, Entry& entry);
 // The same without a change of the link.
 void RestampEntry(Session& session, Entry& entry);
-// The change that a committed rename makes to its source, whose previous change had `previous_clock`.
-NameChange MakeSourceChange(const Key& source_key, Clock previous_clock, const Receipt& receipt);
+// The stamp that a committed rename gives its source, whose previous change had `previous_clock`.
+ShardStamp MakeSourceStamp(const Key& source_key, Clock previous_clock, const Receipt& receipt);
 
 // Whether the removal of a rename's source counts as a change of its own. Within one directory the commit
-// covers it, and settling it later must not change the times again. A subdirectory's rename is settled before
-// it returns, and its source must outrank a replica that still counts it.
-bool StampsSource(const Key& source_key, const Key& commit_key, bool is_directory);
+// covers it, and settling it later must not change the times again.
+bool StampsSource(const Key& source_key, const Key& commit_key);
 
 }  // namespace mendfs

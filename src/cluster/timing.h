@@ -132,6 +132,9 @@ struct Timing {
   Duration GetPageUseDuration() const { return hedge_delay / 20; }
   // Other clients see a change of a directory's names in its attributes after at most this long.
   Duration GetSummaryLag() const { return 2 * summary_interval + lease_duration; }
+  // A client stores the stamp of its change in the directory's inode, if the servers have not after this
+  // long.
+  Duration GetStampCheckDelay() const { return summary_interval * 3 / 2; }
   // A client remembers its own changes of a directory for this long, in case an outage delays their summary.
   Duration GetShardCacheLifetime() const { return 600 * lease_duration; }
   // A retired member offers its blobs after each survey, which a silent server prolongs.

@@ -53,7 +53,7 @@ bool IsWellFormedReply(std::type_identity<ReadRangeRequest> /*type*/, const Read
 }
 
 bool IsWellFormedReply(std::type_identity<AcceptRequest> /*type*/, const AcceptReply& reply) {
-  return !reply.shard || IsValidShard(*reply.shard);
+  return reply.observed_clock <= kMaxClock;
 }
 
 bool IsWellFormedReply(std::type_identity<ReadShardsRequest> /*type*/,

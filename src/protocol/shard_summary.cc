@@ -9,131 +9,86 @@
 namespace mendfs {
 namespace {
 
+constexpr int64_t kNamedChangesLayout = INT64_MIN;
+
 // The whole row in replica formats 1 and 2.
 struct RowPrefix {
   WallTime unordered_time = 0;
-  int64_t reserved = 0;  // The count of subdirectories before replica format 5.
+  int64_t layout = kNamedChangesLayout;  // The count of subdirectories before replica format 5.
 };
 
+// In replica formats 3 and 4.
+struct HashedChange {
+  Clock clock = 0;
+  WallTime time = 0;
+  uint32_t name_hash = 0;
+  uint16_t slot = 0;
+};
+
+template <typename Change>
 struct ShardRow {
   RowPrefix prefix;
   int64_t outgoing_count = 0;
-  std::vector<NameChange> changes;
+  std::vector<Change> changes;
 };
+
+// Of two copies of a change, the one that a replica has stored itself is higher.
+auto GetChangeRank(const NameChange& change) {
+  return std::tuple(change.clock, change.time, std::string_view(change.name), !change.is_copied);
+}
+
+bool IsLatestStamp(const DirectorySummary& summary, const ShardStamp& stamp) {
+  return std::tie(stamp.clock, stamp.time) > std::tie(summary.latest_clock, summary.latest_time);
+}
+
+// A legacy state without a clock has the changes up to the summary's latest one.
+Clock GetStateClock(const DirectorySummary& summary, const ShardState& state) {
+  return IsLegacyState(state) && state.clock == 0 ? summary.latest_clock : state.clock;
+}
 
 }  // namespace
 
-NameChange MakeNameChange(std::string_view entry_key, Clock clock, WallTime time) {
-  return {clock, time, static_cast<uint32_t>(HashBytes(GetName(entry_key)) >> 32U), GetSlot(entry_key)};
+void RecentChanges::Add(NameChange change) {
+  if (change.clock == 0) {
+    unordered_time = std::max(unordered_time, change.time);
+    return;
+  }
+  if (const auto replaced = std::ranges::find(changes, change.name, &NameChange::name);
+      replaced != changes.end()) {
+    if (GetChangeRank(change) <= GetChangeRank(*replaced)) return;
+    changes.erase(replaced);
+  }
+  const auto position =
+      std::ranges::upper_bound(changes, GetChangeRank(change), std::greater(), GetChangeRank);
+  changes.insert(position, std::move(change));
+  if (changes.size() > kMaxCount) changes.pop_back();
+}
+
+void RecentChanges::Remove(const NameChange& change) {
+  std::erase_if(changes, [&](const NameChange& own) {
+    return own.clock == change.clock && (own.name.empty() || own.name == change.name);
+  });
+}
+
+void RecentChanges::Merge(const RecentChanges& other) {
+  unordered_time = std::max(unordered_time, other.unordered_time);
+  for (const NameChange& change : other.changes) Add(change);
+}
+
+bool RecentChanges::IsValid() const {
+  const auto has_valid_name = [](const NameChange& change) { return change.name.size() <= kMaxNameBytes; };
+  return changes.size() <= kMaxCount && GetLatestClock() <= kMaxClock &&
+         std::ranges::adjacent_find(changes, std::less_equal(), GetChangeRank) == changes.end() &&
+         std::ranges::all_of(changes, has_valid_name);
 }
 
 bool IsOutgoing(std::string_view entry_key, const Value& value) {
   return value.intent && GetFileId(value.intent->commit_key) != GetFileId(entry_key);
 }
 
-Clock GetStampClock(std::string_view entry_key, const Value& value) {
-  return value.intent && IsOutgoing(entry_key, value) ? value.intent->id.clock
-                                                      : value.GetEntry().change_clock;
-}
-
-void RecentChanges::Add(const NameChange& change) {
-  if (change.clock == 0) {
-    unordered_time = std::max(unordered_time, change.time);
-    return;
-  }
-  if (changes.size() == kMaxCount && change <= changes.back()) return;
-  const auto replaced = std::ranges::find(changes, change.name_hash, &NameChange::name_hash);
-  if (replaced != changes.end()) {
-    if (change <= *replaced) return;
-    changes.erase(replaced);
-  } else if (changes.size() == kMaxCount) {
-    changes.pop_back();
-  }
-  changes.insert(std::ranges::upper_bound(changes, change, std::greater()), change);
-}
-
-void RecentChanges::Merge(const RecentChanges& other) {
-  unordered_time = std::max(unordered_time, other.unordered_time);
-  if (changes.empty()) changes = other.changes;
-  if (changes == other.changes) return;
-  for (const NameChange& change : other.changes) Add(change);
-}
-
-bool RecentChanges::Includes(const RecentChanges& other) const {
-  return std::ranges::all_of(other.changes, [this](const NameChange& change) {
-    const auto own = std::ranges::find(changes, change.name_hash, &NameChange::name_hash);
-    return own != changes.end() ? *own >= change : changes.size() == kMaxCount && changes.back() > change;
-  });
-}
-
-bool RecentChanges::IsValid() const {
-  return changes.size() <= kMaxCount &&
-         std::ranges::adjacent_find(changes, std::less_equal()) == changes.end() &&
-         (changes.empty() || changes.front().clock <= kMaxClock);
-}
-
-uint64_t RecentChanges::ComputeWeight() const {
-  uint64_t weight = 0;
-  for (const NameChange& change : changes) weight += std::min(change.clock, UINT64_MAX - weight);
-  return weight;
-}
-
-uint64_t QuorumShard::ComputeWeight() const {
-  uint64_t undecided_count = is_agreed ? 0 : 1;
-  // A list with room takes the source of a rename, whatever its clock.
-  if (summary.recent.changes.size() == RecentChanges::kMaxCount) undecided_count += summary.outgoing_count;
-  const uint64_t weight = summary.recent.ComputeWeight();
-  return weight - std::min(weight, undecided_count);
-}
-
-ShardReplies SelectShard(const std::array<std::optional<std::vector<ShardSummary>>, kReplicaCount>& lists,
-                         size_t index) {
-  ShardReplies replies{};
-  std::ranges::transform(lists, replies.begin(), [index](const auto& list) {
-    return list && index < list->size() ? &(*list)[index] : nullptr;
-  });
-  return replies;
-}
-
-// Every acknowledged change is in one of two replies.
-std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies) {
-  if (kReplicaCount - std::ranges::count(replies, nullptr) < kQuorumSize) return std::nullopt;
-  QuorumShard merged;
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    const ShardSummary* reply = replies[index];
-    const ShardSummary* next_reply = replies[(index + 1) % kReplicaCount];
-    if (reply == nullptr) continue;
-    if (next_reply != nullptr && reply->recent == next_reply->recent)
-      return QuorumShard{std::max(*reply, *next_reply), /*is_agreed=*/true};
-    merged.summary.recent.Merge(reply->recent);
-    merged.summary.outgoing_count = std::max(merged.summary.outgoing_count, reply->outgoing_count);
-  }
-  return merged;
-}
-
-DirectorySummary SummarizeShard(Slot slot, const QuorumShard& shard, Clock read_clock) {
-  const RecentChanges& recent = shard.summary.recent;
-  const NameChange latest =
-      recent.changes.empty() ? NameChange{.time = recent.unordered_time} : recent.changes.front();
-  return {.latest_clock = latest.clock,
-          .latest_time = latest.time,
-          .shards = {{.slot = slot, .weight = shard.ComputeWeight(), .read_clock = read_clock}}};
-}
-
-void MergeSummary(DirectorySummary& summary, const DirectorySummary& other, ShardOrder order) {
-  if (std::tie(other.latest_clock, other.latest_time) > std::tie(summary.latest_clock, summary.latest_time)) {
-    summary.latest_clock = other.latest_clock;
-    summary.latest_time = other.latest_time;
-  }
-  for (const ShardState& state : other.shards) {
-    const auto position = std::ranges::lower_bound(summary.shards, state.slot, {}, &ShardState::slot);
-    if (position == summary.shards.end() || position->slot != state.slot) {
-      summary.shards.insert(position, state);
-    } else if (order == ShardOrder::kByWeight ? state.weight > position->weight
-                                              : state.read_clock > position->read_clock) {
-      *position = state;
-    }
-  }
+ShardState FindShardState(const std::vector<ShardState>& states, uint32_t slot) {
+  const auto state = std::ranges::lower_bound(states, slot, {}, &ShardState::slot);
+  return state != states.end() && state->slot == slot ? *state : ShardState{slot};
 }
 
 bool AreValidShardStates(const std::vector<ShardState>& states) {
@@ -141,14 +96,42 @@ bool AreValidShardStates(const std::vector<ShardState>& states) {
          std::ranges::adjacent_find(states, std::greater_equal(), &ShardState::slot) == states.end();
 }
 
+bool IncludesStamp(const DirectorySummary& summary, const ShardStamp& stamp) {
+  return !IsLatestStamp(summary, stamp) &&
+         stamp.clock <= GetStateClock(summary, FindShardState(summary.shards, stamp.slot));
+}
+
+void AddStamp(DirectorySummary& summary, const ShardStamp& stamp) {
+  std::vector<ShardState>& states = summary.shards;
+  if (IsLatestStamp(summary, stamp)) {
+    for (ShardState& state : states) state.clock = GetStateClock(summary, state);
+    summary.latest_clock = stamp.clock;
+    summary.latest_time = stamp.time;
+  }
+  if (IncludesStamp(summary, stamp)) return;
+  auto state = std::ranges::lower_bound(states, stamp.slot, {}, &ShardState::slot);
+  if (state == states.end() || state->slot != stamp.slot) state = states.emplace(state);
+  *state = {.slot = stamp.slot, .weight = stamp.clock, .clock = stamp.clock};
+}
+
 std::string EncodeShardRow(const ShardSummary& shard) {
-  return Encode(ShardRow{{shard.recent.unordered_time}, shard.outgoing_count, shard.recent.changes});
+  return Encode(
+      ShardRow<NameChange>{{shard.recent.unordered_time}, shard.outgoing_count, shard.recent.changes});
 }
 
 ShardSummary DecodeShardRow(std::string_view row) {
-  ShardRow decoded = row.size() == sizeof(RowPrefix) ? ShardRow{DecodeTrusted<RowPrefix>(row)}
-                                                     : DecodeTrusted<ShardRow>(row);
-  return {{std::move(decoded.changes), decoded.prefix.unordered_time}, decoded.outgoing_count};
+  const auto prefix = DecodeTrusted<RowPrefix>(row.substr(0, sizeof(RowPrefix)));
+  ShardSummary shard{{.unordered_time = prefix.unordered_time}};
+  if (prefix.layout == kNamedChangesLayout) {
+    auto decoded = DecodeTrusted<ShardRow<NameChange>>(row);
+    shard.recent.changes = std::move(decoded.changes);
+    shard.outgoing_count = decoded.outgoing_count;
+  } else if (row.size() > sizeof(RowPrefix)) {
+    const auto decoded = DecodeTrusted<ShardRow<HashedChange>>(row);
+    for (const HashedChange& change : decoded.changes) shard.recent.Add({change.clock, change.time});
+    shard.outgoing_count = decoded.outgoing_count;
+  }
+  return shard;
 }
 
 }  // namespace mendfs

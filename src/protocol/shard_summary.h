@@ -1,10 +1,9 @@
-// What a directory's times are computed from. See journal/directory-times.md.
+// What a directory's times are computed from: the stamp of the latest chosen change of each shard. See
+// journal/directory-stamps.md.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,46 +12,41 @@
 
 namespace mendfs {
 
-// The latest change of one name.
+// The stamp of a chosen change of a name.
+struct ShardStamp {
+  uint32_t slot = 0;
+  Clock clock = 0;  // 0 in replica formats 1 and 2.
+  WallTime time = 0;
+
+  bool operator==(const ShardStamp&) const = default;
+};
+
+// The latest change of one name on one replica. It need not be chosen.
 struct NameChange {
   Clock clock = 0;
   WallTime time = 0;
-  uint32_t name_hash = 0;
-  uint16_t shard_slot = 0;
+  std::string name;  // Empty for a change that was stored before replica format 5, which counts as chosen.
+  bool is_copied = false;  // From a peer's list, so this replica may never have stored the entry.
 
-  auto operator<=>(const NameChange&) const = default;
+  bool operator==(const NameChange&) const = default;
 };
 
-// REQUIRES: IsValidKey(entry_key).
-NameChange MakeNameChange(std::string_view entry_key, Clock clock, WallTime time);
-
-// Whether the entry has the intent of a rename into another directory.
-bool IsOutgoing(std::string_view entry_key, const Value& value);
-// The clock of the entry's latest change, or of the one that its outgoing rename will make.
-Clock GetStampClock(std::string_view entry_key, const Value& value);
-
-// The changes of one shard with the highest clocks, one for each name. The latest change alone would hide one
-// that completes later with a lower clock. Merging is commutative, associative and idempotent.
+// The changes of one shard with the highest clocks, one for each name. The lower ones matter only if the
+// higher ones are not chosen. Merging is commutative, associative and idempotent.
 struct RecentChanges {
-  static constexpr size_t kMaxCount = 8;
+  static constexpr size_t kMaxCount = 4;
 
   std::vector<NameChange> changes;  // In descending order.
   WallTime unordered_time = 0;      // The highest time of the changes whose clock is 0.
 
-  void Add(const NameChange& change);
+  void Add(NameChange change);
   // For a change that was never chosen.
-  void Remove(const NameChange& change) { std::erase(changes, change); }
+  void Remove(const NameChange& change);
   void Merge(const RecentChanges& other);
   bool IsValid() const;
-  // Whether merging `other` would leave the changes as they are.
-  bool Includes(const RecentChanges& other) const;
+  Clock GetLatestClock() const { return changes.empty() ? 0 : changes.front().clock; }
 
-  // Whether the list is full of changes above `clock`, so that a change with that clock would not enter it.
-  bool Overtakes(Clock clock) const { return changes.size() == kMaxCount && changes.back().clock > clock; }
-  // The sum of the clocks, which rises whenever Add or Merge changes the list.
-  uint64_t ComputeWeight() const;
-
-  auto operator<=>(const RecentChanges&) const = default;
+  bool operator==(const RecentChanges&) const = default;
 };
 
 // What one replica knows of the entries under a guard. It is derived from them, not replicated.
@@ -61,46 +55,22 @@ struct ShardSummary {
   // The entries with the intent of a rename into another directory, which may have committed.
   int64_t outgoing_count = 0;
 
-  // Equal for two replicas that agree.
-  uint64_t ComputeFingerprint() const {
-    return recent.ComputeWeight() + (static_cast<uint64_t>(outgoing_count) << 32U);
-  }
-
-  auto operator<=>(const ShardSummary&) const = default;
+  bool operator==(const ShardSummary&) const = default;
 };
 
-// The summary of a shard according to at least two of its replicas.
-struct QuorumShard {
-  ShardSummary summary;
-  // Two replicas have exactly these changes. Otherwise some may be unchosen.
-  bool is_agreed = false;
+// Whether the entry has the intent of a rename into another directory.
+bool IsOutgoing(std::string_view entry_key, const Value& value);
 
-  // The weight of the changes, lowered while a change is undecided. Its decision then changes the result even
-  // if the list had the change before, or never gets it.
-  uint64_t ComputeWeight() const;
-};
-
-// By replica index; null for a replica that has not answered.
-using ShardReplies = std::array<const ShardSummary*, kReplicaCount>;
-// Returns element `index` of each replica's list.
-ShardReplies SelectShard(const std::array<std::optional<std::vector<ShardSummary>>, kReplicaCount>& lists,
-                         size_t index);
-// By replica index: ReplyHeader::lagging_peer_mask.
-using LaggingPeerMasks = std::array<uint8_t, kReplicaCount>;
-// Returns nothing for fewer than two replies.
-std::optional<QuorumShard> MergeShardReplies(const ShardReplies& replies);
-
-// The value of ShardState::outdated_mark with which clients read the shard.
-inline constexpr uint32_t kOutdatedShardMark = UINT32_MAX;
-
-// Returns the summary of a directory that consists of this one shard.
-DirectorySummary SummarizeShard(Slot slot, const QuorumShard& shard, Clock read_clock = 0);
-
-// Of two states of one shard, the higher in this order is kept.
-enum class ShardOrder : uint8_t { kByReadClock, kByWeight };
-// Adds the shards and the latest change of `other`. On a tie `summary` keeps its state.
-void MergeSummary(DirectorySummary& summary, const DirectorySummary& other, ShardOrder order);
+// Returns the state with that slot, or an empty one. REQUIRES: AreValidShardStates(states).
+ShardState FindShardState(const std::vector<ShardState>& states, uint32_t slot);
 bool AreValidShardStates(const std::vector<ShardState>& states);
+// Whether the state was stored before replica format 5.
+inline bool IsLegacyState(const ShardState& state) { return state.weight != state.clock; }
+
+// Whether AddStamp would leave `summary` as it is.
+bool IncludesStamp(const DirectorySummary& summary, const ShardStamp& stamp);
+// The order and the repetition of stamps do not affect the result.
+void AddStamp(DirectorySummary& summary, const ShardStamp& stamp);
 
 // The rows of Table::kShards.
 std::string EncodeShardRow(const ShardSummary& shard);

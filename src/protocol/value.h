@@ -30,9 +30,9 @@ struct ExtendedAttribute {
 // What a directory's inode knows of one shard. See protocol/shard_summary.h.
 struct ShardState {
   uint32_t slot = 0;
-  uint32_t outdated_mark = 0;  // The count of subdirectories before replica format 5.
-  uint64_t weight = 0;         // QuorumShard::ComputeWeight.
-  Clock read_clock = 0;        // Orders the states that the shard's replicas have published.
+  uint32_t reserved = 0;  // The count of subdirectories before replica format 5.
+  uint64_t weight = 0;    // Equals `clock`. Before replica format 5, a sum of the clocks of changes.
+  Clock clock = 0;        // Of the latest change. Before replica format 5, of a later read, or 0.
 
   bool operator==(const ShardState&) const = default;
 };
@@ -75,7 +75,7 @@ struct Inode {
 
   // Directories only.
   std::optional<DirectorySummary> summary;
-  // An explicit modification_time holds while no shard has a higher weight than here.
+  // An explicit modification_time holds while no shard has a later change than here.
   std::vector<ShardState> overridden_shards;
 
   // Of the names that were removed or renamed while their sets awaited `repair`, one for each set. See

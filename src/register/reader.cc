@@ -73,7 +73,7 @@ LeaseCondition Reader::ChooseLeaseCondition(uint64_t key_hash, bool expects_reus
 }
 
 ReadRequest Reader::MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options) {
-  ReadRequest request{.key = key};
+  ReadRequest request{.key = key, .shown_stamp_clock = cluster_.shown_stamp_clock};
   if (options.is_cacheable)
     request.lease_condition = ChooseLeaseCondition(key_hash, options.expects_reuse || options.renews_lease);
   if (options.prepares_if_unused) {
@@ -225,7 +225,8 @@ Task<> Reader::ReleaseLeases() {
   TaskGroup calls(cluster_.scheduler);
   const auto release = [&](ReplicaSet& set, size_t replica_index, const std::vector<Key>& keys) -> Task<> {
     // A lease that is not released just expires.
-    std::ignore = co_await CallReplica(set, replica_index, ReleaseLeasesRequest{keys}, kNoDeadline, true);
+    std::ignore = co_await CallReplica(
+        set, replica_index, ReleaseLeasesRequest{keys, cluster_.shown_stamp_clock}, kNoDeadline, true);
   };
   for (const auto& [set_index, keys] : keys_by_set) {
     ReplicaSet& set = cluster_.GetSet(set_index);

@@ -67,6 +67,8 @@ class ClusterClient {
   const ClusterMap map;
   const Timing timing;
   LogicalClock clock;
+  // The highest stamp behind the directory times that this client has returned. Reads of names carry it.
+  Clock shown_stamp_clock = 0;
   PeakDelay peak_delay{scheduler, timing};  // Of the requests to any set.
   PathDelay path_delay{scheduler, timing};
   HistorySwitch history_switch = HistorySwitch::kBeforeFirstVote;

@@ -219,7 +219,7 @@ Task<> ReplicaSet::ReleaseLease(size_t replica_index, Key key) {
     if (time <= now) break;
     co_await cluster_.scheduler.SleepUntil(time);
   }
-  channels_[replica_index].SendOneWay(ReleaseLeasesRequest{{std::move(key)}});
+  channels_[replica_index].SendOneWay(ReleaseLeasesRequest{{std::move(key)}, cluster_.shown_stamp_clock});
 }
 
 // The median ignores one slow replica, which is the case that hedging exists for.

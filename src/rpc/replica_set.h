@@ -23,6 +23,9 @@ class ClusterClient;
 
 using ReplicaOrder = std::array<size_t, kReplicaCount>;
 
+// By replica index: ReplyHeader::lagging_peer_mask.
+using LaggingPeerMasks = std::array<uint8_t, kReplicaCount>;
+
 class ReplicaSet {
  public:
   ReplicaSet(ClusterClient& cluster, size_t set_index);

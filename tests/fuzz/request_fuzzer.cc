@@ -91,7 +91,7 @@ std::vector<Request> MakeValidRequests() {
   return {
       ReadRequest{inode_key, LeaseCondition::kIfStable, Ballot{}, false, {{entry_key, blob.version}}},
       ReadShardsRequest{{GetGuardKey(entry_key)}},
-      PublishSummariesRequest{{{kRootId, 1, 1, {GetSlot(entry_key), 1, 1, 1}}}},
+      PublishSummariesRequest{{{kRootId, {GetSlot(entry_key), 1, 1}}}},
       AcceptRequest{inode_key, {blob.version, Encode(Value{.content = inode, .new_blobs = {blob}})}},
       AcceptRequest{entry_key,
                     {blob.version, Encode(Value{entry, Intent{{}, MakeEntryKey(kRootId, "other")}})}},

@@ -1,4 +1,5 @@
-// Checks that a program which lists a directory again whenever its times differ never keeps an old listing.
+// Checks that a program which lists a directory again whenever its times differ never keeps an old listing,
+// and that the times do not move without a change.
 #pragma once
 
 #include <optional>
@@ -17,7 +18,9 @@ struct TimesObservation {
   std::optional<EventIndex> open_index;
 };
 
+// From `restamp_index` on, a server may give the change of a dead or cut-off client a second stamp.
 // REQUIRES: each name of the directory is added at most once.
-Result<> CheckDirectoryTimes(const History& history, std::span<const TimesObservation> observations);
+Result<> CheckDirectoryTimes(const History& history, std::span<const TimesObservation> observations,
+                             EventIndex restamp_index);
 
 }  // namespace mendfs

@@ -65,6 +65,8 @@ class Run final : public TestHooks {
     ++event_counts_[std::string(name)];
     fault_trigger_.NotifyAll();
     if (name == kTakeoverBranch) takeover_.NotifyAll();
+    if (name == kAbandonedStampBranch)
+      restamp_index_ = std::min(restamp_index_, recorder_.GetNextEventIndex());
   }
 
   void RecordDispatch() override { simulation_.ChargeRequest(); }
@@ -150,7 +152,8 @@ class Run final : public TestHooks {
     if (verdict) verdict = redundancy_;
     if (upgrade) co_await upgrade->WaitForFinalization();
     if (verdict && upgrade) verdict = upgrade->GetVerdict();
-    if (verdict) verdict = CheckDirectoryTimes(recorder_.GetHistory(), workload.GetObservations());
+    if (verdict)
+      verdict = CheckDirectoryTimes(recorder_.GetHistory(), workload.GetObservations(), restamp_index_);
     if (verdict && scenario_.spare_use != SpareUse::kNone)
       co_await WaitUntilSparesAreFree(administrator_.GetSession());
     if (verdict) verdict = co_await RunFinalCheck(administrator_.GetSession(), recorder_);
@@ -169,6 +172,7 @@ class Run final : public TestHooks {
   Result<> redundancy_;
   Result<> validation_;
   bool is_workload_finished_ = false;
+  EventIndex restamp_index_ = std::numeric_limits<EventIndex>::max();  // Of the first kAbandonedStampBranch.
 };
 
 }  // namespace

@@ -52,7 +52,7 @@ Task<> Workload::RunNameChanges(Client& client) {
   }
 }
 
-// A frozen holder of a lease delays a stamped change until a full list of later ones has been observed.
+// A frozen holder of a lease delays a stamped change until later ones have been observed.
 Task<> Workload::RunOvertakenRemoval(Client& client) {
   if (!co_await FindWatchedDirectory(client) || lease_holder_ == nullptr) co_return;
   SimulatedClient& holder = *std::exchange(lease_holder_, nullptr);
@@ -76,7 +76,8 @@ Task<> Workload::RunOvertakenRemoval(Client& client) {
   };
   removal.Spawn(remove());
   co_await client.process.host.Sleep(random_.DrawDuration(2ms, 6ms));
-  for (size_t index = 0; index < RecentChanges::kMaxCount; ++index)
+  const auto later_change_count = random_.DrawOneOf<size_t>({1, 8});
+  for (size_t index = 0; index < later_change_count; ++index)
     co_await Execute(client, {.type = kCreate, .location = make_location()});
   co_await RunTimesObservation(client);
   holder.host.SetFrozen(false);

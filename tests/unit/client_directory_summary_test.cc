@@ -94,11 +94,11 @@ TEST_F(DirectorySummaryTest, UnpublishedChangesSurviveAPowerLossOfAllAndALostDis
   ExpectCorrectRun(scenario());
 }
 
-TEST_F(DirectorySummaryTest, RenameWhoseOutcomeCannotBeReadIsUndecided) {
+TEST_F(DirectorySummaryTest, RenameWhoseOutcomeCannotBeReadDoesNotShow) {
   const auto get_set_index = [&](const Key& key) { return session_.cluster.map.GetSetIndex(GetSlot(key)); };
   const auto scenario = [&]() -> Task<> {
     directory_id_ = co_await MakeDirectory({kRootId, "shot"}, 1);
-    for (size_t index = 0; index < RecentChanges::kMaxCount; ++index)
+    for (size_t index = 0; index < 8; ++index)
       co_await MakeFile({directory_id_, std::to_string(index)}, "bytes");
     co_await Sleep(5s);
     const Key source_key = MakeEntryKey(directory_id_, "0");
@@ -107,17 +107,14 @@ TEST_F(DirectorySummaryTest, RenameWhoseOutcomeCannotBeReadIsUndecided) {
       commit_key = MakeEntryKey(kRootId, std::to_string(index));
     first_server_index_ = kReplicaCount * get_set_index(commit_key);
     for (const size_t index : {0, 1}) GetServer(first_server_index_ + index).Crash(CrashType::kProcess);
+    const std::vector<ShardStamp> stamps = session_.shard_cache.ListStamps(directory_id_);
     const Intent intent{{session_.cluster.clock.Tick(), session_.proposer.GetId()}, commit_key};
     EXPECT_TRUE(co_await session_.proposer.Update(source_key, [&](Proposal& proposal) -> Result<> {
       proposal.Modify().intent = intent;
       return {};
     }));
     EXPECT_FALSE(co_await ReadAvailableShards(observer_, directory_id_));
-    DirectorySummary undecided;
-    DirectorySummary decided;
-    observer_.shard_cache.MergeInto(directory_id_, undecided);
-    observer_.shard_cache.MergeInto(directory_id_, decided, WeightType::kDecided);
-    EXPECT_EQ(undecided.shards.at(0).weight + 1, decided.shards.at(0).weight);
+    EXPECT_EQ(observer_.shard_cache.ListStamps(directory_id_), stamps);
     co_await EndOutage();
   };
   ExpectCorrectRun(scenario());

@@ -33,7 +33,7 @@ TEST(ReplyRulesTest, RefusesNumbersThatWouldOverflow) {
   EXPECT_FALSE(IsAccepted<ReadRequest>({.shard = {.outgoing_count = INT64_MIN}}));
   EXPECT_FALSE(IsAccepted<ReadRequest>({.renewal_nanoseconds = {INT64_MAX}}));
   EXPECT_FALSE(IsAccepted<ReadShardsRequest>({{.outgoing_count = -1}}));
-  EXPECT_FALSE(IsAccepted<AcceptRequest>({.shard = ShardSummary{.outgoing_count = INT64_MIN}}));
+  EXPECT_FALSE(IsAccepted<AcceptRequest>({.observed_clock = UINT64_MAX}));
   EXPECT_FALSE(IsAccepted<FetchRequest>({FetchedRecord{.record = {{{.clock = UINT64_MAX}}}}}));
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 #include <vector>
 
@@ -18,11 +19,8 @@ TEST(ShardSummaryTest, MergeIgnoresOrderGroupingAndRepetition) {
     RecentChanges expected;
     for (NameChange& change : changes) {
       change = {generator() % 1000, static_cast<WallTime>(generator() % 1000),
-                static_cast<uint32_t>(generator() % 20)};
-      const RecentChanges previous = expected;
+                std::to_string(generator() % 20), generator() % 2 == 0};
       expected.Add(change);
-      ASSERT_TRUE(expected.Includes(previous));
-      ASSERT_EQ(previous.Includes(expected), previous.changes == expected.changes);
     }
     std::ranges::shuffle(changes, generator);
     std::vector<RecentChanges> parts(5);
@@ -36,41 +34,44 @@ TEST(ShardSummaryTest, MergeIgnoresOrderGroupingAndRepetition) {
   }
 }
 
-TEST(ShardSummaryTest, ChangeWithLowerClockRaisesTheWeightUnlessItIsOvertaken) {
-  RecentChanges recent;
-  recent.Add({.clock = 100, .time = 5000});
-  for (uint32_t index = 1; index < 2 * RecentChanges::kMaxCount; ++index) {
-    const uint64_t previous_weight = recent.ComputeWeight();
-    const bool is_overtaken = recent.Overtakes(100 - index);
-    EXPECT_EQ(is_overtaken, index >= RecentChanges::kMaxCount);
-    recent.Add({.clock = 100 - index, .time = 9000000, .name_hash = index});
-    EXPECT_EQ(recent.ComputeWeight(), previous_weight + (is_overtaken ? 0 : 100 - index));
-    EXPECT_EQ(SummarizeShard(0, {{recent}}).latest_time, 5000);
-  }
+TEST(ShardSummaryTest, StampsGiveOneSummaryInAnyOrder) {
+  std::array<ShardStamp, 4> stamps{{{3, 0, 5000}, {1, 10, 900}, {2, 20, 800}, {1, 30, 700}}};
+  do {
+    DirectorySummary summary;
+    for (const ShardStamp& stamp : stamps) {
+      AddStamp(summary, stamp);
+      EXPECT_TRUE(IncludesStamp(summary, stamp));
+    }
+    EXPECT_EQ(summary.latest_time, 700);
+    EXPECT_EQ(summary.shards, (std::vector<ShardState>{{1, 0, 30, 30}, {2, 0, 20, 20}}));
+    EXPECT_FALSE(IncludesStamp(summary, {2, 21, 100}));
+  } while (std::ranges::next_permutation(stamps, {}, &ShardStamp::clock).found);
 }
 
-TEST(ShardSummaryTest, WeightChangesWhenASecondReplicaStoresAChange) {
-  ShardSummary behind;
-  behind.recent.Add({.clock = 100});
-  ShardSummary ahead = behind;
-  ahead.recent.Add({.clock = 200, .name_hash = 1});
-  EXPECT_FALSE(MergeShardReplies({&ahead, nullptr, nullptr}));
-  const QuorumShard before = MergeShardReplies({&ahead, &behind, &behind}).value_or(QuorumShard{});
-  const QuorumShard undecided = MergeShardReplies({&ahead, nullptr, &behind}).value_or(QuorumShard{});
-  const QuorumShard after = MergeShardReplies({&ahead, &behind, &ahead}).value_or(QuorumShard{});
-  EXPECT_EQ(before.summary, behind);
-  EXPECT_EQ(undecided.summary, ahead);
-  EXPECT_EQ(after.summary, ahead);
-  EXPECT_LT(before.ComputeWeight(), undecided.ComputeWeight());
-  EXPECT_LT(undecided.ComputeWeight(), after.ComputeWeight());
+TEST(ShardSummaryTest, StateOfEarlierFormatKeepsItsWeightUntilTheNextChange) {
+  // Slot 1 was published by a server, and slot 2 by a client's first stat.
+  DirectorySummary summary{
+      .latest_clock = 100, .latest_time = 5, .shards = {{1, 7, 190, 110}, {2, 7, 150, 0}}};
+  EXPECT_TRUE(IncludesStamp(summary, {1, 100, 5}));
+  EXPECT_TRUE(IncludesStamp(summary, {2, 80, 4}));
+  AddStamp(summary, {1, 300, 6});
+  EXPECT_EQ(summary.shards, (std::vector<ShardState>{{1, 0, 300, 300}, {2, 7, 150, 100}}));
+  EXPECT_FALSE(IncludesStamp(summary, {2, 200, 6}));
 }
 
-TEST(ShardSummaryTest, RowOfEarlierFormatKeepsItsTimeUntilTheNextChange) {
-  constexpr WallTime kStoredTime = 9000000000;
-  ShardSummary shard = DecodeShardRow(Encode(kStoredTime) + Encode(int64_t{3}));
-  EXPECT_EQ(SummarizeShard(0, {shard}).latest_time, kStoredTime);
-  shard.recent.Add({.clock = 1, .time = 1000});
-  EXPECT_EQ(SummarizeShard(0, {shard}).latest_time, 1000);
+TEST(ShardSummaryTest, RowsOfEarlierFormatsKeepTheirLatestChange) {
+  const std::string prefix = Encode(WallTime{9000}) + Encode(int64_t{3});
+  EXPECT_EQ(DecodeShardRow(prefix), (ShardSummary{{.unordered_time = 9000}}));
+  struct HashedChange {
+    Clock clock;
+    WallTime time;
+    uint32_t name_hash;
+    uint16_t slot;
+  };
+  const std::vector<HashedChange> changes{{20, 200, 1, 5}, {10, 100, 2, 5}};
+  ShardSummary shard = DecodeShardRow(prefix + Encode(int64_t{2}) + Encode(changes));
+  EXPECT_EQ(shard, (ShardSummary{{{{20, 200}}, 9000}, 2}));
+  shard.recent.Add({30, 300, "name"});
   EXPECT_EQ(DecodeShardRow(EncodeShardRow(shard)), shard);
 }
 

@@ -96,19 +96,12 @@ TEST_F(StateBatchTest, FetchDoesNotRestoreARecordWhoseTombstoneWasDropped) {
   EXPECT_EQ(ReadStoredSequence(), 0);
 }
 
-TEST_F(StateBatchTest, AdoptedShardChangesDoNotEraseAChangeStoredDuringTheRead) {
+TEST_F(StateBatchTest, ChangesFromAPeersListCountAsCopied) {
   const Key guard_key = MakeGuardKey(kRootId, 0);
   const Value guard{.content = Guard{}};
   records.StoreLearned(guard_key, MakeRecord(1, guard), guard, kAllReplicas);
-  const NameChange agreed_change{.clock = 1, .name_hash = 1};
-  const NameChange unchosen_change{.clock = 2, .name_hash = 2};
-  const NameChange concurrent_change{.clock = 3, .name_hash = 3};
-  replica.identity.GetClock().Observe(1000);
-  records.MergeShardChanges(guard_key, {{unchosen_change}});
-  const RecentChanges previous = records.LoadShard(guard_key).recent;
-  records.MergeShardChanges(guard_key, {{concurrent_change}});
-  records.AdoptShardChanges(guard_key, {{agreed_change}}, previous);
-  EXPECT_EQ(records.LoadShard(guard_key).recent.changes, (std::vector{concurrent_change, agreed_change}));
+  records.MergeShardChanges(guard_key, {{{1, 2, "name"}}});
+  EXPECT_EQ(records.LoadShard(guard_key).recent.changes, (std::vector<NameChange>{{1, 2, "name", true}}));
 }
 
 TEST_F(StateBatchTest, ReadWaitsUntilALearnedRecordIsDurable) {

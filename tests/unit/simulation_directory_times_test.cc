@@ -300,7 +300,7 @@ TEST_P(SimulatedDirectoryTimesTest, OvertakenChangeSetsTheTimesAlthoughItsClient
       const auto unlink = [&]() -> Task<> { co_await Record(other_, {.type = kUnlink, .location = file}); };
       other_.tasks.Spawn(unlink());
       co_await Sleep(5ms);
-      for (size_t index = 0; index < RecentChanges::kMaxCount; ++index)
+      for (size_t index = 0; index < 8; ++index)
         co_await Execute({.type = kCreate, .location = {directory_id_, file.name + std::to_string(index)}});
       const DirectoryState previous = co_await OpenAndStat();
       EXPECT_FALSE(other_.tasks.IsEmpty());

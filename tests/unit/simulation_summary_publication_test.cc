@@ -3,7 +3,6 @@
 #include "client/directory/read_shards.h"
 #include "client/operations.h"
 #include "rpc/call.h"
-#include "unit/known_issues.h"
 #include "unit/spares_fixture.h"
 
 namespace mendfs::simulation_summary_publication_test {
@@ -14,14 +13,18 @@ using enum OperationType;
 // Server 2 is down, and servers 0 and 1 reach only the clients and the other set.
 class UnlinkedServersTest : public testing::Test, public SparesRun {
  protected:
-  UnlinkedServersTest() : SparesRun(2, 0) {}
+  explicit UnlinkedServersTest(std::optional<SafetyRule> disabled_rule = {})
+      : SparesRun(2, 0, disabled_rule) {}
 
-  Task<FileId> MakeDirectoryOnSet(FileId parent_id, size_t set_index) {
+  Location FindLocationOnSet(FileId parent_id, size_t set_index) {
     const ClusterMap& map = client_.GetSession().cluster.map;
     while (map.GetSetIndex(GetSlot(MakeEntryKey(parent_id, std::to_string(name_count_)))) != set_index)
       ++name_count_;
-    const Location location{parent_id, std::to_string(name_count_++)};
-    co_return co_await MakeDirectory(location, 2);
+    return {parent_id, std::to_string(name_count_++)};
+  }
+
+  Task<FileId> MakeDirectoryOnSet(FileId parent_id, size_t set_index) {
+    return MakeDirectory(FindLocationOnSet(parent_id, set_index), 2);
   }
 
   // Makes subdirectories on set 0, from `delay` after the start of the fault. Returns whether another client
@@ -83,10 +86,43 @@ TEST_F(UnlinkedServersTest, ChangesShowInADirectoryOfAnotherSet) {
   ExpectCorrectRun(scenario());
 }
 
-TEST_F(UnlinkedServersTest, KnownIssueChangeAtTheLossOfAllServerLinksShowsInItsDirectory) {
+TEST_F(UnlinkedServersTest, ChangeAtTheLossOfAllServerLinksShowsInADirectoryOfTheSameSet) {
+  const auto scenario = [&]() -> Task<> { EXPECT_TRUE(co_await CheckChangesAreVisible(0, 0s)); };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(UnlinkedServersTest, ChangeAtTheLossOfAllServerLinksShowsInADirectoryOfAnotherSet) {
+  const auto scenario = [&]() -> Task<> { EXPECT_TRUE(co_await CheckChangesAreVisible(1, 0s)); };
+  ExpectCorrectRun(scenario());
+}
+
+class UnpublishedStampsTest : public UnlinkedServersTest {
+ protected:
+  UnpublishedStampsTest() : UnlinkedServersTest(SafetyRule::kClientPublishesStamps) {}
+};
+
+TEST_F(UnpublishedStampsTest, ChangesDoNotShowUnlessTheirClientPublishesThem) {
+  const auto scenario = [&]() -> Task<> { EXPECT_FALSE(co_await CheckChangesAreVisible(1, 0s)); };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(UnlinkedServersTest, ChangeShowsAlthoughItsClientExitsAtOnce) {
   const auto scenario = [&]() -> Task<> {
-    const bool are_visible = co_await CheckChangesAreVisible(1, 0s);
-    ExpectBrokenPromise(are_visible, "the directory keeps its old modification_time");
+    const FileId directory_id = co_await MakeDirectoryOnSet(kRootId, 0);
+    GetServer(2).Crash(CrashType::kProcess);
+    Block(GetServer(0).host, {1});
+    co_await MakeDirectoryOnSet(directory_id, 0);
+    co_await Sleep(4s);
+    SimulatedClient& writer = cluster_.AddClient("writer");
+    const WallTime call_time = writer.host.GetWallTime();
+    co_await Execute(writer, {.type = kCreate, .location = FindLocationOnSet(directory_id, 0)});
+    co_await writer.GetSession().Drain();
+    writer.Restart(CrashType::kProcess);
+    co_await Sleep(2s);
+    EXPECT_GE((co_await GetAttributes(client_.GetSession(), directory_id)).value().modification_time,
+              call_time);
+    Unblock(GetServer(0).host, {1});
+    GetServer(2).Start();
   };
   ExpectCorrectRun(scenario());
 }

@@ -1,6 +1,8 @@
 // A directory's times. Its shards keep them, so that a create never touches its inode, and
-// servers copy them into the inode, so that a stat reads no shard. See journal/directory-times.md.
+// servers copy them into the inode, so that a stat reads no shard. See journal/directory-stamps.md.
 #pragma once
+
+#include <span>
 
 #include "client/session.h"
 
@@ -10,16 +12,14 @@ namespace mendfs {
 // change, so that the times of consecutive changes keep their order.
 inline constexpr WallTime kMaxTimeOffset = 65536;
 
-bool HasCompleteSummary(const Inode& directory);
-// True if the inode's summary is incomplete or may be outdated, and the session has not just read the shards.
+// True if the inode's summary is incomplete, and the session has not just read the shards.
 bool NeedsShardRead(Session& session, FileId directory_id, const Inode& directory);
 // Reads the shards, and completes the inode's summary in the background.
 Task<> CompleteSummary(Session& session, FileId directory_id);
-// Merges `summary` into that of the inode. Succeeds also if the directory has been removed.
-Task<Result<>> StoreSummary(Session& session, FileId directory_id, const DirectorySummary& summary);
-// Marks the shard's state as outdated if the inode lacks `change`, so that other clients read the shards.
-// The next summary from a server replaces that.
-Task<Result<>> InvalidateShardState(Session& session, UnpublishedChange change);
+// Adds the stamps to the inode's summary. Succeeds also if the directory has been removed. `is_complete`
+// states that they come from a read of all shards.
+Task<Result<>> StoreStamps(Session& session, FileId directory_id, std::span<const ShardStamp> stamps,
+                           bool is_complete = false);
 
 // Makes the modification time of `directory` hold until the first change of a name that the session has not
 // seen. REQUIRES: the session has just read all shards.

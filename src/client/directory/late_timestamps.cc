@@ -1,5 +1,7 @@
 #include "client/directory/late_timestamps.h"
 
+#include <algorithm>
+
 #include "base/test_hooks.h"
 #include "client/change_times.h"
 #include "client/directory/read_shards.h"
@@ -15,70 +17,85 @@ Result<> MarkCommitted(const Key& entry_key, const Result<>& result) {
 }
 
 // The new clock is above those of all changes that were chosen before, so whatever overtakes it is later too.
-Task<Result<>> Restamp(Session& session, const Key& entry_key, StampedChange* change = nullptr) {
+Task<Result<>> Restamp(Session& session, const Key& entry_key) {
   CountBranch("overtaken change restamped");
   co_return co_await session.proposer.Update(entry_key, [&](Proposal& proposal) -> Result<> {
     if (!proposal.IsDirectoryRemoved() && IsEnabled(SafetyRule::kOvertakenChangeIsRestamped))
       RestampEntry(session, proposal.Modify().GetOrCreate<Entry>());
-    if (change != nullptr) change->RecordStamp();
     return {};
   });
 }
 
-Task<Result<bool>> IsOvertaken(Session& session, const Key& entry_key, Clock clock) {
-  CO_ASSIGN_OR_RETURN(const QuorumShard shard, co_await ReadShard(session, GetGuardKey(entry_key)));
-  co_return shard.summary.recent.Overtakes(clock);
+// Whether the change of another name may have a stamp above `clock`. Readers see that of a rename's source
+// before the shard lists it. `own_outgoing_count` is 1 if the entry is such a source itself.
+Task<Result<bool>> MayBeOvertaken(Session& session, const Key& entry_key, Clock clock,
+                                  int64_t own_outgoing_count = 0) {
+  CountBranch("shard read for a late stamp");
+  CO_ASSIGN_OR_RETURN(const ShardReplies replies, co_await ReadShard(session, GetGuardKey(entry_key)));
+  const auto overtakes = [&](const NameChange& change) {
+    return change.clock > clock && change.name != GetName(entry_key);
+  };
+  co_return std::ranges::any_of(replies, [&](const ShardSummary& reply) {
+    return reply.outgoing_count > own_outgoing_count || std::ranges::any_of(reply.recent.changes, overtakes);
+  });
 }
 
-Task<Result<>> RestampAbandonedChange(Session& session, const Key& entry_key, Clock clock) {
-  CO_ASSIGN_OR_RETURN(const bool is_overtaken, co_await IsOvertaken(session, entry_key, clock));
+Task<Result<>> RestampIfOvertaken(Session& session, const Key& entry_key, Clock clock) {
+  CO_ASSIGN_OR_RETURN(const bool is_overtaken, co_await MayBeOvertaken(session, entry_key, clock));
+  if (!is_overtaken) co_return {};
+  co_return co_await Restamp(session, entry_key);
+}
+
+// Only the client knew whether a program has missed the change.
+Task<Result<>> RestampAbandonedChange(Session& session, const Key& entry_key, const Value& value,
+                                      Clock clock) {
+  CO_ASSIGN_OR_RETURN(const bool is_overtaken, co_await MayBeOvertaken(session, entry_key, clock,
+                                                                       IsOutgoing(entry_key, value) ? 1 : 0));
   if (!is_overtaken) co_return {};
   const Result<SnapshotPointer> directory =
       co_await session.reader.Read(MakeInodeKey(GetFileId(entry_key)), {.is_optional = true});
   const Inode* inode = directory ? (*directory)->value.FindInode() : nullptr;
   // A modification time that was set after the change must hold.
-  if (inode != nullptr && inode->overridden_change_clock > clock) co_return {};
+  if (inode != nullptr && inode->overridden_change_clock >= clock) co_return {};
+  CountBranch(kAbandonedStampBranch);
   co_return co_await Restamp(session, entry_key);
+}
+
+Task<Result<>> RestampAbandonedSource(Session& session, const Key& source_key, const Receipt& receipt) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer source, co_await session.reader.Read(source_key));
+  if (source->value.GetEntry().change_clock > receipt.id.clock) co_return {};
+  co_return co_await RestampAbandonedChange(session, source_key, source->value, receipt.id.clock);
 }
 
 }  // namespace
 
-Task<Result<>> RestampIfOvertaken(Session& session, const Key& entry_key, Clock clock) {
-  const Result<bool> is_overtaken = co_await IsOvertaken(session, entry_key, clock);
-  if (!is_overtaken) co_return MarkCommitted(entry_key, tl::unexpected(is_overtaken.error()));
-  if (!*is_overtaken) co_return {};
-  co_return MarkCommitted(entry_key, co_await Restamp(session, entry_key));
+Task<Result<>> RestampIfHidden(Session& session, const Key& entry_key, Clock clock) {
+  if (!session.shard_cache.MayBeObserved(entry_key, clock)) co_return {};
+  co_return MarkCommitted(entry_key, co_await RestampIfOvertaken(session, entry_key, clock));
 }
 
-Task<Result<>> CoverOvertakenChange(Session& session, const Key& entry_key, Clock clock,
-                                    StampedChange& change) {
-  if (co_await change.WaitForLaterStamp()) co_return {};
-  // A read of the shard would only confirm the first, and would be of no use to the waiters.
-  if (!session.shard_cache.IsOvertaken(entry_key, clock) && !change.HasWaiters())
-    co_return co_await RestampIfOvertaken(session, entry_key, clock);
-  CO_RETURN_IF_ERROR(MarkCommitted(entry_key, co_await Restamp(session, entry_key, &change)));
-  change.RecordChosen();
-  co_return {};
-}
-
+// A reader that finds the intent on the source reads the commit key.
 Task<Result<>> RecordSourceRemoval(Session& session, const Key& source_key, const Key& commit_key,
                                    const Receipt& receipt) {
-  if (session.shard_cache.RecordSourceChange(source_key, MakeSourceChange(source_key, 0, receipt)))
-    co_return {};
+  ShardCache& cache = session.shard_cache;
+  const Clock clock = receipt.id.clock;
+  cache.RecordOwnStamp(GetFileId(source_key), MakeSourceStamp(source_key, 0, receipt));
+  if (!cache.MayBeObserved(source_key, clock) && !cache.MayBeObserved(commit_key, clock)) co_return {};
   CountBranch("source of a rename settled for its times");
   CO_RETURN_IF_ERROR(MarkCommitted(source_key, co_await ApplyReceipts(session, commit_key, {&receipt, 1})));
-  co_return co_await RestampIfOvertaken(session, source_key, receipt.id.clock);
+  co_return MarkCommitted(source_key, co_await RestampIfOvertaken(session, source_key, clock));
 }
 
+// No change gets more than one further stamp, however often its settlement fails.
 Task<Result<>> SettleAbandonedKey(Session& session, Key key) {
   CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session.reader.Read(key));
   const Entry& entry = snapshot->value.GetEntry();
-  if (entry.change_clock != 0 && (entry.creation || !entry.receipts.empty()))
-    CO_RETURN_IF_ERROR(co_await RestampAbandonedChange(session, key, entry.change_clock));
+  if (entry.change_clock != 0 && entry.link_clock == 0 && (entry.creation || !entry.receipts.empty()))
+    CO_RETURN_IF_ERROR(co_await RestampAbandonedChange(session, key, snapshot->value, entry.change_clock));
   for (const Receipt& receipt : entry.receipts) {
     for (const Key& source_key : receipt.intent_keys) {
-      if (GetKind(source_key) == KeyKind::kEntry && GetFileId(source_key) != GetFileId(key))
-        CO_RETURN_IF_ERROR(co_await RestampAbandonedChange(session, source_key, receipt.id.clock));
+      if (GetKind(source_key) == KeyKind::kEntry && StampsSource(source_key, key))
+        CO_RETURN_IF_ERROR(co_await RestampAbandonedSource(session, source_key, receipt));
     }
   }
   co_return co_await SettleValue(session, key, snapshot->value);

@@ -49,6 +49,8 @@ Task<Result<>> ScanShard(Session& session, Key guard_key, const std::string& fir
                          ShardPage& page) {
   const Key prefix = GetEntryPrefix(guard_key);
   ScanRequest request{prefix + first_name, GetPrefixEnd(prefix), row_limit};
+  request.listed_guard_key = guard_key;
+  request.shown_stamp_clock = session.cluster.shown_stamp_clock;
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto replies,
                         co_await ScanQuorum(session.cluster.GetSetOfKey(prefix), request));

@@ -1,12 +1,13 @@
-// Reads the summaries of shards into the session's cache. Afterwards a directory's attributes show every
+// Reads the latest stamps of shards into the session's cache. Afterwards a directory's attributes show every
 // earlier change of these shards.
 #pragma once
 
-#include "client/session.h"
+#include "client/directory/latest_stamp.h"
 
 namespace mendfs {
 
-Task<Result<QuorumShard>> ReadShard(Session& session, const Key& guard_key);
+// Waits for a quorum. Caches nothing.
+Task<Result<ShardReplies>> ReadShard(Session& session, const Key& guard_key);
 // Skips the shards that have no quorum. Returns false if there are any.
 Task<bool> ReadAvailableShards(Session& session, FileId directory_id);
 // Waits for them instead.

@@ -27,7 +27,8 @@ class Commit {
     if (HasErrorCode(result, EIO) && !receipt.intent_keys.empty()) {
       if (const Result<bool> is_committed = co_await FindOutcome()) {
         CountBranch("outcome of a commit found on its intent key");
-        result = *is_committed ? co_await RestampIfOvertaken(session_, change_.key, receipt.id.clock)
+        session_.shard_cache.AssumeObserved(change_.key);
+        result = *is_committed ? co_await RestampIfHidden(session_, change_.key, receipt.id.clock)
                                : MakeError(ECANCELED);
       }
     }
@@ -39,17 +40,12 @@ class Commit {
       co_return result.error().code == kIsSameFile ? Result<>() : result;
     }
     for (const Key& key : receipt.intent_keys) {
-      if (!change_.is_directory && GetKind(key) == KeyKind::kEntry && StampsSource(key, change_.key, false))
+      if (GetKind(key) == KeyKind::kEntry && StampsSource(key, change_.key))
         CO_RETURN_IF_ERROR(co_await RecordSourceRemoval(session_, key, change_.key, receipt));
     }
     if (change_.is_directory) {
       // The parent id of a directory follows before the call returns. Servers cover a failure.
       const Result<> settled = co_await SettleReceipts(session_, change_.key, {&receipt, 1});
-      for (const Key& key : receipt.intent_keys) {
-        if (!settled || GetKind(key) != KeyKind::kEntry) continue;
-        if (!session_.shard_cache.ListsChange(key, receipt.id.clock))
-          CO_RETURN_IF_ERROR(co_await RestampIfOvertaken(session_, key, receipt.id.clock));
-      }
       if (!settled && receipt.move_sequence != 0) {
         co_return MakeError(EIO, "the directory has moved, and its '..' may not have: {}",
                             settled.error().message);

@@ -41,17 +41,14 @@ class EntryUpdate {
 
  private:
   Task<Result<>> Attempt() {
-    std::optional<StampedChange> change(std::in_place, session_.concurrent_stamps, key_);
     const Result<> result = co_await session_.proposer.Update(
-        key_, [&](Proposal& proposal) { return Mutate(proposal, *change); },
+        key_, [&](Proposal& proposal) { return Mutate(proposal); },
         std::exchange(options_.mode, UpdateMode::kCombined));
     if (result) {
       session_.local_creations.erase(created_file_id_);
-      if (change_clock_ != 0) change->RecordChosen();
-      if (session_.shard_cache.MayBeOvertaken(key_, change_clock_))
-        CO_RETURN_IF_ERROR(co_await CoverOvertakenChange(session_, key_, change_clock_, *change));
+      if (HasClockJumped()) session_.shard_cache.AssumeObserved(key_);
+      if (change_clock_ != 0) CO_RETURN_IF_ERROR(co_await RestampIfHidden(session_, key_, change_clock_));
     }
-    change.reset();
     if (!HasErrorCode(result, kIsBlocked)) co_return result;
     if (options_.condition == NameCondition::kAbsent)
       CO_RETURN_IF_ERROR(co_await RequireAbsence(blocking_snapshot_));
@@ -59,12 +56,19 @@ class EntryUpdate {
     co_return result;
   }
 
+  // The stamp may then be below that of a change that had returned before this one began.
+  bool HasClockJumped() {
+    const Duration elapsed = session_.scheduler.GetTime() - mutation_time_;
+    return session_.cluster.clock.GetAge(mutation_clock_) > 2 * elapsed &&
+           IsEnabled(SafetyRule::kClockJumpChecksStamp);
+  }
+
   bool NeedsMaterialization(const Entry& entry) const {
     return entry.creation && entry.link && entry.link->file_id != materialized_file_id_ &&
            !IsKnownMaterialized(session_, entry.link->file_id);
   }
 
-  Result<> Mutate(Proposal& proposal, StampedChange& change) {
+  Result<> Mutate(Proposal& proposal) {
     const Value& value = proposal.GetValue();
     // Sharing the accept leaves no gap in which another client could take the name.
     if (value.intent && value.intent->id == decided_id_)
@@ -82,7 +86,8 @@ class EntryUpdate {
     const Clock previous_clock = entry.change_clock;
     RETURN_IF_ERROR(mutator_(proposal, entry));
     change_clock_ = value.GetEntry().change_clock != previous_clock ? value.GetEntry().change_clock : 0;
-    change.RecordStamp();
+    mutation_time_ = session_.scheduler.GetTime();
+    mutation_clock_ = session_.cluster.clock.Tick();
     return {};
   }
 
@@ -148,6 +153,8 @@ class EntryUpdate {
   std::optional<Receipt> receipt_;  // Of decided_id_, if that has committed.
   size_t receipt_limit_ = options_.uses_max_receipt_limit ? kMaxReceiptCount : kInitialReceiptLimit;
   Clock change_clock_ = 0;  // Of the stamp that the mutator has made, or 0.
+  TimePoint mutation_time_;
+  Clock mutation_clock_ = 0;
 };
 
 }  // namespace

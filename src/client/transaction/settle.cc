@@ -154,9 +154,8 @@ void EraseIntent(const Session& session, const Key& key, Value& value, const Rec
     value.is_erased_intent_committed = is_committed;
   }
   if (auto* entry = std::get_if<Entry>(&value.content); entry != nullptr && is_committed) {
-    if (value.intent && entry->link &&
-        StampsSource(key, value.intent->commit_key, entry->link->IsDirectory())) {
-      entry->change_clock = MakeSourceChange(key, entry->change_clock, *receipt).clock;
+    if (value.intent && entry->link && StampsSource(key, value.intent->commit_key)) {
+      entry->change_clock = MakeSourceStamp(key, entry->change_clock, *receipt).clock;
       entry->change_time = receipt->time;
     }
     entry->link.reset();

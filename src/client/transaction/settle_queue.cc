@@ -1,6 +1,5 @@
 #include "client/transaction/settle_queue.h"
 
-#include "client/directory/directory_summary.h"
 #include "client/session.h"
 #include "client/transaction/settle.h"
 
@@ -51,23 +50,9 @@ void SettleQueue::ExpediteCreation(FileId file_id) {
   work_added_.NotifyAll();
 }
 
-void SettleQueue::AddUnpublishedChange(UnpublishedChange change) {
-  if (unfinished_count_ >= kMaxUnfinishedCount) return;
-  UnpublishedChange& queued = unpublished_changes_[{change.directory_id, change.slot}];
-  if (change.clock >= queued.clock) queued = change;
-  work_added_.NotifyAll();
-}
-
-Task<> SettleQueue::SettleUnpublishedChange(UnpublishedChange change) {
-  ++unfinished_count_;
-  std::ignore = co_await InvalidateShardState(session_, change);
-  --unfinished_count_;
-  work_finished_.NotifyAll();
-}
-
 Task<> SettleQueue::Run() {
   while (true) {
-    if (receipts_.empty() && creations_.empty() && unpublished_changes_.empty()) co_await work_added_.Wait();
+    if (receipts_.empty() && creations_.empty()) co_await work_added_.Wait();
     co_await session_.scheduler.Sleep(session_.cluster.timing.client_settle_delay);
     // A slow write and rename settle the creation themselves.
     StartBatch(session_.scheduler.GetTime() - session_.cluster.peak_delay.ExtendTimeout({}));
@@ -77,8 +62,6 @@ Task<> SettleQueue::Run() {
 void SettleQueue::StartBatch(TimePoint creation_deadline) {
   for (auto& [key, receipts] : std::exchange(receipts_, {}))
     tasks_.Spawn(SettleReceiptsOfKey(key, std::move(receipts)));
-  for (const auto& [shard, change] : std::exchange(unpublished_changes_, {}))
-    tasks_.Spawn(SettleUnpublishedChange(change));
   while (!creations_.empty() && creations_.front().first <= creation_deadline) {
     const auto [due_time, file_id] = creations_.front();
     creations_.pop_front();

@@ -10,7 +10,6 @@
 
 #include "base/scheduler.h"
 #include "base/task.h"
-#include "client/directory/shard_cache.h"
 #include "protocol/value.h"
 
 namespace mendfs {
@@ -26,8 +25,6 @@ class SettleQueue {
   void AddCreation(FileId file_id);
   // Settles a queued creation with the next batch.
   void ExpediteCreation(FileId file_id);
-  // See InvalidateShardState.
-  void AddUnpublishedChange(UnpublishedChange change);
 
   // A queued receipt changes the attributes of this file, or is stored in this directory.
   bool Affects(FileId file_id) const { return receipt_counts_.contains(file_id); }
@@ -48,7 +45,6 @@ class SettleQueue {
   Task<> SettleDueCreations(DueCreations& due);
   Task<> SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> receipts);
   Task<> SettleCreation(FileId file_id);
-  Task<> SettleUnpublishedChange(UnpublishedChange change);
   void CountReceipts(FileId file_id, int change);
   void CountForFiles(const Receipt& receipt, int change);
 
@@ -56,7 +52,6 @@ class SettleQueue {
   std::map<Key, std::vector<Receipt>> receipts_;
   std::deque<std::pair<TimePoint, FileId>> creations_;
   std::map<size_t, DueCreations> due_creations_;  // By set index.
-  std::map<std::pair<FileId, Slot>, UnpublishedChange> unpublished_changes_;
   absl::flat_hash_map<FileId, int> receipt_counts_;
   size_t unfinished_count_ = 0;
   Signal work_added_;

@@ -1,5 +1,6 @@
 // The request handlers of Server.
 #include "base/task_group.h"
+#include "base/test_hooks.h"
 #include "server/heal/membership/range_export.h"
 #include "server/heal/records/record_transfer.h"
 #include "server/heal/records/undecided_keys.h"
@@ -120,7 +121,11 @@ Task<Outcome<bool>> Server::Handle(const Caller& caller, const ReleasePageLeaseR
 
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const ReleaseLeasesRequest& request) {
   const LeaseTable::HolderId holder = channels_.GetChannelId(caller.connection_id);
-  for (const Key& key : request.keys) leases_.Release(key, holder);
+  for (const Key& key : request.keys) {
+    if (GetKind(key) == KeyKind::kEntry && IsEnabled(SafetyRule::kLeaseIsObservation))
+      acceptor_.RecordObservation(key, request.shown_stamp_clock);
+    leases_.Release(key, holder);
+  }
   co_return EmptyReply{};
 }
 
@@ -143,18 +148,14 @@ Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const CancelReque
 
 Task<Outcome<ReadShardsRequest::Reply>> Server::Handle(const Caller& caller,
                                                        const ReadShardsRequest& request) {
-  const bool is_peer = caller.role == Role::kAdmin && !request.fingerprints.empty();
-  if (!is_peer) ++replica_.counters.read_count;
-  if (is_peer && acceptor_.GetClockLimit().AdmitClock(request.read_clock))
-    replica_.identity.GetClock().Observe(request.read_clock);
+  if (caller.role != Role::kAdmin) ++replica_.counters.read_count;
   ReadShardsRequest::Reply shards;
-  for (size_t index = 0; index < request.keys.size(); ++index) {
-    const Key& key = request.keys[index];
+  for (const Key& key : request.keys) {
     const RowPins pins = co_await replica_.records.LoadRows(key, KeyAccess::kRead);
     if (replica_.lost_keys.Contains(key)) co_return tl::unexpected(Status::kBusy);
     shards.push_back(replica_.records.LoadShard(key));
-    if (is_peer && shards.back().ComputeFingerprint() != request.fingerprints[index])
-      replica_.records.GetChangedShards().Mark(key);
+    if (request.is_observation && IsEnabled(SafetyRule::kShardReadIsObservation))
+      acceptor_.RecordObservation(key, shards.back().recent.GetLatestClock());
   }
   co_await replica_.WaitUntilDurable();
   co_return shards;

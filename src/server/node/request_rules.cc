@@ -65,17 +65,15 @@ bool HasValidFields(const UnlockRequest& request) {
 }
 
 bool HasValidFields(const ReadShardsRequest& request) {
-  return request.read_clock <= kMaxClock &&
-         (request.fingerprints.empty() || request.fingerprints.size() == request.keys.size()) &&
-         std::ranges::all_of(request.keys, [](const Key& key) { return GetKind(key) == KeyKind::kGuard; });
+  return std::ranges::all_of(request.keys, [](const Key& key) { return GetKind(key) == KeyKind::kGuard; });
 }
 
 bool HasValidFields(const PublishSummariesRequest& request) {
   return request.updates.size() <= kMaxBatchCount &&
          std::ranges::all_of(request.updates, [](const SummaryUpdate& update) {
            const FileId id = update.directory_id;
-           return (update.shard.slot - GetSlot(MakeGuardKey(id, 0))) % kSlotCount < GetShardCount(id) &&
-                  update.shard.slot < kSlotCount && update.latest_clock <= kMaxClock;
+           return (update.stamp.slot - GetSlot(MakeGuardKey(id, 0))) % kSlotCount < GetShardCount(id) &&
+                  update.stamp.slot < kSlotCount && update.stamp.clock <= kMaxClock;
          });
 }
 

@@ -90,7 +90,7 @@ Task<> Server::RunHealers() {
   co_await replica_.scheduler.SwitchPriority(TaskPriority::kRepair);
   for (const size_t peer_index : replica_.identity.GetPeerIndexes()) tasks_.Spawn(digests_.Run(peer_index));
   tasks_.Spawn(SettleAbandonedChanges(heal_context_));
-  tasks_.Spawn(PublishSummaries(heal_context_, peer_monitor_, digests_));
+  tasks_.Spawn(PublishSummaries(heal_context_, peer_monitor_));
   tasks_.Spawn(blob_auditor_.Run());
   tasks_.Spawn(blob_auditor_.PrioritizeSingleCopies());
   co_await replica_.scheduler.SwitchPriority(TaskPriority::kCleanup);

@@ -49,6 +49,23 @@ bool KeepsLink(const Record& stored, const Value& value) {
 
 }  // namespace
 
+Acceptor::Acceptor(Replica& replica, LeaseTable& leases, PageLeaseTable& page_leases)
+    : replica_(replica), leases_(leases), page_leases_(page_leases) {
+  leases_.handle_expiry = [this](std::string_view key, TimePoint expiry) {
+    if (GetKind(key) != KeyKind::kEntry || !IsEnabled(SafetyRule::kLeaseIsObservation)) return;
+    const Clock clock = replica_.identity.GetClock().Tick();
+    const Duration age = std::max(replica_.scheduler.GetTime() - expiry, Duration::zero());
+    observations_.Record(key, clock - std::min<Clock>(clock, age.count()));
+  };
+}
+
+// The clock of a writer that gets a later reply is then above the observation.
+void Acceptor::RecordObservation(std::string_view key, Clock clock) {
+  LogicalClock& own_clock = replica_.identity.GetClock();
+  if (clock_limit_.AdmitClock(clock)) own_clock.Observe(clock);
+  observations_.Record(key, std::min(clock, own_clock.Tick()));
+}
+
 // An invalid value that an earlier release has stored must remain changeable, or it could not be removed. If
 // only one replica holds it, a healer or a learner must be able to rewrite it to the others.
 Result<Value> Acceptor::DecodeAcceptedValue(const AcceptRequest& request, Role role) {
@@ -111,6 +128,7 @@ LogPosition Acceptor::RenewLeases(const ReadRequest& request, LeaseTable::Holder
 
 Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::HolderId holder) {
   ++replica_.counters.read_count;
+  observations_.Start(replica_.identity.GetClock());
   replica_.records.EvictStates(kEvictionsPerUse);
   RowPins pins;
   if (!row_loader_.TryLoadRows(request)) {
@@ -144,6 +162,14 @@ Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::
   if (state.version.HasRecord()) reply.record = replica_.records.LoadRecord(request.key);
   if (IsLeasable(state, request)) reply.lease_nanoseconds = GrantLease(request.key, holder);
   reply.unlink_commit_key = announced_unlinks_.FindCommitKey(request.key);
+  // A promise refuses the accepts that were stamped before it.
+  if (GetKind(request.key) == KeyKind::kEntry && !reply.is_promised &&
+      IsEnabled(SafetyRule::kLookupIsObservation)) {
+    // The replica's clock also covers the times that another client has passed to this one. A name with a
+    // record goes without that, because most renames onto a hot name would need a read of the shard.
+    const Clock own_clock = state.traits.is_tombstone ? replica_.identity.GetClock().Tick() : 0;
+    RecordObservation(request.key, std::max(request.shown_stamp_clock, own_clock));
+  }
   if (GetKind(request.key) == KeyKind::kGuard) reply.shard = replica_.records.LoadShard(request.key);
   position = std::max(position, RenewLeases(request, holder, reply));
   co_await replica_.store.WaitUntilDurable(position);
@@ -206,7 +232,7 @@ bool Acceptor::ConflictsWithLeases(const AcceptRequest& request, const Value& va
 }
 
 Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases,
-                           StoredStamp& stamp) {
+                           AcceptReply& reply) {
   const Result<Value> value = DecodeAcceptedValue(request, role);
   if (!value || !IsWellFormed(request, *value)) return Status::kMalformed;
   const Clock max_clock = std::max(request.record.version.ballot.clock, value->GetMaxClock());
@@ -219,9 +245,7 @@ Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_rec
   if (page_leases_.ConflictsWithAccept(request, *value)) return Status::kPending;
   // A fence above every clock would refuse all later commits on the key.
   replica_.identity.CoverClock(max_clock);
-  const bool changes_shard = GetKind(request.key) == KeyKind::kEntry &&
-                             (value->GetEntry().change_clock != state.traits.entry_clock ||
-                              IsOutgoing(request.key, *value) != state.traits.IsOutgoing(request.key));
+  if (GetKind(request.key) == KeyKind::kEntry) reply.observed_clock = observations_.GetClock(request.key);
   if (request.blobs.empty() || HasSpaceForBlobs(request)) {
     replica_.records.StoreAccepted(request, *value, state);
   } else {
@@ -231,39 +255,22 @@ Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_rec
                                    *value, state);
   }
   if (value->IsOrphan()) announced_unlinks_.Erase(request.key);
-  if (changes_shard) {
-    // The row was loaded, and only its erasure can have changed that.
-    const Key guard_key = GetGuardKey(request.key);
-    stamp.shard = replica_.store.TryLoadRow(Table::kShards, guard_key) ? replica_.records.LoadShard(guard_key)
-                                                                       : ShardSummary{};
-    stamp.store_clock = replica_.identity.GetClock().Tick();
-    stamp.is_overtaken = stamp.shard->recent.Overtakes(GetStampClock(request.key, *value));
-  }
   return Status::kOk;
 }
 
-// In a busy shard another change follows during the sync, which saves the client a second stamp.
-Task<AcceptReply> Acceptor::ReloadShard(const Key& entry_key, const ShardSummary& stored, Clock store_clock) {
-  const Key guard_key = GetGuardKey(entry_key);
-  const RowPins pins = co_await replica_.records.LoadRows(guard_key, KeyAccess::kRead);
-  ShardSummary shard = replica_.records.LoadShard(guard_key);
-  // Readers see the source of a committed rename before the shard has it, so that is no later change.
-  const bool has_later_change =
-      shard.recent.ComputeWeight() > stored.recent.ComputeWeight() &&
-      (stored.outgoing_count == 0 || shard.recent.changes.front().clock > store_clock);
-  if (has_later_change) co_await replica_.WaitUntilDurable();
-  co_return AcceptReply{std::move(shard), has_later_change, store_clock};
-}
-
 // The rows come first, because a new lease could be granted during any wait after the recall.
-Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, Role role, StoredStamp& stamp) {
+Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, Role role, AcceptReply& reply) {
   const RowPins pins = co_await row_loader_.PinRows(request);
   const auto try_accept = [&](bool has_recalled_leases) {
-    return replica_.identity.IsVoting() ? TryAccept(request, role, has_recalled_leases, stamp)
+    return replica_.identity.IsVoting() ? TryAccept(request, role, has_recalled_leases, reply)
                                         : Status::kRebuilding;
   };
   const auto recall_leases = [&]() -> Task<> {
+    const bool is_leased = leases_.HasUnexpiredLeases(request.key);
     if (leases_.HasLeases(request.key)) co_await leases_.Recall(request.key);
+    // As for an absent name, this covers the times that another client has passed to a holder.
+    if (is_leased && GetKind(request.key) == KeyKind::kEntry && IsEnabled(SafetyRule::kLeaseIsObservation))
+      observations_.Record(request.key, replica_.identity.GetClock().Tick());
   };
   Status status = try_accept(false);
   // A page lease can be granted during a recall of the other leases alone.
@@ -274,24 +281,27 @@ Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, Role rol
 
 Task<Outcome<AcceptReply>> Acceptor::Accept(const AcceptRequest& request, Role role) {
   ++replica_.counters.accept_count;
+  observations_.Start(replica_.identity.GetClock());
   replica_.records.EvictStates(kEvictionsPerUse);
-  StoredStamp stamp;
+  AcceptReply reply;
   Status status =
-      row_loader_.TryLoadRows(request) ? TryAccept(request, role, false, stamp) : Status::kPending;
-  if (status == Status::kPending) status = co_await AcceptAfterWaiting(request, role, stamp);
+      row_loader_.TryLoadRows(request) ? TryAccept(request, role, false, reply) : Status::kPending;
+  if (status == Status::kPending) status = co_await AcceptAfterWaiting(request, role, reply);
   if (status != Status::kOk) co_return tl::unexpected(status);
   size_t blob_bytes = 0;
   for (const BlobBytes& blob : request.blobs) blob_bytes += blob.GetSize();
   unsynced_blob_bytes_ += blob_bytes;
   co_await replica_.WaitUntilDurable();
   unsynced_blob_bytes_ -= blob_bytes;
-  if (stamp.shard && stamp.is_overtaken)
-    co_return co_await ReloadShard(request.key, *stamp.shard, stamp.store_clock);
-  co_return AcceptReply{.shard = std::move(stamp.shard), .store_clock = stamp.store_clock};
+  co_return reply;
 }
 
 Task<Outcome<ScanReply>> Acceptor::Scan(const ScanRequest& request) {
   ScanReply reply;
+  if (!request.listed_guard_key.empty() && IsEnabled(SafetyRule::kListingIsObservation)) {
+    RecordObservation(request.listed_guard_key,
+                      std::max(request.shown_stamp_clock, replica_.identity.GetClock().Tick()));
+  }
   if (request.guard_key) {
     const RowPins pins = co_await replica_.records.LoadRows(*request.guard_key, KeyAccess::kRead);
     reply.guard = replica_.records.LoadRecord(*request.guard_key);

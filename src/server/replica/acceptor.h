@@ -9,6 +9,7 @@
 #include "server/replica/announced_unlinks.h"
 #include "server/replica/clock_limit.h"
 #include "server/replica/lease_table.h"
+#include "server/replica/observation_table.h"
 #include "server/replica/page_lease_table.h"
 #include "server/replica/replica.h"
 #include "server/replica/request_row_loader.h"
@@ -18,24 +19,18 @@ namespace mendfs {
 // The handlers require a voting replica and valid keys.
 class Acceptor {
  public:
-  Acceptor(Replica& replica, LeaseTable& leases, PageLeaseTable& page_leases)
-      : replica_(replica), leases_(leases), page_leases_(page_leases) {}
+  Acceptor(Replica& replica, LeaseTable& leases, PageLeaseTable& page_leases);
 
   Task<Outcome<ReadReply>> Read(const ReadRequest& request, LeaseTable::HolderId holder);
   Task<Outcome<AcceptReply>> Accept(const AcceptRequest& request, Role role);
   Task<Outcome<ScanReply>> Scan(const ScanRequest& request);
+  // See ObservationTable::Record. `clock` may come from a request.
+  void RecordObservation(std::string_view key, Clock clock);
 
   ClockLimit& GetClockLimit() { return clock_limit_; }
   AnnouncedUnlinks& GetAnnouncedUnlinks() { return announced_unlinks_; }
 
  private:
-  // Of an accept that has changed the summary of a shard.
-  struct StoredStamp {
-    std::optional<ShardSummary> shard;
-    bool is_overtaken = false;
-    Clock store_clock = 0;
-  };
-
   Result<Value> DecodeAcceptedValue(const AcceptRequest& request, Role role);
   Status CheckBallot(const KeyState& state, const Ballot& ballot);
   // Returns the position at which the records that it adds to `reply` are durable.
@@ -46,10 +41,8 @@ class Acceptor {
   bool ConflictsWithLeases(const AcceptRequest& request, const Value& value, const KeyState& state);
   // Returns kPending, and stores nothing, if a blob's row is not loaded or the key's leases must be recalled.
   // REQUIRES: the rows of the key are loaded.
-  Status TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases, StoredStamp& stamp);
-  Task<Status> AcceptAfterWaiting(const AcceptRequest& request, Role role, StoredStamp& stamp);
-  // Replies with the later state of a shard that has overtaken the stored change.
-  Task<AcceptReply> ReloadShard(const Key& entry_key, const ShardSummary& stored, Clock store_clock);
+  Status TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases, AcceptReply& reply);
+  Task<Status> AcceptAfterWaiting(const AcceptRequest& request, Role role, AcceptReply& reply);
   bool HasSpaceForBlobs(const AcceptRequest& request) const;
   bool HasSpace(const AcceptRequest& request, const Value& value);
   Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);
@@ -60,6 +53,7 @@ class Acceptor {
   RequestRowLoader row_loader_{replica_};
   AnnouncedUnlinks announced_unlinks_{replica_, leases_};
   ClockLimit clock_limit_{replica_.scheduler, replica_.identity.GetClock()};
+  ObservationTable observations_;
   size_t unsynced_blob_bytes_ = 0;
 };
 

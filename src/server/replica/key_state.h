@@ -29,7 +29,9 @@ struct ValueTraits {
   WallTime entry_time = 0;
 
   // For the traits of an entry: what it contributes to the summary of its shard.
-  NameChange GetNameChange(const Key& key) const { return MakeNameChange(key, entry_clock, entry_time); }
+  NameChange GetNameChange(std::string_view key) const {
+    return {entry_clock, entry_time, std::string(GetName(key))};
+  }
   bool IsOutgoing(const Key& key) const { return has_intent && intent_directory_id != GetFileId(key); }
 
   // For the traits of a guard.

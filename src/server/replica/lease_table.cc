@@ -15,9 +15,21 @@ LeaseTable::LeaseTable(Scheduler& scheduler, Duration duration,
       send_recall_(std::move(send_recall)),
       released_(scheduler) {}
 
+void LeaseTable::EraseExpired(std::string_view key, Leases& leases) {
+  absl::erase_if(leases.expiry_by_holder, [&, now = scheduler_.GetTime()](const auto& lease) {
+    if (lease.second > now) return false;
+    if (handle_expiry) handle_expiry(key, lease.second);
+    return true;
+  });
+}
+
 void LeaseTable::EvictExpired(size_t max_visit_count) {
   leases_.Evict(scheduler_.GetTime(), duration_, SIZE_MAX, max_visit_count,
-                [](std::string_view, const Leases& leases) { return leases.waiting_change_count == 0; });
+                [this](std::string_view key, Leases& leases) {
+                  if (leases.waiting_change_count > 0) return false;
+                  EraseExpired(key, leases);
+                  return true;
+                });
 }
 
 Duration LeaseTable::Grant(const Key& key, HolderId holder) {
@@ -28,9 +40,7 @@ Duration LeaseTable::Grant(const Key& key, HolderId holder) {
   if (leases.waiting_change_count > 0) return {};
   const bool is_new = leases.expiry_by_holder.insert_or_assign(holder, now + duration_).second;
   // A key that is always leased, such as the root, would otherwise remember every client that ever read it.
-  if (is_new && std::has_single_bit(leases.expiry_by_holder.size())) {
-    absl::erase_if(leases.expiry_by_holder, [now](const auto& lease) { return lease.second <= now; });
-  }
+  if (is_new && std::has_single_bit(leases.expiry_by_holder.size())) EraseExpired(key, leases);
   return duration_;
 }
 
@@ -59,6 +69,7 @@ std::optional<TimePoint> LeaseTable::FindOtherExpiry(const Key& key, HolderId ho
   auto& holders = leases->expiry_by_holder;
   for (auto lease = holders.begin(); lease != holders.end();) {
     if (lease->second <= scheduler_.GetTime()) {
+      if (handle_expiry) handle_expiry(key, lease->second);
       lease = holders.erase(lease);
     } else if (lease->first == holder) {
       ++lease;
@@ -72,7 +83,7 @@ std::optional<TimePoint> LeaseTable::FindOtherExpiry(const Key& key, HolderId ho
 Task<> LeaseTable::Recall(const Key& key, HolderId exempt_holder, std::optional<Task<>> next_step) {
   Leases& leases = *leases_.Find(key);
   auto& holders = leases.expiry_by_holder;
-  absl::erase_if(holders, [now = scheduler_.GetTime()](const auto& lease) { return lease.second <= now; });
+  EraseExpired(key, leases);
   if (leases.waiting_change_count++ == 0) {
     leases.exempt_holder = exempt_holder;
     if (!holders.empty()) recalled_keys_.insert(key);

@@ -32,6 +32,9 @@ class LeaseTable {
   void RepeatRecalls(HolderId holder);
   void EvictExpired(size_t max_visit_count);
 
+  // Optional. Is called for each lease that ends without a release, before a change of its key.
+  std::function<void(std::string_view key, TimePoint expiry)> handle_expiry;
+
  protected:
   bool IsHeldBy(const Key& key, HolderId holder);
   // Of some unexpired lease of another holder.
@@ -45,6 +48,8 @@ class LeaseTable {
     size_t waiting_change_count = 0;
     HolderId exempt_holder = kNoHolder;  // Of all waiting changes.
   };
+
+  void EraseExpired(std::string_view key, Leases& leases);
 
   Scheduler& scheduler_;
   Duration duration_;

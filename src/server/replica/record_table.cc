@@ -236,9 +236,8 @@ void RecordTable::UpdateShardForEntry(const Key& key, const ValueTraits& previou
       current.entry_time <= previous.entry_time)
     return;
   const Key guard_key = GetGuardKey(key);
-  // A learner copies the marks of its peers instead. A new intent changes no attribute yet.
-  if (identity_.GetState() != ReplicaState::kRebuilding &&
-      (outgoing_change <= 0 || current.entry_clock != previous.entry_clock))
+  // A learner copies the marks of its peers instead.
+  if (identity_.GetState() != ReplicaState::kRebuilding && current.entry_clock != previous.entry_clock)
     changed_shards_.Mark(guard_key);
   UpdateShard(guard_key, [&](ShardSummary& shard) {
     // The clock decreases if the previous value was never chosen, or was a tombstone that the peers dropped.
@@ -251,17 +250,10 @@ void RecordTable::UpdateShardForEntry(const Key& key, const ValueTraits& previou
 }
 
 void RecordTable::MergeShardChanges(const Key& guard_key, const RecentChanges& changes) {
-  UpdateShard(guard_key, [&](ShardSummary& shard) { shard.recent.Merge(changes); });
-}
-
-void RecordTable::AdoptShardChanges(const Key& guard_key, const RecentChanges& changes,
-                                    const RecentChanges& previous) {
   UpdateShard(guard_key, [&](ShardSummary& shard) {
-    std::erase_if(shard.recent.changes, [&](const NameChange& change) {
-      return std::ranges::count(previous.changes, change) > 0 &&
-             identity_.GetClock().GetAge(change.clock) > timing_.history_lifetime;
-    });
-    shard.recent.Merge(changes);
+    RecentChanges copies = changes;
+    for (NameChange& change : copies.changes) change.is_copied = true;
+    shard.recent.Merge(copies);
   });
 }
 

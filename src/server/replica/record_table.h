@@ -73,9 +73,6 @@ class RecordTable {
   void RetireDeferredBatch(DeferredKeys::BatchIndex batch_index, bool logs_missed_records = false);
   // Adds the changes that a peer knows, whose tombstones may have been dropped.
   void MergeShardChanges(const Key& guard_key, const RecentChanges& changes);
-  // Takes over the changes on which two replicas agree. Of its other ones it keeps those that may still be
-  // chosen, and those that it stored after the read began, when its list was `previous`.
-  void AdoptShardChanges(const Key& guard_key, const RecentChanges& changes, const RecentChanges& previous);
   // The next three take rows of Table::kTombstones.
   bool IsOldEnoughToDrop(const Row& row);
   // Keeps DropTombstones from waiting for the index.

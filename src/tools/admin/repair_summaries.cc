@@ -6,14 +6,6 @@
 #include "client/directory/read_shards.h"
 
 namespace mendfs {
-namespace {
-
-ShardState FindShardState(const std::vector<ShardState>& states, uint32_t slot) {
-  const auto state = std::ranges::find(states, slot, &ShardState::slot);
-  return state != states.end() ? *state : ShardState{slot};
-}
-
-}  // namespace
 
 Task<Result<std::vector<SummaryRepairs::Difference>>> SummaryRepairs::FindDifferences(FileId directory_id) {
   std::vector<Difference> differences;
@@ -24,15 +16,16 @@ Task<Result<std::vector<SummaryRepairs::Difference>>> SummaryRepairs::FindDiffer
     co_return differences;
   const DirectorySummary& summary = *inode->summary;
   const auto compare_shard = [&](Key guard_key) -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(const QuorumShard shard, co_await ReadShard(session_, guard_key));
-    const ShardState stored = FindShardState(summary.shards, GetSlot(guard_key));
-    // The read clock stays, so that every later publication replaces the state.
-    const ShardState actual = SummarizeShard(GetSlot(guard_key), shard, stored.read_clock).shards.front();
-    // A weight only rises, so one above the shard's would hide the shard's next changes.
-    const uint64_t max_weight =
-        std::max(stored.weight, FindShardState(inode->overridden_shards, stored.slot).weight);
-    if (shard.is_agreed && max_weight > shard.summary.recent.ComputeWeight())
-      differences.push_back({stored, actual});
+    CO_ASSIGN_OR_RETURN(ShardReplies replies, co_await ReadShard(session_, guard_key));
+    const Result<ShardStamp> actual =
+        co_await FindLatestStamp(session_, guard_key, std::move(replies), 0, {});
+    // The shard is changing, so the servers publish it.
+    if (HasErrorCode(actual, EAGAIN)) co_return {};
+    CO_RETURN_IF_ERROR(actual);
+    const ShardState stored = FindShardState(summary.shards, actual->slot);
+    // The clock of a legacy state is above that of its latest change.
+    if (!IncludesStamp(summary, *actual) || (!IsLegacyState(stored) && stored.clock > actual->clock))
+      differences.push_back({stored, *actual});
     co_return {};
   };
   TaskGroup reads(session_.scheduler);
@@ -56,7 +49,7 @@ Task<Result<>> SummaryRepairs::RepairDifferences() {
     std::erase_if(differences,
                   [&](const Difference& each) { return std::ranges::count(suspect.second, each) == 0; });
     if (differences.empty() ||
-        !co_await ReportProblem(options_, directory.path + "/", "its times include lost changes"))
+        !co_await ReportProblem(options_, directory.path + "/", "its times do not match its names"))
       continue;
     const auto store_states = [&](Proposal& proposal) -> Result<> {
       for (const Difference& difference : differences) {
@@ -66,12 +59,13 @@ Task<Result<>> SummaryRepairs::RepairDifferences() {
           continue;
         DirectorySummary summary = *inode->summary;
         std::erase(summary.shards, difference.stored);
-        MergeSummary(summary, {.shards = {difference.actual}}, ShardOrder::kByReadClock);
+        AddStamp(summary, difference.actual);
         auto& repaired = proposal.Modify().GetOrCreate<Inode>();
         repaired.summary = std::move(summary);
+        // The clocks of the recovered set may be below those of its lost changes.
         for (ShardState& state : repaired.overridden_shards) {
-          if (state.slot == difference.actual.slot)
-            state.weight = std::min(state.weight, difference.actual.weight);
+          if (state.slot == difference.actual.slot && !IsLegacyState(state))
+            state.weight = state.clock = std::min(state.clock, difference.actual.clock);
         }
       }
       return {};

@@ -1,4 +1,4 @@
-// Corrects the weights in the summaries of directories. Servers publish a shard only
+// Corrects the stamps in the summaries of directories. Servers publish a shard only
 // when it changes, so a summary stays wrong after the set of the inode or of a shard has returned to an older
 // state.
 #pragma once
@@ -21,7 +21,7 @@ class SummaryRepairs {
  private:
   struct Difference {
     ShardState stored;
-    ShardState actual;
+    ShardStamp actual;
 
     bool operator==(const Difference&) const = default;
   };

@@ -4,7 +4,9 @@
 #include <map>
 #include <set>
 
+#include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "client/directory/latest_stamp.h"
 #include "rpc/call.h"
 #include "server/heal/table_cursor.h"
 
@@ -17,10 +19,9 @@ constexpr size_t kMaxPendingKeyCount = 16 * kShardBatchSize;
 
 class SummaryPublisher {
  public:
-  SummaryPublisher(HealContext& context, const PeerMonitor& monitor, const DigestExchange& digests)
+  SummaryPublisher(HealContext& context, const PeerMonitor& monitor)
       : context_(context),
         monitor_(monitor),
-        digests_(digests),
         replica_(context.replica),
         marks_(replica_.records.GetChangedShards()) {}
 
@@ -29,7 +30,6 @@ class SummaryPublisher {
     while (true) {
       // All servers publish at the same clock, so that one accept of an inode carries all of its shards.
       co_await context_.scheduler.Sleep(interval - Duration(replica_.identity.GetClock().Tick()) % interval);
-      // Each attempt raises the durable clock ceiling, which would keep the store busy throughout an outage.
       if (!HasVotingPeer()) continue;
       for (TableCursor cursor(replica_.store, Table::kChangedShards, kShardBatchSize); !cursor.IsAtEnd();) {
         std::vector<Key> keys = GetKeys(co_await cursor.ReadBatch());
@@ -40,38 +40,11 @@ class SummaryPublisher {
   }
 
  private:
-  struct Publication {
-    std::vector<Key> keys;
-    PublishSummariesRequest request;
+  struct ChangedShard {
+    Key guard_key;
+    ShardReplies replies;
+    Clock own_clock = 0;  // Of the latest change in this replica's list.
   };
-
-  // This replica's list of a shard, at a time when the agreed list lacked some of its changes.
-  struct UnconfirmedChanges {
-    RecentChanges changes;
-    TimePoint time;
-  };
-
-  // Both peers hold every record that this replica stored before the returned time.
-  TimePoint GetReplicationTime() const {
-    TimePoint time = TimePoint::max();
-    for (const size_t index : replica_.identity.GetPeerIndexes()) {
-      const std::optional<Duration> age = digests_.GetBacklogAge(index);
-      time = std::min(time, age ? context_.scheduler.GetTime() - *age : TimePoint::min());
-    }
-    return time;
-  }
-
-  // A change that `agreed` lacks may still be chosen, whatever its clock, unless the peers had its record or
-  // a later one when they were read. `replication_time` is from before that read.
-  RecentChanges SelectErasableChanges(const Key& guard_key, const RecentChanges& own,
-                                      const RecentChanges& agreed, TimePoint replication_time) {
-    auto previous = unconfirmed_changes_.extract(guard_key);
-    if (agreed.Includes(own)) return own;
-    if (previous && previous.mapped().time < replication_time) return previous.mapped().changes;
-    unconfirmed_changes_[guard_key] =
-        previous ? previous.mapped() : UnconfirmedChanges{own, context_.scheduler.GetTime()};
-    return {};
-  }
 
   bool HasVotingPeer() const {
     return std::ranges::any_of(replica_.identity.GetPeerIndexes(),
@@ -93,108 +66,83 @@ class SummaryPublisher {
            !replica_.lost_keys.Contains(guard_key);
   }
 
-  // This replica's summary may lack acknowledged changes, or have unchosen ones, so it publishes a quorum's.
-  // Whichever replica changes afterwards publishes again, with a higher clock. Returns false without a
-  // quorum.
+  // Reads the peers' lists, because only a chosen change may be published. Returns false without a quorum.
   Task<bool> PublishBatch(std::vector<Key> keys) {
     const RowPins pins = co_await replica_.records.PinRows(keys, KeyAccess::kRead);
     if (!replica_.identity.IsVoting()) co_return false;
-    const Clock read_clock = replica_.identity.GetClock().Tick();
-    ReadShardsRequest request{keys, read_clock};
     std::vector<ShardSummary> own_shards;
     for (const Key& key : keys) {
       marks_.StartPublication(key);
       own_shards.push_back(replica_.records.LoadShard(key));
-      request.fingerprints.push_back(own_shards.back().ComputeFingerprint());
     }
-    const uint8_t own_mask = digests_.GetLaggingPeerMask();
-    const TimePoint replication_time = GetReplicationTime();
-    replica_.identity.CoverClock(read_clock);
     co_await replica_.WaitUntilDurable();
     const auto [first_peer, second_peer] = replica_.identity.GetPeerIndexes();
     const size_t own_index = replica_.identity.GetReplicaIndex();
-    Call call(context_.GetPeers(), std::move(request));
+    Call call(context_.GetPeers(), ReadShardsRequest{keys});
     co_await call.GatherQuorum({.order = {first_peer, second_peer, own_index}, .total_count = kQuorumSize});
     if (!replica_.identity.IsVoting()) co_return false;
     call.replies[own_index] = own_shards;
-    LaggingPeerMasks masks = context_.GetPeers().GetLaggingPeerMasks();
-    masks[own_index] = own_mask;
-    const bool is_set_current = call.CountStatus(Status::kOk) == kQuorumSize && masks == LaggingPeerMasks{};
-    std::map<size_t, Publication> publications;
-    std::vector<QuorumShard> shards;
+    std::map<size_t, std::vector<ChangedShard>> shards_by_set;
     for (size_t index = 0; index < keys.size(); ++index) {
-      const std::optional<QuorumShard> shard = MergeShardReplies(SelectShard(call.replies, index));
-      if (!shard) co_return false;
-      if (shard->is_agreed) {
-        // This replica's list can lack changes whose entries it learned before their guard, and can have
-        // unchosen ones that it merged in a rebuild.
-        const RecentChanges& agreed = shard->summary.recent;
-        replica_.records.AdoptShardChanges(
-            keys[index], agreed,
-            SelectErasableChanges(keys[index], own_shards[index].recent, agreed, replication_time));
-      } else if (is_set_current) {
-        AdoptOldChanges(keys[index], shard->summary.recent);
-      }
-      // A change that only this replica lists may still reach a quorum without an accept, through a rebuild.
-      // A peer with an open rename may be lost before it publishes the outcome.
-      if (!shard->is_agreed || !shard->summary.recent.Includes(own_shards[index].recent) ||
-          shard->summary.outgoing_count != own_shards[index].outgoing_count)
-        marks_.Mark(keys[index]);
-      shards.push_back(*shard);
+      ShardReplies replies = SelectShard(call.replies, index);
+      if (replies.size() < kQuorumSize) co_return false;
+      shards_by_set[GetDestination(keys[index])].push_back(
+          {keys[index], std::move(replies), own_shards[index].recent.GetLatestClock()});
     }
-    for (size_t index = 0; index < keys.size(); ++index) {
-      const DirectorySummary summary = SummarizeShard(GetSlot(keys[index]), shards[index], read_clock);
-      Publication& publication = publications[GetDestination(keys[index])];
-      publication.request.updates.push_back(
-          {GetFileId(keys[index]), summary.latest_clock, summary.latest_time, summary.shards.front()});
-      publication.keys.push_back(keys[index]);
-    }
-    for (auto& [set_index, publication] : publications) sends_.Spawn(Send(set_index, std::move(publication)));
+    for (auto& [set_index, shards] : shards_by_set) sends_.Spawn(Send(set_index, std::move(shards)));
     co_return true;
   }
 
-  // Three replicas with the same entries can have three different lists, which no repair of a record changes.
-  void AdoptOldChanges(const Key& guard_key, RecentChanges changes) {
-    std::erase_if(changes.changes, [this](const NameChange& change) {
-      return replica_.identity.GetClock().GetAge(change.clock) <= replica_.timing.history_lifetime;
-    });
-    replica_.records.MergeShardChanges(guard_key, changes);
+  // Never repairs an entry, which would preempt its writer. The record heal does that, if it is needed.
+  Task<> AddUpdate(const ChangedShard& shard, PublishSummariesRequest& request) {
+    const Result<ShardStamp> stamp = co_await FindLatestStamp(context_.GetSession(), shard.guard_key,
+                                                              shard.replies, 0, {.only_polls = true});
+    if (stamp) request.updates.push_back({GetFileId(shard.guard_key), *stamp});
+    // The peer that completes the quorum of a later change may be lost before it publishes that.
+    const bool may_be_chosen_later =
+        stamp && stamp->clock < shard.own_clock &&
+        replica_.identity.GetClock().GetAge(shard.own_clock) < replica_.timing.history_lifetime;
+    if (!stamp || may_be_chosen_later) marks_.Mark(shard.guard_key);
   }
 
   // The marks of a failed publication stay for a later interval.
-  Task<> Send(size_t set_index, Publication publication) {
+  Task<> Send(size_t set_index, std::vector<ChangedShard> shards) {
     std::set<Key>& pending = pending_keys_[set_index];
-    pending.insert(publication.keys.begin(), publication.keys.end());
+    PublishSummariesRequest request;
+    TaskGroup decisions(context_.scheduler);
+    for (const ChangedShard& shard : shards) {
+      pending.insert(shard.guard_key);
+      decisions.Spawn(AddUpdate(shard, request));
+    }
+    co_await decisions.WaitForAll();
     ReplicaSet& set = context_.GetSession().cluster.GetSet(set_index);
     bool is_published = false;
     // All senders choose the same writer, so that the writers of an inode do not contend.
     for (const size_t replica_index : set.OrderVoters()) {
       const TimePoint deadline = context_.scheduler.GetTime() + replica_.timing.operation_timeout;
-      is_published =
-          (co_await CallReplica(set, replica_index, publication.request, deadline, true)).has_value();
+      is_published = (co_await CallReplica(set, replica_index, request, deadline, true)).has_value();
       if (is_published) break;
       CountBranch("summary sent to another writer");
     }
-    for (const Key& key : publication.keys) {
-      pending.erase(key);
-      if (is_published || !IsEnabled(SafetyRule::kSummaryIsRepublished)) marks_.FinishPublication(key);
+    for (const ChangedShard& shard : shards) {
+      pending.erase(shard.guard_key);
+      if (is_published || !IsEnabled(SafetyRule::kSummaryIsRepublished))
+        marks_.FinishPublication(shard.guard_key);
     }
   }
 
   HealContext& context_;
   const PeerMonitor& monitor_;
-  const DigestExchange& digests_;
   Replica& replica_;
   ChangedShards& marks_;
   std::map<size_t, std::set<Key>> pending_keys_;  // By destination set.
-  std::map<Key, UnconfirmedChanges> unconfirmed_changes_;
   TaskScope sends_;
 };
 
 }  // namespace
 
-Task<> PublishSummaries(HealContext& context, const PeerMonitor& monitor, const DigestExchange& digests) {
-  co_await SummaryPublisher(context, monitor, digests).Run();
+Task<> PublishSummaries(HealContext& context, const PeerMonitor& monitor) {
+  co_await SummaryPublisher(context, monitor).Run();
 }
 
 }  // namespace mendfs

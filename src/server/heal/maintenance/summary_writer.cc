@@ -12,10 +12,7 @@ Task<Outcome<EmptyReply>> SummaryWriter::WriteSummaries(const PublishSummariesRe
       batch = std::make_shared<Batch>(context_.scheduler);
       writes_.Spawn(WriteBatch(update.directory_id, batch));
     }
-    MergeSummary(
-        batch->summary,
-        {.latest_clock = update.latest_clock, .latest_time = update.latest_time, .shards = {update.shard}},
-        ShardOrder::kByReadClock);
+    batch->stamps.push_back(update.stamp);
     batches.push_back(batch);
   }
   for (const std::shared_ptr<Batch>& batch : batches) {
@@ -36,7 +33,7 @@ Task<> SummaryWriter::WriteBatch(FileId directory_id, std::shared_ptr<Batch> bat
   } while (scheduler.GetTime() < deadline &&
            replica.queue_delay.GetRecordTime() > scheduler.GetTime() - replica.timing.summary_interval / 2);
   open_batches_.erase(directory_id);
-  batch->is_stored = (co_await StoreSummary(context_.GetSession(), directory_id, batch->summary)).has_value();
+  batch->is_stored = (co_await StoreStamps(context_.GetSession(), directory_id, batch->stamps)).has_value();
   batch->finished.NotifyAll();
 }
 

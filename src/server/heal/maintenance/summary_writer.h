@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "server/heal/heal_context.h"
 
@@ -20,7 +21,7 @@ class SummaryWriter {
   struct Batch {
     explicit Batch(Scheduler& scheduler) : finished(scheduler) {}
 
-    DirectorySummary summary;
+    std::vector<ShardStamp> stamps;
     std::optional<bool> is_stored;
     Signal finished;
   };

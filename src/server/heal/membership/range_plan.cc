@@ -115,8 +115,7 @@ class Planner {
       ++plan_.files.file_count;
       plan_.files.file_bytes += traits.file_bytes;
     } else if (kind == KeyKind::kEntry && (traits.entry_clock > 0 || traits.entry_time > 0)) {
-      plan_.shard_changes[GetGuardKey(row.key)].Add(
-          MakeNameChange(row.key, traits.entry_clock, traits.entry_time));
+      plan_.shard_changes[GetGuardKey(row.key)].Add(traits.GetNameChange(row.key));
     }
   }
 
