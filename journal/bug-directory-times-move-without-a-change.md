@@ -1,4 +1,4 @@
-# A directory's times moved without a change (partly open)
+# A directory's times moved without a change
 
 - **Found by** an independent model-run test of the clients, in 2 of 530 jobs beside restarts.
 - **Symptom.** On the mount that had filled a directory, its mtime and ctime moved by 4 to 27 µs within 3 s after the last call.
@@ -10,3 +10,5 @@
   altered no time, which is worse (`OvertakenChangeTest.ChangeThatIsChosenAfterOneReplicaListedItSetsTheTimes`).
 - **Other options**, not built. If it omits the other client's change, the times move when that shows.
   It would have to decide the change, and a reply has only the hash of its name. That needs a scan of the shard or a wait for heal, in any path walk through a directory with concurrent changes.
+
+The remainder is addressed in [directory-stamps.md](directory-stamps.md).

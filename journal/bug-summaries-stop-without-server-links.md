@@ -12,3 +12,5 @@
 - **A failed attempt.** The client invalidated an inode on another set after every change that it lacked, without waiting for the servers' reports. The known issue's test then passed, and so did 1,500 seeds.
   But four cases of `SimulatedPathWalkTest` failed in a healthy cluster: walks through busy directories took 5,685 reads where 1,396 are allowed, with 243 recalls instead of 0, and up to 46 ms where 8 are allowed.
   It also does nothing for an inode on the same set, and was left out.
+
+The remainder is addressed in [directory-stamps.md](directory-stamps.md).

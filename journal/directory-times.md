@@ -1,5 +1,7 @@
 # A directory's times
 
+The weights, the second stamps and the link count below were replaced: see [directory-stamps.md](directory-stamps.md).
+
 ## Problem
 
 Each shard stored the highest wall time of its entries, and a directory's times were the highest of its shards. After a mount whose

@@ -1,0 +1,59 @@
+# A directory's times come from chosen stamps
+
+This replaces the weights, the undecided states and the link count of [directory-times.md](directory-times.md). The summary still lives in the inode.
+
+## Problem
+
+The times were a hash of each shard's eight highest stamps, chosen or not. Directed tests showed four wrong answers:
+
+- They moved by up to 66 µs when two replicas came to agree.
+- They missed a change that eight others had overtaken (10 of 10 attempts).
+- They missed the changes from the first 3 s in which no two servers of a set reached each other.
+- The link count lacked a `mkdir` that one replica had just missed.
+
+## The link count
+
+It is 1, as on btrfs, and 0 after the removal. That deleted the counting on replicas, the recount by scans, the choice of a current replica, and the reading of
+`/proc/PID/stack`. On a mount with a tree of 317 entries, GNU find (four expressions), `du`, `rsync -a` with a checksum comparison, and Samba (recursive get, put, rename and delete
+with smbclient) gave the same results as on the source tree. pjdfstest's `rename/24.t` checks the count, and exempts only btrfs.
+
+## Options for the times
+
+Only the last was built. The others fell to a counterexample or to their cost.
+
+| design | fault |
+|---|---|
+| Eight stamps, a fingerprint of the names, and a decision of every pending key when two replies differ | The changing client's `stat` must decide too, and a mount cannot tell a `stat` from a path walk. In a catch-up the list of pending keys has no bound. |
+| A sum over all present names | The source of a rename leaves it 20 ms after the commit, so each publish moves the times twice. |
+| A count of changes in each entry, summed | Replicas drop tombstones at different times, and a learner's copy is not atomic, so the sums drift for ever. |
+| The highest stamp alone | A stamps 9, B stamps 10 and commits, a reader lists, A commits: the time stays. |
+| The highest stamp, and a second stamp whenever a replica has a higher one | Most creates in a busy shard gain a round. It is also unsound: both acknowledging replicas may lack the higher one. |
+| **The highest chosen stamp, and a second stamp if a reader may have missed the change** | See below. |
+
+A hidden change is harmless unless someone has seen the later time and then the older names: otherwise the change is linearized before the later one. That reader asked two replicas
+that lacked the change, and one of them acknowledges it afterwards. So the reader leaves the stamp that it has seen on both, and the writer gets it with the reply. Earlier attempts
+looked for this evidence in the replies about the *times*, where the quorums need not intersect in the right order.
+
+- The evidence is a fixed table of 16,384 clocks in memory. A restart counts as an observation of everything before it.
+- A lease is an observation until its release, which carries the holder's stamp, or until its expiry.
+- Only the highest stamp matters, so only that one needs a decision, by one read of its entry. The row keeps four, with their names, in case the highest are not chosen.
+- A shard's stamp only rises. Publications need no order, and replicas need not converge on one list. Read clocks, fingerprints and the adoption of lists are gone.
+- For the same reason a client can publish its own stamp. It looks for it in the inode after 0.75 s, with one request to one replica, or with the renewal of its lease.
+- A stamp that is lower than that of a change which had *returned* before needs a logical clock that is behind. The writer then sees its clock jump, and checks. A skew below about
+  one round trip escapes that, but only for a program that reads no name between the two changes.
+
+## Wrong guesses
+
+- **Every read of a shard is an observation.** The writer's own check then made the next writers check. With the servers' publications as observations, and a check after each accept above 0.5 s,
+  contended directory moves on very slow servers timed out, and an overloaded set fell to 93 publishes a second where its test demands 100. Both pass now that only `opendir` and `utimens` count.
+- **A release of a lease carries all the evidence.** Four cases of the existing tests read the times on another client than the holder. An accept that has waited for a lease now counts as observed.
+- **The publisher's read may be optional.** Its session had once seen no quorum and never probed again, so the mark stayed (1 of 1,500 seeds).
+
+## Cost
+
+- 640 concurrent creates in one shard, without a reader, make no further request.
+- `opendir` during a catch-up of 3,000 changes beside a dead peer took 0.2 ms in most of 30 simulated calls, 42 ms once, and at most 157 ms. The two slow calls were not traced.
+- A client that changes a directory and holds no lease on it sends one more read.
+- A server cannot know whether a dead client's change was observed. It stamps it again if any later change is in the shard, where it needed eight before. The times can then move once more, within 10 s.
+- A client that dies, or exits before the servers have noticed that they reach no peer, publishes nothing. Publishing at every exit would make each `mendfs put` write the directory's inode.
+  A flag from the isolated server would make every mount read the shards during an ordinary outage, which it cannot tell from this fault.
