@@ -47,6 +47,8 @@ looked for this evidence in the replies about the *times*, where the quorums nee
 - **Every read of a shard is an observation.** The writer's own check then made the next writers check. With the servers' publications as observations, and a check after each accept above 0.5 s,
   contended directory moves on very slow servers timed out, and an overloaded set fell to 93 publishes a second where its test demands 100. Both pass now that only `opendir` and `utimens` count.
 - **A release of a lease carries all the evidence.** Four cases of the existing tests read the times on another client than the holder. An accept that has waited for a lease now counts as observed.
+- **A missing stamp means that the servers cannot publish.** When orphan deletion saturated a set, 200 clients made 443 updates of one inode in 10 s, and a create took 844 ms. A client now also
+  needs the replicas' reports that their publications get no answer.
 - **The publisher's read may be optional.** Its session had once seen no quorum and never probed again, so the mark stayed (1 of 1,500 seeds).
 
 ## Cost

@@ -13,6 +13,9 @@
 namespace mendfs {
 namespace {
 
+// The checks last until the servers' digests have shown a loss of their links in any case.
+constexpr int kMaxCheckCount = 6;
+
 // Two replicas each report both peers as lagging.
 bool MayLackServerLinks(const ReplicaSet& set) {
   const auto has_both_peers = [](uint8_t mask) { return std::popcount(mask) > 1; };
@@ -20,14 +23,23 @@ bool MayLackServerLinks(const ReplicaSet& set) {
                                 kQuorumSize);
 }
 
-// Also true if the directory has been removed.
-bool IsPublished(const Snapshot& directory, const std::vector<ShardStamp>& stamps) {
+// Each reply renews its sender's mask.
+Task<bool> DetectLostServerLinks(ReplicaSet& set) {
+  if (!MayLackServerLinks(set) && set.HasQuorum()) {
+    Call call(set, PingRequest{});
+    co_await call.GatherQuorum({set.OrderVoters()});
+  }
+  co_return MayLackServerLinks(set);
+}
+
+// A removed directory misses none.
+std::optional<ShardStamp> FindMissingStamp(const Snapshot& directory, const std::vector<ShardStamp>& stamps) {
   const Inode* inode = directory.value.FindInode();
-  if (inode == nullptr) return directory.version.HasRecord();
-  if (inode->link_ids.empty()) return true;
-  return inode->summary && std::ranges::all_of(stamps, [&](const ShardStamp& stamp) {
-           return IncludesStamp(*inode->summary, stamp);
-         });
+  if (inode != nullptr ? inode->link_ids.empty() : directory.version.HasRecord()) return std::nullopt;
+  for (const ShardStamp& stamp : stamps) {
+    if (inode == nullptr || !inode->summary || !IncludesStamp(*inode->summary, stamp)) return stamp;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -103,20 +115,29 @@ Task<SnapshotPointer> StampPublisher::ReadInode(const Key& key, bool is_leased) 
 Task<> StampPublisher::PublishStamps(FileId directory_id, std::vector<ShardStamp> stamps) {
   const Key key = MakeInodeKey(directory_id);
   const SnapshotPointer leased = session_.reader.FindLeasedValue(key);
-  if (leased != nullptr && IsPublished(*leased, stamps)) co_return;
+  if (leased != nullptr && !FindMissingStamp(*leased, stamps)) co_return;
   if (const SnapshotPointer* previous = inodes_.Find(key);
-      previous != nullptr && IsPublished(**previous, stamps))
+      previous != nullptr && !FindMissingStamp(**previous, stamps))
     co_return;
   running_ids_.insert(directory_id);
   const absl::Cleanup finish = [&] { running_ids_.erase(directory_id); };
-  const SnapshotPointer current = co_await ReadInode(key, leased != nullptr);
-  if (current == nullptr) co_return;
-  const TimePoint now = session_.scheduler.GetTime();
-  inodes_.Evict(now, session_.cluster.timing.GetStampCheckDelay(), SIZE_MAX, kEvictionsPerUse);
-  inodes_.Touch(key, now) = current;
-  if (IsPublished(*current, stamps)) co_return;
-  CountBranch("client publishes its stamps");
-  std::ignore = co_await StoreStamps(session_, directory_id, stamps);
+  Duration delay = session_.cluster.timing.summary_batch_delay * 2;
+  for (int check_count = 0; check_count < kMaxCheckCount; ++check_count, delay *= 2) {
+    const SnapshotPointer current = co_await ReadInode(key, session_.reader.FindLeasedValue(key) != nullptr);
+    if (current == nullptr) co_return;
+    const TimePoint now = session_.scheduler.GetTime();
+    inodes_.Evict(now, session_.cluster.timing.GetStampCheckDelay(), SIZE_MAX, kEvictionsPerUse);
+    inodes_.Touch(key, now) = current;
+    const std::optional<ShardStamp> missing = FindMissingStamp(*current, stamps);
+    if (!missing) co_return;
+    // Servers that are only late would be later still if all clients contended for the inode.
+    if (co_await DetectLostServerLinks(session_.cluster.GetSetOfSlot(missing->slot))) {
+      CountBranch("client publishes its stamps");
+      std::ignore = co_await StoreStamps(session_, directory_id, stamps);
+      co_return;
+    }
+    co_await session_.scheduler.Sleep(delay);
+  }
 }
 
 }  // namespace mendfs

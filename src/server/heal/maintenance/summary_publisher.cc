@@ -79,7 +79,13 @@ class SummaryPublisher {
     const auto [first_peer, second_peer] = replica_.identity.GetPeerIndexes();
     const size_t own_index = replica_.identity.GetReplicaIndex();
     Call call(context_.GetPeers(), ReadShardsRequest{keys});
-    co_await call.GatherQuorum({.order = {first_peer, second_peer, own_index}, .total_count = kQuorumSize});
+    if (!marks_.unanswered_read_time) marks_.unanswered_read_time = context_.scheduler.GetTime();
+    const auto have_both_answered = [&] {
+      if (call.CountStatus(Status::kOk) > 0) marks_.unanswered_read_time.reset();
+      return call.CountStatus(Status::kOk) == kQuorumSize;
+    };
+    co_await call.Gather({.order = {first_peer, second_peer, own_index}, .total_count = kQuorumSize},
+                         have_both_answered);
     if (!replica_.identity.IsVoting()) co_return false;
     call.replies[own_index] = own_shards;
     std::map<size_t, std::vector<ChangedShard>> shards_by_set;
