@@ -13,8 +13,8 @@ namespace mendfs {
 
 using RequestId = uint64_t;
 
-// A request with this id gets no reply. A reply with this id recalls the lease on the key that follows, or
-// its page lease if `true` follows the key.
+// A request with this id gets no reply. A reply with this id recalls the lease on the key that follows. A
+// bool follows any key but the empty one, and is true for a page lease.
 inline constexpr RequestId kUnsolicitedId = 0;
 inline constexpr RequestId kPingId = 1;
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 # The prefixes of the messages in src/rpc/envelope.h and src/protocol/messages.h.
-REQUEST_PREFIX = struct.Struct("<16xQi")  # MessageHeader, request id, request type.
+REQUEST_PREFIX = struct.Struct("<16xQH")  # MessageHeader, request id, request code.
 REPLY_PREFIX = struct.Struct("<16xQB")  # MessageHeader, request id, status.
 FRAME_HEADER_BYTES = 8  # The size of the message and a checksum, as in src/runtime/framing.h.
 KEY_SIZE = struct.Struct("<I")

@@ -27,6 +27,8 @@ target_link_libraries(simulator PRIVATE mendfs_allocator)
 add_simulation_test(seeds --count 5000)
 add_simulation_test(locks --locks --count 1000)
 add_simulation_test(upgrades --upgrade --count 500)
+add_simulation_test(upgrades_detect_a_single_phase --upgrade --disable FinalizationHasTwoPhases --count 5000 --max-failures 1)
+set_tests_properties(simulation.upgrades_detect_a_single_phase PROPERTIES PASS_REGULAR_EXPRESSION "serves a client of level 0")
 # An outdated ballot transfer made a client lose its lock.
 add_simulation_test(locks_regression --locks --seed 74010746)
 

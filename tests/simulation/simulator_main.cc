@@ -23,6 +23,7 @@ namespace {
 using enum SafetyRule;
 
 const std::map<std::string, SafetyRule> kRulesByName = {
+    {"FinalizationHasTwoPhases", kFinalizationHasTwoPhases},
     {"AcknowledgeAfterSync", kAcknowledgeAfterSync},
     {"CeilingAfterRestart", kCeilingAfterRestart},
     {"FloorAfterEviction", kFloorAfterEviction},

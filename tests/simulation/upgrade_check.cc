@@ -32,18 +32,25 @@ Task<> UpgradeChecker::FinalizeWithCrashes() {
   Scheduler& scheduler = older_client_.host;
   co_await scheduler.Sleep(random_.DrawDuration(10ms, 3s));
   while (!is_finalized_) {
-    administrator_.tasks.Spawn(Finalize());
+    const bool crashes = random_.DrawChance(0.5);
+    administrator_.tasks.Spawn(Finalize(/*loses_servers=*/crashes && random_.DrawChance(0.5)));
     const TimePoint crash_time =
-        random_.DrawChance(0.5) ? scheduler.GetTime() + random_.DrawDuration(1ms, 100ms) : kNoDeadline;
+        crashes ? scheduler.GetTime() + random_.DrawDuration(1ms, 100ms) : kNoDeadline;
     while (!administrator_.tasks.IsEmpty() && scheduler.GetTime() < crash_time) co_await scheduler.Sleep(1ms);
     if (!administrator_.tasks.IsEmpty()) CountBranch("finalization crashed");
     administrator_.Restart(CrashType::kProcess);
+    for (const SimulatedHost* host : std::exchange(blocked_hosts_, {}))
+      cluster_.fabric.Unblock(administrator_.host, *host);
     co_await scheduler.Sleep(random_.DrawDuration(1ms, 300ms));
   }
 }
 
-Task<> UpgradeChecker::Finalize() {
+Task<> UpgradeChecker::Finalize(bool loses_servers) {
   const UpgradeStatus status = co_await FetchUpgradeStatus(administrator_.GetSession());
+  for (const SimulatedServer& server : cluster_.servers) {
+    if (loses_servers && random_.DrawChance(0.6))
+      cluster_.fabric.Block(administrator_.host, *blocked_hosts_.emplace_back(&server.host));
+  }
   is_finalized_ =
       (co_await FinalizeUpgrade(administrator_.GetSession(), status, /*is_forced=*/true)).has_value();
 }

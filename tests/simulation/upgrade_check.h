@@ -1,6 +1,8 @@
 // Finalizes an upgrade during a run, beside a client of the previous level.
 #pragma once
 
+#include <vector>
+
 #include "support/random.h"
 #include "support/simulated_cluster.h"
 
@@ -21,7 +23,7 @@ class UpgradeChecker {
 
  private:
   Task<> FinalizeWithCrashes();
-  Task<> Finalize();
+  Task<> Finalize(bool loses_servers);
   Task<> CallAsOlderClient(size_t set_index);
   Task<> KeepCallingAsOlderClient(size_t set_index);
 
@@ -29,6 +31,7 @@ class UpgradeChecker {
   Random& random_;
   SimulatedClient& administrator_;
   SimulatedClient& older_client_;
+  std::vector<const SimulatedHost*> blocked_hosts_;  // For the administrator.
   bool was_level_usable_ = false;
   bool is_finalized_ = false;
   Result<> verdict_;

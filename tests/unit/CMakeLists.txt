@@ -8,6 +8,9 @@ if(CMAKE_CXX_FLAGS MATCHES "sanitize=thread")
 endif()
 add_executable(unit_tests ${sources})
 compile_in_batches(unit_tests 7)
+set_source_files_properties(
+  rpc_golden_message_test.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON
+  COMPILE_DEFINITIONS MENDFS_GOLDEN_MESSAGES_PATH="${CMAKE_CURRENT_SOURCE_DIR}/golden_messages.txt")
 target_sources(unit_tests PRIVATE ../../src/tools/cli/local_file.cc ../../src/tools/cli/terminal.cc)
 target_include_directories(unit_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(unit_tests PRIVATE GTest::gmock GTest::gtest_main mendfs_allocator mendfs_bench mendfs_disk mendfs_fuse

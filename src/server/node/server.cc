@@ -34,7 +34,8 @@ Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeO
                   [this] { return MakeReplyHeader(); }),
       leases_(scheduler, options.timing.lease_duration,
               [this](LeaseTable::HolderId holder, const Key& key) {
-                rpc_server_.Send(channels_.GetConnection(holder), EncodeMessage(MakeReplyHeader(), key));
+                rpc_server_.Send(channels_.GetConnection(holder),
+                                 EncodeMessage(MakeReplyHeader(), key, false));
               }),
       page_leases_(replica_,
                    [this](LeaseTable::HolderId holder, const Key& key) {
