@@ -32,7 +32,7 @@ class Change:
 
 
 def get_counted_path(call: Call) -> str:
-    """Returns the path whose link count or times the call changes, or "" if the summary workload did not make it."""
+    """Returns the path whose link count or times the call changes, or "" for another workload's call."""
     if call.operation in ("link", "unlink") and call.path.startswith(LINKED_FILE):
         return LINKED_FILE
     parent = call.path.rpartition("/")[0]

@@ -1,4 +1,4 @@
-"""A client that changes and reads the attributes that may lag: a file's link count and a directory's times."""
+"""A client that changes and reads what may lag: a file's link count and a directory's times."""
 
 import random
 import time
