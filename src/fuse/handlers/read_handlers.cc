@@ -76,9 +76,10 @@ Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, uint64_t han
 
 Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset, FileInfo info) {
   // Only a direct read has a lock owner.
-  if (info->lock_owner == 0)
+  if (info->lock_owner == 0) {
     co_return co_await ServePageRead(request, node_id, info,
                                      {static_cast<uint64_t>(offset), offset + length});
+  }
   const LockFence fence = MakeReadFence(request, node_id, *info);
   PinnedPages::PendingRead pending_read(request);
   CO_ASSIGN_OR_RETURN(const Buffer bytes,

@@ -78,7 +78,7 @@ bool KernelPages::IsInvalidating(NodeId node_id) const {
   return found != pages_by_node_.end() && found->second.is_invalidating;
 }
 
-bool KernelPages::SetNodeDeadline(NodeId node_id, NodePages& pages, TimePoint deadline) {
+bool KernelPages::SetNodeDeadline(NodeId node_id, NodePages& pages, TimePoint deadline) const {
   if (pages.deadline == deadline && pages.deadline_end_offset == pages.end_offset) return true;
   if (!adapter_.notifier.TryPost({.kind = Notification::Kind::kSetPageDeadline,
                                   .node_id = node_id,

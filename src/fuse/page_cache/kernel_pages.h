@@ -56,7 +56,7 @@ class KernelPages final : public LeasedPageCache {
     uint64_t invalidation_count = 0;
   };
 
-  bool SetNodeDeadline(NodeId node_id, NodePages& pages, TimePoint deadline);
+  bool SetNodeDeadline(NodeId node_id, NodePages& pages, TimePoint deadline) const;
   Task<bool> InvalidateNode(NodeId node_id, TimePoint timeout_time);
   void EraseIfUnused(NodeId node_id);
 

@@ -17,15 +17,20 @@ Task<Result<std::vector<SummaryRepairs::Difference>>> SummaryRepairs::FindDiffer
   const DirectorySummary& summary = *inode->summary;
   const auto compare_shard = [&](Key guard_key) -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(ShardReplies replies, co_await ReadShard(session_, guard_key));
+    Clock listed_clock = 0;
+    for (const ShardSummary& reply : replies)
+      listed_clock = std::max(listed_clock, reply.recent.GetLatestClock());
     const Result<ShardStamp> actual =
         co_await FindLatestStamp(session_, guard_key, std::move(replies), 0, {});
     // The shard is changing, so the servers publish it.
     if (HasErrorCode(actual, EAGAIN)) co_return {};
     CO_RETURN_IF_ERROR(actual);
     const ShardState stored = FindShardState(summary.shards, actual->slot);
-    // The clock of a legacy state is above that of its latest change.
-    if (!IncludesStamp(summary, *actual) || (!IsLegacyState(stored) && stored.clock > actual->clock))
-      differences.push_back({stored, *actual});
+    // The clock of a legacy state is above that of its latest change. Two rebuilt replicas list a change
+    // whose tombstone has been dropped, but cannot show that it was chosen.
+    const bool is_change_lost =
+        !IsLegacyState(stored) && stored.clock > std::max(actual->clock, listed_clock);
+    if (!IncludesStamp(summary, *actual) || is_change_lost) differences.push_back({stored, *actual});
     co_return {};
   };
   TaskGroup reads(session_.scheduler);
