@@ -1,5 +1,6 @@
 """Runs the operator's commands against a local cluster."""
 
+import json
 import re
 import subprocess
 import urllib.request
@@ -50,6 +51,17 @@ def end_wait_for_server(cluster: Cluster, server_index: int) -> None:
     command = f"`mendfs server replace --index {server_index}`"
     wait_until(lambda: command in str(get_status(cluster)["problems"]), "the advice of status")
     run_on_cluster(cluster, "server", "replace", "--index", server_index)
+
+
+def end_any_wait_for_server(config: Path, server_index: int) -> None:
+    """Runs `server replace` whenever `status` advises it, until two servers vote."""
+    def has_quorum() -> bool:
+        status = run_mendfs("status", "--config", config, "--json", check=False).stdout
+        if f"`mendfs server replace --index {server_index}`" in status:
+            run_mendfs("server", "replace", "--config", config, "--index", server_index, check=False)
+        return [server["state"] for server in json.loads(status)["servers"]].count("voting") >= 2
+
+    wait_until(has_quorum, "a quorum")
 
 
 def wait_for_io(process: subprocess.Popen[bytes], field: str, byte_count: int) -> None:

@@ -48,6 +48,7 @@ def check_frames_without_server(cluster, server_index, names):
 def test_server_with_an_unreadable_first_sector_heals(cluster, pattern):
     names = publish_frames(cluster.mounts[0], "frame", 20)
     cluster.control_server("kill", 2)
+    delete_redundancy(cluster, 2)  # The server would restore the sector without its peers.
     start_with_damage(cluster, 2, list_store_files(cluster, 2, pattern)[0], 8, errno.EIO)
     check_frames_without_server(cluster, 0, names)
     assert "the store is corrupt" in read_server_log(cluster, 2)
@@ -60,6 +61,7 @@ def test_scrub_repairs_a_blob_with_a_medium_error(cluster):
     cluster.terminate_server(2)
     segment = list_store_files(cluster, 2, "segments/*.segment")[0]
     offset = segment.read_bytes().index(generate_content(name)[100_000:100_032])
+    delete_redundancy(cluster, 2)  # The start would restore the sector before the scrub.
     start_with_damage(cluster, 2, segment, offset, errno.ENODATA)
     wait_until(lambda: "is damaged, and will be copied" in read_server_log(cluster, 2), "the scrub's finding")
     cluster.wait_for_heal()

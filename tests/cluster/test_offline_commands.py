@@ -12,8 +12,9 @@ import pytest
 
 from frames import publish_frames
 from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs, run_until_exit, wait_until
-from operator_support import (back_up, expect_failure, get_status, make_recover_command, recover_from,
-                              run_in_background, run_on_cluster, wait_for_states)
+from operator_support import (back_up, end_any_wait_for_server, expect_failure, get_status,
+                              make_recover_command, recover_from, run_in_background, run_on_cluster,
+                              wait_for_states)
 from store_files import get_store_path, read_server_log, write_zeros
 
 SERVER_USER_ID = 65534
@@ -246,6 +247,7 @@ def test_isolated_old_replicas_form_no_second_set(start_cluster, work_directory)
         cluster, "nothing was changed", "server", "recover", "--index", 0)
     with run_old_replicas(old_config, work_directory):
         expect_failure(cluster, "has a usable replica", *make_recover_command(0, 1, 2))
+        end_any_wait_for_server(old_config, 0)  # Their witness.
         wait_until(lambda: can_read_file(old_config), "the old servers are the only set")
     assert describe_files(cluster.get_server_directory(0)) == files
     for index in (1, 2):

@@ -15,7 +15,7 @@ import pytest
 from frames import find_damaged_frames, publish_frames
 from known_issues import check_promise
 from local_cluster import MENDFS_BINARY, get_error_code, run_command, wait_until
-from operator_support import (end_wait_for_server, get_status, recover_from, run_in_background,
+from operator_support import (end_any_wait_for_server, get_status, recover_from, run_in_background,
                               run_on_cluster, wait_for_states)
 from store_files import (delete_redundancy, delete_volatile_watermarks, find_volatile_watermark, flip_bit,
                          get_store_path, read_server_log, write_zeros)
@@ -384,7 +384,7 @@ def test_intact_blob_in_an_unreadable_folio_beside_a_dead_disk(start_cluster):
     cluster.control_server("start", 0, command_prefix=make_unreadable_folio_prefix(link, offset))
     link.hardlink_to(segment)
     cluster.control_server("start", 2)
-    end_wait_for_server(cluster, 1)  # The witness of server 0.
+    end_any_wait_for_server(cluster.config, 1)  # No peer answered, so either may be the witness.
     wait_for_states(cluster, "voting", "unreachable", "voting")
     assert run_on_cluster(cluster, "get", "/file", "-").stdout == cluster.config.read_text()
     link.unlink()

@@ -70,9 +70,10 @@ Task<Result<ShardStamp>> FindLatestStamp(Session& session, Key guard_key, ShardR
       break;
     }
   }
-  if (MayOmitChange(replies, std::max(stamp.clock, known_clock)))
+  if (MayOmitChange(replies, std::max(stamp.clock, known_clock))) {
     co_return MakeError(EAGAIN, "no change that one replica lists for the {} is chosen",
                         FormatKey(guard_key));
+  }
   co_return stamp;
 }
 
