@@ -18,7 +18,8 @@ bool IsCheckedPeer(const Identity& identity, const CheckedPeer& peer) {
 Task<std::vector<Key>> ListPendingKeys(Replica& replica, const UndecidedKeyCursor& cursor,
                                        std::optional<UndecidedKeyCursor>& next_cursor) {
   WorkTables& tables = replica.records.GetWorkTables();
-  const std::vector<DeferredKeys::BatchIndex> batch_indexes = tables.GetDeferredKeys().SealBatches();
+  std::vector<DeferredKeys::BatchIndex> batch_indexes = tables.GetDeferredKeys().SealBatches();
+  std::ranges::sort(batch_indexes);  // They come in the order of their ring, and the cursor is an index.
   if (const auto batch = std::ranges::lower_bound(batch_indexes, cursor.deferred_batch_index);
       batch != batch_indexes.end()) {
     next_cursor = {.deferred_batch_index = static_cast<uint32_t>(*batch + 1)};
