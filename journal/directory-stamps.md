@@ -38,7 +38,7 @@ looked for this evidence in the replies about the *times*, where the quorums nee
 - A lease is an observation until its release, which carries the holder's stamp, or until its expiry.
 - Only the highest stamp matters, so only that one needs a decision, by one read of its entry. The row keeps four, with their names, in case the highest are not chosen.
 - A shard's stamp only rises. Publications need no order, and replicas need not converge on one list. Read clocks, fingerprints and the adoption of lists are gone.
-- For the same reason a client can publish its own stamp. It looks for it in the inode after 0.75 s, with one request to one replica, or with the renewal of its lease.
+- For the same reason a client can publish its own stamp. After 0.75 s it pings one replica, and does so if the replicas report that their publications get no answer.
 - A stamp that is lower than that of a change which had *returned* before needs a logical clock that is behind. The writer then sees its clock jump, and checks. A skew below about
   one round trip escapes that, but only for a program that reads no name between the two changes.
 
@@ -49,13 +49,15 @@ looked for this evidence in the replies about the *times*, where the quorums nee
 - **A release of a lease carries all the evidence.** Four cases of the existing tests read the times on another client than the holder. An accept that has waited for a lease now counts as observed.
 - **A missing stamp means that the servers cannot publish.** When orphan deletion saturated a set, 200 clients made 443 updates of one inode in 10 s, and a create took 844 ms. A client now also
   needs the replicas' reports that their publications get no answer.
+- **A read of the inode after each change is cheap.** In `latency_simulator slow_servers kill`, seeds 1 and 2, the slowest call took 7,573 and 663 ms with up to six such checks, 148 and 159 ms with one,
+  171 and 99 ms with a ping instead, and 91 and 78 ms with none.
 - **The publisher's read may be optional.** Its session had once seen no quorum and never probed again, so the mark stayed (1 of 1,500 seeds).
 
 ## Cost
 
 - 640 concurrent creates in one shard, without a reader, make no further request.
 - `opendir` during a catch-up of 3,000 changes beside a dead peer took 0.2 ms in most of 30 simulated calls, 42 ms once, and at most 157 ms. The two slow calls were not traced.
-- A client that changes a directory and holds no lease on it sends one more read.
+- A change that its client has not seen in the inode after 0.75 s costs one ping. Links that fail in the 50 ms between a publication's read and its write escape that check.
 - A server cannot know whether a dead client's change was observed. It stamps it again if any later change is in the shard, where it needed eight before. The times can then move once more, within 10 s.
 - A client that dies, or exits before the servers have noticed that they reach no peer, publishes nothing. Publishing at every exit would make each `mendfs put` write the directory's inode.
   A flag from the isolated server would make every mount read the shards during an ordinary outage, which it cannot tell from this fault.

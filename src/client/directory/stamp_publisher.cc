@@ -13,21 +13,27 @@
 namespace mendfs {
 namespace {
 
-// The checks last until the servers' digests have shown a loss of their links in any case.
-constexpr int kMaxCheckCount = 6;
-
-// Two replicas each report both peers as lagging.
-bool MayLackServerLinks(const ReplicaSet& set) {
-  const auto has_both_peers = [](uint8_t mask) { return std::popcount(mask) > 1; };
-  return std::cmp_greater_equal(std::ranges::count_if(set.GetLaggingPeerMasks(), has_both_peers),
-                                kQuorumSize);
+// The replicas whose latest reply has reported both peers as lagging.
+size_t CountUnlinkedReplicas(const ReplicaSet& set) {
+  return std::ranges::count_if(set.GetLaggingPeerMasks(),
+                               [](uint8_t mask) { return std::popcount(mask) > 1; });
 }
 
-// Each reply renews its sender's mask.
+bool MayLackServerLinks(const ReplicaSet& set) { return CountUnlinkedReplicas(set) >= kQuorumSize; }
+
+// A healthy set costs one ping, which a server answers outside its request queue.
 Task<bool> DetectLostServerLinks(ReplicaSet& set) {
   if (!MayLackServerLinks(set) && set.HasQuorum()) {
     Call call(set, PingRequest{});
-    co_await call.GatherQuorum({set.OrderVoters()});
+    const GatherPlan plan{.order = set.OrderReplicas(set.GetCluster().scheduler.DrawRandom()),
+                          .initial_count = 1};
+    co_await call.Gather(plan, [&] { return call.CountStatus(Status::kOk) > 0; });
+  }
+  if (CountUnlinkedReplicas(set) == 1) {
+    Call call(set, PingRequest{});
+    co_await call.Gather({.order = set.OrderVoters(), .initial_count = kReplicaCount}, [&] {
+      return MayLackServerLinks(set) || call.CountStatus(Status::kOk) == kReplicaCount;
+    });
   }
   co_return MayLackServerLinks(set);
 }
@@ -121,23 +127,25 @@ Task<> StampPublisher::PublishStamps(FileId directory_id, std::vector<ShardStamp
     co_return;
   running_ids_.insert(directory_id);
   const absl::Cleanup finish = [&] { running_ids_.erase(directory_id); };
-  Duration delay = session_.cluster.timing.summary_batch_delay * 2;
-  for (int check_count = 0; check_count < kMaxCheckCount; ++check_count, delay *= 2) {
-    const SnapshotPointer current = co_await ReadInode(key, session_.reader.FindLeasedValue(key) != nullptr);
-    if (current == nullptr) co_return;
-    const TimePoint now = session_.scheduler.GetTime();
-    inodes_.Evict(now, session_.cluster.timing.GetStampCheckDelay(), SIZE_MAX, kEvictionsPerUse);
-    inodes_.Touch(key, now) = current;
-    const std::optional<ShardStamp> missing = FindMissingStamp(*current, stamps);
-    if (!missing) co_return;
-    // Servers that are only late would be later still if all clients contended for the inode.
-    if (co_await DetectLostServerLinks(session_.cluster.GetSetOfSlot(missing->slot))) {
-      CountBranch("client publishes its stamps");
-      std::ignore = co_await StoreStamps(session_, directory_id, stamps);
-      co_return;
-    }
-    co_await session_.scheduler.Sleep(delay);
-  }
+  std::set<size_t> set_indexes;
+  for (const ShardStamp& stamp : stamps) set_indexes.insert(session_.cluster.map.GetSetIndex(stamp.slot));
+  bool are_links_lost = false;
+  const auto check_set = [&](size_t set_index) -> Task<> {
+    if (co_await DetectLostServerLinks(session_.cluster.GetSet(set_index))) are_links_lost = true;
+  };
+  TaskGroup checks(session_.scheduler);
+  for (const size_t set_index : set_indexes) checks.Spawn(check_set(set_index));
+  co_await checks.WaitForAll();
+  // Servers that are only late would be later still if all clients read or wrote the inode.
+  if (!are_links_lost) co_return;
+  const SnapshotPointer current = co_await ReadInode(key, session_.reader.FindLeasedValue(key) != nullptr);
+  if (current == nullptr) co_return;
+  const TimePoint now = session_.scheduler.GetTime();
+  inodes_.Evict(now, session_.cluster.timing.GetStampCheckDelay(), SIZE_MAX, kEvictionsPerUse);
+  inodes_.Touch(key, now) = current;
+  if (!FindMissingStamp(*current, stamps)) co_return;
+  CountBranch("client publishes its stamps");
+  std::ignore = co_await StoreStamps(session_, directory_id, stamps);
 }
 
 }  // namespace mendfs

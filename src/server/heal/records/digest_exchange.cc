@@ -101,8 +101,9 @@ uint8_t DigestExchange::GetLaggingPeerMask() const {
       context_.scheduler.GetRecentTime() - 2 * context_.replica.timing.max_backlog_age / kConfirmationDivisor;
   // Clients must learn within the lag of a directory's times that this replica cannot publish them.
   const std::optional<TimePoint> read_time = context_.replica.records.GetChangedShards().unanswered_read_time;
-  const bool are_peers_silent = read_time && *read_time < context_.scheduler.GetRecentTime() -
-                                                              context_.replica.timing.summary_interval / 2;
+  const bool are_peers_silent =
+      read_time &&
+      *read_time < context_.scheduler.GetRecentTime() - context_.replica.timing.summary_interval * 2 / 5;
   uint8_t mask = 0;
   for (const size_t index : context_.replica.identity.GetPeerIndexes()) {
     // After an absence, however short, a peer has the newest changes without all earlier ones.
