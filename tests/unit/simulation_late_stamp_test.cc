@@ -258,18 +258,8 @@ TEST_F(LateStampTest, ChangeThatIsChosenAfterOneReplicaListedItSetsTheTimes) {
     cluster_.fabric.Block(observer_.host, GetServer(0).host);
     co_await CreateFile(reader_, {directory_id, "first"});
     co_await Sleep(5s);
-    bool is_accept_sent = false;
-    cluster_.fabric.observe_request = [&](const Buffer& message) {
-      const auto decoded = DecodeRequest(message);
-      const auto* accept = decoded ? std::get_if<AcceptRequest>(&decoded->request) : nullptr;
-      if (accept == nullptr || accept->key != MakeEntryKey(directory_id, location.name) ||
-          std::exchange(is_accept_sent, true))
-        return;
-      for (const size_t index : {1, 2}) cluster_.fabric.Block(writer_.host, GetServer(index).host);
-    };
-    writer_.tasks.Spawn(CreateFile(writer_, location));
-    while (!is_accept_sent) co_await Sleep(5ms);
-    cluster_.fabric.observe_request = nullptr;
+    TaskGroup change(client_.host);
+    co_await StartCreationOnServer0(location, change);
     co_await CreateFile(reader_, {directory_id, "second"});
     const Attributes before = (co_await GetAttributes(reader_.GetSession(), directory_id)).value();
     EXPECT_TRUE(HasErrorCode(co_await LookUp(observer_.GetSession(), {}, location), ENOENT));
