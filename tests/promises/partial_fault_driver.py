@@ -25,7 +25,7 @@ from status_checks import record_status
 from tree_layout import TREE_NAME
 from verdict import Verdict
 
-DAMAGE_PATTERN = "is damaged|is corrupt|was rewritten"
+DAMAGE_PATTERN = "is damaged|is corrupt|was rewritten|stays unreadable"
 CORRUPTION_PATTERN = "wrong checksum|wrong authentication tag"
 LARGE_PACKETS = "meta length > 1500"
 # A server writes each second, and stops voting when a write has been pending for 2 s.
