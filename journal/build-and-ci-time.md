@@ -1,0 +1,39 @@
+# The time of a build and of the tests
+
+**Problem.** All targets took 102 CPU-minutes, most headers were included by most files, and `./dev test` took 35 minutes on 32 cores.
+
+## Layout
+
+The files moved by script. The trace hashes of seeds 1 to 40 were equal before and after the move, the internal error codes and the batches together.
+An internal code carries the errno value that a program sees in its low 12 bits, so the three exits (`FormatError`, the mount's reply, the library's completion) need no table.
+
+## Batches
+
+A file cost about 5.6 s for its headers and 3 s for itself. Unity batches of about 12 files (7 in the unit tests) took all targets from 102 to 36 CPU-minutes, one cold build each.
+
+- CMake's own batches shift when a file is added, which defeats ccache and exposes new name collisions. A hash of the file name chooses the batch instead.
+- Only about 20 names collided in the product. Each unit test file got its own namespace.
+- The order of static initializers changed the order of the commands in `--help`; they are now sorted by file name.
+- `-ffile-prefix-map` lets checkouts share ccache in spite of the debug information.
+- A precompiled header and a preset with `-O1` were not tried.
+
+## clang-tidy
+
+It took 244 CPU-minutes with the AST checks on batches, of 686 for a whole cold run. Each clean result is cached under a hash of the flags and of every file that `clang-scan-deps` lists.
+
+Some checks look only at the main file, so they run on each source by itself. Planted violations showed that for the analyzer and `-Wunused-const-variable`.
+The others come from the symbols of clang-tidy's static libraries: four checks call `isInMainFile`. A check that compares file ids inline would have escaped that search.
+The run on each source also finds a missing include that its batch hides. The analyzer treats files that are included from a `UnifiedSource` as main files, from memory; that was not tried, because it would change which functions are analyzed by themselves.
+
+## Stages
+
+All five chains now start at once, by priority: the optimized build with its cluster tests, the release tests, the two sanitizers, the linters.
+Cluster tests that load the machine run 4 at a time, and the others 16. Each run still trains a profile, so that the packaging path stays tested.
+
+| run on 32 cores | wall time | result |
+|---|---|---|
+| before, cold | 2,120 s | passed |
+| first version, cold, idle machine | 1,617 s | 2 cluster tests failed: `test_promises_hold_under_every_fault` (output not kept) and `test_open_creates_a_file_again_that_was_deleted_during_a_pause` (EIO) |
+
+Simulations then got niceness 10 instead of 5, and the second test's file moved to the small pool.
+In that run the tests alone took 169 CPU-minutes under AddressSanitizer, and the 126 busy cluster tests 589 s. Those two bound a run with warm caches.
