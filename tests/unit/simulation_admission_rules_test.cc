@@ -81,9 +81,10 @@ class AdmissionRuleRun final : public IncompleteLogRun, public TestHooks {
     Membership chosen = current.MakeSuccessor();
     chosen.members[2].cause = JoinCause::kOperator;
     const SimulatedDisk::Image snapshot = GetServer(0).disk.TakeSnapshot();
-    for (const size_t index : {0, 1})
+    for (const size_t index : {0, 1}) {
       EXPECT_TRUE(
           co_await CallReplica(GetSet(), index, ProposeMembershipRequest{current.epoch, {1, 1}, chosen}));
+    }
     for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
     GetServer(0).disk.RestoreSnapshot(snapshot, RestoreMode::kBlockLevel);
     client_.Restart(CrashType::kPowerLoss);
