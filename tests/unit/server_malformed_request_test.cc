@@ -85,9 +85,10 @@ TEST_F(MalformedRequestTest, RefusesTruncatedRequests) {
 }
 
 TEST_F(MalformedRequestTest, RefusesUnknownRequestsAndIgnoresUnknownFields) {
-  for (const uint16_t code : {99, 1000, UINT16_MAX})
+  for (const uint16_t code : {99, 1000, UINT16_MAX}) {
     EXPECT_EQ(Exchange(MakeMessage(Encode(kRequestId) + Encode(code) + "body")), Status::kUnknownRequest)
         << code;
+  }
   // It expects no reply, so the next reply is that of the read.
   Send(MakeMessage(Encode(kUnsolicitedId) + Encode(uint16_t{1000})));
   const std::string unknown_field = "\xf8\x07\x01";

@@ -107,32 +107,50 @@ TEST_F(OverloadErrorTest, KnownIssueLinkThatQueuesPacketsForSecondsCausesNoError
   ExpectKnownErrors();
 }
 
-class SlowLinkOutageTest : public OverloadErrorTest, public testing::WithParamInterface<bool> {};
+class SlowLinkOutageTest : public OverloadErrorTest {
+ protected:
+  enum class Fault : uint8_t { kFreeze, kPartition, kLostRequests };
 
-TEST_P(SlowLinkOutageTest, LossOfTheQuorumIsRefusedInTime) {
-  const bool is_frozen = GetParam();
-  const auto scenario = [&]() -> Task<> {
-    co_await StartFarm({.client_count = 10, .frame_bytes = 1U << 20U});
-    LimitServerLinks(500'000);
-    TaskGroup load(client_.host);
-    load.Spawn(RunClosedLoops(clients_.size(), 0s));
-    co_await Sleep(3s);
-    EXPECT_GT(branch_counts_["congestion detected"], 0);
-    for (const size_t index : {0, 1}) {
-      GetServer(index).host.SetFrozen(is_frozen);
-      for (const SimulatedHost* host : client_hosts_) {
-        if (!is_frozen) cluster_.fabric.Block(*host, GetServer(index).host);
+  // Returns the time from the fault of two servers until the last publish has failed.
+  Duration MeasureRefusalTime(Fault fault) {
+    Duration refusal_time{};
+    const auto scenario = [&]() -> Task<> {
+      co_await StartFarm({.client_count = 10, .frame_bytes = 1U << 20U});
+      LimitServerLinks(500'000);
+      TaskGroup load(client_.host);
+      load.Spawn(RunClosedLoops(clients_.size(), 0s));
+      co_await Sleep(3s);
+      EXPECT_GT(branch_counts_["congestion detected"], 0);
+      for (const size_t index : {0, 1}) {
+        GetServer(index).host.SetFrozen(fault == Fault::kFreeze);
+        for (const SimulatedHost* host : client_hosts_) {
+          if (fault != Fault::kFreeze) cluster_.fabric.Block(*host, GetServer(index).host);
+          if (fault == Fault::kPartition) cluster_.fabric.Block(GetServer(index).host, *host);
+        }
       }
-    }
-    const Duration start_time = GetTime();
-    co_await load.WaitForAll();
-    EXPECT_LT((GetTime() - start_time) / 1ms, 8000);
-  };
-  RunScenario(scenario());
-  EXPECT_EQ(error_count_, clients_.size());
+      const Duration start_time = GetTime();
+      co_await load.WaitForAll();
+      refusal_time = GetTime() - start_time;
+    };
+    RunScenario(scenario());
+    EXPECT_EQ(error_count_, clients_.size());
+    return refusal_time;
+  }
+};
+
+TEST_F(SlowLinkOutageTest, FrozenQuorumIsRefusedInTime) {
+  EXPECT_LT(MeasureRefusalTime(Fault::kFreeze) / 1ms, 8000);
 }
 
-INSTANTIATE_TEST_SUITE_P(Frozen, SlowLinkOutageTest, testing::Bool());
+TEST_F(SlowLinkOutageTest, PartitionedQuorumIsRefusedInTime) {
+  EXPECT_LT(MeasureRefusalTime(Fault::kPartition) / 1ms, 8000);
+}
+
+// Replies still arrive for seconds, and each restarts its client's timeout.
+TEST_F(SlowLinkOutageTest, KnownIssueQuorumThatGetsNoRequestIsRefusedInTime) {
+  const Duration refusal_time = MeasureRefusalTime(Fault::kLostRequests);
+  ExpectBrokenPromise(refusal_time < 8s, fmt::format("the refusal took {} ms", refusal_time / 1ms));
+}
 
 TEST_F(OverloadErrorTest, SaturatedClientMachinesGetNoError) {
   const auto scenario = [&]() -> Task<> {

@@ -45,10 +45,11 @@ class ReplacedFileRun : public DirectedRun {
     const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
       co_return Buffer::Copy(std::exchange(content, {}));
     };
-    if (uses_publish_file)
+    if (uses_publish_file) {
       co_return (co_await PublishFile(session, {}, location_, 0644, RenameMode::kReplace, read_content))
           .value()
           .file_id;
+    }
     const Location source{kRootId, fmt::format("frame.tmp{}", session.proposer.GetId())};
     const FileId file_id = (co_await Create(session, {}, source, {.mode = S_IFREG | 0644})).value().file_id;
     EXPECT_TRUE(co_await Write(session, {}, file_id, 0, Buffer::Copy(content)));

@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "client/transaction/settle.h"
 #include "rpc/call.h"
+#include "rpc/retry.h"
 
 namespace mendfs {
 
