@@ -58,3 +58,12 @@ which may have the only copy of the write. If the skipped server returns, its ve
 | power cut, and a peer stays silent | votes | waits for that peer or an operator |
 | the witness dies during a reboot, or the reboots of two members overlap | votes | waits for the witness or an operator |
 | crash with an emptied `/dev/shm` beside a silent peer | votes unless the watermark was evicted | waits |
+
+## Found afterwards
+
+- **A read combined replies from before and after a loss** (seed 3294). It kept the lagging peer's "no record" from before a restart. The restarted replica had lost the write, voted once both peers held it, and also answered "no record".
+  The read rule now discards its earlier polls when a replica's version decreases. That covers this seed, and has no mutation test. It does not cover a reader that had no earlier reply from that replica.
+  A complete fix must tie replies to the admission, for example by a boot id in each reply, or by a new epoch after an unproven log.
+- **A skipped witness allows a loss** (an independent model-run test, 3 of 3 runs on real processes). Shut down server 0, copy its store, kill its witness 1, start 0, run `server replace --index 1`, and write.
+  Kill 0 and 2, return 0 to the copy, delete its volatile watermark, and start 0 and 1. The old content stays, also after 2 returns. Why the holder's return does not restore it was not traced.
+- **The list of undecided keys skipped batches** (seed 540008154), because it searched them in the order of their ring. They are sorted now. The fix has no regression test.

@@ -37,3 +37,8 @@ Cluster tests that load the machine run 4 at a time, and the others 16. Each run
 
 Simulations then got niceness 10 instead of 5, and the second test's file moved to the small pool.
 In that run the tests alone took 169 CPU-minutes under AddressSanitizer, and the 126 busy cluster tests 589 s. Those two bound a run with warm caches.
+
+## The rebuild after a change of `messages.h`
+
+All targets without ccache, one run each on an idle machine with 32 cores: 160 s and 77 CPU-minutes before, 96 s and 35 CPU-minutes after.
+That is 45%, and **misses the goal of a third**. Nearly every batch includes the header, so the rebuild costs almost a whole build. A precompiled header and `-O1` are the next steps.

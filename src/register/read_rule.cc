@@ -40,11 +40,24 @@ bool ProvesChosen(const Observation& witness, const Observation& candidate) {
          witness.GetVersion().ballot == candidate.GetVersion().ballot;
 }
 
+// A replica that has lost a confirmed write votes again once both peers hold it. Their earlier replies may
+// lack it.
+bool HasVersionDecreased(const std::vector<ReadReplies>& earlier_polls, const ReadReplies& replies) {
+  for (const ReadReplies& earlier : earlier_polls) {
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (earlier[index] && replies[index] && replies[index]->record.version < earlier[index]->record.version)
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 const ReadReply* ReadRule::FindResult(const ReadReplies& replies) const {
   Observations observations;
-  for (size_t index = 0; index < earlier_polls_.size(); ++index) {
+  const size_t usable_poll_count = HasVersionDecreased(earlier_polls_, replies) ? 0 : earlier_polls_.size();
+  for (size_t index = 0; index < usable_poll_count; ++index) {
     AddObservations(observations, index, earlier_polls_[index]);
   }
   AddObservations(observations, earlier_polls_.size(), replies);
@@ -59,7 +72,10 @@ const ReadReply* ReadRule::FindResult(const ReadReplies& replies) const {
   return nullptr;
 }
 
-void ReadRule::FinishPoll(ReadReplies replies) { earlier_polls_.push_back(std::move(replies)); }
+void ReadRule::FinishPoll(ReadReplies replies) {
+  if (HasVersionDecreased(earlier_polls_, replies)) std::ranges::fill(earlier_polls_, ReadReplies());
+  earlier_polls_.push_back(std::move(replies));
+}
 
 Result<Value> DecodeReplyValue(const Key& key, const ReadReply& reply, Clock horizon) {
   if (reply.record.version.HasRecord()) return DecodeValue(key, reply.record.value);
