@@ -35,11 +35,11 @@ add_simulation_test(locks_regression --locks --seed 74010746)
 # Without any one safety rule, some seed must fail. The search stops at the first.
 file(STRINGS ${PROJECT_SOURCE_DIR}/src/base/test_hooks.h rules REGEX "^  k[A-Za-z]+,$")
 list(TRANSFORM rules REPLACE "^  k([A-Za-z]+),$" "\\1")
-# Arbitrary fields can also abort the process before a checker sees them. That is no detection, so each seed has
-# its own process.
+# Arbitrary fields can also abort the process, or keep it busy, before a checker sees them. That is no detection, so
+# each seed has its own process.
 list(REMOVE_ITEM rules VerifyMessageChecksum)
 add_test(NAME simulation.detects_removal_of_VerifyMessageChecksum
-         COMMAND sh -c "seq 3000 | while read seed\ndo \"$@\" --seed $seed 2>&1 | grep -a '^seed .* failed' && break\ndone" sh
+         COMMAND sh -c "seq 3000 | while read seed\ndo timeout 20 \"$@\" --seed $seed 2>&1 | grep -a '^seed .* failed' && break\ndone" sh
                  $<TARGET_FILE:simulator> --threads 1 --count 1 --disable VerifyMessageChecksum --faults unrestricted)
 set_tests_properties(simulation.detects_removal_of_VerifyMessageChecksum PROPERTIES
                      PASS_REGULAR_EXPRESSION "seed [0-9]+ failed")
