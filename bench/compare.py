@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Runs the same workloads on mendfs and its peers, alternately, each run on a new cluster.
 
+mendfs and the baseline encrypt, and the peers do not. Every byte of every published frame is verified.
+
 Requires root, `ninja -C build mendfs frame_load file_load`, the Debian packages that the scripts in
 bench/peers name, and about 25 GB of disk space with the default --max-mib.
 The exit status is 1 if a workload failed on mendfs.
@@ -27,7 +29,12 @@ INPUT_AGE_SECONDS = 2.5  # Lets the background work that follows the creation of
 SYSTEMS: dict[str, Callable[[Path, argparse.Namespace], System]] = {
     "mendfs": lambda directory, arguments: Mendfs(directory, arguments.mendfs),
     "mendfs-buffered": lambda directory, arguments: Mendfs(directory, arguments.mendfs, "-obuffered_writes"),
+    "mendfs-cached": lambda directory, arguments: Mendfs(directory, arguments.mendfs, "-ocached_reads"),
+    "mendfs-no-leases": lambda directory, arguments: Mendfs(directory, arguments.mendfs, "-ono_leases"),
+    "mendfs-unencrypted": lambda directory, arguments: Mendfs(directory, arguments.mendfs, encrypts=False),
     "baseline": lambda directory, arguments: Mendfs(directory, arguments.baseline),
+    "baseline-buffered":
+        lambda directory, arguments: Mendfs(directory, arguments.baseline, "-obuffered_writes"),
     "gluster": lambda directory, _: Peer(directory, "gluster.sh", "tuned"),
     "moosefs": lambda directory, _: Peer(directory, "moosefs.sh", "default"),
     "moosefs-durable": lambda directory, _: Peer(directory, "moosefs.sh", "durable"),
@@ -60,8 +67,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.baseline and "baseline" not in arguments.systems:
         arguments.systems.insert(1, "baseline")
-    if "baseline" in arguments.systems and not arguments.baseline:
-        parser.error("the system 'baseline' requires --baseline")
+    if any(name.startswith("baseline") for name in arguments.systems) and not arguments.baseline:
+        parser.error("the systems 'baseline' and 'baseline-buffered' require --baseline")
     for executable in (arguments.mendfs, arguments.tools / "frame_load", arguments.tools / "file_load"):
         if not executable.exists():
             parser.error(f"{executable} does not exist")

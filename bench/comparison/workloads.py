@@ -43,13 +43,13 @@ class Publish(Workload):
     temporary_style: str = "rsync"
 
     def publish_frames(self, system: System, settings: Settings, *options: object) -> Execution:
+        max_frame_count = max(settings.max_bytes // self.frame_bytes, 1)
         return execute(
             system, TIMEOUT_SECONDS, settings.tool_directory / "frame_load", "--run-name",
             f"{self.name}-{time.time_ns()}", "--frame-size", self.frame_bytes, "--threads", self.thread_count,
             "--directories", 1 if "--hot-names" in self.options else 16, "--temporary-style",
-            self.temporary_style, "--max-frames", max(settings.max_bytes // self.frame_bytes, 1),
-            "--verify-after", max(min(256, 128 * MIB // self.frame_bytes), 1), *self.options.split(),
-            *options, *system.mounts)
+            self.temporary_style, "--max-frames", max_frame_count, "--verify-after",
+            max_frame_count * self.thread_count, *self.options.split(), *options, *system.mounts)
 
     def measure(self, system: System, settings: Settings) -> Sample:
         execution = self.publish_frames(system, settings, "--duration", settings.duration_seconds)
@@ -151,6 +151,7 @@ WORKLOADS: list[Workload] = [
     Publish("4k-x64", "frames/s", 4 * KIB, 64),
     Publish("4k-x1-random", "frames/s", 4 * KIB, 1, temporary_style="random"),
     Publish("4k-x64-random", "frames/s", 4 * KIB, 64, temporary_style="random"),
+    Publish("4k-x64-zipf", "frames/s", 4 * KIB, 64, "--zipf 1", temporary_style="random"),
     FileOperation("stat", "calls/s", 500, 4 * KIB, "stat", "--repeat"),
     FileOperation("stat-missing", "calls/s", 100, 0, "stat-missing", "--repeat"),
     ListDirectory("ls-20k", "names/s", 20_000, 0),
@@ -162,6 +163,7 @@ WORKLOADS: list[Workload] = [
     FileOperation("read-pieces", "frames/s", 16, 3000 * 4 * KIB, "read", "--read-size 4K"),
     FileOperation("read-texture", "MB/s", 1, 16 * MIB, "read", "--repeat --threads 16 --read-size 64K"),
     Publish("write-pieces", "frames/s", 3000 * 4 * KIB, 1, "--write-size 4K"),
+    Publish("frames-x32", "frames/s", 1280 * KIB, 32, "--write-size 8K"),
     Publish("8m-x1", "frames/s", 8 * MIB, 1),
     Publish("1m-x64", "MB/s", MIB, 64),
     Publish("8m-x64", "MB/s", 8 * MIB, 64),
@@ -169,4 +171,4 @@ WORKLOADS: list[Workload] = [
     PublishDuringFailure("server-failure", "ms", 4 * KIB, 64),
     Publish("race", "renames/s", 4 * KIB, 20, "--hot-names 1 --readers 8 --grace 3"),
 ]
-OPTIONAL_WORKLOAD_NAMES = {"ls-1m", "read-small-files", "server-failure"}
+OPTIONAL_WORKLOAD_NAMES = {"ls-1m", "server-failure"}
