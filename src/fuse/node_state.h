@@ -100,10 +100,11 @@ struct NodeState {
   std::list<AccessMode> accesses;    // See PageAccess.
   // Of the cached pages, advanced by this mount's own changes. More than one means that some are outdated.
   std::vector<ContentVersion> page_versions;
-  std::vector<ContentVersion> own_versions;  // Consecutive results of this mount's latest changes.
-  bool has_mixed_pages = false;              // Some page is outdated whatever its version.
-  size_t page_read_count = 0;                // The READ requests for pages that await their reply.
-  size_t own_invalidation_count = 0;         // The applied own changes whose pages the kernel may still have.
+  std::vector<ContentVersion> own_versions;            // Consecutive results of this mount's latest changes.
+  bool has_mixed_pages = false;                        // Some page is outdated whatever its version.
+  std::optional<ContentVersion> checked_page_version;  // See CheckGuardsOfPages.
+  size_t page_read_count = 0;                          // The READ requests for pages that await their reply.
+  size_t own_invalidation_count = 0;  // The applied own changes whose pages the kernel may still have.
   bool is_updating = false;
 
   std::optional<Permissions> permissions;  // Of the latest reply.

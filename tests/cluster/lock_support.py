@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 import struct
 from pathlib import Path
 
@@ -36,3 +37,12 @@ def is_locked(path: Path | str, api: str = "posix") -> bool:
             return True
         set_lock(descriptor, UNLOCKED, api)
         return False
+
+
+def evict_lock(mount_process_id: int, path: Path) -> None:
+    with open_descriptor(path) as successor:
+        os.kill(mount_process_id, signal.SIGSTOP)
+        try:
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+        finally:
+            os.kill(mount_process_id, signal.SIGCONT)

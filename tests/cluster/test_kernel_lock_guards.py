@@ -3,7 +3,6 @@
 import errno
 import fcntl
 import os
-import signal
 import time
 from contextlib import contextmanager
 
@@ -12,16 +11,7 @@ import pytest
 from kernel_support import start_mount, start_steps
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, list_child_ids, parse_report, run_mendfs
-from posix_support import open_descriptor
-
-
-def evict_lock(mount_process_id, path):
-    with open_descriptor(path) as successor:
-        os.kill(mount_process_id, signal.SIGSTOP)
-        try:
-            fcntl.lockf(successor, fcntl.LOCK_EX)
-        finally:
-            os.kill(mount_process_id, signal.SIGCONT)
+from lock_support import evict_lock
 
 
 @pytest.mark.sanitized

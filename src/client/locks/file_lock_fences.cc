@@ -27,7 +27,7 @@ LockFence FileLocks::MakeOwnerFence(FileId file_id, const OwnerFilter& is_select
 }
 
 std::vector<LockGuard> FileLocks::ListGuards(FileId excluded_file_id, const OwnerFilter& is_selected,
-                                             bool is_for_new_lock) const {
+                                             bool includes_shared) const {
   std::vector<LockGuard> guards;
   for (const auto& [file_id, holders] : holders_by_file_) {
     bool has_selected_holder = false;
@@ -43,7 +43,7 @@ std::vector<LockGuard> FileLocks::ListGuards(FileId excluded_file_id, const Owne
         guards.push_back({.file_id = file_id, .grant = holder, .is_mapping = true});
     }
   }
-  if (!is_for_new_lock && std::ranges::all_of(guards, &LockGuard::is_shared)) return {};
+  if (!includes_shared && std::ranges::all_of(guards, &LockGuard::is_shared)) return {};
   std::erase_if(guards, [&](const LockGuard& guard) { return guard.file_id == excluded_file_id; });
   return guards;
 }

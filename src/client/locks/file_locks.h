@@ -57,9 +57,10 @@ class FileLocks {
   // Covers the fcntl locks of the selected owners.
   LockFence MakeOwnerFence(FileId file_id, const OwnerFilter& is_selected) const;
   // On other files than `excluded_file_id`: the owners' exclusive fcntl locks, and the mapping locks beside
-  // any of their fcntl locks. Their shared locks count for a new lock, and beside one of those on any file.
+  // any of their fcntl locks. Their shared locks count if `includes_shared`, and beside one of those on any
+  // file.
   std::vector<LockGuard> ListGuards(FileId excluded_file_id, const OwnerFilter& is_selected,
-                                    bool is_for_new_lock = false) const;
+                                    bool includes_shared = false) const;
 
   // Releases the owner's fcntl locks. The description may stay open through other descriptors.
   Task<> CloseDescriptor(LockCaller caller);

@@ -1,6 +1,7 @@
 #include "fuse/caller/caller_fences.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <csignal>
@@ -15,19 +16,25 @@ namespace {
 
 constexpr size_t kMaxRunningCheckCount = 16;
 
-// Only READ, WRITE and the requests for locks name a lock owner. The others name only a thread.
-FileLocks::OwnerFilter MakeOwnerFilter(const Request& request, const FileInfo& info) {
-  if (info && info->lock_owner != 0)
-    return [owner_id = info->lock_owner](uint64_t id, uint32_t /*process_id*/) { return id == owner_id; };
+bool SelectAnyOwner(uint64_t /*owner_id*/, uint32_t /*process_id*/) { return true; }
+
+FileLocks::OwnerFilter MakeThreadFilter(pid_t thread_id) {
   // A caller in another PID namespace may be any of the holders there.
-  if (request.GetThreadId() == LeaseExport::kUnknownThreadId)
+  if (thread_id == LeaseExport::kUnknownThreadId)
     return [](uint64_t /*owner_id*/, uint32_t process_id) { return process_id == 0; };
-  return [thread_id = request.GetThreadId(), matches = absl::flat_hash_map<uint32_t, bool>()](
-             uint64_t /*owner_id*/, uint32_t process_id) mutable {
+  return [thread_id, matches = absl::flat_hash_map<uint32_t, bool>()](uint64_t /*owner_id*/,
+                                                                      uint32_t process_id) mutable {
     const auto [match, is_new] = matches.try_emplace(process_id);
     if (is_new) match->second = tgkill(static_cast<pid_t>(process_id), thread_id, 0) == 0 || errno == EPERM;
     return match->second;
   };
+}
+
+// Only READ, WRITE and the requests for locks name a lock owner. The others name only a thread.
+FileLocks::OwnerFilter MakeOwnerFilter(const Request& request, const FileInfo& info) {
+  if (info && info->lock_owner != 0)
+    return [owner_id = info->lock_owner](uint64_t id, uint32_t /*process_id*/) { return id == owner_id; };
+  return MakeThreadFilter(request.GetThreadId());
 }
 
 Task<Result<>> ConfirmLockGuard(Session& session, LockGuard guard) {
@@ -42,6 +49,33 @@ bool IsRecentlyRenewed(const Adapter& adapter, const LockGuard& guard) {
   return guard.grant->state == LockGrant::State::kHeld &&
          guard.grant->renewal_time >
              adapter.scheduler.GetTime() - adapter.session.cluster.timing.file_lock_timeout / 2;
+}
+
+bool NeedsConfirmation(const Adapter& adapter, const LockGuard& guard) {
+  return !adapter.session.reader.UsesLeases() || !IsRecentlyRenewed(adapter, guard);
+}
+
+// The threads that have opened the file at another version than `version`.
+absl::flat_hash_set<pid_t> ListEarlierOpeners(const Adapter& adapter, FileId file_id,
+                                              ContentVersion version) {
+  absl::flat_hash_set<pid_t> thread_ids;
+  for (const auto& [handle, file] : adapter.open_files.GetStates()) {
+    if (file.file_id == file_id && file.opened_version != version) thread_ids.insert(file.opener_thread_id);
+  }
+  return thread_ids;
+}
+
+// Selects the owners that may use a handle of one of the threads. That of an exited thread may be anywhere.
+FileLocks::OwnerFilter MakeOpenerFilter(const absl::flat_hash_set<pid_t>& thread_ids) {
+  std::vector<FileLocks::OwnerFilter> filters;
+  for (const pid_t thread_id : thread_ids) {
+    if (thread_id != LeaseExport::kUnknownThreadId && kill(thread_id, 0) != 0 && errno == ESRCH)
+      return SelectAnyOwner;
+    filters.push_back(MakeThreadFilter(thread_id));
+  }
+  return [filters = std::move(filters)](uint64_t owner_id, uint32_t process_id) {
+    return std::ranges::any_of(filters, [&](const auto& filter) { return filter(owner_id, process_id); });
+  };
 }
 
 }  // namespace
@@ -67,7 +101,7 @@ std::vector<LockGuard> ListLockGuards(const Request& request, FileId file_id, co
 Task<Result<>> CheckLockGuards(Adapter& adapter, std::vector<LockGuard> guards) {
   TaskGroup checks(adapter.scheduler);
   for (const LockGuard& guard : guards) {
-    if (adapter.session.reader.UsesLeases() && IsRecentlyRenewed(adapter, guard)) continue;
+    if (!NeedsConfirmation(adapter, guard)) continue;
     checks.Spawn(ConfirmLockGuard(adapter.session, guard));
     co_await checks.WaitUntilBelow(kMaxRunningCheckCount);
     if (checks.HasFailed()) break;
@@ -75,9 +109,42 @@ Task<Result<>> CheckLockGuards(Adapter& adapter, std::vector<LockGuard> guards) 
   co_return co_await checks.Join();
 }
 
+Task<Result<>> CheckGuardsOfRead(const Request& request, const FileInfo& info, ContentVersion version) {
+  const OpenFile& file = request.adapter.open_files.Get(info->fh);
+  if (file.opened_version == version) co_return {};
+  co_return co_await CheckLockGuards(
+      request.adapter, request.session.file_locks.ListGuards(file.file_id, MakeOwnerFilter(request, info),
+                                                             /*includes_shared=*/true));
+}
+
+Task<Result<>> CheckGuardsOfPages(const Request& request, NodeId node_id, ContentVersion version) {
+  Adapter& adapter = request.adapter;
+  if (request.GetNode(node_id).checked_page_version == version) co_return {};
+  const FileId file_id = request.GetFileId(node_id);
+  const FileLocks& locks = request.session.file_locks;
+  const std::vector<LockGuard> all_guards =
+      locks.ListGuards(file_id, SelectAnyOwner, /*includes_shared=*/true);
+  if (std::ranges::any_of(all_guards, std::bind_front(NeedsConfirmation, std::cref(adapter)))) {
+    const absl::flat_hash_set<pid_t> thread_ids = ListEarlierOpeners(adapter, file_id, version);
+    std::vector<LockGuard> guards =
+        locks.ListGuards(file_id, MakeOpenerFilter(thread_ids), /*includes_shared=*/true);
+    // A child that has inherited the descriptors of both files uses the shared memory with locks of its own.
+    absl::flat_hash_set<FileId> opened_file_ids;
+    for (const auto& [handle, file] : adapter.open_files.GetStates()) {
+      if (thread_ids.contains(file.opener_thread_id)) opened_file_ids.insert(file.file_id);
+    }
+    std::ranges::copy_if(all_guards, std::back_inserter(guards), [&](const LockGuard& guard) {
+      return guard.is_mapping && opened_file_ids.contains(guard.file_id);
+    });
+    CO_RETURN_IF_ERROR(co_await CheckLockGuards(adapter, std::move(guards)));
+  }
+  request.GetNode(node_id).checked_page_version = version;
+  co_return {};
+}
+
 Task<Result<>> CheckGuardsOfNewLock(const Request& request, FileId file_id, const FileInfo& info) {
   std::vector<LockGuard> guards = request.session.file_locks.ListGuards(
-      file_id, MakeOwnerFilter(request, info), /*is_for_new_lock=*/true);
+      file_id, MakeOwnerFilter(request, info), /*includes_shared=*/true);
   // A lock changes no byte, so it needs no read of each locked file.
   std::erase_if(guards, [&](const LockGuard& guard) { return IsRecentlyRenewed(request.adapter, guard); });
   return CheckLockGuards(request.adapter, std::move(guards));

@@ -16,6 +16,12 @@ LockFence MakeLockFence(const Request& request, NodeId node_id, const FileInfo& 
 std::vector<LockGuard> ListLockGuards(const Request& request, FileId file_id = 0, const FileInfo& info = {});
 // Fails with EIO if one of `guards` has been lost.
 Task<Result<>> CheckLockGuards(Adapter& adapter, std::vector<LockGuard> guards);
+// Must follow a read of `version` through `info`. Fails with EIO if the file has changed since its open, and
+// the caller has lost a POSIX or mapping lock on another file.
+Task<Result<>> CheckGuardsOfRead(const Request& request, const FileInfo& info, ContentVersion version);
+// The same for a page read. All processes share the pages, so it checks the locks of each that has the file
+// open.
+Task<Result<>> CheckGuardsOfPages(const Request& request, NodeId node_id, ContentVersion version);
 // Fails with EIO if the caller has lost a POSIX lock on another file than `file_id`.
 Task<Result<>> CheckGuardsOfNewLock(const Request& request, FileId file_id, const FileInfo& info);
 // Runs `change`, an update of `key` with the request's credentials. It takes effect only while the caller has

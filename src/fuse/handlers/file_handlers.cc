@@ -5,8 +5,10 @@
 #include <string>
 #include <utility>
 
+#include "client/inodes.h"
 #include "client/locks/executables.h"
 #include "client/operations.h"
+#include "client/permissions.h"
 #include "fuse/caller/cached_sizes.h"
 #include "fuse/caller/call_age.h"
 #include "fuse/caller/caller_fences.h"
@@ -95,9 +97,13 @@ Result<> CheckNoOtherOpenNode(const Request& request, NodeId node_id) {
 
 // Returns the fields of the reply. No release follows a reply that fails.
 fuse_file_info AddOpenFile(const Request& request, NodeId node_id, const fuse_file_info& info,
-                           ExecutableUse executable_use) {
+                           ExecutableUse executable_use, ContentVersion version = {}) {
   const FileId file_id = request.GetFileId(node_id);
-  OpenFile file{.keep_open = request.session.KeepOpen(file_id), .executable_use = std::move(executable_use)};
+  OpenFile file{.file_id = file_id,
+                .opener_thread_id = static_cast<pid_t>(request.GetThreadId()),
+                .opened_version = version,
+                .keep_open = request.session.KeepOpen(file_id),
+                .executable_use = std::move(executable_use)};
   if (request.adapter.buffers_writes) file.writer = std::make_shared<BufferedWriter>(file_id);
   if (HasFlag(info, O_ACCMODE)) {
     std::weak_ptr<WriterState>& writers = request.GetNode(node_id).writers;
@@ -138,8 +144,9 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   CO_RETURN_IF_ERROR(co_await request.session.open_files.RequireReport(request.GetFileId(node_id)));
   // The file may have been deleted before the report. The kernel has checked the permissions too, but against
   // the previous mode if its answer raced with another.
-  CO_RETURN_IF_ERROR(co_await CheckAccess(request.session, request.credentials, request.GetFileId(node_id),
-                                          GetAccessMask(*info)));
+  CO_ASSIGN_OR_RETURN(const InodePointer inode,
+                      co_await ReadInode(request.session, request.GetFileId(node_id)));
+  CO_RETURN_IF_ERROR(CheckPermission(request.credentials, *inode, GetAccessMask(*info)));
   ExecutableUse executable_use;
   if (request.GetNode(node_id).is_executable) {
     CO_ASSIGN_OR_RETURN(executable_use,
@@ -150,7 +157,8 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   if (MayBeOutdated(request.GetNode(node_id)) || (HasFlag(*info, O_ACCMODE) && sizes.min < sizes.max))
     CO_RETURN_IF_ERROR(co_await UpdateNode(request, node_id));
   CO_RETURN_IF_ERROR(CheckNoOtherOpenNode(request, node_id));
-  fuse_file_info reply = AddOpenFile(request, node_id, *info, std::move(executable_use));
+  fuse_file_info reply =
+      AddOpenFile(request, node_id, *info, std::move(executable_use), GetContentVersion(*inode));
   reply.keep_cache = 1;
   if (fuse_reply_open(request.handle, &reply) != 0) RemoveOpenFile(request.adapter, node_id, reply.fh);
   co_return {};

@@ -56,17 +56,21 @@ Task<Result<>> WriteMappedBuffer(Request& request, FileId file_id, uint64_t offs
   co_return {};
 }
 
-Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, uint64_t handle, uint64_t offset,
+Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, FileInfo info, uint64_t offset,
                                   uint32_t length, LockFence fence) {
   const TimePoint request_time = request.adapter.scheduler.GetTime();
   const FileId file_id = request.GetFileId(node_id);
   const auto read = [&](ByteRange range) -> Task<Result<Buffer>> {
     CO_RETURN_IF_ERROR(co_await WaitForSavedPages(request.adapter, node_id, range));
-    co_return co_await Read(request.session, file_id, range.begin, range.end - range.begin, fence);
+    ContentVersion version;
+    CO_ASSIGN_OR_RETURN(Buffer bytes, co_await Read(request.session, file_id, range.begin,
+                                                    range.end - range.begin, fence, &version));
+    CO_RETURN_IF_ERROR(co_await CheckGuardsOfRead(request, info, version));
+    co_return bytes;
   };
   const ByteRange range{offset, offset + length};
-  Task<Result<Buffer>> task = MayBeCallPart(request, handle, length)
-                                  ? ReadCallPart(request, node_id, handle, range, read)
+  Task<Result<Buffer>> task = MayBeCallPart(request, info->fh, length)
+                                  ? ReadCallPart(request, node_id, info->fh, range, read)
                                   : read(range);
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await task);
   if (bytes.GetSize() > 0 && MayHaveDroppedPinnedPage(request.adapter, request_time))
@@ -83,7 +87,7 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
   const LockFence fence = MakeReadFence(request, node_id, *info);
   PinnedPages::PendingRead pending_read(request);
   CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                      co_await ReadDirectly(request, node_id, info->fh, offset, length, fence));
+                      co_await ReadDirectly(request, node_id, info, offset, length, fence));
   if (!fence.grants.empty() || request.GetNode(node_id).is_wal) {
     // The locks on SQLite's WAL index keep the locked database and its log from changing.
     std::vector<LockGuard> guards = ListLockGuards(request, request.GetFileId(node_id), info);

@@ -240,9 +240,11 @@ Task<Result<>> HandleCopyFileRange(Request& request, fuse_ino_t source_node_id, 
   const auto begin = static_cast<uint64_t>(source_offset);
   length = std::min<size_t>(length, kMaxAtomicBytes);
   CO_RETURN_IF_ERROR(co_await WaitForSavedPages(request.adapter, source_node_id, {begin, begin + length}));
+  ContentVersion version;
   CO_ASSIGN_OR_RETURN(Buffer bytes,
                       co_await Read(request.session, request.GetFileId(source_node_id), begin, length,
-                                    MakeLockFence(request, source_node_id, source_info)));
+                                    MakeLockFence(request, source_node_id, source_info), &version));
+  CO_RETURN_IF_ERROR(co_await CheckGuardsOfRead(request, source_info, version));
   if (bytes.GetSize() > 0) {
     co_return co_await WriteAndReply(request, node_id, info, {static_cast<uint64_t>(offset)},
                                      std::move(bytes));

@@ -35,13 +35,17 @@ Task<> DetectInterruptedSplice(Request& request) {
   }
 }
 
+// Shared memory is exempt from fences, so that its users get errors instead of SIGBUS: the loss of its
+// mapping lock fails their stores to it, and their calls on the files that it guards.
+bool IsSharedMemory(Adapter& adapter, NodeId node_id) {
+  return !adapter.session.file_locks.MakeFence(MakeMappingCaller(adapter, node_id)).grants.empty();
+}
+
 // All processes of the mount use a page without a request, so it depends on all their locks on the file.
-// Shared memory is exempt, so that its users get errors instead of SIGBUS: the loss of its mapping lock fails
-// their stores to it, and their calls on the files that it guards.
 LockFence MakePageFence(Adapter& adapter, NodeId node_id) {
-  const FileLocks& locks = adapter.session.file_locks;
-  const bool is_shared_memory = !locks.MakeFence(MakeMappingCaller(adapter, node_id)).grants.empty();
-  return is_shared_memory ? LockFence() : locks.MakeFileFence(adapter.nodes.GetFileId(node_id));
+  return IsSharedMemory(adapter, node_id)
+             ? LockFence()
+             : adapter.session.file_locks.MakeFileFence(adapter.nodes.GetFileId(node_id));
 }
 
 // A page also depends on the mapping locks of each process that has locked its file.
@@ -73,6 +77,8 @@ Task<Result<>> TryServePageRead(Request& request, NodeId node_id, FileInfo info,
     CO_ASSIGN_OR_RETURN(
         bytes, co_await ReadPages(adapter, node_id, range, MakePageFence(adapter, node_id), version));
     CO_RETURN_IF_ERROR(co_await CheckGuardsOfLockOwners(request, node_id, info));
+    if (!IsSharedMemory(adapter, node_id))
+      CO_RETURN_IF_ERROR(co_await CheckGuardsOfPages(request, node_id, version));
     // A short reply lowers i_size unless a notification has followed the request. sendfile would then copy
     // zeros up to the old size. The kernel repeats a failed readahead with a new request.
     is_stale_size_kept = version.size < range.end &&
