@@ -66,10 +66,17 @@ The invalidation writes dirty pages back. The mount answers those WRITEs at once
 | Merge the bytes that differ from the page as the kernel read it | Built (`fuse/page_cache/page_merges`). `kernel-limits.md` had rejected it, because a store of the old value over another mount's byte equals no store. Under the lease each store precedes that change, so the later change rightly wins. |
 | Merge by the extents that the other mount has written | A save writes whole pages, so it would overwrite every store. |
 
-The mount keeps 64 MiB of such bases, and zero pages cost nothing. It reads further ones before the release, while the stored bytes still are the base.
-That was a linearizable read at first. In 2 of 16 runs on a busy machine it lost the store, once after the writer had waited 0.73 s, until the expiry. The likely cause is a read repair that waited for the lease itself. It now reads single replicas, and checks the hashes.
+Every page that the kernel may have needs such a base, and zero pages cost nothing. The mount cannot tell which pages are dirty, because the first store sends no request.
+
+| bound on the bases | result |
+|---|---|
+| Keep 64 MiB, and read further ones from the servers before the release | Built first, and removed. After an expiry the stored bytes are no longer the base, so the page was discarded. As a linearizable read it had also lost the store in 2 of 16 runs, probably because a read repair waited for the lease itself. |
+| Keep all in memory | Up to 4 GiB, the limit of the hashes, which the kernel cannot reclaim. |
+| Drop the pages at 64 MiB | No page lacks its base, but a larger LMDB database would be read from the servers again and again. It is the fallback if the file cannot be written. The check runs once per 64 MiB read, so memory then reaches about 128 MiB, plus the bases of unsaved pages. |
+| **64 MiB in memory, the rest in an unlinked file** (`fuse/page_cache/page_copies`) | Chosen. Each further page costs one `pwrite` on the event loop, without a sync, so a hung local disk can stop the mount. A copy is read only for a merge, and checked against its hash. |
+
 If both mounts have changed one byte, the other mount's value stands and `msync` fails as before, also for equal values: two increments must not count as one.
-A page is still discarded if its base is beyond the 64 MiB *and* the lease has expired, with the error and the log line of before.
+That loses no store: it was made under the lease, so the other change is the later one, and replaces the byte on a local file system too.
 
 ## Sizes
 

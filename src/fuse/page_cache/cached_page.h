@@ -3,10 +3,10 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "base/buffer.h"
+#include "fuse/page_cache/page_copies.h"
 #include "mendfs/types.h"
 #include "protocol/value.h"
 
@@ -16,9 +16,8 @@ namespace mendfs::fuse {
 struct PageHash {
   uint64_t value = 0;
   size_t length = 0;
-  // The hashed bytes without trailing zeros, if the mount has kept them. See page_merges.h.
-  std::optional<Buffer> bytes;
-  std::shared_ptr<void> token;  // A copy of Adapter::retained_page_token.
+  // The hashed bytes. Null for zeros, and in a result of HashPage, which is only for comparisons.
+  std::shared_ptr<const PageCopies::Copy> copy;
 
   bool operator==(const PageHash& other) const { return value == other.value && length == other.length; }
 };

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "fuse/adapter.h"
-#include "fuse/page_cache/page_merges.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -139,7 +138,6 @@ Task<bool> KernelPages::Invalidate(FileId file_id, TimePoint timeout_time) {
       NodeState& node = adapter_.nodes.GetState(node_id);
       node.page_versions.clear();
       node.has_mixed_pages = false;
-      co_await LoadBasePages(adapter_, node_id, timeout_time);
       SetNodeDeadline(node_id, pages, kNoDeadline);
     } else {
       is_complete = false;

@@ -38,8 +38,8 @@ void LimitCachedPages(Adapter& adapter) {
   size_t page_count = 0;
   for (const auto& [node_id, writers] : adapter.mapped_nodes)
     page_count += writers.lock()->cached_pages.size();
-  if (page_count > kMaxCachedPageCount && !adapter.is_dropping_pages)
-    adapter.SpawnTask(DropPagesOfAllNodes(adapter));
+  const bool is_over_limit = page_count > kMaxCachedPageCount || adapter.page_copies.IsOverMemoryLimit();
+  if (is_over_limit && !adapter.is_dropping_pages) adapter.SpawnTask(DropPagesOfAllNodes(adapter));
 }
 
 // Returns when the mount has received every request that the kernel had queued at the call.
@@ -86,10 +86,10 @@ void RebaseUnsavedPage(Adapter& adapter, NodeId node_id, WriterState& writers, u
       FindMatchingHash(writers, index, stored_page, stored_page.size()))
     return;
   PageHash& base = writers.cached_pages.at(index).hash;
-  std::optional<MergedStores> merged = MergeStores(base, page, stored_page);
+  Result<MergedStores> merged = MergeStores(base, page, stored_page);
   if (!merged && FindMatchingHash(writers, index, stored_page, page.bytes.GetSize())) return;
   if (!merged || merged->has_overwritten_store)
-    RecordDiscardedPages(adapter, node_id, writers, MakePageConflictError(index));
+    RecordDiscardedPages(adapter, node_id, writers, merged ? MakePageConflictError(index) : merged.error());
   if (!merged || stored_page.empty()) {
     writers.unsaved_pages.erase(index);
     return;
@@ -109,7 +109,7 @@ std::string_view GetPage(std::string_view bytes, size_t begin) {
 // Ignores trailing zeros, with which the kernel fills the last page of a file that may grow.
 PageHash HashPage(std::string_view page) {
   const std::string_view used_bytes = page.substr(0, page.find_last_not_of('\0') + 1);
-  return {HashBytes(used_bytes), page.size(), used_bytes.empty() ? std::optional(Buffer()) : std::nullopt};
+  return {HashBytes(used_bytes), page.size()};
 }
 
 std::optional<PageHash> FindMatchingHash(const WriterState& writers, uint64_t index,

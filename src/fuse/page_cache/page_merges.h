@@ -3,7 +3,6 @@
 // kernel read it. See journal/page-leases.md.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -11,21 +10,18 @@
 
 namespace mendfs::fuse {
 
-// Like HashPage, but keeps the bytes as a base, up to a limit for the whole mount.
+// Like HashPage, but keeps the bytes as a base.
 PageHash RetainPage(const Adapter& adapter, std::string_view page);
-// Reads the bases that the node's unsaved pages lack. Must precede the release of the lease.
-Task<> LoadBasePages(Adapter& adapter, NodeId node_id, TimePoint timeout_time);
 
 struct MergedStores {
-  std::string bytes;      // As long as the stored page.
-  PageHash written_hash;  // The base of the kernel's next writeback of its copy.
+  std::string bytes;         // As long as the stored page.
+  std::string written_page;  // The base of the kernel's next writeback of its copy.
   // The other mount has changed or truncated a byte that a store had changed. Its change stands.
   bool has_overwritten_store = false;
 };
 
-// Applies the stores of `page` to `stored_page`. Returns nothing if the base is unknown.
-std::optional<MergedStores> MergeStores(const PageHash& base, const UnsavedPage& page,
-                                        std::string_view stored_page);
+// Applies the stores of `page` to `stored_page`. Fails if the copy of `base` cannot be read.
+Result<MergedStores> MergeStores(const PageHash& base, const UnsavedPage& page, std::string_view stored_page);
 Error MakePageConflictError(uint64_t index);
 
 }  // namespace mendfs::fuse

@@ -59,7 +59,7 @@ PageRun CopyPageRun(const WriterState& writers, uint64_t min_index) {
   return run;
 }
 
-// Fails if another mount has changed a page whose base is unknown, or has truncated all of them.
+// Fails if another mount has truncated all pages, or has changed one whose base cannot be read.
 Result<Buffer> MergePageRun(const Adapter& adapter, const WriterState& writers, PageRun& run,
                             std::string_view stored_bytes) {
   if (stored_bytes.empty())
@@ -77,11 +77,11 @@ Result<Buffer> MergePageRun(const Adapter& adapter, const WriterState& writers, 
       run.new_hashes.push_back(RetainPage(adapter, std::string_view(merged).substr(0, length)));
       bytes += merged;
     } else {
-      const auto merged = MergeStores(writers.cached_pages.at(index).hash, page, stored_page);
-      if (!merged) return tl::unexpected(MakePageConflictError(index));
-      if (merged->has_overwritten_store) run.overwritten_index = index;
-      run.new_hashes.push_back(merged->written_hash);
-      bytes += merged->bytes;
+      ASSIGN_OR_RETURN(const MergedStores merged,
+                       MergeStores(writers.cached_pages.at(index).hash, page, stored_page));
+      if (merged.has_overwritten_store) run.overwritten_index = index;
+      run.new_hashes.push_back(RetainPage(adapter, merged.written_page));
+      bytes += merged.bytes;
     }
     ++index;
   }
