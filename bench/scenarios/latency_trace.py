@@ -1,6 +1,7 @@
 """Merges the slow calls of the clients, the long turns of the servers and the stalls of the host by time."""
 
 import re
+from collections import defaultdict
 from collections.abc import Mapping
 
 from host_probe import format_time
@@ -10,6 +11,7 @@ MAXIMUM_PATTERNS = {"host_stall_ms": r"host stall: .* took (\d+) ms",
                     "disk_stall_ms": r"disk stall: .* took (\d+) ms",
                     "turn_ms": r"long turn: the event loop took (\d+) ms",
                     "turn_processor_ms": r"long turn: .* with (\d+) ms of processor time"}
+LOOP_PATTERN = r"loop of server-(\d+): in (\d+) ms it ran for (\d+) ms and waited ([\d.]+) ms"
 
 
 def merge_logs(text_by_name: Mapping[str, str], start_unix_seconds: float) -> list[str]:
@@ -24,6 +26,16 @@ def find_maximums(lines: list[str]) -> dict[str, int]:
     text = "\n".join(lines)
     return {name: max(map(int, re.findall(pattern, text)), default=0)
             for name, pattern in MAXIMUM_PATTERNS.items()}
+
+
+def compute_loop_shares(lines: list[str]) -> dict[str, list[float]]:
+    """Returns, by server, the shares of the time in which its event loop ran and waited for a processor."""
+    samples: defaultdict[int, list[list[float]]] = defaultdict(list)
+    for server_index, *durations_ms in re.findall(LOOP_PATTERN, "\n".join(lines)):
+        samples[int(server_index)].append([float(duration_ms) for duration_ms in durations_ms])
+    totals = [[sum(column) for column in zip(*samples[index])] for index in sorted(samples)]
+    return {"loop_busy_percent": [round(100 * running / elapsed) for elapsed, running, _ in totals],
+            "loop_wait_percent": [round(100 * waiting / elapsed, 1) for elapsed, _, waiting in totals]}
 
 
 def select_slowest_call(lines: list[str], context_line_count: int = 12) -> list[str]:

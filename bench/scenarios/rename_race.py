@@ -97,18 +97,23 @@ class Race:
         server_id = cluster.get_process_id("server", server_index)
         time.sleep(random.uniform(0, 0.1))
         if fault_index % 8 == 0:
+            self.scenario.log_event(f"kill of server {server_index}")
             kill_processes([server_id])
             cluster.start()
         elif fault_index % 2 == 0:
             self.kill_counts[mount_index] += 1
+            self.scenario.log_event(f"kill of mount {mount_index}")
             kill_processes([mount_id])
             cluster.start()
             self.kill_counts[mount_index] += 1
         else:
             # Starts no process meanwhile: it would block when it closes the descriptors of a frozen mount.
             process_id = server_id if fault_index % 8 == 1 else mount_id
+            name = f"server {server_index}" if process_id == server_id else f"mount {mount_index}"
+            seconds = random.uniform(0, 0.4)
+            self.scenario.log_event(f"freeze of {name} for {1000 * seconds:.0f} ms")
             os.kill(process_id, signal.SIGSTOP)
-            time.sleep(random.uniform(0, 0.4))
+            time.sleep(seconds)
             os.kill(process_id, signal.SIGCONT)
 
     def check_outcome(self) -> None:

@@ -7,13 +7,14 @@ import statistics
 import subprocess
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from operator import itemgetter, sub
 from pathlib import Path
 from typing import Any, TypeVar
 
-from latency_trace import find_maximums, merge_logs, select_slowest_call
+from host_probe import format_time
+from latency_trace import compute_loop_shares, find_maximums, merge_logs, select_slowest_call
 from local_cluster import (MENDFS_BINARY, Cluster, ServerAction, parse_report, run_command, run_mendfs,
                            wait_until)
 
@@ -36,6 +37,8 @@ Choice = TypeVar("Choice")
 class PrioritizedCluster(Cluster):
     """Every process that it starts gets the niceness of the scenario."""
 
+    log_event: Callable[[str], None]
+
     def start(self) -> None:
         super().start()
         for process_id in self.list_process_ids():
@@ -43,6 +46,7 @@ class PrioritizedCluster(Cluster):
 
     def control_server(self, action: ServerAction, *server_indexes: int,
                        command_prefix: Sequence[object] = ()) -> None:
+        self.log_event(f"{action} of the servers {server_indexes}")
         super().control_server(action, *server_indexes, command_prefix=command_prefix)
         for server_index in server_indexes if action == "start" else ():
             pass_on_priority(self.get_process_id("server", server_index))
@@ -67,12 +71,15 @@ class Scenario:
 
     def __enter__(self) -> "Scenario":
         self._load_log.touch()
-        with self._host_log.open("w") as log:
-            probe = self.cleanups.enter_context(subprocess.Popen(
-                [sys.executable, Path(__file__).with_name("host_probe.py"), self.directory,
-                 *([] if self.is_full else ["--processors", "1"])], stdout=log))
-        self.cleanups.callback(probe.terminate)
+        self._start_probe("host_probe.py", self.directory, *([] if self.is_full else ["--processors", "1"]))
+        self._start_probe("loop_probe.py", self.directory / "cluster/run")
         return self
+
+    def _start_probe(self, script_name: str, *arguments: Path | str) -> None:
+        with self._host_log.open("a") as log:
+            probe = self.cleanups.enter_context(subprocess.Popen(
+                [sys.executable, Path(__file__).with_name(script_name), *arguments], stdout=log))
+        self.cleanups.callback(probe.terminate)
 
     def __exit__(self, exception_type: object, *_: object) -> None:
         with self.cleanups:
@@ -87,6 +94,11 @@ class Scenario:
     def read_trace(self, start_unix_seconds: float) -> list[str]:
         own_logs = {path.name: path.read_text(errors="replace") for path in (self._host_log, self._load_log)}
         return merge_logs(self.cluster.read_logs() | own_logs, start_unix_seconds)
+
+    def log_event(self, description: str) -> None:
+        """Adds a line to the trace."""
+        with self._host_log.open("a") as log:
+            log.write(f"{format_time(time.time())} event: {description}\n")
 
     def choose(self, small: Choice, full: Choice) -> Choice:
         return full if self.is_full else small
@@ -110,6 +122,7 @@ class Scenario:
 
     def start_cluster(self, set_count: int = 1, mount_count: int = 1) -> Cluster:
         self.cluster = PrioritizedCluster(self.directory / "cluster", set_count, mount_count)
+        self.cluster.log_event = self.log_event
         self.server_count = 3 * set_count
         self.cleanups.enter_context(self.cluster)
         return self.cluster
@@ -204,6 +217,7 @@ class Scenario:
                 wait_until(lambda: self._load_log.read_text().count("Publishing") > start_count
                            or process.poll() is not None, "the start of the load", TIMEOUT_SECONDS)
                 assert process.poll() is None, self._load_log.read_text()[-2000:]
+                self.log_event(f"start of the phase {phase}")
                 yield
             finally:
                 process.send_signal(signal.SIGINT)
@@ -217,7 +231,8 @@ class Scenario:
                             "max_call_ms": round(report["max_call_ms"], 1), "max_at_second": worst_second,
                             "seconds": round(report["elapsed_seconds"], 1),
                             "publishes_per_second": round(report["publishes_per_second"]),
-                            "steal_percent": compute_steal_percent(start_ticks), **find_maximums(trace)})
+                            "steal_percent": compute_steal_percent(start_ticks), **find_maximums(trace),
+                            **compute_loop_shares(trace)})
         if report["max_ms"] > self._max_latency_ms:
             maximums = [round(interval["max_ms"]) for interval in report["timeline"]]
             print("max_ms by second:", *maximums, file=sys.stderr)
