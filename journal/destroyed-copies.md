@@ -44,8 +44,10 @@ Counting shows only that some two pairs of batches leave the same bytes. That th
 **What users get.** A read of the range gives EIO, and `fsck` prints the path and the bytes (`test_zeroed_block_of_checkpointed_data_beside_a_dead_disk_gives_an_error`).
 A store that has lost batches does not vote, so calls give EROFS (`test_two_zeroed_blocks_beside_a_dead_disk_give_an_error`). `server recover` on C then prints when C was last known to be up to date.
 
-**Not covered by the proof.** If only one sector of 512 bytes of a blob is wrong, and compaction has not moved the blob, its batch's parity sector still determines it. Recovery uses that only for the last batch.
-A read or the scrub erases such a blob, and takes it from a peer.
+**The border of the proof.** The count for file data holds from two wrong sectors of one batch on: 1,024 bytes against 528. One wrong sector is determined by the batch's parity sector, and one block by the log's block parity while
+that covers it. At first only recovery used either, and a read or the scrub erased such a blob. Now they XOR the parity into each sector of the first bad chunk in turn, keep the result that the writer's checksums accept, and write the blob to the log again.
+Cold segments had no parity sector; they now have one, at 512 bytes for up to 4 MiB. The index does not hold the start of a blob's batch, so the search goes backwards to the nearest valid header, and forwards from there with headers restored from the parity.
+Overwriting the sector was rejected: the log may still be writing that file, and a sector that has failed once is a poor target. Two limits are choices, not proofs: the intact chunks of a blob (at most 1 MiB) are erased with it, and a few flipped bits in different sectors are not searched for.
 
 ## The time in `server recover`
 

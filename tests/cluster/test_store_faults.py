@@ -501,10 +501,8 @@ def test_recover_prints_since_when_the_survivor_lags(start_cluster):
     assert start_time <= printed_time <= stop_time
 
 
-@pytest.mark.unrecoverable
-def test_zeroed_block_of_checkpointed_data_beside_a_dead_disk_gives_an_error(start_cluster):
-    """No copy of the block is left. See journal/destroyed-copies.md."""
-    cluster = start_cluster(mount_count=1)
+def zero_checkpointed_data_beside_a_dead_disk(cluster, byte_count):
+    """Returns the content of the damaged file /shot/file, and the names of the frames that followed it."""
     cluster.stop()
     cluster.set_store_option("memory_bytes", 1 << 20)
     cluster.start()
@@ -520,9 +518,28 @@ def test_zeroed_block_of_checkpointed_data_beside_a_dead_disk_gives_an_error(sta
     cluster.terminate_server(0)
     for segment in get_store_path(cluster, 0, "segments").iterdir():
         if (offset := segment.read_bytes().find(content[24 << 10:][:64])) >= 0:
-            write_zeros(segment, offset // 4096 * 4096, 4096)
+            write_zeros(segment, offset // byte_count * byte_count, byte_count)
     cluster.control_server("start", 0, 1, 2)
     wait_for_states(cluster, "voting", "voting", "voting")
+    return content, names
+
+
+def test_zeroed_sector_of_checkpointed_data_beside_a_dead_disk_is_restored(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    content, names = zero_checkpointed_data_beside_a_dead_disk(cluster, 512)
+    assert (cluster.mounts[0] / "shot/file").read_bytes() == content
+    assert find_damaged_frames(cluster.mounts[0], names) == []
+    cluster.wait_for_heal()
+    run_on_cluster(cluster, "fsck")
+    assert get_status(cluster)["servers"][0]["damaged_blob_count"] == 1
+
+
+@pytest.mark.unrecoverable
+def test_zeroed_block_of_checkpointed_data_beside_a_dead_disk_gives_an_error(start_cluster):
+    """No copy of the block is left. See journal/destroyed-copies.md."""
+    cluster = start_cluster(mount_count=1)
+    _, names = zero_checkpointed_data_beside_a_dead_disk(cluster, 4096)
+    path = cluster.mounts[0] / "shot/file"
     result = run_on_cluster(cluster, "get", "/shot/file", "-", check=False)
     assert result.returncode == 1 and "Input/output error" in result.stderr
     assert find_damaged_frames(cluster.mounts[0], names) == []

@@ -491,7 +491,10 @@ bool SimulatedDisk::CorruptBatch(bool targets_blobs) {
     index = random_() % (sizeof(header) + header.record_bytes);
     if (index >= sizeof(header)) index += header.blob_bytes;
   }
-  bytes->at(offset + index) ^= static_cast<char>(1U << (random_() % 8));
+  const auto mask = static_cast<char>(1U << (random_() % 8));
+  bytes->at(offset + index) ^= mask;
+  if (targets_blobs && !keeps_redundancy_)
+    bytes->at(offset + header.GetBatchSize() - kSectorBytes + index % kSectorBytes) ^= mask;
   return true;
 }
 

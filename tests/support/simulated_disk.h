@@ -108,7 +108,8 @@ class SimulatedDisk final : public Disk {
   const std::optional<Image>& GetQuarantinedImage() const { return quarantined_image_; }
 
   // The faults below may be injected at any time. Those that return bool return false without a target.
-  // Flips one bit of a random blob, live or garbage, in a synced batch.
+  // Flips one bit of a random blob, live or garbage, in a synced batch. Without KeepRedundancy, it also
+  // flips that bit of the parity sector.
   bool CorruptBlob();
   // Flips one bit in the header or the records of such a batch.
   bool CorruptLog();

@@ -71,13 +71,15 @@ class IncompleteLogTest : public ::testing::Test, public IncompleteLogRun {
     EXPECT_EQ((co_await ReadFile())->bytes, "new");
   }
 
-  // Returns the number of segments in which it has flipped a bit of `content`.
+  // Returns the number of segments in which it has damaged `content`, in two sectors, which no parity
+  // restores.
   size_t DamageBlob(size_t server_index, const std::string& content) {
     size_t damaged_count = 0;
     for (auto& [number, segment] : GetServer(server_index).disk.GetImage().segments) {
       const size_t offset = segment.bytes.find(content.substr(0, 64));
       if (offset == std::string::npos) continue;
       segment.bytes[offset] ^= 1;
+      segment.bytes[offset + kSectorBytes] ^= 1;
       ++damaged_count;
     }
     return damaged_count;

@@ -75,10 +75,12 @@ struct SimulatedStore {
     AbortOnInvariant("a segment holds the pattern");
   }
 
-  // Flips a bit in the stored copy of `pattern`.
+  // Flips a bit in the stored copy of `pattern`, and that bit of the next sector, so that no parity sector
+  // restores it.
   void CorruptPattern(std::string_view pattern) {
     const auto [segment, offset] = FindPattern(pattern);
     segment->bytes[offset] ^= 1;
+    segment->bytes[offset + kSectorBytes] ^= 1;
   }
 
   void ApplyDurableSteps(int step_count) {

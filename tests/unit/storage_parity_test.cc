@@ -117,6 +117,74 @@ TEST_F(StorageParityTest, OutdatedParityDoesNotRestoreADiscardedBatch) {
   ExpectIntactStore();
 }
 
+// The first sector also holds the header, and the last one the records.
+TEST_F(StorageParityTest, EachDamagedSectorOfACheckpointedBlobIsRestored) {
+  ApplyDurableSteps(1);
+  for (const char* key : {"first", "second"})
+    store->PutBlob(key, Buffer::Copy(model.blobs[key] = key + MakeBytes(1, kBlobChunkBytes + 700)));
+  PutDurableBlob("third", model.blobs["third"] = MakeBytes(2, options.segment_bytes));
+  Sleep(5s);
+  ASSERT_EQ(Reopen(), 0);
+  store.reset();
+  disk.GetImage().log_parity.clear();
+  const SimulatedDisk::Image image = disk.GetImage();
+  const size_t begin = RoundDownToBlock(FindPattern("first").second);
+  const size_t end = RoundUpToBlock(image.segments.at(0).bytes.rfind("third"));
+  for (size_t offset = begin; offset < end; offset += kSectorBytes) {
+    SCOPED_TRACE(offset);
+    disk.RestoreSnapshot(image, SimulatedDisk::RestoreMode::kBlockLevel);
+    const char filler = offset / kSectorBytes % 2 == 0 ? '\0' : 'x';
+    disk.GetImage().segments[0].bytes.replace(offset, kSectorBytes, kSectorBytes, filler);
+    ExpectIntactStore();
+  }
+}
+
+TEST_F(StorageParityTest, ScrubRewritesARestoredBlob) {
+  PutDurableBlob("blob", model.blobs["blob"] = "marker" + MakeBytes(1, kBlobChunkBytes));
+  Sleep(200ms);
+  const auto [segment, offset] = FindPattern("marker");
+  segment->bytes[offset] ^= 1;
+  Sleep(15s);
+  EXPECT_EQ(store->GetStatistics().damaged_blob_count, 1);
+  EXPECT_TRUE(ReadContent() == model);
+  EXPECT_EQ(store->GetStatistics().damaged_blob_count, 1);
+  ExpectIntactStore();
+}
+
+TEST_F(StorageParityTest, CompactionRestoresABlob) {
+  options.scrub_bytes_per_second = 0;
+  ASSERT_EQ(Reopen(), 0);
+  for (const std::string key : {"damaged", "moved"})
+    PutDurableBlob(key, model.blobs[key] = "marker of " + key + MakeBytes(1, 1000));
+  PutDurableBlob("garbage", std::string(options.segment_bytes, 'g'));
+  store->EraseBlob("garbage");
+  const auto flip_bit = [&](std::string_view pattern) {
+    const auto [segment, offset] = FindPattern(pattern);
+    segment->bytes[offset] ^= 1;
+  };
+  flip_bit("marker of damaged");
+  Sleep(15s);
+  ASSERT_FALSE(disk.GetImage().segments.contains(0));
+  ExpectIntactStore();
+}
+
+TEST_F(StorageParityTest, ReadRestoresABlockFromTheParityOfTheLog) {
+  for (const std::string key : {"zeroed", "unreadable"}) {
+    const std::string padding = MakeBytes(1, kBlockBytes);
+    PutDurableBlob(key, model.blobs[key] = padding + "marker of " + key + padding);
+    const auto [segment, offset] = FindPattern("marker of " + key);
+    if (key == "zeroed") {
+      segment->bytes.replace(RoundDownToBlock(offset), kBlockBytes, kBlockBytes, '\0');
+    } else {
+      segment->unreadable_sectors.insert(RoundDownToBlock(offset));
+    }
+    EXPECT_TRUE(ReadContent() == model);
+    // Ends the parity group.
+    PutDurableBlob("filler", model.blobs["filler"] = MakeBytes(2, options.segment_bytes));
+  }
+  ExpectIntactStore();
+}
+
 TEST_F(StorageParityTest, DamagedSuperblockIsRestoredFromItsBackup) {
   ApplyDurableSteps(3);
   store.reset();

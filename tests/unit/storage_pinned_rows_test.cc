@@ -102,14 +102,11 @@ TEST_F(StoragePinnedRowsTest, RepairReadsFollowChangesThatTheIndexLacks) {
 
 TEST_F(StoragePinnedRowsTest, RepairReadsReturnOnlyVerifiedBlobs) {
   const std::string large = MakeBytes(1, 100'000);
-  store->PutBlob("damaged", Buffer::Copy(large + "marker"));
+  store->PutBlob("damaged", Buffer::Copy("marker" + large));
   store->PutBlob("large", Buffer::Copy(large));
   store->PutBlob("small", Buffer::Copy("bytes"));
   Sync();
-  for (auto& [number, segment] : disk.GetImage().segments) {
-    if (const size_t offset = segment.bytes.find("marker"); offset != std::string::npos)
-      segment.bytes[offset] ^= 1;
-  }
+  CorruptPattern("marker");
   store->PutBlob("unwritten", Buffer::Copy("fresh"));
   EXPECT_EQ(ReadForRepair({"absent", "damaged", "large", "small", "unwritten"}),
             (std::vector<std::string>{"none", "none", large, "bytes", "fresh"}));

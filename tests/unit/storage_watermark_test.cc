@@ -198,11 +198,11 @@ TEST_F(StorageWatermarkTest, CorruptionOutlastsTheUnsyncedBatchThatRevealedIt) {
   EXPECT_EQ(Reopen(), EUCLEAN);
 }
 
-TEST_F(StorageWatermarkTest, ZeroedSectorInDurableBlobLosesOnlyThatBlob) {
+TEST_F(StorageWatermarkTest, ZeroedSectorsInDurableBlobLoseOnlyThatBlob) {
   const std::string filler(kBlockBytes, 'b');
   store->PutBlob("blob", Buffer::Copy(filler + "pattern" + filler));
   WriteLastBatch();
-  ZeroPattern("pattern", kSectorBytes);
+  ZeroPattern("pattern", 2 * kSectorBytes);
   EXPECT_TRUE(ReopenAndCheckLog());
   EXPECT_EQ(store->Get(Table::kRecords, "key"), "marker");
   EXPECT_TRUE(HasErrorCode(Run(store->ReadBlob("blob", 0, UINT32_MAX)), ENOENT));

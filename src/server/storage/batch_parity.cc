@@ -53,15 +53,12 @@ std::optional<DamagedRange> FindDamage(std::string_view batch, const BatchAddres
   if (!records) return DamagedRange{header->GetRecordsOffset(), header->record_bytes};
   std::vector<StoredBlob> blobs;
   CollectBlobs(*records, blobs);
-  for (const auto& [key, location] : blobs) {
-    if (location.segment != address.segment || location.offset - address.offset >= batch.size()) continue;
-    const uint64_t offset = location.offset - address.offset;
-    const std::string_view stored = batch.substr(offset, GetStoredBlobSize(location.size));
-    for (uint64_t begin = 0; begin < stored.size(); begin += kStoredChunkBytes) {
-      const std::string_view chunk = stored.substr(begin, kStoredChunkBytes);
-      if (!DecodeBlobChunks(key, begin / kStoredChunkBytes, chunk, nullptr))
-        return DamagedRange{offset + begin, chunk.size(), true};
-    }
+  for (const StoredBlob& blob : blobs) {
+    const uint64_t offset = blob.location.offset - address.offset;
+    if (blob.location.segment != address.segment || offset >= batch.size()) continue;
+    if (const auto chunk =
+            FindDamagedChunk(blob, batch.substr(offset, GetStoredBlobSize(blob.location.size))))
+      return DamagedRange{offset + chunk->offset, chunk->size, true};
   }
   return std::nullopt;
 }
@@ -79,6 +76,11 @@ std::optional<RestoredBlock> CorrectHeaderBit(std::string block, const BatchAddr
 }
 
 }  // namespace
+
+Result<std::optional<BatchHeader>> RestoreBatchHeader(SegmentReader& reader, uint64_t store_id,
+                                                      uint64_t offset) {
+  return FindHeader(reader, {store_id, reader.GetNumber(), offset});
+}
 
 Result<std::optional<RestoredBlock>> RestoreDamagedSector(SegmentReader& reader, uint64_t store_id,
                                                           uint64_t offset) {

@@ -56,7 +56,8 @@ std::vector<StoredBlob> TakeStep(std::vector<StoredBlob>& blobs) {
 
 }  // namespace
 
-Compactor::Compactor(StoreCore& core, SpaceMonitor& space) : core_(core), space_(space) {
+Compactor::Compactor(StoreCore& core, SpaceMonitor& space, DamageHandler& damage_handler)
+    : core_(core), space_(space), damage_handler_(damage_handler) {
   for (const auto& [number, usage] : core_.state.segments.GetSegments()) {
     if (!IsLogSegment(number)) cold_segment_.number = number;
   }
@@ -230,7 +231,8 @@ Task<Result<>> Compactor::MoveLiveBlobs(std::shared_ptr<SegmentReader> reader,
     for (size_t index = 0; index < step.size(); ++index) {
       const StoredBlob& blob = step[index];
       if (copied.locations[index].size == 0) {
-        co_await core_.DiscardDamagedBlob(blob.key, blob.location);
+        const Result<BlobBytes> restored = co_await damage_handler_.RestoreOrEraseBlob(blob);
+        if (IsLive(blob)) co_return restored ? MakeError(ENOSPC) : tl::unexpected(restored.error());
       } else if (IsLive(blob)) {
         core_.ChangeBlob(blob.key, {.current = copied.locations[index], .previous = blob.location});
       }

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "server/storage/damage_handler.h"
 #include "server/storage/segment_reader.h"
 #include "server/storage/space_monitor.h"
 #include "server/storage/store_core.h"
@@ -16,7 +17,7 @@ namespace mendfs {
 // other blobs there are erased.
 class Compactor {
  public:
-  Compactor(StoreCore& core, SpaceMonitor& space);
+  Compactor(StoreCore& core, SpaceMonitor& space, DamageHandler& damage_handler);
 
   Task<> Run();
   // Only those with live blobs.
@@ -42,6 +43,7 @@ class Compactor {
 
   StoreCore& core_;
   SpaceMonitor& space_;
+  DamageHandler& damage_handler_;
   SegmentExtent cold_segment_{.number = 1};
   std::shared_ptr<SegmentFile> cold_file_;  // Null unless cold_segment_ is open.
 };

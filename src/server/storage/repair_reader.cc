@@ -73,22 +73,12 @@ void ReadSpan(Volume& volume, const Superblock& superblock, const BlobSpan& span
   for (const StoredBlob& blob : span.blobs) output.push_back(reader.ReadBlob(blob).value_or(BlobBytes()));
 }
 
-// Returns the last batch that starts in [begin, end). The checksum of a header covers its address.
-std::optional<uint64_t> FindLastBatch(SegmentReader& reader, uint64_t begin, uint64_t end) {
-  if (!reader.MoveWindow(begin, end)) return std::nullopt;
-  for (uint64_t offset = end; offset > begin;) {
-    offset -= kBlockBytes;
-    if (reader.ReadHeader(offset)) return offset;
-  }
-  return std::nullopt;
-}
-
 // Returns the start of the batch that contains the block at `offset`, or of an earlier one.
 Task<uint64_t> FindBatchStart(BulkIo& bulk_io, std::shared_ptr<SegmentReader> reader, uint64_t offset) {
   constexpr uint64_t kGrowthFactor = 8;
   for (uint64_t end = offset + kBlockBytes, size = kMaxGapBytes; end > 0; size *= kGrowthFactor) {
     size = std::min({size, end, BulkIo::kTransferBytes});
-    auto find = [reader, end, size] { return FindLastBatch(*reader, end - size, end); };
+    auto find = [reader, end, size] { return reader->FindLastBatch(end - size, end).value_or(std::nullopt); };
     if (const auto start = co_await bulk_io.RunTransfer(WorkQueue::kRepair, size, std::move(find)))
       co_return *start;
     end -= size;

@@ -122,7 +122,8 @@ Task<> Scrubber::ScrubSegment(SegmentNumber number, uint64_t end) {
       if (IsDamage(page.error())) core_.damaged_segments.insert(number);
       co_return;
     }
-    for (const StoredBlob& blob : page->blobs) co_await core_.DiscardDamagedBlob(blob.key, blob.location);
+    for (const StoredBlob& blob : page->blobs)
+      std::ignore = co_await damage_handler_.RestoreOrEraseBlob(blob);
     co_await Pace(page->next_offset - offset);
     offset = page->next_offset;
   }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "server/storage/damage_handler.h"
 #include "server/storage/space_monitor.h"
 #include "server/storage/store_core.h"
 
@@ -10,7 +11,8 @@ namespace mendfs {
 
 class Scrubber {
  public:
-  Scrubber(StoreCore& core, const SpaceMonitor& space) : core_(core), space_(space) {}
+  Scrubber(StoreCore& core, const SpaceMonitor& space, DamageHandler& damage_handler)
+      : core_(core), space_(space), damage_handler_(damage_handler) {}
 
   void Start();
   uint64_t GetScrubbedBytes() const { return scrubbed_bytes_; }
@@ -33,6 +35,7 @@ class Scrubber {
 
   StoreCore& core_;
   const SpaceMonitor& space_;
+  DamageHandler& damage_handler_;
   uint64_t scrubbed_bytes_ = 0;
   uint64_t permit_count_ = 0;  // Of the budget, after the latest read of a segment.
   bool has_shared_disk_ = false;

@@ -63,6 +63,15 @@ void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>
   }
 }
 
+std::optional<ChunkRange> FindDamagedChunk(const StoredBlob& blob, std::string_view stored) {
+  for (uint64_t begin = 0; begin < stored.size(); begin += kStoredChunkBytes) {
+    const std::string_view chunk = stored.substr(begin, kStoredChunkBytes);
+    if (!DecodeBlobChunks(blob.key, begin / kStoredChunkBytes, chunk, nullptr))
+      return ChunkRange{begin, chunk.size()};
+  }
+  return std::nullopt;
+}
+
 Result<BlobBytes> DecodeBlob(const StoredBlob& blob, std::string_view stored) {
   Result<size_t> result;
   ChunkChecksums checksums;
@@ -141,6 +150,18 @@ Result<std::string_view> SegmentReader::ReadRecords(uint64_t offset, const Batch
                    ReadBytes(offset + header.GetRecordsOffset(), header.record_bytes));
   if (ComputeChecksum(records, superblock_.store_id) == header.records_checksum) return records;
   return MakeError(EUCLEAN, "the batch at offset {} of segment {} has a wrong checksum", offset, number_);
+}
+
+// The checksum of a header covers its address, so no other block parses as one.
+Result<std::optional<uint64_t>> SegmentReader::FindLastBatch(uint64_t begin, uint64_t end) {
+  RETURN_IF_ERROR(MoveWindow(begin, end));
+  for (uint64_t offset = end; offset > begin;) {
+    offset -= kBlockBytes;
+    if (IsInWindow(offset, kBlockBytes) &&
+        ParseBatchHeader(window_.substr(offset - window_offset_), superblock_.store_id, number_, offset))
+      return offset;
+  }
+  return std::nullopt;
 }
 
 Result<std::string_view> SegmentReader::ReadStoredChunks(const BlobLocation& location) {

@@ -26,6 +26,14 @@ struct StoredBlob {
 // Appends the blobs that `records` add.
 void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>& blobs);
 
+struct ChunkRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+// Returns the first chunk of `stored`, the whole blob with its checksums, whose checksum is wrong.
+std::optional<ChunkRange> FindDamagedChunk(const StoredBlob& blob, std::string_view stored);
+
 // Verifies `stored`, the whole blob with its checksums, and copies the data.
 Result<BlobBytes> DecodeBlob(const StoredBlob& blob, std::string_view stored);
 
@@ -60,13 +68,15 @@ class SegmentReader {
   Result<std::string_view> ReadBytes(uint64_t offset, uint64_t length);
   Result<BatchHeader> ReadHeader(uint64_t offset);
   Result<std::string_view> ReadRecords(uint64_t offset, const BatchHeader& header);
+  // Returns the last batch that starts in [begin, end), which are multiples of the block size.
+  Result<std::optional<uint64_t>> FindLastBatch(uint64_t begin, uint64_t end);
+  Result<std::string_view> ReadStoredChunks(const BlobLocation& location);
   Result<> VerifyBlob(const StoredBlob& blob);
   Result<BlobBytes> ReadBlob(const StoredBlob& blob);
   // Lists the blobs, live or not, of about one window of the batches in [offset, end).
   Result<BlobPage> ListBlobs(uint64_t offset, uint64_t end);
 
  private:
-  Result<std::string_view> ReadStoredChunks(const BlobLocation& location);
   uint64_t FindEndOfBatches(uint64_t begin, uint64_t end) const;
   bool IsInWindow(uint64_t offset, uint64_t length) const;
 

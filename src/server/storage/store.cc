@@ -4,6 +4,7 @@
 
 #include "server/storage/checkpointer.h"
 #include "server/storage/compactor.h"
+#include "server/storage/damage_handler.h"
 #include "server/storage/repair_reader.h"
 #include "server/storage/scrubber.h"
 #include "server/storage/segment_reader.h"
@@ -115,10 +116,10 @@ class LogStore final : public Store {
       };
       Result<BlobBytes> bytes = co_await core_.tables.RunRead(WorkQueue::kForeground, std::move(read));
       if (bytes || !IsDamage(bytes.error())) co_return bytes;
-      if (co_await core_.DiscardDamagedBlob(key, location)) {
-        if (bytes.error().code == ENOENT) core_.damaged_segments.insert(location.segment);
-        co_return MakeError(ENOENT, "the blob was damaged: {}", FormatError(bytes.error()));
-      }
+      StoredBlob damaged{key, location};
+      bytes = co_await damage_handler_.RestoreOrEraseBlob(std::move(damaged));
+      if (bytes) co_return bytes->Slice(offset, length);
+      if (bytes.error().code != EAGAIN) co_return bytes;
     }
   }
 
@@ -165,7 +166,7 @@ class LogStore final : public Store {
             .log_bytes = core_.state.segments.GetTotalBytes(),
             .sync_count = core_.log.GetSyncCount(),
             .scrubbed_bytes = scrubber_.GetScrubbedBytes(),
-            .damaged_blob_count = core_.damaged_blob_count,
+            .damaged_blob_count = damage_handler_.GetDamagedBlobCount(),
             .damaged_segment_count = compactor_.CountDamagedSegments(),
             .blocking_read_count = core_.tables.GetBlockingReadCount()};
   }
@@ -200,8 +201,9 @@ class LogStore final : public Store {
   RepairReader repair_reader_{core_, *this};
   SpaceMonitor space_{core_};
   Checkpointer checkpointer_{core_, space_};
-  Compactor compactor_{core_, space_};
-  Scrubber scrubber_{core_, space_};
+  DamageHandler damage_handler_{core_, space_};
+  Compactor compactor_{core_, space_, damage_handler_};
+  Scrubber scrubber_{core_, space_, damage_handler_};
   TaskScope tasks_;
 };
 

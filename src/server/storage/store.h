@@ -208,7 +208,7 @@ class Store {
   // Does nothing if the blob is absent. The disk space returns in the background.
   virtual void EraseBlob(std::string_view key) = 0;
   // Returns verified bytes, fewer than `length` only at the end of the blob; an unsynced blob is readable.
-  // Fails with ENOENT if the blob is absent, or was damaged and has therefore been erased.
+  // Fails with ENOENT if the blob is absent, or was damaged beyond its parity and has been erased.
   virtual Task<Result<BlobBytes>> ReadBlob(std::string key, uint32_t offset, uint32_t length) = 0;
   // Like ReadBlob for whole blobs, in batches that never occupy the threads of foreground reads.
   virtual Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys) = 0;

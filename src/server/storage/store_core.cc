@@ -1,7 +1,5 @@
 #include "server/storage/store_core.h"
 
-#include "base/test_hooks.h"
-
 namespace mendfs {
 namespace {
 
@@ -34,18 +32,6 @@ BlobLocation StoreCore::FindBlob(std::string_view key) {
 
 void StoreCore::ChangeBlob(std::string_view key, const BlobChange& change) {
   Mutate({.type = RecordType::kChangeBlob, .key = key, .value = AsBytes(change)});
-}
-
-Task<bool> StoreCore::DiscardDamagedBlob(std::string key, BlobLocation location) {
-  std::vector<RowKey> rows = list_lost_blob_rows ? list_lost_blob_rows(key) : std::vector<RowKey>();
-  rows.push_back({Table::kBlobs, key});
-  const RowPins pins = co_await tables.PinRows(std::move(rows));
-  if (FindBlob(key) != location) co_return false;
-  CountBranch("store discards a damaged blob");
-  ChangeBlob(key, {.previous = location});
-  ++damaged_blob_count;
-  if (handle_lost_blob) handle_lost_blob(key);
-  co_return true;
 }
 
 bool StoreCore::IsQuiescent() {

@@ -24,8 +24,6 @@ struct StoreCore {
   // The size of the result is 0 if the blob is absent.
   BlobLocation FindBlob(std::string_view key);
   void ChangeBlob(std::string_view key, const BlobChange& change);
-  // Erases and reports a blob that is damaged at `location`. Returns false if it is not there any more.
-  Task<bool> DiscardDamagedBlob(std::string key, BlobLocation location);
 
   // True if the store's user has not mutated it for 2 s, so that its garbage has stopped growing. This
   // decides which work is worthwhile; `budget` decides how fast it runs.
@@ -54,7 +52,6 @@ struct StoreCore {
   absl::btree_set<SegmentNumber> damaged_segments = std::move(recovered.missing_segments);
   bool has_new_user_mutation = true;  // Since the previous IsQuiescent.
   TimePoint last_activity_time;
-  uint64_t damaged_blob_count = 0;
 };
 
 }  // namespace mendfs
