@@ -22,3 +22,8 @@ The store now makes RocksDB delete obsolete files before and after its compactio
 
 **Cost.** In that test a compaction of 14 MB took about 0.2 s, and followed every one to six checkpoints. It starts only when the free blocks are fewer than the compaction's share of the reserve, four segments and the checkpoint.
 An index that exceeds the free space is left to RocksDB's own compaction, as before; the reserve covers a whole index only up to 1 GiB.
+
+**That fix failed on a busy machine**, in 4 of 6 concurrent runs. A trace of each measurement showed two causes.
+While a checkpoint was slow, the log took the compaction's blocks, because it paused only at four segments. And one burst of 5.6 MB, probably from repair, grew the live rows beyond the free space.
+Either way no compaction ever fitted again. Pausing the log as soon as it would take the compaction's blocks left 1 failure in 10 runs.
+With twice the compaction's space in the reserve as well, since repair may take half of it, 12 of 12 runs passed at a load average of 400. The reserve grows by up to 1 GiB, or an eighth of a large index.

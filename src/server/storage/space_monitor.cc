@@ -88,9 +88,7 @@ bool SpaceMonitor::CouldBlockIndexCompaction(uint64_t memory_bytes) const {
          log_bytes + memory_bytes + core_.index.GetCompactionBytes(index_bytes_ + memory_bytes);
 }
 
-bool SpaceMonitor::IsRunningOut() const {
-  return HasFreeBlocks() && EstimateFreeBytes() < kReservedSegmentCount / 2 * core_.superblock.segment_bytes;
-}
+bool SpaceMonitor::IsRunningOut() const { return HasFreeBlocks() && CouldBlockIndexCompaction(0); }
 
 Task<> SpaceMonitor::PauseLogWhenRunningOut() {
   while (!IsRunningOut()) co_await core_.log.WaitForSync(kNoDeadline);
@@ -117,7 +115,9 @@ uint64_t SpaceMonitor::GetFreeBytes() const {
 
 uint64_t SpaceMonitor::GetReserveBytes() const {
   const uint64_t segment_reserve = kReservedSegmentCount * core_.superblock.segment_bytes;
-  return std::max(GetCapacityBytes() / 100, segment_reserve) + core_.index.GetCompactionBytes(index_bytes_);
+  // Repair may take half of the reserve, and the index's compaction must fit in the other half.
+  const uint64_t index_reserve = 2 * core_.index.GetCompactionBytes(index_bytes_);
+  return std::max(GetCapacityBytes() / 100, segment_reserve) + index_reserve;
 }
 
 uint8_t SpaceMonitor::GetFreeReservePercent() const {

@@ -29,7 +29,7 @@ class SpaceMonitor {
   bool HasBlocksForCheckpoint() const { return HasFreeBlocks(GetCheckpointBytes()); }
   // Whether a checkpoint of `memory_bytes` could take the blocks that the index's compaction needs.
   bool CouldBlockIndexCompaction(uint64_t memory_bytes) const;
-  // Whether the log is about to take the last free blocks. Without them, nothing could release its segments.
+  // Whether the log is about to take the blocks that a checkpoint and the index's compaction need.
   bool IsRunningOut() const;
   // Runs beside work that releases space, and pauses the log from IsRunningOut until it is cancelled.
   // REQUIRES: that work waits only for the disk.
