@@ -119,7 +119,7 @@ Key GetGuardKey(std::string_view entry_key) { return ReplaceKind(entry_key, KeyK
 Key GetEntryPrefix(std::string_view guard_key) { return ReplaceKind(guard_key, KeyKind::kEntry); }
 
 std::string MakeBlobKey(std::string_view inode_key, const BlobId& blob_id) {
-  return Encode(blob_id).insert(0, inode_key);
+  return Encode(blob_id.GetIdentity()).insert(0, inode_key);
 }
 
 bool IsValidBlobKey(std::string_view blob_key) {
@@ -129,6 +129,21 @@ bool IsValidBlobKey(std::string_view blob_key) {
 Key GetInodeKeyOfBlob(std::string_view blob_key) { return Key(blob_key.substr(0, kFixedBytes)); }
 
 BlobId GetBlobId(std::string_view blob_key) { return DecodeTrusted<BlobId>(blob_key.substr(kFixedBytes)); }
+
+BlobId BlobPrefix::GetId() const {
+  BlobId id = GetBlobId(key);
+  id.size = size;
+  return id;
+}
+
+BlobPrefix MakeBlobPrefix(std::string_view inode_key, const BlobId& blob_id) {
+  return {MakeBlobKey(inode_key, blob_id), blob_id.size};
+}
+
+bool IsValidBlobPrefix(const BlobPrefix& prefix) {
+  return IsValidBlobKey(prefix.key) && prefix.size >= 1 && prefix.size <= kMaxAtomicBytes &&
+         prefix.GetId().GetIdentity() == GetBlobId(prefix.key);
+}
 
 uint64_t HashBytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 

@@ -62,12 +62,26 @@ Key GetGuardKey(std::string_view entry_key);
 // The prefix of all entry keys under the guard.
 Key GetEntryPrefix(std::string_view guard_key);
 
-// The store's key for a blob: the inode key and then the encoded id.
+// The store's key for a blob: the inode key and then the encoded BlobId::GetIdentity.
 std::string MakeBlobKey(std::string_view inode_key, const BlobId& blob_id);
 // The two accessors require IsValidBlobKey(blob_key).
 bool IsValidBlobKey(std::string_view blob_key);
 Key GetInodeKeyOfBlob(std::string_view blob_key);
+// The size is 0 for a growable blob.
 BlobId GetBlobId(std::string_view blob_key);
+
+// The first `size` bytes of a blob.
+struct BlobPrefix {
+  std::string key;
+  uint32_t size = 0;
+
+  // REQUIRES: IsValidBlobKey(key).
+  BlobId GetId() const;
+};
+
+BlobPrefix MakeBlobPrefix(std::string_view inode_key, const BlobId& blob_id);
+// It has 1 byte to kMaxAtomicBytes, and is the whole blob unless that is growable.
+bool IsValidBlobPrefix(const BlobPrefix& prefix);
 
 // Stable across releases and machines.
 uint64_t HashBytes(std::string_view bytes);

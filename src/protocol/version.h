@@ -37,12 +37,19 @@ struct Version {
   auto operator<=>(const Version&) const = default;
 };
 
-// Names immutable bytes within one file by the accept that first carried them.
+// Names immutable bytes within one file by the accept that first carried them. Later accepts can extend a
+// growable blob, so its id names a prefix: the first `size` bytes. See journal/growing-blobs.md.
 struct BlobId {
+  static constexpr uint16_t kGrowableFlag = 1U << 15U;  // In `index`.
+
   Version version;
   uint16_t index = 0;
   uint32_t size = 0;
 
+  bool IsGrowable() const { return (index & kGrowableFlag) != 0; }
+  // Is equal for all prefixes of a blob, and keeps the order of different blobs.
+  BlobId GetIdentity() const { return {version, index, IsGrowable() ? 0 : size}; }
+  bool IsSameBlob(const BlobId& other) const { return GetIdentity() == other.GetIdentity(); }
   auto operator<=>(const BlobId&) const = default;
 };
 
