@@ -13,11 +13,43 @@ uint64_t ComputeChunkChecksum(uint64_t key_checksum, uint64_t offset, std::strin
   return ComputeChecksum(bytes, key_checksum + offset / kBlobChunkBytes + (offset % kBlobChunkBytes << 32U));
 }
 
-BlobBytes BlobBytes::ComputeChecksums(std::string_view blob_key, Buffer bytes) {
-  const size_t chunk_count = CountChunks(0, bytes.GetSize());
-  BlobBytes blob(ComputeBlobKeyChecksum(blob_key), 0, std::move(bytes), ChunkChecksums(chunk_count));
+BlobBytes BlobBytes::ComputeChecksums(std::string_view blob_key, Buffer bytes, uint32_t offset) {
+  const size_t chunk_count = CountChunks(offset, bytes.GetSize());
+  BlobBytes blob(ComputeBlobKeyChecksum(blob_key), offset, std::move(bytes), ChunkChecksums(chunk_count));
   for (size_t index = 0; index < chunk_count; ++index) blob.checksums_[index] = blob.HashChunk(index);
   return blob;
+}
+
+BlobBytes BlobBytes::Join(std::span<const BlobBytes> parts) {
+  const BlobBytes& first = parts.front();
+  if (parts.size() == 1) return first;
+  const size_t size = parts.back().GetEnd() - first.offset_;
+  uint32_t offset = first.offset_;
+  for (const BlobBytes& part : parts)
+    MENDFS_CHECK(part.key_checksum_ == first.key_checksum_ &&
+                 part.offset_ == std::exchange(offset, part.GetEnd()));
+  const auto copy_parts = [parts](char* output) {
+    for (const BlobBytes& part : parts) output = std::ranges::copy(part.GetView(), output).out;
+  };
+  BlobBytes joined(first.key_checksum_, first.offset_, Buffer::Create(size, copy_parts),
+                   ChunkChecksums(CountChunks(first.offset_, size)));
+  for (const BlobBytes& part : parts) {
+    for (size_t part_index = 0; part_index < part.checksums_.size(); ++part_index) {
+      const auto [begin, bytes] = part.GetChunk(part_index);
+      const size_t index = begin / kBlobChunkBytes - first.offset_ / kBlobChunkBytes;
+      const auto [chunk_begin, chunk] = joined.GetChunk(index);
+      const uint64_t part_checksum = part.checksums_[part_index];
+      if (bytes.size() == chunk.size()) {
+        joined.checksums_[index] = part_checksum;
+        continue;
+      }
+      if (begin == chunk_begin) joined.checksums_[index] = joined.HashChunk(index);
+      // The new checksum must not vouch for bytes that have changed in memory.
+      const std::string_view copy = chunk.substr(begin - chunk_begin, bytes.size());
+      if (ComputeChunkChecksum(first.key_checksum_, begin, copy) != part_checksum) ++joined.checksums_[index];
+    }
+  }
+  return joined;
 }
 
 bool BlobBytes::HasValidChecksums() const {

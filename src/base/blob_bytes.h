@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -15,6 +16,9 @@ namespace mendfs {
 
 // Each chunk of a blob has its own checksum.
 inline constexpr size_t kBlobChunkBytes = size_t{16} << 10U;
+
+// A blob is written with at most this many writes. Each adds 16 bytes to its row of a store's index.
+inline constexpr size_t kMaxBlobFragmentCount = 256;
 
 using ChunkChecksums = absl::InlinedVector<uint64_t, 2>;
 
@@ -32,8 +36,11 @@ class BlobBytes {
         bytes_(std::move(bytes)),
         checksums_(std::move(checksums)) {}
 
-  // For the origin of a blob only. Everyone else passes on the checksums that it has received.
-  static BlobBytes ComputeChecksums(std::string_view blob_key, Buffer bytes);
+  // For the origin of the bytes only. Everyone else passes on the checksums that it has received.
+  static BlobBytes ComputeChecksums(std::string_view blob_key, Buffer bytes, uint32_t offset = 0);
+  // Copies the bytes, and hashes only the chunks that have a border of the parts.
+  // REQUIRES: the parts are adjacent ranges of one blob, at least one and none empty.
+  static BlobBytes Join(std::span<const BlobBytes> parts);
 
   bool HasValidChecksums() const;
   bool StartsAt(std::string_view blob_key, uint32_t offset) const;
@@ -46,6 +53,7 @@ class BlobBytes {
   size_t GetSize() const { return bytes_.GetSize(); }
   uint64_t GetKeyChecksum() const { return key_checksum_; }
   uint32_t GetOffset() const { return offset_; }
+  uint32_t GetEnd() const { return offset_ + static_cast<uint32_t>(GetSize()); }
   const ChunkChecksums& GetChecksums() const { return checksums_; }
 
   static size_t CountChunks(uint64_t offset, uint64_t size) {

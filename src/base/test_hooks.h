@@ -48,6 +48,7 @@ enum class SafetyRule : uint8_t {
   kLostVotesAreReplaced,          // A lost write stays on one replica.
   kLostMembershipVoteIsReplaced,  // An epoch has two memberships.
   kPeersRefuseEarlierBallots,     // A late accept completes a quorum with a lost vote.
+  kBlobsNeverShrink,              // A late copy of a blob's prefix erases acknowledged appends.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,

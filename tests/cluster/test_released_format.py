@@ -80,5 +80,5 @@ def test_released_format_opens(work_directory, fixture_name):
         check_tree(root)
         cluster.check_consistency()
         assert not any("rebuil" in text for text in cluster.read_logs().values())
-    # The releases of disk format 1 refuse any other version before they read the log.
-    assert {path.read_bytes()[8] for path in work_directory.glob("servers/*/mendfs-store/superblock")} == {2}
+    # Earlier releases refuse a later version before they read the log.
+    assert {path.read_bytes()[8] for path in work_directory.glob("servers/*/mendfs-store/superblock")} == {3}

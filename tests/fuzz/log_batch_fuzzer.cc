@@ -17,7 +17,7 @@ void CheckChecksummedInput(std::string_view input) {
     MENDFS_CHECK(!ParseBatchHeader(input, kStoreId, 0, kBlockBytes));
   const Result<size_t> size = DecodeBlobChunks("key", 0, input, nullptr);
   if (!size || input.empty()) return;
-  MENDFS_CHECK(GetStoredBlobSize(*size) == input.size());
+  MENDFS_CHECK(GetStoredSize(0, *size) == input.size());
   MENDFS_CHECK(!DecodeBlobChunks("other key", 0, input, nullptr));
 }
 
@@ -34,16 +34,21 @@ void CheckRecords(std::string_view input) {
   MENDFS_CHECK(encoded == input);
 }
 
-// A batch with the input as its blob decodes, and stops decoding when a byte of its header or blob changes.
+// A batch with the input as its fragment decodes, and stops decoding when a byte of its header or blob
+// changes.
 void CheckBatch(std::string_view input) {
   Batch batch({});
-  const BlobLocation location = batch.AddBlob("key", BlobBytes::ComputeChecksums("key", Buffer::Copy(input)));
+  const auto blob_offset =
+      static_cast<uint32_t>(ComputeChecksum(input, 1) % (kMaxBlobBytes - input.size() + 1));
+  const Fragment fragment =
+      batch.AddFragment("key", BlobBytes::ComputeChecksums("key", Buffer::Copy(input), blob_offset));
   AlignedBuffer buffer;
   std::string bytes(batch.Encode(kStoreId, buffer));
   std::string output(input.size(), '\0');
   const auto decode = [&] {
-    const auto stored = std::string_view(bytes).substr(location.offset, GetStoredBlobSize(location.size));
-    return ParseBatchHeader(bytes, kStoreId, 0, 0) && DecodeBlobChunks("key", 0, stored, output.data());
+    const auto stored = std::string_view(bytes).substr(fragment.location.offset, fragment.GetStoredSize());
+    return ParseBatchHeader(bytes, kStoreId, 0, 0) &&
+           DecodeBlobChunks("key", blob_offset, stored, output.data());
   };
   MENDFS_CHECK(decode() && output == input);
   bytes[ComputeChecksum(input, 0) % batch.GetHeader().GetRecordsOffset()] ^= 1;

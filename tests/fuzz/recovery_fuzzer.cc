@@ -24,7 +24,7 @@ std::string MakeContent(size_t step) {
 }
 
 Task<Result<std::unique_ptr<Store>>> OpenTestStore(Scheduler& scheduler, Disk& disk, StoreOptions options) {
-  return OpenStore(scheduler, disk, options, {[](std::string_view) {}, [](const Error&) {}});
+  return OpenStore(scheduler, disk, options, {{}, [](const Error&) {}});
 }
 
 Task<> WriteSteps(Scheduler& scheduler, Disk& disk) {

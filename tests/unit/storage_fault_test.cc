@@ -289,7 +289,7 @@ TEST_F(StorageFaultTest, EarlierFormatVersionIsRaised) {
   bytes.append(AsBytes(ComputeChecksum(bytes, 0)));
   ASSERT_EQ(Reopen(), 0);
   EXPECT_TRUE(ReadContent() == model);
-  EXPECT_EQ(disk.GetImage().superblock->bytes[8], 2);
+  EXPECT_EQ(disk.GetImage().superblock->bytes[8], 3);
 }
 
 TEST_F(StorageFaultTest, AnyFlippedBitOfTheSuperblockIsCorrected) {

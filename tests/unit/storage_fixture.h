@@ -40,9 +40,10 @@ struct SimulatedStore {
   Task<Result<std::unique_ptr<Store>>> StartOpening() {
     store.reset();
     failure.reset();
-    return OpenStore(host, disk, options,
-                     {.handle_lost_blob = [this](std::string_view key) { lost_blobs.emplace_back(key); },
-                      .handle_failure = [this](const Error& error) { failure = error; }});
+    return OpenStore(
+        host, disk, options,
+        {.handle_lost_blob = [this](std::string_view key, uint32_t) { lost_blobs.emplace_back(key); },
+         .handle_failure = [this](const Error& error) { failure = error; }});
   }
 
   // Crashes the store, if it is open, and opens it. Returns the error code, or 0.
@@ -64,6 +65,12 @@ struct SimulatedStore {
   void PutDurableBlob(const std::string& key, const std::string& bytes) {
     store->PutBlob(key, Buffer::Copy(bytes));
     Sync();
+  }
+
+  // Stores the range of `content` from `offset` on.
+  void AppendRange(const std::string& key, std::string_view content, uint32_t offset, uint32_t size) const {
+    store->AppendBlob(key,
+                      BlobBytes::ComputeChecksums(key, Buffer::Copy(content.substr(offset, size)), offset));
   }
 
   // Returns the first segment that holds `pattern`, and the offset in it. REQUIRES: there is one.

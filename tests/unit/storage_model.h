@@ -82,8 +82,18 @@ struct StoreModel {
       return;
     }
     const uint64_t number = std::stoull(key.substr(key.find_first_of("0123456789")));
-    blobs[key] = MakeBytes(number, number % 10 == 0 ? 16384 + number * 140 : 1 + number * 13);
-    if (store != nullptr) store->PutBlob(key, Buffer::Copy(blobs[key]));
+    // A key always names a prefix of the same bytes. Some writes repeat a part of it, or are shorter.
+    std::string& stored = blobs[key];
+    const size_t write_size = number % 10 == 0 ? 16384 + number * 140 : 1 + number * 13;
+    size_t offset =
+        number % 4 < 2 && stored.size() < 8 * write_size && random.DrawChance(0.85) ? stored.size() : 0;
+    if (random.DrawChance(0.2)) offset = random.DrawBelow(offset + 1);
+    const std::string content = MakeBytes(number, offset + write_size);
+    if (content.size() > stored.size()) stored = content;
+    if (store == nullptr) return;
+    const BlobBytes bytes = BlobBytes::ComputeChecksums(key, Buffer::Copy(content.substr(offset)), offset);
+    store->CanAppendBlob(key, bytes) ? store->AppendBlob(key, bytes)
+                                     : store->PutBlob(key, Buffer::Copy(content));
   }
 
   void AddToCounter(size_t index, int64_t delta, Store* store) {
@@ -111,6 +121,7 @@ inline Task<StoreModel> ReadStoreContent(Store& store) {
   uint64_t blob_bytes = 0;
   for (const std::string& key : co_await store.ListBlobs({}, SIZE_MAX)) {
     const Result<BlobBytes> bytes = co_await store.ReadBlob(key, 0, UINT32_MAX);
+    EXPECT_TRUE(!bytes || (bytes->StartsAt(key, 0) && bytes->HasValidChecksums()));
     if (bytes) blob_bytes += (content.blobs[key] = bytes->GetView()).size();
   }
   EXPECT_EQ(store.GetStatistics().blob_count, content.blobs.size());

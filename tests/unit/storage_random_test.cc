@@ -82,6 +82,8 @@ class RandomRun : public SimulatedStore {
     while (true) {
       model.ApplyStep(seed, store.get());
       if (scanned_table_) scanned_versions_.push_back(model.tables[*scanned_table_]);
+      if (read_key_)
+        read_versions_.push_back(model.blobs.contains(*read_key_) ? model.blobs.at(*read_key_) : "");
       acknowledgments.Spawn(Acknowledge(model.GetStepCount()));
       co_await host.Sleep(random_.DrawDuration(10us, 3ms));
     }
@@ -137,13 +139,24 @@ class RandomRun : public SimulatedStore {
       const RowMap& records = model.tables[static_cast<size_t>(Table::kRecords)];
       EXPECT_EQ(store->Get(Table::kRecords, key),
                 records.contains(key) ? std::optional(records.at(key)) : std::nullopt);
-      EXPECT_EQ(store->HasBlob(key), model.blobs.contains(key));
+      EXPECT_EQ(store->GetBlobSize(key), model.blobs.contains(key) ? model.blobs.at(key).size() : 0);
       if (model.blobs.contains(key)) {
         const std::string expected = model.blobs.at(key);
         const uint32_t offset = random_.DrawBelow(expected.size() + 1);
         const uint32_t length = random_.DrawBelow(2 * expected.size());
+        read_key_ = key;
+        read_versions_ = {expected};
         const Result<BlobBytes> bytes = co_await store->ReadBlob(key, offset, length);
-        EXPECT_TRUE(bytes ? bytes->GetView() == expected.substr(offset, length) : !model.blobs.contains(key));
+        read_key_.reset();
+        // The result is that of some time during the call.
+        const auto is_result_for = [&](std::string_view blob) {
+          return bytes->GetView() == blob.substr(std::min<size_t>(offset, blob.size()), length);
+        };
+        if (!bytes) {
+          EXPECT_TRUE(std::ranges::count(read_versions_, "") > 0);
+        } else {
+          EXPECT_TRUE(bytes->HasValidChecksums() && std::ranges::any_of(read_versions_, is_result_for));
+        }
       }
       co_await host.Sleep(random_.DrawDuration(10us, 3ms));
     }
@@ -153,6 +166,8 @@ class RandomRun : public SimulatedStore {
   int64_t acknowledged_step_count_ = 0;
   std::optional<size_t> scanned_table_;
   std::vector<RowMap> scanned_versions_;  // Of that table, during the running scan.
+  std::optional<std::string> read_key_;
+  std::vector<std::string> read_versions_;  // Of that blob, during the running read.
 };
 
 TEST(StorageRandomTest, MatchesModelAcrossCrashes) {
@@ -164,7 +179,7 @@ TEST(StorageRandomTest, MatchesModelAcrossCrashes) {
   }
   for (const std::string_view branch :
        {"store writes a checkpoint", "store evacuates a segment", "store deletes a segment",
-        "recovery discards a batch with a torn blob"}) {
+        "store joins the fragments of a blob", "recovery discards a batch with a torn blob"}) {
     EXPECT_TRUE(hooks.branches.contains(branch)) << branch;
   }
   EXPECT_FALSE(hooks.branches.contains("store evacuates a damaged segment"));

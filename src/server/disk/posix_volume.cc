@@ -281,8 +281,7 @@ class PosixVolume final : public Volume {
     const std::filesystem::path directory = directory_ / name;
     if (is_new) RETURN_IF_ERROR(DeleteTree(directory));
     RETURN_IF_ERROR(CreateDirectories(directory));
-    // A log of disk format 1 has no kCheckRowCount, so its replay would not detect a lost ingestion.
-    const bool may_truncate_manifest = !is_new && HasCurrentDiskFormat(*this);
+    const bool may_truncate_manifest = !is_new && MayTruncateManifest(*this);
     ASSIGN_OR_RETURN(std::unique_ptr<Index> index,
                      OpenRocksDbIndex(directory, is_new, cache_bytes, may_truncate_manifest));
     output = MakeDamageDetectingIndex(*this, std::move(index));

@@ -76,7 +76,7 @@ class ReadOnlyVolume final : public Volume {
   Result<Index*> OpenIndex(bool is_new, uint64_t cache_bytes) override {
     if (is_new) return MakeError(ENOENT, "the directory holds no replica");
     ASSIGN_OR_RETURN(index_,
-                     OpenReadOnlyRocksDbIndex(index_directory_, cache_bytes, HasCurrentDiskFormat(*this)));
+                     OpenReadOnlyRocksDbIndex(index_directory_, cache_bytes, MayTruncateManifest(*this)));
     return index_.get();
   }
   Result<> OpenWatermark(const std::function<std::string(FileIdentity)>&) override { return {}; }

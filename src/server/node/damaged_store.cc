@@ -167,27 +167,28 @@ class OldStores {
   // Returns true once each blob of `segment` that a file needs is durable, and false without space for one.
   Task<bool> ImportSegment(std::string_view segment, bool has_all_records) {
     for (uint64_t offset = 0; offset < segment.size();) {
-      std::vector<StoredBlob> blobs;
+      std::vector<StoredFragment> blobs;
       for (const uint64_t end = std::min(offset + kStepBytes, segment.size());
            offset < end && blobs.size() < kStepBlobCount;)
-        std::ranges::move(ListUnverifiedBlobs(segment, offset), std::back_inserter(blobs));
+        std::ranges::move(ListUnverifiedFragments(segment, offset), std::back_inserter(blobs));
       if (!co_await ImportBlobs(segment, std::move(blobs), has_all_records)) co_return false;
       co_await scheduler_.YieldIfStepOver();
     }
     co_return true;
   }
 
-  Task<bool> ImportBlobs(std::string_view segment, std::vector<StoredBlob> candidates, bool has_all_records) {
-    std::erase_if(candidates, [](const StoredBlob& blob) {
+  Task<bool> ImportBlobs(std::string_view segment, std::vector<StoredFragment> candidates,
+                         bool has_all_records) {
+    std::erase_if(candidates, [](const StoredFragment& blob) {
       return !IsValidBlobKey(blob.key) || GetBlobId(blob.key).size != blob.location.size;
     });
     std::vector<std::string> keys(candidates.size());
-    std::ranges::transform(candidates, keys.begin(), &StoredBlob::key);
+    std::ranges::transform(candidates, keys.begin(), &StoredFragment::key);
     WindowInstaller installer = server_.MakeWindowInstaller();
     std::vector<uint32_t> indexes;
     std::vector<BlobBytes> blobs;
     for (const uint32_t index : co_await installer.SelectBlobs(keys, /*filter=*/{})) {
-      std::optional<BlobBytes> bytes = ExtractBlob(segment, candidates[index]);
+      std::optional<BlobBytes> bytes = ExtractFragment(segment, candidates[index]);
       if (!bytes) continue;
       if (!HasSpaceForImport(has_all_records)) co_return false;
       CountBranch("blob imported from a store that was set aside");

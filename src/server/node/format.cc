@@ -15,9 +15,8 @@ Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options,
     result = tl::unexpected(error);
     finished.NotifyAll();
   };
-  CO_ASSIGN_OR_RETURN(
-      const std::unique_ptr<Store> store,
-      co_await OpenStore(scheduler, disk, options.store, {[](std::string_view) {}, handle_failure}));
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<Store> store,
+                      co_await OpenStore(scheduler, disk, options.store, {.handle_failure = handle_failure}));
   CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
                       LoadMetadata(*store, options.cluster_map, options.server_index));
   // A store without an id or a claim holds nothing: the server was started before it was formatted.

@@ -69,20 +69,21 @@ class StoreService {
     Interrupt({ECANCELED}, false);
   }
 
-  void HandleLostBlob(std::string_view blob_key) {
+  void HandleLostBlob(std::string_view blob_key, uint32_t size) {
     const Key key = GetInodeKeyOfBlob(blob_key);
     spdlog::warn("a blob of {} is damaged, and will be copied from a peer", FormatKey(key));
     // A running server's table also has state in memory, which the mark must update.
     if (server_ != nullptr) {
-      server_->MarkDamagedFile(key, GetBlobId(blob_key).size);
+      server_->MarkDamagedFile(key, size);
     } else {
-      AuditTable(scheduler_, *store_).Mark(key, GetBlobId(blob_key).size, false);
+      AuditTable(scheduler_, *store_).Mark(key, size, false);
     }
   }
 
   Task<Result<ReplicaMetadata>> Open() {
-    const StoreCallbacks callbacks{[this](std::string_view blob_key) { HandleLostBlob(blob_key); },
-                                   [this](const Error& error) { Interrupt(error, true); }, ListLostBlobRows};
+    const StoreCallbacks callbacks{
+        [this](std::string_view blob_key, uint32_t size) { HandleLostBlob(blob_key, size); },
+        [this](const Error& error) { Interrupt(error, true); }, ListLostBlobRows};
     CO_ASSIGN_OR_RETURN(store_, co_await OpenStore(scheduler_, disk_, options_.store, callbacks));
     CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
                         LoadMetadata(*store_, options_.cluster_map, options_.server_index, network_.program));

@@ -51,14 +51,13 @@ std::optional<DamagedRange> FindDamage(std::string_view batch, const BatchAddres
   const Result<std::vector<LogRecord>> records =
       has_records ? ParseRecords(record_bytes) : MakeError(EUCLEAN);
   if (!records) return DamagedRange{header->GetRecordsOffset(), header->record_bytes};
-  std::vector<StoredBlob> blobs;
-  CollectBlobs(*records, blobs);
-  for (const StoredBlob& blob : blobs) {
-    const uint64_t offset = blob.location.offset - address.offset;
-    if (blob.location.segment != address.segment || offset >= batch.size()) continue;
-    if (const auto chunk =
-            FindDamagedChunk(blob, batch.substr(offset, GetStoredBlobSize(blob.location.size))))
-      return DamagedRange{offset + chunk->offset, chunk->size, true};
+  std::vector<StoredFragment> fragments;
+  CollectFragments(*records, fragments);
+  for (const StoredFragment& fragment : fragments) {
+    const uint64_t offset = fragment.location.offset - address.offset;
+    if (fragment.location.segment != address.segment || offset >= batch.size()) continue;
+    const std::vector<ChunkRange> chunks = ListDamagedChunks(fragment, batch.substr(offset));
+    if (!chunks.empty()) return DamagedRange{offset + chunks.front().offset, chunks.front().size, true};
   }
   return std::nullopt;
 }

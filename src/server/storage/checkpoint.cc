@@ -36,6 +36,12 @@ std::string EncodeTotals(const LogCursor& cursor, const StoreTotals& totals) {
   return row;
 }
 
+// Before disk format 3, a row ends after the live bytes.
+SegmentUsage DecodeSegmentUsage(std::string row) {
+  row.resize(sizeof(SegmentUsage));
+  return FromBytes<SegmentUsage>(row);
+}
+
 // Appends the entries of `overlay` to `row`. Returns a sorted copy without the space of its erased entries.
 std::shared_ptr<Overlay> CarryOverlay(TableId table, const Overlay& overlay, std::string& row) {
   auto copy = std::make_shared<Overlay>();
@@ -164,7 +170,7 @@ Result<> LoadSegments(Index& index, SegmentTable& segments) {
                    index.Scan(kSegmentTable, {}, std::numeric_limits<size_t>::max(), ScanMode::kUncached));
   for (const Row& row : page.rows) {
     segments.Load(boost::endian::big_to_native(FromBytes<SegmentNumber>(row.key)),
-                  FromBytes<SegmentUsage>(row.value));
+                  DecodeSegmentUsage(row.value));
   }
   return {};
 }
@@ -174,8 +180,7 @@ Result<> LoadReadableSegments(Index& index, std::span<const SegmentNumber> numbe
     const auto row = index.Get(kSegmentTable, AsBytes(boost::endian::native_to_big(number)));
     if (HasErrorCode(row, EUCLEAN)) continue;
     RETURN_IF_ERROR(row);
-    if (const std::optional<std::string>& value = *row)
-      segments.Load(number, FromBytes<SegmentUsage>(*value));
+    if (const std::optional<std::string>& value = *row) segments.Load(number, DecodeSegmentUsage(*value));
   }
   return {};
 }

@@ -1,7 +1,7 @@
 #include "server/storage/damage_handler.h"
 
 #include "base/test_hooks.h"
-#include "server/storage/blob_restoration.h"
+#include "server/storage/fragment_restoration.h"
 
 namespace mendfs {
 namespace {
@@ -11,37 +11,38 @@ constexpr size_t kMaxFailedRestorationsPerSegment = 64;
 
 }  // namespace
 
-Task<Result<BlobBytes>> DamageHandler::RestoreOrEraseBlob(StoredBlob blob) {
-  const auto& [key, location] = blob;
+Task<Result<BlobBytes>> DamageHandler::RestoreFragmentOrEraseBlob(StoredFragment fragment) {
+  const std::string& key = fragment.key;
   std::vector<RowKey> rows =
       core_.list_lost_blob_rows ? core_.list_lost_blob_rows(key) : std::vector<RowKey>();
   rows.push_back({Table::kBlobs, key});
   const RowPins pins = co_await core_.tables.PinRows(std::move(rows));
-  if (core_.FindBlob(key) != location) co_return MakeError(EAGAIN);
-  Result<BlobBytes> bytes = co_await RunRestoration(blob);
+  if (!core_.FindBlob(key).Contains(fragment)) co_return MakeError(EAGAIN);
+  Result<BlobBytes> bytes = co_await RunRestoration(fragment);
   if (!bytes && !IsDamage(bytes.error())) co_return bytes;
-  if (core_.FindBlob(key) != location) co_return MakeError(EAGAIN);
+  const BlobLayout layout = core_.FindBlob(key);
+  if (!layout.Contains(fragment)) co_return MakeError(EAGAIN);
   if (bytes) {
     CountBranch("store restores a blob from its parity");
-    if (!space_.HasFreeBlocks(location.size)) co_return bytes;
+    if (!space_.HasFreeBlocks(fragment.location.size)) co_return bytes;
     ++damaged_blob_count_;
-    core_.ChangeBlob(key, {core_.log.AppendBlob(key, *bytes), location});
+    core_.ChangeBlob(key, {core_.log.AppendFragment(key, *bytes), layout});
     co_return bytes;
   }
   CountBranch("store discards a damaged blob");
-  if (bytes.error().code == ENOENT) core_.damaged_segments.insert(location.segment);
+  if (bytes.error().code == ENOENT) core_.damaged_segments.insert(fragment.location.segment);
   ++damaged_blob_count_;
-  core_.ChangeBlob(key, {.previous = location});
-  if (core_.handle_lost_blob) core_.handle_lost_blob(key);
+  core_.ChangeBlob(key, {.previous = layout});
+  if (core_.handle_lost_blob) core_.handle_lost_blob(key, layout.GetSize());
   co_return MakeError(ENOENT, "the blob was damaged: {}", FormatError(bytes.error()));
 }
 
-Task<Result<BlobBytes>> DamageHandler::RunRestoration(StoredBlob blob) {
-  const SegmentNumber number = blob.location.segment;
+Task<Result<BlobBytes>> DamageHandler::RunRestoration(StoredFragment fragment) {
+  const SegmentNumber number = fragment.location.segment;
   if (failed_restoration_counts_[number] >= kMaxFailedRestorationsPerSegment)
     co_return MakeError(EUCLEAN, "segment {} has many damaged blobs", number);
-  auto restore = [&volume = core_.volume, superblock = core_.superblock, blob = std::move(blob)] {
-    return RestoreBlob(volume, superblock, blob);
+  auto restore = [&volume = core_.volume, superblock = core_.superblock, fragment = std::move(fragment)] {
+    return RestoreFragment(volume, superblock, fragment);
   };
   Result<BlobBytes> bytes = co_await core_.volume.RunJob(WorkQueue::kRepair, std::move(restore));
   if (!bytes && IsDamage(bytes.error())) ++failed_restoration_counts_[number];

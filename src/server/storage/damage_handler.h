@@ -1,5 +1,5 @@
-// Decides about a blob that a read, the scrub or the compactor has found damaged: it is restored from the
-// parity and written again, or else erased and reported as lost.
+// Decides about a fragment that a read, the scrub or the compactor has found damaged: it is restored from the
+// parity and written again, or else its blob is erased and reported as lost.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,13 +14,13 @@ class DamageHandler {
  public:
   DamageHandler(StoreCore& core, const SpaceMonitor& space) : core_(core), space_(space) {}
 
-  // Returns the restored blob, which stays damaged on a disk without free blocks. Fails with ENOENT if it has
-  // erased the blob, with EAGAIN if the blob is not at that location any more, or with the error of the disk.
-  Task<Result<BlobBytes>> RestoreOrEraseBlob(StoredBlob blob);
+  // Returns the restored fragment, which stays damaged on a disk without free blocks. Fails with ENOENT if it
+  // has erased the blob, with EAGAIN if the fragment is not live any more, or with the error of the disk.
+  Task<Result<BlobBytes>> RestoreFragmentOrEraseBlob(StoredFragment fragment);
   uint64_t GetDamagedBlobCount() const { return damaged_blob_count_; }
 
  private:
-  Task<Result<BlobBytes>> RunRestoration(StoredBlob blob);
+  Task<Result<BlobBytes>> RunRestoration(StoredFragment fragment);
 
   StoreCore& core_;
   const SpaceMonitor& space_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <map>
 
 #include "base/codec.h"
 #include "base/key_order.h"
@@ -79,7 +78,8 @@ class IndexCopier {
     StoreState& state = store_.state;
     state.totals.row_counts = row_counts_;
     state.totals.blob_bytes = blob_bytes_;
-    state.segments = MakeSegmentTable();
+    for (const auto& [number, usage] : state.segments.GetSegments()) ExtendSegment(number, usage.size);
+    state.segments = std::move(segments_);
     RETURN_IF_ERROR(AddLostRangesRow());
     RETURN_IF_ERROR(Checkpoint(state, store_.cursor, 0).Commit(target_));
     return lost_count;
@@ -96,11 +96,11 @@ class IndexCopier {
   void CountRow(TableId table, const Row& row) {
     ++row_counts_[table];
     if (table == kBlobTable) {
-      const auto location = FromBytes<BlobLocation>(row.value);
-      SegmentUsage& usage = blob_usage_[location.segment];
-      usage.size = std::max(usage.size, RoundUpToBlock(location.offset + GetStoredBlobSize(location.size)));
-      usage.live_bytes += GetBlobFootprint(row.key, location.size);
-      blob_bytes_ += location.size;
+      for (const Fragment& fragment : BlobLayout(row.value).ListFragments()) {
+        segments_.CountFragment(row.key, fragment, 1);
+        ExtendSegment(fragment.location.segment, RoundUpToBlock(fragment.GetStoredEnd()));
+        blob_bytes_ += fragment.location.size;
+      }
     } else if (table > kRecordTable) {
       for (std::string& key : hints_.list_record_keys(static_cast<Table>(table), row)) {
         if (IsInLostRange(kRecordTable, key)) named_record_keys_.push_back(std::move(key));
@@ -187,15 +187,10 @@ class IndexCopier {
     return total_count;
   }
 
-  SegmentTable MakeSegmentTable() {
-    for (const auto& [number, usage] : store_.state.segments.GetSegments())
-      blob_usage_[number].size = std::max(blob_usage_[number].size, usage.size);
-    SegmentTable segments;
-    for (const auto& [number, usage] : blob_usage_) {
-      segments.Extend(number, usage.size);
-      segments.AddLiveBytes(number, static_cast<int64_t>(usage.live_bytes));
-    }
-    return segments;
+  void ExtendSegment(SegmentNumber number, uint64_t size) {
+    const auto segment = segments_.GetSegments().find(number);
+    if (segment == segments_.GetSegments().end() || segment->second.size < size)
+      segments_.Extend(number, size);
   }
 
   // Keeps the ranges of an earlier salvage whose repair was interrupted.
@@ -221,7 +216,7 @@ class IndexCopier {
   size_t uncommitted_bytes_ = 0;
   std::array<uint64_t, kTableIdLimit> row_counts_{};
   uint64_t blob_bytes_ = 0;
-  std::map<SegmentNumber, SegmentUsage> blob_usage_;  // The size is the end of the last live blob.
+  SegmentTable segments_;
 };
 
 }  // namespace

@@ -14,8 +14,12 @@ struct RecordHeader {
   uint32_t value_size;
 };
 
-bool IsValidChange(const BlobChange& change) {
-  return change.current.size <= kMaxBlobBytes && change.previous.size <= kMaxBlobBytes;
+constexpr size_t kChangeBlobBytes = 2 * sizeof(FragmentLocation);
+
+bool IsValidChange(const LogRecord& record) {
+  const std::optional<BlobChange> change = BlobChange::Parse(record);
+  return change && uint64_t{change->fragment.blob_offset} + change->fragment.location.size <= kMaxBlobBytes &&
+         change->previous.GetSize() <= kMaxBlobBytes;
 }
 
 bool IsWellFormed(const LogRecord& record) {
@@ -31,7 +35,12 @@ bool IsWellFormed(const LogRecord& record) {
     case RecordType::kAddToCounter:
       return record.table < kCounterIdLimit && record.value.size() == sizeof(int64_t);
     case RecordType::kChangeBlob:
-      return record.value.size() == sizeof(BlobChange) && IsValidChange(FromBytes<BlobChange>(record.value));
+      return record.value.size() == kChangeBlobBytes && IsValidChange(record);
+    case RecordType::kAppendFragment:
+      return record.value.size() == sizeof(Fragment) && IsValidChange(record);
+    case RecordType::kChangeFragments:
+      return record.value.size() % sizeof(FragmentLocation) == sizeof(Fragment) % sizeof(FragmentLocation) &&
+             record.value.size() >= sizeof(Fragment) && IsValidChange(record);
     case RecordType::kExtendSegment:
       return record.value.size() == sizeof(SegmentExtent);
     case RecordType::kDropSegment:
@@ -48,9 +57,13 @@ uint64_t ComputeHeaderChecksum(const BatchHeader& header, uint64_t store_id, Seg
 }
 
 char* EncodeBlob(const BlobBytes& blob, char* output) {
-  for (size_t index = 0; index < blob.GetChecksums().size(); ++index) {
-    output = std::ranges::copy(AsBytes(blob.GetChecksums()[index]), output).out;
-    output = std::ranges::copy(blob.GetView().substr(index * kBlobChunkBytes, kBlobChunkBytes), output).out;
+  std::string_view rest = blob.GetView();
+  for (const uint64_t& checksum : blob.GetChecksums()) {
+    const std::string_view data =
+        rest.substr(0, kBlobChunkBytes - (blob.GetEnd() - rest.size()) % kBlobChunkBytes);
+    output = std::ranges::copy(AsBytes(checksum), output).out;
+    output = std::ranges::copy(data, output).out;
+    rest.remove_prefix(data.size());
   }
   return output;
 }
@@ -82,6 +95,29 @@ Result<std::vector<LogRecord>> ParseRecords(std::string_view records) {
   return parsed;
 }
 
+std::optional<BlobChange> BlobChange::Parse(const LogRecord& record) {
+  if (record.type == RecordType::kChangeBlob) {
+    const std::string_view previous = record.value.substr(sizeof(FragmentLocation));
+    return BlobChange{{FromBytes<FragmentLocation>(record.value)},
+                      FromBytes<FragmentLocation>(previous).size == 0 ? BlobLayout() : BlobLayout(previous)};
+  }
+  if (record.type != RecordType::kAppendFragment && record.type != RecordType::kChangeFragments)
+    return std::nullopt;
+  return BlobChange{FromBytes<Fragment>(record.value), BlobLayout(record.value.substr(sizeof(Fragment)))};
+}
+
+LogRecord MakeBlobRecord(std::string_view key, const BlobChange& change,
+                         absl::InlinedVector<char, 64>& buffer) {
+  const bool has_appends = change.fragment.blob_offset != 0 || change.previous.GetFragmentCount() > 1;
+  const std::string_view head = has_appends ? AsBytes(change.fragment) : AsBytes(change.fragment.location);
+  const std::string_view row = change.previous.GetRow();
+  buffer.assign(has_appends ? head.size() + row.size() : kChangeBlobBytes, 0);
+  std::ranges::copy(row, std::ranges::copy(head, buffer.data()).out);
+  return {.type = has_appends ? RecordType::kChangeFragments : RecordType::kChangeBlob,
+          .key = key,
+          .value = {buffer.data(), buffer.size()}};
+}
+
 void AddToParity(std::string_view sectors, Sector& parity) {
   Sector sum = parity;  // It cannot alias `sectors`, so the compiler vectorizes the loop.
   for (; !sectors.empty(); sectors.remove_prefix(kSectorBytes)) {
@@ -103,15 +139,18 @@ std::optional<BatchHeader> ParseBatchHeader(std::string_view block, uint64_t sto
   return header;
 }
 
-BlobLocation Batch::AddBlob(std::string_view key, BlobBytes bytes) {
-  const size_t size = bytes.GetSize();
+Fragment Batch::AddFragment(std::string_view key, BlobBytes bytes) {
   const uint64_t offset = cursor_.offset + sizeof(BatchHeader) + blob_bytes_;
-  MENDFS_CHECK(size > 0 && size <= kMaxBlobBytes);
-  MENDFS_CHECK(bytes.StartsAt(key, 0) && bytes.GetChecksums().size() == BlobBytes::CountChunks(0, size));
-  MENDFS_CHECK(offset + GetStoredBlobSize(size) <= std::numeric_limits<uint32_t>::max());
-  blobs_.push_back({static_cast<uint32_t>(offset), std::move(bytes)});
-  blob_bytes_ += GetStoredBlobSize(size);
-  return {cursor_.segment, static_cast<uint32_t>(offset), static_cast<uint32_t>(size)};
+  const Fragment fragment{
+      {cursor_.segment, static_cast<uint32_t>(offset), static_cast<uint32_t>(bytes.GetSize())},
+      bytes.GetOffset()};
+  MENDFS_CHECK(bytes.GetSize() > 0 && bytes.GetOffset() + bytes.GetSize() <= kMaxBlobBytes);
+  MENDFS_CHECK(bytes.StartsAt(key, fragment.blob_offset) &&
+               bytes.GetChecksums().size() == BlobBytes::CountChunks(fragment.blob_offset, bytes.GetSize()));
+  MENDFS_CHECK(offset + fragment.GetStoredSize() <= std::numeric_limits<uint32_t>::max());
+  blobs_.push_back({fragment.location.offset, std::move(bytes)});
+  blob_bytes_ += fragment.GetStoredSize();
+  return fragment;
 }
 
 BatchHeader Batch::GetHeader() const {
@@ -123,7 +162,7 @@ BatchHeader Batch::GetHeader() const {
           .has_parity = cursor_.position != 0 && !IsEmpty() ? 1U : 0U};
 }
 
-const BlobBytes* Batch::FindBlob(const BlobLocation& location) const {
+const BlobBytes* Batch::FindFragment(const FragmentLocation& location) const {
   if (location.segment != cursor_.segment) return nullptr;
   const auto blob = std::ranges::lower_bound(blobs_, location.offset, {}, &PendingBlob::offset);
   return blob != blobs_.end() && blob->offset == location.offset ? &blob->bytes : nullptr;
@@ -147,21 +186,21 @@ std::string_view Batch::Encode(uint64_t store_id, AlignedBuffer& buffer) const {
   return {bytes.data(), bytes.size()};
 }
 
-uint64_t GetBlobFootprint(std::string_view key, uint32_t size) {
-  return GetStoredBlobSize(size) + sizeof(RecordHeader) + key.size() + sizeof(BlobChange);
+uint64_t GetFootprint(std::string_view key, const Fragment& fragment) {
+  const size_t value_size = fragment.blob_offset == 0 ? kChangeBlobBytes : sizeof(Fragment);
+  return fragment.GetStoredSize() + sizeof(RecordHeader) + key.size() + value_size;
 }
 
-Result<size_t> DecodeBlobChunks(std::string_view key, uint64_t first_chunk, std::string_view stored,
+Result<size_t> DecodeBlobChunks(std::string_view key, uint64_t blob_offset, std::string_view stored,
                                 char* output, ChunkChecksums* checksums) {
   const uint64_t key_checksum = ComputeBlobKeyChecksum(key);
   size_t size = 0;
-  for (uint64_t index = first_chunk; !stored.empty(); ++index) {
-    const std::string_view chunk = stored.substr(0, kStoredChunkBytes);
+  while (!stored.empty()) {
+    const uint64_t offset = blob_offset + size;
+    const std::string_view chunk = stored.substr(0, GetStoredChunkSize(offset));
     const std::string_view data = chunk.substr(std::min(chunk.size(), sizeof(uint64_t)));
-    if (data.empty() ||
-        FromBytes<uint64_t>(chunk) != ComputeChunkChecksum(key_checksum, index * kBlobChunkBytes, data)) {
-      return MakeError(EUCLEAN, "chunk {} of a blob has a wrong checksum", index);
-    }
+    if (data.empty() || FromBytes<uint64_t>(chunk) != ComputeChunkChecksum(key_checksum, offset, data))
+      return MakeError(EUCLEAN, "chunk {} of a blob has a wrong checksum", offset / kBlobChunkBytes);
     if (checksums != nullptr) checksums->push_back(FromBytes<uint64_t>(chunk));
     if (output != nullptr) std::memmove(output + size, data.data(), data.size());
     size += data.size();

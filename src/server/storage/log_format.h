@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/blob_bytes.h"
+#include "server/storage/blob_layout.h"
 #include "server/storage/bytes.h"
 #include "server/storage/disk.h"
 
@@ -16,7 +17,7 @@ namespace mendfs {
 
 // A Table, or one of the store's own tables.
 using TableId = uint8_t;
-inline constexpr TableId kBlobTable = static_cast<TableId>(Table::kBlobs);  // Blob key -> BlobLocation.
+inline constexpr TableId kBlobTable = static_cast<TableId>(Table::kBlobs);  // Blob key -> BlobLayout.
 inline constexpr TableId kSegmentTable = 11;                                // Segment number -> SegmentUsage.
 inline constexpr TableId kCheckpointTable = 12;                             // One row, with an empty key.
 
@@ -26,25 +27,9 @@ constexpr bool IsPublicTable(TableId table) {
 // Whether the rows of `table` pass through the overlays, and are counted.
 constexpr bool IsRowTable(TableId table) { return table == kBlobTable || IsPublicTable(table); }
 
-inline constexpr size_t kMaxBlobBytes = size_t{1} << 20U;
-inline constexpr size_t kStoredChunkBytes = sizeof(uint64_t) + kBlobChunkBytes;
-
 // Log segments have even numbers. Cold segments, which hold the blobs that compaction moved, have odd ones.
 inline constexpr SegmentNumber kSegmentNumberStep = 2;
 constexpr bool IsLogSegment(SegmentNumber number) { return number % kSegmentNumberStep == 0; }
-
-struct BlobLocation {
-  SegmentNumber segment = 0;
-  uint32_t offset = 0;
-  uint32_t size = 0;  // Without checksums. 0 means no blob.
-
-  bool operator==(const BlobLocation&) const = default;
-};
-
-struct BlobChange {
-  BlobLocation current;
-  BlobLocation previous;
-};
 
 struct SegmentExtent {
   SegmentNumber number = 0;
@@ -55,14 +40,16 @@ enum class RecordType : uint8_t {
   kInsert = 0,
   kReplace = 1,
   kErase = 2,
-  kAddToCounter = 3,    // `table` is the counter's index, and `value` an int64_t.
-  kChangeBlob = 4,      // `value` is a BlobChange.
-  kExtendSegment = 5,   // `value` is a SegmentExtent.
-  kDropSegment = 6,     // `value` is a SegmentNumber.
-  kSetScrubCursor = 7,  // `value` is a SegmentNumber.
-  kAppend = 8,          // Extends a row that has changed since the latest checkpoint, or that it carried.
-  kSetRowCount = 9,     // Only in a checkpoint. `value` is a uint64_t.
-  kCheckRowCount = 10,  // The same value. Follows an ingestion, whose rows only the index has.
+  kAddToCounter = 3,      // `table` is the counter's index, and `value` an int64_t.
+  kChangeBlob = 4,        // `value` is the new and the previous FragmentLocation of a blob without appends.
+  kExtendSegment = 5,     // `value` is a SegmentExtent.
+  kDropSegment = 6,       // `value` is a SegmentNumber.
+  kSetScrubCursor = 7,    // `value` is a SegmentNumber.
+  kAppend = 8,            // Extends a row that has changed since the latest checkpoint, or that it carried.
+  kSetRowCount = 9,       // Only in a checkpoint. `value` is a uint64_t.
+  kCheckRowCount = 10,    // The same value. Follows an ingestion, whose rows only the index has.
+  kAppendFragment = 11,   // `value` is a Fragment. The condition of kAppend holds for the row of its blob.
+  kChangeFragments = 12,  // `value` is a Fragment and the previous row. See BlobChange.
 };
 
 struct LogRecord {
@@ -76,6 +63,19 @@ struct LogRecord {
 void AppendRecord(const LogRecord& record, std::string& records);
 // The result refers to `records`. Fails with EUCLEAN if a record is malformed.
 Result<std::vector<LogRecord>> ParseRecords(std::string_view records);
+
+// Replay does not read the index, so a change has the previous row.
+struct BlobChange {
+  // Returns nothing for a record of another kind. `previous` is empty for RecordType::kAppendFragment.
+  static std::optional<BlobChange> Parse(const LogRecord& record);
+
+  Fragment fragment;  // See BlobLayout::ReplaceFragments. Size 0 erases the blob.
+  BlobLayout previous;
+};
+
+// Returns the record of `change`, whose value `buffer` holds.
+LogRecord MakeBlobRecord(std::string_view key, const BlobChange& change,
+                         absl::InlinedVector<char, 64>& buffer);
 
 // A batch is this header, the blobs, the records, and padding up to the end of a block.
 struct BatchHeader {
@@ -121,7 +121,7 @@ class Batch {
   explicit Batch(LogCursor cursor) : cursor_(cursor) {}
 
   void AddRecord(const LogRecord& record) { AppendRecord(record, records_); }
-  BlobLocation AddBlob(std::string_view key, BlobBytes bytes);
+  Fragment AddFragment(std::string_view key, BlobBytes bytes);
   void EndSegment() { ends_segment_ = true; }
   void ReserveRecordBytes(size_t size) { records_.reserve(size); }
 
@@ -129,7 +129,7 @@ class Batch {
   const LogCursor& GetCursor() const { return cursor_; }
   // Without checksums.
   BatchHeader GetHeader() const;
-  const BlobBytes* FindBlob(const BlobLocation& location) const;
+  const BlobBytes* FindFragment(const FragmentLocation& location) const;
 
   // Returns the bytes of the batch, which `buffer` holds.
   std::string_view Encode(uint64_t store_id, AlignedBuffer& buffer) const;
@@ -147,16 +147,17 @@ class Batch {
   bool ends_segment_ = false;
 };
 
-constexpr uint64_t GetStoredBlobSize(uint64_t size) {
-  return size + (size + kBlobChunkBytes - 1) / kBlobChunkBytes * sizeof(uint64_t);
-}
+// The bytes that a fragment and its record take in a segment.
+uint64_t GetFootprint(std::string_view key, const Fragment& fragment);
 
-// The bytes that a blob and its record take in a segment.
-uint64_t GetBlobFootprint(std::string_view key, uint32_t size);
-
-// Verifies consecutive stored chunks and copies their data to `output`, which may be stored.data(), or null.
-// Appends their checksums to `checksums` unless that is null. Returns the data size. Fails with EUCLEAN.
-Result<size_t> DecodeBlobChunks(std::string_view key, uint64_t first_chunk, std::string_view stored,
+// Verifies the stored chunks from `blob_offset` on, and copies their data to `output`, which may be
+// stored.data(), or null. Appends their checksums to `checksums` unless that is null. Returns the data size.
+// Fails with EUCLEAN. REQUIRES: a fragment or a chunk starts at `blob_offset`.
+Result<size_t> DecodeBlobChunks(std::string_view key, uint64_t blob_offset, std::string_view stored,
                                 char* output, ChunkChecksums* checksums = nullptr);
+// The stored size of the chunk that starts at `blob_offset`, unless its fragment ends earlier.
+constexpr uint64_t GetStoredChunkSize(uint64_t blob_offset) {
+  return sizeof(uint64_t) + kBlobChunkBytes - blob_offset % kBlobChunkBytes;
+}
 
 }  // namespace mendfs

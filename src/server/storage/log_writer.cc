@@ -47,11 +47,11 @@ void LogWriter::AppendRecord(const LogRecord& record) {
   if (ShouldSeal()) seal_needed_.NotifyOne();
 }
 
-const BlobBytes* LogWriter::FindUnwrittenBlob(const BlobLocation& location) const {
+const BlobBytes* LogWriter::FindUnwrittenFragment(const FragmentLocation& location) const {
   for (const auto& sealed : sealed_) {
-    if (const BlobBytes* bytes = sealed->batch.FindBlob(location)) return bytes;
+    if (const BlobBytes* bytes = sealed->batch.FindFragment(location)) return bytes;
   }
-  return open_.FindBlob(location);
+  return open_.FindFragment(location);
 }
 
 LogCursor LogWriter::SealBatch() {

@@ -20,11 +20,11 @@ class LogWriter {
 
   void AppendRecord(const LogRecord& record);
   // A record must follow before the next suspension.
-  BlobLocation AppendBlob(std::string_view key, BlobBytes bytes) {
-    return open_.AddBlob(key, std::move(bytes));
+  Fragment AppendFragment(std::string_view key, BlobBytes bytes) {
+    return open_.AddFragment(key, std::move(bytes));
   }
-  // Returns null if the blob is on the disk.
-  const BlobBytes* FindUnwrittenBlob(const BlobLocation& location) const;
+  // Returns null if the fragment is on the disk.
+  const BlobBytes* FindUnwrittenFragment(const FragmentLocation& location) const;
 
   // These two end the open batch, so only a background task of the store may call them.
   // Returns the cursor of the next batch.

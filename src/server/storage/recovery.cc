@@ -52,8 +52,9 @@ Result<> OpenOrCreateStore(Volume& volume, const StoreOptions& options, std::opt
   ASSIGN_OR_RETURN(store.superblock, superblock);
   const auto open_index = [&] { return volume.OpenIndex(/*is_new=*/false, GetCacheBytes(options)); };
   ASSIGN_OR_RETURN(store.index, ReadOrDetectDamage(volume, open_index));
-  // Not before the index has opened, because the current format permits the truncation of its MANIFEST.
-  return HasCurrentDiskFormat(volume) ? Result<>() : SaveSuperblock(volume, store.superblock);
+  // Not before the index has opened, because format 2 permits the truncation of its MANIFEST.
+  return ReadDiskFormatVersion(volume) == kDiskFormatVersion ? Result<>()
+                                                             : SaveSuperblock(volume, store.superblock);
 }
 
 // The log is written over zeros, and sectors are atomic. A torn write therefore damages a range only by
@@ -72,15 +73,13 @@ size_t CountSetBits(std::string_view bytes) {
   return bit_count;
 }
 
-// Returns false for an intact blob, and for one whose damage no torn write explains.
-Result<bool> HasTornChunk(SegmentReader& reader, const StoredBlob& blob) {
-  const uint64_t stored_size = GetStoredBlobSize(blob.location.size);
-  for (uint64_t index = 0; index * kStoredChunkBytes < stored_size; ++index) {
-    const uint64_t offset = blob.location.offset + index * kStoredChunkBytes;
-    const uint64_t size = std::min(kStoredChunkBytes, stored_size - index * kStoredChunkBytes);
-    ASSIGN_OR_RETURN(const std::string_view chunk, reader.ReadBytes(offset, size));
-    if (chunk.size() == size && DecodeBlobChunks(blob.key, index, chunk, nullptr)) continue;
-    ASSIGN_OR_RETURN(const bool may_be_torn, MayBeTorn(reader, offset, size));
+// Returns false for an intact fragment, and for one whose damage no torn write explains.
+Result<bool> HasTornChunk(SegmentReader& reader, const StoredFragment& fragment) {
+  ASSIGN_OR_RETURN(const std::string_view stored,
+                   reader.ReadBytes(fragment.location.offset, fragment.GetStoredSize()));
+  for (const ChunkRange& chunk : ListDamagedChunks(fragment, stored)) {
+    ASSIGN_OR_RETURN(const bool may_be_torn,
+                     MayBeTorn(reader, fragment.location.offset + chunk.offset, chunk.size));
     if (may_be_torn) return true;
   }
   return false;
@@ -309,12 +308,12 @@ class LogReplayer {
     RETURN_IF_ERROR(RestoreBatch(last_->cursor));
     SegmentReader& reader = GetReader(last_->cursor.segment);
     ASSIGN_OR_RETURN(const std::vector<LogRecord> records, ParseRecords(last_->records));
-    std::vector<StoredBlob> blobs;
-    CollectBlobs(records, blobs);
-    for (const StoredBlob& blob : blobs) {
-      if (blob.location.segment != reader.GetNumber()) continue;
+    std::vector<StoredFragment> fragments;
+    CollectFragments(records, fragments);
+    for (const StoredFragment& fragment : fragments) {
+      if (fragment.location.segment != reader.GetNumber()) continue;
       // Any other damage loses only the blob, when it is next read or scrubbed.
-      ASSIGN_OR_RETURN(const bool is_torn, HasTornChunk(reader, blob));
+      ASSIGN_OR_RETURN(const bool is_torn, HasTornChunk(reader, fragment));
       if (is_torn) return DiscardLastBatch();
     }
     // After a failed sync, a later sync covers only what is written again.

@@ -1,82 +1,32 @@
 #include "server/storage/repair_reader.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
-#include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "server/storage/blob_reader.h"
 #include "server/storage/segment_reader.h"
 #include "server/storage/store_core.h"
 
 namespace mendfs {
 
-// Blobs that are close enough for one read.
-struct BlobSpan {
-  uint64_t GetBegin() const { return blobs.front().location.offset; }
-  uint64_t GetEnd() const {
-    return blobs.back().location.offset + GetStoredBlobSize(blobs.back().location.size);
-  }
-
-  std::vector<StoredBlob> blobs;
-  std::vector<size_t> key_indexes;
-};
-
 namespace {
 
-// Reading over a gap of this size costs a solid-state disk about as much as another read.
-constexpr uint64_t kMaxGapBytes = uint64_t{64} << 10U;
-constexpr size_t kMaxReadsPerJob = 16;
-// A job whose reads take this long has the disk to itself, so that a request queues behind at most one seek.
-constexpr Duration kExclusiveReadLatency = 4ms;
-constexpr int kAveragedJobCount = 4;
 // Bound the memory of a window, and the work of the scheduler's thread on it.
 constexpr uint64_t kMaxWindowBytes = uint64_t{8} << 20U;
 constexpr size_t kMaxWindowBlobCount = 8192;
 constexpr unsigned kOffsetBits = 32;
 
 // Takes a failed lookup for an absent blob.
-BlobLocation LookUpBlob(Index& index, std::string_view key) {
-  const std::optional<std::string> row = index.Get(static_cast<char>(kBlobTable), key).value_or(std::nullopt);
-  return row ? FromBytes<BlobLocation>(*row) : BlobLocation();
-}
-
-std::vector<BlobSpan> MergeIntoSpans(std::vector<StoredBlob> blobs) {
-  std::vector<size_t> indexes;
-  for (size_t index = 0; index < blobs.size(); ++index) {
-    if (blobs[index].location.size != 0) indexes.push_back(index);
-  }
-  std::ranges::sort(indexes, {}, [&](size_t index) {
-    return std::tuple(blobs[index].location.segment, blobs[index].location.offset, index);
-  });
-  std::vector<BlobSpan> spans;
-  for (const size_t index : indexes) {
-    const BlobLocation& location = blobs[index].location;
-    if (spans.empty() || spans.back().blobs.back().location.segment != location.segment ||
-        location.offset > spans.back().GetEnd() + kMaxGapBytes ||
-        location.offset + location.size > spans.back().GetBegin() + BackgroundBudget::kBusyWindowBytes)
-      spans.emplace_back();
-    spans.back().blobs.push_back(std::move(blobs[index]));
-    spans.back().key_indexes.push_back(index);
-  }
-  return spans;
-}
-
-// Appends empty bytes for each blob that it cannot read.
-void ReadSpan(Volume& volume, const Superblock& superblock, const BlobSpan& span,
-              std::vector<BlobBytes>& output) {
-  const StoredBlob& first = span.blobs.front();
-  if (span.blobs.size() == 1) {
-    output.push_back(ReadBlobOnce(volume, first.key, first.location).value_or(BlobBytes()));
-    return;
-  }
-  SegmentReader reader(volume, superblock, first.location.segment);
-  std::ignore = reader.MoveWindow(span.GetBegin(), span.GetEnd());
-  for (const StoredBlob& blob : span.blobs) output.push_back(reader.ReadBlob(blob).value_or(BlobBytes()));
+BlobLayout LookUpBlob(Index& index, std::string_view key) {
+  return BlobLayout(index.Get(static_cast<char>(kBlobTable), key).value_or(std::nullopt).value_or(""));
 }
 
 // Returns the start of the batch that contains the block at `offset`, or of an earlier one.
 Task<uint64_t> FindBatchStart(BulkIo& bulk_io, std::shared_ptr<SegmentReader> reader, uint64_t offset) {
   constexpr uint64_t kGrowthFactor = 8;
-  for (uint64_t end = offset + kBlockBytes, size = kMaxGapBytes; end > 0; size *= kGrowthFactor) {
+  for (uint64_t end = offset + kBlockBytes, size = kMaxReadGapBytes; end > 0; size *= kGrowthFactor) {
     size = std::min({size, end, BulkIo::kTransferBytes});
     auto find = [reader, end, size] { return reader->FindLastBatch(end - size, end).value_or(std::nullopt); };
     if (const auto start = co_await bulk_io.RunTransfer(WorkQueue::kRepair, size, std::move(find)))
@@ -86,29 +36,51 @@ Task<uint64_t> FindBatchStart(BulkIo& bulk_io, std::shared_ptr<SegmentReader> re
   co_return 0;
 }
 
+// Adjacent fragments of a blob.
 struct WindowBlob {
-  StoredBlob stored;
+  StoredFragment first;
+  uint32_t end = 0;  // In the blob.
+  uint64_t footprint = 0;
   bool is_live_in_index = true;  // Also if it has not been looked up.
-  BlobBytes bytes;               // Empty if they are damaged, or not written yet.
+  std::vector<BlobBytes> parts;  // Empty if one is damaged, or not written yet. The job joins them.
 };
 
 struct RawWindow {
+  void AddFragment(StoredFragment fragment, Result<BlobBytes> bytes) {
+    const auto [entry, is_new_key] = latest_indexes.try_emplace(fragment.key);
+    const uint64_t footprint = GetFootprint(fragment.key, fragment);
+    const uint32_t end = fragment.GetBlobEnd();
+    const bool starts_blob = is_new_key || blobs[entry->second].end != fragment.blob_offset;
+    if (starts_blob) {
+      entry->second = blobs.size();
+      blobs.push_back({std::move(fragment)});
+    }
+    WindowBlob& blob = blobs[entry->second];
+    blob.end = end;
+    blob.footprint += footprint;
+    if (bytes && (starts_blob || !blob.parts.empty())) {
+      blob.parts.push_back(std::move(*bytes));
+    } else {
+      blob.parts.clear();
+    }
+  }
+
   std::vector<WindowBlob> blobs;
+  absl::flat_hash_map<std::string, size_t> latest_indexes;  // In `blobs`, by key.
   uint64_t read_bytes = 0;
   uint64_t next_offset = 0;
 };
 
-Result<> ReadBatch(SegmentReader& reader, uint64_t offset, const BatchHeader& header,
-                   std::vector<WindowBlob>& output) {
+Result<> ReadBatch(SegmentReader& reader, uint64_t offset, const BatchHeader& header, RawWindow& window) {
   if (header.blob_bytes == 0) return {};
   ASSIGN_OR_RETURN(const std::string_view bytes, reader.ReadRecords(offset, header));
   ASSIGN_OR_RETURN(const std::vector<LogRecord> records, ParseRecords(bytes));
-  std::vector<StoredBlob> blobs;
-  CollectBlobs(records, blobs);
-  for (StoredBlob& blob : blobs) {
-    if (blob.location.segment != reader.GetNumber()) continue;
-    BlobBytes blob_bytes = reader.ReadBlob(blob).value_or(BlobBytes());
-    output.push_back({.stored = std::move(blob), .bytes = std::move(blob_bytes)});
+  std::vector<StoredFragment> fragments;
+  CollectFragments(records, fragments);
+  for (StoredFragment& fragment : fragments) {
+    if (fragment.location.segment != reader.GetNumber()) continue;
+    Result<BlobBytes> fragment_bytes = reader.ReadFragment(fragment);
+    window.AddFragment(std::move(fragment), std::move(fragment_bytes));
   }
   return {};
 }
@@ -120,9 +92,13 @@ RawWindow ReadBatches(SegmentReader& reader, uint64_t begin, uint64_t end) {
   uint64_t offset = begin;
   while (offset < end && window.blobs.size() < kMaxWindowBlobCount) {
     const Result<BatchHeader> header = reader.ReadHeader(offset);
-    if (header) std::ignore = ReadBatch(reader, offset, *header, window.blobs);
+    if (header) std::ignore = ReadBatch(reader, offset, *header, window);
     offset += header ? header->GetBatchSize() : kBlockBytes;
   }
+  for (WindowBlob& blob : window.blobs) {
+    if (blob.parts.size() > 1) blob.parts = {BlobBytes::Join(blob.parts)};
+  }
+  window.latest_indexes.clear();
   window.read_bytes = offset - begin;
   window.next_offset = offset;
   return window;
@@ -133,95 +109,78 @@ RawWindow ReadBatches(SegmentReader& reader, uint64_t begin, uint64_t end) {
 void MarkGarbage(Index& index, const SegmentUsage& usage, RawWindow& window) {
   constexpr double kMinLiveRatio = 0.75;
   double blob_bytes = 0;
-  for (const WindowBlob& blob : window.blobs)
-    blob_bytes += GetBlobFootprint(blob.stored.key, blob.stored.location.size);
+  for (const WindowBlob& blob : window.blobs) blob_bytes += blob.footprint;
   if (static_cast<double>(usage.live_bytes) * window.read_bytes >= kMinLiveRatio * blob_bytes * usage.size)
     return;
   for (WindowBlob& blob : window.blobs)
-    blob.is_live_in_index = LookUpBlob(index, blob.stored.key) == blob.stored.location;
+    blob.is_live_in_index = LookUpBlob(index, blob.first.key).Contains(blob.first);
 }
 
 }  // namespace
 
-Task<std::vector<std::optional<BlobBytes>>> RepairReader::ReadBlobs(std::vector<std::string> keys) {
+Task<std::vector<std::optional<BlobBytes>>> RepairReader::ReadBlobs(std::vector<std::string> keys,
+                                                                    std::vector<uint32_t> lengths) {
   std::vector<std::optional<BlobBytes>> output(keys.size());
   if (keys.empty()) co_return output;
-  // The job looks up the locations that no overlay has. An outdated one fails the checksum or the read.
-  std::vector<StoredBlob> blobs;
-  std::vector<size_t> lookup_indexes;
-  for (const std::string& key : keys) {
-    const bool is_in_overlay = core_.state.tables[kBlobTable].Find(key) != nullptr;
-    if (!is_in_overlay) lookup_indexes.push_back(blobs.size());
-    BlobLocation& location =
-        blobs.emplace_back(key, is_in_overlay ? core_.FindBlob(key) : BlobLocation()).location;
-    if (is_in_overlay && core_.log.FindUnwrittenBlob(location) != nullptr) location = {};
-  }
-  auto locate = [&index = core_.index, blobs = std::move(blobs),
-                 indexes = std::move(lookup_indexes)]() mutable {
-    for (const size_t each : indexes) blobs[each].location = LookUpBlob(index, blobs[each].key);
-    return MergeIntoSpans(std::move(blobs));
-  };
-  std::vector<BlobSpan> spans = co_await core_.volume.RunJob(WorkQueue::kRepair, std::move(locate));
-  TaskGroup jobs(core_.scheduler);
-  for (auto next = spans.begin(); next != spans.end();) {
-    std::vector<BlobSpan> job_spans;
-    for (uint64_t byte_count = 0; next != spans.end() && job_spans.size() < kMaxReadsPerJob; ++next) {
-      byte_count += next->GetEnd() - next->GetBegin();
-      if (!job_spans.empty() && byte_count > BackgroundBudget::kBusyWindowBytes) break;
-      job_spans.push_back(std::move(*next));
-    }
-    jobs.Spawn(ReadInOneJob(std::move(job_spans), output));
-  }
-  co_await jobs.WaitForAll();
+  // The job looks up the layouts that no overlay has. An outdated one fails the checksum or the read.
+  std::vector<BlobLayout> layouts(keys.size());
+  std::vector<std::pair<size_t, std::string>> lookups;
   for (size_t index = 0; index < keys.size(); ++index) {
-    if (output[index]) continue;
-    // ReadBlob handles a blob that is unwritten, moved or damaged.
-    if (Result<BlobBytes> bytes = co_await store_.ReadBlob(keys[index], 0, UINT32_MAX))
-      output[index] = std::move(*bytes);
+    if (core_.state.tables[kBlobTable].Find(keys[index]) != nullptr) {
+      layouts[index] = core_.FindBlob(keys[index]);
+    } else {
+      lookups.emplace_back(index, keys[index]);
+    }
+  }
+  auto look_up = [&index = core_.index, layouts = std::move(layouts),
+                  lookups = std::move(lookups)]() mutable {
+    for (const auto& [layout_index, key] : lookups) layouts[layout_index] = LookUpBlob(index, key);
+    return std::move(layouts);
+  };
+  layouts = co_await core_.volume.RunJob(WorkQueue::kRepair, std::move(look_up));
+  std::vector<StoredFragment> fragments;
+  std::vector<size_t> fragment_counts(keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const auto needed = layouts[index].ListFragments(0, lengths[index]);
+    if (needed.empty() || needed.back().GetBlobEnd() > lengths[index]) continue;
+    fragment_counts[index] = needed.size();
+    for (const Fragment& fragment : needed) fragments.push_back({fragment, keys[index]});
+  }
+  std::vector<Result<BlobBytes>> results = co_await core_.fragments.ReadFragments(std::move(fragments));
+  auto result = results.begin();
+  for (size_t index = 0; index < keys.size(); ++index) {
+    std::vector<BlobBytes> parts;
+    for (const auto end = result + fragment_counts[index]; result != end; ++result) {
+      if (*result) parts.push_back(std::move(**result));
+    }
+    if (parts.empty() || parts.size() != fragment_counts[index]) {
+      // ReadBlob handles a blob that is moved or damaged, and a part of a fragment.
+      if (Result<BlobBytes> bytes = co_await store_.ReadBlob(keys[index], 0, lengths[index]))
+        output[index] = std::move(*bytes);
+    } else {
+      output[index] = co_await JoinBlobParts(core_, std::move(parts));
+    }
   }
   co_return output;
-}
-
-Task<> RepairReader::ReadInOneJob(std::vector<BlobSpan> spans,
-                                  std::vector<std::optional<BlobBytes>>& output) {
-  uint64_t byte_count = 0;
-  std::vector<size_t> key_indexes;
-  for (const BlobSpan& span : spans) {
-    byte_count += span.GetEnd() - span.GetBegin();
-    std::ranges::copy(span.key_indexes, std::back_inserter(key_indexes));
-  }
-  const uint64_t seek_bytes = core_.budget.GetWindowBytes() *
-                              std::min(average_read_latency_, kExclusiveReadLatency) / kExclusiveReadLatency;
-  const DiskPermit permit = co_await core_.budget.AcquireDisk(std::max(byte_count, seek_bytes));
-  const TimePoint start_time = core_.scheduler.GetTime();
-  const auto read_count = static_cast<int>(spans.size());
-  auto read = [&volume = core_.volume, superblock = core_.superblock, spans = std::move(spans)] {
-    std::vector<BlobBytes> blobs;
-    for (const BlobSpan& span : spans) ReadSpan(volume, superblock, span, blobs);
-    return blobs;
-  };
-  std::vector<BlobBytes> blobs = co_await core_.volume.RunJob(WorkQueue::kRepair, std::move(read));
-  const Duration read_latency = (core_.scheduler.GetTime() - start_time) / read_count;
-  average_read_latency_ += (read_latency - average_read_latency_) / kAveragedJobCount;
-  for (size_t index = 0; index < blobs.size(); ++index) {
-    if (blobs[index].GetSize() != 0) output[key_indexes[index]] = std::move(blobs[index]);
-  }
 }
 
 Task<BlobWindow> RepairReader::ReadWindowAt(BatchAddress address, uint64_t byte_count) {
   return ReadWindow(address, /*is_batch_start=*/true, byte_count);
 }
 
-Task<BlobWindow> RepairReader::ReadWindowAround(std::string key, uint64_t byte_count) {
+Task<BlobWindow> RepairReader::ReadWindowAround(std::string key, uint32_t blob_offset, uint64_t byte_count) {
   std::vector<std::string> keys{key};
   const RowPins pins = co_await store_.PinRows(Table::kBlobs, std::move(keys));
-  const BlobLocation location = core_.FindBlob(key);
-  if (location.size == 0 || core_.log.FindUnwrittenBlob(location) != nullptr) co_return {};
+  const auto fragments = core_.FindBlob(key).ListFragments(blob_offset, uint64_t{blob_offset} + 1);
+  if (fragments.empty() || core_.log.FindUnwrittenFragment(fragments.front().location) != nullptr)
+    co_return {};
+  const FragmentLocation location = fragments.front().location;
   co_return co_await ReadWindow((location.segment << kOffsetBits) + location.offset, /*is_batch_start=*/false,
                                 byte_count);
 }
 
 Task<BlobWindow> RepairReader::ReadWindow(BatchAddress address, bool is_batch_start, uint64_t byte_count) {
+  core_.window_read_time = core_.scheduler.GetTime();
   const uint64_t max_bytes =
       std::clamp(core_.budget.GetWindowBytes(), BulkIo::kTransferBytes, kMaxWindowBytes);
   byte_count = RoundUpToBlock(std::clamp<uint64_t>(byte_count, 1, max_bytes));
@@ -248,20 +207,22 @@ Task<BlobWindow> RepairReader::ReadWindow(BatchAddress address, bool is_batch_st
   window_buffer_ = reader->TakeBuffer();
   BlobWindow window{.read_bytes = raw.read_bytes, .next_address = FindNextAddress(number, raw.next_offset)};
   for (WindowBlob& blob : raw.blobs) {
-    const std::string& key = blob.stored.key;
+    const std::string& key = blob.first.key;
     // After a checkpoint during the job, a garbage blob is the smaller error: the receiver frees it.
     const bool is_live = core_.state.tables[kBlobTable].Find(key) != nullptr
-                             ? core_.FindBlob(key) == blob.stored.location
+                             ? core_.FindBlob(key).Contains(blob.first)
                              : blob.is_live_in_index || generation != core_.tables.GetIndexGeneration();
     if (!is_live) continue;
-    if (blob.bytes.GetSize() == 0) {
+    if (blob.parts.empty()) {
       CountBranch("stream meets an unreadable blob");
       // ReadBlob handles a blob that is unwritten, moved or damaged.
-      blob.bytes = (co_await store_.ReadBlob(key, 0, UINT32_MAX)).value_or(BlobBytes());
-      if (blob.bytes.GetSize() == 0) continue;
+      const uint32_t blob_offset = blob.first.blob_offset;
+      blob.parts.push_back(
+          (co_await store_.ReadBlob(key, blob_offset, blob.end - blob_offset)).value_or(BlobBytes()));
+      if (blob.parts.front().GetSize() == 0) continue;
     }
-    window.keys.push_back(std::move(blob.stored.key));
-    window.blobs.push_back(std::move(blob.bytes));
+    window.keys.push_back(std::move(blob.first.key));
+    window.blobs.push_back(std::move(blob.parts.front()));
   }
   co_return window;
 }

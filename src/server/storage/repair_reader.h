@@ -12,12 +12,11 @@
 namespace mendfs {
 
 struct StoreCore;
-struct BlobSpan;
 
 // The segment number in the upper half, and the offset of a batch in the lower half.
 using BatchAddress = uint64_t;
 
-// The blobs of adjacent batches. A few may be garbage.
+// The blobs, or ranges of blobs, in adjacent batches. A few may be garbage.
 struct BlobWindow {
   std::vector<std::string> keys;
   std::vector<BlobBytes> blobs;
@@ -30,17 +29,17 @@ class RepairReader {
   RepairReader(StoreCore& core, Store& store) : core_(core), store_(store) {}
 
   // See Store::ReadBlobsForRepair.
-  Task<std::vector<std::optional<BlobBytes>>> ReadBlobs(std::vector<std::string> keys);
+  Task<std::vector<std::optional<BlobBytes>>> ReadBlobs(std::vector<std::string> keys,
+                                                        std::vector<uint32_t> lengths);
 
   // Both read the batches that start within about `byte_count`. Any address is valid. The result may omit
-  // live blobs, and is empty if the blob `key` is absent.
+  // live blobs, and is empty if the blob `key` has no byte at `blob_offset`.
   Task<BlobWindow> ReadWindowAt(BatchAddress address, uint64_t byte_count);
-  Task<BlobWindow> ReadWindowAround(std::string key, uint64_t byte_count);
+  Task<BlobWindow> ReadWindowAround(std::string key, uint32_t blob_offset, uint64_t byte_count);
   // Returns the memory that the next window would reuse.
   void FreeBuffer() { window_buffer_ = {}; }
 
  private:
-  Task<> ReadInOneJob(std::vector<BlobSpan> spans, std::vector<std::optional<BlobBytes>>& output);
   // Without `is_batch_start`, the window starts with the batch that contains `address`.
   Task<BlobWindow> ReadWindow(BatchAddress address, bool is_batch_start, uint64_t byte_count);
   std::optional<BatchAddress> FindNextAddress(uint64_t segment_number, uint64_t offset) const;
@@ -48,7 +47,6 @@ class RepairReader {
   StoreCore& core_;
   Store& store_;
   AlignedBuffer window_buffer_;
-  Duration average_read_latency_ = 10ms;  // That of a hard disk, until it has been measured.
 };
 
 }  // namespace mendfs

@@ -23,11 +23,12 @@ constexpr Duration kListingPausePerFile = 1ms;
 constexpr Duration kIndexPollInterval = 1s;
 constexpr size_t kStepRowCount = 1024;
 
-// Like ListBlobs, but returns only the damaged ones.
-Result<SegmentReader::BlobPage> FindDamagedBlobs(SegmentReader& reader, uint64_t offset, uint64_t end) {
-  ASSIGN_OR_RETURN(SegmentReader::BlobPage page, reader.ListBlobs(offset, end));
-  std::erase_if(page.blobs, [&reader](const StoredBlob& blob) {
-    const Result<> result = reader.VerifyBlob(blob);
+// Like ListFragments, but returns only the damaged ones.
+Result<SegmentReader::FragmentPage> FindDamagedFragments(SegmentReader& reader, uint64_t offset,
+                                                         uint64_t end) {
+  ASSIGN_OR_RETURN(SegmentReader::FragmentPage page, reader.ListFragments(offset, end));
+  std::erase_if(page.fragments, [&reader](const StoredFragment& fragment) {
+    const Result<> result = reader.VerifyFragment(fragment);
     return result || !IsDamage(result.error());
   });
   return page;
@@ -113,7 +114,7 @@ Task<> Scrubber::ScrubSegment(SegmentNumber number, uint64_t end) {
     co_await core_.bulk_io.LoadBatches(WorkQueue::kBackground, reader, offset,
                                        std::min(end, offset + reader->GetWindowBytes()));
     permit_count_ = core_.budget.GetPermitCount();
-    auto verify = [reader, offset, end] { return FindDamagedBlobs(*reader, offset, end); };
+    auto verify = [reader, offset, end] { return FindDamagedFragments(*reader, offset, end); };
     const auto page = co_await core_.volume.RunJob(WorkQueue::kBackground, std::move(verify));
     if (!core_.state.segments.GetSegments().contains(number)) co_return;
     if (!page) {
@@ -122,8 +123,8 @@ Task<> Scrubber::ScrubSegment(SegmentNumber number, uint64_t end) {
       if (IsDamage(page.error())) core_.damaged_segments.insert(number);
       co_return;
     }
-    for (const StoredBlob& blob : page->blobs)
-      std::ignore = co_await damage_handler_.RestoreOrEraseBlob(blob);
+    for (const StoredFragment& fragment : page->fragments)
+      std::ignore = co_await damage_handler_.RestoreFragmentOrEraseBlob(fragment);
     co_await Pace(page->next_offset - offset);
     offset = page->next_offset;
   }

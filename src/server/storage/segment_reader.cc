@@ -11,38 +11,43 @@ namespace {
 constexpr uint32_t kMinUncachedBytes = 64U << 10U;
 constexpr uint64_t kMaxSegmentWindowBytes = uint64_t{4} << 20U;
 
-tl::unexpected<Error> MakeTruncationError(const BlobLocation& location) {
+tl::unexpected<Error> MakeTruncationError(const FragmentLocation& location) {
   return MakeError(EUCLEAN, "segment {} ends within the blob at offset {}", location.segment,
                    location.offset);
 }
 
 }  // namespace
 
-Result<BlobBytes> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
-                                uint32_t offset, uint32_t length) {
-  const uint64_t first_chunk = offset / kBlobChunkBytes;
-  const uint64_t end_chunk = (offset + length - 1) / kBlobChunkBytes + 1;
-  const uint64_t begin = first_chunk * kStoredChunkBytes;
-  const uint64_t size = std::min(end_chunk * kStoredChunkBytes, GetStoredBlobSize(location.size)) - begin;
+Result<BlobBytes> ReadFragmentRange(Volume& volume, const StoredFragment& fragment, uint32_t offset,
+                                    uint32_t length) {
+  const FragmentLocation& location = fragment.location;
+  const uint32_t begin = std::max<uint32_t>(offset - offset % kBlobChunkBytes, fragment.blob_offset);
+  const uint64_t end = std::min<uint64_t>(((offset + length - 1) / kBlobChunkBytes + 1) * kBlobChunkBytes,
+                                          fragment.GetBlobEnd());
+  const uint64_t stored_offset =
+      location.offset + GetStoredSize(fragment.blob_offset, begin - fragment.blob_offset);
+  const uint64_t size = GetStoredSize(begin, end - begin);
   Result<size_t> result;
   ChunkChecksums checksums;
   const Buffer buffer = Buffer::Create(size, [&](char* bytes) {
     result = ReadOrDetectDamage(volume, [&] {
-      return volume.ReadSegment(location.segment, location.offset + begin, {bytes, size}, CacheMode::kCached);
+      return volume.ReadSegment(location.segment, stored_offset, {bytes, size}, CacheMode::kCached);
     });
     if (result && *result < size) result = MakeTruncationError(location);
-    if (result) result = DecodeBlobChunks(key, first_chunk, {bytes, size}, bytes, &checksums);
+    if (result) result = DecodeBlobChunks(fragment.key, begin, {bytes, size}, bytes, &checksums);
   });
   RETURN_IF_ERROR(result);
-  const BlobBytes chunks(ComputeBlobKeyChecksum(key), first_chunk * kBlobChunkBytes, buffer.Slice(0, *result),
+  const BlobBytes chunks(ComputeBlobKeyChecksum(fragment.key), begin, buffer.Slice(0, *result),
                          std::move(checksums));
   return chunks.Slice(offset, length);
 }
 
-Result<BlobBytes> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLocation& location) {
-  if (location.size < kMinUncachedBytes) return ReadBlobRange(volume, key, location, 0, location.size);
+Result<BlobBytes> ReadFragmentOnce(Volume& volume, const StoredFragment& fragment) {
+  const FragmentLocation& location = fragment.location;
+  if (location.size < kMinUncachedBytes)
+    return ReadFragmentRange(volume, fragment, fragment.blob_offset, location.size);
   const uint64_t begin = RoundDownToBlock(location.offset);
-  const uint64_t end = location.offset + GetStoredBlobSize(location.size);
+  const uint64_t end = fragment.GetStoredEnd();
   const auto storage = std::make_shared<AlignedBuffer>();
   const std::span<char> bytes = storage->Allocate(RoundUpToBlock(end) - begin);
   const auto read = [&] { return volume.ReadSegment(location.segment, begin, bytes, CacheMode::kUncached); };
@@ -50,36 +55,41 @@ Result<BlobBytes> ReadBlobOnce(Volume& volume, std::string_view key, const BlobL
   if (size < end - begin) return MakeTruncationError(location);
   const std::string_view stored(&bytes[location.offset - begin], end - location.offset);
   ChunkChecksums checksums;
-  RETURN_IF_ERROR(DecodeBlobChunks(key, 0, stored, bytes.data(), &checksums));
-  return BlobBytes(ComputeBlobKeyChecksum(key), 0, Buffer(storage, {bytes.data(), location.size}),
-                   std::move(checksums));
+  RETURN_IF_ERROR(DecodeBlobChunks(fragment.key, fragment.blob_offset, stored, bytes.data(), &checksums));
+  return BlobBytes(ComputeBlobKeyChecksum(fragment.key), fragment.blob_offset,
+                   Buffer(storage, {bytes.data(), location.size}), std::move(checksums));
 }
 
-void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>& blobs) {
+void CollectFragments(const std::vector<LogRecord>& records, std::vector<StoredFragment>& fragments) {
   for (const LogRecord& record : records) {
-    if (record.type != RecordType::kChangeBlob) continue;
-    const BlobLocation location = FromBytes<BlobChange>(record.value).current;
-    if (location.size != 0) blobs.push_back({std::string(record.key), location});
+    const std::optional<BlobChange> change = BlobChange::Parse(record);
+    if (change && change->fragment.location.size != 0)
+      fragments.push_back({change->fragment, std::string(record.key)});
   }
 }
 
-std::optional<ChunkRange> FindDamagedChunk(const StoredBlob& blob, std::string_view stored) {
-  for (uint64_t begin = 0; begin < stored.size(); begin += kStoredChunkBytes) {
-    const std::string_view chunk = stored.substr(begin, kStoredChunkBytes);
-    if (!DecodeBlobChunks(blob.key, begin / kStoredChunkBytes, chunk, nullptr))
-      return ChunkRange{begin, chunk.size()};
+std::vector<ChunkRange> ListDamagedChunks(const StoredFragment& fragment, std::string_view stored) {
+  std::vector<ChunkRange> damaged_chunks;
+  for (uint64_t begin = 0, blob_offset = fragment.blob_offset; blob_offset < fragment.GetBlobEnd();) {
+    const uint64_t size = std::min(GetStoredChunkSize(blob_offset), fragment.GetStoredSize() - begin);
+    if (begin + size > stored.size() ||
+        !DecodeBlobChunks(fragment.key, blob_offset, stored.substr(begin, size), nullptr))
+      damaged_chunks.push_back({begin, size});
+    begin += size;
+    blob_offset += size - sizeof(uint64_t);
   }
-  return std::nullopt;
+  return damaged_chunks;
 }
 
-Result<BlobBytes> DecodeBlob(const StoredBlob& blob, std::string_view stored) {
+Result<BlobBytes> DecodeFragment(const StoredFragment& fragment, std::string_view stored) {
   Result<size_t> result;
   ChunkChecksums checksums;
-  Buffer bytes = Buffer::Create(blob.location.size, [&](char* output) {
-    result = DecodeBlobChunks(blob.key, 0, stored, output, &checksums);
+  Buffer bytes = Buffer::Create(fragment.location.size, [&](char* output) {
+    result = DecodeBlobChunks(fragment.key, fragment.blob_offset, stored, output, &checksums);
   });
   RETURN_IF_ERROR(result);
-  return BlobBytes(ComputeBlobKeyChecksum(blob.key), 0, std::move(bytes), std::move(checksums));
+  return BlobBytes(ComputeBlobKeyChecksum(fragment.key), fragment.blob_offset, std::move(bytes),
+                   std::move(checksums));
 }
 
 uint64_t SegmentReader::GetWindowBytes() const {
@@ -164,26 +174,26 @@ Result<std::optional<uint64_t>> SegmentReader::FindLastBatch(uint64_t begin, uin
   return std::nullopt;
 }
 
-Result<std::string_view> SegmentReader::ReadStoredChunks(const BlobLocation& location) {
-  const uint64_t size = GetStoredBlobSize(location.size);
-  ASSIGN_OR_RETURN(const std::string_view stored, ReadBytes(location.offset, size));
-  if (stored.size() < size) return MakeTruncationError(location);
+Result<std::string_view> SegmentReader::ReadStoredChunks(const Fragment& fragment) {
+  ASSIGN_OR_RETURN(const std::string_view stored,
+                   ReadBytes(fragment.location.offset, fragment.GetStoredSize()));
+  if (stored.size() < fragment.GetStoredSize()) return MakeTruncationError(fragment.location);
   return stored;
 }
 
-Result<> SegmentReader::VerifyBlob(const StoredBlob& blob) {
-  ASSIGN_OR_RETURN(const std::string_view stored, ReadStoredChunks(blob.location));
-  RETURN_IF_ERROR(DecodeBlobChunks(blob.key, 0, stored, nullptr));
+Result<> SegmentReader::VerifyFragment(const StoredFragment& fragment) {
+  ASSIGN_OR_RETURN(const std::string_view stored, ReadStoredChunks(fragment));
+  RETURN_IF_ERROR(DecodeBlobChunks(fragment.key, fragment.blob_offset, stored, nullptr));
   return {};
 }
 
-Result<BlobBytes> SegmentReader::ReadBlob(const StoredBlob& blob) {
-  ASSIGN_OR_RETURN(const std::string_view stored, ReadStoredChunks(blob.location));
-  return DecodeBlob(blob, stored);
+Result<BlobBytes> SegmentReader::ReadFragment(const StoredFragment& fragment) {
+  ASSIGN_OR_RETURN(const std::string_view stored, ReadStoredChunks(fragment));
+  return DecodeFragment(fragment, stored);
 }
 
-Result<SegmentReader::BlobPage> SegmentReader::ListBlobs(uint64_t offset, uint64_t end) {
-  BlobPage page{.next_offset = offset};
+Result<SegmentReader::FragmentPage> SegmentReader::ListFragments(uint64_t offset, uint64_t end) {
+  FragmentPage page{.next_offset = offset};
   // Only the first batch moves the window, so that the listed blobs are still in it afterwards.
   while (page.next_offset < end &&
          (page.next_offset == offset || IsInWindow(page.next_offset, kBlockBytes))) {
@@ -195,10 +205,11 @@ Result<SegmentReader::BlobPage> SegmentReader::ListBlobs(uint64_t offset, uint64
     ASSIGN_OR_RETURN(const std::string_view bytes, ReadRecords(page.next_offset, header));
     ASSIGN_OR_RETURN(const std::vector<LogRecord> records, ParseRecords(bytes));
     // A batch without blobs can still record that compaction moved blobs to another segment.
-    CollectBlobs(records, page.blobs);
+    CollectFragments(records, page.fragments);
     page.next_offset += header.GetBatchSize();
   }
-  std::erase_if(page.blobs, [this](const StoredBlob& blob) { return blob.location.segment != number_; });
+  std::erase_if(page.fragments,
+                [this](const StoredFragment& fragment) { return fragment.location.segment != number_; });
   return page;
 }
 

@@ -12,37 +12,35 @@
 
 namespace mendfs {
 
-// Reads only the chunks that the range needs. REQUIRES: the range is within the blob and not empty.
-Result<BlobBytes> ReadBlobRange(Volume& volume, std::string_view key, const BlobLocation& location,
-                                uint32_t offset, uint32_t length);
-// For a blob that is read only once: a large one bypasses the cache.
-Result<BlobBytes> ReadBlobOnce(Volume& volume, std::string_view key, const BlobLocation& location);
+// Reading over a gap of this size costs a solid-state disk about as much as another read.
+inline constexpr uint64_t kMaxReadGapBytes = uint64_t{64} << 10U;
 
-struct StoredBlob {
-  std::string key;
-  BlobLocation location;
-};
+// Reads only the chunks that the range of the blob needs. REQUIRES: it is within the fragment and not empty.
+Result<BlobBytes> ReadFragmentRange(Volume& volume, const StoredFragment& fragment, uint32_t offset,
+                                    uint32_t length);
+// For a fragment that is read only once: a large one bypasses the cache.
+Result<BlobBytes> ReadFragmentOnce(Volume& volume, const StoredFragment& fragment);
 
-// Appends the blobs that `records` add.
-void CollectBlobs(const std::vector<LogRecord>& records, std::vector<StoredBlob>& blobs);
+// Appends the fragments that `records` add.
+void CollectFragments(const std::vector<LogRecord>& records, std::vector<StoredFragment>& fragments);
 
 struct ChunkRange {
   uint64_t offset = 0;
   uint64_t size = 0;
 };
 
-// Returns the first chunk of `stored`, the whole blob with its checksums, whose checksum is wrong.
-std::optional<ChunkRange> FindDamagedChunk(const StoredBlob& blob, std::string_view stored);
+// Returns the chunks of `stored`, the fragment with its checksums, that are wrong or cut off.
+std::vector<ChunkRange> ListDamagedChunks(const StoredFragment& fragment, std::string_view stored);
 
-// Verifies `stored`, the whole blob with its checksums, and copies the data.
-Result<BlobBytes> DecodeBlob(const StoredBlob& blob, std::string_view stored);
+// Verifies `stored`, the whole fragment with its checksums, and copies the data.
+Result<BlobBytes> DecodeFragment(const StoredFragment& fragment, std::string_view stored);
 
 // Reads one segment through a window, bypassing the page cache. A returned view lasts until the next call.
 // Damage fails with EUCLEAN.
 class SegmentReader {
  public:
-  struct BlobPage {
-    std::vector<StoredBlob> blobs;
+  struct FragmentPage {
+    std::vector<StoredFragment> fragments;
     uint64_t next_offset = 0;
   };
 
@@ -70,11 +68,11 @@ class SegmentReader {
   Result<std::string_view> ReadRecords(uint64_t offset, const BatchHeader& header);
   // Returns the last batch that starts in [begin, end), which are multiples of the block size.
   Result<std::optional<uint64_t>> FindLastBatch(uint64_t begin, uint64_t end);
-  Result<std::string_view> ReadStoredChunks(const BlobLocation& location);
-  Result<> VerifyBlob(const StoredBlob& blob);
-  Result<BlobBytes> ReadBlob(const StoredBlob& blob);
-  // Lists the blobs, live or not, of about one window of the batches in [offset, end).
-  Result<BlobPage> ListBlobs(uint64_t offset, uint64_t end);
+  Result<std::string_view> ReadStoredChunks(const Fragment& fragment);
+  Result<> VerifyFragment(const StoredFragment& fragment);
+  Result<BlobBytes> ReadFragment(const StoredFragment& fragment);
+  // Lists the fragments, live or not, of about one window of the batches in [offset, end).
+  Result<FragmentPage> ListFragments(uint64_t offset, uint64_t end);
 
  private:
   uint64_t FindEndOfBatches(uint64_t begin, uint64_t end) const;

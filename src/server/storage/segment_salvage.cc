@@ -2,7 +2,7 @@
 
 namespace mendfs {
 
-std::vector<StoredBlob> ListUnverifiedBlobs(std::string_view segment, uint64_t& offset) {
+std::vector<StoredFragment> ListUnverifiedFragments(std::string_view segment, uint64_t& offset) {
   const uint64_t begin = std::exchange(offset, offset + kBlockBytes);
   const std::string_view rest = segment.substr(begin);
   if (rest.size() < sizeof(BatchHeader)) return {};
@@ -12,18 +12,18 @@ std::vector<StoredBlob> ListUnverifiedBlobs(std::string_view segment, uint64_t& 
   const auto records = ParseRecords(rest.substr(header.GetRecordsOffset(), header.record_bytes));
   if (!records) return {};
   offset = begin + RoundUpToBlock(size);
-  std::vector<StoredBlob> blobs;
-  CollectBlobs(*records, blobs);
-  std::erase_if(blobs, [&](const StoredBlob& blob) {
-    return blob.location.offset < begin || blob.location.offset >= begin + header.GetRecordsOffset();
+  std::vector<StoredFragment> fragments;
+  CollectFragments(*records, fragments);
+  std::erase_if(fragments, [&](const StoredFragment& fragment) {
+    return fragment.location.offset < begin || fragment.location.offset >= begin + header.GetRecordsOffset();
   });
-  return blobs;
+  return fragments;
 }
 
-std::optional<BlobBytes> ExtractBlob(std::string_view segment, const StoredBlob& blob) {
-  const uint64_t size = GetStoredBlobSize(blob.location.size);
-  if (blob.location.offset + size > segment.size()) return std::nullopt;
-  Result<BlobBytes> bytes = DecodeBlob(blob, segment.substr(blob.location.offset, size));
+std::optional<BlobBytes> ExtractFragment(std::string_view segment, const StoredFragment& fragment) {
+  const uint64_t size = fragment.GetStoredSize();
+  if (fragment.location.offset + size > segment.size()) return std::nullopt;
+  Result<BlobBytes> bytes = DecodeFragment(fragment, segment.substr(fragment.location.offset, size));
   return bytes ? std::optional(std::move(*bytes)) : std::nullopt;
 }
 

@@ -11,8 +11,8 @@ namespace mendfs {
 
 // Lists the blobs of the batch at `offset`, and advances that to the next batch. Without the store id it
 // cannot verify the batch, so any entry may be wrong.
-std::vector<StoredBlob> ListUnverifiedBlobs(std::string_view segment, uint64_t& offset);
+std::vector<StoredFragment> ListUnverifiedFragments(std::string_view segment, uint64_t& offset);
 // Returns nothing unless the checksums prove that `segment` holds the bytes of this key at this location.
-std::optional<BlobBytes> ExtractBlob(std::string_view segment, const StoredBlob& blob);
+std::optional<BlobBytes> ExtractFragment(std::string_view segment, const StoredFragment& fragment);
 
 }  // namespace mendfs

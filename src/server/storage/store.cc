@@ -2,17 +2,23 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+#include "server/storage/blob_reader.h"
 #include "server/storage/checkpointer.h"
 #include "server/storage/compactor.h"
 #include "server/storage/damage_handler.h"
 #include "server/storage/repair_reader.h"
 #include "server/storage/scrubber.h"
-#include "server/storage/segment_reader.h"
 #include "server/storage/space_monitor.h"
 #include "server/storage/store_core.h"
 
 namespace mendfs {
 namespace {
+
+bool CanAppend(const BlobLayout& layout, const BlobBytes& bytes) {
+  return bytes.GetEnd() <= layout.GetSize() ||
+         (bytes.GetOffset() <= layout.GetSize() && layout.GetFragmentCount() < kMaxBlobFragmentCount);
+}
 
 class LogStore final : public Store {
  public:
@@ -90,41 +96,38 @@ class LogStore final : public Store {
   int64_t GetCounter(size_t index) const override { return core_.state.totals.counters.at(index); }
 
   void PutBlob(std::string_view key, BlobBytes bytes) override {
-    const BlobLocation previous = core_.FindBlob(key);
-    ChangeBlob(key, {core_.log.AppendBlob(key, std::move(bytes)), previous});
+    MENDFS_CHECK(bytes.GetOffset() == 0);
+    BlobLayout previous = core_.FindBlob(key);
+    if (previous.GetSize() > bytes.GetSize()) {
+      if (IsEnabled(SafetyRule::kBlobsNeverShrink)) return;
+      ChangeBlob(key, {.previous = std::exchange(previous, {})});
+    }
+    ChangeBlob(key, {core_.log.AppendFragment(key, std::move(bytes)), std::move(previous)});
   }
-  bool HasBlob(std::string_view key) override { return core_.FindBlob(key).size != 0; }
+  bool CanAppendBlob(std::string_view key, const BlobBytes& bytes) override {
+    return bytes.GetOffset() == 0 || CanAppend(core_.FindBlob(key), bytes);
+  }
+  void AppendBlob(std::string_view key, BlobBytes bytes) override {
+    if (bytes.GetOffset() == 0) return PutBlob(key, std::move(bytes));
+    BlobLayout previous = core_.FindBlob(key);
+    // After a failure, a present row may have read as absent.
+    if (bytes.GetEnd() <= previous.GetSize() || core_.failure.HasFailed()) return;
+    MENDFS_CHECK(CanAppend(previous, bytes));
+    if (bytes.GetOffset() < previous.GetSize()) bytes = bytes.Slice(previous.GetSize(), UINT32_MAX);
+    ChangeBlob(key, {core_.log.AppendFragment(key, std::move(bytes)), std::move(previous)});
+  }
+  uint32_t GetBlobSize(std::string_view key) override { return core_.FindBlob(key).GetSize(); }
   void EraseBlob(std::string_view key) override {
-    const BlobLocation previous = core_.FindBlob(key);
-    if (previous.size != 0) ChangeBlob(key, {.previous = previous});
+    BlobLayout previous = core_.FindBlob(key);
+    if (previous.GetSize() != 0) ChangeBlob(key, {.previous = std::move(previous)});
   }
 
   Task<Result<BlobBytes>> ReadBlob(std::string key, uint32_t offset, uint32_t length) override {
-    RowPins pins;
-    // Repeats only if the blob was moved or written again during the read.
-    while (true) {
-      if (!TryLoadRow(Table::kBlobs, key)) pins = co_await PinRows(Table::kBlobs, {key});
-      const BlobLocation location = core_.FindBlob(key);
-      if (location.size == 0) co_return MakeError(ENOENT);
-      if (offset >= location.size || length == 0) co_return BlobBytes();
-      if (const BlobBytes* bytes = core_.log.FindUnwrittenBlob(location))
-        co_return bytes->Slice(offset, length);
-      auto read = [&volume = *volume_, key, location, offset, size = std::min(length, location.size - offset),
-                   is_first_read = offset == 0 && length >= location.size && RecordWholeRead(location)] {
-        return is_first_read ? ReadBlobOnce(volume, key, location)
-                             : ReadBlobRange(volume, key, location, offset, size);
-      };
-      Result<BlobBytes> bytes = co_await core_.tables.RunRead(WorkQueue::kForeground, std::move(read));
-      if (bytes || !IsDamage(bytes.error())) co_return bytes;
-      StoredBlob damaged{key, location};
-      bytes = co_await damage_handler_.RestoreOrEraseBlob(std::move(damaged));
-      if (bytes) co_return bytes->Slice(offset, length);
-      if (bytes.error().code != EAGAIN) co_return bytes;
-    }
+    return blob_reader_.ReadBlob(std::move(key), offset, length);
   }
-
-  Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys) override {
-    return repair_reader_.ReadBlobs(std::move(keys));
+  Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys,
+                                                                 std::vector<uint32_t> lengths) override {
+    return repair_reader_.ReadBlobs(std::move(keys), std::move(lengths));
   }
   RepairReader& GetRepairReader() override { return repair_reader_; }
 
@@ -180,12 +183,6 @@ class LogStore final : public Store {
 
   const TableLayers& GetLayers(Table table) const { return core_.state.tables[static_cast<TableId>(table)]; }
 
-  // Returns true if the blob has not been read recently. Only a repeated read should fill the page cache.
-  bool RecordWholeRead(const BlobLocation& location) {
-    const uint64_t hash = ComputeChecksum(AsBytes(location), 0);
-    return std::exchange(recent_read_hashes_[hash % recent_read_hashes_.size()], hash) != hash;
-  }
-
   void Mutate(const LogRecord& record) {
     core_.has_new_user_mutation = true;
     core_.Mutate(record);
@@ -197,11 +194,11 @@ class LogStore final : public Store {
 
   std::unique_ptr<Volume> volume_;
   StoreCore core_;
-  std::array<uint64_t, 4096> recent_read_hashes_{};
   RepairReader repair_reader_{core_, *this};
   SpaceMonitor space_{core_};
   Checkpointer checkpointer_{core_, space_};
   DamageHandler damage_handler_{core_, space_};
+  BlobReader blob_reader_{core_, damage_handler_};
   Compactor compactor_{core_, space_, damage_handler_};
   Scrubber scrubber_{core_, space_, damage_handler_};
   TaskScope tasks_;

@@ -137,8 +137,8 @@ using IndexReader = absl::FunctionRef<std::optional<std::string>(Table table, st
 
 // All calls come from the scheduler's thread. A mutation is visible at once and durable later. Mutations
 // become durable in order, and those made without an intervening suspension become durable atomically.
-// Get, Append, HasBlob, PutBlob and EraseBlob block on the disk unless TryLoadRow or PinRows has loaded their
-// row. The rows of Table::kMetadata and Table::kDeferredKeys are always loaded.
+// Get, Append and the calls for one blob that return no task block on the disk unless TryLoadRow or PinRows
+// has loaded their row. The rows of Table::kMetadata and Table::kDeferredKeys are always loaded.
 // Destruction is equivalent to a process crash. REQUIRES at destruction: the callers' tasks are cancelled.
 class Store {
  public:
@@ -197,21 +197,35 @@ class Store {
     AddToCounter(index, static_cast<int64_t>(value - GetCounter(index)));
   }
 
-  // A key always names the same bytes. REQUIRES: 1 byte to 1 MiB. An existing blob is written again.
-  // The log takes the checksums as they are.
+  // A key always names the same bytes, of which the store holds a prefix, and no write shortens that. This
+  // one does nothing if the stored prefix is longer, and otherwise writes it again. The log takes the
+  // checksums as they are. REQUIRES: 1 byte to 1 MiB, from offset 0.
   virtual void PutBlob(std::string_view key, BlobBytes bytes) = 0;
   // For bytes that originate in this process.
   void PutBlob(std::string_view key, Buffer bytes) {
     PutBlob(key, BlobBytes::ComputeChecksums(key, std::move(bytes)));
   }
-  virtual bool HasBlob(std::string_view key) = 0;
+  // False if the stored prefix ends before `bytes`, or they would exceed kMaxBlobFragmentCount.
+  virtual bool CanAppendBlob(std::string_view key, const BlobBytes& bytes) = 0;
+  // Extends the blob with those of `bytes` that it lacks. From offset 0 this is PutBlob.
+  // REQUIRES: CanAppendBlob; they end within 1 MiB.
+  virtual void AppendBlob(std::string_view key, BlobBytes bytes) = 0;
+  // Returns 0 if the blob is absent.
+  virtual uint32_t GetBlobSize(std::string_view key) = 0;
+  bool HasBlob(std::string_view key) { return GetBlobSize(key) != 0; }
   // Does nothing if the blob is absent. The disk space returns in the background.
   virtual void EraseBlob(std::string_view key) = 0;
   // Returns verified bytes, fewer than `length` only at the end of the blob; an unsynced blob is readable.
   // Fails with ENOENT if the blob is absent, or was damaged beyond its parity and has been erased.
   virtual Task<Result<BlobBytes>> ReadBlob(std::string key, uint32_t offset, uint32_t length) = 0;
-  // Like ReadBlob for whole blobs, in batches that never occupy the threads of foreground reads.
-  virtual Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys) = 0;
+  // Like ReadBlob from offset 0, in batches that never occupy the threads of foreground reads.
+  virtual Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys,
+                                                                         std::vector<uint32_t> lengths) = 0;
+  // For all stored bytes.
+  Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys) {
+    std::vector<uint32_t> lengths(keys.size(), UINT32_MAX);
+    return ReadBlobsForRepair(std::move(keys), std::move(lengths));
+  }
   virtual RepairReader& GetRepairReader() = 0;
   // Like Scan, for blob keys.
   virtual Task<std::vector<std::string>> ListBlobs(KeyRange range, size_t key_limit) = 0;
@@ -249,7 +263,7 @@ class Store {
 
 struct StoreCallbacks {
   // A read or the scrub found the blob damaged. Called right after the erasure, in the same batch.
-  std::function<void(std::string_view key)> handle_lost_blob;
+  std::function<void(std::string_view key, uint32_t size)> handle_lost_blob;
   // Called once. EUCLEAN: metadata is corrupt. Any other code: an I/O error, after which the store may be
   // opened again. Must not destroy the store inline.
   std::function<void(const Error& error)> handle_failure;

@@ -25,13 +25,21 @@ void StoreCore::Mutate(const LogRecord& record) {
   MENDFS_CHECK(state.Apply(record) || failure.HasFailed());
 }
 
-BlobLocation StoreCore::FindBlob(std::string_view key) {
-  const std::optional<std::string> row = tables.Get(kBlobTable, key);
-  return row ? FromBytes<BlobLocation>(*row) : BlobLocation();
+BlobLayout StoreCore::FindBlob(std::string_view key) {
+  if (const Overlay::Entry* entry = state.tables[kBlobTable].Find(key))
+    return entry->is_erased ? BlobLayout() : BlobLayout(entry->GetValue());
+  return BlobLayout(tables.Get(kBlobTable, key).value_or(""));
 }
 
 void StoreCore::ChangeBlob(std::string_view key, const BlobChange& change) {
-  Mutate({.type = RecordType::kChangeBlob, .key = key, .value = AsBytes(change)});
+  const bool is_append =
+      change.fragment.blob_offset != 0 && change.fragment.blob_offset == change.previous.GetSize();
+  if (is_append && state.tables[kBlobTable].active->Find(HashedKey(key)) != nullptr) {
+    Mutate({.type = RecordType::kAppendFragment, .key = key, .value = AsBytes(change.fragment)});
+    return;
+  }
+  absl::InlinedVector<char, 64> buffer;
+  Mutate(MakeBlobRecord(key, change, buffer));
 }
 
 bool StoreCore::IsQuiescent() {

@@ -8,6 +8,7 @@
 
 #include "server/storage/bulk_io.h"
 #include "server/storage/failure_latch.h"
+#include "server/storage/fragment_reader.h"
 #include "server/storage/log_writer.h"
 #include "server/storage/recovery.h"
 #include "server/storage/table_reader.h"
@@ -21,8 +22,8 @@ struct StoreCore {
   // Logs `record` and applies it.
   void Mutate(const LogRecord& record);
 
-  // The size of the result is 0 if the blob is absent.
-  BlobLocation FindBlob(std::string_view key);
+  BlobLayout FindBlob(std::string_view key);
+  // REQUIRES: `change.previous` is the current layout.
   void ChangeBlob(std::string_view key, const BlobChange& change);
 
   // True if the store's user has not mutated it for 2 s, so that its garbage has stopped growing. This
@@ -32,7 +33,7 @@ struct StoreCore {
   Scheduler& scheduler;
   Volume& volume;
   const StoreOptions options;
-  const std::function<void(std::string_view)> handle_lost_blob;
+  const std::function<void(std::string_view, uint32_t)> handle_lost_blob;
   const std::function<std::vector<RowKey>(std::string_view)> list_lost_blob_rows;
   RecoveredStore recovered;
   const Superblock& superblock = recovered.superblock;
@@ -43,6 +44,7 @@ struct StoreCore {
   FailureLatch failure;
   TableReader tables;
   LogWriter log;
+  FragmentReader fragments{*this};
 
   // Replay needs the log segments from this one on.
   SegmentNumber checkpoint_segment = recovered.checkpoint_segment;
@@ -50,6 +52,8 @@ struct StoreCore {
   Signal segments_released{scheduler};
   // Segments with a missing file or corrupt records, which the compactor evacuates first.
   absl::btree_set<SegmentNumber> damaged_segments = std::move(recovered.missing_segments);
+  // When a peer last read blobs in the order of the disk.
+  TimePoint window_read_time = TimePoint::min();
   bool has_new_user_mutation = true;  // Since the previous IsQuiescent.
   TimePoint last_activity_time;
 };

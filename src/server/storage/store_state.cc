@@ -9,15 +9,25 @@ bool ApplyRowChange(StoreState& state, const LogRecord& record) {
   return state.tables[record.table].active->Apply(record.type, record.key, record.value);
 }
 
-bool ApplyBlobChange(StoreState& state, std::string_view key, const BlobChange& change) {
-  const auto& [current, previous] = change;
-  state.totals.blob_bytes += uint64_t{current.size} - previous.size;
-  if (previous.size != 0)
-    state.segments.AddLiveBytes(previous.segment, -GetBlobFootprint(key, previous.size));
-  if (current.size == 0) return ApplyRowChange(state, {RecordType::kErase, kBlobTable, key});
-  state.segments.AddLiveBytes(current.segment, GetBlobFootprint(key, current.size));
-  const RecordType type = previous.size == 0 ? RecordType::kInsert : RecordType::kReplace;
-  return ApplyRowChange(state, {type, kBlobTable, key, AsBytes(current)});
+void CountFragment(StoreState& state, std::string_view key, const Fragment& fragment, int64_t sign) {
+  state.totals.blob_bytes += sign * fragment.location.size;
+  state.segments.CountFragment(key, fragment, sign);
+}
+
+bool ApplyBlobRecord(StoreState& state, const LogRecord& record) {
+  const std::string_view key = record.key;
+  const auto [fragment, previous] = BlobChange::Parse(record).value_or(BlobChange());
+  if (fragment.location.size == 0) {
+    for (const Fragment& erased : previous.ListFragments()) CountFragment(state, key, erased, -1);
+    return ApplyRowChange(state, {RecordType::kErase, kBlobTable, key});
+  }
+  for (const Fragment& replaced : previous.ListFragments(fragment.blob_offset, fragment.GetBlobEnd()))
+    CountFragment(state, key, replaced, -1);
+  CountFragment(state, key, fragment, 1);
+  if (record.type == RecordType::kAppendFragment)
+    return ApplyRowChange(state, {RecordType::kAppend, kBlobTable, key, AsBytes(fragment.location)});
+  const RecordType type = previous.GetSize() == 0 ? RecordType::kInsert : RecordType::kReplace;
+  return ApplyRowChange(state, {type, kBlobTable, key, previous.ReplaceFragments(fragment).GetRow()});
 }
 
 }  // namespace
@@ -27,9 +37,11 @@ void SegmentTable::Extend(SegmentNumber number, uint64_t size) {
   changed_.insert(number);
 }
 
-void SegmentTable::AddLiveBytes(SegmentNumber number, int64_t delta) {
-  segments_[number].live_bytes += delta;
-  changed_.insert(number);
+void SegmentTable::CountFragment(std::string_view key, const Fragment& fragment, int64_t sign) {
+  SegmentUsage& usage = segments_[fragment.location.segment];
+  usage.live_bytes += sign * GetFootprint(key, fragment);
+  if (fragment.blob_offset != 0) usage.appended_count += sign;
+  changed_.insert(fragment.location.segment);
 }
 
 void SegmentTable::Drop(SegmentNumber number) {
@@ -50,7 +62,9 @@ bool StoreState::Apply(const LogRecord& record) {
     case RecordType::kAppend:
       return ApplyRowChange(*this, record);
     case RecordType::kChangeBlob:
-      return ApplyBlobChange(*this, record.key, FromBytes<BlobChange>(record.value));
+    case RecordType::kAppendFragment:
+    case RecordType::kChangeFragments:
+      return ApplyBlobRecord(*this, record);
     case RecordType::kAddToCounter:
       // Unsigned addition wraps around.
       totals.counters[record.table] += FromBytes<uint64_t>(record.value);

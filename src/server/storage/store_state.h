@@ -14,14 +14,16 @@
 namespace mendfs {
 
 struct SegmentUsage {
-  uint64_t size = 0;        // The end of the last batch.
-  uint64_t live_bytes = 0;  // The footprints of the blobs that the blob table refers to.
+  uint64_t size = 0;            // The end of the last batch.
+  uint64_t live_bytes = 0;      // The footprints of the fragments that the blob table refers to.
+  uint64_t appended_count = 0;  // Those of them that are not the first of their blob.
 };
 
 class SegmentTable {
  public:
   void Extend(SegmentNumber number, uint64_t size);
-  void AddLiveBytes(SegmentNumber number, int64_t delta);
+  // `sign` is 1 for a fragment that becomes live, and -1 for one that becomes garbage.
+  void CountFragment(std::string_view key, const Fragment& fragment, int64_t sign);
   void Drop(SegmentNumber number);
   // Adds a segment that the index holds.
   void Load(SegmentNumber number, SegmentUsage usage);

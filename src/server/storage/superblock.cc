@@ -111,9 +111,9 @@ Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy) {
   return content.superblock;
 }
 
-bool HasCurrentDiskFormat(Volume& volume) {
+uint64_t ReadDiskFormatVersion(Volume& volume) {
   const Result<StoredSuperblock> stored = ReadSuperblockOrBackup(volume);
-  return stored && stored->content.version == kDiskFormatVersion;
+  return stored ? stored->content.version : 0;
 }
 
 Result<> SaveSuperblock(Volume& volume, const Superblock& superblock, uint64_t version) {

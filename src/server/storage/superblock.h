@@ -7,7 +7,7 @@
 
 namespace mendfs {
 
-inline constexpr uint64_t kDiskFormatVersion = 2;
+inline constexpr uint64_t kDiskFormatVersion = 3;
 
 struct Superblock {
   uint64_t store_id = 0;  // Random. Seeds the checksums of batches.
@@ -20,8 +20,10 @@ struct Superblock {
 Result<Superblock> LoadSuperblock(Volume& volume, bool adopts_copy);
 // The same for a store that is only inspected: it accepts a copy, and does not adopt it.
 Result<Superblock> InspectSuperblock(Volume& volume);
-// False also if the superblock is unreadable.
-bool HasCurrentDiskFormat(Volume& volume);
+// Returns 0 if the superblock is unreadable.
+uint64_t ReadDiskFormatVersion(Volume& volume);
+// A log of disk format 1 has no kCheckRowCount, so its replay would not detect a lost ingestion.
+inline bool MayTruncateManifest(Volume& volume) { return ReadDiskFormatVersion(volume) >= 2; }
 // The releases of an earlier format than `version` then refuse the store.
 Result<> SaveSuperblock(Volume& volume, const Superblock& superblock, uint64_t version = kDiskFormatVersion);
 

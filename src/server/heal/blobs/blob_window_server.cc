@@ -16,7 +16,7 @@ Task<BlobWindowListing> BlobWindowServer::ListWindow(const ListBlobWindowRequest
   RepairReader& reader = replica_.store.GetRepairReader();
   Task<BlobWindow> read = request.first_blob_key.empty()
                               ? reader.ReadWindowAt(request.address, request.byte_count)
-                              : reader.ReadWindowAround(request.first_blob_key, request.byte_count);
+                              : reader.ReadWindowAround(request.first_blob_key, 0, request.byte_count);
   BlobWindow window = co_await read;
   const uint64_t window_id = replica_.scheduler.DrawRandom();
   if (!window.blobs.empty())

@@ -58,8 +58,8 @@ Result<> UseStore(const SelectedServer& server, StoreAccess access,
   RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerOfUnusableStore(*disk, server.node_options)));
   // A read-only index restores the same blocks in memory. `disk` holds the lock of the directory.
   if (access == StoreAccess::kReadWrite) RestoreTableBlocks(server.directory / kVolumeName / kIndexName);
-  ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(
-                                         loop, *disk, options, {[](std::string_view) {}, handle_failure})));
+  ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(loop, *disk, options,
+                                                                     {.handle_failure = handle_failure})));
   // The store of a spare that has never joined a set is empty.
   if (store->GetRowCount(Table::kMetadata) > 0) RETURN_IF_ERROR(use_store(*store, loop));
   // As at a shutdown. The next start would otherwise treat the store like that of a crashed server.
