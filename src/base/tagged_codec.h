@@ -35,6 +35,12 @@ struct Field {
 template <typename T, typename Member>
 Field(uint32_t, Member T::*) -> Field<T, Member>;
 
+// A structure that is omitted while it equals its default value.
+template <typename T, typename Member>
+struct SparseField : Field<T, Member> {};
+template <typename T, typename Member>
+SparseField(uint32_t, Member T::*) -> SparseField<T, Member>;
+
 // The alternative `Alternative` of a variant member.
 template <typename Alternative, typename T, typename Variant>
 struct VariantField {
@@ -110,6 +116,11 @@ class FieldWriter {
       if (member.empty()) return;
     }
     Write(field.number, member);
+  }
+
+  template <typename T, typename Member>
+  void WriteField(const SparseField<T, Member>& field, const T& message) {
+    if (message.*field.member != Member{}) Write(field.number, message.*field.member);
   }
 
   template <typename Alternative, typename T, typename Variant>

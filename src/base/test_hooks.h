@@ -49,6 +49,13 @@ enum class SafetyRule : uint8_t {
   kLostMembershipVoteIsReplaced,  // An epoch has two memberships.
   kPeersRefuseEarlierBallots,     // A late accept completes a quorum with a lost vote.
   kBlobsNeverShrink,              // A late copy of a blob's prefix erases acknowledged appends.
+  kVotesShareRecovery,            // A read combines replies from before and after the loss of a write.
+  kPollsShareRecovery,            // The same for the replies of two polls.
+  kRecoveryPrecedesListing,       // A late vote on the membership completes a quorum with a lost one.
+  kUnwitnessedStartIsStored,      // A rollback to a shutdown passes a witness that had been skipped.
+  kUndetectedRollbackIsReported,  // A set that has voted without confirmed writes reports nothing.
+  kRetiredHolderIsAwaited,        // A disk votes without a lost write that a retired member holds.
+  kOpenFilesAreRestored,          // An open file is deleted, because its report was lost in a power cut.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,

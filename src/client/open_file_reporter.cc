@@ -115,6 +115,16 @@ bool OpenFileReporter::IsCallWaiting() const {
                           kReplicaCount - kQuorumSize);
 }
 
+void OpenFileReporter::ForgetLostReports(size_t replica_index, const RecoveryCounts& counts) {
+  stored_recovery_counts_[replica_index] = counts[replica_index];
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (stored_recovery_counts_[index] >= counts[index] || stored_versions_[index] == BucketVersions{})
+      continue;
+    stored_versions_[index] = {};
+    changed_.NotifyAll();
+  }
+}
+
 Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
   const Timing& timing = set_.GetTiming();
   BucketVersions& stored_versions = stored_versions_[replica_index];
@@ -133,10 +143,11 @@ Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
     if (!buckets.empty()) first_index = buckets.back().index + 1;
     paced_time = std::max(paced_time, now - kMaxBurstCount * timing.hedge_delay) + timing.hedge_delay;
     for (const OpenFileBucket& bucket : buckets) paced_time += kDelayPerFile * std::ssize(bucket.file_ids);
-    const Outcome<BucketVersions> reply = co_await CallReplica(
-        set_, replica_index, KeepOpenRequest{client_id_, ++sequence_, std::move(buckets)},
-        now + timing.round_timeout);
+    Call call(set_, KeepOpenRequest{client_id_, ++sequence_, std::move(buckets)});
+    co_await call.AskReplica(replica_index, now + timing.round_timeout, /*needs_responsive=*/false);
+    const std::optional<BucketVersions>& reply = call.replies[replica_index];
     if (reply) {
+      ForgetLostReports(replica_index, call.GetRecoveryCounts()[replica_index]);
       stored_versions = *reply;
       heartbeat_time = now + timing.GetHeartbeatInterval();
       expiry_time = now + timing.silent_client_lifetime - timing.GetHeartbeatInterval();

@@ -44,6 +44,8 @@ class OpenFileReporter {
   bool IsStoredByQuorum() const;
   bool LacksAwaitedVersion(const BucketVersions& versions) const;
   bool IsCallWaiting() const;
+  // Forgets the versions that another replica had confirmed before a recovery that the new reply knows of.
+  void ForgetLostReports(size_t replica_index, const RecoveryCounts& counts);
   Task<> ReportToReplica(size_t replica_index);
 
   ReplicaSet& set_;
@@ -53,6 +55,7 @@ class OpenFileReporter {
   std::array<Bucket, kOpenFileBucketCount> buckets_;
   absl::flat_hash_map<FileId, uint64_t> insertion_versions_;  // The first bucket version with each file.
   std::array<BucketVersions, kReplicaCount> stored_versions_{};
+  RecoveryCounts stored_recovery_counts_{};     // Each from the latest reply of the replica that it counts.
   BucketVersions awaited_versions_{};           // The highest versions that WaitUntilReported has waited for.
   TimePoint wait_deadline_ = TimePoint::min();  // Of the latest WaitUntilReported.
   Signal wait_started_{scheduler_};

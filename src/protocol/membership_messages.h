@@ -1,6 +1,7 @@
 // The messages that change the members of a set. They need the admin key.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -23,6 +24,8 @@ struct MembershipVote {
   ProposalNumber promise;
   ProposalNumber accepted_number;
   std::optional<Membership> accepted;
+
+  bool operator==(const MembershipVote&) const = default;
 };
 
 struct ProposeMembershipReply {
@@ -89,6 +92,12 @@ struct PeerPosition {
   MemberId member_id = 0;
   uint64_t boot_id = 0;
   uint64_t position = 0;
+
+  bool operator==(const PeerPosition&) const = default;
 };
+
+// By replica index: the latest start after a shutdown that has voted without its witness, with the announced
+// position that it recovered. The boot id is 0 if there is none.
+using UnwitnessedStarts = std::array<PeerPosition, kReplicaCount>;
 
 }  // namespace mendfs

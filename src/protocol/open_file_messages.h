@@ -48,6 +48,7 @@ struct ClientSummary {
 // Is answered once the replica's log is durable, so it also shows that the replica can vote.
 struct ListClientsRequest {
   using Reply = std::vector<ClientSummary>;
+  bool allows_starting = false;  // A replica that is starting answers too.
 };
 
 // Returns a batch of the buckets that are newer than `versions`.
@@ -55,6 +56,7 @@ struct FetchOpenFilesRequest {
   using Reply = std::vector<OpenFileBucket>;
   ClientId client_id = 0;
   BucketVersions versions{};
+  bool allows_starting = false;  // As in ListClientsRequest.
 };
 
 // A client puts the file into a later bucket if this one is full.

@@ -52,9 +52,10 @@ Task<Result<>> Proposer::Update(Key key, Mutator mutator, UpdateMode mode) {
   co_return co_await Submit(key, submission);
 }
 
-Task<Result<>> Proposer::Repair(Key key) {
+Task<Result<>> Proposer::Repair(Key key, std::optional<size_t> holder_index) {
   Submission submission(cluster_.scheduler, KeepValue, UpdateMode::kAlone);
   submission.is_repair = true;
+  submission.holder_index = holder_index;
   co_return co_await Submit(key, submission);
 }
 

@@ -29,8 +29,9 @@ class Proposer {
   // Applies `mutator` exactly once and returns its result. Otherwise fails with EROFS (not applied)
   // or EIO (may be applied, now or later).
   Task<Result<>> Update(Key key, Mutator mutator, UpdateMode mode = UpdateMode::kCombined);
-  // Writes the current value again, to all replicas.
-  Task<Result<>> Repair(Key key);
+  // Writes the current value again, to all replicas. It continues from the version of the replica
+  // `holder_index`, if that is the highest, also if the two others agree: one of them may have lost it.
+  Task<Result<>> Repair(Key key, std::optional<size_t> holder_index = std::nullopt);
   // Runs the prepare round of the next update ahead of time, unless the key is owned or contended.
   void StartPrepare(const Key& key);
 

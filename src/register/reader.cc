@@ -149,13 +149,14 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
     const bool is_being_written = request.ballot || proposer_.HasRecentlyUsed(key);
     co_await call.Gather(
         {is_being_written ? set.OrderVoters() : set.OrderReplicas(key_hash + proposer_.GetId())}, [&] {
-          result = rule.FindResult(call.replies);
+          result = rule.FindResult(call.replies, call.GetRecoveryCounts());
           return result != nullptr;
         });
     leases_.Extend(other_leases, call.replies, start_time);
     CollectUnlinkCommitKeys(call.replies, unlink_commit_keys);
     if (result == nullptr) {
-      if (call.CountStatus(Status::kOk) >= kQuorumSize) rule.FinishPoll(std::move(call.replies));
+      if (call.CountStatus(Status::kOk) >= kQuorumSize)
+        rule.FinishPoll(std::move(call.replies), call.GetRecoveryCounts());
       if (rule.GetPollCount() < kPollCountBeforeRepair) continue;
       if (options.only_polls) co_return MakeError(EAGAIN);
       CO_ASSIGN_OR_RETURN(const SnapshotPointer repaired, co_await RepairAndPoll(key));

@@ -286,13 +286,17 @@ Task<> Round::AcquireKey() {
   GatherPlan plan{.order = set_.OrderVoters()};
   // Every client in the queue would otherwise wait for a frozen replica in its turn.
   if (lock_) plan.hedge_delay = cluster_.timing.vote_hedge_delay;
+  const std::optional<size_t> holder_index = IsRepair() ? submissions_.front().holder_index : std::nullopt;
+  if (holder_index && plan.order.back() == holder_index) std::swap(plan.order[1], plan.order[2]);
   co_await call.Gather(plan, [&] {
+    if (holder_index && call.GetStatus(*holder_index) == Status::kPending) return false;
     const BasePromise base = FindBase(call.replies);
     return base.is_chosen || (base.reply != nullptr && cluster_.scheduler.GetTime() >= deadline) ||
            (yields_to_lock && call.CountStatus(Status::kPreempted) > 0);
   });
   if (call.CountStatus(Status::kPreempted) > 0) MarkContended();
   is_prepare_refused_ = call.CountStatus(Status::kOk) < kQuorumSize && IsRefusalLasting(set_, call);
+  if (holder_index && call.GetStatus(*holder_index) == Status::kPreempted) co_return;
   if (is_rewrite_refused_ && call.CountStatus(Status::kOk) == kReplicaCount &&
       !FindBase(call.replies).is_chosen) {
     CountBranch("unchosen value without space superseded");

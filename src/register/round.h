@@ -41,7 +41,8 @@ struct Submission : AutoUnlinkHook {
   UpdateMode mode;
   bool is_in_flight = false;  // An accept has carried the change, and its outcome is not known yet.
   bool is_repair = false;
-  TraceId trace_id = kNoTrace;  // A round belongs to the trace of its first submission.
+  std::optional<size_t> holder_index;  // See Proposer::Repair.
+  TraceId trace_id = kNoTrace;         // A round belongs to the trace of its first submission.
   Result<> result;
   Signal finished;
 };

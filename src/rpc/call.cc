@@ -1,5 +1,7 @@
 #include "rpc/call.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <boost/type_index/ctti_type_index.hpp>
 
@@ -65,12 +67,29 @@ void CallBase::SendBesideTransfers(const Request& request) {
 void CallBase::HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder) {
   deliveries_[replica_index].transfer.reset();
   if (statuses_[replica_index] != Status::kPending) return;
+  recovery_counts_[replica_index] = header.recovery_counts;
   Status status = header.status;
   if (status == Status::kOk && required_epoch_.value_or(header.epoch) != header.epoch &&
       IsEnabled(SafetyRule::kVotesShareEpoch))
     status = Status::kWrongEpoch;
+  if (status == Status::kOk && required_epoch_ && !CheckRecoveryCounts(replica_index))
+    status = Status::kWrongEpoch;
   if (status == Status::kOk && !DecodeReply(replica_index, decoder)) status = Status::kMalformed;
   Finish(replica_index, status);
+}
+
+bool CallBase::CheckRecoveryCounts(size_t replica_index) {
+  const RecoveryCounts& counts = recovery_counts_[replica_index];
+  for (size_t index = 0; index < kReplicaCount && IsEnabled(SafetyRule::kVotesShareRecovery); ++index) {
+    if (statuses_[index] != Status::kOk) continue;
+    if (PrecedesRecovery(replica_index, counts, index, recovery_counts_[index])) return false;
+    if (!PrecedesRecovery(index, recovery_counts_[index], replica_index, counts)) continue;
+    if (!is_gathering_) return false;
+    CountBranch("reply from before a recovery discarded");
+    statuses_[index] = Status::kWrongEpoch;
+    DiscardReply(index);
+  }
+  return true;
 }
 
 void CallBase::Finish(size_t replica_index, Status status) {
@@ -201,6 +220,8 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
   TimePoint send_time = now;
   size_t sent_count = 0;
   if (plan.reads_blobs) required_epoch_.reset();
+  is_gathering_ = true;
+  const absl::Cleanup finish_gathering = [this] { is_gathering_ = false; };
   while (!is_sufficient()) {
     const size_t pending_count = CountStatus(Status::kPending);
     const bool needs_replica =

@@ -34,7 +34,8 @@ class CallBase {
 
   // Returns true as soon as `is_sufficient` holds, and false once no further reply is worth waiting for.
   // The timeout restarts whenever the transfer of the request or of its reply makes progress.
-  // Only replies from the epoch in which the call began count as kOk, so that they are comparable.
+  // Only replies from the epoch in which the call began count as kOk, so that they are comparable. One
+  // that PrecedesRecovery of another becomes kWrongEpoch, also after it has counted.
   Task<bool> Gather(GatherPlan plan, absl::FunctionRef<bool()> is_sufficient);
   // Waits for one replica, in any epoch, while it answers pings (promptly, with `needs_responsive`).
   // An overload, or a transfer that makes progress, defers `deadline`.
@@ -49,6 +50,7 @@ class CallBase {
 
   Status GetStatus(size_t replica_index) const { return statuses_[replica_index]; }
   size_t CountStatus(Status status) const { return std::ranges::count(statuses_, status); }
+  const ReplyRecoveryCounts& GetRecoveryCounts() const { return recovery_counts_; }
   // A replica became kUnreachable because large transfers stall on the path to it.
   bool HasStalled() const { return has_stalled_; }
 
@@ -65,9 +67,12 @@ class CallBase {
 
   // Returns false if the reply is malformed.
   virtual bool DecodeReply(size_t replica_index, Decoder& decoder) = 0;
+  virtual void DiscardReply(size_t replica_index) = 0;
 
   void Send(size_t replica_index);
   void HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
+  // Returns false if the new reply of `replica_index` must not count. Discards the replies that it outdates.
+  bool CheckRecoveryCounts(size_t replica_index);
   void Finish(size_t replica_index, Status status);
   void HandleDisconnect(size_t replica_index, DisconnectType type);
   // Moves a replica to the front of `candidates` that is likely to answer before the pending ones, if any.
@@ -87,6 +92,8 @@ class CallBase {
   OutgoingRequest request_;
   std::string_view request_name_;
   std::array<Delivery, kReplicaCount> deliveries_;
+  ReplyRecoveryCounts recovery_counts_{};
+  bool is_gathering_ = false;  // Otherwise the caller may have references to the replies.
   bool has_stalled_ = false;
   std::array<Status, kReplicaCount> statuses_{Status::kUnsent, Status::kUnsent, Status::kUnsent};
   Signal replica_finished_;
@@ -112,6 +119,7 @@ class Call final : public CallBase {
     replies[replica_index] = std::move(*reply);
     return true;
   }
+  void DiscardReply(size_t replica_index) override { replies[replica_index].reset(); }
 };
 
 // Sends a request to one replica. See CallBase::AskReplica.

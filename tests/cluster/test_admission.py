@@ -7,7 +7,7 @@ import pytest
 
 from frames import PublishLoad, find_damaged_frames
 from local_cluster import MENDFS_BINARY, get_error_code, kill_processes, run_command, wait_until
-from operator_support import expect_failure, get_status, run_on_cluster, wait_for_states
+from operator_support import end_wait_for_server, expect_failure, get_status, run_on_cluster, wait_for_states
 from store_files import find_volatile_watermark
 
 REPLACE_SERVER_1 = ("server", "replace", "--index", 1)
@@ -170,3 +170,33 @@ def test_reboot_and_crash_work_beside_a_dead_peer(cluster, dead_index):
     cluster.terminate_server(0)
     start_in_new_boot(cluster, 0)
     assert read_frame(frame) == b"new"
+
+
+@pytest.mark.parametrize("is_holder_late", [False, True])
+def test_holder_restores_a_write_after_a_rollback_beside_a_skipped_witness(cluster, is_holder_late):
+    frame, image = cluster.mounts[0] / "frame", cluster.directory / "image"
+    store = cluster.get_server_directory(0) / "mendfs-store"
+    frame.write_bytes(b"old")
+    cluster.wait_for_heal()
+    cluster.control_server("kill", 2)
+    cluster.terminate_server(0)
+    cluster.control_server("kill", 1)
+    copy_store(store, image)
+    cluster.control_server("start", 0, 2)
+    end_wait_for_server(cluster, 1)
+    write_frame(frame, b"new")
+    cluster.control_server("kill", 0, 2)
+    copy_store(image, store)
+    if not is_holder_late:
+        cluster.control_server("start", 1, 2)
+        wait_for_states(cluster, "unreachable", "voting", "voting")
+    start_in_new_boot(cluster, 0)
+    if is_holder_late:
+        cluster.control_server("start", 1)
+        wait_for_states(cluster, "voting", "voting", "unreachable")
+        cluster.control_server("start", 2)
+        wait_until(lambda: "server 0 was rolled back" in str(get_status(cluster)["notes"]), "the report")
+    cluster.wait_for_heal()
+    assert read_frame(frame) == b"new"
+    run_on_cluster(cluster, "repair")
+    wait_until(lambda: "rolled back" not in str(get_status(cluster)["notes"]), "the end of the report")

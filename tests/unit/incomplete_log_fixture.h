@@ -2,6 +2,7 @@
 #pragma once
 
 #include "rpc/call.h"
+#include "tools/admin/health.h"
 #include "tools/admin/replace_server.h"
 #include "unit/simulation_fixture.h"
 
@@ -61,6 +62,53 @@ class IncompleteLogRun : public DirectedRun {
     // The witness of server 2 is server 0.
     for (const size_t index : {0, 2}) GetServer(index).Start();
     co_await Sleep(10s);
+  }
+
+  // Server 0 shuts down with the witness 1, which stops. Returns the image of that shutdown.
+  Task<SimulatedDisk::Image> ShutDownAndStopWitness() {
+    co_await CreateFile();
+    co_await GetServer(0).ShutDown();
+    GetServer(1).Crash(CrashType::kProcess);
+    co_return GetServer(0).disk.TakeSnapshot();
+  }
+
+  // Only server 2 keeps the write, and no digest has announced it. All servers stay down.
+  Task<> RollBackAfterSkippingTheWitness(bool informs_witness = false) {
+    const SimulatedDisk::Image snapshot = co_await ShutDownAndStopWitness();
+    GetServer(0).Start();
+    co_await Sleep(5s);
+    EXPECT_EQ(co_await SkipServer(1), true);
+    BlockServers(0, 2);
+    co_await WriteFile();
+    GetServer(0).Crash(CrashType::kPowerLoss);
+    if (informs_witness) {
+      // It does not run long enough to vote or to catch up.
+      GetServer(1).Start();
+      co_await Sleep(500ms);
+      GetServer(1).Crash(CrashType::kProcess);
+    }
+    GetServer(2).Crash(CrashType::kProcess);
+    GetServer(0).disk.RestoreSnapshot(snapshot, RestoreMode::kBlockLevel);
+    client_.Restart(CrashType::kPowerLoss);
+    cluster_.fabric.ResetConnections(GetServer(0).host);
+    UnblockServers(0, 2);
+  }
+
+  void BlockServers(size_t first_index, size_t second_index) {
+    cluster_.fabric.Block(GetServer(first_index).host, GetServer(second_index).host);
+    cluster_.fabric.Block(GetServer(second_index).host, GetServer(first_index).host);
+  }
+
+  void UnblockServers(size_t first_index, size_t second_index) {
+    cluster_.fabric.Unblock(GetServer(first_index).host, GetServer(second_index).host);
+    cluster_.fabric.Unblock(GetServer(second_index).host, GetServer(first_index).host);
+  }
+
+  Task<bool> IsRollbackReported() {
+    const Assessment assessment = AssessHealth((co_await FetchHealSummary(client_.GetSession())).value());
+    co_return std::ranges::any_of(assessment.notes, [](const std::string& note) {
+      return note.find("the disk of server 0 was rolled back") != std::string::npos;
+    });
   }
 
   ReplicaSet& GetSet() { return client_.GetSession().cluster.GetSet(0); }

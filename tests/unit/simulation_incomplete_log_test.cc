@@ -2,8 +2,10 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
+#include "server/heal/records/undecided_keys.h"
 #include "server/replica/lost_keys.h"
 #include "tools/admin/health.h"
+#include "tools/admin/repair_tree.h"
 #include "unit/incomplete_log_fixture.h"
 #include "unit/known_issues.h"
 
@@ -479,6 +481,133 @@ TEST_F(IncompleteLogTest, SkippedServerKeepsTheWriteThatADiskHasLost) {
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
     co_await Sleep(5s);
     EXPECT_EQ((co_await ReadFile())->bytes, "new");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
+// Servers 0 and 1 agree, and a prepare usually asks only those two.
+TEST_F(IncompleteLogTest, SkippedThirdVoterKeepsTheWriteThatADiskHasLost) {
+  const auto run_scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await CreateFile();
+    GetServer(1).Crash(CrashType::kProcess);
+    co_await WriteAndLoseBatch(CrashType::kPowerLoss);
+    GetServer(2).Crash(CrashType::kProcess);
+    for (const size_t index : {0, 1}) GetServer(index).Start();
+    co_await ExpectSetWaitsForOperator(2);
+    EXPECT_EQ((co_await ReadFile())->bytes, "old");
+    GetServer(2).Start();
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
+TEST_F(IncompleteLogTest, RollbackAfterASkippedWitnessIsDetectedByTheOtherPeer) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await RollBackAfterSkippingTheWitness();
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    co_await Sleep(1min);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+    EXPECT_FALSE(co_await IsRollbackReported()) << "server 0 has not voted since";
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+// The second run of the proof in journal/admission.md.
+TEST_F(IncompleteLogTest, RebootWorksBesideARestartedWitnessAndADeadPeer) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await ShutDownAndStopWitness();
+    for (const size_t index : {0, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
+    for (const size_t index : {0, 1}) GetServer(index).Start();
+    co_await Sleep(10s);
+    EXPECT_EQ((co_await ReadFile())->bytes, "old");
+    GetServer(2).Start();
+    co_await Sleep(1min);
+    EXPECT_FALSE(co_await IsRollbackReported());
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+// The restarts raise the log position of server 0 above any that server 2 has seen.
+TEST_F(IncompleteLogTest, HolderRestoresAndReportsAWriteAfterARollbackBesideASkippedWitness) {
+  const auto run_scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
+    co_await RollBackAfterSkippingTheWitness();
+    for (const size_t index : {0, 1}) GetServer(index).Start();
+    co_await Sleep(10s);
+    EXPECT_EQ((co_await ReadFile())->bytes, "old");
+    for (const char* name : {"a", "b", "c"}) {
+      co_await MakeFile({kRootId, name}, name);
+      co_await RebootServer(0);
+      co_await Sleep(10s);
+    }
+    GetServer(2).Start();
+    co_await Sleep(1min);
+    EXPECT_EQ((co_await ReadFile())->bytes, "new");
+    co_await Execute({.type = OperationType::kLookUp, .location = {kRootId, "c"}});
+    co_await RebootServer(1);
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await IsRollbackReported());
+    const TreeRepairOptions options{.report_problem = [](const auto&, const auto&) {}};
+    EXPECT_TRUE(co_await RepairTree(client_.GetSession(), options));
+    co_await Sleep(1min);
+    EXPECT_FALSE(co_await IsRollbackReported());
+  };
+  ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
+}
+
+TEST_F(IncompleteLogTest, PowerCutAfterTheChoiceOfAMoveNeedsNoSecondCommand) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    GetServer(1).Crash(CrashType::kPowerLoss);
+    const Membership current = GetSet().GetMembership();
+    const Membership moved = current.MakeSuccessor(1, {0, 1, "moved:1", JoinCause::kMove});
+    for (const size_t index : {0, 2})
+      EXPECT_TRUE(
+          co_await CallReplica(GetSet(), index, ProposeMembershipRequest{current.epoch, {1, 1}, moved}));
+    for (const size_t index : {0, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
+    cluster_.AddReplacement(1, "moved:1");
+    for (const size_t index : {0, 2}) GetServer(index).Start();
+    co_await Sleep(1min);
+    EXPECT_EQ((co_await ReadFile())->bytes, "old");
+  };
+  ExpectCorrectRun(run_scenario());
+}
+
+// After a restart, the ring of the deferred batches begins at index 1 and ends at index 0.
+TEST_F(IncompleteLogTest, ListOfUndecidedKeysCoversAWrappedRing) {
+  const auto run_scenario = [&]() -> Task<> {
+    co_await CreateFile();
+    SimulatedServer& server = GetServer(0);
+    co_await server.ShutDown();
+    const NodeOptions& options = server.GetOptions();
+    const std::unique_ptr<Store> store =
+        (co_await OpenStore(server.host, server.disk, options.store, {})).value();
+    const ReplicaMetadata metadata = LoadMetadata(*store, options.cluster_map, 0).value();
+    const std::vector<Key> keys{MakeInodeKey(file_id_), MakeEntryKey(kRootId, "frame")};
+    {
+      Replica replica{
+          server.host, *store, options.timing, {server.host, *store, options.timing, metadata, {}, {}}};
+      for (const Key& key : keys) {
+        const Value value = DecodeValue(key, replica.records.LoadRecord(key).value).value();
+        const Ballot ballot{metadata.membership.epoch, replica.identity.GetClock().Tick(), 1};
+        replica.records.StoreAccepted({.key = key, .record = {{ballot, 1}, Encode(value)}}, value,
+                                      replica.records.LoadState(key));
+        replica.records.GetWorkTables().GetDeferredKeys().SealBatches();
+      }
+    }
+    Replica replica{
+        server.host, *store, options.timing, {server.host, *store, options.timing, metadata, {}, {}}};
+    const CheckedPeer peer{replica.identity.GetBootId(), metadata.membership.epoch};
+    std::vector<Key> listed_keys;
+    for (std::optional cursor = UndecidedKeyCursor(); cursor;) {
+      const auto page =
+          (co_await HandleListUndecidedKeys(replica, {.peer = peer, .cursor = *cursor})).value();
+      for (const KeyVersion& each : page.keys) listed_keys.push_back(each.key);
+      cursor = page.next_cursor;
+    }
+    EXPECT_EQ(listed_keys, keys);
   };
   ASSERT_TRUE(simulation_.Run(run_scenario(), 1h));
 }

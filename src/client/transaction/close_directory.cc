@@ -43,14 +43,16 @@ Task<Result<>> CloseShard(Session& session, const Key& guard_key, const Intent& 
   for (std::optional<Key> begin = prefix; begin;) {
     Call call(session.cluster.GetSetOfKey(guard_key),
               ScanRequest{*begin, GetPrefixEnd(prefix), kMaxBatchCount, guard_key});
-    size_t empty_count = 0;
+    std::array<bool, kReplicaCount> is_replica_empty{};
     begin.reset();
     const bool is_empty = co_await call.Gather({.initial_count = kReplicaCount}, [&] {
-      for (std::optional<ScanReply>& reply : call.replies) {
-        if (!reply) continue;
-        empty_count += IsClosedAndEmpty(guard_key, *reply, intent.id, blocking_keys) ? 1 : 0;
-        if (reply->next_key && (!begin || *reply->next_key < *begin)) begin = reply->next_key;
-        reply.reset();
+      size_t empty_count = 0;
+      for (size_t index = 0; index < kReplicaCount; ++index) {
+        if (const std::optional<ScanReply> reply = std::exchange(call.replies[index], std::nullopt)) {
+          is_replica_empty[index] = IsClosedAndEmpty(guard_key, *reply, intent.id, blocking_keys);
+          if (reply->next_key && (!begin || *reply->next_key < *begin)) begin = reply->next_key;
+        }
+        empty_count += is_replica_empty[index] && call.GetStatus(index) == Status::kOk ? 1 : 0;
       }
       return empty_count >= kQuorumSize;
     });

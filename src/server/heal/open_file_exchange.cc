@@ -13,11 +13,13 @@ TimePoint GetCallDeadline(const HealContext& context) {
   return context.scheduler.GetTime() + context.replica.timing.round_timeout;
 }
 
-Task<Result<>> CopyClient(HealContext& context, size_t peer_index, ClientSummary summary) {
+Task<Result<>> CopyClient(HealContext& context, size_t peer_index, ClientSummary summary,
+                          bool allows_starting) {
   OpenFileTable& table = context.open_files;
   // Each batch has a bucket, so a client that keeps changing its files cannot prolong the copy.
   for (size_t batch_count = 0; batch_count < kOpenFileBucketCount; ++batch_count) {
-    const FetchOpenFilesRequest request{summary.client_id, table.GetVersions(summary.client_id)};
+    const FetchOpenFilesRequest request{summary.client_id, table.GetVersions(summary.client_id),
+                                        allows_starting};
     const auto buckets =
         co_await CallReplica(context.GetPeers(), peer_index, request, GetCallDeadline(context));
     if (!buckets) co_return MakeError(EAGAIN);
@@ -33,15 +35,15 @@ Task<Result<>> CopyClient(HealContext& context, size_t peer_index, ClientSummary
 
 }  // namespace
 
-Task<bool> CopyOpenFiles(HealContext& context, size_t peer_index) {
-  const Outcome<ListClientsRequest::Reply> summaries =
-      co_await CallReplica(context.GetPeers(), peer_index, ListClientsRequest{}, GetCallDeadline(context));
+Task<bool> CopyOpenFiles(HealContext& context, size_t peer_index, bool allows_starting) {
+  const Outcome<ListClientsRequest::Reply> summaries = co_await CallReplica(
+      context.GetPeers(), peer_index, ListClientsRequest{allows_starting}, GetCallDeadline(context));
   if (!summaries) co_return false;
   TaskGroup fetches(context.scheduler);
   for (const ClientSummary& summary : *summaries) {
     if (fetches.HasFailed() || !context.open_files.MergeSummary(summary)) continue;
     co_await fetches.WaitUntilBelow(kMaxConcurrentFetches);
-    fetches.Spawn(CopyClient(context, peer_index, summary));
+    fetches.Spawn(CopyClient(context, peer_index, summary, allows_starting));
   }
   co_return (co_await fetches.Join()).has_value();
 }

@@ -6,8 +6,9 @@
 
 namespace mendfs {
 
-// Returns false if the peer does not vote, or the copy is incomplete.
-Task<bool> CopyOpenFiles(HealContext& context, size_t peer_index);
+// Returns false if the copy is incomplete, or the peer does not vote. With `allows_starting` it may be
+// starting.
+Task<bool> CopyOpenFiles(HealContext& context, size_t peer_index, bool allows_starting = false);
 
 // Never returns. REQUIRES: the replica has been admitted.
 Task<> ExchangeOpenFiles(HealContext& context, size_t peer_index);

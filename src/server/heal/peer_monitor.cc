@@ -23,6 +23,21 @@ void MergeRelayedMembership(Identity& identity, const PeerHeader& header) {
     identity.MergeMembership(header.membership);
 }
 
+// Two members have accepted the same proposal. Voters would finish it, but a replica that is starting may be
+// waiting for the server that it replaces.
+void InstallChosenMembership(Identity& identity, const HelloReply& reply) {
+  const ReplicaMetadata& metadata = identity.GetMetadata();
+  const MembershipVote& vote = metadata.vote;
+  // A vote with a higher promise may have been taken over from a peer.
+  if (identity.GetState() != ReplicaState::kStarting ||
+      !reply.header.membership.HasSameEpoch(metadata.membership) ||
+      reply.header.member_id != metadata.membership.members[reply.header.member_index % kReplicaCount].id ||
+      !vote.accepted || vote.promise != vote.accepted_number || reply.vote != vote)
+    return;
+  CountBranch("starting replica installs a chosen membership");
+  identity.MergeMembership(reply.vote.accepted.value_or(Membership()));
+}
+
 }  // namespace
 
 Task<> PeerMonitor::Run(size_t peer_index) {
@@ -62,6 +77,7 @@ Task<> PeerMonitor::Run(size_t peer_index) {
             {ESTALE, fmt::format("server {} has seen a later state of this directory",
                                  identity.GetMetadata().membership.members[peer_index].server_index)});
       }
+      if (is_peer_current) InstallChosenMembership(identity, *reply);
       if (is_peer_current) headers_[peer_index] = reply->header;
       has_received_header_ |= is_peer_current;
       if (IsVoting(peer_index)) voting_times_[peer_index] = context_.scheduler.GetTime();
@@ -107,7 +123,8 @@ Task<Outcome<HelloReply>> PeerMonitor::HandleHello(const HelloRequest& request) 
         .SetAddress(context_.GetMap().GetServerAddress(member.server_index));
   }
   const HelloReply reply{identity.MakeHeader(), is_sender_rolled_back,
-                         identity.GetMetadata().peer_positions[peer_index], identity.GetMetadata().adoptions};
+                         identity.GetMetadata().peer_positions[peer_index], identity.GetMetadata().adoptions,
+                         identity.GetMetadata().vote};
   const PeerPosition& known = reply.known_position;
   if (const PeerPosition saved = std::exchange(saved_positions_[peer_index], known);
       saved.member_id != known.member_id ||

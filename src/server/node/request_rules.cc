@@ -160,9 +160,13 @@ bool NeedsAdminKey(const Request& request) {
       request);
 }
 
-bool NeedsVotingReplica(const Request& request) {
-  return std::visit([]<typename RequestType>(const RequestType&) { return kNeedsVotingReplica<RequestType>; },
-                    request);
+bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files) {
+  const auto needs_voter = [&]<typename RequestType>(const RequestType& each) {
+    if constexpr (requires { each.allows_starting; })
+      return !each.allows_starting || !is_starting_with_open_files;
+    return kNeedsVotingReplica<RequestType>;
+  };
+  return std::visit(needs_voter, request);
 }
 
 }  // namespace mendfs

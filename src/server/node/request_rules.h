@@ -9,7 +9,8 @@ namespace mendfs {
 // Keys are valid, and every field is within its limit in protocol/limits.h.
 bool IsWellFormed(const Request& request);
 bool NeedsAdminKey(const Request& request);
-bool NeedsVotingReplica(const Request& request);
+// `is_starting_with_open_files`: the replica is starting, and has loaded its OpenFileTable.
+bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files);
 
 template <typename RequestType, typename... Types>
 inline constexpr bool kIsAnyOf = (std::is_same_v<RequestType, Types> || ...);
@@ -21,7 +22,7 @@ inline constexpr bool kNeedsVotingReplica =
               RenewLockRequest, ReachabilityReport, SurveyClientsRequest, CancelRequest,
               AnnounceChannelRequest, ListBlobWindowRequest, ReadBlobWindowRequest, ScanLostRangeRequest,
               ListOlderProgramsRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
-              SkipPeerRequest>;
+              SkipPeerRequest, ListClientsRequest, FetchOpenFilesRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>

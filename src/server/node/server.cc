@@ -70,6 +70,7 @@ Result<> Server::Start(Network& network, const std::string& listen_address, cons
 
 Task<> Server::RunHealers() {
   co_await heal_context_.open_files.Load();
+  has_loaded_open_files_ = true;
   co_await AdmitReplica(heal_context_, peer_monitor_, log_verifier_, blob_copier_);
   replica_.store.ForbidBlockingReads();
   tasks_.Spawn(digests_.ReportDeferredKeys());
@@ -142,7 +143,8 @@ ReplyHeader Server::MakeReplyHeader(const Caller& caller) {
           .queue_microseconds = to_microseconds(request_queue_.GetDelay(caller)),
           .peak_queue_microseconds =
               caller.role == Role::kAdmin ? to_microseconds(replica_.queue_delay.Get()) : 0,
-          .lagging_peer_mask = digests_.GetLaggingPeerMask()};
+          .lagging_peer_mask = digests_.GetLaggingPeerMask(),
+          .recovery_counts = identity.GetMetadata().recovery_counts};
 }
 
 Status Server::CheckRequest(const Caller& caller, const Request& request) const {
@@ -155,7 +157,9 @@ Status Server::CheckRequest(const Caller& caller, const Request& request) const 
   if (std::holds_alternative<AcceptRequest>(request) && caller.role != Role::kAdmin &&
       replica_.identity.IsVoting() && !replica_.identity.AcceptsClientWrites())
     return Status::kBusy;
-  if (!NeedsVotingReplica(request) || replica_.identity.IsVoting()) return Status::kOk;
+  const bool is_starting = replica_.identity.GetState() == ReplicaState::kStarting;
+  if (!NeedsVotingReplica(request, is_starting && has_loaded_open_files_) || replica_.identity.IsVoting())
+    return Status::kOk;
   if (replica_.identity.GetState() == ReplicaState::kStalled) return Status::kStalled;
   return replica_.identity.GetState() <= ReplicaState::kVoting ? Status::kStarting : Status::kRebuilding;
 }
@@ -199,6 +203,7 @@ template <typename RequestType>
 Task<> Server::Serve(Caller caller, RequestType request) {
   const Identity& identity = replica_.identity;
   const Epoch epoch = identity.GetEpoch();
+  const RecoveryCounts recovery_counts = identity.GetMetadata().recovery_counts;
   if (kCountsAsLoad<RequestType> && caller.role != Role::kAdmin)
     replica_.store.GetBackgroundBudget().RecordRequest();
   // Only healers and administrative commands hold the admin key.
@@ -218,7 +223,9 @@ Task<> Server::Serve(Caller caller, RequestType request) {
   }
   // The header of a vote must name the epoch in which the vote was cast.
   if (!can_answer()) outcome = tl::unexpected(Status::kWrongEpoch);
-  rpc_server_.SendReply(caller, MakeReplyHeader(caller), outcome);
+  ReplyHeader header = MakeReplyHeader(caller);
+  header.recovery_counts = recovery_counts;
+  rpc_server_.SendReply(caller, std::move(header), outcome);
 }
 
 }  // namespace mendfs

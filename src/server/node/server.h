@@ -116,6 +116,7 @@ class Server {
   }
 
   TimePoint start_time_;
+  bool has_loaded_open_files_ = false;
   std::string failure_domain_;
   Replica replica_;
   RpcServer rpc_server_;

@@ -30,6 +30,11 @@ void AddPeerFaults(HealContext& context, const PeerMonitor& peers, Faults& fault
       faults[FormatServer(set, index)] = DescribeFailure(channel);
     }
   }
+  if (const std::optional<uint32_t>& server_index = identity.GetMetadata().late_rollback_server_index) {
+    faults[fmt::format("the disk of server {}", *server_index)] =
+        "was rolled back and voted before that was detected, so reads may have missed its later writes, and "
+        "changes of the same files may have replaced them; check those files, and run `mendfs repair`";
+  }
   if (voter_count < kQuorumSize)
     faults[fmt::format("set {}", set.GetIndex())] = "has no quorum that this server can reach";
 }

@@ -24,6 +24,14 @@ uint64_t DrawBootId(Scheduler& scheduler, uint64_t adoption_id) {
   return adoption_id == 0 ? random : (adoption_id << kAdoptionIdShift) | (random >> kAdoptionIdShift);
 }
 
+// True if `successor` replaces a voter that has not reported the loss of its store.
+bool MayHaveKeptStore(const ReplicaMetadata& metadata, size_t replica_index, const Member& successor) {
+  const Member& member = metadata.membership.members[replica_index];
+  return member.server_index != successor.server_index &&
+         metadata.peer_positions[replica_index].member_id == member.id &&
+         (successor.cause == JoinCause::kSilence || successor.cause == JoinCause::kOperator);
+}
+
 }  // namespace
 
 std::vector<HistoryId> ReplicaMetadata::ListPendingHistoryIds() const {
@@ -115,7 +123,8 @@ Identity::Identity(Scheduler& scheduler, Store& store, const Timing& timing, Rep
       boot_id_(DrawBootId(scheduler, metadata_.own_adoption_id)),
       boot_position_(metadata_.announced_position),
       durable_ceiling_(metadata_.ceiling),
-      ceiling_lead_(timing.history_lifetime.count() / kCeilingLeadsPerHistory) {
+      ceiling_lead_(timing.history_lifetime.count() / kCeilingLeadsPerHistory),
+      late_rollback_detected_(scheduler) {
   clock_.Observe(std::max(metadata_.ceiling, metadata_.horizon) + 1);
 }
 
@@ -149,6 +158,10 @@ void Identity::MergeMembership(const Membership& membership) {
     spdlog::info("set {} enters epoch {}: {}", GetSetIndex(), membership.epoch,
                  DescribeChange(metadata_.membership, membership));
     if (!metadata_.verified_membership) metadata_.verified_membership = metadata_.membership;
+    for (const size_t index : GetPeerIndexes()) {
+      if (state_ == ReplicaState::kStarting && MayHaveKeptStore(metadata_, index, membership.members[index]))
+        metadata_.unchecked_predecessors[index] = metadata_.membership.members[index];
+    }
     metadata_.membership = membership;
     metadata_.vote = {};
     Save();
@@ -186,14 +199,67 @@ void Identity::ClearRepairMarkRequest() {
   Save();
 }
 
+void Identity::ClearLateRollback() {
+  metadata_.late_rollback_server_index.reset();
+  Save();
+}
+
 void Identity::SetPeerLagging(size_t peer_index, bool is_lagging) {
   if (IsPeerLagging(peer_index) == is_lagging) return;
   metadata_.lagging_peers ^= 1U << peer_index;
   Save();
 }
 
+void Identity::IncrementRecoveryCount() {
+  ++metadata_.recovery_counts[GetReplicaIndex()];
+  Save();
+}
+
+void Identity::MergeRecoveryCounts(const RecoveryCounts& counts) {
+  RecoveryCounts merged{};
+  std::ranges::transform(metadata_.recovery_counts, counts, merged.begin(), std::ranges::max);
+  if (std::exchange(metadata_.recovery_counts, merged) != merged) Save();
+}
+
+void Identity::RecordUnwitnessedStart() {
+  // Each later start from this store then recovers a higher position.
+  AnnouncePosition();
+  metadata_.unwitnessed_starts[GetReplicaIndex()] = {metadata_.member_id.value_or(0), boot_id_,
+                                                     boot_position_};
+  Save();
+}
+
+void Identity::MergeUnwitnessedStart(size_t replica_index, const PeerPosition& start) {
+  const Member& member = metadata_.membership.members[replica_index];
+  PeerPosition& known = metadata_.unwitnessed_starts[replica_index];
+  if (start.boot_id == 0 || start.member_id != member.id ||
+      (known.boot_id != 0 && known.member_id == member.id && known.position >= start.position))
+    return;
+  known = start;
+  // Every header of a store that has continued from `start` names it.
+  if (const PeerPosition& seen = metadata_.peer_positions[replica_index];
+      seen.member_id == member.id && seen.boot_id != start.boot_id && seen.position > start.position &&
+      IsEnabled(SafetyRule::kUndetectedRollbackIsReported)) {
+    CountBranch("rollback detected after its votes");
+    metadata_.late_rollback_server_index = member.server_index;
+    metadata_.needs_repair_mark = true;
+    late_rollback_detected_.NotifyAll();
+  }
+  Save();
+}
+
+bool Identity::LacksUnwitnessedStart(const PeerHeader& header) const {
+  const size_t peer_index = header.member_index % kReplicaCount;
+  const PeerPosition& known = metadata_.unwitnessed_starts[peer_index];
+  return known.boot_id != 0 && known.member_id == header.member_id && known.boot_id != header.boot_id &&
+         known != header.unwitnessed_starts[peer_index];
+}
+
 void Identity::StartVoting() {
   if (is_stopped_) return;
+  if (std::ranges::any_of(std::exchange(metadata_.unchecked_predecessors, {}),
+                          &std::optional<Member>::has_value))
+    Save();
   if (std::exchange(metadata_.is_learner, false)) {
     Save();
     epoch_position_ = store_.GetPosition();
@@ -216,7 +282,9 @@ PeerHeader Identity::MakeHeader() {
           .position = metadata_.announced_position,
           .clock = clock_.Tick(),
           .horizon = metadata_.horizon,
-          .is_sole_survivor = IsSoleSurvivor()};
+          .is_sole_survivor = IsSoleSurvivor(),
+          .recovery_counts = metadata_.recovery_counts,
+          .unwitnessed_starts = metadata_.unwitnessed_starts};
 }
 
 PeerHeader Identity::AnnouncePosition() {
@@ -237,7 +305,15 @@ bool Identity::ObserveHeader(const PeerHeader& header) {
   if (header.membership.DivergesFrom(metadata_.membership)) return false;
   clock_.Observe(header.clock);
   MergeMembership(header.membership);
-  if (header.member_id != metadata_.membership.members[peer_index].id) return true;
+  MergeRecoveryCounts(header.recovery_counts);
+  const bool is_sender_member = header.member_id == metadata_.membership.members[peer_index].id;
+  for (size_t index = 0; index < kReplicaCount && metadata_.IsMember(); ++index) {
+    // A replaced server may reach only this replica, which then passes its own lost start on to the witness.
+    if (index != GetReplicaIndex() || (!is_sender_member && state_ == ReplicaState::kVoting))
+      MergeUnwitnessedStart(index, header.unwitnessed_starts[index]);
+  }
+  if (!is_sender_member) return true;
+  if (LacksUnwitnessedStart(header)) return false;
   // A former member keeps the positions of its own history. See FindOutdatedAdoptions.
   PeerPosition unsaved = metadata_.peer_positions[peer_index];
   PeerPosition& known = metadata_.IsMember() ? metadata_.peer_positions[peer_index] : unsaved;

@@ -72,6 +72,14 @@ struct ReplicaMetadata {
   // The store has not voted beside both peers since replica format 3, so it may be newer than the backups of
   // an adoption by release 0.2.0, which left no record.
   bool may_have_missed_adoption = false;
+  RecoveryCounts recovery_counts{};
+  UnwitnessedStarts unwitnessed_starts;
+  // By replica index: a voter that has retired while this replica was starting. Its log may have lost that
+  // change, and writes that only the retired member shares.
+  std::array<std::optional<Member>, kReplicaCount> unchecked_predecessors;
+  // A peer that this replica has admitted, and whose disk has later proved to be rolled back. It lasts until
+  // `repair`.
+  std::optional<uint32_t> late_rollback_server_index;
   UnknownFields unknown_fields;
 
   // The store belongs to its set, as far as it knows.
@@ -137,8 +145,13 @@ class Identity {
   ProposeMembershipReply VoteOnMembership(const ProposeMembershipRequest& request);
   void MarkOldBlobsSwept();
   void ClearRepairMarkRequest();
+  void ClearLateRollback();
+  Waiter WaitForLateRollback() { return late_rollback_detected_.Wait(); }
   bool IsPeerLagging(size_t peer_index) const { return (metadata_.lagging_peers & (1U << peer_index)) != 0; }
   void SetPeerLagging(size_t peer_index, bool is_lagging);
+  void IncrementRecoveryCount();
+  // REQUIRES: a peer has checked this start.
+  void RecordUnwitnessedStart();
   void StartVoting();
   // See MonitorDisk.
   void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }
@@ -167,6 +180,11 @@ class Identity {
   void Save();
 
  private:
+  void MergeRecoveryCounts(const RecoveryCounts& counts);
+  void MergeUnwitnessedStart(size_t replica_index, const PeerPosition& start);
+  // The sender's store lacks a start that this replica knows of.
+  bool LacksUnwitnessedStart(const PeerHeader& header) const;
+
   Store& store_;
   ReplicaMetadata metadata_;
   std::string address_;
@@ -182,6 +200,7 @@ class Identity {
   Clock durable_ceiling_;
   Clock ceiling_lead_;
   std::array<std::optional<Epoch>, kReplicaCount> voting_epochs_;
+  Signal late_rollback_detected_;
 };
 
 }  // namespace mendfs

@@ -31,6 +31,10 @@ inline constexpr auto kFields<ReplicaMetadata> = std::tuple{
     Field{23, &ReplicaMetadata::own_adoption_id},
     Field{24, &ReplicaMetadata::verified_membership},
     Field{25, &ReplicaMetadata::may_have_missed_adoption},
+    SparseField{26, &ReplicaMetadata::recovery_counts},
+    SparseField{27, &ReplicaMetadata::unwitnessed_starts},
+    SparseField{28, &ReplicaMetadata::unchecked_predecessors},
+    Field{29, &ReplicaMetadata::late_rollback_server_index},
 };
 
 namespace {

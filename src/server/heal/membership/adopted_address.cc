@@ -48,9 +48,16 @@ Task<> ProposeOfflineChanges(HealContext& context, const PeerMonitor& monitor) {
   const ReplicaMetadata& metadata = identity.GetMetadata();
   while (true) {
     if (metadata.needs_repair_mark && AwaitsRepair(metadata.membership)) identity.ClearRepairMarkRequest();
+    if (metadata.late_rollback_server_index && !metadata.needs_repair_mark &&
+        !AwaitsRepair(metadata.membership))
+      identity.ClearLateRollback();
     const std::vector<HistoryId> history_ids = metadata.ListPendingHistoryIds();
     const bool has_changes = metadata.needs_repair_mark || metadata.IsOwnAdoptionPending();
-    if (identity.GetEpoch() >= metadata.min_epoch && !has_changes) co_return;
+    if (identity.GetEpoch() >= metadata.min_epoch && !has_changes) {
+      if (!metadata.late_rollback_server_index) co_await identity.WaitForLateRollback();
+      co_await context.scheduler.Sleep(context.replica.timing.survey_interval);
+      continue;
+    }
     // Without a history id, two outdated copies alone must not jump past the later epochs of a member that
     // still has its disk.
     std::optional<Membership> current = FindPeerMembership(identity, monitor, 2);

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "rpc/call.h"
+#include "rpc/server_connection.h"
 #include "server/heal/records/peer_reconciliation.h"
 
 namespace mendfs {
@@ -27,6 +28,8 @@ Task<> LogVerifier::VerifyLog() {
                           (evidence.state == LogState::kIncomplete && trusts_disk_flushes_);
   co_await ReplaceLostVotes(!is_trusted && !identity.IsSoleSurvivor() &&
                             IsEnabled(SafetyRule::kUnprovenLogNeedsBothPeers));
+  if (evidence.state == LogState::kSealed && IsEnabled(SafetyRule::kUnwitnessedStartIsStored))
+    co_await AnnounceUnwitnessedStart();
 }
 
 Outcome<bool> LogVerifier::HandleSkipPeer(const SkipPeerRequest& request) {
@@ -67,17 +70,32 @@ Task<size_t> LogVerifier::ChooseWitness() {
   });
 }
 
+// While this replica does not vote, a learner takes over the records of its predecessor.
+Task<bool> LogVerifier::AwaitsHandover(size_t peer_index) {
+  const std::optional<Member> predecessor =
+      context_.replica.identity.GetMetadata().unchecked_predecessors[peer_index];
+  if (!predecessor || !IsEnabled(SafetyRule::kRetiredHolderIsAwaited)) co_return false;
+  CountBranch("replica asks for a retired store");
+  ServerConnection server(context_.GetPeers().GetCluster(), predecessor->server_index,
+                          predecessor->GetAddress(context_.GetMap()));
+  const Result<ServerStatus> status =
+      co_await server.Call(StatusRequest{}, context_.replica.timing.round_timeout);
+  co_return !status || status->member_id == predecessor->id;
+}
+
 Task<LogVerifier::PeerAnswer> LogVerifier::AskPeer(size_t peer_index) {
   const std::optional<PeerHeader>& header = monitor_.GetHeader(peer_index);
+  bool has_answered = header.has_value();
   if (!header) {
     const Outcome<ServerStatus> status =
         co_await CallReplica(context_.GetPeers(), peer_index, StatusRequest{},
                              context_.scheduler.GetTime() + context_.replica.timing.round_timeout);
-    if (status && status->state > ReplicaState::kVoting) co_return PeerAnswer::kNoStore;
+    has_answered = (status && status->state > ReplicaState::kVoting) || header;
   }
-  if (header) co_return header->state <= ReplicaState::kVoting ? PeerAnswer::kChecked : PeerAnswer::kNoStore;
+  if (header && header->state <= ReplicaState::kVoting) co_return PeerAnswer::kChecked;
   const Member& member = context_.replica.identity.GetMetadata().membership.members[peer_index];
-  co_return skipped_member_ids_[peer_index] == member.id ? PeerAnswer::kNoStore : PeerAnswer::kSilent;
+  if (skipped_member_ids_[peer_index] == member.id) co_return PeerAnswer::kNoStore;
+  co_return has_answered && !co_await AwaitsHandover(peer_index) ? PeerAnswer::kNoStore : PeerAnswer::kSilent;
 }
 
 void LogVerifier::SetAwaitedPeers(ReplicaMask peers) {
@@ -115,6 +133,45 @@ Task<bool> LogVerifier::WaitForWitness(size_t witness_index) {
   }
 }
 
+bool LogVerifier::HasRecoveryCount(const PeerHeader& header) const {
+  const Identity& identity = context_.replica.identity;
+  const size_t index = identity.GetReplicaIndex();
+  return header.recovery_counts[index] == identity.GetMetadata().recovery_counts[index];
+}
+
+Task<> LogVerifier::AnnounceRecoveryCount() {
+  context_.replica.identity.IncrementRecoveryCount();
+  co_await WaitUntilStored(std::bind_front(&LogVerifier::HasRecoveryCount, this));
+}
+
+// The other peer then detects a second start from the same image, and tells the witness.
+Task<> LogVerifier::AnnounceUnwitnessedStart() {
+  Identity& identity = context_.replica.identity;
+  if (identity.GetState() != ReplicaState::kStarting) co_return;
+  CountBranch("start without the witness");
+  identity.RecordUnwitnessedStart();
+  co_await WaitUntilStored([&](const PeerHeader& header) {
+    return header.unwitnessed_starts[identity.GetReplicaIndex()].boot_id == identity.GetBootId();
+  });
+}
+
+Task<> LogVerifier::WaitUntilStored(std::function<bool(const PeerHeader&)> has_stored) {
+  const Identity& identity = context_.replica.identity;
+  co_await context_.replica.WaitUntilDurable();
+  monitor_.SendHellos();
+  while (true) {
+    ReplicaMask checked_peers;
+    ReplicaMask confirming_peers;
+    for (const size_t index : identity.GetPeerIndexes()) {
+      const std::optional<PeerHeader>& header = monitor_.GetHeader(index);
+      checked_peers[index] = header && header->state <= ReplicaState::kVoting;
+      confirming_peers[index] = checked_peers[index] && has_stored(*header);
+    }
+    if (confirming_peers == checked_peers && (checked_peers.any() || identity.IsSoleSurvivor())) co_return;
+    co_await monitor_.WaitForHeader(context_.scheduler.GetTime() + context_.replica.timing.digest_interval);
+  }
+}
+
 Task<> LogVerifier::ReplaceLostVotes(bool waits_for_silent_peers) {
   // A new one for each attempt would preempt the clients each time.
   std::optional<Clock> fence_clock;
@@ -124,7 +181,7 @@ Task<> LogVerifier::ReplaceLostVotes(bool waits_for_silent_peers) {
     for (const size_t peer_index : context_.replica.identity.GetPeerIndexes()) {
       if (!waits_for_silent_peers && !monitor_.GetHeader(peer_index)) co_return;
       const PeerAnswer answer = co_await AskPeer(peer_index);
-      silent_peers[peer_index] = answer == PeerAnswer::kSilent;
+      silent_peers[peer_index] = waits_for_silent_peers && answer == PeerAnswer::kSilent;
       if (const std::optional<PeerHeader>& header = monitor_.GetHeader(peer_index);
           header && answer == PeerAnswer::kChecked)
         headers.push_back(*header);
@@ -134,8 +191,16 @@ Task<> LogVerifier::ReplaceLostVotes(bool waits_for_silent_peers) {
     SetAwaitedPeers(silent_peers);
     if (headers.empty() && !waits_for_silent_peers) co_return;
     if (silent_peers.none() && !headers.empty()) {
-      if (!fence_clock) fence_clock = context_.replica.identity.GetClock().Tick();
-      if (co_await ReconcilePeers(context_, std::move(headers), *fence_clock)) co_return;
+      if (!fence_clock) {
+        fence_clock = context_.replica.identity.GetClock().Tick();
+        // A vote that the peers cast after their listing must not complete a quorum with a lost one.
+        if (IsEnabled(SafetyRule::kRecoveryPrecedesListing)) co_await AnnounceRecoveryCount();
+        continue;
+      }
+      // Their replies from before the reconciliation may lack a write that this replica has lost.
+      if (std::ranges::all_of(headers, std::bind_front(&LogVerifier::HasRecoveryCount, this)) &&
+          co_await ReconcilePeers(context_, std::move(headers), *fence_clock))
+        co_return co_await AnnounceRecoveryCount();
     }
     co_await context_.scheduler.Sleep(context_.replica.timing.digest_interval / 2);
   }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "server/heal/heal_context.h"
@@ -28,14 +29,20 @@ class LogVerifier {
   enum class PeerAnswer : uint8_t {
     kChecked,  // It has its store, and has compared this replica's log with what it remembers.
     kNoStore,  // Or an operator has skipped it.
-    kSilent,
+    kSilent,   // Or it has yet to take over the store of a retired member.
   };
 
+  Task<bool> AwaitsHandover(size_t peer_index);
   Task<PeerAnswer> AskPeer(size_t peer_index);
   void SetAwaitedPeers(ReplicaMask peers);
   // Returns false if the witness has no store.
   Task<bool> WaitForWitness(size_t witness_index);
   Task<> ReplaceLostVotes(bool waits_for_silent_peers);
+  bool HasRecoveryCount(const PeerHeader& header) const;
+  Task<> AnnounceRecoveryCount();
+  Task<> AnnounceUnwitnessedStart();
+  // Returns once `has_stored` holds for one peer, and for each that answers and has a store.
+  Task<> WaitUntilStored(std::function<bool(const PeerHeader&)> has_stored);
 
   HealContext& context_;
   PeerMonitor& monitor_;

@@ -313,7 +313,8 @@ Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
       continue;
     CountBranch("healer repairs an unchosen version");
     co_await repairs.WaitUntilBelow(kMaxConcurrentRepairs);
-    repairs.Spawn(context_.GetSession().proposer.Repair(batch.GetKey(target.index)));
+    repairs.Spawn(context_.GetSession().proposer.Repair(batch.GetKey(target.index),
+                                                        context_.replica.identity.GetReplicaIndex()));
   }
   co_await repairs.WaitForAll();
   if (!co_await SendDigest(sweep.peer_index, batch, targets)) sweep.has_failed = true;

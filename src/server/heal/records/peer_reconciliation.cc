@@ -7,6 +7,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "rpc/call.h"
+#include "server/heal/open_file_exchange.h"
 #include "server/heal/records/local_rewrite.h"
 #include "server/heal/table_cursor.h"
 
@@ -163,7 +164,8 @@ class UndecidedKeyCopy {
 };
 
 // An acceptor may report any proposal whose number is at or above that of its lost vote. The promises come
-// last, because they would refuse those proposals.
+// last, because they would refuse those proposals. A lost promise may have excluded such a vote, so a higher
+// promise keeps it from counting in InstallChosenMembership.
 void MergeMembershipVotes(Identity& identity, std::vector<MembershipVote> votes) {
   std::ranges::sort(votes, {}, &MembershipVote::accepted_number);
   for (const MembershipVote& vote : votes) {
@@ -172,8 +174,10 @@ void MergeMembershipVotes(Identity& identity, std::vector<MembershipVote> votes)
     identity.VoteOnMembership({identity.GetEpoch(), vote.accepted_number, vote.accepted});
   }
   for (const MembershipVote& vote : votes) {
-    if (vote.promise > identity.GetMetadata().vote.promise)
-      identity.VoteOnMembership({identity.GetEpoch(), vote.promise});
+    const ProposalNumber promise =
+        std::max(vote.promise, {vote.accepted ? vote.accepted_number.round + 1 : 0});
+    if (promise > identity.GetMetadata().vote.promise)
+      identity.VoteOnMembership({identity.GetEpoch(), promise});
   }
 }
 
@@ -188,7 +192,11 @@ Task<bool> ReconcilePeers(HealContext& context, std::vector<PeerHeader> headers,
     std::optional<MembershipVote> vote = co_await copy.Run(fence_clock);
     if (!vote || identity.GetEpoch() != epoch) co_return false;
     votes.push_back(std::move(*vote));
+    if (IsEnabled(SafetyRule::kOpenFilesAreRestored) &&
+        !co_await CopyOpenFiles(context, GetPeerReplicaIndex(headers[index]), /*allows_starting=*/true))
+      co_return false;
   }
+  context.open_files.SaveChanges();
   if (IsEnabled(SafetyRule::kLostMembershipVoteIsReplaced)) MergeMembershipVotes(identity, std::move(votes));
   co_await context.replica.WaitUntilDurable();
   co_return true;

@@ -58,6 +58,7 @@ Task<Outcome<ListUndecidedKeysReply>> HandleListUndecidedKeys(Replica& replica,
     if (state.version.HasRecord() && !state.IsChosen() && !replica.lost_keys.Contains(key))
       reply.keys.push_back({std::move(key), state.version});
   }
+  if (!reply.next_cursor) CountBranch("undecided keys listed");
   reply.membership_vote = replica.identity.GetMetadata().vote;
   co_await replica.WaitUntilDurable();
   if (!IsCheckedPeer(replica.identity, request.peer)) co_return tl::unexpected(Status::kWrongEpoch);
