@@ -125,15 +125,52 @@ which a store rarely causes and a pin usually does.
 
 - A page stays in its file until the reply to its WRITE. That reply now waits for the pending reads of hidden callers, and `FUSE_NOTIFY_RETRIEVE` then shows what they have written. A read that takes over 1 s is refused instead.
   So a read into a changed page is saved, and one into private memory succeeds (`test_read_into_a_page_is_saved_beside_one_mmap_without_thread_ids`, `test_simultaneous_writebacks_of_changed_pages_refuse_no_read_without_thread_ids`).
-- Before Linux 6.16 the WRITE has a copy, and the page can be dropped and allocated again meanwhile. The check at `fs/fuse/dev.c:1792` may be missing there, so retrieved bytes are not saved: a difference gives EIO. **That path was not run.**
+- Before Linux 6.16 the WRITE has a copy, and the page can be dropped and allocated again meanwhile. The check at `fs/fuse/dev.c:1792` may be missing there, so retrieved bytes are not saved: a difference gives EIO.
 - A refusal used to clear the next read of the whole process. It now clears only a read of the same file and offset, so each read within 10 s of such a writeback is refused once.
 
-**Neither fixed nor impossible,** and without a test:
+**A request that arrives late.** The mount assumed at most 10 s between a pin and its READ. A buffer whose second page belongs to a stopped mount disproved that, and lost the first page for AIO and io_uring
+(`test_read_is_saved_if_its_request_arrives_long_after_the_writeback`). For a caller with readable mappings the bound is now exact: the reply to the thread's previous read, or else the thread's start.
+A thread is therefore inspected once after each writeback, and no longer for 10 s after each page read.
 
-- For a hidden caller, a changed page whose WRITE is answered between the pin and the arrival of the READ, with no unchanged page beside it; and two threads that read the same offset of one file at once.
-- Before Linux 6.16, the copy between the check and the reply, for io_uring; and for a hidden caller, a changed page that is dropped during a writeback that `mmap` has not started.
+**Before Linux 6.16, a copy between the check and the reply.** The WRITE has a copy (`fs/fuse/file.c:2121`), and can be queued while the mount replies. So on those kernels each read is inspected while any file may have a writable mapping.
+If the buffer is not found, the mount sends a barrier after the reply. For each WRITE of a file that the process maps, up to 0.25 s after that barrier, it retrieves the pages. If they differ or are gone, `msync` and `close` give EIO.
+`test_read_by_io_uring_is_saved_or_reported_if_its_reply_overtakes_a_writeback` holds the reply with `strace`. The error can be needless, if the program reads, unmaps and maps again at once.
+On an emulated Linux 6.12, both cases lost the page before, and pass now. `test_asynchronous_read_into_a_mapping_is_saved_beside_another_mmap[submit_io_uring]` failed there in one of two runs, which was stopped before it printed the cause; it may be such an error.
+`test_simultaneous_writebacks_of_changed_pages_refuse_no_read_without_thread_ids` gets refusals there, with and without this change. Their cause was not traced.
 
-Keeping references to dropped pages would fix them, and refusing all reads after any writeback would refuse the first.
+### Impossible: the read of a hidden caller arrives after the writeback
+
+1. `fuse_direct_io` pins the buffer (`fs/fuse/file.c:1636`, `1545`) and only then queues the READ (`1647`). It sends nothing before, and holds no lock of the mapped file in between. `struct fuse_read_in` has no address.
+2. The time between the two has no bound: the thread can be preempted, or fault on a later page of the buffer.
+3. The pin of a page that a store has made writable causes no fault. So it leaves no trace in any request, nor in the page's bytes.
+4. An `mmap` writes the page back and drops it, whatever its pins (`file.c:2647`, `mm/truncate.c:681`, `574`). An error in the reply to that WRITE does not keep the page (`file.c:2557` to `2561`).
+5. A successful reply to the READ ends the call, and no reply makes the kernel pin again: the restart codes are rejected (`fs/fuse/dev.c:2038`).
+
+Take three runs. In each, a program stores to page X, and another thread maps the file, so the mount gets one WRITE of the changed page.
+
+| run | the read |
+|---|---|
+| 1 | There is none. |
+| 2 | It has pinned X before the WRITE, and its READ is queued at a later time T. |
+| 3 | It has pinned private memory, and its READ is queued at T. |
+
+Until T the runs are equal. In run 1 the mount must answer the WRITE, or `mmap` hangs, and must give up any reference to X that it has taken, or its memory grows with every writeback. Let T be after both.
+Then runs 2 and 3 send the same READ, and `/proc` shows neither caller. A success loses the bytes in run 2, where they go to a page that has left the file. An error fails run 3, which is any read of any program
+at any time after a writeback, and the repeated read is again run 3. So the mount must choose between this loss and refusing every read for ever.
+
+The proof covers the three cases that remain:
+
+- A changed page, as above: `test_read_is_saved_if_its_request_arrives_after_the_writeback_without_thread_ids`.
+- An unchanged page, which the mount takes for a pin. It refuses each read once for 10 s, so T is later, or is the time of the repetition: a second thread's read of the same offset has the same lock owner, and equals it.
+- Before Linux 6.16 the writeback ends at the copy (`file.c:2193`), so the page is dropped without any reply. The READ may then have arrived, but a mount that is not running cannot look at its queue between its last check and its reply.
+
+The proof does not exclude a remedy for a bounded T. The present one covers a READ that is queued before the page has been saved. Longer bounds were rejected by reasoning:
+
+| remedy for T up to 0.25 s | cost |
+|---|---|
+| Delay each reply to a WRITE. | An `mmap` or an unlock writes back page by page, so each dirty MiB takes 64 s. It also fails if the pin waits for that page's lock. |
+| Refuse each read once after any writeback. | `fread`, `execve` and the dynamic loader repeat no read, so one SQLite connection would fail other jobs. |
+| Hold references to written pages, by `splice`. | Each read must first unmap their successors, and then compare all pages of the last 0.25 s. A user's pipe holds 256 pages. |
 
 ## Other limits
 

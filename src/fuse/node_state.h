@@ -44,7 +44,12 @@ struct WriterState {
   absl::btree_map<uint64_t, std::vector<ByteRange>> missed_ranges;
   absl::btree_map<uint64_t, UnsavedPage> unsaved_pages;
 
-  size_t writeback_count = 0;  // The WRITE requests of mapped pages that await their reply.
+  size_t writeback_count = 0;                   // The WRITE requests of mapped pages that await their reply.
+  TimePoint writeback_time = TimePoint::min();  // The arrival of the latest one.
+  // The answered reads whose buffers may be in a mapping of the file, and whose replies may have overtaken a
+  // queued WRITE. The time is that of the latest decrement. See pinned_pages.h.
+  size_t unlocated_read_count = 0;
+  TimePoint unlocated_read_time = TimePoint::min();
   bool is_saving = false;
   uint64_t started_save_count = 0;
   uint64_t finished_save_count = 0;

@@ -66,16 +66,17 @@ Task<Result<Buffer>> CallInspector::ReadSplitWrite(pid_t thread_id, FileId file_
 Task<Result<std::vector<MappedSegment>>> CallInspector::FindMappedSegments(pid_t thread_id,
                                                                            dev_t device_number,
                                                                            FileId file_id, ByteRange range) {
-  return RunInThread<std::vector<MappedSegment>>(
+  if (thread_id == 0) co_return std::vector<MappedSegment>();
+  co_return co_await RunInThread<std::vector<MappedSegment>>(
       [=] { return ListMappedSegments(thread_id, device_number, file_id, range); });
 }
 
-Task<Result<std::optional<std::vector<FileId>>>> CallInspector::FindBufferCandidates(pid_t thread_id,
-                                                                                     dev_t device_number,
-                                                                                     FileId file_id,
-                                                                                     uint64_t offset) {
+Task<Result<std::optional<BufferCandidates>>> CallInspector::FindBufferCandidates(pid_t thread_id,
+                                                                                  dev_t device_number,
+                                                                                  FileId file_id,
+                                                                                  uint64_t offset) {
   if (thread_id == 0) co_return std::nullopt;
-  co_return co_await RunInThread<std::optional<std::vector<FileId>>>(
+  co_return co_await RunInThread<std::optional<BufferCandidates>>(
       [=] { return ListBufferCandidates(thread_id, device_number, file_id, offset); });
 }
 

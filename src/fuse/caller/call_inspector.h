@@ -39,8 +39,8 @@ class CallInspector {
   Task<Result<std::vector<MappedSegment>>> FindMappedSegments(pid_t thread_id, dev_t device_number,
                                                               FileId file_id, ByteRange range);
   // See ListBufferCandidates.
-  Task<Result<std::optional<std::vector<FileId>>>> FindBufferCandidates(pid_t thread_id, dev_t device_number,
-                                                                        FileId file_id, uint64_t offset);
+  Task<Result<std::optional<BufferCandidates>>> FindBufferCandidates(pid_t thread_id, dev_t device_number,
+                                                                     FileId file_id, uint64_t offset);
   // See FindLockStartFromEnd.
   Task<Result<std::optional<int64_t>>> ReadLockStartFromEnd(pid_t thread_id);
 

@@ -288,22 +288,25 @@ std::vector<MappedSegment> ListMappedSegments(pid_t thread_id, dev_t device_numb
   return segments;
 }
 
-std::optional<std::vector<FileId>> ListBufferCandidates(pid_t thread_id, dev_t device_number, FileId file_id,
-                                                        uint64_t offset) {
+std::optional<BufferCandidates> ListBufferCandidates(pid_t thread_id, dev_t device_number, FileId file_id,
+                                                     uint64_t offset) {
   if (!IsProcOfOwnNamespace()) return std::nullopt;
   const SystemCall call = WaitForSystemCall(thread_id);
-  std::vector<FileId> file_ids;
   const auto covers_offset = [&](const Transfer& read) { return CoversOffset(read, offset); };
   // Calls such as sendfile and execve read into the kernel's own pages.
   if (call.number && call.number != SYS_io_uring_enter &&
       (std::ranges::all_of(ListCallTransfers(thread_id, call), &Transfer::is_write) ||
        std::ranges::count_if(ListFileTransfers(thread_id, call, file_id, /*is_write=*/false),
                              covers_offset) == 1))
-    return file_ids;
+    return BufferCandidates();
   if (!std::ifstream(fmt::format("/proc/{}/maps", thread_id))) return std::nullopt;
+  std::vector<FileId> file_ids;
   for (const Mapping& mapping : ListWritableMappings(thread_id, device_number, {0, UINT64_MAX}))
     file_ids.push_back(mapping.file_id);
-  return file_ids;
+  if (file_ids.empty()) return BufferCandidates();
+  const std::optional<Duration> thread_age = ReadThreadAge(thread_id);
+  if (!thread_age) return std::nullopt;
+  return BufferCandidates{std::move(file_ids), *thread_age};
 }
 
 }  // namespace mendfs::fuse

@@ -45,9 +45,14 @@ Buffer ReadSplitWriteBytes(pid_t thread_id, FileId file_id, ByteRange range, boo
 std::vector<MappedSegment> ListMappedSegments(pid_t thread_id, dev_t device_number, FileId file_id,
                                               ByteRange range);
 
-// For the READ request at `offset` in `file_id`. Returns the files of `device_number` whose mappings may
-// contain a buffer that ListMappedSegments cannot find. Nothing if /proc hides the caller's mappings.
-std::optional<std::vector<FileId>> ListBufferCandidates(pid_t thread_id, dev_t device_number, FileId file_id,
-                                                        uint64_t offset);
+struct BufferCandidates {
+  std::vector<FileId> file_ids;  // Their mappings may contain a buffer that ListMappedSegments cannot find.
+  Duration thread_age{};         // Only with file_ids.
+};
+
+// For the READ request at `offset` in `file_id`. Considers only mapped files of `device_number`. Returns
+// nothing if /proc hides the caller's mappings.
+std::optional<BufferCandidates> ListBufferCandidates(pid_t thread_id, dev_t device_number, FileId file_id,
+                                                     uint64_t offset);
 
 }  // namespace mendfs::fuse

@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <csignal>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -47,6 +49,15 @@ bool IsIdMapped(pid_t thread_id, std::string_view map_name, uint32_t id) {
 }
 
 std::vector<uint32_t> ParseIds(std::istream& fields) { return {std::istream_iterator<uint32_t>(fields), {}}; }
+
+// `index` counts from the field after the command name. See proc(5).
+std::optional<uint64_t> ReadStatField(pid_t thread_id, size_t index) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), line, '\0');
+  std::istringstream rest(line.substr(line.rfind(')') + 1));
+  const std::vector<std::string> fields{std::istream_iterator<std::string>(rest), {}};
+  return index < fields.size() ? std::optional<uint64_t>(std::stoull(fields[index])) : std::nullopt;
+}
 
 }  // namespace
 
@@ -91,7 +102,6 @@ bool ThreadCredentials::HasCapability(Capability capability, std::optional<Permi
 }
 
 bool IsThreadDying(pid_t thread_id) {
-  // Of /proc/PID/stat, counted from the field after the command name. See proc(5).
   constexpr size_t kFlagsIndex = 6;
   constexpr uint64_t kExitingFlag = 0x4;  // The kernel's PF_EXITING.
   if (thread_id == 0 || !IsProcOfOwnNamespace()) return false;
@@ -105,10 +115,19 @@ bool IsThreadDying(pid_t thread_id) {
   // An exit releases the address space before it closes files. A read of "stat" would wait for a running
   // execve, which may wait for this mount.
   if (has_address_space) return false;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), line, '\0');
-  std::istringstream rest(line.substr(line.rfind(')') + 1));
-  const std::vector<std::string> fields{std::istream_iterator<std::string>(rest), {}};
-  return fields.size() > kFlagsIndex && (std::stoull(fields[kFlagsIndex]) & kExitingFlag) != 0;
+  return (ReadStatField(thread_id, kFlagsIndex).value_or(0) & kExitingFlag) != 0;
+}
+
+std::optional<Duration> ReadThreadAge(pid_t thread_id) {
+  constexpr size_t kStartTimeIndex = 19;
+  const std::optional<uint64_t> start_tick_count = ReadStatField(thread_id, kStartTimeIndex);
+  if (!start_tick_count) return std::nullopt;
+  timespec uptime{};
+  clock_gettime(CLOCK_BOOTTIME, &uptime);
+  const Duration tick = Duration(std::chrono::seconds(1)) / sysconf(_SC_CLK_TCK);
+  return std::chrono::ceil<Duration>(std::chrono::seconds(uptime.tv_sec) +
+                                     std::chrono::nanoseconds(uptime.tv_nsec)) -
+         tick * static_cast<int64_t>(*start_tick_count);
 }
 
 bool HasPendingSignal(pid_t thread_id) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/scheduler.h"
 #include "client/credentials.h"
 
 namespace mendfs::fuse {
@@ -33,6 +34,8 @@ bool IsProcOfOwnNamespace();
 
 // True if the thread has a fatal signal pending, or is exiting. False if the mount cannot see it.
 bool IsThreadDying(pid_t thread_id);
+// Returns an upper bound of the time since the thread's start. Can block.
+std::optional<Duration> ReadThreadAge(pid_t thread_id);
 
 // True if a signal that the thread does not block is pending for it or its process. False if the mount cannot
 // see the thread.

@@ -16,11 +16,6 @@
 namespace mendfs::fuse {
 namespace {
 
-// A pin makes a page dirty, so the kernel cannot drop it without a writeback.
-bool MayHaveDroppedPinnedPage(const Adapter& adapter, TimePoint request_time) {
-  return adapter.writeback_count > 0 || adapter.mapping_use_time > request_time - kMaxPinDuration;
-}
-
 Task<Result<>> WriteMappedSegment(Adapter& adapter, MappedSegment segment, Buffer bytes) {
   for (const NodeId node_id : adapter.nodes.GetNodeIds(segment.file_id)) {
     const NodeState& node = adapter.nodes.GetState(node_id);
@@ -58,7 +53,6 @@ Task<Result<>> WriteMappedBuffer(Request& request, FileId file_id, uint64_t offs
 
 Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, FileInfo info, uint64_t offset,
                                   uint32_t length, LockFence fence) {
-  const TimePoint request_time = request.adapter.scheduler.GetTime();
   const FileId file_id = request.GetFileId(node_id);
   const auto read = [&](ByteRange range) -> Task<Result<Buffer>> {
     CO_RETURN_IF_ERROR(co_await WaitForSavedPages(request.adapter, node_id, range));
@@ -72,10 +66,7 @@ Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, FileInfo inf
   Task<Result<Buffer>> task = MayBeCallPart(request, info->fh, length)
                                   ? ReadCallPart(request, node_id, info->fh, range, read)
                                   : read(range);
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await task);
-  if (bytes.GetSize() > 0 && MayHaveDroppedPinnedPage(request.adapter, request_time))
-    CO_RETURN_IF_ERROR(co_await WriteMappedBuffer(request, file_id, offset, bytes));
-  co_return bytes;
+  co_return co_await task;
 }
 
 Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset, FileInfo info) {
@@ -95,6 +86,8 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
     CO_RETURN_IF_ERROR(co_await CheckLockGuards(request.adapter, std::move(guards)));
   }
   if (bytes.GetSize() > 0) {
+    if (pending_read.MayMeetWriteback())
+      CO_RETURN_IF_ERROR(co_await WriteMappedBuffer(request, request.GetFileId(node_id), offset, bytes));
     CO_RETURN_IF_ERROR(
         co_await pending_read.CheckBuffer(request.GetFileId(node_id), offset, info->lock_owner));
   }

@@ -42,15 +42,6 @@ void LimitCachedPages(Adapter& adapter) {
   if (is_over_limit && !adapter.is_dropping_pages) adapter.SpawnTask(DropPagesOfAllNodes(adapter));
 }
 
-// Returns when the mount has received every request that the kernel had queued at the call.
-Task<> WaitForQueuedRequests(Adapter& adapter, NodeId node_id) {
-  const uint64_t barrier_count = adapter.sent_barrier_count + 1;
-  if (fuse_lowlevel_notify_retrieve(adapter.kernel, node_id, 0, 0, nullptr) != 0) co_return;
-  adapter.sent_barrier_count = barrier_count;
-  while (adapter.received_barrier_count < barrier_count && !adapter.is_stopping)
-    co_await adapter.node_progress.Wait();
-}
-
 Task<Result<>> InvalidatePages(Adapter& adapter, NodeId node_id, ByteRange range, bool waits_for_writebacks) {
   const std::shared_ptr<WriterState> writers = adapter.nodes.GetState(node_id).writers.lock();
   const uint64_t read_count = writers != nullptr ? writers->read_count : 0;
@@ -140,7 +131,6 @@ Buffer RecordPageRead(Adapter& adapter, NodeId node_id, ByteRange range, Buffer 
   const std::shared_ptr<WriterState> writers = adapter.nodes.GetState(node_id).writers.lock();
   if (writers == nullptr || !writers->may_be_mapped) return stored_bytes;
   adapter.mapped_nodes[node_id] = writers;
-  adapter.mapping_use_time = adapter.scheduler.GetTime();
   ++writers->read_count;
   std::string merged;
   // The kernel fills the rest of a short read with zeros.
@@ -162,6 +152,14 @@ Buffer RecordPageRead(Adapter& adapter, NodeId node_id, ByteRange range, Buffer 
   }
   LimitCachedPages(adapter);
   return merged.empty() ? stored_bytes : Buffer::Adopt(std::move(merged));
+}
+
+Task<> WaitForQueuedRequests(Adapter& adapter, NodeId node_id) {
+  const uint64_t barrier_count = adapter.sent_barrier_count + 1;
+  if (fuse_lowlevel_notify_retrieve(adapter.kernel, node_id, 0, 0, nullptr) != 0) co_return;
+  adapter.sent_barrier_count = barrier_count;
+  while (adapter.received_barrier_count < barrier_count && !adapter.is_stopping)
+    co_await adapter.node_progress.Wait();
 }
 
 Task<Result<>> DropPages(Adapter& adapter, NodeId node_id, ByteRange range) {

@@ -23,6 +23,8 @@ std::string MergePage(std::string_view stored_page, const UnsavedPage& page);
 
 // Returns the reply to a READ of the pages in `range`: `stored_bytes`, with the unsaved pages over them.
 Buffer RecordPageRead(Adapter& adapter, NodeId node_id, ByteRange range, Buffer stored_bytes);
+// Returns when the mount has received every request that the kernel had queued at the call.
+Task<> WaitForQueuedRequests(Adapter& adapter, NodeId node_id);
 // Makes the kernel write back and drop the pages that overlap `range`, and forgets their hashes unless a
 // writeback is still under way.
 Task<Result<>> DropPages(Adapter& adapter, NodeId node_id, ByteRange range);

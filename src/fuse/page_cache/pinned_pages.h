@@ -19,7 +19,7 @@ namespace mendfs::fuse {
 struct Adapter;
 class Request;
 
-// Bounds the time from the kernel's last page read or writeback for a pinned buffer to its READ request.
+// Bounds the time from the pin of a buffer to its READ request, if /proc hides the caller's mappings.
 inline constexpr Duration kMaxPinDuration = std::chrono::seconds(10);
 
 class PinnedPages {
@@ -32,14 +32,21 @@ class PinnedPages {
     PendingRead& operator=(const PendingRead&) = delete;
     ~PendingRead();
 
+    // False if no writeback can have missed the bytes of a reply that follows at once.
+    bool MayMeetWriteback() const;
     // Must directly precede the successful reply. Fails with EINTR, after which the caller's next read pins
     // its buffer again.
     Task<Result<>> CheckBuffer(FileId file_id, uint64_t offset, uint64_t lock_owner);
 
    private:
+    // Returns true if the buffer may have been dropped. `reader_key` is that of reply_times_.
+    Task<Result<bool>> InspectBuffer(FileId file_id, uint64_t offset, std::string_view reader_key);
+
     Request& request_;
     PinnedPages& pages_;
     uint64_t number_;
+    // The reply to the thread's previous read. Without one, any writeback is later.
+    TimePoint min_pin_time_ = TimePoint::min() + Duration(1);
   };
 
   // For each WRITE request of mapped pages, before the node's page hashes change.
@@ -55,7 +62,6 @@ class PinnedPages {
   // Shorter than `range` if the kernel lacks a page.
   Task<Buffer> RetrievePages(Adapter& adapter, NodeId node_id, ByteRange range);
 
-  ExpiringMap<TimePoint> writeback_times_;  // The latest, by file id.
   TimePoint writeback_time_ = TimePoint::min();
   TimePoint unchanged_writeback_time_ = TimePoint::min();  // Of a page that no store has changed.
   // Of the latest READ of a thread. Without a thread id, of the latest refusal of the same read.

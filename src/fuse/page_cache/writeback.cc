@@ -217,12 +217,10 @@ Task<> WritePages(Adapter& adapter, NodeId node_id, uint64_t offset, Buffer byte
   const std::shared_ptr<WriterState> writers = adapter.nodes.GetState(node_id).writers.lock();
   MENDFS_CHECK(writers != nullptr);  // The request names a writable handle.
   const uint64_t end = offset + bytes.GetSize();
-  adapter.mapping_use_time = adapter.scheduler.GetTime();
   if (!AddUnsavedPages(adapter, *writers, offset, std::exchange(bytes, {}).GetView())) co_return;
   const uint64_t save_count = writers->started_save_count + 1;
   if (!std::exchange(writers->is_saving, true)) adapter.SpawnTask(SavePages(adapter, node_id, writers));
   ++writers->writeback_count;
-  ++adapter.writeback_count;
   // The kernel's wait for the reply is uninterruptible, so within the limit it ends at the first failure.
   OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress);
   // The save may wait for the change of another mount, which waits for an invalidation.
@@ -238,8 +236,6 @@ Task<> WritePages(Adapter& adapter, NodeId node_id, uint64_t offset, Buffer byte
     RecordDiscardedPages(adapter, node_id, *writers, writers->save_result.error());
   }
   --writers->writeback_count;
-  --adapter.writeback_count;
-  adapter.mapping_use_time = adapter.scheduler.GetTime();
   adapter.node_progress.NotifyAll();
 }
 
