@@ -5,7 +5,7 @@ import os
 import random
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,6 +18,8 @@ from store_files import delete_redundancy
 VICTIM = 2
 DETECTION_TIMEOUT_SECONDS = 300
 MARKER_BYTES = 64
+# In a blob of 64 KiB. The parity on the server's own disk would restore a single block.
+BLOB_DAMAGE_OFFSETS = range(0, 48 << 10, 4096)
 
 
 def invert_byte(path: Path, offset: int) -> None:
@@ -78,9 +80,10 @@ class Damage:
         self.scenario.wait_for_heal()
         return path, content[:MARKER_BYTES]
 
-    def invert_bytes(self, marker: bytes) -> None:
+    def invert_bytes(self, marker: bytes, relative_offsets: Sequence[int] = (0,)) -> None:
         for path, offset in self.find_bytes(marker):
-            invert_byte(path, offset)
+            for relative_offset in relative_offsets:
+                invert_byte(path, offset + relative_offset)
 
     def check_content(self) -> None:
         assert find_damaged_frames(self.directory, self.names) == []
@@ -91,12 +94,13 @@ class Damage:
 
         def read_file() -> None:
             assert path.read_bytes() == self.marked_files[path]
-        self.expect_log_line("is damaged", lambda: self.invert_bytes(marker), read_file)
+        self.expect_log_line("is damaged", lambda: self.invert_bytes(marker, BLOB_DAMAGE_OFFSETS), read_file)
 
     def rot_blob_and_scrub(self) -> None:
         _, marker = self.write_marked_file()
         # A scrub pass begins 10 s after the start.
-        self.expect_log_line("is damaged", lambda: self.restart_server(lambda: self.invert_bytes(marker)))
+        self.expect_log_line("is damaged", lambda: self.restart_server(
+            lambda: self.invert_bytes(marker, BLOB_DAMAGE_OFFSETS)))
 
     def rot_log(self) -> None:
         path, _ = self.write_marked_file()
