@@ -82,6 +82,7 @@ enum class SafetyRule : uint8_t {
   kAcceptWaitsForLeases,
   kRenewalChecksVersion,
   kCacheChecksVersion,
+  kRepackChecksVersion,
   kLearnerCopiesBothPeers,
   kRecallWaitsForKernel,
   kAcceptWaitsForPageLeases,
@@ -129,6 +130,7 @@ class TestHooks {
   size_t max_missed_log_bytes = SIZE_MAX;
   size_t max_separate_holder_count = SIZE_MAX;
   size_t min_stream_bytes = SIZE_MAX;
+  size_t min_garbage_bytes = SIZE_MAX;
 };
 
 inline thread_local TestHooks* test_hooks = nullptr;
@@ -168,6 +170,11 @@ inline size_t LimitSeparateHolderCount(size_t holder_count) {
 // Lets small runs copy blobs in disk order.
 inline size_t LimitMinStreamBytes(size_t byte_count) {
   return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->min_stream_bytes);
+}
+
+// Lets small runs repack a blob.
+inline size_t LimitMinGarbageBytes(size_t byte_count) {
+  return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->min_garbage_bytes);
 }
 
 // Records that a rare branch was reached. `name` is a string literal.

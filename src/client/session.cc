@@ -27,6 +27,7 @@ Session::~Session() = default;
 
 Task<> Session::Drain() {
   co_await file_locks.ReleaseAll();
+  co_await blob_repacker.Drain();
   co_await settle_queue.Drain();
   co_await stamp_publisher.Drain();
   co_await open_files.ReleaseAll();

@@ -52,6 +52,7 @@ class Run final : public TestHooks {
       if (scenario_.cluster.timing.request_step == Duration()) server.host.cpu_costs.request = 20us;
     }
     min_stream_bytes = scenario_.min_stream_bytes;
+    min_garbage_bytes = scenario_.min_garbage_bytes;
     test_hooks = this;
   }
 

@@ -168,6 +168,8 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
   if (latency_remainder != 0) scenario.min_stream_bytes = 0;
   if (latency_remainder == 1)
     scenario.cluster.disk.speed = {1'000'000'000, scenario.cluster.disk.max_latency / 8};
+  // A third of the seeds repack even the smallest blobs.
+  if (scenario.max_window_bytes == 2000) scenario.min_garbage_bytes = 0;
   return scenario;
 }
 

@@ -69,6 +69,7 @@ struct Scenario {
   size_t max_control_bytes = SIZE_MAX;
   size_t max_window_bytes = SIZE_MAX;
   size_t min_stream_bytes = SIZE_MAX;
+  size_t min_garbage_bytes = SIZE_MAX;
 };
 
 Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level);

@@ -46,6 +46,7 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"AcceptWaitsForLeases", kAcceptWaitsForLeases},
     {"RenewalChecksVersion", kRenewalChecksVersion},
     {"CacheChecksVersion", kCacheChecksVersion},
+    {"RepackChecksVersion", kRepackChecksVersion},
     {"LearnerCopiesBothPeers", kLearnerCopiesBothPeers},
     {"RecallWaitsForKernel", kRecallWaitsForKernel},
     {"AcceptWaitsForPageLeases", kAcceptWaitsForPageLeases},

@@ -9,21 +9,16 @@
 namespace mendfs {
 namespace {
 
-struct StoredRange {
-  std::string encoded_extents;
-  Buffer bytes;
-};
-
 // Fetches no bytes if `previous` has the same extents, because that can take longer than a reservation lasts.
 Task<Result<StoredRange>> LoadRange(Session& session, FileId file_id, const Snapshot& snapshot,
                                     ByteRange range, const StoredRange& previous) {
   const Inode& inode = *snapshot.value.FindInode();
   range.end = std::min(range.end, inode.size);
   if (range.end <= range.begin) co_return StoredRange();
-  CO_ASSIGN_OR_RETURN(const Extents extents,
+  StoredRange stored;
+  CO_ASSIGN_OR_RETURN(stored.extents,
                       co_await LoadExtents(session, MakeInodeKey(file_id), inode.extent_map, range));
-  StoredRange stored{Encode(extents)};
-  if (stored.encoded_extents == previous.encoded_extents &&
+  if (Encode(stored.extents) == Encode(previous.extents) &&
       range.end - range.begin == previous.bytes.GetSize())
     co_return previous;
   CO_ASSIGN_OR_RETURN(stored.bytes, co_await FetchRange(session, file_id, snapshot, range));
@@ -46,9 +41,9 @@ Task<Result<Snapshot>> ReserveInode(Session& session, FileId file_id, LockFence 
   co_return snapshot;
 }
 
-Task<Result<>> CompareAndWrite(Session& session, FileId file_id, ByteRange range,
-                               absl::FunctionRef<Result<Buffer>(std::string_view)> make_bytes,
-                               LockFence fence) {
+Task<Result<>> ReplaceRange(Session& session, FileId file_id, ByteRange range,
+                            absl::FunctionRef<Task<Result<>>(const StoredRange&, WriteCondition)> write,
+                            LockFence fence) {
   int attempt_count = 0;
   StoredRange stored;
   while (true) {
@@ -73,11 +68,21 @@ Task<Result<>> CompareAndWrite(Session& session, FileId file_id, ByteRange range
     };
     CO_RETURN_IF_ERROR(co_await ReadContent(session, file_id, fence, load_range));
     CO_RETURN_IF_ERROR(reserve_result);
-    CO_ASSIGN_OR_RETURN(const Buffer bytes, make_bytes(stored.bytes.GetView()));
-    const Result<uint64_t> result =
-        co_await WriteConditionally(session, {}, file_id, range.begin, bytes, fence, std::move(condition));
-    if (!HasErrorCode(result, ECANCELED)) co_return result.map([](uint64_t) {});
+    const Result<> result = co_await write(stored, std::move(condition));
+    if (!HasErrorCode(result, ECANCELED)) co_return result;
   }
+}
+
+Task<Result<>> CompareAndWrite(Session& session, FileId file_id, ByteRange range,
+                               absl::FunctionRef<Result<Buffer>(std::string_view)> make_bytes,
+                               LockFence fence) {
+  const auto write = [&](const StoredRange& stored, WriteCondition condition) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, make_bytes(stored.bytes.GetView()));
+    CO_RETURN_IF_ERROR(
+        co_await WriteConditionally(session, {}, file_id, range.begin, bytes, fence, std::move(condition)));
+    co_return {};
+  };
+  co_return co_await ReplaceRange(session, file_id, range, write, fence);
 }
 
 }  // namespace mendfs

@@ -31,6 +31,18 @@ Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& c
                                           std::optional<uint64_t> offset, Buffer bytes, LockFence fence,
                                           WriteCondition condition);
 
+// The part of a range that lies within the file.
+struct StoredRange {
+  Extents extents;
+  Buffer bytes;
+};
+
+// Calls `write` with the stored `range` and the condition that it is unchanged, again while that fails with
+// ECANCELED.
+Task<Result<>> ReplaceRange(Session& session, FileId file_id, ByteRange range,
+                            absl::FunctionRef<Task<Result<>>(const StoredRange&, WriteCondition)> write,
+                            LockFence fence);
+
 // Atomically passes the stored bytes of `range`, up to the end of the file, to `make_bytes`, and writes its
 // result at the start of `range`. It may be called several times. Keeps the set-id bits.
 Task<Result<>> CompareAndWrite(Session& session, FileId file_id, ByteRange range,

@@ -164,11 +164,18 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
   size_t edit_limit = kInitialEditLimit;
   co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
     size_t edit_count = 0;
+    std::optional<ByteRange> overwritten_range;
     const auto edit = [&](Proposal& proposal, const Inode& inode) -> Result<> {
       const ExtentMap& map = inode.extent_map;
       if (map.edits.size() >= edit_limit) return MakeError(EAGAIN);
+      const ContentVersion version = GetContentVersion(inode);
       RETURN_IF_ERROR(mutator(proposal, inode));
       edit_count = map.edits.size();
+      const bool has_overwritten = GetContentVersion(inode) != version && edit_count > 0 &&
+                                   map.edits.back().range.begin < version.size;
+      overwritten_range.reset();
+      if (has_overwritten && BlobRepacker::MayHaveSparseBlob(inode))
+        overwritten_range = map.edits.back().range;
       return {};
     };
     const UpdateMode mode = reservation ? UpdateMode::kReserved : UpdateMode::kCombined;
@@ -178,6 +185,7 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
       if (session.proposer.IsContended(MakeInodeKey(file_id))) edit_limit = kMaxEditCount;
       CO_RETURN_IF_ERROR(co_await MergeEditsOnce(session, file_id));
     }
+    if (result && overwritten_range) session.blob_repacker.RecordOverwrite(file_id, *overwritten_range);
     if (result && edit_count >= kMergeEditCount)
       session.background_tasks.Spawn(MergeEditsOnce(session, file_id));
     co_return result;
