@@ -29,5 +29,4 @@ Beside `link`, 4 of 1,414 checks still saw zeros on an overloaded machine, and t
 
 With [page leases](page-leases.md) the last page is also dropped before another mount's append commits, and a page read raises no size beside such a reply.
 
-The kernel's source has a further race, which no mount can close. `filemap_splice_read` takes its references to the pages, and only then reads `i_size`, with no page lock. A thread that is preempted in between
-splices the zeros of a page that has since been dropped, up to the raised size. The mount cannot see such a thread. No run is known to have hit it.
+The kernel has a further race, which no mount can close: see [padded-pages.md](padded-pages.md).

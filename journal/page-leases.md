@@ -81,8 +81,7 @@ That loses no store: it was made under the lease, so the other change is the lat
 ## Sizes
 
 `sendfile` ends at `i_size`, so a READ first raises it. The store that does so blocks on the READ's own last page after the raise, so the notifier reports as soon as its thread sleeps.
-A short reply lowers `i_size` only if no notification has followed the request (`fs/fuse/file.c:858`). After a recall, `sendfile` would copy zeros up to the old size. The mount fails that readahead, and the kernel repeats it with a new request.
-That is incomplete: at a load average of 150, the test still got those zeros once in two runs. The cause was not traced. The guard needs both `MayHaveMetRecall` and a readable system call of the caller.
+The opposite direction, and a race that remains, are in [padded-pages.md](padded-pages.md).
 
 ## Lost locks
 

@@ -13,6 +13,7 @@
 #include "client/inodes.h"
 #include "fuse/name_races.h"
 #include "fuse/page_cache/node_updates.h"
+#include "fuse/page_cache/reloads.h"
 #include "fuse/permission_reloads.h"
 
 namespace mendfs::fuse {

@@ -82,8 +82,15 @@ struct NodeState {
   // The kernel applies replies in any order, so its i_size can become any size that it has been told since
   // the last update.
   SizeBounds kernel_sizes;
-  SizeBounds updated_sizes;               // While `is_updating`: the bounds from before the update.
+  SizeBounds updated_sizes;  // While `is_updating`: the bounds from before the update.
+  // Another upper bound, which only LowerSizeBesideRead lowers. It does not hold while `is_lowering_size`.
+  uint64_t size_limit = 0;
+  bool is_lowering_size = false;
   std::optional<uint64_t> reloaded_size;  // During a reload: the size for which the pages are current.
+  size_t reload_count = 0;
+  size_t lowering_reload_count = 0;
+  uint64_t size_only_reply_count = 0;   // Replies to those reloads whose other attributes may have been old.
+  std::vector<uint64_t> lowered_sizes;  // In the replies since `lowering_reload_count` was 0.
   uint64_t latest_size = 0;
   TimePoint latest_applied_time = TimePoint::min();  // The kernel has processed the latest reply by then,
   TimePoint larger_applied_time = TimePoint::min();  // and by then those with a larger size.
@@ -93,7 +100,7 @@ struct NodeState {
   size_t resize_request_count = 0;  // See resizes.h.
   TimePoint resize_end_time = TimePoint::min();
   std::weak_ptr<const Truncation> truncation;  // The latest. Expires once its thread sends another request.
-  uint64_t truncation_count = 0;               // Those that have committed.
+  uint64_t truncation_count = 0;               // Those that have committed, or that a page read has found.
   size_t pending_raise_count = 0;
 
   uint64_t created_parent_id = 0;  // The directory node of a CREATE, which records no location.

@@ -8,6 +8,7 @@
 #include "client/permissions.h"
 #include "fuse/directory_moves.h"
 #include "fuse/page_cache/node_updates.h"
+#include "fuse/page_cache/reloads.h"
 #include "rpc/call.h"
 
 namespace mendfs::fuse {

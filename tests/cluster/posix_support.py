@@ -13,6 +13,7 @@ KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().r
 
 requires_shared_mappings = pytest.mark.skipif(
     KERNEL_VERSION < (6, 6), reason="FUSE_DIRECT_IO_ALLOW_MMAP needs Linux 6.6")
+requires_cached_sendfile = pytest.mark.skipif(KERNEL_VERSION < (7, 3), reason="sendfile reads directly")
 requires_large_requests = pytest.mark.skipif(
     KERNEL_VERSION < (6, 13), reason="a FUSE request of over 256 pages needs Linux 6.13")
 

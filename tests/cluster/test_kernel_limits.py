@@ -18,9 +18,7 @@ from kernel_support import (LIBC, MNT_FORCE, get_address, map_file, mount_in_pid
                             read_with_sendfile, start_mount, submit_aio)
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, list_child_ids, run_command
-from posix_support import KERNEL_VERSION, MIB, open_descriptor, requires_shared_mappings
-
-requires_cached_sendfile = pytest.mark.skipif(KERNEL_VERSION < (7, 3), reason="sendfile reads directly")
+from posix_support import MIB, open_descriptor, requires_cached_sendfile, requires_shared_mappings
 
 
 @contextmanager

@@ -1,6 +1,7 @@
 """The kernel has pages only under a lease, so mappings and sendfile show each acknowledged write."""
 
 import ctypes
+import errno
 import faulthandler
 import fcntl
 import itertools
@@ -19,11 +20,11 @@ import pytest
 
 from kernel_support import (LIBC, MNT_FORCE, map_file, needs_page_read, read_with_sendfile, start_mount,
                             start_steps, unmap_file)
-from known_issues import check_promise, expect_failure
-from local_cluster import get_error_code, kill_processes, wait_until
-from posix_support import MIB, open_descriptor, requires_shared_mappings
+from local_cluster import get_error_code, kill_processes, run_command, wait_until
+from posix_support import MIB, open_descriptor, requires_cached_sendfile, requires_shared_mappings
 
 PAGE = mmap.PAGESIZE
+UNPRIVILEGED_PREFIX = ["setpriv", "--bounding-set=-dac_read_search,-sys_ptrace"]
 
 
 def map_privately(descriptor, length):
@@ -89,7 +90,6 @@ def test_mapping_and_sendfile_show_each_write_beside_page_faults(cluster, option
             assert (mapping[offset] if value % 2 else read_with_sendfile(reader, 1, offset)[0]) == value
 
 
-@expect_failure("on an overloaded machine, sendfile can copy zeros up to the old size", is_race=True)
 def test_sendfile_ends_at_the_current_size_after_a_foreign_rewrite(cluster):
     def send_forever():
         while True:
@@ -102,9 +102,70 @@ def test_sendfile_ends_at_the_current_size_after_a_foreign_rewrite(cluster):
                 os.pwrite(writer, bytes([value]) * 100, 0)
                 assert read_with_sendfile(descriptor, PAGE) == bytes([value]) * 100
                 os.ftruncate(writer, value)
-                content = read_with_sendfile(descriptor, PAGE)
-                assert content.rstrip(b"\0") == bytes([value]) * value
-                check_promise(len(content) == value, f"sendfile copied {len(content)} of {value} bytes")
+                assert read_with_sendfile(descriptor, PAGE) == bytes([value]) * value
+
+
+@pytest.mark.parametrize("first_reader", ["sendfile", "page_fault"])
+@pytest.mark.parametrize("command_prefix", [
+    [], ["unshare", "--pid", "--fork", "--kill-child"], UNPRIVILEGED_PREFIX
+], ids=["root", "without_thread_ids", "unprivileged"])
+def test_sendfile_ends_at_a_foreign_truncation_beside_own_writes(cluster, command_prefix, first_reader):
+    """After the reply to a write, a short reply to an earlier READ no longer lowers the kernel's size."""
+    def write_forever():
+        while True:
+            os.pwrite(descriptor, b"w", 0)
+
+    other_path = cluster.mounts[1] / "file"
+    other_path.write_bytes(b"x" * 2 * PAGE)
+    with start_mount(cluster, "reader", command_prefix) as mount, ExitStack() as stack:
+        descriptor = stack.enter_context(open_descriptor(mount / "file"))
+        mapping = stack.enter_context(map_privately(descriptor, 2 * PAGE))
+        mapping.madvise(mmap.MADV_RANDOM)
+        stack.enter_context(start_processes([write_forever]))
+        for length in range(100, 80, -1):
+            os.truncate(other_path, PAGE + length)
+            if first_reader == "page_fault":
+                assert mapping[PAGE] == ord("x")
+            assert read_with_sendfile(descriptor, PAGE, PAGE) == b"x" * length
+
+
+def test_file_that_shrinks_and_grows_gives_neither_zeros_nor_sigbus(cluster):
+    def send_until_zeros():
+        while b"\0" not in read_with_sendfile(descriptor, 4 * PAGE):
+            pass
+
+    def repeat_forever(function, interval_seconds):
+        while True:
+            function()
+            time.sleep(interval_seconds)
+
+    (cluster.mounts[1] / "file").write_bytes(b"x" * 100)
+    with ExitStack() as stack:
+        descriptor, writer = (stack.enter_context(open_descriptor(mount / "file", os.O_APPEND))
+                              for mount in cluster.mounts)
+        mapping = stack.enter_context(map_privately(descriptor, 1))
+        processes = stack.enter_context(start_processes([
+            send_until_zeros, send_until_zeros, lambda: repeat_forever(lambda: mapping[0], 0.0002),
+            lambda: repeat_forever(lambda: os.fstat(descriptor), 0.003),
+            lambda: repeat_forever(lambda: os.fchmod(descriptor, 0o644), 0.05)]))
+        for index in range(200):
+            os.write(writer, b"x" * (9000 if index % 3 else 50))
+            os.ftruncate(writer, index % 50 + 1)
+        assert [process.exitcode for process in processes] == [None] * len(processes)
+
+
+@requires_cached_sendfile
+def test_sendfile_fails_if_the_mount_cannot_lower_the_size(cluster):
+    (cluster.mounts[1] / "file").write_bytes(b"x" * 100)
+    with start_mount(cluster, "reader", UNPRIVILEGED_PREFIX) as mount, ExitStack() as stack:
+        descriptor = stack.enter_context(open_descriptor(mount / "file", os.O_RDONLY))
+        run_command("mount", "-t", "tmpfs", "tmpfs", mount)
+        stack.callback(run_command, "umount", mount)
+        os.truncate(cluster.mounts[1] / "file", 10)
+        assert get_error_code(lambda: read_with_sendfile(descriptor, PAGE)) == errno.EIO
+        wait_until(lambda: os.fstat(descriptor) and not get_error_code(
+            lambda: read_with_sendfile(descriptor, PAGE)), "fstat has lowered the size")
+        assert read_with_sendfile(descriptor, PAGE) == b"x" * 10
 
 
 def test_mapping_shows_an_own_append_beyond_the_cached_size(cluster):

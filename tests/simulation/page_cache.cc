@@ -27,9 +27,14 @@ Task<Result<std::string>> PageCache::Read(FileId file_id, uint64_t offset, uint3
   }
   const uint64_t change_count = file.started_change_count;
   Buffer bytes;
-  const auto read_pages = [&]() -> Task<Result<ContentVersion>> {
+  const auto read_pages = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
     ContentVersion version;
-    CO_ASSIGN_OR_RETURN(bytes, co_await mendfs::Read(session_, file_id, 0, kMaxAtomicBytes, {}, &version));
+    CO_ASSIGN_OR_RETURN(bytes, co_await attempt.ReadBytes({0, kMaxAtomicBytes}, {}, version));
+    // A mount may correct the kernel's size first.
+    if (session_.scheduler.DrawRandom() % 16 == 0) {
+      const PageLeases::RecallDelay recall_delay = attempt.TryDelayRecall(version);
+      co_await session_.scheduler.Sleep(session_.cluster.timing.hedge_delay);
+    }
     co_return version;
   };
   // As in a mount, a page fault waits on while the changes of other clients end each lease before its read.

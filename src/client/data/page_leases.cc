@@ -7,6 +7,7 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "client/data/pages.h"
 #include "register/lease_cache.h"
 #include "rpc/call.h"
 #include "rpc/retry.h"
@@ -55,10 +56,51 @@ bool PageLeases::SetCacheDeadline(const Lease& lease, ContentVersion version) {
          cache_.SetDeadline(lease.file_id, lease.GetExpiry(version) - timing_.GetPageDeadlineMargin());
 }
 
+SnapshotPointer PageLeases::FindLeasedSnapshot(FileId file_id) const {
+  const auto found = leases_.find(file_id);
+  if (found == leases_.end() || found->second->snapshot == nullptr) return nullptr;
+  const Lease& lease = *found->second;
+  const TimePoint end_time = GetEndTime(lease, GetContentVersion(*lease.snapshot->value.FindInode()));
+  return lease.is_invalidating || scheduler_.GetTime() >= end_time ? nullptr : lease.snapshot;
+}
+
+Task<Result<Buffer>> PageLeases::Attempt::ReadBytes(ByteRange range, LockFence fence,
+                                                    ContentVersion& version) const {
+  Session& session = leases_.session_;
+  const FileId file_id = lease_->file_id;
+  Buffer bytes;
+  const uint64_t own_change_count = lease_->own_change_count;
+  const auto load_bytes = [&](const SnapshotPointer& snapshot) -> Task<Result<>> {
+    version = GetContentVersion(*snapshot->value.FindInode());
+    if (lease_->own_change_count == own_change_count) lease_->snapshot = snapshot;
+    CO_ASSIGN_OR_RETURN(bytes, co_await session.read_cache.Read(file_id, snapshot, range));
+    co_return {};
+  };
+  const SnapshotPointer snapshot = fence.grants.empty() ? leases_.FindLeasedSnapshot(file_id) : nullptr;
+  if (snapshot != nullptr && co_await load_bytes(snapshot)) {
+    CountBranch("page read without a read of the inode");
+    co_return bytes;
+  }
+  CO_RETURN_IF_ERROR(co_await ReadContent(session, file_id, fence, load_bytes));
+  co_return bytes;
+}
+
+PageLeases::RecallDelay PageLeases::Attempt::TryDelayRecall(ContentVersion version) const {
+  const TimePoint end_time = leases_.GetEndTime(*lease_, version);
+  if (lease_->is_invalidating || leases_.scheduler_.GetTime() >= end_time) return nullptr;
+  ++lease_->delay_count;
+  lease_->delay_deadline = end_time;
+  lease_->changed.NotifyAll();
+  return {lease_.get(), [lease = lease_](void*) {
+            --lease->delay_count;
+            lease->changed.NotifyAll();
+          }};
+}
+
 Task<PageLeases::LeasePointer> PageLeases::JoinLease(FileId file_id) {
   for (auto found = leases_.find(file_id); found != leases_.end(); found = leases_.find(file_id)) {
     const LeasePointer lease = found->second;
-    if (!lease->is_ending) co_return lease;
+    if (!lease->is_ending || (lease->delay_count > 0 && !lease->is_invalidating)) co_return lease;
     co_await lease->changed.Wait();
   }
   const LeasePointer lease(new Lease{file_id, Signal(scheduler_)});
@@ -74,8 +116,7 @@ Task<PageLeases::LeasePointer> PageLeases::JoinLease(FileId file_id) {
   co_return lease;
 }
 
-Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index,
-                                       absl::FunctionRef<Task<Result<ContentVersion>>()> read_pages) {
+Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index, PageReader read_pages) {
   const LeasePointer lease = co_await JoinLease(file_id);
   ++lease->read_count;
   const absl::Cleanup finish_read = [&] {
@@ -90,7 +131,8 @@ Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index,
   if (!lease->is_requesting && !lease->is_invalidating && (!has_grants() || attempt_index > 0))
     co_await RequestGrants(std::vector(1, lease), attempt_index > 1 ? kReplicaCount : kQuorumSize);
   if (!has_grants() || lease->is_invalidating) co_return false;
-  CO_ASSIGN_OR_RETURN(const ContentVersion version, co_await read_pages());
+  const Attempt attempt(*this, lease);
+  CO_ASSIGN_OR_RETURN(const ContentVersion version, co_await read_pages(attempt));
   if (lease->is_invalidating && IsEnabled(SafetyRule::kPageReadChecksRecall)) co_return false;
   const ContentVersion page_version = lease->page_version.value_or(version);
   if (!SetCacheDeadline(*lease, std::min(version, page_version))) co_return false;
@@ -99,8 +141,7 @@ Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index,
   co_return true;
 }
 
-Task<Result<>> PageLeases::ReadUnderLease(FileId file_id,
-                                          absl::FunctionRef<Task<Result<ContentVersion>>()> read_pages) {
+Task<Result<>> PageLeases::ReadUnderLease(FileId file_id, PageReader read_pages) {
   Retry retry(session_.cluster);
   int attempt_index = 0;
   do {
@@ -205,7 +246,8 @@ Task<> PageLeases::RunLease(LeasePointer lease) {
   // Without these delays, a continuous writer would starve the readers.
   const auto get_start_time = [&] {
     const TimePoint read_deadline = lease->read_count > 0 ? lease->read_deadline : TimePoint::min();
-    return std::min(std::max(read_deadline, lease->use_deadline), get_end_time());
+    const TimePoint delay_deadline = lease->delay_count > 0 ? lease->delay_deadline : TimePoint::min();
+    return std::min(std::max({read_deadline, delay_deadline, lease->use_deadline}), get_end_time());
   };
   while (scheduler_.GetTime() < get_start_time()) co_await lease->changed.Wait(get_start_time());
   lease->is_invalidating = true;
@@ -234,8 +276,11 @@ void PageLeases::HandleRecall(const Key& key, size_t replica_index) {
 
 void PageLeases::RecordOwnChange(FileId file_id, ContentVersion old_version, ContentVersion new_version) {
   const auto found = leases_.find(file_id);
-  if (found != leases_.end() && found->second->page_version == old_version)
-    found->second->page_version = new_version;
+  if (found == leases_.end()) return;
+  Lease& lease = *found->second;
+  if (lease.page_version == old_version) lease.page_version = new_version;
+  lease.snapshot = nullptr;
+  ++lease.own_change_count;
 }
 
 void PageLeases::EndLease(FileId file_id) {

@@ -31,7 +31,30 @@ class LeasedPageCache {
 };
 
 class PageLeases {
+  struct Lease;
+  using LeasePointer = std::shared_ptr<Lease>;
+
  public:
+  // While one exists, the lease serves further reads in spite of a recall, until it expires.
+  using RecallDelay = std::shared_ptr<void>;
+
+  // One attempt of ReadUnderLease.
+  class Attempt {
+   public:
+    Attempt(PageLeases& leases, LeasePointer lease) : leases_(leases), lease_(std::move(lease)) {}
+
+    // Like Read. Without locks in `fence`, only the lease's first one reads the inode. A later read of the
+    // inode may have to complete the change that waits for the lease.
+    Task<Result<Buffer>> ReadBytes(ByteRange range, LockFence fence, ContentVersion& version) const;
+    // Returns null unless the lease covers `version`, whose size the caller is about to tell the cache.
+    RecallDelay TryDelayRecall(ContentVersion version) const;
+
+   private:
+    PageLeases& leases_;
+    LeasePointer lease_;
+  };
+  using PageReader = absl::FunctionRef<Task<Result<ContentVersion>>(const Attempt&)>;
+
   PageLeases(Session& session, LeasedPageCache& cache);
   PageLeases(const PageLeases&) = delete;
   PageLeases& operator=(const PageLeases&) = delete;
@@ -39,7 +62,9 @@ class PageLeases {
 
   // Repeats `read_pages` until a lease covers the version that it returns. The caller must pass those pages
   // to the cache before it suspends. Fails with EROFS without a quorum, and with EBUSY after a timeout.
-  Task<Result<>> ReadUnderLease(FileId file_id, absl::FunctionRef<Task<Result<ContentVersion>>()> read_pages);
+  Task<Result<>> ReadUnderLease(FileId file_id, PageReader read_pages);
+  // Returns an inode with the file's current bytes and size, or null. Its other fields may be old.
+  SnapshotPointer FindLeasedSnapshot(FileId file_id) const;
   // Follows Session::on_content_change.
   void RecordOwnChange(FileId file_id, ContentVersion old_version, ContentVersion new_version);
   // Starts to invalidate the file's pages, and then releases its lease.
@@ -63,14 +88,17 @@ class PageLeases {
     std::bitset<kReplicaCount> release_mask;
     std::optional<ContentVersion> page_version;  // Empty while the cache has no pages.
     ContentVersion reported_version{};           // The highest in the latest replies.
+    SnapshotPointer snapshot = nullptr;          // Read since the latest own change.
+    uint64_t own_change_count = 0;
     size_t read_count = 0;
     TimePoint read_deadline = TimePoint::min();  // A recall waits for the running reads until then,
     TimePoint use_deadline = TimePoint::min();   // and for the threads that have waited for the pages.
+    size_t delay_count = 0;                      // See RecallDelay.
+    TimePoint delay_deadline = TimePoint::min();
     bool is_requesting = false;
     bool is_ending = false;
     bool is_invalidating = false;
   };
-  using LeasePointer = std::shared_ptr<Lease>;
 
   ReplicaSet& GetSet(FileId file_id) { return session_.cluster.GetSetOfKey(MakeInodeKey(file_id)); }
   // The time at which the invalidation must begin, unless the lease is renewed.
@@ -78,8 +106,7 @@ class PageLeases {
   bool SetCacheDeadline(const Lease& lease, ContentVersion version);
   Task<LeasePointer> JoinLease(FileId file_id);
   // Returns false if the read must be repeated.
-  Task<Result<bool>> TryRead(FileId file_id, int attempt_index,
-                             absl::FunctionRef<Task<Result<ContentVersion>>()> read_pages);
+  Task<Result<bool>> TryRead(FileId file_id, int attempt_index, PageReader read_pages);
   // REQUIRES: the files are in one set.
   Task<> RequestGrants(std::vector<LeasePointer> leases, size_t min_grant_count);
   void AddGrant(Lease& lease, size_t replica_index, const PageLeaseGrant& reply, TimePoint start_time);

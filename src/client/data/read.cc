@@ -1,6 +1,4 @@
 // Reads: the extent map by the register rule, and the bytes from any replica that has them.
-#include <algorithm>
-
 #include "client/data/pages.h"
 #include "client/inodes.h"
 #include "client/operations.h"
@@ -13,11 +11,9 @@ Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uin
   Buffer bytes;
   CO_RETURN_IF_ERROR(
       co_await ReadContent(session, file_id, fence, [&](const SnapshotPointer& snapshot) -> Task<Result<>> {
-        const Inode& inode = *snapshot->value.FindInode();
-        if (read_version != nullptr) *read_version = GetContentVersion(inode);
-        if (offset >= inode.size || length == 0) co_return {};
-        const ByteRange range{offset, std::min(offset + length, inode.size)};
-        CO_ASSIGN_OR_RETURN(bytes, co_await session.read_cache.Read(file_id, snapshot, range));
+        if (read_version != nullptr) *read_version = GetContentVersion(*snapshot->value.FindInode());
+        CO_ASSIGN_OR_RETURN(bytes,
+                            co_await session.read_cache.Read(file_id, snapshot, {offset, offset + length}));
         co_return {};
       }));
   co_return bytes;

@@ -57,6 +57,9 @@ Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot
 }
 
 Task<Result<Buffer>> ReadCache::Read(FileId file_id, SnapshotPointer snapshot, ByteRange range) {
+  const uint64_t size = snapshot->value.FindInode()->size;
+  if (range.begin >= size || range.begin == range.end) co_return Buffer();
+  range.end = std::min(range.end, size);
   const std::optional<uint64_t> stream_begin = FindStreamBegin(file_id, range.begin);
   const ByteRange stream{stream_begin.value_or(range.begin), range.end};
   // The readahead distance grows with the stream, and its end advances in steps of a quarter or more of it.
@@ -64,7 +67,6 @@ Task<Result<Buffer>> ReadCache::Read(FileId file_id, SnapshotPointer snapshot, B
                                      limits.min_readahead_bytes);
   const uint64_t step =
       std::clamp(std::bit_floor(distance / 2), limits.min_readahead_bytes, limits.max_chunk_bytes);
-  const uint64_t size = snapshot->value.FindInode()->size;
   const uint64_t fetch_end = std::min(size, RoundUp(range.end, stream_begin ? step : limits.block_bytes));
   const std::vector<ChunkPointer> chunks = CoverRange(file_id, snapshot, range, fetch_end);
   chunks.back()->stream = stream;

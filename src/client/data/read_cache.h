@@ -30,7 +30,7 @@ class ReadCache {
  public:
   explicit ReadCache(Session& session) : session_(session) {}
 
-  // REQUIRES: `snapshot` holds the file's inode, and `range` is within its size and not empty.
+  // Ends at the file's size. REQUIRES: `snapshot` holds the file's inode.
   // Fails like FetchBlobs, and only for the blobs within `range`.
   Task<Result<Buffer>> Read(FileId file_id, SnapshotPointer snapshot, ByteRange range);
 

@@ -18,6 +18,7 @@
 #include "fuse/page_cache/local_writes.h"
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
+#include "fuse/page_cache/reloads.h"
 #include "fuse/page_cache/resizes.h"
 #include "fuse/permission_reloads.h"
 #include "fuse/request.h"
@@ -58,15 +59,6 @@ Task<Result<>> UpdateAndReply(Request& request, NodeId node_id) {
                             ExportUpdatedAttributes(request.adapter, attributes));
 }
 
-// A later append must not raise i_size over the pages that the running update has kept.
-Task<Result<>> ReplyToReload(Request& request, NodeId node_id) {
-  const NodeState& node = request.GetNode(node_id);
-  const uint64_t reloaded_size = *node.reloaded_size;
-  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await GetNodeAttributes(request, node_id));
-  attributes.size = std::min(attributes.size, std::max(reloaded_size, node.kernel_sizes.max));
-  co_return ReplyAttributes(request, node_id, attributes);
-}
-
 Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo info) {
   request.ConfirmEarlierReplies();
   request.GetThreadHistory().RecordUse(node_id);
@@ -89,7 +81,7 @@ Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo info
       request.adapter.notifier.HasThread(request.GetThreadId()))
     co_return ReplyAttributes(request, node_id, Attributes(*attributes));
   if (request.GetNode(node_id).reloaded_size && request.adapter.notifier.HasThread(request.GetThreadId()))
-    co_return co_await ReplyToReload(request, node_id);
+    co_return ReplyAttributes(request, node_id, co_await GetReloadedAttributes(request.adapter, node_id));
   // A handle marks SEEK_END, which uses i_size even if the kernel discards this reply.
   if (info)
     co_return ReplyAttributes(request, node_id, co_await UpdateNode(request, node_id, ReplyUse::kSize));

@@ -44,15 +44,7 @@ KernelPages::PendingRead::PendingRead(KernelPages& pages, NodeId node_id, ByteRa
   NodePages& node = pages.pages_by_node_.try_emplace(node_id, pages.adapter_.nodes, node_id).first->second;
   position_ = node.locked_ranges.insert(node.locked_ranges.end(), range);
   node.end_offset = std::max(node.end_offset, std::bit_ceil(range.end));
-  if (node.is_invalidating) {
-    pages.adapter_.node_progress.NotifyAll();
-  } else if (node.deadline != kNoDeadline) {
-    invalidation_count_ = node.invalidation_count;
-  }
-}
-
-bool KernelPages::PendingRead::MayHaveMetRecall() const {
-  return invalidation_count_ != pages_.pages_by_node_.at(node_id_).invalidation_count;
+  if (node.is_invalidating) pages.adapter_.node_progress.NotifyAll();
 }
 
 KernelPages::PendingRead::~PendingRead() {
@@ -132,7 +124,6 @@ Task<bool> KernelPages::Invalidate(FileId file_id, TimePoint timeout_time) {
     if (found == pages_by_node_.end()) continue;
     NodePages& pages = found->second;
     pages.is_invalidating = true;
-    ++pages.invalidation_count;
     adapter_.node_progress.NotifyAll();  // The pending WRITE requests end.
     if (co_await InvalidateNode(node_id, timeout_time)) {
       NodeState& node = adapter_.nodes.GetState(node_id);

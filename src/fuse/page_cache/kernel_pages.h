@@ -3,7 +3,6 @@
 
 #include <list>
 #include <map>
-#include <optional>
 
 #include "client/data/page_leases.h"
 #include "fuse/node_table.h"
@@ -22,14 +21,10 @@ class KernelPages final : public LeasedPageCache {
     PendingRead& operator=(const PendingRead&) = delete;
     ~PendingRead();
 
-    // False if one lease has covered the node's pages since the request arrived.
-    bool MayHaveMetRecall() const;
-
    private:
     KernelPages& pages_;
     NodeId node_id_;
     std::list<ByteRange>::iterator position_;
-    std::optional<uint64_t> invalidation_count_;  // Empty if the request has met no lease.
   };
 
   explicit KernelPages(Adapter& adapter) : adapter_(adapter) {}
@@ -53,7 +48,6 @@ class KernelPages final : public LeasedPageCache {
     TimePoint deadline = kNoDeadline;
     uint64_t deadline_end_offset = 0;
     bool is_invalidating = false;
-    uint64_t invalidation_count = 0;
   };
 
   bool SetNodeDeadline(NodeId node_id, NodePages& pages, TimePoint deadline) const;

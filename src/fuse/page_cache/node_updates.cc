@@ -10,13 +10,13 @@
 #include "client/transaction/displaced_file.h"
 #include "fuse/page_cache/page_access.h"
 #include "fuse/page_cache/page_hashes.h"
+#include "fuse/page_cache/reloads.h"
 
 namespace mendfs::fuse {
 namespace {
 
 constexpr size_t kMaxVersionCount = 64;
 constexpr Duration kPollInterval = 1ms;
-constexpr Duration kReloadLookupTimeout = 1s;
 
 bool HasPages(const NodeState& node) { return !node.page_versions.empty() || node.page_read_count > 0; }
 
@@ -40,15 +40,16 @@ bool HasOutdatedPages(const NodeState& node, const Inode& inode) {
          node.page_versions != std::vector{FindLatestOwnVersion(node, GetContentVersion(inode))};
 }
 
-// Reads the inode while no page read and no own change is in flight, and drops the pages if it differs.
+// Drops the pages if they differ from an inode that is read while no page read and no own change is in
+// flight.
 Task<Result<InodePointer>> UpdatePages(Adapter& adapter, NodeId node_id, bool& has_notified) {
   NodeState& node = adapter.nodes.GetState(node_id);
   const FileId file_id = adapter.nodes.GetFileId(node_id);
-  InodePointer inode;
-  if (!HasPages(node)) {
-    CO_ASSIGN_OR_RETURN(inode, co_await ReadInodeAfterUnlinks(adapter.session, file_id));
-    if (!HasPages(node)) co_return inode;
-  }
+  // This read may wait for a recall that waits for a page read, so it must not exclude those.
+  CO_ASSIGN_OR_RETURN(InodePointer inode, co_await ReadInodeAfterUnlinks(adapter.session, file_id));
+  const bool has_only_reads =
+      std::ranges::all_of(node.accesses, [](AccessMode mode) { return mode == AccessMode::kRead; });
+  if (!HasPages(node) || (has_only_reads && !HasOutdatedPages(node, *inode))) co_return inode;
   {
     PageAccess access(adapter, node_id, AccessMode::kUpdate);
     CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
@@ -76,35 +77,31 @@ void RecordLatestSize(NodeState& node, uint64_t size) {
   if (std::exchange(node.latest_size, size) > size) node.larger_applied_time = node.latest_applied_time;
 }
 
-Task<> SendReloadLookup(Adapter& adapter, Notification notification, std::string path,
-                        std::shared_ptr<Result<>> result) {
-  const NodeReference reference(adapter.nodes, notification.node_id);
-  *result = co_await adapter.notifier.Send(notification, std::move(path));
-  adapter.reloading_node_ids.erase(notification.node_id);
-  adapter.node_progress.NotifyAll();
-}
-
 // Returns false if the notification process cannot reach the node.
-Task<Result<bool>> ReloadAttributes(Request& request, NodeId node_id, uint64_t size) {
-  Adapter& adapter = request.adapter;
-  adapter.nodes.GetState(node_id).reloaded_size = size;
-  Notification notification = MakeReloadNotification(adapter, node_id);
-  notification.thread_ids = {static_cast<pid_t>(request.GetThreadId()),
-                             adapter.nodes.GetState(node_id).opener_thread_id};
-  Result<> result = co_await adapter.notifier.Send(notification);
-  notification.kind = Notification::Kind::kReloadByLookup;
-  if (HasErrorCode(result, EPERM)) result = co_await ReloadByLookup(adapter, notification);
-  adapter.nodes.GetState(node_id).reloaded_size.reset();
-  if (!HasErrorCode(result, EPERM)) CO_RETURN_IF_ERROR(result);
-  co_return result.has_value();
+Task<Result<bool>> CheckReload(Task<Result<>> reload) {
+  const Result<> result = co_await reload;
+  if (HasErrorCode(result, EPERM)) co_return false;
+  // The file may have grown since.
+  if (!HasErrorCode(result, EAGAIN)) CO_RETURN_IF_ERROR(result);
+  co_return true;
 }
 
-// If such a reply followed a raise of i_size, the kernel would zero the cached bytes beyond its older size.
-bool HasUnappliedReplyBelow(const Adapter& adapter, const NodeState& node, uint64_t size) {
+// Returns the latest reply to a SETATTR or LINK, unless the kernel has applied it.
+std::shared_ptr<const Truncation> FindUnappliedReply(const Adapter& adapter, const NodeState& node) {
+  std::shared_ptr<const Truncation> reply = node.truncation.lock();
+  const bool is_applied =
+      reply != nullptr && reply->applied_time &&
+      reply->caller.HasProcessedReply().value_or(adapter.scheduler.GetTime() >= reply->applied_time);
+  return is_applied ? nullptr : reply;
+}
+
+// If a reply or reload followed a raise of i_size, the kernel would zero the cached bytes beyond its older
+// size.
+bool MayLowerSizeLater(const Adapter& adapter, const NodeState& node, uint64_t size) {
+  if (IsTruncatingPageBelow(node, size)) return true;
   const std::shared_ptr<const Truncation> reply = node.truncation.lock();
-  if (reply == nullptr || !reply->keeps_size || reply->size >= size) return false;
-  return !reply->applied_time ||
-         !reply->caller.HasProcessedReply().value_or(adapter.scheduler.GetTime() >= reply->applied_time);
+  return reply != nullptr && reply->keeps_size && reply->size < size &&
+         FindUnappliedReply(adapter, node) != nullptr;
 }
 
 // The kernel checks callers against its copy of the mode. It also refuses a link once its own unlinks have
@@ -115,32 +112,56 @@ Task<Result<>> ReloadDiscardedFields(Request& request, NodeId node_id, Attribute
   const bool has_new_permissions = node.permissions != GetPermissions(attributes) ||
                                    request.adapter.scheduler.GetTime() < node.permissions_current_time;
   if (!has_new_permissions && !node.has_had_several_links && attributes.link_count <= 1) co_return {};
-  CO_ASSIGN_OR_RETURN(const bool is_reloaded, co_await ReloadAttributes(request, node_id, attributes.size));
+  CO_ASSIGN_OR_RETURN(const bool is_reloaded,
+                      co_await CheckReload(ReloadFile(request.adapter, node_id, request.GetThreadId(),
+                                                      attributes.size, /*lowers_size=*/false)));
   if (is_reloaded || !has_notified || !has_new_permissions) co_return {};
   // The kernel repeats the call.
   co_return MakeError(ESTALE, "the kernel would discard the mode of file {}", attributes.file_id);
 }
 
+// Returns the inode once i_size may be raised to its size.
+Task<Result<InodePointer>> PrepareSizeUpdate(Adapter& adapter, NodeId node_id, bool& has_notified) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  // Dirty pages are written back first, while i_size still ends them where their reader saw the file end.
+  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await UpdatePages(adapter, node_id, has_notified));
+  // A page read that finds a smaller size then keeps this update from raising i_size.
+  node.size_limit = std::max(node.size_limit, inode->size);
+  node.updated_sizes.max = std::max(node.updated_sizes.max, inode->size);
+  // A larger i_size would expose the zeros at the end of a page that an own write has outdated.
+  while (node.own_invalidation_count > 0) co_await adapter.node_progress.Wait();
+  while (MayLowerSizeLater(adapter, node, inode->size)) co_await adapter.scheduler.Sleep(kPollInterval);
+  RecordLatestSize(node, inode->size);
+  co_return inode;
+}
+
+// Returns like CheckReload. May replace `inode` by a later one.
+Task<Result<bool>> LowerSize(Request& request, NodeId node_id, InodePointer& inode, bool& has_notified) {
+  Adapter& adapter = request.adapter;
+  const FileId file_id = request.GetFileId(node_id);
+  const auto reload = [&](PageLeases::RecallDelay recall_delay) {
+    return CheckReload(ReloadFile(adapter, node_id, request.GetThreadId(), inode->size, /*lowers_size=*/true,
+                                  std::move(recall_delay)));
+  };
+  if (request.GetNode(node_id).handle_count == 0 || inode->size % GetPageBytes() == 0)
+    co_return co_await reload({});
+  // Without a lease the file could grow meanwhile, and a page fault would fail. See IsTruncatingPageBelow.
+  std::optional<bool> is_lowered;
+  const auto reload_under_lease = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
+    ContentVersion unused_version;
+    CO_RETURN_IF_ERROR(co_await attempt.ReadBytes({0, 0}, {}, unused_version));  // For GetReloadedAttributes.
+    CO_ASSIGN_OR_RETURN(inode, co_await PrepareSizeUpdate(adapter, node_id, has_notified));
+    const PageLeases::RecallDelay recall_delay = attempt.TryDelayRecall(GetContentVersion(*inode));
+    if (recall_delay == nullptr) co_return GetContentVersion(*inode);
+    CO_ASSIGN_OR_RETURN(is_lowered, co_await reload(recall_delay));
+    co_return MakeError(ECANCELED);  // No page needs the lease.
+  };
+  const Result<> result = co_await adapter.page_leases.ReadUnderLease(file_id, reload_under_lease);
+  if (!is_lowered) CO_RETURN_IF_ERROR(result);
+  co_return is_lowered.value_or(false);
+}
+
 }  // namespace
-
-Notification MakeReloadNotification(const Adapter& adapter, NodeId node_id) {
-  const FileId file_id = adapter.nodes.GetFileId(node_id);
-  return {.kind = Notification::Kind::kReloadAttributes,
-          .node_id = node_id,
-          .generation = GetGeneration(node_id, file_id),
-          .file_id = file_id,
-          .device_number = adapter.device_number};
-}
-
-Task<Result<>> ReloadByLookup(Adapter& adapter, Notification notification, std::string path) {
-  const auto result = std::make_shared<Result<>>(MakeError(EPERM));
-  if (!adapter.reloading_node_ids.insert(notification.node_id).second) co_return *result;
-  adapter.SpawnTask(SendReloadLookup(adapter, notification, std::move(path), result));
-  const TimePoint deadline = adapter.scheduler.GetTime() + kReloadLookupTimeout;
-  while (adapter.reloading_node_ids.contains(notification.node_id) && adapter.scheduler.GetTime() < deadline)
-    co_await adapter.node_progress.Wait(deadline);
-  co_return *result;
-}
 
 void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes,
                       TimePoint request_time) {
@@ -156,6 +177,7 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
   }
   if (S_ISREG(attributes.mode)) {
     node.kernel_sizes.Include(attributes.size);
+    node.size_limit = std::max(node.size_limit, attributes.size);
     if (const auto writers = node.writers.lock())
       writers->size_history.AddReply(attributes.size, request_time);
     RecordLatestSize(node, attributes.size);
@@ -174,6 +196,7 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
 void RecordWrite(NodeState& node, uint64_t end_offset) {
   node.kernel_sizes = {std::max(node.kernel_sizes.min, end_offset),
                        std::max(node.kernel_sizes.max, end_offset)};
+  node.size_limit = std::max(node.size_limit, end_offset);
 }
 
 void RecordOwnVersion(NodeState& node, ContentVersion old_version, ContentVersion new_version) {
@@ -208,13 +231,31 @@ bool MayBeOutdated(const NodeState& node) {
   return node.is_updating || HasPages(node) || node.kernel_sizes.min < node.latest_size;
 }
 
+bool MayExceedSize(const Adapter& adapter, const NodeState& node, uint64_t size) {
+  // The bounds take the reply to a truncation as applied.
+  return node.is_lowering_size || (node.size_limit > size && (GetKernelSizes(node).max > size ||
+                                                              FindUnappliedReply(adapter, node) != nullptr));
+}
+
+bool HasUnappliedReplyAbove(const Adapter& adapter, const NodeState& node, uint64_t size) {
+  const std::shared_ptr<const Truncation> reply = FindUnappliedReply(adapter, node);
+  return reply != nullptr && reply->applied_time && reply->size > size;
+}
+
 Task<Result<>> RaiseSize(Adapter& adapter, NodeId node_id, uint64_t size, Notification::Kind kind) {
   NodeState& node = adapter.nodes.GetState(node_id);
   ++node.pending_raise_count;
   if (const auto writers = node.writers.lock()) writers->size_history.AddRaise(size);
+  node.kernel_sizes.max = std::max(node.kernel_sizes.max, size);
+  node.size_limit = std::max(node.size_limit, size);
+  const uint64_t truncation_count = node.truncation_count;
   const Result<> result = co_await adapter.notifier.Send({kind, node_id, size});
   --node.pending_raise_count;
-  RecordWrite(node, size);
+  if (node.truncation_count == truncation_count) {
+    RecordWrite(node, size);
+  } else {
+    node.kernel_sizes.Include(size);
+  }
   adapter.node_progress.NotifyAll();
   co_return result;
 }
@@ -251,18 +292,12 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
   CO_RETURN_IF_ERROR(co_await adapter.write_buffer.Flush(file_id));
   co_await adapter.session.settle_queue.Flush(file_id);
   bool has_notified = false;
-  // Dirty pages are written back first, while i_size still ends them where their reader saw the file end.
-  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await UpdatePages(adapter, node_id, has_notified));
-  // A larger i_size would expose the zeros at the end of a page that an own write has outdated.
-  while (node.own_invalidation_count > 0) co_await adapter.node_progress.Wait();
-  const Attributes attributes = MakeAttributes(file_id, *inode);
-  while (HasUnappliedReplyBelow(adapter, node, attributes.size))
-    co_await adapter.scheduler.Sleep(kPollInterval);
-  RecordLatestSize(node, attributes.size);
-  bool is_lowered = sizes.max <= attributes.size;
+  CO_ASSIGN_OR_RETURN(InodePointer inode, co_await PrepareSizeUpdate(adapter, node_id, has_notified));
+  bool is_lowered = sizes.max <= inode->size;
   if (!is_lowered) {
-    CO_ASSIGN_OR_RETURN(is_lowered, co_await ReloadAttributes(request, node_id, attributes.size));
+    CO_ASSIGN_OR_RETURN(is_lowered, co_await LowerSize(request, node_id, inode, has_notified));
   }
+  const Attributes attributes = MakeAttributes(file_id, *inode);
   if (node.truncation_count == truncation_count &&
       std::min(sizes.min, node.kernel_sizes.min) < attributes.size) {
     has_notified = true;
@@ -286,15 +321,14 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
 }
 
 Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, LockFence fence,
-                               ContentVersion& version) {
+                               ContentVersion& version, const PageLeases::Attempt& attempt) {
   NodeState& node = adapter.nodes.GetState(node_id);
   const uint64_t offset = range.begin;
   const auto length = static_cast<uint32_t>(range.end - range.begin);
   PageAccess access(adapter, node_id, AccessMode::kRead);
   CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
   ++node.page_read_count;
-  const Result<Buffer> bytes = co_await Read(adapter.session, adapter.nodes.GetFileId(node_id), offset,
-                                             length, std::move(fence), &version);
+  const Result<Buffer> bytes = co_await attempt.ReadBytes(range, std::move(fence), version);
   --node.page_read_count;
   CO_RETURN_IF_ERROR(bytes);
   AddPageVersion(node, version);
@@ -306,10 +340,12 @@ Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range
   }
   // sendfile ends at i_size. The conditions are those of UpdateNode, for which locked pages must not wait.
   if (GetKernelSizes(node).min < version.size && node.own_invalidation_count == 0 && !node.has_mixed_pages &&
-      node.resize_request_count == 0 && !HasUnappliedReplyBelow(adapter, node, version.size)) {
-    node.kernel_sizes.Include(version.size);
-    CO_RETURN_IF_ERROR(
-        co_await RaiseSize(adapter, node_id, version.size, Notification::Kind::kRaiseSizeBesideRead));
+      node.resize_request_count == 0 && !MayLowerSizeLater(adapter, node, version.size)) {
+    if (const PageLeases::RecallDelay recall_delay = attempt.TryDelayRecall(version)) {
+      node.kernel_sizes.Include(version.size);
+      CO_RETURN_IF_ERROR(
+          co_await RaiseSize(adapter, node_id, version.size, Notification::Kind::kRaiseSizeBesideRead));
+    }
   }
   co_return RecordPageRead(adapter, node_id, range, *bytes);
 }

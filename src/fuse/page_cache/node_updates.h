@@ -5,11 +5,6 @@
 
 namespace mendfs::fuse {
 
-Notification MakeReloadNotification(const Adapter& adapter, NodeId node_id);
-// Sends a reload that needs a directory's lock. Fails with EPERM after a timeout, because the holder of that
-// lock may wait for the caller.
-Task<Result<>> ReloadByLookup(Adapter& adapter, Notification notification, std::string path = {});
-
 // Must precede each reply that carries attributes. See SizeHistory::AddReply for `request_time`.
 void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attributes,
                       TimePoint request_time = TimePoint::max());
@@ -37,6 +32,10 @@ Duration ExportUpdatedAttributes(Adapter& adapter, const Attributes& attributes)
 
 // Also during an update, except for the size that it is about to set.
 SizeBounds GetKernelSizes(const NodeState& node);
+// False if i_size is at most `size`, and no earlier reply or notification can raise it further.
+bool MayExceedSize(const Adapter& adapter, const NodeState& node, uint64_t size);
+// True while the reply to a SETATTR or LINK can set i_size above `size`, whatever the kernel learns before.
+bool HasUnappliedReplyAbove(const Adapter& adapter, const NodeState& node, uint64_t size);
 // False if the kernel has no pages of the node, and its i_size is that of the latest reply.
 bool MayBeOutdated(const NodeState& node);
 // Drops the node's pages unless they are current, and corrects its i_size. Returns the current attributes.
@@ -44,8 +43,7 @@ bool MayBeOutdated(const NodeState& node);
 Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse reply_use = ReplyUse::kNone);
 
 // Returns the reply to a READ that fills the page cache, and raises i_size to the size in `version`.
-// REQUIRES: the node's other pages are current.
 Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, LockFence fence,
-                               ContentVersion& version);
+                               ContentVersion& version, const PageLeases::Attempt& attempt);
 
 }  // namespace mendfs::fuse

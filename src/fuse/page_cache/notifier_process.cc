@@ -75,8 +75,17 @@ bool HasAppliedReply(int descriptor, const struct statx& reply) {
          cached.stx_gid == reply.stx_gid && cached.stx_size <= reply.stx_size;
 }
 
+// The functions of a reload return an errno, as described at Notification::Kind::kReloadAttributes.
+int CheckCachedSize(int directory, const char* path, const Notification& notification) {
+  struct statx cached = {};
+  if (statx(directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &cached) != 0 ||
+      makedev(cached.stx_dev_major, cached.stx_dev_minor) != notification.device_number)
+    return EPERM;
+  return S_ISREG(cached.stx_mode) && cached.stx_size > notification.size ? EAGAIN : 0;
+}
+
 // Closes `descriptor`, which may be invalid.
-bool ReloadAndClose(int descriptor) {
+int ReloadAndClose(int descriptor, const Notification& notification) {
   // The kernel discards the first reply if it applies an older one meanwhile. Whichever reply then overtakes
   // the second was requested after that, and is current too. The invalidation for a recall can discard
   // either.
@@ -86,12 +95,13 @@ bool ReloadAndClose(int descriptor) {
     is_reloaded = statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) == 0;
     if (count > 0 && HasAppliedReply(descriptor, status)) break;
   }
+  const int error_code = is_reloaded ? CheckCachedSize(descriptor, "", notification) : EPERM;
   close(descriptor);
-  return is_reloaded;
+  return error_code;
 }
 
-bool ReloadByHandle(const std::filesystem::path& mount_point, const Notification& notification) {
-  if (geteuid() != 0 || FindFileId(mount_point, notification.device_number) == 0) return false;
+int ReloadByHandle(const std::filesystem::path& mount_point, const Notification& notification) {
+  if (geteuid() != 0 || FindFileId(mount_point, notification.device_number) == 0) return EPERM;
   // The header of a file_handle, and the kernel's encoding of a FUSE node.
   constexpr uint32_t kFuseHandleType = 0x81;
   std::array<uint32_t, 5> handle = {
@@ -100,32 +110,35 @@ bool ReloadByHandle(const std::filesystem::path& mount_point, const Notification
   const int root = open(mount_point.c_str(), O_RDONLY | O_DIRECTORY);
   const int file = open_by_handle_at(root, reinterpret_cast<file_handle*>(handle.data()), O_PATH);
   close(root);
-  return ReloadAndClose(file);
+  return ReloadAndClose(file, notification);
 }
 
-bool ReloadByPath(const std::filesystem::path& path, const Notification& notification) {
-  return FindFileId(path, notification.device_number) == notification.file_id &&
-         ReloadAndClose(open(path.c_str(), O_PATH));
+int ReloadByPath(const std::filesystem::path& path, const Notification& notification) {
+  if (FindFileId(path, notification.device_number) != notification.file_id) return EPERM;
+  return ReloadAndClose(open(path.c_str(), O_PATH), notification);
 }
 
 // Uses all the thread's descriptors of the file, because they may belong to different nodes.
-bool ReloadByDescriptors(pid_t thread_id, const Notification& notification) {
-  if (thread_id == 0 || !IsProcOfOwnNamespace()) return false;
-  bool is_reloaded = false;
+int ReloadByDescriptors(pid_t thread_id, const Notification& notification) {
+  int error_code = EPERM;
+  if (thread_id == 0 || !IsProcOfOwnNamespace()) return error_code;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
-       !error && entry != end; entry.increment(error))
-    is_reloaded |= ReloadByPath(entry->path(), notification);
-  return is_reloaded;
+       !error && entry != end; entry.increment(error)) {
+    const int code = ReloadByPath(entry->path(), notification);
+    if (code != EPERM && error_code != EAGAIN) error_code = code;
+  }
+  return error_code;
 }
 
 // Two lookups, for the reason in ReloadAndClose.
-bool ReloadByLookup(const std::filesystem::path& mount_point, const Notification& notification) {
-  const auto look_up_node = [&] {
-    return FindFileId(mount_point / MakeReloadName(notification.node_id), notification.device_number) ==
-           notification.file_id;
-  };
-  return FindFileId(mount_point, notification.device_number) != 0 && look_up_node() && look_up_node();
+int ReloadByLookup(const std::filesystem::path& mount_point, const std::string& name,
+                   const Notification& notification) {
+  const std::filesystem::path path = mount_point / name;
+  if (FindFileId(mount_point, notification.device_number) == 0 ||
+      FindFileId(path, notification.device_number) != notification.file_id)
+    return EPERM;
+  return CheckCachedSize(AT_FDCWD, path.c_str(), notification);
 }
 
 // Returns an errno. The result may be on another file system, if one is mounted on the directory.
@@ -161,19 +174,18 @@ int Perform(int device, const std::filesystem::path& initial_mount_point, const 
                         1);
       break;
     case Notification::Kind::kReloadByLookup:
-      return ReloadByLookup(mount_point, notification) ? 0 : EPERM;
+      return ReloadByLookup(mount_point, path, notification);
     case Notification::Kind::kReloadByPath:
-      return FindFileId(mount_point, notification.device_number) != 0 &&
-                     ReloadByPath(mount_point / path, notification)
-                 ? 0
-                 : EPERM;
+      if (FindFileId(mount_point, notification.device_number) == 0) return EPERM;
+      return ReloadByPath(mount_point / path, notification);
     case Notification::Kind::kLookUpPath:
       return LookUpPath(mount_point, path, notification.device_number);
     case Notification::Kind::kReloadAttributes:
-      const auto reload = [&](pid_t thread_id) { return ReloadByDescriptors(thread_id, notification); };
-      if (!ReloadByHandle(mount_point, notification) && std::ranges::none_of(notification.thread_ids, reload))
-        return EPERM;
-      break;
+      int error_code = ReloadByHandle(mount_point, notification);
+      for (const pid_t thread_id : notification.thread_ids) {
+        if (error_code == EPERM) error_code = ReloadByDescriptors(thread_id, notification);
+      }
+      return error_code;
   }
   return 0;
 }
@@ -212,6 +224,7 @@ void RunNotifierProcess(int socket, int device, const std::filesystem::path& mou
     Perform(device, {}, {.node_id = node_id, .size = length, .offset = offset}, {});
   });
   std::ignore = threads.Run([&watchdog, exit_guard] { watchdog.Run(); });
+  std::vector<WatchedCall> raises;  // A raise has taken effect once it blocks.
   for (Message message; recv(socket, &message, sizeof(message), 0) > 0; message = {}) {
     const Notification notification = message.notification;
     const auto reply = [socket, id = notification.id](int error_code) {
@@ -220,15 +233,23 @@ void RunNotifierProcess(int socket, int device, const std::filesystem::path& mou
     };
     const auto perform = [device, &mount_point, notification, path = std::string(message.path.data()),
                           exit_guard] { return Perform(device, mount_point, notification, path); };
+    std::erase_if(raises, [](const WatchedCall& call) { return call.HasFinished(); });
     if (notification.kind == Notification::Kind::kSetPageDeadline) {
       watchdog.SetDeadline(notification.node_id, notification.deadline, notification.size);
+    } else if (notification.kind == Notification::Kind::kRaiseSize) {
+      raises.emplace_back(threads, [reply, perform] { reply(perform()); });
     } else if (notification.kind == Notification::Kind::kRaiseSizeBesideRead) {
-      std::ignore = threads.Run([reply, call = WatchedCall(threads, perform)] {
-        while (call.GetStatus() == WatchedCall::Status::kRunning) WatchedCall::SleepForPollInterval();
+      std::ignore = threads.Run([reply, call = raises.emplace_back(threads, perform)] {
+        call.WaitWhileRunning();
         reply(0);
       });
-    } else if (!threads.Run([reply, perform] { reply(perform()); })) {
-      reply(ENOMEM);
+    } else {
+      const bool is_reload = notification.kind == Notification::Kind::kReloadAttributes;
+      const auto run = [reply, perform, earlier_raises = is_reload ? raises : std::vector<WatchedCall>()] {
+        for (const WatchedCall& call : earlier_raises) call.WaitWhileRunning();
+        reply(perform());
+      };
+      if (!threads.Run(run)) reply(ENOMEM);
     }
   }
   watchdog.Stop();

@@ -26,8 +26,11 @@ struct Notification {
     kSetPageDeadline,
     // Makes the kernel ask for the attributes, because no notification lowers i_size. Without
     // CAP_DAC_READ_SEARCH, or if the mount has been moved, it needs a descriptor of one of `thread_ids`.
+    // It follows the earlier raises, and fails with EAGAIN if a regular file's i_size exceeds `size`
+    // afterwards.
     kReloadAttributes,
-    // The same by lookups of MakeReloadName in the mount point. The first needs the root directory's lock.
+    // The same by lookups, in the mount point, of the name that follows in the message. The first needs the
+    // root directory's lock.
     kReloadByLookup,
     // The same for a directory, whose path below the mount point follows in the message. It may need the
     // locks

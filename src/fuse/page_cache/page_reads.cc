@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -11,12 +12,16 @@
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/page_access.h"
+#include "fuse/page_cache/reloads.h"
 
 namespace mendfs::fuse {
 namespace {
 
 constexpr Duration kSignalPollInterval = 100ms;
 constexpr Duration kPageRetryInterval = 500ms;
+constexpr Duration kSizePollInterval = 2ms;
+// The kernel applies no size during a fallocate, which may wait for the READ's pages.
+constexpr int kMaxSizePollCount = 2500;
 
 // sendfile and splice wait for a page, not for its request. Unlike a page fault, they may fail.
 Task<bool> IsCallerSplicing(Request& request) {
@@ -66,28 +71,70 @@ Task<Result<>> CheckGuardsOfLockOwners(Request& request, NodeId node_id, FileInf
   co_return co_await CheckLockGuards(request.adapter, std::move(guards));
 }
 
-Task<Result<>> TryServePageRead(Request& request, NodeId node_id, FileInfo info, ByteRange range,
-                                const KernelPages::PendingRead& pending_read) {
+Task<Result<>> WaitForPageTruncation(Adapter& adapter, NodeId node_id, uint64_t size) {
+  const TimePoint deadline =
+      adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+  while (IsTruncatingPageBelow(adapter.nodes.GetState(node_id), size)) {
+    // The reload may wait for this page. The kernel repeats a failed readahead.
+    if (adapter.scheduler.GetTime() >= deadline) co_return MakeError(EINTR);
+    co_await adapter.node_progress.Wait(deadline);
+  }
+  co_return {};
+}
+
+// The caller must check i_size again.
+Task<Result<>> TryLowerSize(Request& request, NodeId node_id, uint64_t size,
+                            PageLeases::RecallDelay recall_delay) {
+  const NodeState& node = request.GetNode(node_id);
+  Result<> result = MakeError(EAGAIN);
+  if (!node.is_lowering_size && !HasUnappliedReplyAbove(request.adapter, node, size))
+    result = co_await LowerSizeBesideRead(request, node_id, size, recall_delay);
+  if (HasErrorCode(result, EPERM)) {
+    co_return MakeError(EIO,
+                        "cannot lower the kernel's size of file {} to {}, because neither the mount point "
+                        "nor a descriptor of the caller leads to it; call fstat and repeat the call",
+                        request.GetFileId(node_id), size);
+  }
+  if (!HasErrorCode(result, EAGAIN)) co_return result;
+  co_await request.adapter.scheduler.Sleep(kSizePollInterval);
+  co_return {};
+}
+
+// The kernel pads a short reply with zeros, which sendfile copies up to i_size. That reply lowers i_size only
+// if nothing has changed the kernel's attributes since the request began, so i_size must be low enough
+// before.
+Task<Result<>> TryServePageRead(Request& request, NodeId node_id, FileInfo info, ByteRange range) {
   Adapter& adapter = request.adapter;
   const FileId file_id = request.GetFileId(node_id);
+  const NodeState& node = request.GetNode(node_id);
   Buffer bytes;
-  bool is_stale_size_kept = false;
-  const auto read_pages = [&]() -> Task<Result<ContentVersion>> {
+  const auto read_pages = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
+    PageLeases::RecallDelay recall_delay;
     ContentVersion version;
-    CO_ASSIGN_OR_RETURN(
-        bytes, co_await ReadPages(adapter, node_id, range, MakePageFence(adapter, node_id), version));
-    CO_RETURN_IF_ERROR(co_await CheckGuardsOfLockOwners(request, node_id, info));
-    if (!IsSharedMemory(adapter, node_id))
-      CO_RETURN_IF_ERROR(co_await CheckGuardsOfPages(request, node_id, version));
-    // A short reply lowers i_size unless a notification has followed the request. sendfile would then copy
-    // zeros up to the old size. The kernel repeats a failed readahead with a new request.
-    is_stale_size_kept = version.size < range.end &&
-                         version.size < GetKernelSizes(request.GetNode(node_id)).max &&
-                         pending_read.MayHaveMetRecall() && co_await IsCallerSplicing(request);
-    co_return version;
+    for (int count = 0; count < kMaxSizePollCount; ++count) {
+      // A second read could queue behind an own write that waits for the delayed recall.
+      const SnapshotPointer snapshot = adapter.page_leases.FindLeasedSnapshot(file_id);
+      if (count == 0 || snapshot == nullptr || GetContentVersion(*snapshot->value.FindInode()) != version) {
+        CO_ASSIGN_OR_RETURN(bytes, co_await ReadPages(adapter, node_id, range,
+                                                      MakePageFence(adapter, node_id), version, attempt));
+        CO_RETURN_IF_ERROR(co_await CheckGuardsOfLockOwners(request, node_id, info));
+        if (!IsSharedMemory(adapter, node_id))
+          CO_RETURN_IF_ERROR(co_await CheckGuardsOfPages(request, node_id, version));
+      }
+      const uint64_t end_offset = std::min(range.end, version.size);
+      if (IsTruncatingPageBelow(node, end_offset)) {
+        CO_RETURN_IF_ERROR(co_await WaitForPageTruncation(adapter, node_id, end_offset));
+        continue;
+      }
+      if (version.size >= range.end || !MayExceedSize(adapter, node, version.size)) co_return version;
+      recall_delay = attempt.TryDelayRecall(version);
+      if (recall_delay == nullptr) co_return version;  // The read is repeated.
+      CO_RETURN_IF_ERROR(co_await TryLowerSize(request, node_id, version.size, recall_delay));
+    }
+    co_return MakeError(EIO, "the kernel keeps a size above that of file {}; call fstat and repeat the call",
+                        file_id);
   };
   CO_RETURN_IF_ERROR(co_await adapter.page_leases.ReadUnderLease(file_id, read_pages));
-  if (is_stale_size_kept) co_return MakeError(EINTR);
   const std::string_view view = bytes.GetView();
   fuse_reply_buf(request.handle, view.data(), view.size());
   co_return {};
@@ -104,7 +151,7 @@ Task<Result<>> ServePageRead(Request& request, NodeId node_id, FileInfo info, By
     signal_detection.Spawn(DetectInterruptedSplice(request));
   const ReplicaSet& set = GetSetOfNode(adapter, node_id);
   while (true) {
-    const Result<> result = co_await TryServePageRead(request, node_id, info, range, pending_read);
+    const Result<> result = co_await TryServePageRead(request, node_id, info, range);
     const bool is_transient = HasErrorCode(result, EROFS) || HasErrorCode(result, EBUSY) ||
                               (HasErrorCode(result, EIO) && !set.HasQuorum());
     if (!is_transient || adapter.is_stopping || set.IsMisconfigured() || request.call.PollInterrupt() ||

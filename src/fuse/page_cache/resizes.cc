@@ -1,5 +1,7 @@
 #include "fuse/page_cache/resizes.h"
 
+#include <utility>
+
 #include "client/operations.h"
 #include "client/permissions.h"
 #include "fuse/page_cache/node_updates.h"
@@ -97,7 +99,9 @@ Task<Attributes> PrepareAppliedReply(Request& request, NodeId node_id, Attribute
   if (!NeedsUpdateBeforeReply(request, node_id)) co_return attributes;
   const ResizeRequest update(request, node_id);  // No page read raises i_size meanwhile.
   // The change has been applied, so a failed update must not fail the call.
-  attributes = (co_await UpdateNode(request, node_id)).value_or(attributes);
+  const NodeState& node = request.GetNode(node_id);
+  for (std::optional<uint64_t> count; std::exchange(count, node.truncation_count) != node.truncation_count;)
+    attributes = (co_await UpdateNode(request, node_id)).value_or(attributes);
   resize.emplace(request, node_id, attributes.size).MarkSizeKept();
   co_return attributes;
 }

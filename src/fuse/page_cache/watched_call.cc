@@ -34,6 +34,12 @@ WatchedCall::Status WatchedCall::GetStatus() const {
   return line.find(") R ") != std::string::npos ? Status::kRunning : Status::kBlocked;
 }
 
+bool WatchedCall::HasFinished() const { return state_->has_finished; }
+
+void WatchedCall::WaitWhileRunning() const {
+  while (GetStatus() == Status::kRunning) SleepForPollInterval();
+}
+
 void WatchedCall::SleepForPollInterval() { std::this_thread::sleep_for(std::chrono::microseconds(50)); }
 
 }  // namespace mendfs::fuse

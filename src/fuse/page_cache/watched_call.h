@@ -16,6 +16,8 @@ class WatchedCall {
   WatchedCall(ThreadPool& threads, std::function<void()> function);
 
   Status GetStatus() const;
+  bool HasFinished() const;
+  void WaitWhileRunning() const;
   // The pause between two calls of GetStatus.
   static void SleepForPollInterval();
 
