@@ -30,7 +30,8 @@ An own write that failed with EIO can take effect later, and is exempt then too.
 
 A recall waits up to 10 ms for a running READ, twice as long after each failed attempt, and 0.5 ms after its reply. Otherwise a continuous writer would starve the faults.
 It still does if each read takes longer than a lease. Seed 41106791, with a lease of 2.4 ms, showed that as EBUSY. A mount repeats a page fault after that error, which the simulator's page cache had omitted and now does too.
-The starvation remains: the fault waits until the writer pauses, and `sendfile` fails with EBUSY after 20 s. Keeping a read whose range has not changed would narrow it, and was not built.
+A repeated read now keeps the parts of blobs that it has fetched, so it fetches only what has been overwritten since (`ReadThatIsSlowerThanALeaseEndsBesideAContinuousWriter`).
+If that too takes longer than a lease each time, the fault waits until the writer pauses, and `sendfile` fails with EBUSY after 20 s. The alternative is a renewal in spite of a waiting change, by which one slow reader would stall every writer for its whole read.
 
 ## Locked pages
 

@@ -1,6 +1,7 @@
 // The rules of page leases that random seeds rarely reach, and the cost of their renewal.
 #include <deque>
 
+#include "client/operations.h"
 #include "rpc/call.h"
 #include "simulation/page_cache.h"
 #include "unit/disabled_rule.h"
@@ -171,6 +172,35 @@ TEST_F(PageLeaseCostTest, OneRequestRenewsTheFilesOfASetUntilTheyAreClosed) {
     EXPECT_EQ(request_count, 0);
   };
   ExpectCorrectRun(scenario());
+}
+
+TEST_F(PageLeaseCostTest, ReadThatIsSlowerThanALeaseEndsBesideAContinuousWriter) {
+  const std::string bytes(200'000, 'x');
+  const auto write_forever = [&](FileId file_id) -> Task<> {
+    for (uint64_t offset = 0;; offset = (offset + 7919) % bytes.size()) {
+      EXPECT_TRUE(co_await Write(client_.GetSession(), {}, file_id, offset, Buffer::Adopt(std::string("x"))));
+      co_await Sleep(50ms);
+    }
+  };
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id =
+        (co_await Create(client_.GetSession(), {}, {kRootId, "file"}, {.mode = S_IFREG | 0666}))
+            .value()
+            .file_id;
+    EXPECT_TRUE(co_await Write(client_.GetSession(), {}, file_id, 0, Buffer::Adopt(std::string(bytes))));
+    SimulatedClient& mount = cluster_.AddClient("mount");
+    cluster_.fabric.GetLink(mount.host).receive_bytes_per_second = 100'000;
+    TaskScope tasks;
+    tasks.Spawn(write_forever(file_id));
+    std::optional<Result<std::string>> result;
+    const auto read_file = [&]() -> Task<> {
+      result = co_await caches_.emplace_back(mount.GetSession()).Read(file_id, 0, bytes.size());
+    };
+    tasks.Spawn(read_file());
+    co_await Sleep(15s);
+    EXPECT_TRUE(result == bytes);
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
 }  // namespace

@@ -73,7 +73,11 @@ Task<Result<Buffer>> PageLeases::Attempt::ReadBytes(ByteRange range, LockFence f
   const auto load_bytes = [&](const SnapshotPointer& snapshot) -> Task<Result<>> {
     version = GetContentVersion(*snapshot->value.FindInode());
     if (lease_->own_change_count == own_change_count) lease_->snapshot = snapshot;
-    CO_ASSIGN_OR_RETURN(bytes, co_await session.read_cache.Read(file_id, snapshot, range));
+    const ByteRange data_range{range.begin, std::min(range.end, version.size)};
+    Task<Result<Buffer>> read = known_parts_ != nullptr && data_range.begin < data_range.end
+                                    ? FetchRange(session, file_id, *snapshot, data_range, known_parts_)
+                                    : session.read_cache.Read(file_id, snapshot, range);
+    CO_ASSIGN_OR_RETURN(bytes, co_await read);
     co_return {};
   };
   const SnapshotPointer snapshot = fence.grants.empty() ? leases_.FindLeasedSnapshot(file_id) : nullptr;
@@ -116,7 +120,8 @@ Task<PageLeases::LeasePointer> PageLeases::JoinLease(FileId file_id) {
   co_return lease;
 }
 
-Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index, PageReader read_pages) {
+Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index, BlobParts& known_parts,
+                                       PageReader read_pages) {
   const LeasePointer lease = co_await JoinLease(file_id);
   ++lease->read_count;
   const absl::Cleanup finish_read = [&] {
@@ -131,7 +136,7 @@ Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index, PageRe
   if (!lease->is_requesting && !lease->is_invalidating && (!has_grants() || attempt_index > 0))
     co_await RequestGrants(std::vector(1, lease), attempt_index > 1 ? kReplicaCount : kQuorumSize);
   if (!has_grants() || lease->is_invalidating) co_return false;
-  const Attempt attempt(*this, lease);
+  const Attempt attempt(*this, lease, attempt_index > 0 ? &known_parts : nullptr);
   CO_ASSIGN_OR_RETURN(const ContentVersion version, co_await read_pages(attempt));
   if (lease->is_invalidating && IsEnabled(SafetyRule::kPageReadChecksRecall)) co_return false;
   const ContentVersion page_version = lease->page_version.value_or(version);
@@ -144,9 +149,11 @@ Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index, PageRe
 Task<Result<>> PageLeases::ReadUnderLease(FileId file_id, PageReader read_pages) {
   Retry retry(session_.cluster);
   int attempt_index = 0;
+  BlobParts known_parts;
   do {
     CO_RETURN_IF_ERROR(co_await GetSet(file_id).WaitForQuorum());
-    CO_ASSIGN_OR_RETURN(const bool is_leased, co_await TryRead(file_id, attempt_index++, read_pages));
+    CO_ASSIGN_OR_RETURN(const bool is_leased,
+                        co_await TryRead(file_id, attempt_index++, known_parts, read_pages));
     if (is_leased) co_return {};
     CountBranch("page read repeated for a new lease");
   } while (co_await retry.BackOff());

@@ -41,7 +41,8 @@ class PageLeases {
   // One attempt of ReadUnderLease.
   class Attempt {
    public:
-    Attempt(PageLeases& leases, LeasePointer lease) : leases_(leases), lease_(std::move(lease)) {}
+    Attempt(PageLeases& leases, LeasePointer lease, BlobParts* known_parts)
+        : leases_(leases), lease_(std::move(lease)), known_parts_(known_parts) {}
 
     // Like Read. Without locks in `fence`, only the lease's first one reads the inode. A later read of the
     // inode may have to complete the change that waits for the lease.
@@ -52,6 +53,7 @@ class PageLeases {
    private:
     PageLeases& leases_;
     LeasePointer lease_;
+    BlobParts* known_parts_;  // What earlier attempts have fetched. Null in the first, which uses the cache.
   };
   using PageReader = absl::FunctionRef<Task<Result<ContentVersion>>(const Attempt&)>;
 
@@ -106,7 +108,8 @@ class PageLeases {
   bool SetCacheDeadline(const Lease& lease, ContentVersion version);
   Task<LeasePointer> JoinLease(FileId file_id);
   // Returns false if the read must be repeated.
-  Task<Result<bool>> TryRead(FileId file_id, int attempt_index, PageReader read_pages);
+  Task<Result<bool>> TryRead(FileId file_id, int attempt_index, BlobParts& known_parts,
+                             PageReader read_pages);
   // REQUIRES: the files are in one set.
   Task<> RequestGrants(std::vector<LeasePointer> leases, size_t min_grant_count);
   void AddGrant(Lease& lease, size_t replica_index, const PageLeaseGrant& reply, TimePoint start_time);

@@ -37,22 +37,43 @@ Buffer JoinPieces(const std::vector<Piece>& pieces, ByteRange range) {
   });
 }
 
+// Returns an empty buffer unless one of `parts` has all of `range`.
+Buffer FindPart(const BlobParts& parts, const BlobRange& range) {
+  const auto next = parts.upper_bound({range.blob.GetIdentity(), range.offset});
+  if (next == parts.begin()) return {};
+  const auto& [position, bytes] = *std::prev(next);
+  const uint64_t offset = range.offset - position.second;
+  const bool has_range =
+      position.first == range.blob.GetIdentity() && offset + range.length <= bytes.GetSize();
+  return has_range ? bytes.Slice(offset, range.length) : Buffer();
+}
+
 }  // namespace
 
-Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot& snapshot, ByteRange range) {
+Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot& snapshot, ByteRange range,
+                                BlobParts* known_parts) {
   const Key key = MakeInodeKey(file_id);
   CO_ASSIGN_OR_RETURN(const Extents extents,
                       co_await LoadExtents(session, key, snapshot.value.FindInode()->extent_map, range));
-  std::vector<BlobRange> blob_ranges;
+  std::vector<Piece> pieces;
+  std::vector<BlobRange> missing_ranges;
   for (const Extent& extent : extents) {
-    blob_ranges.push_back({extent.blob.value_or(BlobId{}), extent.blob_offset,
-                           static_cast<uint32_t>(extent.range.end - extent.range.begin)});
+    const BlobRange part{extent.blob.value_or(BlobId{}), extent.blob_offset,
+                         static_cast<uint32_t>(extent.range.end - extent.range.begin)};
+    pieces.push_back({extent.range.begin, known_parts != nullptr ? FindPart(*known_parts, part) : Buffer()});
+    if (pieces.back().bytes.GetSize() == 0) missing_ranges.push_back(part);
   }
   CO_ASSIGN_OR_RETURN(const std::vector<BlobBytes> blobs,
-                      co_await FetchBlobs(session.cluster.GetSetOfKey(key), key, blob_ranges));
-  std::vector<Piece> pieces(blobs.size());
-  for (size_t index = 0; index < blobs.size(); ++index)
-    pieces[index] = {extents[index].range.begin, blobs[index].GetBuffer()};
+                      co_await FetchBlobs(session.cluster.GetSetOfKey(key), key, missing_ranges));
+  if (known_parts != nullptr) known_parts->clear();
+  auto next_blob = blobs.begin();
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    Buffer& bytes = pieces[index].bytes;
+    if (bytes.GetSize() == 0) bytes = next_blob++->GetBuffer();
+    const Extent& extent = extents[index];
+    if (known_parts != nullptr)
+      (*known_parts)[{extent.blob.value_or(BlobId{}).GetIdentity(), extent.blob_offset}] = bytes;
+  }
   co_return JoinPieces(pieces, range);
 }
 

@@ -14,8 +14,13 @@ namespace mendfs {
 
 class Session;
 
+// Parts of one file's blobs, by BlobId::GetIdentity and their offset in the blob.
+using BlobParts = std::map<std::pair<BlobId, uint32_t>, Buffer>;
+
 // Reads `range` of the file past the cache. Only a hole reads as zeros. A missing blob is an error.
-Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot& snapshot, ByteRange range);
+// Fetches only what `known_parts` lacks, and replaces those by the parts of the result.
+Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot& snapshot, ByteRange range,
+                                BlobParts* known_parts = nullptr);
 
 // The simulator scales these down to its small files. All sizes are powers of two.
 struct ReadCacheLimits {
