@@ -14,28 +14,40 @@
 | Prepare the inode beside the commit, and always wait for the removal of the link. | Right counts. Two cases of that test took 61 and 71 ms then, in creates and listings. One more round to disk in the main job. |
 | Wait only if a replica reports the file as open, or it has a second link. | Not built, because it is wrong. A descriptor with `O_PATH` and a library call by file id are never reported. An `open` whose lookup precedes the commit can report after the check, wherever that is placed. |
 | A durable intent on the replaced inode, beside the commit. | Not built. It needs a prepare first, and a third accept on the inode for each frame. |
-| **Chosen: an announcement in the replicas' memory.** | Below. |
+| An announcement in the memory of all three replicas, for 30 s. | Built first. The count was old if the renaming client died and two replicas restarted, or the entry's set was down for 30 s. |
+| After a restart, a replica doubts every count until it has asked all other sets. | Not built. An inode does not know the sets of its names, and a mount cannot tell `fstat` from the permission check of a `read`, so one dead set would fail all calls on a restarted one. |
+| A durable announcement on all three replicas. | A publish took 1,407 µs instead of 1,245: the third replica has a sync of delayed accepts in flight. |
+| **Chosen: a durable announcement on two of the three.** | 1,284 µs in that run. Below. |
 
 ## Design
 
 Beside its commit, a rename tells all three replicas of the replaced inode which entry will decide its last link. A replica that accepts that adds the entry's key to its replies to reads, and grants no lease.
 `GetAttributes` then reads that entry, applies the receipt if there is one, and reads the inode again. So the observer pays, and only if there is one.
 
-A replica refuses if another client has the file open, if it has a lease, or if it has a second link. The rename then waits for the removal, as it does if one of the three has not answered by the end of the commit.
-These are the cases that must survive restarts of the servers, and for a lease the reader would ask nobody. All three must accept, so that every read quorum still has the announcement after one restart.
-A replica drops it when it stores the removal, or after 30 s.
+A replica refuses if another client has the file open, if it has a lease, or if it has a second link. The rename then waits for the removal, as it does if a replica is unresponsive, or two have not stored
+the announcement 2 ms after the commit. Under a lease or by a second name the reader would follow no announcement, and an open file must not depend on the entry's set.
 
-**What can still lag.** The count stays old until a server has settled the receipt if the inode's set has no quorum during the rename, which succeeds nevertheless, like an unlink.
-For an observer that no replica knew of, it also does if the renaming client dies within 20 ms *and* two replicas of the inode restart, or the entry's set then has no quorum for 30 s.
+An announcement has no timeout. A sweep erases it once the replica's own version lacks the link *and is chosen*. After 3 s the replica instead fences the rename and applies its receipt, so no clock matters.
+A learner, a handover and a replica whose log may be incomplete copy the announcements of their sources before they vote. Any other restart copies them from the peers that answer, for the case of a salvaged index.
+
+The first design erased an announcement at any accept of an orphan. That accept need not be chosen, and can even be the delayed first accept of a `PublishFile`, from before the link.
+
+### If the file's set has no quorum
+
+The rename used to succeed, as did an unlink. But the client cannot tell a dead set from a partition. In a partition between {client, entry's set} and {observer, inode's set}, the observer's side receives the same messages
+with and without the rename. So either the rename does not succeed, or that side answers no `fstat` while any set is silent. The rename and the unlink now wait for that set and give EROFS before their commit,
+or EIO if it is lost during the commit. A mount already did the former, because the kernel's lookup of the target reads its inode. The library and the commands lose the ability to replace or remove such a name during the outage.
 
 **A side effect.** The link is now often gone between another mount's lookup and its next request. With the second option, beside a publisher, 6 of 391 calls of `link` on the name gave `ENOENT`, and 4 calls of `stat` the link count 0.
 That was the reason to drop it. But ext4 does both: of 117,324 calls each beside a rename loop, 46,372 gave `ENOENT` and 53 a count of 0. The guarantees now allow it.
 
-**Tests.** `ReplacedFileObserverTest`, `ReplacedFileTest` (with the removal of each of the three rules), `HolderSeesTheLinkCountAfterARenameOverAnUnlockedFile`, and `test_replaced_file.py` on two mounts.
+**Tests.** `ReplacedFileObserverTest`, `ReplacedFileTest` and `RemoteReplacedFileTest` (with the removal of each of the six rules), `HolderSeesTheLinkCountAfterARenameOverAnUnlockedFile`, and `test_replaced_file.py` on two mounts.
 
 ## Cost
 
-Three small messages for each rename over a file. The prepare of the replaced inode only moves forward from the settling.
+Three small messages for each rename over a file, and a small log write on each of those replicas. The prepare of the replaced inode only moves forward from the settling.
+The tables below are those of the announcement in memory. With the durable one, `UnobservedFileAddsNoRoundToThePublish` gives 1,261 µs, against 1,243 without any wait and 1,701 for an open file.
+The cost on real disks has not been measured. Removing the link of an unlink outside the settle queue lowered the peak rate of `SimulatedBottleneckTest` from 142 to 138 a second, so only a failed flush does that.
 
 | simulator, at production timing | before | after |
 |---|---|---|

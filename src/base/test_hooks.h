@@ -77,6 +77,9 @@ enum class SafetyRule : uint8_t {
   kRenameWaitsForLinkCount,        // An open file that a rename has replaced shows its old link count.
   kReaderFollowsAnnouncedUnlink,   // The same for a file that no client had open.
   kAnnouncedUnlinkExcludesLeases,  // The same under a lease.
+  kAnnouncedUnlinkIsDurable,       // The same after a restart of the inode's replicas.
+  kAnnouncedUnlinksAreCopied,      // The same after the loss of a disk.
+  kAnnouncedUnlinkEndsWithFence,   // The same if the rename commits after a pause.
   kGuardRefusesAccepts,
   kMoveChecksAncestors,
   kAcceptWaitsForLeases,
@@ -100,13 +103,14 @@ enum class SafetyRule : uint8_t {
   kAuthorsOutlastOutages,
   kSummaryIsRepublished,
   kOvertakenChangeIsRestamped,
-  kListingIsObservation,    // A directory's times miss a change that a listing has missed.
-  kLookupIsObservation,     // The same for a lookup.
-  kLeaseIsObservation,      // The same for a lookup under a lease.
-  kShardReadIsObservation,  // They miss a delayed change, although they were read during the delay.
-  kClockJumpChecksStamp,    // They miss the change of a client whose logical clock is behind.
-  kOnlyChosenStampsShow,    // They show a change before it is chosen, and then miss it.
-  kClientPublishesStamps,   // They stand still while the servers of a set reach no peer.
+  kListingIsObservation,          // A directory's times miss a change that a listing has missed.
+  kLookupIsObservation,           // The same for a lookup.
+  kLeaseIsObservation,            // The same for a lookup under a lease.
+  kShardReadIsObservation,        // They miss a delayed change, although they were read during the delay.
+  kClockJumpChecksStamp,          // They miss the change of a client whose logical clock is behind.
+  kOnlyChosenStampsShow,          // They show a change before it is chosen, and then miss it.
+  kStatReadsUnpublishedShards,    // They stand still while the servers of a set reach no peer.
+  kAbandonedRenameIsUnpublished,  // They miss a dead client's rename onto a set that no server reaches.
   kStreamedGarbageIsFreed,
 };
 

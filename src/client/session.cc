@@ -16,11 +16,9 @@ Session::Session(Scheduler& scheduler, Network& network, ClusterMap cluster_map,
       settle_queue(*this) {
   proposer.resolve_guard = [this](Key guard_key) { return ResolveGuard(*this, std::move(guard_key)); };
   proposer.handle_entry_accept = std::bind_front(&ShardCache::RecordAccept, &shard_cache);
-  shard_cache.handle_own_stamp = std::bind_front(&StampPublisher::Add, &stamp_publisher);
   background_tasks.Spawn(open_files.ReportDeferredChanges());
   background_tasks.Spawn(file_locks.RenewPeriodically());
   background_tasks.Spawn(settle_queue.Run());
-  background_tasks.Spawn(stamp_publisher.Run());
 }
 
 Session::~Session() = default;
@@ -29,7 +27,6 @@ Task<> Session::Drain() {
   co_await file_locks.ReleaseAll();
   co_await blob_repacker.Drain();
   co_await settle_queue.Drain();
-  co_await stamp_publisher.Drain();
   co_await open_files.ReleaseAll();
   co_await reader.ReleaseLeases();
 }

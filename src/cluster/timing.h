@@ -131,10 +131,13 @@ struct Timing {
   // A recall leaves new pages in place for this long, so that the threads that have waited can use them.
   Duration GetPageUseDuration() const { return hedge_delay / 20; }
   // Other clients see a change of a directory's names in its attributes after at most this long.
-  Duration GetSummaryLag() const { return 2 * summary_interval + lease_duration; }
-  // A client stores the stamp of its change in the directory's inode, if the servers have not after this
-  // long.
-  Duration GetStampCheckDelay() const { return summary_interval * 3 / 2; }
+  Duration GetSummaryLag() const { return GetMaxPublicationAge() + lease_duration; }
+  // A reader of a directory's times asks the shards on a set whose latest complete publication is older.
+  Duration GetMaxPublicationAge() const { return 2 * summary_interval; }
+  // A replica lists a set as unpublished for this long after it has caught up. See MergeUnpublishedSets.
+  Duration GetUnpublishedOverlap() const { return summary_interval / 10; }
+  // A replica polls the sets of a directory's shards for this long after a read of its inode.
+  Duration GetSummaryPollRetention() const { return 120 * summary_interval; }
   // A client remembers its own changes of a directory for this long, in case an outage delays their summary.
   Duration GetShardCacheLifetime() const { return 600 * lease_duration; }
   // A retired member offers its blobs after each survey, which a silent server prolongs.

@@ -24,7 +24,8 @@ bool IsSortedBatch(const Items& items, GetKey get_key) {
 bool IsWellFormedReply(std::type_identity<ReadRequest> /*type*/, const ReadReply& reply) {
   return HasValidClock(reply.record) && reply.horizon <= kMaxClock &&
          IsValidDuration(reply.lease_nanoseconds) &&
-         (!reply.unlink_commit_key || IsValidKey(*reply.unlink_commit_key)) &&
+         std::ranges::all_of(reply.unlink_commit_keys, IsValidKey) &&
+         std::ranges::is_sorted(reply.unpublished_set_indexes) &&
          std::ranges::all_of(reply.renewed_records, HasValidClock, &RenewedRecord::record) &&
          std::ranges::all_of(reply.renewal_nanoseconds, IsValidDuration) && IsValidShard(reply.shard);
 }

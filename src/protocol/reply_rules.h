@@ -23,7 +23,12 @@ bool IsWellFormedReply(std::type_identity<FetchOpenFilesRequest> type,
                        const FetchOpenFilesRequest::Reply& reply);
 bool IsWellFormedReply(std::type_identity<PageLeaseRequest> type, const PageLeaseRequest::Reply& reply);
 inline bool IsWellFormedReply(std::type_identity<HandoverRequest> /*type*/, const HandoverReply& reply) {
-  return IsWellFormedReply(std::type_identity<ScanRequest>(), reply.page);
+  return IsWellFormedReply(std::type_identity<ScanRequest>(), reply.page) &&
+         std::ranges::all_of(reply.announced_unlinks, &AnnouncedUnlink::IsValid);
+}
+inline bool IsWellFormedReply(std::type_identity<ListAnnouncedUnlinksRequest> /*type*/,
+                              const ListAnnouncedUnlinksRequest::Reply& reply) {
+  return std::ranges::all_of(reply, &AnnouncedUnlink::IsValid);
 }
 inline bool IsWellFormedReply(std::type_identity<ScanLostRangeRequest> /*type*/, const ScanReply& reply) {
   return IsWellFormedReply(std::type_identity<ScanRequest>(), reply);

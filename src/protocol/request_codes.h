@@ -72,6 +72,8 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<ReadVersionsRequest>{50},
     CodeOf<PrepareRewriteRequest>{51},
     CodeOf<SkipPeerRequest>{52},
+    CodeOf<GetPublicationAgeRequest>{53},
+    CodeOf<ListAnnouncedUnlinksRequest>{54},
 };
 // clang-format on
 

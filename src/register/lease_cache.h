@@ -1,6 +1,8 @@
 // The register values that a client holds, or recently held, under a lease, and the renewals in flight.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <span>
@@ -19,10 +21,17 @@ struct Snapshot {
   ShardSummary shard;  // For a guard key.
   // The value stays current until this time, unless ClusterClient::handle_recall runs for its key first.
   TimePoint lease_expiry = TimePoint::min();
-  std::vector<Key> unlink_commit_keys;  // See AnnounceUnlinkRequest.
+  std::vector<Key> unlink_commit_keys;            // See AnnounceUnlinkRequest.
+  std::vector<uint32_t> unpublished_set_indexes;  // See ReadReply.
 };
 
 using SnapshotPointer = std::shared_ptr<const Snapshot>;
+
+// The unpublished sets of a value that a request from `start_time` has returned. `has_version` selects the
+// replies with its version.
+std::vector<uint32_t> MergeUnpublishedSets(const ClusterClient& cluster, const ReadReplies& replies,
+                                           TimePoint start_time,
+                                           absl::FunctionRef<bool(const ReadReply&)> has_version);
 
 // The client ends a lease early by a twentieth, which bounds the tolerated clock rate error.
 inline Duration SubtractLeaseMargin(Duration duration) { return duration - duration / 20; }

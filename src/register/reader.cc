@@ -30,8 +30,10 @@ ShardSummary MergeShardSummaries(const ReadReplies& replies) {
 
 void CollectUnlinkCommitKeys(const ReadReplies& replies, std::vector<Key>& keys) {
   for (const auto& reply : replies) {
-    if (reply && reply->unlink_commit_key && std::ranges::count(keys, *reply->unlink_commit_key) == 0)
-      keys.push_back(*reply->unlink_commit_key);
+    if (!reply) continue;
+    for (const Key& key : reply->unlink_commit_keys) {
+      if (std::ranges::count(keys, key) == 0) keys.push_back(key);
+    }
   }
 }
 
@@ -134,6 +136,7 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
   ReadRule rule;
   Epoch rule_epoch = set.GetEpoch();
   std::vector<Key> unlink_commit_keys;
+  std::vector<uint32_t> unpublished_set_indexes;
   Retry retry(cluster_);
   do {
     if (options.is_optional && !set.HasQuorum()) break;
@@ -154,6 +157,12 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
         });
     leases_.Extend(other_leases, call.replies, start_time);
     CollectUnlinkCommitKeys(call.replies, unlink_commit_keys);
+    // The result may have been the current value at an earlier poll.
+    for (const uint32_t index :
+         MergeUnpublishedSets(cluster_, call.replies, start_time, [&](const ReadReply& reply) {
+           return result != nullptr && reply.record.version == result->record.version;
+         }))
+      unpublished_set_indexes.push_back(index);
     if (result == nullptr) {
       if (call.CountStatus(Status::kOk) >= kQuorumSize)
         rule.FinishPoll(std::move(call.replies), call.GetRecoveryCounts());
@@ -162,12 +171,14 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
       CO_ASSIGN_OR_RETURN(const SnapshotPointer repaired, co_await RepairAndPoll(key));
       auto snapshot = std::make_shared<Snapshot>(*repaired);
       snapshot->unlink_commit_keys = std::move(unlink_commit_keys);
+      snapshot->unpublished_set_indexes = std::move(unpublished_set_indexes);
       co_return snapshot;
     }
     CO_ASSIGN_OR_RETURN(Value value, DecodeReplyValue(key, *result, result->horizon));
     auto snapshot = std::make_shared<Snapshot>(result->record.version, std::move(value),
                                                MergeShardSummaries(call.replies));
     snapshot->unlink_commit_keys = std::move(unlink_commit_keys);
+    snapshot->unpublished_set_indexes = std::move(unpublished_set_indexes);
     if (GetBucket(key_hash).recall_count == recall_count)
       leases_.Add(key, snapshot, call.replies, start_time);
     if (request.ballot) proposer_.AdoptPromises(key, *request.ballot, call.replies);

@@ -63,7 +63,6 @@ struct ReplyHeader {
   uint32_t sync_microseconds = 0;        // SyncLatency::GetEstimate, or a longer ReadProgress::GetStall.
   uint32_t queue_microseconds = 0;       // RequestQueue::GetDelay.
   uint32_t peak_queue_microseconds = 0;  // For another server: how long the requests of clients wait.
-  uint8_t lagging_peer_mask = 0;         // DigestExchange::GetLaggingPeerMask.
   RecoveryCounts recovery_counts{};      // From before the replica began to handle the request.
   HeaderExtension extension;
 };

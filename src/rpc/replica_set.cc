@@ -173,7 +173,6 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
                                 !IsEnabled(SafetyRule::kClientChecksHistory);
   if (is_known_history && header.epoch > 0) history_filter_.RecordKnownVote();
   if (is_known_history) ObserveEpoch(header.epoch);
-  lagging_peer_masks_[replica_index] = header.lagging_peer_mask;
   cluster_.peak_delay.Record(std::chrono::microseconds(header.peak_queue_microseconds));
   sync_reports_.Record(replica_index, std::chrono::microseconds(header.sync_microseconds),
                        cluster_.scheduler);

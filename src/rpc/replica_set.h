@@ -23,9 +23,6 @@ class ClusterClient;
 
 using ReplicaOrder = std::array<size_t, kReplicaCount>;
 
-// By replica index: ReplyHeader::lagging_peer_mask.
-using LaggingPeerMasks = std::array<uint8_t, kReplicaCount>;
-
 class ReplicaSet {
  public:
   ReplicaSet(ClusterClient& cluster, size_t set_index);
@@ -60,8 +57,6 @@ class ReplicaSet {
   void MergeMembership(const Membership& membership);
   // For a server of this set. A voter's membership may also replace a diverged one: see HistorySwitch.
   void MergeStatus(const ServerStatus& status);
-  // From the latest reply of each replica.
-  const LaggingPeerMasks& GetLaggingPeerMasks() const { return lagging_peer_masks_; }
   MemberDiscovery& GetDiscovery() { return discovery_; }
   // Starts a search if the set has no quorum. A server that still answers may not know of its replacement.
   void SearchMembersIfLost();
@@ -117,7 +112,6 @@ class ReplicaSet {
   Epoch epoch_ = 0;
   Membership membership_;
   HistoryFilter history_filter_;
-  LaggingPeerMasks lagging_peer_masks_{};
   RequestId last_request_id_ = kPingId;
   absl::flat_hash_map<RequestId, CallBase*> calls_;
   std::array<Channel, kReplicaCount> channels_;

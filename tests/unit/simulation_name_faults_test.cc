@@ -333,6 +333,14 @@ TEST_F(NameOutageWaitTest, ReceiptThatNeedsADeadSetBlocksNoRenameOnAHealthyOne) 
     EXPECT_TRUE(co_await Rename(session_, {}, first_source, destination, RenameMode::kReplace));
     co_await Sleep(2s);
     for (const size_t index : {3, 4}) GetServer(index).host.SetFrozen(true);
+    // This rename commits, and its receipt displaces the file on set 1.
+    const Location second_source = FindLocation(0);
+    co_await CreateFile(second_source);
+    EXPECT_TRUE(
+        HasErrorCode(co_await Rename(session_, {}, second_source, destination, RenameMode::kReplace), EIO));
+    const SnapshotPointer entry =
+        (co_await session_.reader.Read(MakeEntryKey(kRootId, destination.name))).value();
+    EXPECT_EQ(entry->value.GetEntry().receipts.size(), 1);
     const auto publish = [&](Session& session) -> Task<> {
       for (int count = 0; count < 4; ++count) {
         const CallContext call(session.cluster.tracer.calls);
@@ -414,6 +422,8 @@ TEST_F(NameOutageWaitTest, KnownIssueWriteLearnsItsOutcomeAfterManyClientsHaveWr
     co_await Sleep(500ms);
     for (size_t index = 0; index <= kMaxAuthorCount; ++index)
       EXPECT_TRUE(co_await write_file(cluster_.AddClient(fmt::format("c{}", index))));
+    // The replies are lost only once the writer has closed its connections.
+    co_await Sleep(Timing().connection_timeout);
     for (SimulatedServer& server : cluster_.servers) cluster_.fabric.Unblock(server.host, writer.host);
     co_await calls.WaitForAll();
   };

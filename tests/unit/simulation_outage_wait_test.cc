@@ -3,7 +3,9 @@
 
 #include "base/task_group.h"
 #include "client/data/write_buffer.h"
+#include "client/inodes.h"
 #include "client/operations.h"
+#include "client/transaction/commit.h"
 #include "simulation_fixture.h"
 
 namespace mendfs::simulation_outage_wait_test {
@@ -248,11 +250,16 @@ TEST_F(SimulatedOutageOfOneSetTest, BackgroundSettlingDoesNotDelayCallsOnTheOthe
   const auto scenario = [&]() -> Task<> {
     const Location source = FindLocation(lost_set_index_, "source");
     const Location location = FindLocation(live_set_index_, "name");
-    co_await MakeFile(source, "content");
-    co_await Execute({.type = kRename, .location = source, .destination = location});
+    Session& session = client_.GetSession();
+    EXPECT_TRUE(co_await Create(session, {}, source, {.mode = S_IFREG}));
+    EXPECT_TRUE(co_await Rename(session, {}, source, location, RenameMode::kReplace));
     co_await Sleep(1s);
     CrashServers(lost_set_index_ * kReplicaCount, (lost_set_index_ + 1) * kReplicaCount);
-    co_await Execute({.type = kUnlink, .location = location});
+    // Like an unlink in the order of a listing, it leaves the link count to the background.
+    EntryChange removal{.key = MakeEntryKey(kRootId, location.name),
+                        .directory = (co_await ReadInode(session, kRootId)).value(),
+                        .receipt = {.id = session.proposer.MakeOperationId()}};
+    EXPECT_TRUE(co_await CommitEntry(session, {}, std::move(removal)));
     co_await Sleep(6s);
     for (int count = 0; count < 100; ++count) {
       const TimePoint start_time = GetTime();

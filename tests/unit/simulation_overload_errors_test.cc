@@ -147,9 +147,8 @@ TEST_F(SlowLinkOutageTest, PartitionedQuorumIsRefusedInTime) {
 }
 
 // Replies still arrive for seconds, and each restarts its client's timeout.
-TEST_F(SlowLinkOutageTest, KnownIssueQuorumThatGetsNoRequestIsRefusedInTime) {
-  const Duration refusal_time = MeasureRefusalTime(Fault::kLostRequests);
-  ExpectBrokenPromise(refusal_time < 8s, fmt::format("the refusal took {} ms", refusal_time / 1ms));
+TEST_F(SlowLinkOutageTest, QuorumThatGetsNoRequestIsRefusedInTime) {
+  EXPECT_LT(MeasureRefusalTime(Fault::kLostRequests) / 1ms, 8000);
 }
 
 TEST_F(OverloadErrorTest, SaturatedClientMachinesGetNoError) {

@@ -1,15 +1,16 @@
 // After a rename over a file has returned, every client sees that file's new link count.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/task_group.h"
 #include "client/operations.h"
+#include "client/transaction/displaced_file.h"
 #include "unit/disabled_rule.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs::simulation_replaced_file_test {
 namespace {
 
-constexpr const char* kWaitBranch = "rename waits for the unlink of the replaced file";
+constexpr const char* kWaitBranch = "change waits for the unlink of the displaced file";
 
 enum class Observer : uint8_t {
   kNone,  // Has only the file id, like a descriptor with O_PATH or an open that races with the rename.
@@ -192,6 +193,198 @@ TEST_F(ReplacedFileTest, FileKeepsItsLinkCountIfTheReaderIgnoresTheAnnouncement)
 
 TEST_F(ReplacedFileTest, LeasedFileKeepsItsLinkCountIfTheAnnouncementIgnoresLeases) {
   ExpectOldLinkCount(SafetyRule::kAnnouncedUnlinkExcludesLeases, Observer::kLease);
+}
+
+// The name is on set 0, and its file on set 1.
+class RemoteReplacedFileTest : public testing::Test, public ReplacedFileRun {
+ protected:
+  static constexpr std::array<size_t, kReplicaCount> kNameServers{0, 1, 2};
+  static constexpr std::array<size_t, kReplicaCount> kFileServers{3, 4, 5};
+
+  Location FindLocation(size_t set_index) {
+    while (observer_.cluster.map.GetSetIndex(GetSlot(MakeEntryKey(kRootId, std::to_string(name_count_)))) !=
+           set_index)
+      ++name_count_;
+    return {kRootId, std::to_string(name_count_++)};
+  }
+
+  Task<> PrepareNames() {
+    Session& session = publisher_.GetSession();
+    const Location first_name = FindLocation(1);
+    file_id_ = co_await MakeFile(first_name, "old");
+    EXPECT_TRUE(co_await Rename(session, {}, first_name, destination_, RenameMode::kReplace));
+    EXPECT_TRUE(co_await Create(session, {}, source_, {.mode = S_IFREG | 0644}));
+    co_await Sleep(3s);
+  }
+
+  Task<Result<>> RenameOverFile() {
+    co_return co_await Rename(publisher_.GetSession(), {}, source_, destination_, RenameMode::kReplace);
+  }
+
+  Task<> ReplaceAndKillPublisher() {
+    co_await PrepareNames();
+    EXPECT_TRUE(co_await RenameOverFile());
+    EXPECT_EQ(hooks_.branch_counts["rename relies on an announced unlink"], 1);
+    publisher_.Restart(CrashType::kPowerLoss);
+  }
+
+  Task<> RestartFileServers() {
+    for (const size_t index : kFileServers) GetServer(index).Crash(CrashType::kPowerLoss);
+    for (const size_t index : kFileServers) GetServer(index).Start();
+    co_await Sleep(1500ms);
+  }
+
+  // The name's set is down, so no server can settle the rename.
+  Task<> RebuildFileServersDuringOutage() {
+    co_await ReplaceAndKillPublisher();
+    for (const size_t index : kNameServers) GetServer(index).Crash(CrashType::kProcess);
+    for (const size_t index : kFileServers) {
+      GetServer(index).Crash(CrashType::kProcess);
+      GetServer(index).disk.Wipe();
+      GetServer(index).Start();
+      co_await Sleep(1min);
+    }
+  }
+
+  void IsolateFromFileServers(const SimulatedHost& host) {
+    for (const size_t index : kFileServers) cluster_.fabric.Block(host, GetServer(index).host);
+  }
+
+  // A client pauses between the announcement and the commit, until the servers have erased the announcement.
+  // Returns whether its rename can still commit.
+  Task<bool> AbandonAnnouncement() {
+    co_await PrepareNames();
+    Session& session = publisher_.GetSession();
+    const Key commit_key = MakeEntryKey(kRootId, destination_.name);
+    const Link link = (co_await session.reader.Read(commit_key)).value()->value.GetEntry().link.value();
+    const OperationId commit_id = session.proposer.MakeOperationId();
+    DisplacedFile file(session);
+    file.AnnounceUnlink(commit_key, commit_id, link);
+    co_await Sleep(15s);
+    EXPECT_TRUE((co_await observer_.reader.Read(MakeInodeKey(file_id_))).value()->unlink_commit_keys.empty());
+    EXPECT_EQ(co_await GetLinkCount(), 1);
+    co_return (co_await session.reader.Read(commit_key)).value()->value.fence < commit_id.clock;
+  }
+
+  int name_count_ = 0;
+  const Location source_ = FindLocation(0);
+  const Location destination_ = FindLocation(0);
+};
+
+TEST_F(RemoteReplacedFileTest, LinkCountSurvivesThePublisherAndAPowerCutOfTheFilesSet) {
+  const auto scenario = [&]() -> Task<> {
+    co_await ReplaceAndKillPublisher();
+    co_await RestartFileServers();
+    EXPECT_EQ(co_await GetLinkCount(), 0);
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, PowerCutRestoresTheLinkCountIfTheAnnouncementIsNotDurable) {
+  hooks_.rule = SafetyRule::kAnnouncedUnlinkIsDurable;
+  const auto scenario = [&]() -> Task<> {
+    co_await ReplaceAndKillPublisher();
+    co_await RestartFileServers();
+    EXPECT_EQ(co_await GetLinkCount(), 1);
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, LinkCountSurvivesLostDisksAndALongOutageOfTheNamesSet) {
+  const auto scenario = [&]() -> Task<> {
+    co_await RebuildFileServersDuringOutage();
+    EXPECT_TRUE(HasErrorCode(co_await GetAttributes(observer_, file_id_), EROFS));
+    for (const size_t index : kNameServers) GetServer(index).Start();
+    co_await Sleep(1500ms);
+    EXPECT_EQ(co_await GetLinkCount(), 0);
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, LostDisksRestoreTheLinkCountIfTheAnnouncementIsNotCopied) {
+  hooks_.rule = SafetyRule::kAnnouncedUnlinksAreCopied;
+  const auto scenario = [&]() -> Task<> {
+    co_await RebuildFileServersDuringOutage();
+    EXPECT_EQ(co_await GetLinkCount(), 1);
+  };
+  RunWhenHealed(scenario());
+}
+
+// The observer reaches the file's set all the time, and the name's servers cannot settle anything there.
+TEST_F(RemoteReplacedFileTest, ChangesAreRefusedWhileTheFilesSetHasNoQuorum) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PrepareNames();
+    Session& session = publisher_.GetSession();
+    IsolateFromFileServers(publisher_.host);
+    EXPECT_TRUE(HasErrorCode(co_await GetAttributes(session, file_id_), EROFS));
+    const Result<> result = co_await RenameOverFile();
+    EXPECT_TRUE(HasErrorCode(result, EROFS));
+    EXPECT_THAT(result ? "" : result.error().message, testing::HasSubstr("replica set 1 has no quorum"));
+    EXPECT_TRUE(HasErrorCode(co_await Unlink(session, {}, destination_), EROFS));
+    EXPECT_EQ(co_await GetLinkCount(), 1);
+    EXPECT_EQ((co_await LookUp(observer_, {}, destination_)).value().file_id, file_id_);
+    EXPECT_TRUE(co_await LookUp(observer_, {}, source_));
+    for (const size_t index : kFileServers) cluster_.fabric.Unblock(publisher_.host, GetServer(index).host);
+    co_await Sleep(1s);
+    EXPECT_TRUE(co_await RenameOverFile());
+    EXPECT_EQ(co_await GetLinkCount(), 0);
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, RenameGivesEioIfTheFilesSetIsLostDuringTheCommit) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PrepareNames();
+    handle_ = observer_.KeepOpen(file_id_);
+    IsolateFromFileServers(publisher_.host);
+    const Result<> result = co_await RenameOverFile();
+    EXPECT_TRUE(HasErrorCode(result, EIO));
+    EXPECT_THAT(result ? "" : result.error().message, testing::HasSubstr("replica set 1 has no quorum"));
+    co_await Sleep(10s);
+    EXPECT_EQ(co_await GetLinkCount(), 0);
+    EXPECT_NE((co_await LookUp(observer_, {}, destination_)).value().file_id, file_id_);
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, UnlinkGivesEioIfTheFilesSetIsLostDuringTheCommit) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PrepareNames();
+    IsolateFromFileServers(publisher_.host);
+    EXPECT_TRUE(HasErrorCode(co_await Unlink(publisher_.GetSession(), {}, destination_), EIO));
+    co_await Sleep(5s);
+    EXPECT_EQ(co_await GetLinkCount(), 0);
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, RenameWaitsForAShortOutageOfTheFilesSet) {
+  const auto restart_servers = [&]() -> Task<> {
+    for (const size_t index : kFileServers) GetServer(index).Crash(CrashType::kProcess);
+    co_await Sleep(2s);
+    for (const size_t index : kFileServers) GetServer(index).Start();
+  };
+  const auto scenario = [&]() -> Task<> {
+    co_await PrepareNames();
+    TaskGroup faults(client_.host);
+    faults.Spawn(restart_servers());
+    EXPECT_TRUE(co_await RenameOverFile());
+    publisher_.Restart(CrashType::kPowerLoss);
+    EXPECT_EQ(co_await GetLinkCount(), 0);
+    co_await faults.WaitForAll();
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, ServersFenceARenameBeforeTheyEraseItsAnnouncement) {
+  const auto scenario = [&]() -> Task<> { EXPECT_FALSE(co_await AbandonAnnouncement()); };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, RenameCanCommitAfterItsAnnouncementWithoutTheFence) {
+  hooks_.rule = SafetyRule::kAnnouncedUnlinkEndsWithFence;
+  const auto scenario = [&]() -> Task<> { EXPECT_TRUE(co_await AbandonAnnouncement()); };
+  RunWhenHealed(scenario());
 }
 
 }  // namespace

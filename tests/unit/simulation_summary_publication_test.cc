@@ -52,6 +52,39 @@ class UnlinkedServersTest : public testing::Test, public SparesRun {
     co_return are_visible;
   }
 
+  // Blocks every link between a server of the set and another server, or ends that.
+  void SetIsolated(size_t set_index, bool is_isolated) {
+    for (size_t index = set_index * kReplicaCount; index < (set_index + 1) * kReplicaCount; ++index) {
+      for (size_t other_index = 0; other_index < 2 * kReplicaCount; ++other_index) {
+        if (other_index == index || (other_index / kReplicaCount == set_index && other_index < index))
+          continue;
+        is_isolated ? Block(GetServer(index).host, {other_index})
+                    : Unblock(GetServer(index).host, {other_index});
+      }
+    }
+  }
+
+  // A client moves a name from set 0 into another directory on set 1, whose servers then reach no other, and
+  // dies. Returns whether the source directory's times show that within 10 s.
+  Task<bool> CheckAbandonedRenameIsVisible() {
+    const ClusterMap& map = client_.GetSession().cluster.map;
+    FileId directory_id = 0;
+    while (directory_id == 0 || map.GetSetIndex(GetSlot(MakeGuardKey(directory_id, 0))) != 0)
+      directory_id = co_await MakeDirectory(FindLocationOnSet(kRootId, 0), 1);
+    co_await MakeFile({directory_id, "frame"}, "content");
+    co_await Sleep(3s);
+    Session& reader = cluster_.AddClient("reader").GetSession();
+    const Attributes previous = (co_await GetAttributes(reader, directory_id)).value();
+    SimulatedClient& writer = cluster_.AddClient("writer");
+    EXPECT_TRUE(co_await Rename(writer.GetSession(), {}, {directory_id, "frame"},
+                                FindLocationOnSet(kRootId, 1), RenameMode::kReplace));
+    writer.Restart(CrashType::kPowerLoss);
+    SetIsolated(1, true);
+    co_await Sleep(10s);
+    co_return (co_await GetAttributes(reader, directory_id)).value().modification_time !=
+        previous.modification_time;
+  }
+
   int name_count_ = 0;
 };
 
@@ -98,10 +131,10 @@ TEST_F(UnlinkedServersTest, ChangeAtTheLossOfAllServerLinksShowsInADirectoryOfAn
 
 class UnpublishedStampsTest : public UnlinkedServersTest {
  protected:
-  UnpublishedStampsTest() : UnlinkedServersTest(SafetyRule::kClientPublishesStamps) {}
+  UnpublishedStampsTest() : UnlinkedServersTest(SafetyRule::kStatReadsUnpublishedShards) {}
 };
 
-TEST_F(UnpublishedStampsTest, ChangesDoNotShowUnlessTheirClientPublishesThem) {
+TEST_F(UnpublishedStampsTest, ChangesDoNotShowUnlessTheReaderAsksTheirShards) {
   const auto scenario = [&]() -> Task<> { EXPECT_FALSE(co_await CheckChangesAreVisible(1, 0s)); };
   ExpectCorrectRun(scenario());
 }
@@ -123,6 +156,81 @@ TEST_F(UnlinkedServersTest, ChangeShowsAlthoughItsClientExitsAtOnce) {
               call_time);
     Unblock(GetServer(0).host, {1});
     GetServer(2).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+// The parameters are the set of the directory's inode, and the set whose servers reach no other server. The
+// name is on set 0.
+class IsolatedSetTest : public UnlinkedServersTest,
+                        public testing::WithParamInterface<std::tuple<size_t, size_t>> {};
+
+// The delays cover each step of a publication. One reader holds a lease, and the other is new.
+TEST_P(IsolatedSetTest, ChangeOfADeadClientShowsWheneverTheLinksFail) {
+  const auto [inode_set_index, isolated_set_index] = GetParam();
+  const auto scenario = [&]() -> Task<> {
+    const FileId directory_id = co_await MakeDirectoryOnSet(kRootId, inode_set_index);
+    Session& reader = cluster_.AddClient("reader").GetSession();
+    SimulatedClient& writer = cluster_.AddClient("writer");
+    const Duration interval = reader.cluster.timing.summary_interval;
+    for (const Duration delay : {0ms, 40ms, 51ms, 60ms, 90ms, 101ms, 150ms}) {
+      EXPECT_TRUE(co_await GetAttributes(reader, directory_id));
+      // The next publication starts 50 ms after the change.
+      co_await Sleep(2 * interval - Duration(reader.cluster.clock.Tick()) % interval - 50ms);
+      const WallTime call_time = writer.host.GetWallTime();
+      co_await Execute(writer, {.type = kCreate, .location = FindLocationOnSet(directory_id, 0)});
+      const TimePoint deadline = client_.host.GetTime() + reader.cluster.timing.GetSummaryLag();
+      writer.Restart(CrashType::kPowerLoss);
+      co_await Sleep(delay);
+      SetIsolated(isolated_set_index, true);
+      for (; client_.host.GetTime() < deadline; co_await Sleep(10ms))
+        EXPECT_TRUE(co_await GetAttributes(reader, directory_id));
+      for (Session* session : {&reader, &cluster_.AddClient("new reader").GetSession()}) {
+        EXPECT_GE((co_await GetAttributes(*session, directory_id)).value().modification_time, call_time)
+            << "delay " << delay / 1ms << " ms";
+      }
+      SetIsolated(isolated_set_index, false);
+      co_await Sleep(15s);
+    }
+  };
+  ExpectCorrectRun(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sets, IsolatedSetTest,
+                         testing::Values(std::tuple(0, 0), std::tuple(1, 0), std::tuple(1, 1)));
+
+TEST_F(UnlinkedServersTest, AbandonedRenameOntoAnIsolatedSetShowsInItsSourceDirectory) {
+  const auto scenario = [&]() -> Task<> { EXPECT_TRUE(co_await CheckAbandonedRenameIsVisible()); };
+  ASSERT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+class UncountedRenameTest : public UnlinkedServersTest {
+ protected:
+  UncountedRenameTest() : UnlinkedServersTest(SafetyRule::kAbandonedRenameIsUnpublished) {}
+};
+
+TEST_F(UncountedRenameTest, AbandonedRenameDoesNotShowIfItsSourceCountsAsPublished) {
+  const auto scenario = [&]() -> Task<> { EXPECT_FALSE(co_await CheckAbandonedRenameIsVisible()); };
+  ASSERT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+TEST_F(UnlinkedServersTest, StatReadsNoShardWhileEachSetHasTwoLinkedServers) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId directory_id = co_await MakeDirectoryOnSet(kRootId, 1);
+    Session& reader = cluster_.AddClient("reader").GetSession();
+    EXPECT_TRUE(co_await GetAttributes(reader, directory_id));
+    co_await Sleep(3s);
+    branch_counts_.clear();
+    for (int count = 0; count < 300; ++count) {
+      if (count == 100) GetServer(0).Crash(CrashType::kProcess);
+      if (count == 200) GetServer(3).host.SetFrozen(true);
+      co_await Execute({.type = kCreate, .location = FindLocationOnSet(directory_id, count % 2)});
+      EXPECT_TRUE(co_await GetAttributes(reader, directory_id));
+      co_await Sleep(50ms);
+    }
+    EXPECT_EQ(branch_counts_["stat reads unpublished shards"], 0);
+    GetServer(0).Start();
+    GetServer(3).host.SetFrozen(false);
   };
   ExpectCorrectRun(scenario());
 }

@@ -30,6 +30,11 @@ bool HasChangedNames(const DirectorySummary& summary, const Inode& directory) {
   });
 }
 
+bool WasJustRead(Session& session, const Key& guard_key) {
+  const TimePoint min_time = session.scheduler.GetTime() - session.cluster.timing.lease_duration;
+  return session.reader.UsesLeases() && session.shard_cache.GetReadTime(guard_key) >= min_time;
+}
+
 Task<> StoreInBackground(Session& session, FileId directory_id, std::vector<ShardStamp> stamps) {
   CountBranch("summary of an earlier release completed");
   // The next stat repeats it after a failure.
@@ -40,8 +45,19 @@ Task<> StoreInBackground(Session& session, FileId directory_id, std::vector<Shar
 
 bool NeedsShardRead(Session& session, FileId directory_id, const Inode& directory) {
   if (directory.summary && directory.summary->is_complete) return false;
-  const TimePoint min_time = session.scheduler.GetTime() - session.cluster.timing.lease_duration;
-  return !session.reader.UsesLeases() || session.shard_cache.GetReadTime(directory_id) < min_time;
+  return !std::ranges::all_of(MakeGuardKeys(directory_id),
+                              [&](const Key& key) { return WasJustRead(session, key); });
+}
+
+std::vector<Key> ListUnpublishedShards(Session& session, FileId directory_id, const Snapshot& directory) {
+  const std::vector<uint32_t>& set_indexes = directory.unpublished_set_indexes;
+  if (set_indexes.empty() || !IsEnabled(SafetyRule::kStatReadsUnpublishedShards)) return {};
+  std::vector<Key> guard_keys = MakeGuardKeys(directory_id);
+  std::erase_if(guard_keys, [&](const Key& key) {
+    return std::ranges::count(set_indexes, session.cluster.map.GetSetIndex(GetSlot(key))) == 0 ||
+           WasJustRead(session, key);
+  });
+  return guard_keys;
 }
 
 Task<> CompleteSummary(Session& session, FileId directory_id) {

@@ -14,6 +14,9 @@ inline constexpr WallTime kMaxTimeOffset = 65536;
 
 // True if the inode's summary is incomplete, and the session has not just read the shards.
 bool NeedsShardRead(Session& session, FileId directory_id, const Inode& directory);
+// The guard keys of the shards whose changes the inode may lack for longer than Timing::GetSummaryLag, and
+// that the session has not just read.
+std::vector<Key> ListUnpublishedShards(Session& session, FileId directory_id, const Snapshot& directory);
 // Reads the shards, and completes the inode's summary in the background.
 Task<> CompleteSummary(Session& session, FileId directory_id);
 // Adds the stamps to the inode's summary. Succeeds also if the directory has been removed. `is_complete`

@@ -79,7 +79,7 @@ Task<Result<>> RecordSourceRemoval(Session& session, const Key& source_key, cons
                                    const Receipt& receipt) {
   ShardCache& cache = session.shard_cache;
   const Clock clock = receipt.id.clock;
-  cache.RecordOwnStamp(GetFileId(source_key), MakeSourceStamp(source_key, 0, receipt));
+  cache.RecordStamp(GetFileId(source_key), MakeSourceStamp(source_key, 0, receipt));
   if (!cache.MayBeObserved(source_key, clock) && !cache.MayBeObserved(commit_key, clock)) co_return {};
   CountBranch("source of a rename settled for its times");
   CO_RETURN_IF_ERROR(MarkCommitted(source_key, co_await ApplyReceipts(session, commit_key, {&receipt, 1})));

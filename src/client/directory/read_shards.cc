@@ -143,15 +143,18 @@ Task<Result<ShardReplies>> ReadShard(Session& session, const Key& guard_key) {
 }
 
 Task<bool> ReadAvailableShards(Session& session, FileId directory_id) {
+  return ReadAvailableShards(session, directory_id, MakeGuardKeys(directory_id));
+}
+
+Task<bool> ReadAvailableShards(Session& session, FileId directory_id, std::vector<Key> guard_keys) {
   const TimePoint start_time = session.scheduler.GetTime();
   const DirectorySummary known = GetKnownSummary(session, directory_id);
   std::map<size_t, std::vector<Key>> keys_by_set;
-  for (Key& key : MakeGuardKeys(directory_id))
-    keys_by_set[session.cluster.map.GetSetIndex(GetSlot(key))].push_back(std::move(key));
+  for (const Key& key : guard_keys) keys_by_set[session.cluster.map.GetSetIndex(GetSlot(key))].push_back(key);
   TaskGroup reads(session.scheduler);
   for (const auto& [set_index, keys] : keys_by_set) reads.Spawn(ReadShardsOfSet(session, keys, known));
   const bool is_complete = (co_await reads.Join()).has_value();
-  session.shard_cache.RecordReadTime(directory_id, start_time);
+  for (const Key& key : guard_keys) session.shard_cache.RecordReadTime(key, start_time);
   co_return is_complete;
 }
 

@@ -10,7 +10,9 @@ namespace mendfs {
 Task<Result<ShardReplies>> ReadShard(Session& session, const Key& guard_key);
 // Skips the shards that have no quorum. Returns false if there are any.
 Task<bool> ReadAvailableShards(Session& session, FileId directory_id);
-// Waits for them instead.
+// The same for some of the shards.
+Task<bool> ReadAvailableShards(Session& session, FileId directory_id, std::vector<Key> guard_keys);
+// Waits for all shards instead.
 Task<Result<>> ReadAllShards(Session& session, FileId directory_id);
 
 }  // namespace mendfs

@@ -29,20 +29,11 @@ bool ShardCache::IsInOutage(std::string_view inode_key, const Directory& directo
   return !cluster_.GetSetOfKey(inode_key).HasQuorum() || !std::ranges::all_of(directory.shards, has_quorum);
 }
 
-bool ShardCache::RaiseStamp(FileId directory_id, const ShardStamp& stamp) {
+void ShardCache::RecordStamp(FileId directory_id, const ShardStamp& stamp) {
   Shard& shard = TouchDirectory(directory_id).shards[stamp.slot];
-  if (std::tie(stamp.clock, stamp.time) <= std::tie(shard.stamp.clock, shard.stamp.time)) return false;
+  if (std::tie(stamp.clock, stamp.time) <= std::tie(shard.stamp.clock, shard.stamp.time)) return;
   shard.stamp = stamp;
   shard.epoch = cluster_.GetSetOfSlot(stamp.slot).GetEpoch();
-  return true;
-}
-
-void ShardCache::RecordStamp(FileId directory_id, const ShardStamp& stamp) {
-  RaiseStamp(directory_id, stamp);
-}
-
-void ShardCache::RecordOwnStamp(FileId directory_id, const ShardStamp& stamp) {
-  if (RaiseStamp(directory_id, stamp) && handle_own_stamp) handle_own_stamp(directory_id, stamp);
 }
 
 void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const AcceptReplies& replies) {
@@ -53,7 +44,7 @@ void ShardCache::RecordAccept(const Key& entry_key, const Value& value, const Ac
   }
   const Entry& entry = value.GetEntry();
   if (entry.change_clock != 0 && IsCanonicalKey(entry_key))
-    RecordOwnStamp(GetFileId(entry_key), {GetSlot(entry_key), entry.change_clock, entry.change_time});
+    RecordStamp(GetFileId(entry_key), {GetSlot(entry_key), entry.change_clock, entry.change_time});
 }
 
 std::vector<ShardStamp> ShardCache::ListStamps(FileId directory_id) {
@@ -82,13 +73,16 @@ bool ShardCache::MayBeObserved(const Key& entry_key, Clock clock) {
   return TouchShard(entry_key).observed_clock > clock;
 }
 
-void ShardCache::RecordReadTime(FileId directory_id, TimePoint start_time) {
-  TouchDirectory(directory_id).read_time = start_time;
+void ShardCache::RecordReadTime(const Key& guard_key, TimePoint start_time) {
+  TimePoint& read_time = TouchShard(guard_key).read_time;
+  read_time = std::max(read_time, start_time);
 }
 
-TimePoint ShardCache::GetReadTime(FileId directory_id) {
-  const Directory* directory = directories_.Find(MakeInodeKey(directory_id));
-  return directory != nullptr ? directory->read_time : TimePoint::min();
+TimePoint ShardCache::GetReadTime(const Key& guard_key) {
+  const Directory* directory = directories_.Find(MakeInodeKey(GetFileId(guard_key)));
+  if (directory == nullptr) return TimePoint::min();
+  const auto shard = directory->shards.find(GetSlot(guard_key));
+  return shard != directory->shards.end() ? shard->second.read_time : TimePoint::min();
 }
 
 }  // namespace mendfs

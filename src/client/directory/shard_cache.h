@@ -4,7 +4,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <functional>
 #include <vector>
 
 #include "base/expiring_map.h"
@@ -20,8 +19,6 @@ class ShardCache {
 
   // See Proposer::handle_entry_accept.
   void RecordAccept(const Key& entry_key, const Value& value, const AcceptReplies& replies);
-  // For a change that this session has made.
-  void RecordOwnStamp(FileId directory_id, const ShardStamp& stamp);
   void RecordStamp(FileId directory_id, const ShardStamp& stamp);
   std::vector<ShardStamp> ListStamps(FileId directory_id);
   // Adds the stamps of ListStamps.
@@ -32,31 +29,26 @@ class ShardCache {
   // False if nobody has seen a stamp above `clock` and then missed the session's latest accept of the entry.
   bool MayBeObserved(const Key& entry_key, Clock clock);
 
-  // The start of the latest read of all shards that had a quorum.
-  void RecordReadTime(FileId directory_id, TimePoint start_time);
-  TimePoint GetReadTime(FileId directory_id);
-
-  // Optional. Is called if RecordOwnStamp has raised the shard's stamp.
-  std::function<void(FileId directory_id, const ShardStamp& stamp)> handle_own_stamp;
+  // The start of the latest attempt to read the shard.
+  void RecordReadTime(const Key& guard_key, TimePoint start_time);
+  TimePoint GetReadTime(const Key& guard_key);
 
  private:
   struct Shard {
     ShardStamp stamp;
     Epoch epoch = 0;           // Of the set when `stamp` was recorded.
     Clock observed_clock = 0;  // The highest AcceptReply::observed_clock.
+    TimePoint read_time = TimePoint::min();
   };
 
   struct Directory {
     absl::btree_map<Slot, Shard> shards;
-    TimePoint read_time = TimePoint::min();
     TimePoint update_time;
   };
 
   Directory& TouchDirectory(FileId directory_id);
   Shard& TouchShard(const Key& key) { return TouchDirectory(GetFileId(key)).shards[GetSlot(key)]; }
   bool IsInOutage(std::string_view inode_key, const Directory& directory) const;
-  // Returns false if the shard already has that stamp or a later one.
-  bool RaiseStamp(FileId directory_id, const ShardStamp& stamp);
 
   ClusterClient& cluster_;
   ExpiringMap<Directory> directories_;  // By inode key.

@@ -1,7 +1,9 @@
 // stat and access.
 #include "client/operations/get_attributes.h"
 
+#include "base/test_hooks.h"
 #include "client/directory/directory_summary.h"
+#include "client/directory/read_shards.h"
 #include "client/inodes.h"
 #include "client/operations.h"
 #include "client/permissions.h"
@@ -16,7 +18,8 @@ Task<Result<Attributes>> GetAttributes(Session& session, FileId file_id) {
 
 Task<Result<Attributes>> GetAttributesAndParent(Session& session, FileId file_id, FileId& parent_id) {
   const bool has_queued_changes = session.settle_queue.Affects(file_id);
-  CO_ASSIGN_OR_RETURN(InodePointer inode, co_await ReadInodeAfterUnlinks(session, file_id));
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadSnapshotAfterUnlinks(session, file_id));
+  InodePointer inode(snapshot, snapshot->value.FindInode());
   if (has_queued_changes && !S_ISDIR(inode->mode)) {
     co_await session.settle_queue.Flush(file_id);
     CO_ASSIGN_OR_RETURN(inode, co_await ReadInode(session, file_id));
@@ -25,6 +28,11 @@ Task<Result<Attributes>> GetAttributesAndParent(Session& session, FileId file_id
   Attributes attributes = MakeAttributes(file_id, *inode);
   if (S_ISDIR(inode->mode)) {
     if (NeedsShardRead(session, file_id, *inode)) co_await CompleteSummary(session, file_id);
+    if (std::vector<Key> guard_keys = ListUnpublishedShards(session, file_id, *snapshot);
+        !guard_keys.empty()) {
+      CountBranch("stat reads unpublished shards");
+      co_await ReadAvailableShards(session, file_id, std::move(guard_keys));
+    }
     ApplyDirectorySummary(session, *inode, attributes);
   }
   co_return attributes;

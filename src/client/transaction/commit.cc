@@ -50,24 +50,36 @@ class Commit {
         co_return MakeError(EIO, "the directory has moved, and its '..' may not have: {}",
                             settled.error().message);
       }
-    } else {
-      const FileId displaced_id = receipt.displaced_link ? receipt.displaced_link->file_id : 0;
-      session_.file_locks.RecordRemovedLink(receipt);
-      // The queue need not repeat the removal.
-      if (change_.link && co_await displaced_file_.ExposeUnlink(change_.key, receipt))
-        receipt.displaced_link.reset();
-      session_.settle_queue.AddReceipt(change_.key, std::move(receipt));
-      if (!change_.link) co_await session_.open_files.ConfirmReportIfOpen(displaced_id);
-      // The next holder of a lock on the file may check the link count.
-      const bool is_settled_first =
-          change_.settles_link_count && session_.cluster.GetSetOfKey(MakeInodeKey(displaced_id)).HasQuorum();
-      if (is_settled_first || session_.file_locks.WasSeenLocked(displaced_id))
-        co_await session_.settle_queue.Flush(displaced_id);
+      co_return {};
     }
-    co_return {};
+    session_.file_locks.RecordRemovedLink(receipt);
+    const std::optional<Link> displaced = receipt.displaced_link;
+    if (displaced && change_.link) {
+      result = co_await displaced_file_.ExposeUnlink(change_.key, receipt);
+    } else if (displaced) {
+      co_await session_.open_files.ConfirmReportIfOpen(displaced->file_id);
+      if (ExposesUnlink(*displaced)) {
+        // The flush shares its rounds with the session's earlier receipts, but has a short timeout.
+        if (co_await session_.settle_queue.AddAndFlushReceipt(change_.key, receipt)) co_return {};
+        co_return co_await displaced_file_.ExposeUnlink(change_.key, receipt);
+      }
+    }
+    session_.settle_queue.AddReceipt(change_.key, std::move(receipt));
+    co_return result;
   }
 
  private:
+  // Whether every client must see the link count without `displaced` when the call returns. The next holder
+  // of a lock on the file may check it.
+  bool ExposesUnlink(const Link& displaced) const {
+    return !displaced.IsDirectory() && (change_.link || change_.settles_link_count ||
+                                        session_.file_locks.WasSeenLocked(displaced.file_id));
+  }
+
+  ReplicaSet& GetSetOfFile(const Link& link) const {
+    return session_.cluster.GetSetOfKey(MakeInodeKey(link.file_id));
+  }
+
   // Returns whether the change has committed, if the commit key has discarded its author.
   Task<Result<bool>> FindOutcome() {
     const Key& key = change_.receipt.intent_keys.front();
@@ -105,6 +117,8 @@ class Commit {
   }
 
   Task<Result<>> CheckDisplacement(Link link) {
+    // Other clients may still reach that set, and would see the old link count.
+    if (ExposesUnlink(link)) CO_RETURN_IF_ERROR(co_await GetSetOfFile(link).WaitForQuorum());
     CO_RETURN_IF_ERROR(co_await CheckStickyBit(session_, credentials_, *change_.directory, link.file_id));
     if (!link.IsDirectory()) co_return {};
     const Intent intent{change_.receipt.id, change_.key, link.id};
@@ -120,15 +134,15 @@ class Commit {
     RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
     if (link.IsDirectory() != change_.is_directory) return MakeError(link.IsDirectory() ? EISDIR : ENOTDIR);
     if (checked_link_id_ == link.id) return check_result_;
-    const bool needs_check = link.IsDirectory() || IsRemovalRestricted(credentials_, *change_.directory);
+    const bool needs_check = link.IsDirectory() || IsRemovalRestricted(credentials_, *change_.directory) ||
+                             (!GetSetOfFile(link).HasQuorum() && ExposesUnlink(link));
     return MakeResult(needs_check ? kNeedsDisplacementCheck : 0);
   }
 
   // In a race, another operation would replace the file while this one reads its owner.
   void ReserveKey(Proposal& proposal, const Link& displaced) {
     // Closing a directory takes many rounds, and a read without a quorum takes until its timeout.
-    if (displaced.IsDirectory() || !session_.cluster.GetSetOfKey(MakeInodeKey(displaced.file_id)).HasQuorum())
-      return;
+    if (displaced.IsDirectory() || !GetSetOfFile(displaced).HasQuorum()) return;
     reservation_ = std::make_shared<CompletionSignal>(session_.scheduler);
     proposal.ReserveKey(reservation_);
   }
@@ -151,7 +165,7 @@ class Commit {
         RETURN_IF_ERROR(CheckKernelTarget(credentials_, entry.link->file_id));
       RETURN_IF_ERROR(result);
       if (change_.link && !change_.is_directory)
-        displaced_file_.AnnounceUnlink(change_.key, entry.link->file_id);
+        displaced_file_.AnnounceUnlink(change_.key, receipt.id, *entry.link);
     } else if (!change_.link) {
       return MakeError(ENOENT);
     } else if (!closed_guard_keys_.empty()) {

@@ -15,8 +15,8 @@ struct EntryChange {
   RenameMode mode = RenameMode::kReplace;
   SpaceNeed space_need = SpaceNeed::kNewName;  // If `link` displaces nothing.
   bool is_directory = false;                   // What a displaced link must be.
-  // Every client sees the new link count of an unlinked file when the call returns, if its set has a quorum.
-  // That always holds for a file that `link` displaces.
+  // Every client sees the new link count of an unlinked file when the call succeeds, which therefore needs a
+  // quorum of the file's set. That always holds for a file that `link` displaces.
   bool settles_link_count = false;
   // Reported instead of committing, once it is certain that the caller's intents still stood.
   int error_code = 0;

@@ -1,5 +1,5 @@
 // Makes the link count of a file that a rename replaces current for all clients before the rename returns.
-// Beside the commit, the rename announces the unlink to the inode's replicas. If all three accept that, it
+// Beside the commit, the rename announces the unlink to the inode's replicas. If two store that, it
 // returns without waiting, and a reader of the link count finishes the unlink instead. See
 // journal/bug-link-count-lags-behind-rename.md.
 #pragma once
@@ -10,24 +10,31 @@ namespace mendfs {
 
 class DisplacedFile {
  public:
-  explicit DisplacedFile(Session& session) : session_(session) {}
+  explicit DisplacedFile(Session& session) : session_(session), announcement_finished_(session.scheduler) {}
 
-  // Precedes each accept on `commit_key` that would displace the file.
-  void AnnounceUnlink(const Key& commit_key, FileId file_id);
-  // Waits for the removal of receipt.displaced_link unless it is announced, or its set has no quorum. Returns
-  // true if that has removed the link. REQUIRES: the receipt has committed.
-  Task<bool> ExposeUnlink(const Key& commit_key, const Receipt& receipt);
+  // Precedes each accept on `commit_key` with which the operation `commit_id` would displace `link`.
+  void AnnounceUnlink(const Key& commit_key, OperationId commit_id, const Link& link);
+  // Waits for the removal of receipt.displaced_link unless it is announced, and then takes the link out of
+  // `receipt`. Fails with EIO. REQUIRES: the receipt has committed.
+  Task<Result<>> ExposeUnlink(const Key& commit_key, Receipt& receipt);
 
  private:
   Task<> SendAnnouncement(AnnounceUnlinkRequest request);
 
   Session& session_;
   FileId file_id_ = 0;
-  TimePoint announcement_expiry_ = TimePoint::min();
+  OperationId link_id_;
+  bool is_announced_ = false;
+  Signal announcement_finished_;
   TaskScope announcements_;
 };
 
 // Like ReadInode, but the links and the change time include every rename over the file that has returned.
 Task<Result<InodePointer>> ReadInodeAfterUnlinks(Session& session, FileId file_id);
+Task<Result<SnapshotPointer>> ReadSnapshotAfterUnlinks(Session& session, FileId file_id);
+
+bool HasLink(const Value& inode_value, OperationId link_id);
+// Fences the renames that have announced `unlink`, and removes the link if one of them has committed.
+Task<Result<>> DecideAnnouncedUnlink(Session& session, const AnnouncedUnlink& unlink);
 
 }  // namespace mendfs

@@ -123,14 +123,6 @@ Task<Result<>> RemoveLink(Session& session, Key commit_key, Receipt receipt) {
   });
 }
 
-Task<bool> RemoveReachableLink(Session& session, const Key& commit_key, const Receipt& receipt) {
-  const ReplicaSet& set =
-      session.cluster.GetSetOfKey(MakeInodeKey(receipt.displaced_link.value_or(Link()).file_id));
-  if (!set.HasQuorum()) co_return false;
-  co_return co_await WaitWhileReachable(session, RemoveLink(session, commit_key, receipt),
-                                        [&] { return set.HasQuorum(); });
-}
-
 Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id) {
   co_return co_await session.proposer.Update(
       MakeInodeKey(receipt.renamed_file_id), [&](Proposal& proposal) -> Result<> {

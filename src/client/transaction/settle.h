@@ -15,8 +15,6 @@ void EraseLink(Session& session, Proposal& proposal, const Link& link, const Rec
 
 // The same for receipt.displaced_link, as an update of its inode.
 Task<Result<>> RemoveLink(Session& session, Key commit_key, Receipt receipt);
-// Returns true once that has succeeded, and false if it fails or the inode's set has no quorum.
-Task<bool> RemoveReachableLink(Session& session, const Key& commit_key, const Receipt& receipt);
 
 // Advances the change time of receipt.renamed_file_id, and gives a moved directory `parent_id`.
 Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id);

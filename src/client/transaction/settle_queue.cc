@@ -31,12 +31,23 @@ void SettleQueue::CountForFiles(const Receipt& receipt, int change) {
 }
 
 void SettleQueue::AddReceipt(const Key& commit_key, Receipt receipt) {
-  if (unfinished_count_ >= kMaxUnfinishedCount) return;
+  if (unfinished_count_ >= kMaxUnfinishedCount) {
+    ++failure_count_;
+    return;
+  }
   ++unfinished_count_;
   CountReceipts(GetFileId(commit_key), 1);
   CountForFiles(receipt, 1);
   receipts_[commit_key].push_back(std::move(receipt));
   work_added_.NotifyAll();
+}
+
+Task<bool> SettleQueue::AddAndFlushReceipt(const Key& commit_key, const Receipt& receipt) {
+  const FileId file_id = receipt.displaced_link.value_or(Link()).file_id;
+  const uint64_t initial_failure_count = failure_count_;
+  AddReceipt(commit_key, receipt);
+  co_await Flush(file_id);
+  co_return !Affects(file_id) && failure_count_ == initial_failure_count;
 }
 
 void SettleQueue::AddCreation(FileId file_id) {
@@ -91,6 +102,7 @@ Task<> SettleQueue::SettleDueCreations(DueCreations& due) {
 
 Task<> SettleQueue::SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> receipts) {
   const Result<> applied = co_await ApplyReceipts(session_, commit_key, receipts);
+  if (!applied) ++failure_count_;
   // The files need not wait for the commit key, which may be contended.
   for (const Receipt& receipt : receipts) CountForFiles(receipt, -1);
   work_finished_.NotifyAll();

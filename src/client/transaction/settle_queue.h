@@ -21,6 +21,8 @@ class SettleQueue {
   explicit SettleQueue(Session& session);
 
   void AddReceipt(const Key& commit_key, Receipt receipt);
+  // Like AddReceipt, and flushes the displaced file. Returns false unless its link has been removed.
+  Task<bool> AddAndFlushReceipt(const Key& commit_key, const Receipt& receipt);
   // Gives a write and a rename time to do the work of the creation first.
   void AddCreation(FileId file_id);
   // Settles a queued creation with the next batch.
@@ -54,6 +56,7 @@ class SettleQueue {
   std::map<size_t, DueCreations> due_creations_;  // By set index.
   absl::flat_hash_map<FileId, int> receipt_counts_;
   size_t unfinished_count_ = 0;
+  uint64_t failure_count_ = 0;  // Of the attempts to queue or to apply receipts.
   Signal work_added_;
   Signal work_finished_;
   TaskScope tasks_;

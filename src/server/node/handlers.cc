@@ -135,10 +135,15 @@ Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const RecallL
 }
 
 Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const AnnounceUnlinkRequest& request) {
-  // An open file outlasts the restarts of servers, which an announcement does not.
-  if (heal_context_.open_files.CountOtherUsers(request.client_id, GetFileId(request.key)) > 0)
+  // The attributes of an open file must not depend on the set of the commit key.
+  if (heal_context_.open_files.CountOtherUsers(request.client_id, GetFileId(request.unlink.inode_key)) > 0)
     co_return false;
-  co_return co_await acceptor_.GetAnnouncedUnlinks().TryAdd(request);
+  co_return co_await acceptor_.AnnounceUnlink(request.unlink);
+}
+
+Task<Outcome<ListAnnouncedUnlinksRequest::Reply>> Server::Handle(
+    const Caller& /*caller*/, const ListAnnouncedUnlinksRequest& /*request*/) const {
+  co_return co_await ReadAnnouncedUnlinks(replica_.store);
 }
 
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& caller, const CancelRequest& request) {
@@ -163,6 +168,11 @@ Task<Outcome<ReadShardsRequest::Reply>> Server::Handle(const Caller& caller,
 
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const PublishSummariesRequest& request) {
   return summary_writer_.WriteSummaries(request);
+}
+
+Task<Outcome<uint32_t>> Server::Handle(const Caller& /*caller*/,
+                                       const GetPublicationAgeRequest& request) const {
+  co_return summary_publisher_.GetPublicationAge(request.set_index);
 }
 
 Task<Outcome<ServerStatus>> Server::Handle(const Caller& /*caller*/, const StatusRequest& /*request*/) {
@@ -371,8 +381,9 @@ ServerStatus Server::GetStatus() {
       .audit_count = AuditTable::GetTotals(store).file_count,
       .audit_bytes = AuditTable::GetTotals(store).file_bytes,
       .missing_blob_age_nanoseconds = CountNanoseconds(replica_.records.GetAudits().GetMissingBlobAge()),
-      .unsettled_count =
-          replica_.records.GetWorkTables().GetUnsettledCount() + store.GetRowCount(Table::kChangedShards),
+      .unsettled_count = replica_.records.GetWorkTables().GetUnsettledCount() +
+                         store.GetRowCount(Table::kChangedShards) +
+                         replica_.announced_unlinks.GetItems().size(),
       .open_orphan_count = open_orphans_.GetCount(),
       .tombstone_count = replica_.records.GetWorkTables().GetTombstoneCount(),
       .capacity_bytes = statistics.capacity_bytes,

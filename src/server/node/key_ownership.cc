@@ -10,6 +10,7 @@ bool AllKeysSatisfy(const RequestType& request, const Predicate& predicate) {
   bool result = true;
   if constexpr (requires { request.key; }) result &= predicate(request.key);
   if constexpr (requires { request.keys; }) result &= std::ranges::all_of(request.keys, predicate);
+  if constexpr (requires { request.unlink; }) result &= predicate(request.unlink.inode_key);
   if constexpr (requires { request.renewals; })
     result &= std::ranges::all_of(request.renewals, predicate, &LeaseRenewal::key);
   if constexpr (std::is_same_v<RequestType, DigestRequest>)

@@ -53,10 +53,7 @@ bool HasValidFields(const AcceptRequest& request) {
          request.space_need <= SpaceNeed::kData;
 }
 
-bool HasValidFields(const AnnounceUnlinkRequest& request) {
-  return IsValidKey(request.key) && GetKind(request.key) == KeyKind::kInode &&
-         IsValidKey(request.commit_key) && GetKind(request.commit_key) == KeyKind::kEntry;
-}
+bool HasValidFields(const AnnounceUnlinkRequest& request) { return request.unlink.IsValid(); }
 
 bool HasValidFields(const UnlockRequest& request) {
   return request.silent_servers.size() <= kMaxSilentServerCount &&
@@ -156,8 +153,8 @@ bool NeedsAdminKey(const Request& request) {
                  ListBlobsRequest, SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest,
                  FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest,
                  HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
-                 ConnectBackRequest, RecordMoveRequest, ListOlderProgramsRequest, StoreFeatureLevelsRequest>(
-      request);
+                 ConnectBackRequest, RecordMoveRequest, ListOlderProgramsRequest, StoreFeatureLevelsRequest,
+                 GetPublicationAgeRequest, ListAnnouncedUnlinksRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files) {

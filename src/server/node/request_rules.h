@@ -22,7 +22,7 @@ inline constexpr bool kNeedsVotingReplica =
               RenewLockRequest, ReachabilityReport, SurveyClientsRequest, CancelRequest,
               AnnounceChannelRequest, ListBlobWindowRequest, ReadBlobWindowRequest, ScanLostRangeRequest,
               ListOlderProgramsRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
-              SkipPeerRequest, ListClientsRequest, FetchOpenFilesRequest>;
+              SkipPeerRequest, ListClientsRequest, FetchOpenFilesRequest, ListAnnouncedUnlinksRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>
@@ -36,7 +36,7 @@ inline constexpr bool kMayWaitForBackground =
      kIsAnyOf<RequestType, ListBlobWindowRequest, ReadBlobWindowRequest>) &&
     !kIsAnyOf<RequestType, PingRequest, LockRequest, KeepOpenRequest, ListClientsRequest,
               FetchOpenFilesRequest, DigestRequest, ProbeRequest, ProposeMembershipRequest,
-              StoreFeatureLevelsRequest>;
+              StoreFeatureLevelsRequest, GetPublicationAgeRequest>;
 
 // Nearly all Paxos rounds of a healer delete orphans. But clients wait for a round that holds the FIFO lock,
 // and the readers of a directory's inode wait until a new or rewritten summary is chosen.

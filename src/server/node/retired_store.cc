@@ -35,6 +35,7 @@ Task<Outcome<HandoverReply>> RetiredStore::ReadHandoverPage(const HandoverReques
   if (!page) co_return tl::unexpected(page.error());
   const ReplicaMetadata& metadata = replica_.identity.GetMetadata();
   HandoverReply reply{.page = std::move(*page), .horizon = metadata.horizon, .clock = metadata.ceiling};
+  if (request.begin.empty()) reply.announced_unlinks = co_await ReadAnnouncedUnlinks(replica_.store);
   const std::vector<Key> keys = GetKeys(reply.page.rows);
   const RowPins pins = co_await replica_.records.PinRows(keys, KeyAccess::kRead);
   std::ranges::copy_if(keys, std::back_inserter(reply.unchosen_keys),

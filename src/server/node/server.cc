@@ -5,7 +5,7 @@
 #include "server/heal/clock_follower.h"
 #include "server/heal/maintenance/abandoned_changes.h"
 #include "server/heal/maintenance/collector.h"
-#include "server/heal/maintenance/summary_publisher.h"
+#include "server/heal/maintenance/unlink_resolver.h"
 #include "server/heal/membership/abandoned_proposals.h"
 #include "server/heal/membership/admission.h"
 #include "server/heal/membership/adopted_address.h"
@@ -51,7 +51,9 @@ Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeO
       blob_copier_(heal_context_),
       blob_auditor_(heal_context_, blob_copier_, blob_stream_),
       request_queue_(scheduler, replica_.timing, replica_.queue_delay,
-                     std::bind_front(&Server::Dispatch, this)) {}
+                     std::bind_front(&Server::Dispatch, this)) {
+  acceptor_.add_unpublished_sets = std::bind_front(&SummaryMonitor::AddUnpublishedSets, &summary_monitor_);
+}
 
 Result<> Server::Start(Network& network, const std::string& listen_address, const ServerIdentity& identity) {
   RETURN_IF_ERROR(rpc_server_.Listen(network, listen_address, identity));
@@ -71,6 +73,7 @@ Result<> Server::Start(Network& network, const std::string& listen_address, cons
 Task<> Server::RunHealers() {
   co_await heal_context_.open_files.Load();
   has_loaded_open_files_ = true;
+  co_await replica_.announced_unlinks.Load();
   co_await AdmitReplica(heal_context_, peer_monitor_, log_verifier_, blob_copier_);
   replica_.store.ForbidBlockingReads();
   tasks_.Spawn(digests_.ReportDeferredKeys());
@@ -92,7 +95,8 @@ Task<> Server::RunHealers() {
   co_await replica_.scheduler.SwitchPriority(TaskPriority::kRepair);
   for (const size_t peer_index : replica_.identity.GetPeerIndexes()) tasks_.Spawn(digests_.Run(peer_index));
   tasks_.Spawn(SettleAbandonedChanges(heal_context_));
-  tasks_.Spawn(PublishSummaries(heal_context_, peer_monitor_));
+  tasks_.Spawn(ResolveAnnouncedUnlinks(heal_context_));
+  tasks_.Spawn(summary_publisher_.Run());
   tasks_.Spawn(blob_auditor_.Run());
   tasks_.Spawn(blob_auditor_.PrioritizeSingleCopies());
   co_await replica_.scheduler.SwitchPriority(TaskPriority::kCleanup);
@@ -143,7 +147,6 @@ ReplyHeader Server::MakeReplyHeader(const Caller& caller) {
           .queue_microseconds = to_microseconds(request_queue_.GetDelay(caller)),
           .peak_queue_microseconds =
               caller.role == Role::kAdmin ? to_microseconds(replica_.queue_delay.Get()) : 0,
-          .lagging_peer_mask = digests_.GetLaggingPeerMask(),
           .recovery_counts = identity.GetMetadata().recovery_counts};
 }
 

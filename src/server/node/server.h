@@ -10,6 +10,8 @@
 #include "server/heal/blobs/blob_window_server.h"
 #include "server/heal/maintenance/lock_evictor.h"
 #include "server/heal/maintenance/open_orphans.h"
+#include "server/heal/maintenance/summary_monitor.h"
+#include "server/heal/maintenance/summary_publisher.h"
 #include "server/heal/maintenance/summary_writer.h"
 #include "server/heal/membership/incomplete_log.h"
 #include "server/heal/peer_monitor.h"
@@ -68,9 +70,12 @@ class Server {
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const ReleaseLeasesRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const RecallLeasesRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const AnnounceUnlinkRequest& request);
+  Task<Outcome<ListAnnouncedUnlinksRequest::Reply>> Handle(const Caller& caller,
+                                                           const ListAnnouncedUnlinksRequest& request) const;
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const CancelRequest& request);
   Task<Outcome<ReadShardsRequest::Reply>> Handle(const Caller& caller, const ReadShardsRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const PublishSummariesRequest& request);
+  Task<Outcome<uint32_t>> Handle(const Caller& caller, const GetPublicationAgeRequest& request) const;
   Task<Outcome<ServerStatus>> Handle(const Caller& caller, const StatusRequest& request);
   static Task<Outcome<std::string>> Handle(const Caller& caller, const ProbeRequest& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const ReachabilityReport& request);
@@ -137,7 +142,9 @@ class Server {
   BlobWindowServer blob_windows_{replica_};
   OpenOrphans open_orphans_{heal_context_};
   LockEvictor lock_evictor_{heal_context_};
+  SummaryPublisher summary_publisher_{heal_context_, peer_monitor_};
   SummaryWriter summary_writer_{heal_context_};
+  SummaryMonitor summary_monitor_{heal_context_};
   ReachabilityTable reachability_{replica_.scheduler, replica_.timing, rpc_server_, channels_};
   AbandonedAddresses abandoned_addresses_{replica_.store};
   RequestQueue request_queue_;

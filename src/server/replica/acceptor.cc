@@ -87,8 +87,14 @@ Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) {
                                                                             : Status::kOk;
 }
 
+void Acceptor::AddUnpublishedSets(const Key& key, const KeyState& state, ReadReply& reply) const {
+  if (state.traits.is_directory && GetKind(key) == KeyKind::kInode && add_unpublished_sets)
+    add_unpublished_sets(GetFileId(key), reply.unpublished_set_indexes);
+}
+
 int64_t Acceptor::GrantLease(const Key& key, LeaseTable::HolderId holder) {
-  if (announced_unlinks_.FindCommitKey(key) && IsEnabled(SafetyRule::kAnnouncedUnlinkExcludesLeases))
+  if (!replica_.announced_unlinks.ListCommitKeys(key).empty() &&
+      IsEnabled(SafetyRule::kAnnouncedUnlinkExcludesLeases))
     return 0;
   return leases_.Grant(key, holder).count();
 }
@@ -122,6 +128,7 @@ LogPosition Acceptor::RenewLeases(const ReadRequest& request, LeaseTable::Holder
       is_leasable = true;
     }
     reply.renewal_nanoseconds.push_back(is_leasable ? GrantLease(key, holder) : 0);
+    AddUnpublishedSets(key, state, reply);
   }
   return position;
 }
@@ -161,7 +168,8 @@ Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::
   }
   if (state.version.HasRecord()) reply.record = replica_.records.LoadRecord(request.key);
   if (IsLeasable(state, request)) reply.lease_nanoseconds = GrantLease(request.key, holder);
-  reply.unlink_commit_key = announced_unlinks_.FindCommitKey(request.key);
+  reply.unlink_commit_keys = replica_.announced_unlinks.ListCommitKeys(request.key);
+  AddUnpublishedSets(request.key, state, reply);
   // A promise refuses the accepts that were stamped before it.
   if (GetKind(request.key) == KeyKind::kEntry && !reply.is_promised &&
       IsEnabled(SafetyRule::kLookupIsObservation)) {
@@ -254,7 +262,6 @@ Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_rec
     replica_.records.StoreAccepted({.key = request.key, .record = request.record, .frees_blobs = true},
                                    *value, state);
   }
-  if (value->IsOrphan()) announced_unlinks_.Erase(request.key);
   return Status::kOk;
 }
 
@@ -294,6 +301,24 @@ Task<Outcome<AcceptReply>> Acceptor::Accept(const AcceptRequest& request, Role r
   co_await replica_.WaitUntilDurable();
   unsynced_blob_bytes_ -= blob_bytes;
   co_return reply;
+}
+
+Task<Outcome<bool>> Acceptor::AnnounceUnlink(const AnnouncedUnlink& unlink) {
+  // The clock can become the fence of the commit key.
+  if (!clock_limit_.AdmitClock(unlink.commit_clock)) co_return tl::unexpected(Status::kMalformed);
+  const Key& key = unlink.inode_key;
+  const RowPins pins = co_await replica_.records.LoadRows(key, KeyAccess::kRead);
+  if (replica_.lost_keys.Contains(key) || !replica_.announced_unlinks.CanAdd(unlink)) co_return false;
+  if (leases_.HasUnexpiredLeases(key) && IsEnabled(SafetyRule::kAnnouncedUnlinkExcludesLeases))
+    co_return false;
+  if (const Record record = replica_.records.LoadRecord(key); record.version.HasRecord()) {
+    // The lookup of a second name follows no announcement.
+    const Result<Value> value = Decode<Value>(record.value);
+    if (!value || value->FindInode() == nullptr || value->FindInode()->link_ids.size() > 1) co_return false;
+  }
+  replica_.announced_unlinks.Add(unlink);
+  co_await replica_.WaitUntilDurable();
+  co_return true;
 }
 
 Task<Outcome<ScanReply>> Acceptor::Scan(const ScanRequest& request) {

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 
 #include "base/network.h"
 #include "base/task.h"
 #include "protocol/messages.h"
-#include "server/replica/announced_unlinks.h"
 #include "server/replica/clock_limit.h"
 #include "server/replica/lease_table.h"
 #include "server/replica/observation_table.h"
@@ -24,17 +24,22 @@ class Acceptor {
   Task<Outcome<ReadReply>> Read(const ReadRequest& request, LeaseTable::HolderId holder);
   Task<Outcome<AcceptReply>> Accept(const AcceptRequest& request, Role role);
   Task<Outcome<ScanReply>> Scan(const ScanRequest& request);
+  // Returns false if the inode has a lease or a second link. See AnnounceUnlinkRequest.
+  Task<Outcome<bool>> AnnounceUnlink(const AnnouncedUnlink& unlink);
   // See ObservationTable::Record. `clock` may come from a request.
   void RecordObservation(std::string_view key, Clock clock);
 
   ClockLimit& GetClockLimit() { return clock_limit_; }
-  AnnouncedUnlinks& GetAnnouncedUnlinks() { return announced_unlinks_; }
+
+  // Optional. See SummaryMonitor::AddUnpublishedSets.
+  std::function<void(FileId directory_id, std::vector<uint32_t>& set_indexes)> add_unpublished_sets;
 
  private:
   Result<Value> DecodeAcceptedValue(const AcceptRequest& request, Role role);
   Status CheckBallot(const KeyState& state, const Ballot& ballot);
   // Returns the position at which the records that it adds to `reply` are durable.
   LogPosition RenewLeases(const ReadRequest& request, LeaseTable::HolderId holder, ReadReply& reply);
+  void AddUnpublishedSets(const Key& key, const KeyState& state, ReadReply& reply) const;
   // Returns the duration in nanoseconds, or 0.
   int64_t GrantLease(const Key& key, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
@@ -51,7 +56,6 @@ class Acceptor {
   LeaseTable& leases_;
   PageLeaseTable& page_leases_;
   RequestRowLoader row_loader_{replica_};
-  AnnouncedUnlinks announced_unlinks_{replica_, leases_};
   ClockLimit clock_limit_{replica_.scheduler, replica_.identity.GetClock()};
   ObservationTable observations_;
   size_t unsynced_blob_bytes_ = 0;

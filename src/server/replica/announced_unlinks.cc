@@ -1,38 +1,69 @@
 #include "server/replica/announced_unlinks.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
+#include "base/key_order.h"
 #include "base/test_hooks.h"
 
 namespace mendfs {
 namespace {
 
-constexpr size_t kMaxAnnouncementCount = 65536;
+// One message holds those of all three replicas.
+constexpr size_t kMaxAnnouncementCount = 16384;
+// In Table::kMetadata.
+constexpr std::string_view kUnlinkRowPrefix = "unlink/";
+
+std::string MakeUnlinkRowKey(const AnnouncedUnlink& unlink) {
+  return std::string(kUnlinkRowPrefix) + unlink.inode_key + Encode(unlink.link_id) + unlink.commit_key;
+}
 
 }  // namespace
 
-Task<bool> AnnouncedUnlinks::TryAdd(const AnnounceUnlinkRequest& request) {
-  const Key& key = request.key;
-  const RowPins pins = co_await replica_.records.LoadRows(key, KeyAccess::kRead);
-  const TimePoint now = replica_.scheduler.GetTime();
-  announcements_.Evict(now, replica_.timing.history_lifetime, SIZE_MAX, kEvictionsPerUse);
-  if (announcements_.GetSize() >= kMaxAnnouncementCount || replica_.lost_keys.Contains(key)) co_return false;
-  if (FindCommitKey(key).value_or(request.commit_key) != request.commit_key) co_return false;
-  if (leases_.HasUnexpiredLeases(key) && IsEnabled(SafetyRule::kAnnouncedUnlinkExcludesLeases))
-    co_return false;
-  if (const Record record = replica_.records.LoadRecord(key); record.version.HasRecord()) {
-    // A second name outlasts the restarts of servers, which an announcement does not.
-    const Result<Value> value = Decode<Value>(record.value);
-    if (!value || value->FindInode() == nullptr || value->FindInode()->link_ids.size() > 1) co_return false;
-  }
-  announcements_.Touch(key, now) = {request.commit_key, now + replica_.timing.history_lifetime};
-  co_return true;
+Task<std::vector<AnnouncedUnlink>> ReadAnnouncedUnlinks(Store& store) {
+  const KeyRange range{std::string(kUnlinkRowPrefix), GetPrefixEnd(kUnlinkRowPrefix)};
+  std::vector<AnnouncedUnlink> unlinks;
+  for (const Row& row : co_await store.Scan(Table::kMetadata, range, SIZE_MAX))
+    unlinks.push_back(DecodeTrusted<AnnouncedUnlink>(row.value));
+  co_return unlinks;
 }
 
-std::optional<Key> AnnouncedUnlinks::FindCommitKey(const Key& inode_key) {
-  if (announcements_.GetSize() == 0) return std::nullopt;
-  const Announcement* announcement = announcements_.Find(inode_key);
-  if (announcement == nullptr || announcement->expiry <= replica_.scheduler.GetTime()) return std::nullopt;
-  return announcement->commit_key;
+Task<> AnnouncedUnlinks::Load() {
+  for (const AnnouncedUnlink& unlink : co_await ReadAnnouncedUnlinks(store_)) {
+    items_[MakeUnlinkRowKey(unlink)] = {unlink, scheduler_.GetTime()};
+    if (!IsEnabled(SafetyRule::kAnnouncedUnlinkIsDurable)) Erase(unlink);
+  }
+}
+
+bool AnnouncedUnlinks::CanAdd(const AnnouncedUnlink& unlink) const {
+  return items_.size() < kMaxAnnouncementCount && store_.GetLogSpace() == LogSpace::kAmple &&
+         (ListCommitKeys(unlink.inode_key).empty() || items_.contains(MakeUnlinkRowKey(unlink)));
+}
+
+void AnnouncedUnlinks::Add(const AnnouncedUnlink& unlink) {
+  const auto [position, is_new] = items_.try_emplace(MakeUnlinkRowKey(unlink), Item{unlink});
+  auto& [row_key, item] = *position;
+  item.unlink.commit_clock = std::max(item.unlink.commit_clock, unlink.commit_clock);
+  item.time = scheduler_.GetTime();
+  store_.InsertOrReplace(Table::kMetadata, row_key, Encode(item.unlink), !is_new);
+}
+
+std::vector<Key> AnnouncedUnlinks::ListCommitKeys(const Key& inode_key) const {
+  std::vector<Key> commit_keys;
+  if (items_.empty() || GetKind(inode_key) != KeyKind::kInode) return commit_keys;
+  for (auto position = items_.lower_bound(std::string(kUnlinkRowPrefix) + inode_key);
+       position != items_.end() && position->second.unlink.inode_key == inode_key; ++position)
+    commit_keys.push_back(position->second.unlink.commit_key);
+  return commit_keys;
+}
+
+void AnnouncedUnlinks::Erase(const AnnouncedUnlink& unlink) {
+  const auto position = items_.find(MakeUnlinkRowKey(unlink));
+  if (position == items_.end() || position->second.unlink.commit_clock > unlink.commit_clock ||
+      store_.GetLogSpace() == LogSpace::kExhausted)
+    return;
+  store_.Erase(Table::kMetadata, position->first);
+  items_.erase(position);
 }
 
 }  // namespace mendfs

@@ -3,9 +3,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <optional>
-
-#include "base/scheduler.h"
 #include "protocol/keys.h"
 #include "server/storage/store.h"
 
@@ -28,9 +25,6 @@ class ChangedShards {
     if (!unread_keys_.contains(guard_key) && store_.Get(Table::kChangedShards, guard_key))
       store_.Erase(Table::kChangedShards, guard_key);
   }
-
-  // The start of the oldest read of the peers' shards since one of them last answered such a read.
-  std::optional<TimePoint> unanswered_read_time;
 
  private:
   Store& store_;

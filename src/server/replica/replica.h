@@ -4,6 +4,7 @@
 #include "cluster/timing.h"
 #include "protocol/messages.h"
 #include "rpc/peak_delay.h"
+#include "server/replica/announced_unlinks.h"
 #include "server/replica/identity.h"
 #include "server/replica/lost_keys.h"
 #include "server/replica/record_table.h"
@@ -20,6 +21,7 @@ struct Replica {
   PeakDelay queue_delay{scheduler, timing};  // Of the requests of clients.
   RecordTable records{scheduler, store, identity, timing};
   LostKeys lost_keys{store};
+  AnnouncedUnlinks announced_unlinks{scheduler, store};
   SetSpace space{store};
   ReplicaCounters counters;
   Clock min_ballot_clock = 0;  // See ListUndecidedKeysRequest::fence_clock.

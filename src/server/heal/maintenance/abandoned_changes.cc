@@ -27,14 +27,6 @@ Task<> ReloadChanges(HealContext& context, UnfinishedChanges& changes, TimePoint
   }
 }
 
-// A slow client is not dead. It defers its own settling by one extension, and needs half another to finish
-// it.
-Duration GetSettleDelay(const HealContext& context) {
-  const Timing& timing = context.replica.timing;
-  return std::max(timing.server_settle_delay,
-                  ExtendTimeout(timing.GetCreationSettleDelay(), context.GetClientDelay() * 3 / 2, timing));
-}
-
 Task<Result<>> SettleChange(HealContext& context, Key key) {
   CountBranch("server settles an abandoned change");
   co_return co_await SettleAbandonedKey(context.GetSession(), std::move(key));

@@ -51,6 +51,14 @@ bool IsBehindPeer(HealContext& context) {
          std::ranges::any_of(context.replica.identity.GetPeerIndexes(), is_current);
 }
 
+// A slow client is not dead. It defers its own settling by one extension, and needs half another to finish
+// it.
+Duration GetSettleDelay(const HealContext& context) {
+  const Timing& timing = context.replica.timing;
+  return std::max(timing.server_settle_delay,
+                  ExtendTimeout(timing.GetCreationSettleDelay(), context.GetClientDelay() * 3 / 2, timing));
+}
+
 Duration GetTurnDelay(const Replica& replica, const Key& key) {
   const auto turn =
       static_cast<int>((HashBytes(key) % kReplicaCount + replica.identity.GetReplicaIndex()) % kReplicaCount);

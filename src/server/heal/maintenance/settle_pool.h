@@ -32,6 +32,9 @@ class SettlePool {
 // A current peer has settled most of what a replica that is catching up still lists.
 bool IsBehindPeer(HealContext& context);
 
+// The age from which servers take an unfinished change for abandoned.
+Duration GetSettleDelay(const HealContext& context);
+
 // The replicas take turns, so that a key is normally settled by one of them. Returns this replica's added
 // delay.
 Duration GetTurnDelay(const Replica& replica, const Key& key);

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "rpc/call.h"
 #include "server/heal/blobs/omitted_blobs.h"
+#include "server/heal/maintenance/unlink_resolver.h"
 #include "server/heal/membership/handover.h"
 #include "server/heal/membership/range_copy.h"
 #include "server/heal/open_file_exchange.h"
@@ -27,6 +28,11 @@ Task<std::optional<size_t>> WaitForSources(const Identity& identity, PeerMonitor
   co_return std::nullopt;
 }
 
+Task<> RestoreAnnouncedUnlinks(HealContext& context, size_t peer_index) {
+  while (!co_await CopyAnnouncedUnlinks(context, peer_index))
+    co_await context.scheduler.Sleep(context.replica.timing.digest_interval);
+}
+
 Task<> CopyPeers(HealContext& context, PeerMonitor& monitor) {
   Replica& replica = context.replica;
   Identity& identity = replica.identity;
@@ -41,8 +47,10 @@ Task<> CopyPeers(HealContext& context, PeerMonitor& monitor) {
   });
   identity.RaiseHorizon(horizon);
   for (const size_t peer_index : identity.GetPeerIndexes()) {
-    while (survivor_index.value_or(peer_index) == peer_index && !co_await CopyOpenFiles(context, peer_index))
+    if (survivor_index.value_or(peer_index) != peer_index) continue;
+    while (!co_await CopyOpenFiles(context, peer_index))
       co_await context.scheduler.Sleep(replica.timing.digest_interval);
+    co_await RestoreAnnouncedUnlinks(context, peer_index);
   }
   std::vector<CopySource> sources;
   for (const size_t peer_index : identity.GetPeerIndexes()) {
@@ -104,6 +112,11 @@ Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor, LogVerifier& ver
   const bool is_learner = replica.identity.GetMetadata().is_learner;
   co_await (is_learner ? CopyRegisters(context, monitor) : ListAndRestoreLostKeys(context, monitor));
   if (is_learner) co_await CopyOmittedBlobs(context, copier);
+  // A salvage of the index may have dropped announcements.
+  TaskScope unlink_copies;
+  for (const size_t peer_index : replica.identity.GetPeerIndexes()) {
+    if (!is_learner) unlink_copies.Spawn(RestoreAnnouncedUnlinks(context, peer_index));
+  }
   // The leases that an earlier boot or incarnation granted must expire first.
   if (!is_learner || IsEnabled(SafetyRule::kSuccessorWaitsForLeases))
     co_await context.scheduler.Sleep(replica.timing.lease_duration);

@@ -63,6 +63,7 @@ Task<bool> InstallPage(HealContext& context, ServerConnection& source, const Han
       co_return false;
     }
   }
+  for (const AnnouncedUnlink& unlink : reply.announced_unlinks) replica.announced_unlinks.Add(unlink);
   replica.records.EvictStates(kEvictionsPerUse * reply.page.rows.size());
   co_await replica.WaitUntilDurable();
   co_return true;

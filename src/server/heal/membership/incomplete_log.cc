@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "rpc/call.h"
 #include "rpc/server_connection.h"
+#include "server/heal/maintenance/unlink_resolver.h"
 #include "server/heal/records/peer_reconciliation.h"
 
 namespace mendfs {
@@ -197,8 +198,12 @@ Task<> LogVerifier::ReplaceLostVotes(bool waits_for_silent_peers) {
         if (IsEnabled(SafetyRule::kRecoveryPrecedesListing)) co_await AnnounceRecoveryCount();
         continue;
       }
+      bool has_unlinks = true;
+      for (const PeerHeader& header : headers)
+        has_unlinks &= co_await CopyAnnouncedUnlinks(context_, header.member_index % kReplicaCount);
       // Their replies from before the reconciliation may lack a write that this replica has lost.
-      if (std::ranges::all_of(headers, std::bind_front(&LogVerifier::HasRecoveryCount, this)) &&
+      if (has_unlinks &&
+          std::ranges::all_of(headers, std::bind_front(&LogVerifier::HasRecoveryCount, this)) &&
           co_await ReconcilePeers(context_, std::move(headers), *fence_clock))
         co_return co_await AnnounceRecoveryCount();
     }

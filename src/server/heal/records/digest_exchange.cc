@@ -95,27 +95,6 @@ std::optional<Duration> DigestExchange::GetBacklogAge(size_t peer_index) const {
   return time ? std::optional(context_.scheduler.GetTime() - *time) : std::nullopt;
 }
 
-uint8_t DigestExchange::GetLaggingPeerMask() const {
-  WorkTables& tables = context_.replica.records.GetWorkTables();
-  const TimePoint min_time =
-      context_.scheduler.GetRecentTime() - 2 * context_.replica.timing.max_backlog_age / kConfirmationDivisor;
-  // Clients must learn within the lag of a directory's times that this replica cannot publish them.
-  const std::optional<TimePoint> read_time = context_.replica.records.GetChangedShards().unanswered_read_time;
-  const bool are_peers_silent =
-      read_time &&
-      *read_time < context_.scheduler.GetRecentTime() - context_.replica.timing.summary_interval * 2 / 5;
-  uint8_t mask = 0;
-  for (const size_t index : context_.replica.identity.GetPeerIndexes()) {
-    // After an absence, however short, a peer has the newest changes without all earlier ones.
-    const bool was_absent =
-        confirmation_times_[index] < behind_times_[index] && tables.GetBacklog(index).key_count > 0;
-    if (are_peers_silent || was_absent || !tables.GetMissedLog().IsEmpty(index) ||
-        (confirmation_times_[index] < min_time && tables.CountMissedKeys(index) > 0))
-      mask |= 1U << index;
-  }
-  return mask;
-}
-
 // Any limit on the batches in flight would fall behind the accepts once turns are long.
 Task<> DigestExchange::ReportDeferredKeys() {
   TaskScope reports;

@@ -24,8 +24,6 @@ class DigestExchange {
   Task<bool> BringPeersUpToDate(std::optional<size_t> excluded_replica);
   // How long ago the peer was last known to hold every record of this replica, or nothing if that is unknown.
   std::optional<Duration> GetBacklogAge(size_t peer_index) const;
-  // By replica index: the peers that may lack records of this replica whose accepts are no longer in flight.
-  uint8_t GetLaggingPeerMask() const;
   // See PeerBacklog::was_recently_behind.
   bool WasRecentlyBehind(size_t peer_index) const;
 
