@@ -32,6 +32,7 @@ enum class AccessMode : uint8_t { kRead, kSave, kChange, kUpdate };
 struct WriterState {
   SizeHistory size_history;
   std::vector<std::weak_ptr<BufferedWriter>> buffered_writers;
+  uint32_t buffering_thread_id = 0;  // Of the latest buffered write.
   // A write with O_DIRECT has failed since the latest announcement, so its rollback may follow.
   bool expects_rollback = false;
   bool has_misplaced_append = false;  // The latest append has not started at the kernel's i_size.

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "fuse/buffered_reads.h"
 #include "fuse/caller/call_age.h"
 #include "fuse/caller/thread_credentials.h"
 
@@ -51,10 +52,12 @@ bool Request::IsInterrupted() const {
          IsThreadDying(GetThreadId());
 }
 
-Task<Result<>> Request::FlushBufferedWrites(FileId file_id, std::string_view operation) const {
+Task<Result<>> Request::FlushBufferedWrites(NodeId node_id, std::string_view operation) const {
+  // Their handlers flush unless they can include the buffered bytes.
+  if ((operation == "getattr" || operation == "read") && IsBufferingThread(*this, node_id)) co_return {};
   // The kernel does not repeat a release, and does not wait for it.
   if (operation == "release") call.is_interrupted = nullptr;
-  Result<> result = co_await adapter.write_buffer.Flush(file_id);
+  Result<> result = co_await adapter.write_buffer.Flush(GetFileId(node_id));
   // These report the outcome of the writes.
   if (!result && (operation == "flush" || operation == "fsync")) result.error().code = EIO;
   co_return result;

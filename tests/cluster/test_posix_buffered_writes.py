@@ -83,3 +83,48 @@ def test_a_failed_write_is_reported_by_write_fsync_and_close(cluster):
         os.close(descriptor)
     cluster.wait_for_heal()
     assert (cluster.mounts[1] / "file").read_bytes() in (b"first", b"firstsecond")
+
+
+def test_the_writers_own_calls_do_not_flush(cluster):
+    def keeps_its_write(descriptor):
+        offset = os.lseek(descriptor, 0, os.SEEK_END)
+        old_time = os.fstat(descriptor).st_mtime_ns
+        os.write(descriptor, b"header, body")
+        os.pwrite(descriptor, b"HEADER", offset)
+        status = os.fstat(descriptor)
+        assert status.st_size == os.lseek(descriptor, 0, os.SEEK_END) == offset + 12
+        assert status.st_mtime_ns > old_time
+        assert os.pread(descriptor, 4096, offset - 4) == b"bodyHEADER, body"
+        is_kept = (cluster.mounts[1] / "file").stat().st_size == offset
+        os.fsync(descriptor)
+        return is_kept
+
+    (cluster.mounts[0] / "file").write_bytes(b"body")
+    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
+        # The buffer sends a write after 0.1 s, which a slow machine may need for these calls.
+        wait_until(lambda: keeps_its_write(descriptor), "a write that stays in the buffer")
+
+
+@pytest.mark.sanitized
+def test_the_writer_reads_buffered_and_foreign_bytes(cluster):
+    generator = random.Random(2)
+    expected = bytearray()
+
+    def write_at(descriptor, offset):
+        content = generator.randbytes(generator.choice([1, 100, 5000]))
+        os.pwrite(descriptor, content, offset)
+        expected.extend(bytes(max(offset - len(expected), 0)))
+        expected[offset:offset + len(content)] = content
+
+    paths = [mount / "file" for mount in cluster.mounts]
+    with open_descriptor(paths[0]) as own, open_descriptor(paths[1]) as other:
+        for _ in range(500):
+            write_at(own, max(len(expected) + generator.choice([0, 0, -50, -9000, 70]), 0))
+            if generator.randrange(10) == 0:
+                write_at(other, len(expected) + 10)
+                os.fsync(other)
+            offset = max(len(expected) - generator.randrange(-100, 12000), 0)
+            length = generator.randrange(1, 8000)
+            assert os.pread(own, length, offset) == expected[offset:offset + length]
+            assert os.fstat(own).st_size == len(expected)
+    assert (cluster.mounts[1] / "file").read_bytes() == expected

@@ -288,7 +288,8 @@ TEST_F(SimulatedOutageOfOneSetTest, BufferedWritesToTheLostSetDoNotBlockOtherFil
     CrashServers(lost_set_index_ * kReplicaCount, (lost_set_index_ + 1) * kReplicaCount);
     WriteBuffer buffer(session);
     // Each counts as 16 KiB.
-    for (int count = 0; count < 4200; ++count) EXPECT_TRUE(buffer.AddWrite(writers[0], {}, 0, "x", {}));
+    for (uint64_t count = 0; count < 4200; ++count)
+      EXPECT_TRUE(buffer.AddWrite(writers[0], {}, 2 * count, "x", {}));
     const TimePoint start_time = GetTime();
     EXPECT_TRUE(buffer.AddWrite(writers[1], {}, 0, "x", {}));
     co_await buffer.WaitForSpace(writers[1]->file_id);

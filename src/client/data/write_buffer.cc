@@ -23,8 +23,9 @@ Result<> WriteBuffer::AddWrite(const std::shared_ptr<BufferedWriter>& writer, co
   if (is_new) file = std::make_shared<File>(session_.scheduler);
   const auto can_join = [&](const PendingWrite& last) {
     return !last.is_sealed && last.writer == writer && last.user_id == credentials.user_id &&
-           last.must_be_end == must_be_end && last.offset + last.bytes.size() == offset &&
-           last.bytes.size() + bytes.size() <= kMaxAtomicBytes;
+           last.must_be_end == must_be_end && offset >= last.offset + (must_be_end ? last.bytes.size() : 0) &&
+           offset <= last.offset + last.bytes.size() &&
+           offset + bytes.size() <= last.offset + kMaxAtomicBytes;
   };
   if (!is_new && can_join(file->writes.back())) {
     CountBranch("buffered writes joined");
@@ -39,9 +40,13 @@ Result<> WriteBuffer::AddWrite(const std::shared_ptr<BufferedWriter>& writer, co
                             must_be_end});
     buffered_bytes_ += kWriteOverheadBytes;
   }
-  file->writes.back().bytes.append(bytes);
-  buffered_bytes_ += bytes.size();
-  if (file->writes.back().bytes.size() == kMaxAtomicBytes) SealLastWrite(*file);
+  PendingWrite& last = file->writes.back();
+  const size_t old_size = last.bytes.size();
+  last.bytes.replace(offset - last.offset, bytes.size(), bytes);
+  buffered_bytes_ += last.bytes.size() - old_size;
+  file->revision = ++revision_count_;
+  file->write_time = session_.scheduler.GetWallTime();
+  if (last.bytes.size() == kMaxAtomicBytes) SealLastWrite(*file);
   const TraceId trace_id = session_.scheduler.GetTraceId();
   if (is_new) tasks_.Spawn(ApplyWrites(writer->file_id, file));
   session_.scheduler.SetTraceId(trace_id);
@@ -65,7 +70,28 @@ Task<Result<>> WriteBuffer::Flush(FileId file_id) {
   if (!HasWrites(file_id)) co_return {};
   const std::shared_ptr<File> file = files_.at(file_id);
   SealLastWrite(*file);
-  const uint64_t target_count = file->finished_count + file->writes.size();
+  co_return co_await WaitForWrites(file_id, file, file->writes.size());
+}
+
+Task<Result<>> WriteBuffer::FlushSealedWrites(FileId file_id) {
+  if (!HasWrites(file_id)) co_return {};
+  const std::shared_ptr<File> file = files_.at(file_id);
+  co_return co_await WaitForWrites(file_id, file,
+                                   file->writes.size() - (file->writes.back().is_sealed ? 0 : 1));
+}
+
+std::optional<UnsentWrite> WriteBuffer::FindUnsentWrite(FileId file_id) const {
+  if (!HasWrites(file_id)) return std::nullopt;
+  const File& file = *files_.at(file_id);
+  const PendingWrite& write = file.writes.front();
+  // A write under a lock fails if the lock has been lost.
+  if (write.is_sealed || write.must_be_end || !write.fence.grants.empty() || !write.writer->result)
+    return std::nullopt;
+  return UnsentWrite{file.revision, write.offset, write.bytes, file.write_time};
+}
+
+Task<Result<>> WriteBuffer::WaitForWrites(FileId file_id, std::shared_ptr<File> file, size_t write_count) {
+  const uint64_t target_count = file->finished_count + write_count;
   OutageWait outage(session_.cluster.GetSetOfKey(MakeInodeKey(file_id)), write_finished_);
   while (file->finished_count < target_count) {
     CO_RETURN_IF_ERROR(outage.CheckInterrupt());

@@ -1,11 +1,12 @@
 // Write-behind: joins consecutive writes, and applies the writes of each file in order in the background.
-// The other operations do not see buffered writes, so their callers must call Flush first.
+// The other operations do not see buffered writes, so their callers must call Flush or FindUnsentWrite first.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,14 @@ struct BufferedWriter {
   FileId file_id = 0;
   // The first failure. It is permanent, and the later writes of this writer are discarded.
   Result<> result;
+};
+
+// The joined writes that are the only difference between a file and its stored version.
+struct UnsentWrite {
+  uint64_t revision = 0;  // While it stays the same, the buffer neither adds nor sends a byte of the file.
+  uint64_t offset = 0;
+  std::string_view bytes;  // Valid while the revision stays the same.
+  WallTime time = 0;
 };
 
 class WriteBuffer {
@@ -39,6 +48,10 @@ class WriteBuffer {
   // only if the call is interrupted in an outage.
   Task<Result<>> Flush(FileId file_id);
   Task<> FlushAll();
+  // Like Flush, but leaves a last write that others can still join. Fails like Flush.
+  Task<Result<>> FlushSealedWrites(FileId file_id);
+  // Empty unless the file has exactly one write, which is unconditional and has not been sealed.
+  std::optional<UnsentWrite> FindUnsentWrite(FileId file_id) const;
 
  private:
   struct PendingWrite {
@@ -57,15 +70,19 @@ class WriteBuffer {
 
     std::deque<PendingWrite> writes;  // The first one may be in flight.
     uint64_t finished_count = 0;
+    uint64_t revision = 0;
+    WallTime write_time = 0;
     Signal sealed;
   };
 
   static void SealLastWrite(File& file);
+  Task<Result<>> WaitForWrites(FileId file_id, std::shared_ptr<File> file, size_t write_count);
   Task<> ApplyWrites(FileId file_id, std::shared_ptr<File> file);
 
   Session& session_;
   absl::flat_hash_map<FileId, std::shared_ptr<File>> files_;
   size_t buffered_bytes_ = 0;
+  uint64_t revision_count_ = 0;
   Signal write_finished_;
   TaskScope tasks_;
 };

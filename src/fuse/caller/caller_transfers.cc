@@ -219,6 +219,15 @@ SystemCall WaitForSystemCall(pid_t thread_id) {
   return call;
 }
 
+bool IsInWriteWithoutFlags(pid_t thread_id) {
+  // A polling mount gets the request a few microseconds before the thread sleeps.
+  constexpr int kMaxReadCount = 4;
+  constexpr std::array<int64_t, 4> kNumbers{SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev};
+  SystemCall call{.is_running = true};
+  for (int count = 0; call.is_running && count < kMaxReadCount; ++count) call = ReadSystemCall(thread_id);
+  return std::ranges::count(kNumbers, call.number) > 0;
+}
+
 WriteMode FindWriteMode(pid_t thread_id, FileId file_id, uint64_t offset, bool has_append_mode) {
   const SystemCall call = WaitForSystemCall(thread_id);
   const std::vector<Transfer> transfers = ListFileTransfers(thread_id, call, file_id, /*is_write=*/true);

@@ -24,6 +24,10 @@ struct MappedSegment {
 
 // Waits until the thread sleeps, because the mount can receive its request earlier.
 SystemCall WaitForSystemCall(pid_t thread_id);
+// True if the thread sleeps in a write call that takes no flags. Unlike the other functions, it may run on
+// the event loop. REQUIRES: the thread waits for the reply, as for every write that extends its file. No
+// execve of its process can then hold the lock that /proc takes.
+bool IsInWriteWithoutFlags(pid_t thread_id);
 
 enum class WriteMode : uint8_t {
   kAtOffset,

@@ -17,6 +17,10 @@ bool SizeHistory::Contains(uint64_t size, uint64_t handle) const {
   });
 }
 
+bool SizeHistory::IsAtMost(uint64_t size) const {
+  return std::ranges::all_of(entries_, [&](const Entry& entry) { return entry.max_size <= size; });
+}
+
 void SizeHistory::AddRange(uint64_t min_size, uint64_t max_size) { AddEntry({min_size, max_size}); }
 
 // The kernel applies a reply before a change that has ended after the request, or else discards it.

@@ -18,6 +18,8 @@ class SizeHistory {
  public:
   // For a request through `handle`. Handles increase with each open.
   bool Contains(uint64_t size, uint64_t handle) const;
+  // True if a write at `size` extends the file for the kernel, whichever size that has used.
+  bool IsAtMost(uint64_t size) const;
 
   void AddRange(uint64_t min_size, uint64_t max_size);
   // For a reply with `size` to a request that has arrived at `request_time`.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/operations.h"
+#include "fuse/buffered_reads.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/caller/split_calls.h"
 #include "fuse/handlers/handlers.h"
@@ -55,8 +56,14 @@ Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, FileInfo inf
                                   uint32_t length, LockFence fence) {
   const FileId file_id = request.GetFileId(node_id);
   const auto read = [&](ByteRange range) -> Task<Result<Buffer>> {
-    CO_RETURN_IF_ERROR(co_await WaitForSavedPages(request.adapter, node_id, range));
     ContentVersion version;
+    if (request.adapter.write_buffer.HasWrites(file_id)) {
+      CO_ASSIGN_OR_RETURN(const std::optional<Buffer> bytes,
+                          co_await TryReadBufferedFile(request, node_id, range, fence, version));
+      if (bytes) co_return (co_await CheckGuardsOfRead(request, info, version)).map([&] { return *bytes; });
+      CO_RETURN_IF_ERROR(co_await request.adapter.write_buffer.Flush(file_id));
+    }
+    CO_RETURN_IF_ERROR(co_await WaitForSavedPages(request.adapter, node_id, range));
     CO_ASSIGN_OR_RETURN(Buffer bytes, co_await Read(request.session, file_id, range.begin,
                                                     range.end - range.begin, fence, &version));
     CO_RETURN_IF_ERROR(co_await CheckGuardsOfRead(request, info, version));
@@ -72,6 +79,7 @@ Task<Result<Buffer>> ReadDirectly(Request& request, NodeId node_id, FileInfo inf
 Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, off_t offset, FileInfo info) {
   // Only a direct read has a lock owner.
   if (info->lock_owner == 0) {
+    CO_RETURN_IF_ERROR(co_await request.adapter.write_buffer.Flush(request.GetFileId(node_id)));
     co_return co_await ServePageRead(request, node_id, info,
                                      {static_cast<uint64_t>(offset), offset + length});
   }

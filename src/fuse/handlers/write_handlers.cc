@@ -162,10 +162,12 @@ bool MayBufferWrite(const Request& request, NodeId node_id, const FileInfo& info
 
 Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
                               Buffer bytes) {
+  WriterState& writers = *request.adapter.open_files.Get(info->fh).writers;
   // The size of the file is known only when the write is applied, and its caller has then returned.
-  const WriteMode mode =
-      target.must_be_end ? (co_await ReadWriteMode(request, node_id, target)).value_or(WriteMode::kUnknown)
-                         : WriteMode::kAtOffset;
+  WriteMode mode = WriteMode::kAtOffset;
+  if (target.must_be_end &&
+      !(writers.size_history.IsAtMost(target.offset) && IsInWriteWithoutFlags(request.GetThreadId())))
+    mode = (co_await ReadWriteMode(request, node_id, target)).value_or(WriteMode::kUnknown);
   const SizeBounds sizes = GetKernelSizes(request.GetNode(node_id));
   // Both modes give the same result at the end of the file.
   const bool must_be_end =
@@ -176,6 +178,7 @@ Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, W
   CO_RETURN_IF_ERROR(buffer.AddWrite(request.adapter.open_files.Get(info->fh).writer, request.credentials,
                                      target.offset, bytes.GetView(), MakeLockFence(request, node_id, info),
                                      must_be_end));
+  writers.buffering_thread_id = request.GetThreadId();
   co_await buffer.WaitForSpace(request.GetFileId(node_id));
   ReplyWrite(request, node_id, target, bytes.GetSize());
   co_return {};

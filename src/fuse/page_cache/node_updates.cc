@@ -8,6 +8,7 @@
 #include "client/locks/executables.h"
 #include "client/permissions.h"
 #include "client/transaction/displaced_file.h"
+#include "fuse/buffered_reads.h"
 #include "fuse/page_cache/page_access.h"
 #include "fuse/page_cache/page_hashes.h"
 #include "fuse/page_cache/reloads.h"
@@ -275,6 +276,15 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
   Adapter& adapter = request.adapter;
   NodeState& node = adapter.nodes.GetState(node_id);
   const FileId file_id = adapter.nodes.GetFileId(node_id);
+  if (adapter.write_buffer.HasWrites(file_id) &&
+      (reply_use == ReplyUse::kPermissions || reply_use == ReplyUse::kSize)) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Attributes> attributes,
+                        co_await TryGetBufferedAttributes(request, node_id));
+    if (attributes && reply_use == ReplyUse::kPermissions)
+      CO_RETURN_IF_ERROR(
+          co_await ReloadDiscardedFields(request, node_id, *attributes, /*has_notified=*/false));
+    if (attributes) co_return *attributes;
+  }
   for (OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress); node.is_updating;
        co_await adapter.node_progress.Wait())
     CO_RETURN_IF_ERROR(outage.CheckRefusal());
