@@ -27,3 +27,14 @@ On a preemptible kernel the read also waits for a caller that is preempted withi
 - If the buffer changes while the servers answer, the call flushes and asks again.
 - `stat` by path still flushes. Its LOOKUP equals that of a `rename`, which must.
 - Other threads still flush, so a `stat` by another process still means that other mounts see the bytes.
+
+Real programs on one set, for an image of 2,048 x 2,048 pixels. The counts are the mount's, from one run each:
+
+| program | writes | `fstat` and `lseek` | reads | requests that store the writes, before | after |
+|---|---|---|---|---|---|
+| `maketx --format tiff` | 1,596 | 1,416 | 143 | 4,671 | 311 |
+| `oiiotool` to TIFF | 80 | 74 | 0 | 257 | 90 |
+| `maketx` to OpenEXR | 2,729 | 0 | 0 | 107 | 108 |
+| `oiiotool` to OpenEXR | 258 | 0 | 0 | 83 | 85 |
+
+Each `lseek` to the end still asks two replicas, because another mount may have extended the file.
