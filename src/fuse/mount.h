@@ -22,6 +22,7 @@ struct MountOptions {
   // journal/packaging.md.
   bool allows_unavailable = false;
   bool buffers_writes = false;  // See fuse::Adapter::buffers_writes.
+  bool caches_reads = false;    // See fuse::Adapter::caches_reads.
   bool uses_leases = true;      // Without leases, every lookup and read asks a quorum.
   // Lets a virtual machine use leases. It is off because a guest could then read old data after a pause. Turn
   // it on for a guest that is never paused, saved or migrated. See journal/paused-virtual-machines.md.

@@ -19,6 +19,7 @@
 #include "fuse/page_cache/cached_page.h"
 #include "mendfs/types.h"
 #include "protocol/content_version.h"
+#include "register/reader.h"
 
 namespace mendfs {
 struct BufferedWriter;
@@ -79,7 +80,18 @@ struct Truncation {
   bool keeps_size = false;                // See PrepareAppliedReply.
 };
 
+// Of a node that has cached handles. See cached_reads.h.
+struct VersionPin {
+  SnapshotPointer snapshot;     // The latest with the node's bytes.
+  bool is_detached = false;     // Lookups return another node.
+  bool is_outdated = false;     // The file has other bytes, or this mount is about to change them.
+  bool has_lost_pages = false;  // OutdatePinnedNodes has dropped the pages.
+};
+
 struct NodeState {
+  bool IsDetached() const { return pin != nullptr && pin->is_detached; }
+  bool IsOutdated() const { return pin != nullptr && pin->is_outdated; }
+
   // The kernel applies replies in any order, so its i_size can become any size that it has been told since
   // the last update.
   SizeBounds kernel_sizes;
@@ -106,6 +118,7 @@ struct NodeState {
 
   uint64_t created_parent_id = 0;  // The directory node of a CREATE, which records no location.
   size_t handle_count = 0;
+  std::unique_ptr<VersionPin> pin;
   bool is_wal_index = false;  // See LockWalIndex.
   bool is_wal = false;
   bool has_lmdb_table_name = false;  // See lmdb_locks.h.

@@ -158,7 +158,7 @@ def test_file_that_shrinks_and_grows_gives_neither_zeros_nor_sigbus(cluster):
 def test_sendfile_fails_if_the_mount_cannot_lower_the_size(cluster):
     (cluster.mounts[1] / "file").write_bytes(b"x" * 100)
     with start_mount(cluster, "reader", UNPRIVILEGED_PREFIX) as mount, ExitStack() as stack:
-        descriptor = stack.enter_context(open_descriptor(mount / "file", os.O_RDONLY))
+        descriptor = stack.enter_context(open_descriptor(mount / "file"))
         run_command("mount", "-t", "tmpfs", "tmpfs", mount)
         stack.callback(run_command, "umount", mount)
         os.truncate(cluster.mounts[1] / "file", 10)

@@ -28,8 +28,9 @@ Task<Result<std::string>> PageCache::Read(FileId file_id, uint64_t offset, uint3
   const uint64_t change_count = file.started_change_count;
   Buffer bytes;
   const auto read_pages = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
-    ContentVersion version;
-    CO_ASSIGN_OR_RETURN(bytes, co_await attempt.ReadBytes({0, kMaxAtomicBytes}, {}, version));
+    SnapshotPointer snapshot;
+    CO_ASSIGN_OR_RETURN(bytes, co_await attempt.ReadBytes({0, kMaxAtomicBytes}, {}, snapshot));
+    const ContentVersion version = GetContentVersion(*snapshot->value.FindInode());
     // A mount may correct the kernel's size first.
     if (session_.scheduler.DrawRandom() % 16 == 0) {
       const PageLeases::RecallDelay recall_delay = attempt.TryDelayRecall(version);

@@ -65,15 +65,15 @@ SnapshotPointer PageLeases::FindLeasedSnapshot(FileId file_id) const {
 }
 
 Task<Result<Buffer>> PageLeases::Attempt::ReadBytes(ByteRange range, LockFence fence,
-                                                    ContentVersion& version) const {
+                                                    SnapshotPointer& read_snapshot) const {
   Session& session = leases_.session_;
   const FileId file_id = lease_->file_id;
   Buffer bytes;
   const uint64_t own_change_count = lease_->own_change_count;
   const auto load_bytes = [&](const SnapshotPointer& snapshot) -> Task<Result<>> {
-    version = GetContentVersion(*snapshot->value.FindInode());
+    read_snapshot = snapshot;
     if (lease_->own_change_count == own_change_count) lease_->snapshot = snapshot;
-    const ByteRange data_range{range.begin, std::min(range.end, version.size)};
+    const ByteRange data_range{range.begin, std::min(range.end, snapshot->value.FindInode()->size)};
     Task<Result<Buffer>> read = known_parts_ != nullptr && data_range.begin < data_range.end
                                     ? FetchRange(session, file_id, *snapshot, data_range, known_parts_)
                                     : session.read_cache.Read(file_id, snapshot, range);

@@ -46,7 +46,7 @@ class PageLeases {
 
     // Like Read. Without locks in `fence`, only the lease's first one reads the inode. A later read of the
     // inode may have to complete the change that waits for the lease.
-    Task<Result<Buffer>> ReadBytes(ByteRange range, LockFence fence, ContentVersion& version) const;
+    Task<Result<Buffer>> ReadBytes(ByteRange range, LockFence fence, SnapshotPointer& read_snapshot) const;
     // Returns null unless the lease covers `version`, whose size the caller is about to tell the cache.
     RecallDelay TryDelayRecall(ContentVersion version) const;
 

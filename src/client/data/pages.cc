@@ -17,14 +17,14 @@ constexpr size_t kMaxCachedPageCount = 1024;
 constexpr Duration kCachedPageLifetime = 1min;
 constexpr size_t kMissCountBeforeRetention = 3;
 
-// A request without ranges makes a replica keep the file's overwritten blobs for a few round timeouts.
+}  // namespace
+
+// The request has no ranges.
 Task<> RequestRetention(Session& session, FileId file_id) {
   const Key key = MakeInodeKey(file_id);
   Call call(session.cluster.GetSetOfKey(key), ReadBlobsRequest{key});
   std::ignore = co_await call.GatherQuorum({.initial_count = kReplicaCount});
 }
-
-}  // namespace
 
 Task<Result<std::vector<PagePointer>>> LoadPages(Session& session, const Key& inode_key, const ExtentMap& map,
                                                  std::span<const size_t> page_indexes) {

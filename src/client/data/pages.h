@@ -20,6 +20,9 @@ Task<Result<std::vector<PagePointer>>> LoadPages(Session& session, const Key& in
 Task<Result<Extents>> LoadExtents(Session& session, const Key& inode_key, const ExtentMap& map,
                                   ByteRange range);
 
+// Makes the replicas keep the file's overwritten blobs for a few round timeouts.
+Task<> RequestRetention(Session& session, FileId file_id);
+
 // Runs `load_blobs` on the inode of a regular file, and again on a newer inode if it fails like FetchBlobs.
 // Fails with EIO if a blob of the current map is unreadable.
 Task<Result<>> ReadContent(Session& session, FileId file_id, const LockFence& fence,

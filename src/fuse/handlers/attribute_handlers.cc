@@ -15,6 +15,7 @@
 #include "fuse/conversions.h"
 #include "fuse/directory_moves.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/page_cache/cached_reads.h"
 #include "fuse/page_cache/local_writes.h"
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
@@ -53,6 +54,7 @@ Task<Result<Attributes>> GetNodeAttributes(Request& request, NodeId node_id, Fil
 Task<Result<>> UpdateAndReply(Request& request, NodeId node_id) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await UpdateNode(request, node_id, ReplyUse::kPermissions));
+  if (request.GetNode(node_id).IsOutdated()) co_return MakeError(ESTALE);
   if (MayBeResizing(request.adapter, request.GetNode(node_id)))
     co_return ReplyAttributes(request, node_id, co_await GetAttributesDuringResize(request, node_id));
   co_return ReplyAttributes(request, node_id, attributes,
@@ -80,10 +82,13 @@ Task<Result<>> HandleGetattr(Request& request, fuse_ino_t node_id, FileInfo info
       attributes != nullptr && !request.adapter.nodes.GetPermissionReload(node_id).is_running &&
       request.adapter.notifier.HasThread(request.GetThreadId()))
     co_return ReplyAttributes(request, node_id, Attributes(*attributes));
-  if (request.GetNode(node_id).reloaded_size && request.adapter.notifier.HasThread(request.GetThreadId()))
+  const bool is_pinned = request.GetNode(node_id).pin != nullptr;
+  if (request.GetNode(node_id).IsOutdated()) co_return MakeError(ESTALE);
+  if ((request.GetNode(node_id).reloaded_size || is_pinned) &&
+      request.adapter.notifier.HasThread(request.GetThreadId()))
     co_return ReplyAttributes(request, node_id, co_await GetReloadedAttributes(request.adapter, node_id));
-  // A handle marks SEEK_END, which uses i_size even if the kernel discards this reply.
-  if (info)
+  // A handle marks SEEK_END, which uses i_size even if the kernel discards this reply, or a cached read.
+  if (info && !is_pinned)
     co_return ReplyAttributes(request, node_id, co_await UpdateNode(request, node_id, ReplyUse::kSize));
   if (NeedsUpdateBeforeReply(request, node_id)) co_return co_await UpdateAndReply(request, node_id);
   Result<Attributes> attributes;
@@ -249,6 +254,10 @@ Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat s
     const FileId file_id = request.GetFileId(node_id);
     CO_RETURN_IF_ERROR(co_await CheckNotExecuted(request.session, file_id, request.GetUserScope(file_id),
                                                  GetCallAge(request, node_id)));
+  }
+  if (changes.size) {
+    CO_RETURN_IF_ERROR(co_await OutdatePinnedNodes(request.adapter, request.GetFileId(node_id)));
+    if (request.GetNode(node_id).pin != nullptr) co_return MakeError(ESTALE);  // The kernel repeats the call.
   }
   if (changes.mode) {
     CO_ASSIGN_OR_RETURN(const bool is_mode_known, co_await RestoreSetgidBit(request, node_id, *changes.mode));

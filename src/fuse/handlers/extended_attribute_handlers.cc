@@ -29,9 +29,10 @@ Result<> ReplyBytes(const Request& request, std::string_view bytes, size_t capac
 }
 
 std::string FormatOptions(const Adapter& adapter) {
-  return fmt::format("outage_timeout={},{}{}", adapter.session.cluster.timing.outage_timeout / 1s,
+  return fmt::format("outage_timeout={},{}{}{}", adapter.session.cluster.timing.outage_timeout / 1s,
                      adapter.session.reader.UsesLeases() ? "never_paused" : "no_leases",
-                     adapter.buffers_writes ? ",buffered_writes" : "");
+                     adapter.buffers_writes ? ",buffered_writes" : "",
+                     adapter.caches_reads ? ",cached_reads" : "");
 }
 
 Task<Result<>> HandleGetxattr(Request& request, fuse_ino_t node_id, std::string name, size_t capacity) {

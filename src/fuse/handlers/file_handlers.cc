@@ -14,6 +14,7 @@
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/page_cache/cached_reads.h"
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/request.h"
@@ -126,7 +127,7 @@ fuse_file_info AddOpenFile(const Request& request, NodeId node_id, const fuse_fi
 }
 
 void RemoveOpenFile(Adapter& adapter, NodeId node_id, uint64_t handle) {
-  --adapter.nodes.GetState(node_id).handle_count;
+  if (--adapter.nodes.GetState(node_id).handle_count == 0) UnpinNode(adapter.nodes.GetState(node_id));
   if (const auto& writers = adapter.open_files.Get(handle).writers) std::erase(writers->handles, handle);
   adapter.open_files.Remove(handle);
 }
@@ -144,8 +145,9 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   CO_RETURN_IF_ERROR(co_await request.session.open_files.RequireReport(request.GetFileId(node_id)));
   // The file may have been deleted before the report. The kernel has checked the permissions too, but against
   // the previous mode if its answer raced with another.
-  CO_ASSIGN_OR_RETURN(const InodePointer inode,
-                      co_await ReadInode(request.session, request.GetFileId(node_id)));
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                      co_await ReadInodeSnapshot(request.session, request.GetFileId(node_id)));
+  const Inode* inode = snapshot->value.FindInode();
   CO_RETURN_IF_ERROR(CheckPermission(request.credentials, *inode, GetAccessMask(*info)));
   ExecutableUse executable_use;
   if (request.GetNode(node_id).is_executable) {
@@ -154,12 +156,23 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   }
   // A write at any size within the bounds would be ambiguous. See size_history.h.
   const SizeBounds sizes = GetKernelSizes(request.GetNode(node_id));
-  if (MayBeOutdated(request.GetNode(node_id)) || (HasFlag(*info, O_ACCMODE) && sizes.min < sizes.max))
+  const NodeState& node = request.GetNode(node_id);
+  const bool wants_cache = WantsCachedHandle(request, node_id, *info, *inode);
+  if (node.pin == nullptr &&
+      (MayBeOutdated(node) || ((HasFlag(*info, O_ACCMODE) || wants_cache) && sizes.min < sizes.max)))
     CO_RETURN_IF_ERROR(co_await UpdateNode(request, node_id));
+  if (HasFlag(*info, O_ACCMODE)) {
+    const bool was_pinned = node.pin != nullptr;
+    CO_RETURN_IF_ERROR(co_await OutdatePinnedNodes(request.adapter, request.GetFileId(node_id)));
+    if (was_pinned) co_return MakeError(ESTALE);
+  }
+  if (node.IsDetached()) co_return MakeError(ESTALE);  // The kernel looks the name up again.
   CO_RETURN_IF_ERROR(CheckNoOtherOpenNode(request, node_id));
+  CO_ASSIGN_OR_RETURN(const bool is_cached, TryAddCachedHandle(request, node_id, *info, snapshot));
   fuse_file_info reply =
       AddOpenFile(request, node_id, *info, std::move(executable_use), GetContentVersion(*inode));
   reply.keep_cache = 1;
+  reply.direct_io = is_cached ? 0 : 1;
   if (fuse_reply_open(request.handle, &reply) != 0) RemoveOpenFile(request.adapter, node_id, reply.fh);
   co_return {};
 }
@@ -192,6 +205,7 @@ Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string nam
     co_return {};
   }
   CO_RETURN_IF_ERROR(attributes);
+  CO_RETURN_IF_ERROR(co_await OutdatePinnedNodes(request.adapter, attributes->file_id));
   const std::optional<NodeId> open_id = request.adapter.nodes.FindOpenNode(attributes->file_id);
   if (open_id) request.adapter.nodes.KeepNode(*open_id);
   const NodeId node_id = open_id ? *open_id : request.adapter.nodes.AddReference(attributes->file_id);

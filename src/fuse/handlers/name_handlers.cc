@@ -10,6 +10,7 @@
 #include "fuse/directory_moves.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/name_races.h"
+#include "fuse/page_cache/cached_reads.h"
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/resizes.h"
@@ -84,7 +85,8 @@ Task<NodeId> AddLookupReference(Request& request, const Attributes& attributes, 
 
 // `node_id` comes from NodeTable::AddReference.
 Task<Result<>> UpdateAndReplyEntry(Request& request, NodeId node_id) {
-  const Result<Attributes> attributes = co_await UpdateNode(request, node_id, ReplyUse::kPermissions);
+  Result<Attributes> attributes = co_await UpdateNode(request, node_id, ReplyUse::kPermissions);
+  if (request.GetNode(node_id).IsOutdated()) attributes = MakeError(ESTALE);
   if (!attributes) request.adapter.nodes.DropReferences(node_id, 1);
   if (HasErrorCode(attributes, ESTALE)) co_return ReplyStale(request);
   CO_RETURN_IF_ERROR(attributes);
@@ -156,6 +158,7 @@ Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string nam
   }
   if (HasErrorCode(attributes, EACCES)) co_return co_await ReplyToDeniedLookup(request, location);
   CO_RETURN_IF_ERROR(attributes);
+  co_await DetachChangedNode(adapter, *attributes);
   const NodeId node_id = co_await AddLookupReference(request, *attributes, found, previous_lookup);
   RecordFileName(request.GetNode(node_id), location.name);
   if (S_ISDIR(attributes->mode)) adapter.nodes.SetDirectoryName(node_id, location.name);
@@ -203,11 +206,11 @@ Task<Result<>> HandleLink(Request& request, fuse_ino_t node_id, fuse_ino_t paren
       const Attributes attributes,
       co_await CreateHardLink(request.session, request.credentials, request.GetFileId(node_id), location));
   // The reply names the file's first node.
-  const NodeId reply_node_id = request.adapter.nodes.GetNodeIds(attributes.file_id).front();
-  const NodeReference reference(request.adapter.nodes, reply_node_id);
+  const NodeId reply_node_id = request.adapter.nodes.AddReference(attributes.file_id);
   std::optional<ResizeRequest> resize;
-  co_return ReplyNewEntry(request, {parent, location.name},
-                          co_await PrepareAppliedReply(request, reply_node_id, attributes, resize));
+  ReplyEntry(request, reply_node_id,
+             co_await PrepareAppliedReply(request, reply_node_id, attributes, resize));
+  co_return {};
 }
 
 void DispatchLookup(fuse_req_t handle, fuse_ino_t parent, const char* name) {

@@ -6,7 +6,9 @@
 #include <optional>
 #include <vector>
 
+#include "client/data/pages.h"
 #include "fuse/adapter.h"
+#include "fuse/page_cache/page_access.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -70,6 +72,7 @@ bool KernelPages::IsInvalidating(NodeId node_id) const {
 }
 
 bool KernelPages::SetNodeDeadline(NodeId node_id, NodePages& pages, TimePoint deadline) const {
+  if (adapter_.nodes.GetState(node_id).IsOutdated()) return true;  // See ServeOutdatedPageRead.
   if (pages.deadline == deadline && pages.deadline_end_offset == pages.end_offset) return true;
   if (!adapter_.notifier.TryPost({.kind = Notification::Kind::kSetPageDeadline,
                                   .node_id = node_id,
@@ -127,6 +130,9 @@ Task<bool> KernelPages::Invalidate(FileId file_id, TimePoint timeout_time) {
     adapter_.node_progress.NotifyAll();  // The pending WRITE requests end.
     if (co_await InvalidateNode(node_id, timeout_time)) {
       NodeState& node = adapter_.nodes.GetState(node_id);
+      // A running read may still need the bytes that the change overwrites.
+      if (node.pin != nullptr && GetSetOfNode(adapter_, node_id).HasQuorum())
+        co_await RequestRetention(adapter_.session, file_id);
       node.page_versions.clear();
       node.has_mixed_pages = false;
       SetNodeDeadline(node_id, pages, kNoDeadline);

@@ -9,6 +9,7 @@
 #include "client/permissions.h"
 #include "client/transaction/displaced_file.h"
 #include "fuse/buffered_reads.h"
+#include "fuse/page_cache/cached_reads.h"
 #include "fuse/page_cache/page_access.h"
 #include "fuse/page_cache/page_hashes.h"
 #include "fuse/page_cache/reloads.h"
@@ -33,12 +34,6 @@ void AddPageVersion(NodeState& node, ContentVersion version) {
   } else {
     node.page_versions.push_back(version);
   }
-}
-
-bool HasOutdatedPages(const NodeState& node, const Inode& inode) {
-  if (node.page_versions.empty()) return false;
-  return node.has_mixed_pages ||
-         node.page_versions != std::vector{FindLatestOwnVersion(node, GetContentVersion(inode))};
 }
 
 // Drops the pages if they differ from an inode that is read while no page read and no own change is in
@@ -149,8 +144,9 @@ Task<Result<bool>> LowerSize(Request& request, NodeId node_id, InodePointer& ino
   // Without a lease the file could grow meanwhile, and a page fault would fail. See IsTruncatingPageBelow.
   std::optional<bool> is_lowered;
   const auto reload_under_lease = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
-    ContentVersion unused_version;
-    CO_RETURN_IF_ERROR(co_await attempt.ReadBytes({0, 0}, {}, unused_version));  // For GetReloadedAttributes.
+    SnapshotPointer unused_snapshot;
+    CO_RETURN_IF_ERROR(
+        co_await attempt.ReadBytes({0, 0}, {}, unused_snapshot));  // For GetReloadedAttributes.
     CO_ASSIGN_OR_RETURN(inode, co_await PrepareSizeUpdate(adapter, node_id, has_notified));
     const PageLeases::RecallDelay recall_delay = attempt.TryDelayRecall(GetContentVersion(*inode));
     if (recall_delay == nullptr) co_return GetContentVersion(*inode);
@@ -160,6 +156,21 @@ Task<Result<bool>> LowerSize(Request& request, NodeId node_id, InodePointer& ino
   const Result<> result = co_await adapter.page_leases.ReadUnderLease(file_id, reload_under_lease);
   if (!is_lowered) CO_RETURN_IF_ERROR(result);
   co_return is_lowered.value_or(false);
+}
+
+Task<Result<Attributes>> UpdatePinnedNode(Request& request, NodeId node_id, ReplyUse reply_use) {
+  const FileId file_id = request.GetFileId(node_id);
+  co_await request.session.settle_queue.Flush(file_id);
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                      co_await ReadSnapshotAfterUnlinks(request.session, file_id));
+  const NodeState& node = request.GetNode(node_id);
+  if (node.pin == nullptr) co_return co_await UpdateNode(request, node_id, reply_use);
+  const bool is_current = ConfirmPinnedVersion(request.adapter, node_id, snapshot);
+  Attributes attributes = MakeAttributes(file_id, *snapshot->value.FindInode());
+  KeepPinnedSize(node, attributes);
+  if (is_current && reply_use == ReplyUse::kPermissions)
+    CO_RETURN_IF_ERROR(co_await ReloadDiscardedFields(request, node_id, attributes, /*has_notified=*/false));
+  co_return attributes;
 }
 
 }  // namespace
@@ -228,6 +239,12 @@ SizeBounds GetKernelSizes(const NodeState& node) {
           std::max(node.kernel_sizes.max, node.updated_sizes.max)};
 }
 
+bool HasOutdatedPages(const NodeState& node, const Inode& inode) {
+  if (node.page_versions.empty()) return false;
+  return node.has_mixed_pages ||
+         node.page_versions != std::vector{FindLatestOwnVersion(node, GetContentVersion(inode))};
+}
+
 bool MayBeOutdated(const NodeState& node) {
   return node.is_updating || HasPages(node) || node.kernel_sizes.min < node.latest_size;
 }
@@ -288,6 +305,7 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
   for (OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress); node.is_updating;
        co_await adapter.node_progress.Wait())
     CO_RETURN_IF_ERROR(outage.CheckRefusal());
+  if (node.pin != nullptr) co_return co_await UpdatePinnedNode(request, node_id, reply_use);
   node.is_updating = true;
   // The replies that are sent during the update widen the bounds from here.
   SizeBounds& sizes = node.updated_sizes = std::exchange(node.kernel_sizes, {});
@@ -338,9 +356,12 @@ Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range
   PageAccess access(adapter, node_id, AccessMode::kRead);
   CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
   ++node.page_read_count;
-  const Result<Buffer> bytes = co_await attempt.ReadBytes(range, std::move(fence), version);
+  SnapshotPointer snapshot;
+  const Result<Buffer> bytes = co_await attempt.ReadBytes(range, std::move(fence), snapshot);
   --node.page_read_count;
   CO_RETURN_IF_ERROR(bytes);
+  if (!ConfirmPinnedVersion(adapter, node_id, snapshot)) co_return MakeError(ESTALE);
+  version = GetContentVersion(*snapshot->value.FindInode());
   AddPageVersion(node, version);
   // The kernel ends the file at a short read.
   if (bytes->GetSize() < length) {

@@ -36,9 +36,11 @@ SizeBounds GetKernelSizes(const NodeState& node);
 bool MayExceedSize(const Adapter& adapter, const NodeState& node, uint64_t size);
 // True while the reply to a SETATTR or LINK can set i_size above `size`, whatever the kernel learns before.
 bool HasUnappliedReplyAbove(const Adapter& adapter, const NodeState& node, uint64_t size);
+bool HasOutdatedPages(const NodeState& node, const Inode& inode);
 // False if the kernel has no pages of the node, and its i_size is that of the latest reply.
 bool MayBeOutdated(const NodeState& node);
 // Drops the node's pages unless they are current, and corrects its i_size. Returns the current attributes.
+// A pinned node keeps its size and pages, and may become outdated.
 // A truncation must not wait for it, because the kernel suspends the writeback that it may wait for.
 Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse reply_use = ReplyUse::kNone);
 

@@ -9,6 +9,7 @@
 
 #include "fuse/caller/caller_fences.h"
 #include "fuse/caller/thread_credentials.h"
+#include "fuse/page_cache/cached_reads.h"
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/page_access.h"
@@ -140,9 +141,7 @@ Task<Result<>> TryServePageRead(Request& request, NodeId node_id, FileInfo info,
   co_return {};
 }
 
-}  // namespace
-
-Task<Result<>> ServePageRead(Request& request, NodeId node_id, FileInfo info, ByteRange range) {
+Task<Result<>> ServeLeasedPageRead(Request& request, NodeId node_id, FileInfo info, ByteRange range) {
   Adapter& adapter = request.adapter;
   const KernelPages::PendingRead pending_read(adapter.kernel_pages, node_id, range);
   request.ignores_caught_signals = true;
@@ -161,6 +160,17 @@ Task<Result<>> ServePageRead(Request& request, NodeId node_id, FileInfo info, By
     co_await adapter.scheduler.Sleep(kPageRetryInterval);
     request.call.retry_budget.spent_time = {};
   }
+}
+
+}  // namespace
+
+Task<Result<>> ServePageRead(Request& request, NodeId node_id, FileInfo info, ByteRange range) {
+  const NodeState& node = request.GetNode(node_id);
+  if (!node.IsOutdated()) {
+    const Result<> result = co_await ServeLeasedPageRead(request, node_id, info, range);
+    if (!HasErrorCode(result, ESTALE) || !node.IsOutdated()) co_return result;
+  }
+  co_return co_await ServeOutdatedPageRead(request, node_id, range);
 }
 
 }  // namespace mendfs::fuse

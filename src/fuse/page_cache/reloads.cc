@@ -8,6 +8,7 @@
 
 #include "client/inodes.h"
 #include "client/permissions.h"
+#include "fuse/page_cache/cached_reads.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/page_hashes.h"
 
@@ -109,6 +110,7 @@ Task<Result<Attributes>> GetReloadedAttributes(Adapter& adapter, NodeId node_id)
       node.reloaded_size ? std::max(*node.reloaded_size, std::min(node.kernel_sizes.max, node.size_limit))
                          : GetKernelSizes(node).max;
   attributes.size = std::min(attributes.size, kept_size);
+  KeepPinnedSize(node, attributes);
   if (node.lowering_reload_count > 0 && std::ranges::count(node.lowered_sizes, attributes.size) == 0)
     node.lowered_sizes.push_back(attributes.size);
   co_return attributes;

@@ -4,6 +4,7 @@
 
 #include "client/operations.h"
 #include "client/permissions.h"
+#include "fuse/page_cache/cached_reads.h"
 #include "fuse/page_cache/node_updates.h"
 
 namespace mendfs::fuse {
@@ -102,6 +103,7 @@ Task<Attributes> PrepareAppliedReply(Request& request, NodeId node_id, Attribute
   const NodeState& node = request.GetNode(node_id);
   for (std::optional<uint64_t> count; std::exchange(count, node.truncation_count) != node.truncation_count;)
     attributes = (co_await UpdateNode(request, node_id)).value_or(attributes);
+  KeepPinnedSize(node, attributes);
   resize.emplace(request, node_id, attributes.size).MarkSizeKept();
   co_return attributes;
 }

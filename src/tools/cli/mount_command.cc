@@ -53,6 +53,7 @@ Result<> ExtractOutageTimeout(MountOptions& options) {
 Result<> ExtractOwnOptions(MountOptions& options) {
   options.allows_unavailable = std::erase(options.fuse_options, "allow_unavailable") > 0;
   options.buffers_writes = std::erase(options.fuse_options, "buffered_writes") > 0;
+  options.caches_reads = std::erase(options.fuse_options, "cached_reads") > 0;
   options.uses_leases = std::erase(options.fuse_options, "no_leases") == 0;
   options.is_never_paused = std::erase(options.fuse_options, "never_paused") > 0;
   return ExtractOutageTimeout(options);
@@ -81,6 +82,7 @@ Result<> CheckRemount(MountOptions options) {
   if (options.outage_timeout != current.outage_timeout)
     return refuse_option(fmt::format("{}={}", kOutageTimeoutName, options.outage_timeout.count()));
   if (options.buffers_writes != current.buffers_writes) return refuse_option("buffered_writes");
+  if (options.caches_reads != current.caches_reads) return refuse_option("cached_reads");
   if (options.uses_leases != current.uses_leases) return refuse_option("no_leases");
   if (options.is_never_paused != current.is_never_paused && !requests_no_leases)
     return refuse_option("never_paused");

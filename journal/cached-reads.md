@@ -1,0 +1,36 @@
+# Reads from the kernel's page cache
+
+**Problem.** A direct read costs a request, about 31 µs. A frame read in 3,000 pieces reached 9.2 a second, against 40 on MooseFS, and a texture 6,200 MB/s against 17,200.
+Line numbers are those of Linux 6.12, and the runs were on Linux 7.3.
+
+## Why a lease is not enough
+
+`filemap_read` copies one batch of pages after another, holds no lock, and reports no end. A read that spans a recall continues with the pages of the next version.
+A prototype with correct [page leases](page-leases.md) tore 13 of 4,665 reads. Failing the later pages tore none, but the kernel returns the bytes that it has copied before an error: 3 of 14,478 reads were short.
+
+| option | result |
+|---|---|
+| Wait at a recall until the running reads have ended, and then serve the new version | The mount does not see those reads, so it could only wait for some time. A throttled thread would get a torn read. Not built. |
+| Fail every page read of an outdated descriptor | The prototype, with its short reads. |
+| Complete the read with the new version, and correct its buffer through `/proc` | A second running read takes those pages without a request. Not built. |
+| **Pin the node to one version. Fail new reads before they copy, and complete the running ones from that version.** | Built (`fuse/page_cache/cached_reads`). |
+
+With `FUSE_AUTO_INVAL_DATA`, each cached read first checks the attribute timeout (`fs/fuse/file.c:1070`). That timeout is under the inode's lease, so after a change the read sends GETATTR, and fails whole.
+A READ for an outdated node thus belongs to a running read, a page fault or `sendfile`. `/proc` tells which, and only the first is served.
+
+| rule | without it |
+|---|---|
+| Each reply for a pinned node has the pinned size. | A `chmod` after a truncation would cut a running read, or pad it with zeros. |
+| The recall asks the replicas to [keep the overwritten blobs](bug-overwrites-starve-reader.md). | They are freed at the commit, and the running read would be short. |
+| An open for writing, or a truncation, first outdates the mount's pinned nodes, and gets another node. | Own changes recall no page, and the kernel drops or cuts the pages of the node that it writes. |
+| Bytes count as equal if the content version or the change time is. | A merge or a repack would end the descriptors of a frame that has just been published. |
+| A file gets direct handles for 10 s after it has outdated a node. | The kernel repeats an `open` only once after ESTALE. |
+| A node is not pinned if the mount's lease has a later version. | The kernel could cache those attributes, and a new read would count as a running one. |
+
+Outdating the nodes at the first own write, instead of at the open, would spare readers beside `touch`. It needs a hook in each of six write paths, and was not built.
+
+## Impossible: a mapping beside the completion of a read
+
+Thread T has copied the first page of a read when another mount's write is acknowledged; a writer waits at most for a lease. T then asks for the second page.
+The new page tears the read, and an error makes it short. The old page enters the page cache, where a page fault and `sendfile` take it without a request, and without the check of the attributes.
+No request shows that the node is mapped. The mount chooses the old page, and the notifier drops it 2 ms after the read's last request.
