@@ -11,7 +11,7 @@
 #include "base/logger.h"
 #include "runtime/fork_safety.h"
 #include "runtime/standard_error_sink.h"
-#include "runtime/tls_stream.h"
+#include "runtime/tls_handshake.h"
 
 namespace mendfs {
 namespace {

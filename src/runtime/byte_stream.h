@@ -9,6 +9,9 @@
 
 namespace mendfs {
 
+// Exceeds the largest TLS record.
+inline constexpr size_t kMinReadBufferBytes = 17 * 1024;
+
 struct ReadOutput {
   size_t byte_count = 0;
   // The caller should wait for the socket before it reads again.
@@ -19,7 +22,8 @@ struct ReadOutput {
 class ByteStream {
  public:
   virtual ~ByteStream() = default;
-  // The end of the stream is the error ECONNRESET.
+  // The end of the stream is the error ECONNRESET. May overwrite `output` beyond the bytes that it returns.
+  // REQUIRES: unless the stream is plain, `output` has at least kMinReadBufferBytes.
   virtual Result<ReadOutput> Read(std::span<char> output) = 0;
   // Returns true if everything is sent. Otherwise the caller waits for the socket and calls again.
   virtual Result<bool> Write(SendQueue& queue) = 0;

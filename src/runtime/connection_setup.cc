@@ -52,8 +52,6 @@ struct Greeting {
   // NOLINTEND(readability-identifier-naming)
 };
 
-constexpr size_t kMaxGreetingRecordBytes = 256;
-
 std::string FormatVersionRange(uint32_t min_version, uint32_t max_version) {
   return min_version == max_version ? fmt::format("version {}", min_version)
                                     : fmt::format("versions {} to {}", min_version, max_version);
@@ -130,7 +128,7 @@ Task<Result<Tcp::socket>> ConnectSocket(TransportContext& context, Tcp::endpoint
 template <typename T>
 Task<Result<T>> ReceiveRecord(TransportContext& context, Tcp::socket& socket, TlsStream& stream,
                               TimePoint deadline) {
-  std::array<char, kMaxGreetingRecordBytes> record{};
+  const std::span<char> record = context.receive_buffer;
   while (true) {
     CO_ASSIGN_OR_RETURN(const ReadOutput output, stream.Read(record));
     if (output.byte_count > 0) {
@@ -193,23 +191,24 @@ Task<Duration> WaitForAdmission(TransportContext& context, TlsSide side) {
 Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::socket socket, TlsSide side,
                                                const ServerIdentity& identity, TimePoint deadline,
                                                size_t* queue_notice_count = nullptr) {
-  auto tls = std::make_unique<TlsStream>(context.tls, context.options, socket.native_handle(), side);
+  TlsHandshake handshake(context.tls, context.options, socket.native_handle(), side);
   while (true) {
-    const size_t previous_count = tls->GetQueueNoticeCount();
-    CO_ASSIGN_OR_RETURN(const bool is_complete, tls->ContinueHandshake());
-    if (tls->GetQueueNoticeCount() > previous_count)
+    const size_t previous_count = handshake.GetQueueNoticeCount();
+    CO_ASSIGN_OR_RETURN(const bool is_complete, handshake.ContinueHandshake());
+    if (handshake.GetQueueNoticeCount() > previous_count)
       deadline = context.loop.GetTime() + context.options.setup_timeout;
-    if (queue_notice_count != nullptr) *queue_notice_count = tls->GetQueueNoticeCount();
+    if (queue_notice_count != nullptr) *queue_notice_count = handshake.GetQueueNoticeCount();
     if (is_complete) break;
     CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
   }
+  auto tls = std::make_unique<TlsStream>(socket.native_handle(), handshake.GetSecrets());
   CO_ASSIGN_OR_RETURN(Greeting greeting,
                       co_await ExchangeGreetings(context, socket, *tls, side, identity, deadline));
-  const Role role = tls->GetRole();
-  RemoteEnd remote_end{std::move(greeting.program), tls->UsesSecondKey()};
+  const Role role = handshake.GetRole();
+  RemoteEnd remote_end{std::move(greeting.program), handshake.UsesSecondKey()};
   std::unique_ptr<ByteStream> stream;
   if (context.options.requires_encryption || greeting.requires_encryption != 0) {
-    tls->EnableReadAhead();
+    tls->EnableBatching();
     stream = std::move(tls);
   } else {
     stream = std::make_unique<PlainStream>(socket.native_handle());

@@ -1,5 +1,6 @@
 #include "runtime/tcp_connection.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -13,8 +14,6 @@ namespace {
 constexpr size_t kBackPressureBytes = 4U << 20U;
 // After this much input from one connection, the others and the tasks run.
 constexpr size_t kMaxReadBytesPerTurn = 1U << 20U;
-// A message that lacks at least this much is received in place, not through the shared buffer.
-constexpr size_t kMinDirectReadBytes = 16 * 1024;
 
 // Shared with its pending Asio handlers. After Close it uses nothing outside itself.
 class MessageSocket final : public FlushTarget,
@@ -178,7 +177,7 @@ class MessageSocket final : public FlushTarget,
         WaitForInput();
         return;
       }
-      total_bytes += output->byte_count;
+      total_bytes += std::max(output->byte_count, kMinReadBufferBytes);  // TLS records can be empty.
     }
     PostRead();
   }
@@ -189,7 +188,8 @@ class MessageSocket final : public FlushTarget,
       RETURN_IF_ERROR(DeliverMessages(input.GetView()));
       return ReadOutput{input.GetSize(), false};
     }
-    const bool is_direct = parser_.GetMissingBody().size() >= kMinDirectReadBytes;
+    // A large message is received in place, not through the shared buffer.
+    const bool is_direct = parser_.GetMissingBody().size() >= kMinReadBufferBytes;
     const std::span<char> target = is_direct ? parser_.GetMissingBody() : context_.receive_buffer;
     ASSIGN_OR_RETURN(const ReadOutput output, socket_->stream->Read(target));
     if (is_direct) parser_.CommitBody(output.byte_count);

@@ -1,95 +1,60 @@
-// TLS 1.3 with external pre-shared keys and ephemeral key exchange, on OpenSSL.
+// The record layer of TLS 1.3 after the handshake. It encrypts from the segments of a SendQueue and decrypts
+// into the caller's buffer, so an idle stream holds only its keys. See journal/tls-records.md.
 #pragma once
 
-#include <openssl/ssl.h>
-
+#include <atomic>
 #include <cstddef>
-#include <memory>
-#include <mutex>
+#include <optional>
 #include <string>
 
-#include "base/network.h"
 #include "runtime/byte_stream.h"
-#include "runtime/network_options.h"
+#include "runtime/tls_record_key.h"
 
 namespace mendfs {
 
-enum class TlsSide : uint8_t { kConnector, kAcceptor };
+// RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
+inline constexpr uint64_t kMaxRecordsUnderKey = uint64_t{1} << 22U;
 
-// An acceptor sends this byte while the handshake waits in its queue. No TLS record starts with it.
-inline constexpr char kQueueNotice = 0;
-// Bounds the time for which an unauthenticated peer can delay a connector.
-inline constexpr size_t kMaxQueueNoticeCount = 480;
-
-// Frees OpenSSL's state of this thread. At the thread's exit that would take a global lock outside DeferFork.
-void ReleaseTlsThreadState();
-
-// The OpenSSL state that the streams of one network share.
-class TlsContext {
- public:
-  TlsContext();
-  TlsContext(const TlsContext&) = delete;
-  ~TlsContext();
-
- private:
-  friend class TlsStream;
-
-  std::unique_ptr<BIO_METHOD, void (*)(BIO_METHOD*)> append_method_;
-  std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
+struct TrafficSecrets {
+  TrafficSecret read_secret;
+  TrafficSecret write_secret;
 };
 
-// The PSK identity is "mendfs/ROLE/CLUSTER_ID", so a handshake binds the role and the cluster to the key. A
-// listener may have two keys for a role, so the connector names its key by a fingerprint in an extension.
 class TlsStream final : public ByteStream {
  public:
-  // `context` and `options` must outlive the stream.
-  TlsStream(const TlsContext& context, const NetworkOptions& options, int socket, TlsSide side);
+  // REQUIRES: no record has been sent or received under `secrets`.
+  TlsStream(int socket, const TrafficSecrets& secrets, uint64_t max_records_under_key = kMaxRecordsUnderKey);
 
-  // Returns true when both ends are authenticated, and false if it needs more input. Fails with EACCES on a
-  // wrong key or cluster id, and with EPROTO on input that is not TLS 1.3.
-  Result<bool> ContinueHandshake();
-  size_t GetQueueNoticeCount() const { return queue_notice_count_; }
-  // The key of the handshake.
-  Role GetRole() const { return role_; }
-  bool UsesSecondKey() const { return uses_second_key_; }
-  // Until this call, Read takes nothing from the socket beyond the record that it returns.
-  void EnableReadAhead();
+  // Until this call, Read takes one record from the socket and nothing beyond it, and Write begins a record
+  // for each segment.
+  void EnableBatching() { is_batching_ = true; }
 
+  // Counts only bytes whose tag it has verified. Fails with kCorruptionCode on a wrong tag, and with EPROTO
+  // on other invalid input. An error follows the valid bytes before it, and is permanent.
   Result<ReadOutput> Read(std::span<char> output) override;
   Result<bool> Write(SendQueue& queue) override;
 
  private:
-  friend class TlsContext;
+  // Receives after the `size` bytes in `buffer`, and raises `size`. Returns true if the socket is drained.
+  Result<bool> ReceiveCiphertext(std::span<char> buffer, size_t& size);
+  // Consumes the complete records of `input`, and appends their data to the `byte_count` bytes of `output`.
+  Result<> DecryptRecords(std::string_view& input, char* output, size_t& byte_count);
+  Result<> HandleControlMessage(const TlsContent& content);
+  // Return the number of bytes written to `output`.
+  size_t EncryptBatch(SendQueue& queue, std::span<char> output);
+  size_t EncryptDataRecord(SendQueue& queue, char* output);
 
-  static int SelectKey(SSL* ssl, const EVP_MD* digest, const unsigned char** identity, size_t* identity_bytes,
-                       SSL_SESSION** session);
-  static int AddFingerprint(SSL* ssl, unsigned type, unsigned context, const unsigned char** bytes,
-                            size_t* byte_count, X509* certificate, size_t chain_index, int* alert,
-                            void* argument);
-  static int ReadFingerprint(SSL* ssl, int* alert, void* argument);
-  static int FindKey(SSL* ssl, const unsigned char* identity, size_t identity_bytes, SSL_SESSION** session);
+  const int socket_;
+  const uint64_t max_records_under_key_;
+  bool is_batching_ = false;
+  std::atomic<bool> is_key_update_requested_ = false;  // By the peer. Read and Write share nothing else.
 
-  // Passes the socket to OpenSSL once its next input is no kQueueNotice.
-  void SkipQueueNotices();
-  Result<> Encrypt(SendQueue& queue);
-  Result<bool> SendCiphertext();
-  // Interprets the return value of a failed OpenSSL call. Success means that the call needs more input.
-  Result<> CheckFailure(int return_value);
+  TlsRecordKey read_key_;
+  std::string incomplete_record_;
+  std::optional<Error> read_error_;
 
-  const NetworkOptions& options_;
-  int socket_;
-  Role role_;
-  bool uses_second_key_ = false;
-  std::string fingerprint_;  // Of the connector's key.
-  bool skips_queue_notices_;
-  size_t queue_notice_count_ = 0;
-  std::string identity_;          // Empty on the accepting side until the peer has named a known key.
-  std::string offered_identity_;  // On the accepting side, for the error of a failed handshake.
-  std::string ciphertext_;
-  size_t sent_ciphertext_bytes_ = 0;
-  size_t records_under_key_ = 0;
-  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
-  std::mutex transfer_mutex_;  // OpenSSL cannot read and write concurrently.
+  TlsRecordKey write_key_;
+  Buffer unsent_ciphertext_;
 };
 
 }  // namespace mendfs

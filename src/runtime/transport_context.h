@@ -13,7 +13,7 @@
 #include "runtime/network_options.h"
 #include "runtime/reactor.h"
 #include "runtime/receive_budget.h"
-#include "runtime/tls_stream.h"
+#include "runtime/tls_handshake.h"
 
 namespace mendfs {
 

@@ -37,7 +37,7 @@ TEST(LibraryReceiveBudgetTest, WriteOutlastsStalledSenders) {
     ASSERT_EQ(socket.stream->Write(header), true);
   }
   // The last connection waits once it has a notice.
-  std::array<char, kFrameHeaderBytes> notice{};
+  std::array<char, kMinReadBufferBytes> notice{};
   while (sockets.back().stream->Read(notice).value().byte_count == 0) std::this_thread::sleep_for(10ms);
 
   const Result<Attributes> result = client.PublishFile("/second", bytes);
