@@ -1,6 +1,7 @@
-# A far slower server does not catch up (open)
+# A far slower server does not catch up
 
-**Found by** the simulator's overload tests. `KnownIssueSlowServerCatchesUpUnderLoad` makes one server 100 times slower than its saturated peers, and restarts it.
+**Found by** the simulator's overload tests. A test made one server 100 times slower than its saturated peers, and restarted it.
+Such a server is now replaced instead: see `slow-servers.md`.
 
 **Attempt, failed.** Each cell is one simulated run: the keys that a peer owed it about two minutes after the restart.
 

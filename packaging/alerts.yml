@@ -27,6 +27,16 @@ groups:
         for: 15m  # Longer than a reboot.
         labels: {severity: warning}
         annotations: {summary: "server {{ $labels.server }} does not vote"}
+      - alert: MendfsServerSlow
+        expr: avg_over_time(mendfs_server_slow[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "server {{ $labels.server }} answers far later than its peers"}
+      - alert: MendfsServerFlapping
+        expr: mendfs_server_flapping == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "server {{ $labels.server }} repeatedly stops voting"}
       - alert: MendfsNoSpareLeft
         expr: mendfs_free_spares == 0 and mendfs_spares > 0
         for: 15m
@@ -40,7 +50,7 @@ groups:
       - alert: MendfsReplacementLimited
         expr: mendfs_replacement_limited == 1
         labels: {severity: warning}
-        annotations: {summary: "too many servers have been silent at once, so spares replace only dead disks"}
+        annotations: {summary: "too many servers have been silent or slow at once, so spares replace only dead disks"}
       - alert: MendfsClientsCannotReachServer
         expr: mendfs_failing_clients > 0 and mendfs_server_voting == 1
         for: 2m

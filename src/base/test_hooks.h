@@ -56,6 +56,13 @@ enum class SafetyRule : uint8_t {
   kUndetectedRollbackIsReported,  // A set that has voted without confirmed writes reports nothing.
   kRetiredHolderIsAwaited,        // A disk votes without a lost write that a retired member holds.
   kOpenFilesAreRestored,          // An open file is deleted, because its report was lost in a power cut.
+  kReplacementNeedsSlowMember,    // An overload starts a rebuild.
+  kReplacementNeedsGrowingBacklog,  // A slow member is replaced while it catches up.
+  kReplacementNeedsCurrentPeers,    // A rebuild starts beside a second member that lags.
+  kFlappingNeedsStablePeers,        // The outages of a whole set start a rebuild.
+  kUnstableMembersAreLimited,       // Many slow or flapping members are replaced at once.
+  kAbsencesAddUp,                   // A flapping member is never replaced.
+  kFlappingMemberStaysRetired,      // It displaces its successor.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,

@@ -26,6 +26,10 @@ std::string DescribeReplacement(const Member& previous, const Member& current) {
       return replacement + ", which reported a dead disk";
     case JoinCause::kSilence:
       return replacement + ", which was silent for replace_after_seconds";
+    case JoinCause::kFlapping:
+      return replacement + ", whose repeated absences added up to replace_after_seconds";
+    case JoinCause::kLag:
+      return replacement + ", which was slow, and whose backlog grew for replace_after_seconds";
     case JoinCause::kReturn:
       return replacement + ", because it has returned with more of the set's data";
     case JoinCause::kOperator:

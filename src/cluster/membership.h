@@ -30,6 +30,8 @@ enum class JoinCause : uint8_t {
   kOperator,
   kRecovery,
   kMove,  // An outdated copy of the store may exist at another address. See MoveMember.
+  kFlapping,
+  kLag,
 };
 
 struct Member {

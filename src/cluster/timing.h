@@ -111,6 +111,8 @@ struct Timing {
   Duration GetMaxOutageProbeInterval() const { return round_timeout / 4; }
   bool WaitsForOutages() const { return outage_timeout > Duration::zero(); }
   Duration GetIncidentSampleInterval() const { return incident_delay / 4; }
+  // The earlier absences of a member no longer count once it has been present for this long.
+  Duration GetStableDuration() const { return replace_after / 3; }
   // A key counts as contended for this long after another proposer has delayed this one.
   Duration GetContentionWindow() const { return 2 * lock_duration; }
   // A client stores the inode of its new file, and withdraws the predicted rename, after this long.

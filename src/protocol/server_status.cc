@@ -15,7 +15,7 @@ template <>
 inline constexpr auto kFields<PeerBacklog> = std::tuple{
     Field{1, &PeerBacklog::key_count},           Field{2, &PeerBacklog::file_bytes},
     Field{3, &PeerBacklog::is_reachable},        Field{4, &PeerBacklog::age_nanoseconds},
-    Field{5, &PeerBacklog::was_recently_behind},
+    Field{5, &PeerBacklog::was_recently_behind}, Field{6, &PeerBacklog::failure_count},
 };
 
 template <>
@@ -88,6 +88,7 @@ inline constexpr auto kFields<ServerStatus> = std::tuple{
     Field{39, &ServerStatus::feature_levels},
     Field{40, &ServerStatus::second_key_connection_count},
     Field{41, &ServerStatus::awaited_peers},
+    Field{42, &ServerStatus::response_delay_nanoseconds},
 };
 
 void save(Encoder& encoder, const ServerStatus& status) { SaveTagged(encoder, status); }

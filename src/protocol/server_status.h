@@ -38,6 +38,8 @@ struct PeerBacklog {
   std::optional<int64_t> age_nanoseconds;
   // Within the last Timing::max_backlog_age, the age has exceeded that limit or the peer has not voted.
   bool was_recently_behind = true;
+  // How often the peer has stopped voting since it last voted for Timing::GetStableDuration.
+  uint32_t failure_count = 0;
   UnknownFields unknown_fields;
 };
 
@@ -98,6 +100,8 @@ struct ServerStatus {
   std::array<bool, kReplicaCount> awaited_peers{};  // See LogVerifier::GetAwaitedPeers.
   int64_t uptime_nanoseconds = 0;
   int64_t pending_sync_nanoseconds = 0;  // For how long the disk has owed the completion of a write.
+  // The median, over about ten seconds, of the waits for the processor, the request queue and a sync.
+  int64_t response_delay_nanoseconds = 0;
   std::array<PeerBacklog, kReplicaCount> backlogs;  // By replica index; the server's own is empty.
   uint64_t record_count = 0;
   uint64_t audit_count = 0;  // Files whose local blobs await repair or deletion.

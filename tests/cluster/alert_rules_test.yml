@@ -1,5 +1,6 @@
 # Input of `promtool test rules`. Set 0 has lost one server; set 1 has lost one, and a second one is stalled.
 # Set 2 is unavailable. Set 3 is full, with only its reserve left, and clients cannot reach one of its servers.
+# Set 4 has a slow server, and set 5 a flapping one.
 # Of two servers outside the sets, one is down and one is retired.
 rule_files: [../../packaging/alerts.yml]
 tests:
@@ -24,6 +25,8 @@ tests:
       - {series: 'mendfs_server_behind{set="1",server="4"}', values: 1x20}
       - {series: 'mendfs_healed_records_total{set="1",server="4"}', values: 7x20}
       - {series: 'mendfs_healed_bytes_total{set="1",server="4"}', values: 7x20}
+      - {series: 'mendfs_server_slow{set="4",server="12"}', values: 1x20}
+      - {series: 'mendfs_server_flapping{set="5",server="15"}', values: 1x20}
       - {series: 'mendfs_spares', values: 2x20}
       - {series: 'mendfs_free_spares', values: 0x20}
       - {series: 'mendfs_spare_usable{server="2"}', values: 0x20}
@@ -40,6 +43,8 @@ tests:
           - {labels: '{alertname="MendfsSetFull",set="3"}', value: 1}
           - {labels: '{alertname="MendfsDiskAlmostFull",set="3"}', value: 1}
           - {labels: '{alertname="MendfsClientsCannotReachServer",set="3"}', value: 1}
+          - {labels: '{alertname="MendfsServerSlow",set="4"}', value: 1}
+          - {labels: '{alertname="MendfsServerFlapping",set="5"}', value: 1}
           - {labels: '{alertname="MendfsSingleCopy",set="1"}', value: 1}
           - {labels: '{alertname="MendfsRepairStalled",set="1"}', value: 1}
           - {labels: '{alertname="MendfsServerNotVoting",set="0"}', value: 1}

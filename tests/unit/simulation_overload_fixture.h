@@ -38,7 +38,8 @@ struct LoadResult {
 // Its operations bypass the recorded history, which the checker could not search.
 class SimulatedOverloadTest : public testing::Test, public DirectedRun, public TestHooks {
  protected:
-  explicit SimulatedOverloadTest(size_t set_count = 1) : DirectedRun(MakeOptions(set_count)) {
+  explicit SimulatedOverloadTest(size_t set_count = 1, size_t spare_count = 0, Timing timing = {})
+      : DirectedRun(MakeOptions(set_count, spare_count, timing)) {
     test_hooks = this;
     cluster_.fabric.observe_request = [this](const Buffer& /*message*/) { ++request_count_; };
   }
@@ -140,8 +141,8 @@ class SimulatedOverloadTest : public testing::Test, public DirectedRun, public T
   size_t error_count_ = 0;
 
  private:
-  static SimulatedClusterOptions MakeOptions(size_t set_count) {
-    SimulatedClusterOptions options{.set_count = set_count};
+  static SimulatedClusterOptions MakeOptions(size_t set_count, size_t spare_count, Timing timing) {
+    SimulatedClusterOptions options{.set_count = set_count, .spare_count = spare_count, .timing = timing};
     options.store.segment_bytes = 4U << 20U;
     options.store.memory_bytes = 16U << 20U;
     options.network.keepalive_timeout = 30s;

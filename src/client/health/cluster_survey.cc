@@ -48,8 +48,10 @@ Task<> ClusterSurvey::AskServers(std::optional<size_t> set_index) {
 
 Task<> ClusterSurvey::AskServer(Server& server) {
   MENDFS_CHECK(server.connection);
+  const TimePoint start_time = cluster_.scheduler.GetTime();
   Result<ServerStatus> status =
       co_await server.connection->Call(StatusRequest{}, cluster_.timing.round_timeout);
+  server.round_trip = cluster_.scheduler.GetTime() - start_time;
   server.status.reset();
   if (!status) co_return;
   if (const std::optional<size_t> set_index = status->GetSetIndex();
@@ -89,6 +91,14 @@ const ServerStatus* ClusterSurvey::FindMemberStatus(size_t member_index) const {
   return status != nullptr && status->member_index == member_index && status->member_id == member.id
              ? status
              : nullptr;
+}
+
+Duration ClusterSurvey::GetResponseDelay(size_t member_index) const {
+  const Member& member = GetMember(member_index);
+  const auto server = servers_.find({member.server_index, member.GetAddress(cluster_.map)});
+  if (server == servers_.end()) return {};
+  const std::optional<ServerStatus>& status = server->second.status;
+  return server->second.round_trip + Duration(status ? status->response_delay_nanoseconds : 0);
 }
 
 bool ClusterSurvey::IsVoting(size_t member_index) const {

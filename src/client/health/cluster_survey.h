@@ -35,6 +35,8 @@ class ClusterSurvey {
   const ServerStatus* FindServerStatus(const Member& member) const;
   // Returns null unless the member's server has answered with the member's store.
   const ServerStatus* FindMemberStatus(size_t member_index) const;
+  // The round trip of the poll, which may have timed out, and the delay that the member reports.
+  Duration GetResponseDelay(size_t member_index) const;
   // The member votes in the latest epoch of its set.
   bool IsVoting(size_t member_index) const;
   size_t CountVoters(size_t set_index) const;
@@ -50,6 +52,7 @@ class ClusterSurvey {
   struct Server {
     std::optional<ServerConnection> connection;
     std::optional<ServerStatus> status;
+    Duration round_trip{};
     bool was_asked = false;
   };
 

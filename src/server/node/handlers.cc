@@ -377,6 +377,7 @@ ServerStatus Server::GetStatus() {
       .needs_repair_mark = replica_.identity.GetMetadata().needs_repair_mark,
       .uptime_nanoseconds = (replica_.scheduler.GetTime() - start_time_).count(),
       .pending_sync_nanoseconds = store.GetSyncLatency().pending.count(),
+      .response_delay_nanoseconds = health_sampler_.GetResponseDelay().count(),
       .record_count = CountRecords(store),
       .audit_count = AuditTable::GetTotals(store).file_count,
       .audit_bytes = AuditTable::GetTotals(store).file_bytes,
@@ -411,6 +412,7 @@ ServerStatus Server::GetStatus() {
         std::min(status.backlogs[peer_index].file_bytes, status.blob_bytes);
     status.backlogs[peer_index].age_nanoseconds = CountNanoseconds(digests_.GetBacklogAge(peer_index));
     status.backlogs[peer_index].was_recently_behind = digests_.WasRecentlyBehind(peer_index);
+    status.backlogs[peer_index].failure_count = health_sampler_.GetFailureCount(peer_index);
     status.awaited_peers[peer_index] = log_verifier_.GetAwaitedPeers()[peer_index];
     status.backlogs[peer_index].is_reachable = peer_monitor_.GetHeader(peer_index).has_value();
   }

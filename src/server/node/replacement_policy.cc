@@ -1,13 +1,18 @@
 #include "server/node/replacement_policy.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "base/test_hooks.h"
+#include "client/health/member_condition.h"
 
 namespace mendfs {
 namespace {
 
-// Silence is replaced while it affects at most this many members, or this percentage if that is more.
-constexpr size_t kMaxSilentCount = 3;
-constexpr size_t kMaxSilentPercent = 2;
+// Silence and lag are replaced while they affect at most this many members, or this percentage if that is
+// more.
+constexpr size_t kMaxAffectedCount = 3;
+constexpr size_t kMaxAffectedPercent = 2;
 
 }  // namespace
 
@@ -72,42 +77,104 @@ Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, cons
   return {};
 }
 
+void ReplacementPolicy::ObserveAbsence(size_t member_index, bool is_absent, Duration elapsed_time) {
+  Absences& absences = histories_[member_index].absences;
+  const bool was_absent = std::exchange(absences.is_current, is_absent);
+  if (!is_absent) {
+    if (absences.count > 0 &&
+        (now_ - absences.end_time >= timing_.GetStableDuration() || !IsEnabled(SafetyRule::kAbsencesAddUp)))
+      absences = {};
+    return;
+  }
+  absences.end_time = now_;
+  if (was_absent) {
+    absences.total_duration += elapsed_time;
+    absences.confirmed_duration += elapsed_time;
+  } else {
+    ++absences.count;
+    absences.confirmed_start_time = now_;
+  }
+  const auto has_answered = [&](size_t index) { return survey_.FindMemberStatus(index) != nullptr; };
+  if (std::ranges::none_of(GetPeerServerIndexes(member_index), has_answered)) {
+    absences.confirmed_duration = {};
+    absences.confirmed_start_time = now_;
+  }
+}
+
+bool ReplacementPolicy::CountsTowardLimit(const MemberHistory& history) const {
+  const Absences& absences = history.absences;
+  const bool has_long_absence = absences.total_duration >= timing_.replace_after / 2;
+  if (!IsEnabled(SafetyRule::kUnstableMembersAreLimited))
+    return has_long_absence && absences.count == 1 && absences.is_current;
+  return (has_long_absence && (absences.is_current || absences.count > 1)) ||
+         history.slowness.GetLagDuration() >= timing_.replace_after / 2;
+}
+
 void ReplacementPolicy::ObserveSurvey(TimePoint now) {
-  now_ = now;
-  size_t silent_count = 0;
-  for (size_t index = 0; index < absences_.size(); ++index) {
-    std::optional<Absence>& absence = absences_[index];
-    const MemberId member_id = survey_.GetMember(index).id;
-    if (!IsAbsent(survey_, index)) {
-      absence.reset();
-      continue;
-    }
-    if (!absence || absence->member_id != member_id) absence = {member_id, now, now};
-    const auto has_answered = [&](size_t peer_index) {
-      return survey_.FindMemberStatus(peer_index) != nullptr;
-    };
-    if (std::ranges::none_of(GetPeerServerIndexes(index), has_answered)) absence->confirmed_start_time = now;
-    if (now - absence->start_time >= replace_after_ / 2) ++silent_count;
+  const TimePoint previous_time = std::exchange(now_, now);
+  size_t affected_count = 0;
+  for (size_t index = 0; index < histories_.size(); ++index) {
+    MemberHistory& history = histories_[index];
+    if (const MemberId id = survey_.GetMember(index).id; history.member_id != id) history = {id};
+    const bool is_absent = IsAbsent(survey_, index);
+    ObserveAbsence(index, is_absent, now - previous_time);
+    history.slowness.ObserveSurvey(survey_, index, is_absent, now, timing_);
+    if (CountsTowardLimit(history)) ++affected_count;
   }
   // The limit outlasts the outage, or the last servers to return would be replaced.
-  if (silent_count > std::max(kMaxSilentCount, absences_.size() * kMaxSilentPercent / 100))
-    limit_end_time_ = now + replace_after_;
+  if (affected_count > std::max(kMaxAffectedCount, histories_.size() * kMaxAffectedPercent / 100))
+    limit_end_time_ = now + timing_.replace_after;
+}
+
+bool ReplacementPolicy::HasStablePeers(size_t member_index) const {
+  return !IsEnabled(SafetyRule::kFlappingNeedsStablePeers) ||
+         std::ranges::all_of(GetPeerServerIndexes(member_index),
+                             [&](size_t index) { return histories_[index].absences.count == 0; });
+}
+
+std::optional<JoinCause> ReplacementPolicy::FindDueCause(size_t member_index) const {
+  const auto& [member_id, absences, slowness] = histories_[member_index];
+  const Member& member = survey_.GetMember(member_index);
+  if (member_id != member.id) return std::nullopt;
+  if (const ServerStatus* status = survey_.FindServerStatus(member);
+      absences.is_current && status != nullptr && status->is_disk_dead)
+    return JoinCause::kDeadDisk;
+  if (IsLimited()) return std::nullopt;
+  if (absences.is_current && now_ - absences.confirmed_start_time >= timing_.replace_after)
+    return JoinCause::kSilence;
+  if (!ArePeersCurrent(survey_, member_index, timing_)) return std::nullopt;
+  if (absences.is_current && absences.confirmed_duration >= timing_.replace_after &&
+      HasStablePeers(member_index)) {
+    const bool is_flapping =
+        absences.count >= kMinFlappingFailureCount && IsEnabled(SafetyRule::kFlappingMemberStaysRetired);
+    return is_flapping ? JoinCause::kFlapping : JoinCause::kSilence;
+  }
+  if (slowness.GetLagDuration() >= timing_.replace_after) return JoinCause::kLag;
+  return std::nullopt;
 }
 
 std::vector<Replacement> ReplacementPolicy::ListDueReplacements() const {
   std::vector<Replacement> replacements;
-  for (size_t index = 0; index < absences_.size(); ++index) {
-    const Member& member = survey_.GetMember(index);
-    const std::optional<Absence>& absence = absences_[index];
-    if (!absence || absence->member_id != member.id) continue;
-    if (const ServerStatus* status = survey_.FindServerStatus(member);
-        status != nullptr && status->is_disk_dead) {
-      replacements.insert(replacements.begin(), {index, JoinCause::kDeadDisk});
-    } else if (!IsLimited() && now_ - absence->confirmed_start_time >= replace_after_) {
-      replacements.push_back({index, JoinCause::kSilence});
+  for (size_t index = 0; index < histories_.size(); ++index) {
+    if (const std::optional<JoinCause> cause = FindDueCause(index)) {
+      replacements.insert(cause == JoinCause::kDeadDisk ? replacements.begin() : replacements.end(),
+                          {index, *cause});
     }
   }
   return replacements;
+}
+
+bool ReplacementPolicy::IsStillNeeded(const Replacement& replacement) const {
+  switch (replacement.cause) {
+    case JoinCause::kSilence:
+    case JoinCause::kDeadDisk:
+      return IsAbsent(survey_, replacement.member_index);
+    case JoinCause::kFlapping:
+    case JoinCause::kLag:
+      return FindDueCause(replacement.member_index).has_value();
+    default:
+      return true;
+  }
 }
 
 }  // namespace mendfs

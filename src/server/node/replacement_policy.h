@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/health/cluster_survey.h"
+#include "server/node/slow_member_tracker.h"
 #include "server/storage/store.h"
 
 namespace mendfs {
@@ -30,27 +31,46 @@ Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, cons
 
 class ReplacementPolicy {
  public:
-  ReplacementPolicy(const ClusterSurvey& survey, Duration replace_after)
-      : survey_(survey), replace_after_(replace_after), absences_(survey.GetMemberCount()) {}
+  ReplacementPolicy(const ClusterSurvey& survey, const Timing& timing)
+      : survey_(survey), timing_(timing), histories_(survey.GetMemberCount()) {}
 
   // To be called after each complete survey.
   void ObserveSurvey(TimePoint now);
-  // So many members have been silent at once that the cause is probably not their disks.
+  // So many members have been silent, flapping or slow at once that they probably have a common cause.
   bool IsLimited() const { return now_ < limit_end_time_; }
   // Those with a dead disk come first.
   std::vector<Replacement> ListDueReplacements() const;
+  // False if the reason for a claim has ended.
+  bool IsStillNeeded(const Replacement& replacement) const;
 
  private:
-  struct Absence {
-    MemberId member_id = 0;
-    TimePoint start_time;
-    // Restarts while no member of the set answers, because this server may be the one that is cut off.
-    TimePoint confirmed_start_time;
+  // Those of one member that follow each other within Timing::GetStableDuration.
+  struct Absences {
+    uint32_t count = 0;
+    bool is_current = false;
+    TimePoint end_time;  // Of the latest poll without the member.
+    Duration total_duration{};
+    // The next two restart while no member of the set answers, because this server may be the one that is cut
+    // off.
+    Duration confirmed_duration{};
+    TimePoint confirmed_start_time;  // Of the latest absence.
   };
 
+  struct MemberHistory {
+    MemberId member_id = 0;
+    Absences absences;
+    SlowMemberTracker slowness;
+  };
+
+  void ObserveAbsence(size_t member_index, bool is_absent, Duration elapsed_time);
+  bool CountsTowardLimit(const MemberHistory& history) const;
+  // Otherwise the earlier absences of the member may be those of its whole set.
+  bool HasStablePeers(size_t member_index) const;
+  std::optional<JoinCause> FindDueCause(size_t member_index) const;
+
   const ClusterSurvey& survey_;
-  Duration replace_after_;
-  std::vector<std::optional<Absence>> absences_;  // By member index.
+  const Timing& timing_;
+  std::vector<MemberHistory> histories_;  // By member index.
   TimePoint now_;
   TimePoint limit_end_time_ = TimePoint::min();
 };

@@ -19,6 +19,7 @@
 #include "server/heal/records/digest_exchange.h"
 #include "server/node/abandoned_addresses.h"
 #include "server/node/channel_table.h"
+#include "server/node/health_sampler.h"
 #include "server/node/node.h"
 #include "server/node/reachability_table.h"
 #include "server/node/request_queue.h"
@@ -132,6 +133,7 @@ class Server {
   Acceptor acceptor_;
   HealContext heal_context_;
   PeerMonitor peer_monitor_;
+  HealthSampler health_sampler_{replica_, peer_monitor_};
   LogVerifier log_verifier_;
   IncidentLog incidents_{replica_.timing};
   DigestExchange digests_;

@@ -41,11 +41,15 @@ void AddPeerFaults(HealContext& context, const PeerMonitor& peers, Faults& fault
 
 }  // namespace
 
-Task<> LogServerIncidents(HealContext& context, const PeerMonitor& peers, IncidentLog& log) {
+Task<> LogServerIncidents(HealContext& context, const PeerMonitor& peers, IncidentLog& log,
+                          HealthSampler& sampler) {
   // The servers of a set that starts together all wait for a lease.
   co_await context.scheduler.Sleep(context.replica.timing.lease_duration);
   while (true) {
-    co_await context.scheduler.Sleep(context.replica.timing.GetIncidentSampleInterval());
+    const TimePoint due_time =
+        context.scheduler.GetTime() + context.replica.timing.GetIncidentSampleInterval();
+    co_await context.scheduler.SleepUntil(due_time);
+    sampler.TakeSample(due_time);
     Faults faults;
     AddDiskFaults(context.replica, faults);
     AddPeerFaults(context, peers, faults);

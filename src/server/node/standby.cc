@@ -124,7 +124,8 @@ class Standby {
     policy_.ObserveSurvey(scheduler_.GetTime());
     if (policy_.IsLimited() && !was_limited) {
       CountBranch("too many silent members");
-      spdlog::warn("too many members are silent at once; until that has ended, only dead disks are replaced");
+      spdlog::warn(
+          "too many members are silent or slow at once; until that has ended, only dead disks are replaced");
     }
   }
 
@@ -322,9 +323,8 @@ class Standby {
     const bool has_sources = survey_.HasSources(claim.member_index);
     if (latest.HasSameEpoch(claim.base) &&
         (has_sources || survey_.CountVoters(claim.member_index / kReplicaCount) >= kQuorumSize)) {
-      const JoinCause cause = claim.successor.cause;
-      const bool needs_absence = cause == JoinCause::kSilence || cause == JoinCause::kDeadDisk;
-      const bool is_needed = has_sources && (!needs_absence || IsAbsent(survey_, claim.member_index));
+      const bool is_needed =
+          has_sources && policy_.IsStillNeeded({claim.member_index, claim.successor.cause});
       co_await store_.WaitUntilDurable(store_.GetPosition());  // An operator's claim may be new.
       std::ignore = co_await ProposeMembership(set, claim.base,
                                                is_needed && scheduler_.GetTime() <= claim_deadline_
@@ -521,7 +521,7 @@ class Standby {
   const TimePoint start_time_ = scheduler_.GetTime();
   ClusterClient cluster_;
   ClusterSurvey survey_{cluster_};
-  ReplacementPolicy policy_{survey_, options_.timing.replace_after};
+  ReplacementPolicy policy_{survey_, options_.timing};
   uint64_t required_capacity_bytes_ = 0;
   // An operator's claim that is not durable by then is cancelled, because the command has failed.
   TimePoint claim_deadline_ = kNoDeadline;

@@ -43,6 +43,25 @@ void AssessBacklogAge(std::span<ServerBacklog> members, size_t replica_index, co
   member.is_behind = lacks_old_blobs || age > std::min(timing.max_backlog_age, uptime);
 }
 
+// Sets outlier_peer_delay and failure_count.
+void CompareWithPeers(std::span<ServerBacklog> members, size_t replica_index, const Timing& timing) {
+  ServerBacklog& member = members[replica_index];
+  std::optional<uint32_t> failure_count;
+  Duration peer_delay{};
+  size_t voter_count = 0;
+  for (const size_t index : GetPeerServerIndexes(replica_index)) {
+    if (!members[index].IsVoting()) continue;
+    const ServerStatus& peer = *members[index].status;
+    ++voter_count;
+    peer_delay = std::max(peer_delay, Duration(peer.response_delay_nanoseconds));
+    failure_count = std::min(failure_count.value_or(UINT32_MAX), peer.backlogs[replica_index].failure_count);
+  }
+  member.failure_count = failure_count.value_or(0);
+  if (member.status && voter_count == kQuorumSize &&
+      IsDelayOutlier(Duration(member.status->response_delay_nanoseconds), peer_delay, timing))
+    member.outlier_peer_delay = peer_delay;
+}
+
 // A client reports to each member that it reaches, so the members' counts overlap.
 std::optional<ClientFailure> FindClientFailure(std::span<const ServerBacklog> members, size_t replica_index) {
   std::optional<ClientFailure> largest;
@@ -83,6 +102,7 @@ SetBacklog ComputeBacklogs(std::span<ServerBacklog> members, const Timing& timin
     member.is_backlog_known =
         std::ranges::count_if(members, &ServerBacklog::HasUsableStore) > (member.HasUsableStore() ? 1 : 0);
     member.client_failure = FindClientFailure(members, index);
+    CompareWithPeers(members, index, timing);
     if (member.IsVoting()) AssessBacklogAge(members, index, timing);
     if (member.status) {
       member.file_count = member.status->audit_count;

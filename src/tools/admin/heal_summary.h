@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/health/member_condition.h"
 #include "tools/admin/server_statuses.h"
 
 namespace mendfs {
@@ -31,6 +32,10 @@ struct ServerBacklog : ServerReport {
   std::optional<Duration> backlog_age;
   // The server votes, and is not known to hold what is older than the changes in flight.
   bool is_behind = false;
+  // The server answers far later than both of its voting peers, whose larger response delay this is.
+  std::optional<Duration> outlier_peer_delay;
+  // How often the server has recently stopped voting, by the lower count of its voting peers.
+  uint32_t failure_count = 0;
   // The largest group of clients that cannot reach the server.
   std::optional<ClientFailure> client_failure;
   std::optional<Error> probe_error;  // The server has reported its status, but ProbeServer has failed.
@@ -42,6 +47,8 @@ struct ServerBacklog : ServerReport {
   bool IsFreeSpare() const {
     return status && status->state == ReplicaState::kSpare && status->incidents.empty();
   }
+  bool IsSlow() const { return outlier_peer_delay.has_value(); }
+  bool IsFlapping() const { return failure_count >= kMinFlappingFailureCount; }
   bool NeedsRepair() const { return !IsVoting() || is_behind; }
   uint32_t CountFailingClients() const { return client_failure ? client_failure->client_count : 0; }
   std::string_view GetStateName() const;
@@ -83,7 +90,7 @@ struct HealSummary {
   const ServerStatus* FindStatus(size_t server_index) const;
   // Those that can replace a member of any set now.
   size_t CountFreeSpares() const;
-  // So many members have been silent at once that some spare replaces only dead disks.
+  // So many members have been silent or slow at once that some spare replaces only dead disks.
   bool IsReplacementLimited() const;
   // Names the first server that does not vote and the cause. Empty if all vote.
   std::string DescribeFirstProblem() const;

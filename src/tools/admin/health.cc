@@ -54,6 +54,12 @@ std::vector<std::string> FindServerProblems(const HealSummary& summary, size_t m
       problems.push_back(std::move(*wait));
     return problems;
   }
+  if (server.outlier_peer_delay) {
+    problems.push_back(fmt::format(
+        "server {} is slow: its requests wait {} ms for its processor and disk, and those of its peers {} ms",
+        server_index, Duration(server.status->response_delay_nanoseconds) / 1ms,
+        *server.outlier_peer_delay / 1ms));
+  }
   if (server.probe_error) problems.push_back(server.DescribeProbeError());
   if (server.client_failure) problems.push_back(server.DescribeClientFailure(member_index));
   if (server.is_behind) problems.push_back(DescribeBacklog(server));
@@ -175,7 +181,8 @@ void AddSetNotes(const HealSummary& summary, size_t set_index, std::vector<std::
 std::vector<std::string> DescribeSpares(const HealSummary& summary) {
   std::vector<std::string> notes;
   if (summary.IsReplacementLimited())
-    notes.emplace_back("too many servers have been silent at once, so spares replace only dead disks");
+    notes.emplace_back(
+        "too many servers have been silent or slow at once, so spares replace only dead disks");
   if (!summary.spares.empty() && summary.CountFreeSpares() == 0) notes.emplace_back("no spare is left");
   for (const ServerBacklog& spare : summary.spares) {
     if (spare.status) AddIncidentNotes(*spare.status, spare.server_index, notes);
@@ -216,6 +223,11 @@ Assessment AssessHealth(const HealSummary& summary) {
   for (auto& [health, problem] : problems) assessment.problems.push_back(std::move(problem));
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     const ServerBacklog& server = summary.servers[index];
+    if (server.IsFlapping()) {
+      assessment.notes.push_back(
+          fmt::format("server {} is flapping: it has stopped voting {} times in a row (set {}, {})",
+                      server.server_index, server.failure_count, index / kReplicaCount, server.address));
+    }
     if (server.status) AddIncidentNotes(*server.status, server.server_index, assessment.notes);
     if (!server.status || server.status->damaged_blob_count == 0) continue;
     assessment.notes.push_back(fmt::format(

@@ -116,23 +116,27 @@ Report MakeStatusReport(const Config& config, const HealSummary& summary) {
     Report& server = report["servers"][index];
     server["failure_domain"] = FindFailureDomain(config, summary.servers[index]);
     server["failing_client_count"] = summary.servers[index].CountFailingClients();
+    server["is_slow"] = summary.servers[index].IsSlow();
+    server["is_flapping"] = summary.servers[index].IsFlapping();
     const Result<ServerStatus>& status = summary.servers[index].status;
     if (!status) continue;
     server.update(MakeVersionReport(*status));
-    server.update({{"uptime_seconds", status->uptime_nanoseconds / std::nano::den},
-                   {"capacity_bytes", status->capacity_bytes},
-                   {"free_bytes", status->free_bytes},
-                   {"available_bytes", status->space.available_bytes},
-                   {"damaged_blob_count", status->damaged_blob_count},
-                   {"lost_record_count", status->lost_key_count},
-                   {"client_count", status->client_count},
-                   {"record_count", status->record_count},
-                   {"data_bytes", status->blob_bytes},
-                   {"read_count", status->counters.read_count},
-                   {"accept_count", status->counters.accept_count},
-                   {"corrupt_message_count", status->corrupt_message_count},
-                   {"healed_bytes", status->counters.healed_bytes},
-                   {"skipped_range_count", status->counters.skipped_range_count}});
+    server.update(
+        {{"uptime_seconds", status->uptime_nanoseconds / std::nano::den},
+         {"response_delay_seconds", static_cast<double>(status->response_delay_nanoseconds) / std::nano::den},
+         {"capacity_bytes", status->capacity_bytes},
+         {"free_bytes", status->free_bytes},
+         {"available_bytes", status->space.available_bytes},
+         {"damaged_blob_count", status->damaged_blob_count},
+         {"lost_record_count", status->lost_key_count},
+         {"client_count", status->client_count},
+         {"record_count", status->record_count},
+         {"data_bytes", status->blob_bytes},
+         {"read_count", status->counters.read_count},
+         {"accept_count", status->counters.accept_count},
+         {"corrupt_message_count", status->corrupt_message_count},
+         {"healed_bytes", status->counters.healed_bytes},
+         {"skipped_range_count", status->counters.skipped_range_count}});
   }
   return report;
 }

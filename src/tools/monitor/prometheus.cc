@@ -95,6 +95,8 @@ void AddStatusMetrics(MetricList& metrics, const Labels& labels, const ServerSta
   metrics.Add("scrubbed_bytes_total", "Bytes that the scrub has verified.", labels, status.scrubbed_bytes);
   metrics.Add("longest_turn_seconds", "Longest turn of the event loop in the last one to two minutes.",
               labels, static_cast<double>(status.longest_turn_nanoseconds) / std::nano::den);
+  metrics.Add("response_delay_seconds", "Median wait for the processor, the request queue and a sync.",
+              labels, static_cast<double>(status.response_delay_nanoseconds) / std::nano::den);
   metrics.Add("long_turns_total", "Turns of the event loop that took 20 ms or longer.", labels,
               status.long_turn_count);
   metrics.Add("blocking_index_reads_total", "Reads of the index for which the event loop waited.", labels,
@@ -110,7 +112,7 @@ void AddSpareMetrics(MetricList& metrics, const HealSummary& summary) {
   metrics.Add("spares", "Servers of the configuration that are in no set.", {}, summary.spares.size());
   metrics.Add("free_spares", "Spares that can replace a member now.", {}, summary.CountFreeSpares());
   metrics.Add("replacement_limited",
-              "1 while spares replace only dead disks, because many members were silent.", {},
+              "1 while spares replace only dead disks, because many members were silent or slow.", {},
               summary.IsReplacementLimited());
   for (const ServerBacklog& spare : summary.spares) {
     const bool is_usable = spare.status && spare.status->state != ReplicaState::kDamaged &&
@@ -155,6 +157,10 @@ std::string FormatMetrics(const Config& config, const HealSummary& summary) {
     metrics.Add("server_up", "1 if the server answers.", labels, server.status.has_value());
     metrics.Add("server_voting", "1 if the server votes.", labels, server.IsVoting());
     metrics.Add("server_behind", "1 if the server votes and is catching up.", labels, server.is_behind);
+    metrics.Add("server_slow", "1 if the server answers far later than both of its peers.", labels,
+                server.IsSlow());
+    metrics.Add("server_flapping", "1 if the server has repeatedly stopped voting.", labels,
+                server.IsFlapping());
     metrics.Add("failing_clients", "Clients that cannot reach the server.", labels,
                 server.CountFailingClients());
     if (server.backlog_age) {

@@ -48,6 +48,8 @@ const getMembers = (setIndex) => report.servers.slice(3 * setIndex, 3 * setIndex
 function describeServer(server) {
   if (server.state !== "voting") return [server.state, server.state];
   if (server.failing_client_count > 0) return ["impaired", "voting, unreachable for clients"];
+  if (server.is_slow) return ["impaired", "voting, slow"];
+  if (server.is_flapping) return ["impaired", "voting, flapping"];
   return server.is_behind ? ["behind", "voting, catching up"] : ["voting", "voting"];
 }
 
