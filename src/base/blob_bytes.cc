@@ -25,9 +25,10 @@ BlobBytes BlobBytes::Join(std::span<const BlobBytes> parts) {
   if (parts.size() == 1) return first;
   const size_t size = parts.back().GetEnd() - first.offset_;
   uint32_t offset = first.offset_;
-  for (const BlobBytes& part : parts)
-    MENDFS_CHECK(part.key_checksum_ == first.key_checksum_ &&
-                 part.offset_ == std::exchange(offset, part.GetEnd()));
+  for (const BlobBytes& part : parts) {
+    MENDFS_CHECK(part.key_checksum_ == first.key_checksum_ && part.offset_ == offset);
+    offset = part.GetEnd();
+  }
   const auto copy_parts = [parts](char* output) {
     for (const BlobBytes& part : parts) output = std::ranges::copy(part.GetView(), output).out;
   };

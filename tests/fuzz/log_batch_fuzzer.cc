@@ -43,7 +43,7 @@ void CheckBatch(std::string_view input) {
   const Fragment fragment =
       batch.AddFragment("key", BlobBytes::ComputeChecksums("key", Buffer::Copy(input), blob_offset));
   AlignedBuffer buffer;
-  std::string bytes(batch.Encode(kStoreId, buffer));
+  std::string bytes(batch.Encode(kStoreId, buffer).bytes);
   std::string output(input.size(), '\0');
   const auto decode = [&] {
     const auto stored = std::string_view(bytes).substr(fragment.location.offset, fragment.GetStoredSize());

@@ -42,6 +42,23 @@ TEST(ParityGroupTest, RestoresOneBlockAndNeverTwo) {
   }
 }
 
+TEST(ParityGroupTest, EncodedBatchHasBothParitiesOfItsBytes) {
+  for (size_t size = 1; size < 80'000; size += 509) {
+    Batch batch({.segment = 2, .offset = kBlockBytes});
+    batch.AddFragment("key", BlobBytes::ComputeChecksums("key", Buffer::Copy(MakeBytes(size, size)), size));
+    batch.AddRecord({.key = "key", .value = "value"});
+    AlignedBuffer buffer;
+    const auto [bytes, group] = batch.Encode(1, buffer);
+    Sector sum{};
+    AddToParity(bytes, sum);
+    EXPECT_EQ(sum, Sector{}) << size;
+    ParityGroup expected{.file_id = 2, .offset = kBlockBytes};
+    for (size_t begin = 0; begin < bytes.size(); begin += kBlockBytes)
+      expected.AppendBlocks(bytes.substr(begin, kBlockBytes));
+    EXPECT_TRUE(AsBytes(group) == AsBytes(expected)) << size;
+  }
+}
+
 TEST_F(StorageParityTest, EachZeroedOrUnreadableLogBlockIsRestored) {
   ApplyDurableSteps(3);
   store.reset();

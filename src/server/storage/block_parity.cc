@@ -5,20 +5,36 @@
 namespace mendfs {
 namespace {
 
-void XorBytes(std::string_view bytes, char* output) {
+void XorBytes(std::string_view bytes, char* __restrict output) {
   for (size_t index = 0; index < bytes.size(); ++index) output[index] ^= bytes[index];
+}
+
+// Four blocks at a time load and store the parity a quarter as often.
+void XorBlocks(std::string_view bytes, char* __restrict output) {
+  for (; bytes.size() >= 4 * kBlockBytes; bytes.remove_prefix(4 * kBlockBytes)) {
+    for (size_t index = 0; index < kBlockBytes; ++index) {
+      output[index] ^= bytes[index] ^ bytes[index + kBlockBytes] ^ bytes[index + 2 * kBlockBytes] ^
+                       bytes[index + 3 * kBlockBytes];
+    }
+  }
+  for (size_t begin = 0; begin < bytes.size(); begin += kBlockBytes)
+    XorBytes(bytes.substr(begin, kBlockBytes), output);
 }
 
 }  // namespace
 
 ParityGroup ParityGroup::Compute(uint64_t file_id, uint64_t offset, std::string_view bytes) {
-  ParityGroup group{.file_id = file_id, .offset = offset, .size = bytes.size()};
-  for (uint64_t begin = 0; begin < bytes.size(); begin += kBlockBytes) {
-    const std::string_view block = bytes.substr(begin, kBlockBytes);
-    group.checksum_sum += ComputeChecksum(block, offset + begin);
-    XorBytes(block, group.parity.data());
-  }
+  ParityGroup group{.file_id = file_id, .offset = offset};
+  for (size_t begin = 0; begin < bytes.size(); begin += kParityStepBytes)
+    group.AppendBlocks(bytes.substr(begin, kParityStepBytes));
   return group;
+}
+
+void ParityGroup::AppendBlocks(std::string_view bytes) {
+  for (uint64_t begin = 0; begin < bytes.size(); begin += kBlockBytes)
+    checksum_sum += ComputeChecksum(bytes.substr(begin, kBlockBytes), offset + size + begin);
+  XorBlocks(bytes, parity.data());
+  size += bytes.size();
 }
 
 void ParityGroup::AppendGroup(const ParityGroup& next) {

@@ -15,6 +15,9 @@ namespace mendfs {
 // A group ends once it covers this many bytes.
 inline constexpr uint64_t kParityGroupBytes = uint64_t{1} << 20U;
 
+// The passes over this many bytes find them in the processor's first cache.
+inline constexpr size_t kParityStepBytes = 4 * kBlockBytes;
+
 struct RestoredBlock {
   uint64_t offset = 0;  // In the file.
   std::string bytes;
@@ -29,6 +32,8 @@ struct ParityGroup {
 
   // Only the last block of a file may be short.
   static ParityGroup Compute(uint64_t file_id, uint64_t offset, std::string_view bytes);
+  // Extends the group by the bytes that follow it.
+  void AppendBlocks(std::string_view bytes);
   // REQUIRES: `next` starts at the end of this group.
   void AppendGroup(const ParityGroup& next);
   // Returns nothing unless `bytes` differs from the original content of the group in exactly one block.

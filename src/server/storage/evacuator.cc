@@ -38,7 +38,7 @@ Result<CopiedFragments> CopyFragments(SegmentReader& reader, const std::vector<M
   }
   AlignedBuffer buffer;
   copied.batch_size = batch.GetHeader().GetBatchSize();
-  RETURN_IF_ERROR(file.Write(target.size, batch.Encode(store_id, buffer)));
+  RETURN_IF_ERROR(file.Write(target.size, batch.Encode(store_id, buffer).bytes));
   RETURN_IF_ERROR(file.Sync());
   return copied;
 }

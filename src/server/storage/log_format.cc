@@ -56,17 +56,50 @@ uint64_t ComputeHeaderChecksum(const BatchHeader& header, uint64_t store_id, Seg
   return ComputeChecksum(AsBytes(header).substr(sizeof(header.checksum)), seed);
 }
 
-char* EncodeBlob(const BlobBytes& blob, char* output) {
-  std::string_view rest = blob.GetView();
-  for (const uint64_t& checksum : blob.GetChecksums()) {
-    const std::string_view data =
-        rest.substr(0, kBlobChunkBytes - (blob.GetEnd() - rest.size()) % kBlobChunkBytes);
-    output = std::ranges::copy(AsBytes(checksum), output).out;
-    output = std::ranges::copy(data, output).out;
-    rest.remove_prefix(data.size());
+// Adds the blocks to their parity right after their copy, while they are in the processor's cache.
+class BatchEncoder {
+ public:
+  BatchEncoder(std::span<char> bytes, ParityGroup& group) : bytes_(bytes), group_(group) {}
+
+  void AddBytes(std::string_view bytes) {
+    size_ += bytes.copy(bytes_.data() + size_, bytes.size());
+    // The last block may still get the parity sector.
+    while (group_.size + kParityStepBytes <= std::min(size_, bytes_.size() - kBlockBytes))
+      group_.AppendBlocks({&bytes_[group_.size], kParityStepBytes});
   }
-  return output;
-}
+
+  void AddFragment(const BlobBytes& fragment) {
+    std::string_view rest = fragment.GetView();
+    for (const uint64_t& checksum : fragment.GetChecksums()) {
+      const std::string_view data =
+          rest.substr(0, kBlobChunkBytes - (fragment.GetEnd() - rest.size()) % kBlobChunkBytes);
+      AddBytes(AsBytes(checksum));
+      AddBytes(data);
+      rest.remove_prefix(data.size());
+    }
+  }
+
+  void Finish(bool has_parity_sector) {
+    // Recovery takes a sector of zeros for an unwritten one.
+    std::ranges::fill(bytes_.subspan(size_), '\xff');
+    const std::string_view bytes(bytes_.data(), bytes_.size());
+    const std::string_view last_block = bytes.substr(bytes.size() - kBlockBytes);
+    group_.AppendBlocks(bytes.substr(group_.size, bytes.size() - kBlockBytes - group_.size));
+    if (has_parity_sector) {
+      // The sectors of the blocks' XOR have the XOR of all their sectors.
+      Sector parity{};
+      AddToParity(AsBytes(group_.parity), parity);
+      AddToParity(last_block.substr(0, kBlockBytes - kSectorBytes), parity);
+      std::ranges::copy(parity, bytes_.last(kSectorBytes).begin());
+    }
+    group_.AppendBlocks(last_block);
+  }
+
+ private:
+  std::span<char> bytes_;
+  ParityGroup& group_;
+  size_t size_ = 0;
+};
 
 }  // namespace
 
@@ -168,22 +201,18 @@ const BlobBytes* Batch::FindFragment(const FragmentLocation& location) const {
   return blob != blobs_.end() && blob->offset == location.offset ? &blob->bytes : nullptr;
 }
 
-std::string_view Batch::Encode(uint64_t store_id, AlignedBuffer& buffer) const {
+EncodedBatch Batch::Encode(uint64_t store_id, AlignedBuffer& buffer) const {
   BatchHeader header = GetHeader();
   header.records_checksum = ComputeChecksum(records_, store_id);
   header.checksum = ComputeHeaderChecksum(header, store_id, cursor_.segment, cursor_.offset);
   const std::span<char> bytes = buffer.Allocate(header.GetBatchSize());
-  char* output = std::ranges::copy(AsBytes(header), bytes.data()).out;
-  for (const PendingBlob& blob : blobs_) output = EncodeBlob(blob.bytes, output);
-  output = std::ranges::copy(records_, output).out;
-  // Recovery takes a sector of zeros for an unwritten one.
-  std::fill(output, bytes.data() + bytes.size(), '\xff');
-  if (header.has_parity != 0) {
-    Sector parity{};
-    AddToParity({bytes.data(), bytes.size() - kSectorBytes}, parity);
-    std::ranges::copy(parity, bytes.last(kSectorBytes).begin());
-  }
-  return {bytes.data(), bytes.size()};
+  EncodedBatch encoded{{bytes.data(), bytes.size()}, {.file_id = cursor_.segment, .offset = cursor_.offset}};
+  BatchEncoder encoder(bytes, encoded.parity);
+  encoder.AddBytes(AsBytes(header));
+  for (const PendingBlob& blob : blobs_) encoder.AddFragment(blob.bytes);
+  encoder.AddBytes(records_);
+  encoder.Finish(header.has_parity != 0);
+  return encoded;
 }
 
 uint64_t GetFootprint(std::string_view key, const Fragment& fragment) {

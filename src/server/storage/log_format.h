@@ -10,6 +10,7 @@
 
 #include "base/blob_bytes.h"
 #include "server/storage/blob_layout.h"
+#include "server/storage/block_parity.h"
 #include "server/storage/bytes.h"
 #include "server/storage/disk.h"
 
@@ -115,6 +116,11 @@ struct LogCursor {
 std::optional<BatchHeader> ParseBatchHeader(std::string_view block, uint64_t store_id, SegmentNumber segment,
                                             uint64_t offset);
 
+struct EncodedBatch {
+  std::string_view bytes;
+  ParityGroup parity;
+};
+
 // Collects a batch without touching the bytes of its blobs.
 class Batch {
  public:
@@ -131,8 +137,8 @@ class Batch {
   BatchHeader GetHeader() const;
   const BlobBytes* FindFragment(const FragmentLocation& location) const;
 
-  // Returns the bytes of the batch, which `buffer` holds.
-  std::string_view Encode(uint64_t store_id, AlignedBuffer& buffer) const;
+  // `buffer` holds the bytes of the result.
+  EncodedBatch Encode(uint64_t store_id, AlignedBuffer& buffer) const;
 
  private:
   struct PendingBlob {

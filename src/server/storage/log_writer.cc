@@ -111,10 +111,8 @@ Task<> LogWriter::PauseWrites() {
 }
 
 std::string_view LogWriter::SealedBatch::Encode(uint64_t store_id) {
-  if (!bytes.empty()) return bytes;
-  bytes = batch.Encode(store_id, *buffer);
-  parity = ParityGroup::Compute(batch.GetCursor().segment, batch.GetCursor().offset, bytes);
-  return bytes;
+  if (encoded.bytes.empty()) encoded = batch.Encode(store_id, *buffer);
+  return encoded.bytes;
 }
 
 void LogWriter::QueueOpenBatch() {
@@ -166,13 +164,13 @@ Task<> LogWriter::WriteBatches() {
     const std::shared_ptr<SealedBatch> sealed = sealed_.front();
     if (!failure_.Check(co_await WriteBatch(sealed)) || failure_.HasFailed()) co_return;
     if (!failure_.Check(watermark_.Advance(durable_position_ + 1))) co_return;
-    parity_.AddBatch(sealed->parity);
+    parity_.AddBatch(sealed->encoded.parity);
     RecordSyncTime();
     sealed_.pop_front();
     free_buffers_.push_back(std::move(sealed->buffer));
     ++durable_position_;
     ++sync_count_;
-    written_bytes_ += sealed->bytes.size();
+    written_bytes_ += sealed->encoded.bytes.size();
     if (written_bytes_ >= awaited_bytes_) awaited_bytes_written_.NotifyOne();
     position_synced_[durable_position_ % 2].NotifyAll();
     batch_synced_.NotifyAll();

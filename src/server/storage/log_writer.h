@@ -61,8 +61,7 @@ class LogWriter {
 
     Batch batch;
     std::shared_ptr<AlignedBuffer> buffer;
-    std::string_view bytes;  // Empty until encoded.
-    ParityGroup parity;
+    EncodedBatch encoded;  // Empty until Encode.
   };
 
   void QueueOpenBatch();

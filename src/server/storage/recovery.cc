@@ -115,9 +115,9 @@ class LogReplayer {
       seal.EndSegment();
     }
     AlignedBuffer buffer;
-    const std::string_view seal_bytes = seal.Encode(store_.superblock.store_id, buffer);
-    ASSIGN_OR_RETURN(store_.current_file, WriteDurably(store_.cursor, seal_bytes));
-    store_.log_parity.AddBatch(ParityGroup::Compute(store_.cursor.segment, store_.cursor.offset, seal_bytes));
+    const EncodedBatch encoded_seal = seal.Encode(store_.superblock.store_id, buffer);
+    ASSIGN_OR_RETURN(store_.current_file, WriteDurably(store_.cursor, encoded_seal.bytes));
+    store_.log_parity.AddBatch(encoded_seal.parity);
     store_.state.segments.Extend(store_.cursor.segment,
                                  store_.cursor.offset + seal.GetHeader().GetBatchSize());
     store_.cursor = store_.cursor.GetSuccessor(seal.GetHeader());

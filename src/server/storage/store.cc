@@ -108,7 +108,10 @@ class LogStore final : public Store {
     return bytes.GetOffset() == 0 || CanAppend(core_.FindBlob(key), bytes);
   }
   void AppendBlob(std::string_view key, BlobBytes bytes) override {
-    if (bytes.GetOffset() == 0) return PutBlob(key, std::move(bytes));
+    if (bytes.GetOffset() == 0) {
+      PutBlob(key, std::move(bytes));
+      return;
+    }
     BlobLayout previous = core_.FindBlob(key);
     // After a failure, a present row may have read as absent.
     if (bytes.GetEnd() <= previous.GetSize() || core_.failure.HasFailed()) return;
