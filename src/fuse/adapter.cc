@@ -41,6 +41,7 @@ Adapter::Adapter(EventLoop& loop, Session& session, Notifier& notifier)
           },
           GetTimerLag),
       call_inspector(loop, node_progress, is_stopping),
+      reply_threads(loop),
       requests(loop) {
   session.on_content_change = [this](FileId file_id, ContentVersion old_version, ContentVersion new_version) {
     // A buffered write drops no page, and a change through one node drops none of an alias.

@@ -10,6 +10,8 @@ struct Adapter;
 // Raises the kernel's limit on the pages of one request, so that every buffer of kMaxAtomicBytes fits.
 // Logs a warning if it cannot. Call it before mounting.
 void RaiseRequestPageLimit(Adapter& adapter);
+// For cached reads. Precedes the reply to INIT. Without root, the kernel keeps its default of 128 KiB.
+void RaiseReadahead(dev_t device_number);
 
 // The init callback.
 void NegotiateCapabilities(void* adapter, fuse_conn_info* connection);

@@ -99,8 +99,11 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
     CO_RETURN_IF_ERROR(
         co_await pending_read.CheckBuffer(request.GetFileId(node_id), offset, info->lock_owner));
   }
-  const std::string_view view = bytes.GetView();
-  fuse_reply_buf(request.handle, view.data(), view.size());
+  if (pending_read.MayHaveMappedBuffer()) {
+    fuse_reply_buf(request.handle, bytes.GetView().data(), bytes.GetSize());
+  } else {
+    co_await request.adapter.reply_threads.SendReply(request.handle, bytes);
+  }
   co_return {};
 }
 

@@ -104,7 +104,7 @@ Task<Result<>> TryLowerSize(Request& request, NodeId node_id, uint64_t size,
 // The kernel pads a short reply with zeros, which sendfile copies up to i_size. That reply lowers i_size only
 // if nothing has changed the kernel's attributes since the request began, so i_size must be low enough
 // before.
-Task<Result<>> TryServePageRead(Request& request, NodeId node_id, FileInfo info, ByteRange range) {
+Task<Result<Buffer>> TryReadLeasedPages(Request& request, NodeId node_id, FileInfo info, ByteRange range) {
   Adapter& adapter = request.adapter;
   const FileId file_id = request.GetFileId(node_id);
   const NodeState& node = request.GetNode(node_id);
@@ -136,12 +136,11 @@ Task<Result<>> TryServePageRead(Request& request, NodeId node_id, FileInfo info,
                         file_id);
   };
   CO_RETURN_IF_ERROR(co_await adapter.page_leases.ReadUnderLease(file_id, read_pages));
-  const std::string_view view = bytes.GetView();
-  fuse_reply_buf(request.handle, view.data(), view.size());
-  co_return {};
+  co_return bytes;
 }
 
-Task<Result<>> ServeLeasedPageRead(Request& request, NodeId node_id, FileInfo info, ByteRange range) {
+// The caller must not suspend before it starts the reply. An invalidation then waits for the pages.
+Task<Result<Buffer>> ReadLeasedPages(Request& request, NodeId node_id, FileInfo info, ByteRange range) {
   Adapter& adapter = request.adapter;
   const KernelPages::PendingRead pending_read(adapter.kernel_pages, node_id, range);
   request.ignores_caught_signals = true;
@@ -150,7 +149,7 @@ Task<Result<>> ServeLeasedPageRead(Request& request, NodeId node_id, FileInfo in
     signal_detection.Spawn(DetectInterruptedSplice(request));
   const ReplicaSet& set = GetSetOfNode(adapter, node_id);
   while (true) {
-    const Result<> result = co_await TryServePageRead(request, node_id, info, range);
+    const Result<Buffer> result = co_await TryReadLeasedPages(request, node_id, info, range);
     const bool is_transient = HasErrorCode(result, EROFS) || HasErrorCode(result, EBUSY) ||
                               (HasErrorCode(result, EIO) && !set.HasQuorum());
     if (!is_transient || adapter.is_stopping || set.IsMisconfigured() || request.call.PollInterrupt() ||
@@ -166,11 +165,18 @@ Task<Result<>> ServeLeasedPageRead(Request& request, NodeId node_id, FileInfo in
 
 Task<Result<>> ServePageRead(Request& request, NodeId node_id, FileInfo info, ByteRange range) {
   const NodeState& node = request.GetNode(node_id);
-  if (!node.IsOutdated()) {
-    const Result<> result = co_await ServeLeasedPageRead(request, node_id, info, range);
-    if (!HasErrorCode(result, ESTALE) || !node.IsOutdated()) co_return result;
+  if (node.IsOutdated()) co_return co_await ServeOutdatedPageRead(request, node_id, range);
+  const Result<Buffer> bytes = co_await ReadLeasedPages(request, node_id, info, range);
+  if (HasErrorCode(bytes, ESTALE) && node.IsOutdated())
+    co_return co_await ServeOutdatedPageRead(request, node_id, range);
+  CO_RETURN_IF_ERROR(bytes);
+  // The size of another node may change before a later reply.
+  if (node.pin != nullptr) {
+    co_await request.adapter.reply_threads.SendReply(request.handle, *bytes);
+  } else {
+    fuse_reply_buf(request.handle, bytes->GetView().data(), bytes->GetSize());
   }
-  co_return co_await ServeOutdatedPageRead(request, node_id, range);
+  co_return {};
 }
 
 }  // namespace mendfs::fuse
