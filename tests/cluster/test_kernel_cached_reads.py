@@ -11,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
@@ -100,6 +101,23 @@ def test_shared_mapping_shows_no_old_byte(cluster, mount, writer):
         write_at((mount if writer == "same_mount" else cluster.mounts[1]) / "file", 0, b"n")
         with pytest.raises(EOFError):  # SIGBUS.
             run_step()
+
+
+@pytest.mark.parametrize("extra_flags", [0, os.O_DIRECT])
+def test_pages_outlast_a_close_but_no_change(cluster, mount, extra_flags):
+    for name in ("unchanged", "changed_while_closed"):
+        (cluster.mounts[1] / name).write_bytes(b"o" * MIB)
+        assert (mount / name).read_bytes() == b"o" * MIB
+    time.sleep(1.5)  # The leases end.
+    write_at(cluster.mounts[1] / "changed_while_closed", 0, b"n")
+    with open_read_only(mount / "changed_while_closed", extra_flags) as descriptor:
+        assert read_with_sendfile(descriptor, 1) == b"n"
+    with open_read_only(mount / "unchanged") as descriptor:
+        request_count = count_requests(mount, "read")
+        assert os.pread(descriptor, MIB, 0) == b"o" * MIB
+        assert count_requests(mount, "read") == request_count
+        write_at(cluster.mounts[1] / "unchanged", MIB - 1, b"n")
+        assert get_error_code(lambda: read_with_sendfile(descriptor, 1, MIB - 1)) == errno.ESTALE
 
 
 def test_descriptor_outlasts_changes_of_attributes_and_names(cluster, mount):

@@ -161,6 +161,7 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   if (node.pin == nullptr &&
       (MayBeOutdated(node) || ((HasFlag(*info, O_ACCMODE) || wants_cache) && sizes.min < sizes.max)))
     CO_RETURN_IF_ERROR(co_await UpdateNode(request, node_id));
+  if (wants_cache && node.has_unleased_pages) co_await LeaseKeptPages(request.adapter, node_id);
   if (HasFlag(*info, O_ACCMODE)) {
     const bool was_pinned = node.pin != nullptr;
     CO_RETURN_IF_ERROR(co_await OutdatePinnedNodes(request.adapter, request.GetFileId(node_id)));
@@ -171,7 +172,7 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   CO_ASSIGN_OR_RETURN(const bool is_cached, TryAddCachedHandle(request, node_id, *info, snapshot));
   fuse_file_info reply =
       AddOpenFile(request, node_id, *info, std::move(executable_use), GetContentVersion(*inode));
-  reply.keep_cache = 1;
+  reply.keep_cache = node.has_unleased_pages ? 0 : 1;
   reply.direct_io = is_cached ? 0 : 1;
   if (fuse_reply_open(request.handle, &reply) != 0) RemoveOpenFile(request.adapter, node_id, reply.fh);
   co_return {};

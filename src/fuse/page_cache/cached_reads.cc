@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "client/data/pages.h"
 #include "client/inodes.h"
@@ -72,6 +73,21 @@ bool WantsCachedHandle(const Request& request, NodeId node_id, const fuse_file_i
     return false;
   const TimePoint* end_time = request.adapter.uncached_files.Find(MakeInodeKey(request.GetFileId(node_id)));
   return end_time == nullptr || request.adapter.scheduler.GetTime() >= *end_time;
+}
+
+Task<> LeaseKeptPages(Adapter& adapter, NodeId node_id) {
+  NodeState& node = adapter.nodes.GetState(node_id);
+  std::optional<KernelPages::PendingRead> registration;
+  const auto check_pages = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
+    SnapshotPointer snapshot;
+    CO_RETURN_IF_ERROR(co_await attempt.ReadBytes({0, 0}, {}, snapshot));
+    const Inode& inode = *snapshot->value.FindInode();
+    if (node.is_updating || HasOutdatedPages(node, inode)) co_return MakeError(ECANCELED);
+    registration.emplace(adapter.kernel_pages, node_id, ByteRange{inode.size, inode.size});
+    co_return GetContentVersion(inode);
+  };
+  if (co_await adapter.page_leases.ReadUnderLease(adapter.nodes.GetFileId(node_id), check_pages))
+    node.has_unleased_pages = false;
 }
 
 Result<bool> TryAddCachedHandle(const Request& request, NodeId node_id, const fuse_file_info& info,

@@ -12,6 +12,9 @@ namespace mendfs::fuse {
 // True if the handle that the request opens should be cached.
 bool WantsCachedHandle(const Request& request, NodeId node_id, const fuse_file_info& info,
                        const Inode& inode);
+// The pages of a closed node outlast their lease, because nothing can use them. Precedes an open, which must
+// drop them unless this has cleared `has_unleased_pages`.
+Task<> LeaseKeptPages(Adapter& adapter, NodeId node_id);
 // Returns false if the handle must be a direct one, and fails with ESTALE if it needs another node. The
 // request must not suspend until it has added the handle.
 Result<bool> TryAddCachedHandle(const Request& request, NodeId node_id, const fuse_file_info& info,

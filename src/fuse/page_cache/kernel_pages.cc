@@ -128,8 +128,11 @@ Task<bool> KernelPages::Invalidate(FileId file_id, TimePoint timeout_time) {
     NodePages& pages = found->second;
     pages.is_invalidating = true;
     adapter_.node_progress.NotifyAll();  // The pending WRITE requests end.
-    if (co_await InvalidateNode(node_id, timeout_time)) {
-      NodeState& node = adapter_.nodes.GetState(node_id);
+    NodeState& node = adapter_.nodes.GetState(node_id);
+    if (adapter_.caches_reads && node.handle_count == 0 && node.writers.expired()) {
+      node.has_unleased_pages = true;
+      SetNodeDeadline(node_id, pages, kNoDeadline);
+    } else if (co_await InvalidateNode(node_id, timeout_time)) {
       // A running read may still need the bytes that the change overwrites.
       if (node.pin != nullptr && GetSetOfNode(adapter_, node_id).HasQuorum())
         co_await RequestRetention(adapter_.session, file_id);
