@@ -23,6 +23,7 @@ A later chosen change needs one of them. It was not there at the grant, so it ar
 | `PageReadChecksRecall` | A slow READ is answered after the invalidation. | random seeds |
 | `PageLeaseChecksVersion` | A replica that has accepted a change before its grant counts for the older bytes. | script |
 | `PageLeaseHasNoGap` | A replica that was asked again after an expiry counts with its first version. | script |
+| `OwnChangeDropsLeasedInode` | A page read uses the inode that its lease has read, after the holder's own write. | script |
 | `RewriteRecallsOwnPages` | The holder's proposer completes another client's change, and is exempt. | script |
 
 A renewal keeps the version of the first grant only if the replica says that the lease has had no gap, *and* the reply arrives before the previous expiry. The first covers a virtual machine whose clock has stopped, and the second a grant whose reply was lost.

@@ -131,7 +131,7 @@ struct NodeState {
   std::optional<ContentVersion> checked_page_version;  // See CheckGuardsOfPages.
   size_t page_read_count = 0;                          // The READ requests for pages that await their reply.
   size_t own_invalidation_count = 0;  // The applied own changes whose pages the kernel may still have.
-  bool has_unleased_pages = false;           // See LeaseKeptPages.
+  bool has_unleased_pages = false;    // See LeaseKeptPages.
   bool is_updating = false;
 
   std::optional<Permissions> permissions;  // Of the latest reply.

@@ -70,6 +70,15 @@ class PageLeaseRun : public DirectedRun {
     EXPECT_EQ(changed.value().size, 2);
   }
 
+  Task<> AppendOnTheHolder() {
+    const auto append = [&]() -> Task<Result<>> {
+      CO_RETURN_IF_ERROR(co_await Write(mount_.GetSession(), {}, file_id_, 1, Buffer::Copy("y")));
+      co_return {};
+    };
+    EXPECT_EQ(co_await ReadSize(), 1);
+    EXPECT_TRUE(co_await pages_.ApplyOwnChange(file_id_, append()));
+  }
+
  private:
   Task<> PrepareFile() {
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
@@ -129,6 +138,10 @@ TEST(PageLeaseRuleTest, RenewalAfterAGapDoesNotKeepTheVersionOfTheEarlierGrant) 
 TEST(PageLeaseRuleTest, RewriteByTheHolderRecallsItsPages) {
   ExpectStalePagesOnlyWithout(SafetyRule::kRewriteRecallsOwnPages,
                               &PageLeaseRun::LetTheHolderCompleteTheChange);
+}
+
+TEST(PageLeaseRuleTest, PageReadAfterAnOwnChangeReadsTheInodeAgain) {
+  ExpectStalePagesOnlyWithout(SafetyRule::kOwnChangeDropsLeasedInode, &PageLeaseRun::AppendOnTheHolder);
 }
 
 class PageLeaseCostTest : public testing::Test, public DirectedRun {

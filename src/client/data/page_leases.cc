@@ -286,7 +286,7 @@ void PageLeases::RecordOwnChange(FileId file_id, ContentVersion old_version, Con
   if (found == leases_.end()) return;
   Lease& lease = *found->second;
   if (lease.page_version == old_version) lease.page_version = new_version;
-  lease.snapshot = nullptr;
+  if (IsEnabled(SafetyRule::kOwnChangeDropsLeasedInode)) lease.snapshot = nullptr;
   ++lease.own_change_count;
 }
 
