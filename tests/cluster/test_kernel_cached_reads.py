@@ -201,7 +201,8 @@ def test_busy_readers_get_no_old_torn_or_short_bytes(cluster, mount, writer):
                 content = os.pread(descriptor, MIB, 0)
             except OSError as error:
                 assert error.errno == errno.ESTALE
-                assert path.read_bytes() in ([new] if is_changed else [old, new])
+                with open_read_only(path) as new_descriptor:
+                    assert os.pread(new_descriptor, MIB, 0) in ([new] if is_changed else [old, new])
                 return
             assert content == old and not is_changed
 
