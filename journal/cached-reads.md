@@ -34,3 +34,18 @@ Outdating the nodes at the first own write, instead of at the open, would spare 
 Thread T has copied the first page of a read when another mount's write is acknowledged; a writer waits at most for a lease. T then asks for the second page.
 The new page tears the read, and an error makes it short. The old page enters the page cache, where a page fault and `sendfile` take it without a request, and without the check of the attributes.
 No request shows that the node is mapped. The mount chooses the old page, and the notifier drops it 2 ms after the read's last request.
+
+## Speed
+
+A sequential read is bound by the mount's event loop. Before the record layer, it spent 26% in the cipher, 10% in libssl's copies, 7% in checksums, 10% in the receive, and 25% in the reply, for which the kernel pins and copies the pages.
+No read inspects `/proc` on a mount by root. Each row below is one run on an overloaded machine, so it gives processor time.
+
+| change | gain by itself | cost |
+|---|---|---|
+| A page read uses the inode that its lease has read | One round trip less for each READ of a file without a read lease; not measured alone. | None with locks on the file, which still read it. |
+| Replies from 256 KiB on leave the loop (`fuse/reply_threads`) | The loop needs 741 ms for 512 MiB instead of 963. | Two wake-ups for each reply. Not used while the mount has a writable mapping, whose writeback must not pass the reply. |
+| The same with a readahead of 1 MiB, with `cached_reads` | 666 instead of 922 ms; for 16 frames in pieces, 407 instead of 499. | A page fault reads 1 MiB around it. It needs root. |
+| The pages of a closed file outlast the lease | A later open reads no page again. They were dropped within 0.4 s. | That open waits for the lease, as its first read would. |
+
+**Small direct reads were not made faster.** The profile of 4 KiB pieces is flat: the mount's own code has 14%, and the rest is the kernel's two switches, the poll and the wake-up of the reader.
+With reader and mount pinned to one processor, a piece took 26 µs instead of 36 to 48. A mount cannot pin its callers. FUSE over io_uring serves a request on its caller's processor, but needs a module parameter and a newer libfuse.
