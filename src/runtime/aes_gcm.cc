@@ -14,7 +14,7 @@
 namespace mendfs {
 namespace {
 
-const uint8_t* ToBytes(const char* bytes) { return reinterpret_cast<const uint8_t*>(bytes); }
+const uint8_t* ToBytes(std::string_view bytes) { return reinterpret_cast<const uint8_t*>(bytes.data()); }
 uint8_t* ToBytes(char* bytes) { return reinterpret_cast<uint8_t*>(bytes); }
 
 class OpenSslAesGcm final : public AesGcm {
@@ -61,8 +61,8 @@ class OpenSslAesGcm final : public AesGcm {
   // If `output` is null, `input` is associated data.
   void ProcessBytes(std::string_view input, char* output) {
     int byte_count = 0;
-    MENDFS_CHECK(input.empty() || EVP_CipherUpdate(context_, ToBytes(output), &byte_count,
-                                                   ToBytes(input.data()), input.size()) == 1);
+    MENDFS_CHECK(input.empty() ||
+                 EVP_CipherUpdate(context_, ToBytes(output), &byte_count, ToBytes(input), input.size()) == 1);
   }
 
   EVP_CIPHER_CTX* context_ = nullptr;
@@ -92,11 +92,10 @@ class IpsecAesGcm final : public AesGcm {
   void Encrypt(const Nonce& nonce, std::string_view associated_data, std::span<const std::string_view> parts,
                char* output) override {
     gcm_context_data context;
-    IMB_AES128_GCM_INIT(manager_, &key_, &context, nonce.data(), ToBytes(associated_data.data()),
+    IMB_AES128_GCM_INIT(manager_, &key_, &context, nonce.data(), ToBytes(associated_data),
                         associated_data.size());
     for (const std::string_view part : parts) {
-      IMB_AES128_GCM_ENC_UPDATE(manager_, &key_, &context, ToBytes(output), ToBytes(part.data()),
-                                part.size());
+      IMB_AES128_GCM_ENC_UPDATE(manager_, &key_, &context, ToBytes(output), ToBytes(part), part.size());
       output += part.size();
     }
     IMB_AES128_GCM_ENC_FINALIZE(manager_, &key_, &context, ToBytes(output), kTagBytes);
@@ -107,8 +106,8 @@ class IpsecAesGcm final : public AesGcm {
     const size_t size = input.size() - kTagBytes;
     gcm_context_data context;
     std::array<uint8_t, kTagBytes> tag;
-    IMB_AES128_GCM_DEC(manager_, &key_, &context, ToBytes(output), ToBytes(input.data()), size, nonce.data(),
-                       ToBytes(associated_data.data()), associated_data.size(), tag.data(), tag.size());
+    IMB_AES128_GCM_DEC(manager_, &key_, &context, ToBytes(output), ToBytes(input), size, nonce.data(),
+                       ToBytes(associated_data), associated_data.size(), tag.data(), tag.size());
     return CRYPTO_memcmp(tag.data(), &input[size], tag.size()) == 0;
   }
 

@@ -46,7 +46,7 @@ Result<ReadOutput> TlsStream::Read(std::span<char> output) {
   return ReadOutput{byte_count, false};
 }
 
-Result<bool> TlsStream::ReceiveCiphertext(std::span<char> buffer, size_t& size) {
+Result<bool> TlsStream::ReceiveCiphertext(std::span<char> buffer, size_t& size) const {
   while (true) {
     size_t limit = buffer.size();
     if (!is_batching_) {

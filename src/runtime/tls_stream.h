@@ -36,7 +36,7 @@ class TlsStream final : public ByteStream {
 
  private:
   // Receives after the `size` bytes in `buffer`, and raises `size`. Returns true if the socket is drained.
-  Result<bool> ReceiveCiphertext(std::span<char> buffer, size_t& size);
+  Result<bool> ReceiveCiphertext(std::span<char> buffer, size_t& size) const;
   // Consumes the complete records of `input`, and appends their data to the `byte_count` bytes of `output`.
   Result<> DecryptRecords(std::string_view& input, char* output, size_t& byte_count);
   Result<> HandleControlMessage(const TlsContent& content);
