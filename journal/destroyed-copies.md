@@ -57,3 +57,9 @@ The newest change time among its records would be wrong: a catch-up delivers the
 
 A new set first stored the time at once. That one write changed the schedule of `KnownIssueRestartBlocksNoCallFor200Milliseconds`, whose longest call in the 20 s *before* any fault became 319 ms, against its limit of 200.
 The first time is now stored after one interval, which restores the old schedule and fixes nothing: at two thirds of the capacity, that limit holds only in some schedules even without a fault.
+
+## Required rows that are absent
+
+`DamageInAnyTableBesideADeadDiskLosesNothing` failed for about 1 seed in 400. Its damage spared the replica's metadata, but could span the keys of the two lists of losses, which are usually absent.
+The salvage cannot tell an absent list from a destroyed one, and refuses. In a real index these keys share a block with the replica's metadata, whose destruction is fatal anyway, so the simulated damage now spares all three.
+A counter for each list would prove its absence. It was not built, because stores of earlier releases lack it.

@@ -7,7 +7,9 @@
 #include "base/key_order.h"
 #include "base/saturating.h"
 #include "server/replica/identity.h"
+#include "server/replica/lost_keys.h"
 #include "server/storage/damage.h"
+#include "server/storage/index_salvage.h"
 #include "server/storage/log_format.h"
 
 namespace mendfs {
@@ -524,20 +526,27 @@ bool SimulatedDisk::MakeSectorUnreadable() {
 bool SimulatedDisk::CorruptIndex() { return CorruptIndexRows({}); }
 
 bool SimulatedDisk::CorruptInnerIndexRows() {
-  return CorruptIndexRows(
-      {static_cast<char>(Table::kMetadata) + std::string(kMetadataKey), std::string(1, kCheckpointTable)});
+  std::set<std::string> spared_keys{std::string(1, kCheckpointTable)};
+  for (const std::string_view key : {kMetadataKey, kLostKeysKey, kLostRangesKey})
+    spared_keys.insert(static_cast<char>(Table::kMetadata) + std::string(key));
+  return CorruptIndexRows(spared_keys);
 }
 
 bool SimulatedDisk::CorruptIndexRows(const std::set<std::string>& spared_keys) {
   constexpr size_t kMaxRowCount = 8;
-  if (!image_.index || image_.index->size() <= spared_keys.size()) return false;
+  const auto is_spared = [&](const auto& row) { return spared_keys.contains(row.first); };
+  if (!image_.index || std::ranges::all_of(*image_.index, is_spared)) return false;
   const auto may_damage = [&](IndexRows::iterator row) {
-    return row != image_.index->end() && !spared_keys.contains(row->first);
+    return row != image_.index->end() && !is_spared(*row);
   };
   auto first = image_.index->end();
   while (!may_damage(first)) first = std::next(image_.index->begin(), random_() % image_.index->size());
   auto last = first;
-  for (size_t count = random_() % kMaxRowCount; count > 0 && may_damage(std::next(last)); --count) ++last;
+  for (size_t count = random_() % kMaxRowCount; count > 0 && may_damage(std::next(last)); --count) {
+    // The lookup of an absent key within the range would fail too.
+    if (spared_keys.upper_bound(last->first) != spared_keys.upper_bound(std::next(last)->first)) break;
+    ++last;
+  }
   image_.index_damage.push_back({first->first, last->first, random_() % 2 == 0});
   return true;
 }

@@ -120,7 +120,7 @@ class SimulatedDisk final : public Disk {
   bool MakeSectorUnreadable();
   // Damages a few adjacent rows of the index.
   bool CorruptIndex();
-  // Spares the replica's metadata and the checkpoint, which in a large index are seldom hit.
+  // Spares the rows that a salvage requires, present or not, which in a large index are seldom hit.
   bool CorruptInnerIndexRows();
   // The errno of a read that meets an unreadable sector.
   void SetReadErrorCode(int code) { read_error_code_ = code; }
