@@ -3,6 +3,7 @@
 import re
 from collections import defaultdict
 from collections.abc import Mapping
+from datetime import datetime
 
 from host_probe import format_time
 
@@ -36,6 +37,13 @@ def compute_loop_shares(lines: list[str]) -> dict[str, list[float]]:
     totals = [[sum(column) for column in zip(*samples[index])] for index in sorted(samples)]
     return {"loop_busy_percent": [round(100 * running / elapsed) for elapsed, running, _ in totals],
             "loop_wait_percent": [round(100 * waiting / elapsed, 1) for elapsed, _, waiting in totals]}
+
+
+def list_lease_waits(lines: list[str]) -> list[tuple[float, float]]:
+    """Returns the Unix times at which each logged wait of a server for a client's lease began and ended."""
+    matches = re.findall(r"^\[(.*?)\] .* lease wait: .* waited (\d+) ms", "\n".join(lines), re.MULTILINE)
+    waits = [(datetime.fromisoformat(end).timestamp(), int(wait_ms) / 1000) for end, wait_ms in matches]
+    return [(end - seconds, end) for end, seconds in waits]
 
 
 def select_slowest_call(lines: list[str], context_line_count: int = 12) -> list[str]:

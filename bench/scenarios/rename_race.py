@@ -8,12 +8,16 @@ import os
 import random
 import signal
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
+from host_probe import format_time
+from latency_trace import list_lease_waits
 from local_cluster import kill_processes
-from scenario import Scenario
-from workers import Timings, repeat_in_threads
+from scenario import MAX_LATENCY_MS, Scenario
+from workers import repeat_in_threads
 
 OBSERVER_COUNT = 2
 RENAMER_COUNT = 20
@@ -42,7 +46,7 @@ class Race:
         self.mounts = scenario.cluster.mounts
         self.acknowledged_ids: set[str] = set()
         self.observed_ids: set[str] = set()
-        self.observer_timings = Timings()
+        self.observer_calls: list[tuple[str, float, float]] = []  # The operation, its start and its end.
         # By mount. Odd while the mount is dead; an error is excused only if it was odd or has changed.
         self.kill_counts = [0] * len(self.mounts)
 
@@ -76,13 +80,39 @@ class Race:
             if error.errno != errno.ENOENT:  # Another client has renamed the shared source.
                 raise
 
+    @contextmanager
+    def measure_call(self, operation: str) -> Iterator[None]:
+        start_time = time.time()
+        yield
+        self.observer_calls.append((operation, start_time, time.time()))
+
+    def report_observer_calls(self) -> None:
+        """A call counts as a wait for a lease if it outlasts one that covers half of its duration."""
+        lease_waits = list_lease_waits(self.scenario.read_trace(0))
+        with_lease_wait: list[float] = []
+        without_lease_wait: list[float] = []
+        for operation, start_time, end_time in self.observer_calls:
+            latency_ms = 1000 * (end_time - start_time)
+            waited_ms = max((1000 * (end - max(start, start_time)) for start, end in lease_waits
+                             if start_time < end <= end_time), default=0)
+            (with_lease_wait if waited_ms >= latency_ms / 2 else without_lease_wait).append(latency_ms)
+            if latency_ms > MAX_LATENCY_MS:
+                self.scenario.log_event(f"an observer's {operation} from {format_time(start_time)} took "
+                                        f"{latency_ms:.0f} ms, and a lease wait {waited_ms:.0f} ms of those")
+        for name, latencies in (("observers_with_lease_wait", with_lease_wait),
+                                ("observers_without_lease_wait", without_lease_wait)):
+            self.scenario.record(name, {"operation_count": len(latencies),
+                                        "slow_count": sum(latency > MAX_LATENCY_MS for latency in latencies),
+                                        "max_ms": round(max(latencies, default=0), 1)})
+            self.scenario.check_latency(name, max(latencies, default=0), waits_for_failed_clients=True)
+
     def observe_name(self, mount: Path, mode: str) -> None:
         path = mount / mode / FINAL_NAME
-        with self.observer_timings.measure():
+        with self.measure_call(f"stat in {mode}"):
             path.stat()
-        with self.observer_timings.measure():
+        with self.measure_call(f"read in {mode}"):
             frame_id = read_frame_id(path)
-        with self.observer_timings.measure():
+        with self.measure_call(f"listing of {mode}"):
             names = os.listdir(path.parent)
         assert names.count(FINAL_NAME) == 1, names
         if mode == PRIVATE:
@@ -142,8 +172,7 @@ def run_scenario(scenario: Scenario) -> None:
     scenario.record("fault_count", fault_count)
     scenario.record("acknowledged_rename_count", len(race.acknowledged_ids))
     scenario.record("observed_winner_count", len(race.observed_ids))
-    scenario.record("observer_operations", vars(race.observer_timings))
-    scenario.check_latency("observers", race.observer_timings.max_ms, waits_for_failed_clients=True)
+    race.report_observer_calls()
     race.check_outcome()
     for mode in (PRIVATE, SHARED):
         for path in list((cluster.mounts[0] / mode).iterdir()):

@@ -1,5 +1,7 @@
 #include "server/replica/lease_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -84,7 +86,9 @@ Task<> LeaseTable::Recall(const Key& key, HolderId exempt_holder, std::optional<
   Leases& leases = *leases_.Find(key);
   auto& holders = leases.expiry_by_holder;
   EraseExpired(key, leases);
-  if (leases.waiting_change_count++ == 0) {
+  const TimePoint start_time = scheduler_.GetTime();
+  const bool is_first_change = leases.waiting_change_count++ == 0;
+  if (is_first_change) {
     leases.exempt_holder = exempt_holder;
     if (!holders.empty()) recalled_keys_.insert(key);
     for (const auto& [holder, expiry] : holders) {
@@ -97,6 +101,9 @@ Task<> LeaseTable::Recall(const Key& key, HolderId exempt_holder, std::optional<
   while (const std::optional<TimePoint> expiry = FindOtherExpiry(key, exempt_holder)) {
     if (!co_await released_.Wait(*expiry)) CountBranch("accept waited for a lease to expire");
   }
+  // A live holder needs at most the timeout of its kernel's names, which is half of this.
+  if (const Duration wait = scheduler_.GetTime() - start_time; is_first_change && wait > duration_ / 10)
+    spdlog::info("lease wait: a change of {} waited {} ms for a client's lease", FormatKey(key), wait / 1ms);
   if (next_step) co_await *next_step;
   if (--leases.waiting_change_count > 0) co_return;
   recalled_keys_.erase(key);
