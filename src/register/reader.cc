@@ -150,11 +150,13 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
     const ReadReply* result = nullptr;
     // The third voter lags on keys that are being written. Other reads spread over all three replicas.
     const bool is_being_written = request.ballot || proposer_.HasRecentlyUsed(key);
-    co_await call.Gather(
-        {is_being_written ? set.OrderVoters() : set.OrderReplicas(key_hash + proposer_.GetId())}, [&] {
-          result = rule.FindResult(call.replies, call.GetRecoveryCounts());
-          return result != nullptr;
-        });
+    GatherPlan plan{is_being_written ? set.OrderVoters() : set.OrderReplicas(key_hash + proposer_.GetId())};
+    // Two replicas usually disagree for one accept only, so another poll is faster than a slow third one.
+    plan.limits_wait_for_third = rule.GetPollCount() + 1 < kPollCountBeforeRepair;
+    co_await call.Gather(plan, [&] {
+      result = rule.FindResult(call.replies, call.GetRecoveryCounts());
+      return result != nullptr;
+    });
     leases_.Extend(other_leases, call.replies, start_time);
     CollectUnlinkCommitKeys(call.replies, unlink_commit_keys);
     // The result may have been the current value at an earlier poll.

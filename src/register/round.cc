@@ -434,6 +434,7 @@ Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& 
     plan.initial_count = plan.total_count = kQuorumSize;
   if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
   MENDFS_CHECK(!request.predecessor || *request.predecessor < request.record.version);
+  request.holds_lock = lock_ != nullptr;
   const SpaceNeed space_need = request.space_need;
   const Ballot ballot = request.record.version.ballot;
   Call call(set_, std::move(request));

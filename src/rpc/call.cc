@@ -181,6 +181,13 @@ Duration CallBase::GetPendingTimeout(size_t replica_index, Duration timeout) con
   return ExtendTimeout(timeout, channel.GetLatency(), set_.GetTiming());
 }
 
+bool CallBase::HasResponsivePendingReplica() const {
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (statuses_[index] == Status::kPending && set_.GetChannel(index).IsResponsive()) return true;
+  }
+  return false;
+}
+
 bool CallBase::IsQueuedAtResponsiveReplicas(Duration elapsed) const {
   if (elapsed >= set_.GetQueuedHedgeDelay()) return false;
   for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -218,6 +225,7 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
   const Duration hedge_delay = plan.hedge_delay.value_or(set_.GetHedgeDelay());
   TimePoint now = start_time;
   TimePoint send_time = now;
+  TimePoint third_deadline = kNoDeadline;
   size_t sent_count = 0;
   if (plan.reads_blobs) required_epoch_.reset();
   is_gathering_ = true;
@@ -227,7 +235,10 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
     const bool needs_replica =
         pending_count == 0 || pending_count + CountStatus(Status::kOk) < plan.initial_count;
     const auto unsent = std::span(plan.order).subspan(sent_count, plan.total_count - sent_count);
-    const bool is_hedge_due = now >= send_time + hedge_delay;
+    // The hedge delay of an overloaded set is for replicas whose replies wait in a queue.
+    const bool is_hedge_due = now >= send_time + hedge_delay ||
+                              (!plan.reads_blobs && !unsent.empty() && !HasResponsivePendingReplica() &&
+                               set_.GetChannel(unsent.front()).IsResponsive());
     if (!unsent.empty() &&
         (needs_replica ||
          (is_hedge_due &&
@@ -238,7 +249,14 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
       send_time = now;
       continue;
     }
-    if (pending_count == 0) co_return false;
+    if (pending_count == 0 || now >= third_deadline) co_return false;
+    // Two voters soon share an epoch again. The third may be the new member, whose handshake advances slowly.
+    if (const size_t count = CountStatus(Status::kWrongEpoch);
+        count > 0 && count + CountStatus(Status::kOk) >= kQuorumSize && !HasResponsivePendingReplica())
+      co_return false;
+    if (plan.limits_wait_for_third && CountStatus(Status::kOk) >= kQuorumSize &&
+        third_deadline == kNoDeadline)
+      third_deadline = now + std::max(2 * (now - start_time), set_.GetHedgeDelay());
     if (now >= start_time + set_.GetTiming().round_timeout &&
         HasTimedOut(plan, start_time + (scheduler_.GetTurnOverrun(now) - initial_turn_overrun)))
       co_return false;
@@ -246,7 +264,8 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
     const bool counts_unsent = unsent.empty() && !plan.reads_blobs;
     if (CountAvailableReplicas(counts_unsent) >= kQuorumSize && !ProbePendingReplicas()) co_return false;
     const TimePoint hedge_time = unsent.empty() || is_hedge_due ? kNoDeadline : send_time + hedge_delay;
-    if (!co_await replica_finished_.Wait(std::min(now + set_.GetHedgeDelay(), hedge_time))) {
+    if (!co_await replica_finished_.Wait(
+            std::min({now + set_.GetHedgeDelay(), hedge_time, third_deadline}))) {
       ProbePendingReplicas();
       set_.ProbeUnresponsiveReplicas();
     }
@@ -271,7 +290,13 @@ Task<Status> CallBase::AskReplica(size_t replica_index, TimePoint deadline, bool
         is_idle ? std::max(probe_interval, std::min(now - start_time, set_.GetTiming().quorum_timeout))
                 : probe_interval;
     const Duration extension = GetPendingTimeout(replica_index, {});
-    if (co_await replica_finished_.Wait(std::min(deadline, now + interval - extension) + extension)) continue;
+    // Only a busy set has a long hedge delay. In a heavy overload, the pings would cost more than they save.
+    const Duration latency = set_.GetMedianLatency();
+    const bool checks_liveness =
+        needs_responsive && !is_idle && latency > Duration() && latency < set_.GetTiming().lock_duration;
+    const TimePoint check_time = now + (checks_liveness ? set_.GetPingTimeout() : interval);
+    if (co_await replica_finished_.Wait(std::min(deadline, check_time - extension) + extension)) continue;
+    if (checks_liveness) set_.CheckLiveness(replica_index);
     const bool is_responsive = ProbePendingReplicas();
     deadline =
         std::max(deadline, deliveries_[replica_index].progress_time + set_.GetTiming().failure_silence);

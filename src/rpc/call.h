@@ -24,6 +24,9 @@ struct GatherPlan {
   // Timing::operation_timeout, because a retry would only queue behind the same disk again. Blobs are
   // immutable, so a reply counts in any epoch, and from a learner.
   bool reads_blobs = false;
+  // If a quorum of replies is not sufficient, the third one is awaited only for twice the time that those
+  // took, and at least for the hedge delay of the set.
+  bool limits_wait_for_third = false;
 };
 
 class CallBase {
@@ -80,6 +83,7 @@ class CallBase {
   Duration GetPendingTimeout(size_t replica_index, Duration timeout) const;
   // A request that was sent `elapsed` ago is no later than the others that the set currently serves.
   bool IsQueuedAtResponsiveReplicas(Duration elapsed) const;
+  bool HasResponsivePendingReplica() const;
   bool HasTimedOut(const GatherPlan& plan, TimePoint start_time) const;
   // Probes the replicas whose replies are due. Returns true if one of them is responsive.
   bool ProbePendingReplicas();

@@ -16,6 +16,8 @@ constexpr int kHedgeFactor = 3;
 constexpr int kUnscaledHedgeDivisor = 16;
 // The scaled Timing::failure_silence must stay below Timing::quorum_timeout.
 constexpr int kMaxSilenceScale = 4;
+// Of the delay of a slow replica to those of both others.
+constexpr int kMinOutlierFactor = 4;
 // In hedge delays.
 constexpr int kMinLateReplyFactor = 10;
 // No call begins in this epoch, so a reply with it is no vote.
@@ -84,12 +86,45 @@ void ReplicaSet::SearchMembersIfLost() {
 }
 
 ReplicaOrder ReplicaSet::OrderReplicas(uint64_t hash) {
+  ReplicaOrder order = OrderByHealth(hash);
+  DemoteLongQueue(order, 0);
+  DemoteLongQueue(order, 1);
+  return order;
+}
+
+ReplicaOrder ReplicaSet::OrderVoters() {
+  ReplicaOrder order = OrderByHealth(set_index_);
+  DemoteLongQueue(order, 1);
+  return order;
+}
+
+void ReplicaSet::DemoteLongQueue(ReplicaOrder& order, size_t position) const {
+  const Channel& next = channels_[order[position + 1]];
+  if (cluster_.scheduler.GetRecentTime() < long_queue_expiries_[order[position]] && next.IsResponsive() &&
+      !next.IsCatchingUp())
+    std::swap(order[position], order[position + 1]);
+}
+
+// The accepts that reach a replica as the third one renew the expiry while its queue lasts.
+void ReplicaSet::RecordQueueDelay(size_t replica_index, Duration delay) {
+  if (delay < GetTiming().vote_hedge_delay) return;
+  const auto is_faster = [&](const Channel& other) {
+    return &other == &channels_[replica_index] ||
+           kMinOutlierFactor * (other.GetQueueDelay() + other.GetMinRoundTrip()) < delay;
+  };
+  if (std::ranges::all_of(channels_, is_faster))
+    long_queue_expiries_[replica_index] = cluster_.scheduler.GetTime() + GetTiming().reconnect_interval;
+}
+
+ReplicaOrder ReplicaSet::OrderByHealth(uint64_t hash) {
   std::array<std::pair<int, size_t>, kReplicaCount> ranks;
   for (size_t step = 0; step < kReplicaCount; ++step) {
     Channel& channel = channels_[(hash % kReplicaCount + step) % kReplicaCount];
     const bool is_responsive = channel.IsResponsive();
     if (!is_responsive) channel.Probe();
-    ranks[step] = {is_responsive ? static_cast<int>(channel.IsCatchingUp()) : 2, step};
+    ranks[step] = {is_responsive ? static_cast<int>(channel.IsCatchingUp())
+                                 : 2 + static_cast<int>(channel.GetFailureTime().has_value()),
+                   step};
   }
   std::ranges::sort(ranks);
   ReplicaOrder order{};
@@ -110,7 +145,6 @@ bool ReplicaSet::IsDiskLagging(size_t replica_index) const {
 }
 
 bool ReplicaSet::AreRepliesDelayed(size_t replica_index) const {
-  constexpr int kMinOutlierFactor = 4;
   const Channel& channel = channels_[replica_index];
   const Duration delay = channel.GetPingDelay() + channel.GetQueueDelay();
   if (delay < GetUnresponsiveSilence()) return false;
@@ -119,6 +153,26 @@ bool ReplicaSet::AreRepliesDelayed(size_t replica_index) const {
            (other.IsAnswering() &&
             delay > kMinOutlierFactor * (other.GetLastPingDuration() + other.GetQueueDelay()));
   });
+}
+
+void ReplicaSet::CheckLiveness(size_t replica_index) {
+  Channel& channel = channels_[replica_index];
+  const Duration timeout = GetPingTimeout();
+  const Duration silence = channel.GetSilence();
+  if (timeout >= GetHedgeDelay() || silence < timeout) return;
+  channel.SendPing();
+  if (silence < 2 * timeout) return;
+  const TimePoint min_reply_time = cluster_.scheduler.GetTime() - silence + timeout;
+  bool have_others_replied = true;
+  for (Channel& other : channels_) {
+    if (&other == &channel || (other.IsAnswering() && other.GetLastReplyTime() > min_reply_time)) continue;
+    other.SendPing();
+    have_others_replied = false;
+  }
+  if (have_others_replied && silence >= kHedgeFactor * timeout) {
+    CountBranch("silent replica detected by pings");
+    channel.AdoptSilence(GetUnresponsiveSilence());
+  }
 }
 
 bool ReplicaSet::HasQuorum() const { return GetQuorumLossTime() == kNoDeadline; }
@@ -173,6 +227,7 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
                                 !IsEnabled(SafetyRule::kClientChecksHistory);
   if (is_known_history && header.epoch > 0) history_filter_.RecordKnownVote();
   if (is_known_history) ObserveEpoch(header.epoch);
+  RecordQueueDelay(replica_index, std::chrono::microseconds(header.queue_microseconds));
   cluster_.peak_delay.Record(std::chrono::microseconds(header.peak_queue_microseconds));
   sync_reports_.Record(replica_index, std::chrono::microseconds(header.sync_microseconds),
                        cluster_.scheduler);
@@ -233,7 +288,9 @@ void ReplicaSet::UpdateDelays() {
   const Duration silence = sort_delays(&Channel::GetAverageSilence)[1];
   silence_hedge_delay_ = std::max(
       timing.hedge_delay, std::min(kHedgeFactor * silence, timing.round_timeout / kUnscaledHedgeDivisor));
-  const std::array latencies = sort_delays(&Channel::GetLatency);
+  // The socket buffers of a frozen server fill slowly, which looks like the latency of a slow link.
+  const std::array latencies = sort_delays(
+      [](const Channel& channel) { return channel.GetFailureTime() ? Duration() : channel.GetLatency(); });
   if (latencies[2] <= timing.hedge_delay) {
     median_latency_ = Duration();
     return;
@@ -268,6 +325,16 @@ Duration ReplicaSet::GetMedianLatency() const {
 Duration ReplicaSet::GetHedgeDelay() const {
   const Duration limit = kMaxSilenceScale * GetTiming().round_timeout / kUnscaledHedgeDivisor;
   return std::max(silence_hedge_delay_, std::min(kHedgeFactor * GetMedianLatency(), limit));
+}
+
+Duration ReplicaSet::GetPingTimeout() const {
+  std::array<Duration, kReplicaCount> round_trips;
+  std::ranges::transform(channels_, round_trips.begin(), [](const Channel& channel) {
+    return std::max(channel.GetMinRoundTrip(), channel.GetLastPingDuration());
+  });
+  std::ranges::sort(round_trips);
+  const Duration round_trip = std::max(round_trips[1], cluster_.path_delay.Get());
+  return std::min(std::max(GetTiming().hedge_delay, 2 * round_trip), GetHedgeDelay());
 }
 
 Duration ReplicaSet::GetQueuedHedgeDelay() const { return kHedgeFactor * GetMedianLatency(); }

@@ -44,6 +44,11 @@ class ReplicaSet {
   Duration GetMaxSyncLatency() const { return sync_reports_.GetMaxLatency(); }
   // After this long, callers avoid a silent replica.
   Duration GetUnresponsiveSilence() const { return 3 * GetHedgeDelay(); }
+  // The hedge delay for a ping, which waits neither in a server's queue nor for its disk.
+  Duration GetPingTimeout() const;
+  // For a call that only this replica can answer, at intervals of the ping timeout. Makes the replica
+  // unresponsive after three of them, if the others answer pings. The hedge delay of a busy set is longer.
+  void CheckLiveness(size_t replica_index);
   // Must precede the bookkeeping of each reply. See PathDelay.
   void RecordSilence(size_t replica_index);
   UploadLimiter& GetUploadLimiter() { return upload_limiter_; }
@@ -61,11 +66,12 @@ class ReplicaSet {
   // Starts a search if the set has no quorum. A server that still answers may not know of its replacement.
   void SearchMembersIfLost();
 
-  // Rotates the replicas by `hash`, and moves back those that are catching up and then the unresponsive ones.
+  // Rotates the replicas by `hash`, and moves back one with a long queue, those that are catching up, the
+  // unresponsive ones and the failing ones, each behind the former.
   ReplicaOrder OrderReplicas(uint64_t hash);
   // The order in which all clients ask for votes. The first two replicas therefore agree, and the third one
-  // can take its accepts in batches.
-  ReplicaOrder OrderVoters() { return OrderReplicas(set_index_); }
+  // can take its accepts in batches. The first one has the FIFO locks, so a long queue does not move it.
+  ReplicaOrder OrderVoters();
   void ProbeUnresponsiveReplicas();
   // The replica's syncs take much longer than those of both others, which answer.
   bool IsDiskLagging(size_t replica_index) const;
@@ -94,6 +100,10 @@ class ReplicaSet {
   friend class CallBase;
   friend class Channel;
 
+  ReplicaOrder OrderByHealth(uint64_t hash);
+  // Moves the replica at `position` behind the next one, if it has a long queue and that one is healthy.
+  void DemoteLongQueue(ReplicaOrder& order, size_t position) const;
+  void RecordQueueDelay(size_t replica_index, Duration delay);
   void HandleReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
   void HandlePingReply(size_t replica_index, const ReplyHeader& header, Decoder& decoder);
   void MergeVoterMembership(const Membership& membership);
@@ -112,6 +122,9 @@ class ReplicaSet {
   Epoch epoch_ = 0;
   Membership membership_;
   HistoryFilter history_filter_;
+  // Until then, the replica's requests count as waiting much longer than those of both others.
+  std::array<TimePoint, kReplicaCount> long_queue_expiries_{TimePoint::min(), TimePoint::min(),
+                                                            TimePoint::min()};
   RequestId last_request_id_ = kPingId;
   absl::flat_hash_map<RequestId, CallBase*> calls_;
   std::array<Channel, kReplicaCount> channels_;

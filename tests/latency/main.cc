@@ -18,6 +18,11 @@ std::map<std::string, LatencyProfile> MakeProfiles() {
         .disk = {},
         .fault_duration = 10s,
         .heal_limit = 20s}},
+      // The same servers with fewer publishes, whose requests wait long enough to raise the hedge delay.
+      {"busy_racers",
+       {.load = {.client_count = 200, .publish_rate = 80, .racer_count = 3, .probe_interval = 20ms},
+        .server_costs = {.message = 80us, .request = 400us, .handshake = 6ms},
+        .heal_limit = 10s}},
       {"racers", {.load = {.racer_count = 20, .probe_interval = 20ms}}},
       // The rate of one of the studio's sets.
       {"backlog",
@@ -87,9 +92,13 @@ int RunCommand(int argument_count, char** arguments) {
   app.add_option("--seed", first_seed, "The first seed")->capture_default_str();
   app.add_option("--count", seed_count, "The number of seeds")->capture_default_str();
   app.add_option("--fault-count", options.fault_count, "In each seed")->capture_default_str();
+  uint32_t limit_milliseconds = options.latency_limit / 1ms;
+  app.add_option("--limit-ms", limit_milliseconds, "A lower limit shows the rounds of more calls")
+      ->capture_default_str();
   CLI11_PARSE(app, argument_count, arguments);
 
   options.profile = profiles.at(profile_name);
+  options.latency_limit = std::chrono::milliseconds(limit_milliseconds);
   options.fault = faults.at(fault_name);
   spdlog::set_level(spdlog::level::warn);
   spdlog::set_pattern("%v");

@@ -42,7 +42,12 @@ TEST_F(LockExpiryTest, LiveHolderKeepsItsLockAndAFrozenOneLosesItWithin200Millis
   RunScenario(scenario());
 }
 
-TEST_F(LockExpiryTest, BackgroundBacklogDelaysNoRoundOfAHealerThatHoldsTheLock) {
+class HealerLockTest : public SimulatedOverloadTest, public testing::WithParamInterface<KeyKind> {};
+
+INSTANTIATE_TEST_SUITE_P(Keys, HealerLockTest, testing::Values(KeyKind::kInode, KeyKind::kEntry),
+                         [](const auto& info) { return info.param == KeyKind::kInode ? "Inode" : "Entry"; });
+
+TEST_P(HealerLockTest, BackgroundBacklogDelaysNoRoundOfAHealerThatHoldsTheLock) {
   const auto use_processor = [&](SimulatedHost& host, TaskPriority priority) -> Task<> {
     while (true) {
       co_await host.SwitchPriority(priority);
@@ -54,7 +59,11 @@ TEST_F(LockExpiryTest, BackgroundBacklogDelaysNoRoundOfAHealerThatHoldsTheLock) 
     co_await StartFarm({.client_count = 1, .server_costs = kCosts});
     SimulatedClient& healer = cluster_.AddClient("healer", Role::kAdmin);
     healer.host.cpu_costs = kCosts;
-    const Key key = MakeInodeKey(kRootId);
+    const Location location{kRootId, "frame"};
+    EXPECT_TRUE(co_await Create(client_.GetSession(), {}, location, {S_IFREG | 0644}));
+    co_await Sleep(2s);
+    const Key key =
+        GetParam() == KeyKind::kInode ? MakeInodeKey(kRootId) : MakeEntryKey(kRootId, location.name);
     TaskScope backlog;
     for (SimulatedHost* host : {&GetServer(0).host, &GetServer(1).host, &GetServer(2).host, &healer.host}) {
       for (size_t index = 0; index < 600; ++index)

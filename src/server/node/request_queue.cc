@@ -16,12 +16,12 @@ bool HoldsAnyOf(const Request& request) {
 }
 
 // A timer at one of the two ends runs until such a request is handled, and a client sends few of them.
-// ReleaseLeasesRequest and UnlockRequest are not among them, because they must follow the grant that they
-// end.
+// Every waiter of a FIFO lock would also wait in this queue once for each turn ahead of it.
+// ReleaseLeasesRequest is not among them, because it must follow the grant that it ends.
 bool IsUrgent(const Request& request) {
-  return HoldsAnyOf<PingRequest, StatusRequest, ProbeRequest, ReachabilityReport, RenewLockRequest,
-                    KeepOpenRequest, CancelRequest, AnnounceChannelRequest, PageLeaseRequest,
-                    ReleasePageLeaseRequest>(request);
+  return HoldsAnyOf<PingRequest, StatusRequest, ProbeRequest, ReachabilityReport, LockRequest, UnlockRequest,
+                    RenewLockRequest, KeepOpenRequest, CancelRequest, AnnounceChannelRequest,
+                    PageLeaseRequest, ReleasePageLeaseRequest>(request);
 }
 
 }  // namespace

@@ -51,7 +51,7 @@ TaskPriority GetBackgroundPriority(const auto& request) {
     const bool may_be_summary =
         request.space_need == SpaceNeed::kInPlaceChange ||
         (!request.predecessor && request.blobs.empty() && GetKind(request.key) == KeyKind::kInode);
-    return may_be_summary ? TaskPriority::kForeground : TaskPriority::kCleanup;
+    return request.holds_lock || may_be_summary ? TaskPriority::kForeground : TaskPriority::kCleanup;
   }
   return TaskPriority::kRepair;
 }

@@ -19,7 +19,8 @@ namespace {
 // The sources take turns to send a stripe, and the other one sends its checksums.
 constexpr uint32_t kStripeCount = 32;
 constexpr size_t kMaxConcurrentStripes = 8;
-constexpr size_t kMaxConcurrentReads = 32;  // Of one stripe.
+// Of one stripe. The reads of all stripes reach a peer together, and it parses them ahead of its clients.
+constexpr size_t kMaxConcurrentReads = 8;
 constexpr size_t kMaxConcurrentRewrites = 2;
 // Of one ingestion. Another one is collected meanwhile.
 constexpr size_t kMaxIngestedRowCount = 524'288;

@@ -118,6 +118,10 @@ Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index)
     co_await context_.scheduler.Sleep(interval);
     co_await SendDeferredDigests(batch_index);
   }
+  // The digests to a frozen peer all fail at once, and their batches must not end in one turn.
+  while (context_.scheduler.GetTime() < next_retirement_time_)
+    co_await context_.scheduler.SleepUntil(next_retirement_time_);
+  const TimePoint start_time = context_.scheduler.GetTime();
   RecordTable& records = context_.replica.records;
   std::vector<RowKey> rows;
   for (const Key& key : records.GetWorkTables().GetDeferredKeys().LoadBatch(batch_index)) {
@@ -127,6 +131,8 @@ Task<> DigestExchange::ReportDeferredBatch(DeferredKeys::BatchIndex batch_index)
   const RowPins pins = co_await context_.replica.store.PinRows(std::move(rows));
   records.RetireDeferredBatch(batch_index, /*logs_missed_records=*/true);
   reported_batches_.erase(batch_index);
+  const TimePoint now = context_.scheduler.GetTime();
+  next_retirement_time_ = now + std::min(now - start_time, context_.replica.timing.repair_step);
 }
 
 Task<size_t> DigestExchange::SendDeferredDigests(DeferredKeys::BatchIndex batch_index) {

@@ -80,6 +80,7 @@ class DigestExchange {
   // The batches that have a task, each with a time before its first key was deferred.
   std::map<DeferredKeys::BatchIndex, TimePoint> reported_batches_;
   TimePoint seal_time_ = TimePoint::min();
+  TimePoint next_retirement_time_ = TimePoint::min();
   std::array<std::optional<TimePoint>, kReplicaCount> confirmation_times_;
   std::array<TimePoint, kReplicaCount> behind_times_{TimePoint::min(), TimePoint::min(), TimePoint::min()};
   Signal sweep_finished_;
