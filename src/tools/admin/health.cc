@@ -180,9 +180,10 @@ void AddSetNotes(const HealSummary& summary, size_t set_index, std::vector<std::
 // A set with three members is healthy without a spare.
 std::vector<std::string> DescribeSpares(const HealSummary& summary) {
   std::vector<std::string> notes;
-  if (summary.IsReplacementLimited())
+  if (summary.IsReplacementLimited()) {
     notes.emplace_back(
         "too many servers have been silent or slow at once, so spares replace only dead disks");
+  }
   if (!summary.spares.empty() && summary.CountFreeSpares() == 0) notes.emplace_back("no spare is left");
   for (const ServerBacklog& spare : summary.spares) {
     if (spare.status) AddIncidentNotes(*spare.status, spare.server_index, notes);
