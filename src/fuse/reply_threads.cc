@@ -11,18 +11,23 @@ constexpr size_t kMaxReplyThreadCount = 4;
 
 }  // namespace
 
+void ReplyBuffer(fuse_req_t handle, const Buffer& bytes) {
+  const std::string_view view = bytes.GetView();
+  fuse_reply_buf(handle, view.data(), view.size());
+}
+
 ReplyThreads::~ReplyThreads() { const std::lock_guard lock(post_mutex_); }
 
 Task<> ReplyThreads::SendReply(fuse_req_t handle, Buffer bytes) {
-  const std::string_view view = bytes.GetView();
   Signal sent(loop_);
-  const auto send = [this, handle, view, &sent] {
-    fuse_reply_buf(handle, view.data(), view.size());
+  const auto send = [this, handle, &bytes, &sent] {
+    ReplyBuffer(handle, bytes);
     const std::lock_guard lock(post_mutex_);
     loop_.Post([&sent] { sent.NotifyAll(); });
   };
-  if (view.size() < kMinThreadReplyBytes || running_count_ == kMaxReplyThreadCount || !threads_.Run(send)) {
-    fuse_reply_buf(handle, view.data(), view.size());
+  if (bytes.GetSize() < kMinThreadReplyBytes || running_count_ == kMaxReplyThreadCount ||
+      !threads_.Run(send)) {
+    ReplyBuffer(handle, bytes);
     co_return;
   }
   ++running_count_;

@@ -13,6 +13,9 @@
 
 namespace mendfs::fuse {
 
+// Replies in the calling thread.
+void ReplyBuffer(fuse_req_t handle, const Buffer& bytes);
+
 class ReplyThreads {
  public:
   explicit ReplyThreads(EventLoop& loop) : loop_(loop) {}

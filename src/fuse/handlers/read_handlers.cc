@@ -100,7 +100,7 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
         co_await pending_read.CheckBuffer(request.GetFileId(node_id), offset, info->lock_owner));
   }
   if (pending_read.MayHaveMappedBuffer()) {
-    fuse_reply_buf(request.handle, bytes.GetView().data(), bytes.GetSize());
+    ReplyBuffer(request.handle, bytes);
   } else {
     co_await request.adapter.reply_threads.SendReply(request.handle, bytes);
   }

@@ -185,7 +185,7 @@ Task<Result<>> ServeOutdatedPageRead(Request& request, NodeId node_id, ByteRange
     if (adapter.is_stopping) co_return MakeError(ESTALE);
     co_await adapter.scheduler.Sleep(kOutdatedPageLifetime);
   }
-  fuse_reply_buf(request.handle, bytes->GetView().data(), bytes->GetSize());
+  ReplyBuffer(request.handle, *bytes);
   co_return {};
 }
 

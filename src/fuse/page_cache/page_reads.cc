@@ -174,7 +174,7 @@ Task<Result<>> ServePageRead(Request& request, NodeId node_id, FileInfo info, By
   if (node.pin != nullptr) {
     co_await request.adapter.reply_threads.SendReply(request.handle, *bytes);
   } else {
-    fuse_reply_buf(request.handle, bytes->GetView().data(), bytes->GetSize());
+    ReplyBuffer(request.handle, *bytes);
   }
   co_return {};
 }
