@@ -80,8 +80,15 @@ void Channel::SendDeferredRequests() {
   deferred_requests_.clear();
 }
 
+void Channel::SendHeldRequests(RequestId answered_id) {
+  for (const OutgoingRequest& request : held_requests_.ReleaseRequests(answered_id))
+    set_.HandleLateTransfer(replica_index_, request.id, bulk_connection_.Enqueue(request));
+}
+
 bool Channel::NeedsBulkConnection(const TrafficClass& traffic_class) const {
-  if (traffic_class.order_key && bulk_connection_.HasRequestWithOrderKey(*traffic_class.order_key))
+  const std::optional<uint64_t> order_key = traffic_class.order_key;
+  if (order_key && (bulk_connection_.HasRequestWithOrderKey(*order_key) ||
+                    held_requests_.HasRequestWithOrderKey(*order_key)))
     return true;
   const size_t cost_bytes = traffic_class.cost_bytes;
   if (cost_bytes > LimitControlBytes(kMaxControlCostBytes)) return true;
@@ -104,10 +111,12 @@ SendResult Channel::SendNow(const OutgoingRequest& request) {
   if (NeedsBulkConnection(request.traffic_class)) {
     if (connection_ == nullptr) SendPing();
     if (connection_ == nullptr) return {};
+    if (held_requests_.TryHold(request)) return {.is_accepted = true};
     const std::optional<TransferNumber> transfer = bulk_connection_.Enqueue(request);
     return {transfer.has_value(), transfer};
   }
   if (!HasQueueSpace() || !Transmit(request.message)) return {};
+  held_requests_.RecordControlRequest(request);
   if (request.traffic_class.is_long_poll && long_poll_ids_.insert(request.id).second) --outstanding_count_;
   if (request.traffic_class.measures_latency && !timed_request_)
     timed_request_ = {request.id, scheduler_.GetTime()};
@@ -401,6 +410,7 @@ void Channel::HandleMessage(Buffer message) {
   }
   if (header->id == kPingId) FinishPing();
   if (const auto cost = cost_bytes_by_id_.extract(header->id)) control_cost_bytes_ -= cost.mapped();
+  SendHeldRequests(header->id);
   RecordStatus(*header);
   set_.UpdateDelays();
   set_.HandleReply(replica_index_, *header, decoder);
@@ -433,6 +443,7 @@ void Channel::DropConnection() {
   queue_delay_ = average_latency_ = Duration::zero();
   timed_request_.reset();
   cost_bytes_by_id_.clear();
+  held_requests_ = {};
   control_cost_bytes_ = 0;
   incomplete_reply_bytes_ = 0;
   connection_.reset();

@@ -13,6 +13,7 @@
 #include "base/scheduler.h"
 #include "rpc/bulk_connection.h"
 #include "rpc/envelope.h"
+#include "rpc/held_requests.h"
 #include "rpc/progress_sampler.h"
 #include "rpc/reconnector.h"
 
@@ -22,7 +23,7 @@ class ReplicaSet;
 
 struct SendResult {
   bool is_accepted = false;
-  std::optional<TransferNumber> transfer;  // Set if the request went to the bulk connection.
+  std::optional<TransferNumber> transfer;  // Set if the request has gone to the bulk connection already.
 };
 
 // Gives the header's feature levels to `network`. Fails with EBADMSG, and with kIdentityMismatchCode if one
@@ -115,6 +116,7 @@ class Channel final : public ConnectionHandler {
   void CheckSilentConnection();
   SendResult SendNow(const OutgoingRequest& request);
   void SendDeferredRequests();
+  void SendHeldRequests(RequestId answered_id);
   Task<> SendDeferredRequestsAfterDelay();
   bool Transmit(const Fragments& request);
   // Bytes have taken `delay` to advance, while no reply measures the latency.
@@ -182,6 +184,7 @@ class Channel final : public ConnectionHandler {
   absl::flat_hash_map<RequestId, size_t> cost_bytes_by_id_;
   size_t control_cost_bytes_ = 0;
   std::vector<OutgoingRequest> deferred_requests_;
+  HeldRequests held_requests_;
   std::unique_ptr<Connection> connection_;
   Reconnector reconnector_;
   BulkConnection bulk_connection_;

@@ -351,6 +351,16 @@ Duration ReplicaSet::ScaleSilence(Duration limit) const {
   return std::clamp<int64_t>(scale, 1, kMaxSilenceScale) * limit + kHedgeFactor * path_delay;
 }
 
+void ReplicaSet::HandleLateTransfer(size_t replica_index, RequestId id,
+                                    std::optional<TransferNumber> transfer) {
+  if (const auto call = calls_.find(id); call != calls_.end()) {
+    call->second->deliveries_[replica_index].transfer = transfer;
+    if (!transfer) call->second->Finish(replica_index, Status::kUnreachable);
+  } else if (transfer) {
+    GetChannel(replica_index).GetBulkConnection().Detach(*transfer);
+  }
+}
+
 void ReplicaSet::HandleDisconnect(size_t replica_index, DisconnectType type) {
   if (type == DisconnectType::kControl) history_filter_.ForgetVoter(replica_index);
   for (const auto& [id, call] : std::map(calls_.begin(), calls_.end()))

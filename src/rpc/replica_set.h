@@ -110,6 +110,8 @@ class ReplicaSet {
   void SetMembership(const Membership& membership);
   Task<> ReleaseLease(size_t replica_index, Key key);
   void UpdateDelays();
+  // The channel has passed a held request to its bulk connection. `transfer` is empty if that has refused it.
+  void HandleLateTransfer(size_t replica_index, RequestId id, std::optional<TransferNumber> transfer);
   void HandleDisconnect(size_t replica_index, DisconnectType type);
 
   ClusterClient& cluster_;

@@ -24,7 +24,9 @@ TrafficClass Classify(const ReadRequest& /*request*/, size_t /*message_bytes*/) 
 
 // A replica that gets the versions of a key out of order refuses the earlier one, and must copy its blobs.
 TrafficClass Classify(const AcceptRequest& request, size_t message_bytes) {
-  return {.cost_bytes = message_bytes, .order_key = HashBytes(request.key)};
+  return {.cost_bytes = message_bytes,
+          .order_key = HashBytes(request.key),
+          .stores_blobs = !request.blobs.empty()};
 }
 
 TrafficClass Classify(const ReadBlobsRequest& request, size_t message_bytes) {

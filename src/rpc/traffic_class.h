@@ -22,6 +22,7 @@ struct TrafficClass {
   size_t cost_bytes = 0;
   // Requests with equal keys reach a server in the order in which they were sent.
   std::optional<uint64_t> order_key;
+  bool stores_blobs = false;    // Otherwise a request on the bulk connection may overtake this one.
   bool is_cancellable = false;  // The server can save work if the caller abandons the request.
   // False if the server may first need a reply from the caller. Two full windows would wait for each other.
   bool holds_window = true;
