@@ -120,6 +120,11 @@ enum class SafetyRule : uint8_t {
   kStatReadsUnpublishedShards,    // They stand still while the servers of a set reach no peer.
   kAbandonedRenameIsUnpublished,  // They miss a dead client's rename onto a set that no server reaches.
   kStreamedGarbageIsFreed,
+  kAppendNeedsPrefix,
+  kFailureClosesBlob,
+  kAuditComparesSizes,
+  kMergeKeepsGrowingEdit,
+  kComparisonSeesAppends,
 };
 
 // A fault of the simulator waits for this branch.

@@ -12,7 +12,6 @@ namespace mendfs {
 // level. Level 0 is that of release 0.3.0.
 inline constexpr FeatureLevel kNextFeatureLevel = 1;
 
-inline constexpr FeatureLevel kGrowingBlobsLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kRepairFlagsLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kCreatorLeasesLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kNarrowDirectoriesLevel = kNextFeatureLevel;
@@ -29,7 +28,6 @@ inline constexpr FeatureLevel kAccessControlListsLevel = kNextFeatureLevel;
 // use.
 //
 //   feature                          block      low field numbers
-//   growing blobs, append accepts    100-109    AcceptRequest's extension 1-3
 //   repair flags                     110-119    HeaderExtension 4-5
 //   creator leases                   120-129    AcceptRequest's extension 4, AcceptReply's extension 1
 //   narrow directories               130-139

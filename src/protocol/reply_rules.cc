@@ -67,7 +67,8 @@ bool IsWellFormedReply(std::type_identity<FetchRequest> /*type*/, const FetchReq
 }
 
 bool IsWellFormedReply(std::type_identity<ListBlobsRequest> /*type*/, const ListBlobsRequest::Reply& reply) {
-  return IsSortedBatch(reply, std::identity()) && std::ranges::all_of(reply, IsValidBlobKey);
+  return IsSortedBatch(reply, &BlobPrefix::key) &&
+         std::ranges::all_of(reply, IsValidBlobKey, &BlobPrefix::key);
 }
 
 bool IsWellFormedReply(std::type_identity<ListBlobWindowRequest> /*type*/, const BlobWindowListing& reply) {

@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "base/scheduler.h"
 #include "protocol/messages.h"
+#include "register/open_blobs.h"
 
 namespace mendfs {
 
@@ -23,8 +24,14 @@ class Proposal {
     std::optional<SpaceNeed> space_need;
   };
 
-  Proposal(Value& value, Version base_version, Version version, Refusals refusals)
-      : value_(value), base_version_(base_version), version_(version), refusals_(refusals) {}
+  Proposal(const Key& key, Value& value, Version base_version, Version version, Refusals refusals,
+           OpenBlobs& open_blobs)
+      : key_(key),
+        value_(value),
+        base_version_(base_version),
+        version_(version),
+        refusals_(refusals),
+        open_blobs_(open_blobs) {}
 
   // Includes the changes of earlier mutators in the same accept.
   const Value& GetValue() const { return value_; }
@@ -37,15 +44,12 @@ class Proposal {
     return value_;
   }
 
-  BlobId AddBlob(Buffer bytes) {
-    MENDFS_CHECK(bytes.GetSize() >= 1 && bytes.GetSize() <= kMaxAtomicBytes);
-    MENDFS_CHECK(blobs_.size() <= UINT16_MAX);
-    const BlobId id{version_, static_cast<uint16_t>(blobs_.size()), static_cast<uint32_t>(bytes.GetSize())};
-    Modify().new_blobs.push_back(id);
-    blob_bytes_ += bytes.GetSize();
-    blobs_.push_back(std::move(bytes));
-    return id;
-  }
+  // REQUIRES of all three: 1 byte to kMaxAtomicBytes.
+  BlobId AddBlob(Buffer bytes) { return AddFirstFragment(std::move(bytes), 0); }
+  // A later accept of this proposer may extend the blob.
+  BlobId AddGrowableBlob(Buffer bytes);
+  // Returns the id of the longer prefix, or nothing if `id` is closed or full. See OpenBlobs.
+  std::optional<BlobId> TryExtendBlob(const BlobId& id, const Buffer& bytes);
 
   // Some file bytes of the base may no longer be referenced.
   void MarkFreesBlobs() { frees_blobs_ = true; }
@@ -66,26 +70,23 @@ class Proposal {
  private:
   friend class Round;
 
-  std::vector<BlobBytes> TakeBlobs(const Key& key) {
-    std::vector<BlobBytes> blobs;
-    blobs.reserve(blobs_.size());
-    for (size_t index = 0; index < blobs_.size(); ++index) {
-      blobs.push_back(BlobBytes::ComputeChecksums(MakeBlobKey(key, value_.new_blobs.at(index)),
-                                                  std::move(blobs_[index])));
-    }
-    return blobs;
-  }
+  BlobId AddFirstFragment(Buffer bytes, uint16_t index_flags);
+  void AddFragment(const BlobId& id, Buffer bytes);
+  std::vector<BlobBytes> TakeBlobs();
 
+  const Key& key_;
   Value& value_;
   Version base_version_;
   Version version_;
   Refusals refusals_;
+  OpenBlobs& open_blobs_;
+  std::optional<OpenBlob> open_blob_;  // Once this proposal is chosen.
   bool is_modified_ = false;
   bool frees_blobs_ = false;
   std::weak_ptr<CompletionSignal> reservation_;
   SpaceNeed space_need_ = SpaceNeed::kNone;
-  size_t blob_bytes_ = 0;
-  std::vector<Buffer> blobs_;
+  size_t blob_bytes_ = 0;      // Of the value's new_blobs, which a rewrite carries whole.
+  std::vector<Buffer> blobs_;  // The last bytes of each of them.
 };
 
 // May run several times, also on an outdated value; the last run is the one that takes effect. So it must not

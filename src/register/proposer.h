@@ -13,9 +13,6 @@
 
 namespace mendfs {
 
-// By replica index. All are empty if an accept had an unknown outcome, and a later round has found it chosen.
-using AcceptReplies = std::array<std::optional<AcceptReply>, kReplicaCount>;
-
 class Proposer {
  public:
   explicit Proposer(ClusterClient& cluster);
@@ -47,6 +44,7 @@ class Proposer {
   // Takes ownership if two of the replies to a read promised `ballot` on a key without a record.
   void AdoptPromises(const Key& key, Ballot ballot, const ReadReplies& replies);
 
+  OpenBlobs& GetOpenBlobs() { return open_blobs_; }
   void ReportAccept(const Key& key, const Value& value, const AcceptReplies& replies) const {
     if (handle_entry_accept && GetKind(key) == KeyKind::kEntry) handle_entry_accept(key, value, replies);
   }
@@ -69,6 +67,7 @@ class Proposer {
   ClusterClient& cluster_;
   ProposerId id_;
   ExpiringMap<ProposerKeyState> keys_;
+  OpenBlobs open_blobs_{cluster_.scheduler};
   TaskScope rounds_;
 };
 

@@ -16,8 +16,6 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxCombinedCount = 32;
-// Above this size, batching saves little beside the cost of the bytes.
-constexpr size_t kMaxDeferredBlobBytes = size_t{64} << 10U;
 
 // A directory is removed only when the chosen values of its entries are tombstones. Anything else is
 // therefore one change on top of such a value, which was never chosen and now never can be.
@@ -353,9 +351,8 @@ Task<Result<>> Round::RewriteValue(std::unique_ptr<Ownership> ownership) {
   }
   ownership->version = ownership->GetNextVersion();
   request.record = {ownership->version, Encode(ownership->value)};
-  if (co_await SendAccept(std::move(request), ownership->value) == AcceptResult::kChosen) {
-    state_.ownership = std::move(ownership);
-  }
+  const AcceptOutcome outcome = co_await SendAccept(std::move(request), ownership->value);
+  if (outcome.result == AcceptResult::kChosen) state_.ownership = std::move(ownership);
   co_return {};
 }
 
@@ -365,8 +362,8 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
   // Elsewhere a refusal for lack of space leaves a quorum, and the copy would only cost time.
   std::optional<Value> base;
   if (FindFailingReplica(set_)) base = ownership->value;
-  Proposal proposal(ownership->value, ownership->version, version,
-                    {is_directory_removed_, refused_space_need_});
+  Proposal proposal(key_, ownership->value, ownership->version, version,
+                    {is_directory_removed_, refused_space_need_}, proposer_.GetOpenBlobs());
   auto submission = submissions_.begin();
   for (; submission != submissions_.end() && proposal.blob_bytes_ < kMaxBatchBytes / 2; ++submission) {
     if (!proposal.reservation_.expired()) break;
@@ -397,17 +394,21 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
   if (is_exportable) co_await RecallLeases();
   const OperationId author = proposer_.MakeOperationId();
   AddAuthor(ownership->value, author, cluster_.timing.history_lifetime);
-  const AcceptResult result = co_await SendAccept({.key = key_,
-                                                   .record = {version, Encode(ownership->value)},
-                                                   .predecessor = ownership->version,
-                                                   .blobs = proposal.TakeBlobs(key_),
-                                                   .frees_blobs = proposal.frees_blobs_,
-                                                   .space_need = proposal.space_need_},
-                                                  ownership->value);
+  const AcceptOutcome outcome = co_await SendAccept({.key = key_,
+                                                     .record = {version, Encode(ownership->value)},
+                                                     .predecessor = ownership->version,
+                                                     .blobs = proposal.TakeBlobs(),
+                                                     .frees_blobs = proposal.frees_blobs_,
+                                                     .space_need = proposal.space_need_},
+                                                    ownership->value);
+  const AcceptResult result = outcome.result;
   if (result == AcceptResult::kRefused) SetInFlight(false);
   if (result >= AcceptResult::kUnknown) attempt_ = {version, author};
   if (result == AcceptResult::kUnchosen) attempt_base_ = std::move(base);
   if (result != AcceptResult::kChosen) co_return false;
+  // A replica that lacks the prefix would refuse the rest of the blob, but takes a new one.
+  if (proposal.open_blob_ && !outcome.lacks_prefix)
+    proposer_.GetOpenBlobs().Insert(key_, *proposal.open_blob_);
   ownership->version = version;
   state_.ownership = std::move(ownership);
   co_return true;
@@ -422,49 +423,30 @@ Task<> Round::RecallLeases() {
   co_await call.GatherQuorum({.order = set_.OrderVoters(), .initial_count = kReplicaCount});
 }
 
-Task<Round::AcceptResult> Round::SendAccept(AcceptRequest request, const Value& value) {
-  const bool is_small = std::ranges::all_of(
-      request.blobs, [](const BlobBytes& blob) { return blob.GetSize() <= kMaxDeferredBlobBytes; });
+Task<AcceptOutcome> Round::SendAccept(AcceptRequest request, const Value& value) {
   const bool is_rewrite = !request.predecessor;
-  GatherPlan plan{.order = set_.OrderVoters(),
-                  .initial_count = is_small && !is_rewrite ? kQuorumSize : kReplicaCount,
-                  .hedge_delay = cluster_.timing.vote_hedge_delay};
-  // A failing replica leaves the outcome unknown, and then a refusal by another one cannot be reverted.
-  if (!is_rewrite && !request.blobs.empty() && FindFailingReplica(set_) == plan.order.back())
-    plan.initial_count = plan.total_count = kQuorumSize;
-  if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
-  MENDFS_CHECK(!request.predecessor || *request.predecessor < request.record.version);
   request.holds_lock = lock_ != nullptr;
   const SpaceNeed space_need = request.space_need;
-  const Ballot ballot = request.record.version.ballot;
-  Call call(set_, std::move(request));
-  if (co_await GatherAcceptances(call, plan, cluster_, key_, ballot)) {
-    call.SendLaterToRemainingReplicas();
-    proposer_.ReportAccept(key_, value, call.replies);
-    has_lost_replica_ = call.CountStatus(Status::kPreempted) > 0;
-    co_return AcceptResult::kChosen;
+  if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
+  const AcceptOutcome outcome = co_await RunAcceptPhase(set_, key_, std::move(request));
+  if (outcome.result == AcceptResult::kChosen) {
+    proposer_.ReportAccept(key_, value, outcome.replies);
+    has_lost_replica_ = outcome.is_preempted;
+    co_return outcome;
   }
   // The servers complete a refused rewrite by themselves.
-  if (!is_rewrite && call.CountStatus(Status::kMalformed) >= kQuorumSize) {
+  if (!is_rewrite && outcome.is_malformed) {
     if (const Result<Value> valid = DecodeValidValue(key_, Encode(value)); !valid)
       value_check_ = MakeError(EIO, "the replicas refused {}: {}", FormatKey(key_), valid.error().message);
   }
-  const size_t preempted_count = call.CountStatus(Status::kPreempted);
-  const size_t guard_count = call.CountStatus(Status::kGuardClosed);
-  const size_t full_count = call.CountStatus(Status::kNoSpace);
-  if (preempted_count > 0) MarkContended();
-  has_stalled_ = call.HasStalled() && preempted_count == 0;
-  is_guard_closed_ = guard_count > 0;
-  if (full_count > 0 && preempted_count + guard_count + call.CountStatus(Status::kWrongEpoch) == 0) {
+  if (outcome.is_preempted) MarkContended();
+  has_stalled_ = outcome.has_stalled;
+  is_guard_closed_ = outcome.is_guard_closed;
+  if (outcome.lacks_space) {
     if (!is_rewrite) refused_space_need_ = space_need;
     if (is_rewrite) is_rewrite_refused_ = needs_all_promises_ = true;
   }
-  const size_t refusal_count = preempted_count + guard_count + full_count + call.CountStatus(Status::kUnsent);
-  if (refusal_count == kReplicaCount) co_return AcceptResult::kRefused;
-  const size_t absent_count = full_count + call.CountStatus(Status::kUnsent);
-  const bool is_unchosen = full_count > 0 && absent_count >= kQuorumSize;
-  co_return is_unchosen || !IsEnabled(SafetyRule::kRevertNeedsTwoRefusals) ? AcceptResult::kUnchosen
-                                                                           : AcceptResult::kUnknown;
+  co_return outcome;
 }
 
 }  // namespace mendfs

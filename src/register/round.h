@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/task.h"
+#include "register/accept_phase.h"
 #include "register/fifo_lock.h"
 #include "register/proposal.h"
 #include "register/read_rule.h"
@@ -71,13 +72,6 @@ class Round {
   Task<> AcquireKey();
 
  private:
-  enum class AcceptResult : uint8_t {
-    kChosen,
-    kRefused,
-    kUnknown,
-    kUnchosen,  // One replica may have stored the value. For lack of space, no second one ever will.
-  };
-
   // Passes the lock to the next round, which queues again if it is no longer held.
   void RetainLock();
   void FinishSubmissions(const Result<>& result);
@@ -105,7 +99,7 @@ class Round {
   Task<bool> ProposeChange(std::unique_ptr<Ownership> ownership, bool is_confirmed);
   Task<> RecallLeases();
   // `value` is the decoded value of `request`.
-  Task<AcceptResult> SendAccept(AcceptRequest request, const Value& value);
+  Task<AcceptOutcome> SendAccept(AcceptRequest request, const Value& value);
   void MarkContended();
   bool IsRepair() const { return !submissions_.empty() && submissions_.front().is_repair; }
 

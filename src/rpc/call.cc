@@ -138,7 +138,8 @@ size_t CallBase::CountAvailableReplicas(bool counts_unsent) const {
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const Status status = statuses_[index];
     const bool was_missed = status == Status::kUnreachable || (counts_unsent && status == Status::kUnsent);
-    if (status <= Status::kNoSpace || (was_missed && set_.GetChannel(index).IsResponsive())) ++count;
+    const bool has_replied = IsVoterStatus(status) && status != Status::kBusy;
+    if (has_replied || (was_missed && set_.GetChannel(index).IsResponsive())) ++count;
   }
   return count;
 }

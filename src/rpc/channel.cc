@@ -475,7 +475,7 @@ void Channel::ReplaceConnection(std::unique_ptr<Connection> connection, Buffer r
 void Channel::HandleBulkReply(const ReplyHeader& header, Decoder& decoder) {
   free_reserve_percent_ = header.free_reserve_percent;
   is_catching_up_ = header.is_catching_up;
-  if (header.status > Status::kBusy) SendPing();
+  if (!IsVoterStatus(header.status)) SendPing();
   set_.HandleReply(replica_index_, header, decoder);
 }
 

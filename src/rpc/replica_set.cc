@@ -248,7 +248,7 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   if (header.status == Status::kRebuilding) SearchMembersIfLost();
   if (is_known_history
           ? header.epoch > membership_.epoch
-          : header.status <= Status::kBusy && !history_filter_.IsFromOtherHistory(replica_index, header))
+          : IsVoterStatus(header.status) && !history_filter_.IsFromOtherHistory(replica_index, header))
     channels_[replica_index].SendPing();
 }
 

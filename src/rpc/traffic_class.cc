@@ -55,8 +55,6 @@ TrafficClass Classify(const CatchUpRequest& /*request*/, size_t message_bytes) {
   return {.cost_bytes = message_bytes, .holds_window = false};
 }
 TrafficClass Classify(const FetchBlobsRequest& request, size_t message_bytes) {
-  // CountReplyBytes requires valid keys. The server refuses any other request with a small reply.
-  if (!std::ranges::all_of(request.blob_keys, IsValidBlobKey)) return {.cost_bytes = message_bytes};
   return {.cost_bytes = message_bytes + request.CountReplyBytes()};
 }
 

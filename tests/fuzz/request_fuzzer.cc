@@ -107,7 +107,7 @@ std::vector<Request> MakeValidRequests() {
       CountOtherUsersRequest{1, link.file_id},
       DigestRequest{{.member_index = 2, .state = ReplicaState::kVoting}, {{inode_key, blob.version, true}}},
       CatchUpRequest{{.member_index = 2, .state = ReplicaState::kVoting}, 1, packed_records},
-      FetchBlobsRequest{{MakeBlobKey(inode_key, blob)}},
+      FetchBlobsRequest{{MakeBlobPrefix(inode_key, blob)}},
       ReadRangeRequest{{}, entry_key, 1, {{inode_key, 1}, {entry_key, 2}}},
       FetchRequest{{inode_key, entry_key}}};
 }

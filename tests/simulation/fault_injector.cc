@@ -132,9 +132,13 @@ Task<> FaultInjector::Run() {
     }
     static constexpr FaultType kOutage{"take the quorum away", &FaultInjector::TakeQuorumAway, true};
     const bool is_outage = scenario_.cluster.timing.WaitsForOutages() && random_.DrawChance(0.5);
-    active_faults_.Spawn(
-        InjectFault(is_outage ? kOutage : GetFaultTypes()[random_.DrawWeightedIndex(weights)],
-                    random_.DrawBelow(cluster_.servers.size())));
+    static constexpr FaultType kFailedAppend{"supersede a failed accept",
+                                             &FaultInjector::SupersedeFailedAccept, false};
+    const bool fails_append = scenario_.workload.focus == Focus::kPieces &&
+                              scenario_.fault_level == FaultLevel::kUnrestricted && random_.DrawChance(0.15);
+    const FaultType* type = is_outage ? &kOutage : &kFailedAppend;
+    if (!is_outage && !fails_append) type = &GetFaultTypes()[random_.DrawWeightedIndex(weights)];
+    active_faults_.Spawn(InjectFault(*type, random_.DrawBelow(cluster_.servers.size())));
   }
   co_await active_faults_.WaitUntilBelow(1);
   co_await unequal_disks.WaitForAll();

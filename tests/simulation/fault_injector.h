@@ -107,6 +107,7 @@ class FaultInjector {
   Task<> RollBackDisk(size_t server_index);
   Task<> PauseAllClients(size_t server_index);
   Task<> LimitAcceptsToOneReplica(size_t server_index);
+  Task<> SupersedeFailedAccept(size_t server_index);
   Task<> InterruptCatchUp(size_t server_index);
   Task<> WaitForCatchUpProgress(size_t source_index, size_t server_index);
   Task<> StopBeyondHistoryLifetime(size_t server_index);

@@ -58,6 +58,32 @@ Task<> FaultInjector::LimitAcceptsToOneReplica(size_t server_index) {
   UnblockLinks(second_links);
 }
 
+// A write fails after only one replica has stored it. The other two then choose a version without it.
+Task<> FaultInjector::SupersedeFailedAccept(size_t server_index) {
+  SimulatedHost& host = administrator_.host;
+  const Timing& timing = scenario_.cluster.timing;
+  SimulatedHost& holder = cluster_.servers[server_index].host;
+  const std::vector<SimulatedHost*> others{&GetSetMember(server_index, 1).host,
+                                           &GetSetMember(server_index, 2).host};
+  const std::vector<Link> peer_links = BlockLinks({&holder}, others, false);
+  const std::vector<Link> client_links = BlockLinks(GetClientHosts(), others, true);
+  const auto count_failures = [this] {
+    return std::ranges::count_if(history_, [](const RecordedOperation& operation) {
+      return HasUnknownOutcome(operation) && operation.return_index != kNoEvent;
+    });
+  };
+  const auto failure_count = count_failures();
+  const TimePoint deadline = host.GetTime() + timing.operation_timeout;
+  while (host.GetTime() < deadline && count_failures() == failure_count)
+    co_await host.Sleep(timing.round_timeout / 4);
+  for (SimulatedHost* other : others) cluster_.fabric.ResetConnections(*other);
+  const std::vector<Link> holder_links = BlockLinks(GetClientHosts(), {&holder}, false);
+  UnblockLinks(client_links);
+  co_await host.Sleep(random_.DrawDuration(timing.round_timeout, timing.quorum_timeout));
+  UnblockLinks(holder_links);
+  UnblockLinks(peer_links);
+}
+
 // The tombstones that the server misses become old enough to drop before it returns.
 Task<> FaultInjector::StopBeyondHistoryLifetime(size_t server_index) {
   SimulatedServer& server = cluster_.servers[server_index];

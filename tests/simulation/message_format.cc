@@ -14,9 +14,10 @@
 namespace mendfs {
 namespace {
 
-constexpr std::array kStatusNames = {"ok",        "PREEMPTED", "WRONG_EPOCH",    "GUARD_CLOSED", "NO_SPACE",
-                                     "BUSY",      "STARTING",  "REBUILDING",     "STALLED",      "MALFORMED",
-                                     "WRONG_SET", "FORBIDDEN", "UNKNOWN_REQUEST"};
+constexpr std::array kStatusNames = {
+    "ok",        "PREEMPTED", "WRONG_EPOCH",     "GUARD_CLOSED",     "NO_SPACE",
+    "BUSY",      "STARTING",  "REBUILDING",      "STALLED",          "MALFORMED",
+    "WRONG_SET", "FORBIDDEN", "UNKNOWN_REQUEST", "OUTDATED_PROGRAM", "LACKS_PREFIX"};
 
 template <typename T>
 std::string FormatField(const T& field);

@@ -20,7 +20,7 @@ Task<Result<>> CheckRedundancy(Session& session, FileId file_id, bool waits_for_
 
   ReadBlobsRequest request{.key = key, .is_repair = true};
   for (const Page& page : inode->extent_map.pages) request.ranges.push_back({page.blob, 0, 1});
-  for (const Extent& extent : *extents) request.ranges.push_back({*extent.blob, 0, 1});
+  for (const Extent& extent : *extents) request.ranges.push_back({*extent.blob, extent.blob->size - 1, 1});
   request.ranges.resize(std::min(request.ranges.size(), kMaxBatchCount));
   Call call(session.cluster.GetSetOfKey(key), request);
   const auto have_all_answered = [&] { return call.CountStatus(Status::kOk) == kReplicaCount; };

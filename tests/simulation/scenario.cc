@@ -117,6 +117,16 @@ void FocusOnDirectoryTimes(Random& random, Scenario& scenario) {
                        .max_pause = random.DrawOneOf<Duration>({1ms, scenario.cluster.timing.round_timeout})};
 }
 
+// The largest pieces cross the chunks of a blob's checksums.
+void FocusOnPieces(Random& random, Scenario& scenario) {
+  WorkloadOptions& workload = scenario.workload;
+  workload.focus = Focus::kPieces;
+  workload.client_count = std::min<size_t>(workload.client_count, 3);
+  workload.operation_count = random.DrawOneOf<size_t>({60, 100});
+  workload.working_set_size = random.DrawBetween(1, 2);
+  workload.max_write_bytes = random.DrawOneOf<size_t>({8, 100, 100, 5000});
+}
+
 void AddSpares(Random& random, Scenario& scenario) {
   SimulatedClusterOptions& cluster = scenario.cluster;
   scenario.spare_use = random.DrawOneOf({SpareUse::kReplaceSilentServers, SpareUse::kReplaceDeadDisks});
@@ -156,6 +166,8 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
   } else if (scenario.fault_level == FaultLevel::kUnrestricted && random.DrawChance(0.2)) {
     AddSpares(random, scenario);
   }
+  if (scenario.workload.focus == Focus::kGeneral && scenario.max_fault_interval.count() % 6 == 0)
+    FocusOnPieces(random, scenario);
   // A sixth of the seeds, without a draw that would change the others.
   scenario.workload.has_virtual_machine = scenario.max_scan_row_count == 2;
   // A quarter of the seeds. With unrestricted faults, many outages exceed the timeout.

@@ -30,6 +30,7 @@ enum class Focus : uint8_t {
   kOneFile,          // A few clients change one file, and the faults separate the steps of their rounds.
   kDirectoryLeases,  // A few clients look up and change a few directories, with pauses of about a lease.
   kDirectoryTimes,   // Many tasks change the names of one directory, while others compare its times.
+  kPieces,  // A few clients write files in consecutive pieces, and read, overwrite and truncate them.
 };
 
 struct WorkloadOptions {

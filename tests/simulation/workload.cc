@@ -64,6 +64,17 @@ void Workload::DrawActions() {
     action_weights_ = {5, 1};
     return;
   }
+  if (options_.focus == Focus::kPieces) {
+    actions_ = {&Workload::RunPieceWrites,
+                &Workload::RunFramePublication,
+                &Workload::RunSingleOperation<kAppend>,
+                &Workload::RunSingleOperation<kRead>,
+                &Workload::RunSequentialRead,
+                &Workload::RunSingleOperation<kPunchHole>};
+    action_weights_ = {6, 2, 2, 6, 1, 1};
+    allows_long_piece_sequence_ = random_.DrawChance(0.2);
+    return;
+  }
   if (options_.focus == Focus::kDirectoryTimes) {
     actions_ = {&Workload::RunNameChanges, &Workload::RunTimesObservation, &Workload::RunOvertakenRemoval};
     action_weights_ = {1, random_.DrawOneOf<uint32_t>({1, 4}), 1};
@@ -273,7 +284,10 @@ Task<> Workload::RunFramePublication(Client& client) {
   const Location temporary{random_.DrawChance(0.5) ? kRootId : DrawDirectoryId(),
                            random_.DrawOneOf<const char*>({"t", "u", "v", "a.tmp", ".a.1", "t.part"})};
   const RecordedOperation* creation = co_await Execute(client, {.type = kCreate, .location = temporary});
-  if (creation->attributes) {
+  if (creation->attributes && options_.focus == Focus::kPieces) {
+    co_await WritePieces(client, creation->attributes->file_id, 0,
+                         random_.DrawBetween(2, kMaxShortPieceCount));
+  } else if (creation->attributes) {
     co_await Execute(client, {.type = kWrite,
                               .file_id = creation->attributes->file_id,
                               .bytes = DrawBytes(options_.max_write_bytes)});

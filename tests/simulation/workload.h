@@ -46,6 +46,8 @@ class Workload {
   template <typename T>
   using WorkingSet = std::deque<T>;
 
+  static constexpr size_t kMaxShortPieceCount = 10;
+
   struct Directory {
     FileId file_id = 0;
     Location location;
@@ -77,6 +79,8 @@ class Workload {
   Task<> RunHotNamePublication(Client& client);
   Task<> RunHotNameLookup(Client& client);
   Task<> RunOverwrite(Client& client);
+  Task<> RunPieceWrites(Client& client);
+  Task<> WritePieces(Client& client, FileId file_id, uint64_t offset, size_t piece_count);
   Task<> RunNameChanges(Client& client);
   Task<> RunTimesObservation(Client& client);
   Task<> RunOvertakenRemoval(Client& client);
@@ -102,6 +106,7 @@ class Workload {
   std::vector<uint32_t> action_weights_;
   size_t operation_limit_;
   bool allows_scattered_writes_;
+  bool allows_long_piece_sequence_ = false;
   size_t remaining_busy_path_count_ = 2;
   size_t remaining_long_handle_count_ = 2;
   size_t source_name_count_ = 0;

@@ -20,8 +20,8 @@ TEST(ReplyRulesTest, RefusesInvalidKeys) {
   EXPECT_FALSE(IsAccepted<ScanRequest>({{}, key}));
   EXPECT_FALSE(IsAccepted<ScanRequest>({{row, row}}));
   EXPECT_FALSE(IsAccepted<ScanRequest>({{{"x", row.record}}}));
-  EXPECT_TRUE(IsAccepted<ListBlobsRequest>({MakeBlobKey(key, {})}));
-  EXPECT_FALSE(IsAccepted<ListBlobsRequest>({key}));
+  EXPECT_TRUE(IsAccepted<ListBlobsRequest>({MakeBlobPrefix(key, {})}));
+  EXPECT_FALSE(IsAccepted<ListBlobsRequest>({BlobPrefix{key}}));
   EXPECT_TRUE(IsAccepted<ListAuditsRequest>({key}));
   EXPECT_FALSE(IsAccepted<ListAuditsRequest>({Key()}));
 }

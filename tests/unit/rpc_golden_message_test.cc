@@ -169,6 +169,7 @@ TEST_F(GoldenMessageTest, EveryEarlierMessageKeepsItsMeaning) {
 TEST_F(GoldenMessageTest, EnumerationsKeepTheirCodes) {
   EXPECT_EQ(static_cast<int>(Status::kBusy), 5);
   EXPECT_EQ(static_cast<int>(Status::kOutdatedProgram), 13);
+  EXPECT_EQ(static_cast<int>(Status::kLacksPrefix), 14);
   EXPECT_EQ(static_cast<int>(Status::kUnsent), 250);
   EXPECT_EQ(static_cast<int>(ReplicaState::kRetired), 6);
   EXPECT_EQ(static_cast<int>(LeaseCondition::kIfIdle), 3);

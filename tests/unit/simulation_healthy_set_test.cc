@@ -46,6 +46,7 @@ TEST_P(HealthySetTest, HealCopiesUnderOneThousandthOfTheBytes) {
     TaskGroup writers(client_.host);
     for (const FileId file_id : file_ids) writers.Spawn(WriteFile(file_id));
     co_await writers.WaitForAll();
+    co_await Sleep(1s);  // The barrier would copy the accepts that are still in flight.
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
     uint64_t healed_bytes = 0;
     for (size_t index = 0; index < kReplicaCount; ++index) {

@@ -96,9 +96,9 @@ TEST_F(RetiredServerTest, SuppliesMoreBlobsThanOneRequestHolds) {
       co_await Execute({.type = kAppend, .file_id = file_id, .bytes = std::string(kMaxAtomicBytes, 'a')});
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
     ClusterClient& cluster = client_.GetSession().cluster;
-    const auto blob_keys = (co_await CallReplica(cluster.GetSet(0), 2, ListBlobsRequest{})).value();
-    std::vector<BlobId> blob_ids(blob_keys.size());
-    std::ranges::transform(blob_keys, blob_ids.begin(), GetBlobId);
+    const auto prefixes = (co_await CallReplica(cluster.GetSet(0), 2, ListBlobsRequest{})).value();
+    std::vector<BlobId> blob_ids(prefixes.size());
+    std::ranges::transform(prefixes, blob_ids.begin(), &BlobPrefix::GetId);
     EXPECT_EQ(blob_ids.size(), kBlobCount);
     co_await Replace(2, 3, [this] { GetServer(3).host.SetFrozen(true); });
     EXPECT_TRUE(co_await WaitForState(2, ReplicaState::kRetired));

@@ -43,8 +43,12 @@ void AppendPages(std::vector<MergedPage>& pages, uint64_t begin, std::span<const
 std::span<const Extent> SelectEdits(const ExtentMap& map) {
   absl::flat_hash_set<size_t> page_indexes;
   uint64_t page_bytes = 0;
+  // The last edit may grow during the merge.
+  const std::optional<BlobId>& last_blob = map.edits.back().blob;
+  const bool keeps_last_edit =
+      last_blob && last_blob->IsGrowable() && IsEnabled(SafetyRule::kMergeKeepsGrowingEdit);
   size_t count = 0;
-  for (; count < std::min(map.edits.size(), kMaxEditCount); ++count) {
+  for (; count < std::min(map.edits.size() - (keeps_last_edit ? 1 : 0), kMaxEditCount); ++count) {
     const ByteRange range = map.edits[count].range;
     for (const size_t index : {map.FindPage(range.begin), map.FindPage(range.end - 1)}) {
       if (!map.pages.empty() && page_indexes.insert(index).second) page_bytes += map.pages[index].blob.size;
@@ -115,7 +119,7 @@ Task<Result<std::vector<MergedPage>>> MergePages(Session& session, const Key& ke
   co_return co_await JoinPages(session, key, map, std::move(pages));
 }
 
-// Writers only append edits, so they do not conflict with a merge of the earlier ones.
+// Writers only append edits or extend the last one, so they do not conflict with a merge of the earlier ones.
 Task<Result<>> MergeEdits(Session& session, FileId file_id) {
   CO_ASSIGN_OR_RETURN(const InodePointer base, co_await ReadInode(session, file_id));
   const ExtentMap& base_map = base->extent_map;
@@ -154,6 +158,24 @@ Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
   co_return result;
 }
 
+// Returns the range of the one edit or extension since `version`, unless it lies beyond the previous end.
+std::optional<ByteRange> FindOverwrittenRange(const Inode& inode, ContentVersion version) {
+  const std::vector<Extent>& edits = inode.extent_map.edits;
+  if (edits.empty()) return std::nullopt;
+  ByteRange range = edits.back().range;
+  if (edits.size() == version.edit_count) range.begin = version.last_edit_end;
+  return range.begin < std::min(range.end, version.size) ? std::optional(range) : std::nullopt;
+}
+
+bool TryExtendEdit(Proposal& proposal, Extent& edit, uint64_t offset, const Buffer& bytes) {
+  if (!edit.blob || edit.range.end != offset) return false;
+  const std::optional<BlobId> extended_id = proposal.TryExtendBlob(*edit.blob, bytes);
+  if (!extended_id) return false;
+  edit.blob = extended_id;
+  edit.range.end += bytes.GetSize();
+  return true;
+}
+
 }  // namespace
 
 Task<Result<>> EditFile(Session& session, FileId file_id,
@@ -171,11 +193,8 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
       const ContentVersion version = GetContentVersion(inode);
       RETURN_IF_ERROR(mutator(proposal, inode));
       edit_count = map.edits.size();
-      const bool has_overwritten = GetContentVersion(inode) != version && edit_count > 0 &&
-                                   map.edits.back().range.begin < version.size;
-      overwritten_range.reset();
-      if (has_overwritten && BlobRepacker::MayHaveSparseBlob(inode))
-        overwritten_range = map.edits.back().range;
+      overwritten_range = FindOverwrittenRange(inode, version);
+      if (overwritten_range && !BlobRepacker::MayHaveSparseBlob(inode)) overwritten_range.reset();
       return {};
     };
     const UpdateMode mode = reservation ? UpdateMode::kReserved : UpdateMode::kCombined;
@@ -201,7 +220,9 @@ void AddDataEdit(Proposal& proposal, uint64_t offset, Buffer bytes) {
   Inode& inode = ModifyInode(proposal);
   const ByteRange range{offset, offset + bytes.GetSize()};
   if (offset < inode.size) proposal.MarkFreesBlobs();
-  inode.extent_map.edits.push_back({range, proposal.AddBlob(std::move(bytes))});
+  std::vector<Extent>& edits = inode.extent_map.edits;
+  if (edits.empty() || !TryExtendEdit(proposal, edits.back(), offset, bytes))
+    edits.push_back({range, proposal.AddGrowableBlob(std::move(bytes))});
   inode.size = std::max(inode.size, range.end);
 }
 

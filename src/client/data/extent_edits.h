@@ -13,7 +13,7 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
 
 // Fails with EFBIG if the file is too fragmented to take more data.
 Result<> CheckExtentLimit(const Inode& inode);
-// Extends the file if needed. REQUIRES: 1 byte to kMaxAtomicBytes.
+// Extends the file if needed, and the last edit if possible. REQUIRES: 1 byte to kMaxAtomicBytes.
 void AddDataEdit(Proposal& proposal, uint64_t offset, Buffer bytes);
 // Leaves the size unchanged.
 void AddHoleEdit(Proposal& proposal, ByteRange range);

@@ -15,7 +15,7 @@
 namespace mendfs {
 namespace {
 
-constexpr ContentVersion kMaxContentVersion{UINT64_MAX, UINT64_MAX, UINT64_MAX};
+constexpr ContentVersion kMaxContentVersion{UINT64_MAX, UINT64_MAX, UINT64_MAX, UINT64_MAX};
 // The time for which a recall waits for a read doubles with each attempt, up to this exponent.
 constexpr int kMaxReadDelayExponent = 7;
 

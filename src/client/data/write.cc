@@ -1,4 +1,4 @@
-// Writes and appends: one accept that carries the inode and one blob.
+// Writes and appends: one accept that carries the inode and the new bytes.
 #include "client/change_times.h"
 #include "client/data/compare_and_write.h"
 #include "client/data/extent_edits.h"

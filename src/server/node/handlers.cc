@@ -5,6 +5,7 @@
 #include "server/heal/records/record_transfer.h"
 #include "server/heal/records/undecided_keys.h"
 #include "server/node/server.h"
+#include "server/replica/blob_reads.h"
 #include "server/replica/disk_monitor.h"
 #include "server/replica/stored_feature_levels.h"
 
@@ -65,17 +66,12 @@ Task<Outcome<ScanReply>> Server::Handle(const Caller& caller, const ScanLostRang
 
 Task<Outcome<ReadBlobsRequest::Reply>> Server::Handle(const Caller& caller, const ReadBlobsRequest& request) {
   if (rpc_server_.IsAbandoned(caller)) co_return tl::unexpected(Status::kBusy);
-  if (request.is_repair) co_return co_await blob_copier_.HandleRepairRead(request);
+  if (request.is_repair) co_return co_await ReadStoredBlobs(replica_.store, request);
   if (request.ranges.empty()) blob_auditor_.RetainGarbage(request.key);
   ReadBlobsRequest::Reply reply(request.ranges.size());
   const auto read_range = [&](const BlobRange& range, std::optional<BlobBytes>& output) -> Task<> {
-    Result<BlobBytes> bytes =
-        co_await replica_.store.ReadBlob(MakeBlobKey(request.key, range.blob), range.offset, range.length);
-    if (bytes) {
-      output = std::move(*bytes);
-    } else {
-      tasks_.Spawn(blob_copier_.CopyRequestedBlob(request.key, range.blob));
-    }
+    output = co_await ReadBlobRange(replica_.store, request.key, range);
+    if (!output) tasks_.Spawn(blob_copier_.CopyRequestedBlob(request.key, range.blob));
   };
   TaskGroup reads(replica_.scheduler);
   for (size_t index = 0; index < reply.size(); ++index) {
@@ -246,7 +242,7 @@ Task<Outcome<CatchUpReply>> Server::Handle(const Caller& /*caller*/, const Catch
 
 Task<Outcome<FetchBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
                                                        const FetchBlobsRequest& request) {
-  co_return co_await replica_.store.ReadBlobsForRepair(request.blob_keys);
+  co_return co_await ReadBlobPrefixes(replica_.store, request.prefixes);
 }
 
 Task<Outcome<FetchRequest::Reply>> Server::Handle(const Caller& /*caller*/, const FetchRequest& request) {
@@ -324,8 +320,14 @@ Task<Outcome<ProposeMembershipReply>> Server::Handle(const Caller& /*caller*/,
 Task<Outcome<ListBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
                                                       const ListBlobsRequest& request) {
   std::vector<std::string> blob_keys = co_await replica_.store.ListBlobs({request.begin}, kMaxBatchCount);
+  const RowPins pins = co_await replica_.store.PinRows(Table::kBlobs, blob_keys);
+  ListBlobsRequest::Reply prefixes;
+  for (std::string& blob_key : blob_keys) {
+    const uint32_t size = replica_.store.GetBlobSize(blob_key);
+    prefixes.push_back({std::move(blob_key), size});
+  }
   co_await replica_.WaitUntilDurable();
-  co_return blob_keys;
+  co_return prefixes;
 }
 
 Task<Outcome<ProgramList>> Server::Handle(const Caller& /*caller*/,

@@ -121,8 +121,8 @@ bool HasValidFields(const ReadRangeRequest& request) {
 }
 
 bool HasValidFields(const FetchBlobsRequest& request) {
-  return request.blob_keys.size() <= kMaxMessageBlobCount &&
-         std::ranges::all_of(request.blob_keys, IsValidBlobKey) &&
+  return request.prefixes.size() <= kMaxMessageBlobCount &&
+         std::ranges::all_of(request.prefixes, IsValidBlobPrefix) &&
          request.CountReplyBytes() <= kMaxBatchBytes;
 }
 

@@ -45,20 +45,6 @@ Task<Outcome<HandoverReply>> RetiredStore::ReadHandoverPage(const HandoverReques
   co_return reply;
 }
 
-Task<ReadBlobsRequest::Reply> ReadStoredBlobs(Store& store, const ReadBlobsRequest& request) {
-  std::vector<std::string> blob_keys(request.ranges.size());
-  std::ranges::transform(request.ranges, blob_keys.begin(),
-                         [&](const BlobRange& range) { return MakeBlobKey(request.key, range.blob); });
-  if (request.is_repair) co_return co_await store.ReadBlobsForRepair(std::move(blob_keys));
-  ReadBlobsRequest::Reply reply(blob_keys.size());
-  for (size_t index = 0; index < reply.size(); ++index) {
-    const BlobRange& range = request.ranges[index];
-    if (Result<BlobBytes> bytes = co_await store.ReadBlob(blob_keys[index], range.offset, range.length))
-      reply[index] = std::move(*bytes);
-  }
-  co_return reply;
-}
-
 Task<> DiscardRows(Store& store) {
   for (uint8_t table_id = 0; table_id < kTableIdLimit; ++table_id) {
     const Table table{table_id};

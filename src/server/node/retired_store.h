@@ -24,8 +24,6 @@ class RetiredStore {
   Acceptor acceptor_{replica_, leases_, page_leases_};
 };
 
-// For a server that does not vote. Blobs are immutable, so any stored one is current.
-Task<ReadBlobsRequest::Reply> ReadStoredBlobs(Store& store, const ReadBlobsRequest& request);
 // Erases every row but the replica's metadata, and every counter. The blobs stay. May be repeated.
 Task<> DiscardRows(Store& store);
 

@@ -14,6 +14,7 @@
 #include "server/node/replacement_policy.h"
 #include "server/node/request_rules.h"
 #include "server/node/retired_store.h"
+#include "server/replica/blob_reads.h"
 #include "server/replica/set_space.h"
 #include "server/storage/disk.h"
 

@@ -18,12 +18,21 @@ constexpr size_t kMaxRenewedRecordBytes = size_t{32} << 10U;
 
 bool IsWellFormed(const AcceptRequest& request, const Value& value) {
   const auto matches_id = [&](const BlobBytes& bytes, const BlobId& id) {
-    return bytes.StartsAt(MakeBlobKey(request.key, id), 0) && bytes.GetSize() == id.size && id.size >= 1 &&
-           id.size <= kMaxAtomicBytes;
+    const uint32_t offset = id.IsGrowable() && request.predecessor ? bytes.GetOffset() : 0;
+    return bytes.StartsAt(MakeBlobKey(request.key, id), offset) && offset < id.size &&
+           bytes.GetSize() == id.size - offset && id.size <= kMaxAtomicBytes;
   };
   return request.record.version.HasRecord() &&
          std::ranges::equal(request.blobs, value.new_blobs, matches_id) &&
          (request.blobs.empty() || GetKind(request.key) == KeyKind::kInode);
+}
+
+// A replica that accepts a version must hold its new blobs whole.
+bool HasPrefixes(Store& store, const AcceptRequest& request, const Value& value) {
+  const auto has_prefix = [&](const BlobBytes& bytes, const BlobId& id) {
+    return bytes.GetOffset() == 0 || store.CanAppendBlob(MakeBlobKey(request.key, id), bytes);
+  };
+  return std::ranges::equal(request.blobs, value.new_blobs, has_prefix);
 }
 
 // A lease on a directory's inode does not cover its summary, nor the history that a change of that adds.
@@ -201,9 +210,7 @@ bool Acceptor::HasSpace(const AcceptRequest& request, const Value& value) {
   if (request.space_need != SpaceNeed::kNone && !HasSpaceBesideDeferredKeys(replica_, request.space_need))
     return false;
   if (request.blobs.empty() || HasSpaceForBlobs(request)) return true;
-  const auto has_blob = [&](const BlobId& id) {
-    return replica_.store.HasBlob(MakeBlobKey(request.key, id));
-  };
+  const auto has_blob = [&](const BlobId& id) { return replica_.HasBlob(MakeBlobPrefix(request.key, id)); };
   return !request.predecessor && (request.may_omit_blobs || std::ranges::all_of(value.new_blobs, has_blob));
 }
 
@@ -225,6 +232,10 @@ Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, c
   }
   if (!HasSpace(request, value)) return Status::kNoSpace;
   if (request.blobs.empty()) return Status::kOk;
+  if (!HasPrefixes(replica_.store, request, value) && IsEnabled(SafetyRule::kAppendNeedsPrefix)) {
+    CountBranch("append refused without its prefix");
+    return Status::kLacksPrefix;
+  }
   return unsynced_blob_bytes_ > LimitUnsyncedBytes(kMaxUnsyncedBlobBytes) ? Status::kBusy : Status::kOk;
 }
 

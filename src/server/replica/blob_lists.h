@@ -10,14 +10,15 @@
 
 namespace mendfs {
 
-// Returns sorted, distinct ids.
+// Returns sorted ids: the longest referenced prefix of each blob.
 inline std::vector<BlobId> ListBlobIds(const Extents& extents) {
   std::vector<BlobId> ids;
   for (const Extent& extent : extents) {
     if (extent.blob) ids.push_back(*extent.blob);
   }
-  std::ranges::sort(ids);
-  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  std::ranges::sort(ids, std::greater());
+  ids.erase(std::ranges::unique(ids, &BlobId::IsSameBlob).begin(), ids.end());
+  std::ranges::reverse(ids);
   return ids;
 }
 

@@ -150,7 +150,9 @@ void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value
   StoreRecord(request.key, state, record, ReplicaMask().set().reset(identity_.GetReplicaIndex()));
   work_tables_.GetTombstones().Flush();
   for (size_t index = 0; index < request.blobs.size(); ++index) {
-    store_.PutBlob(MakeBlobKey(request.key, value.new_blobs[index]), request.blobs[index]);
+    const std::string blob_key = MakeBlobKey(request.key, value.new_blobs[index]);
+    if (IsEnabled(SafetyRule::kAppendNeedsPrefix) || store_.CanAppendBlob(blob_key, request.blobs[index]))
+      store_.AppendBlob(blob_key, request.blobs[index]);
   }
   if (GetKind(request.key) == KeyKind::kInode &&
       (may_have_garbage || (!is_successor && state.traits.has_blobs))) {

@@ -1,6 +1,7 @@
 // The state of one open replica, which the request handlers and the healers share.
 #pragma once
 
+#include "base/test_hooks.h"
 #include "cluster/timing.h"
 #include "protocol/messages.h"
 #include "rpc/peak_delay.h"
@@ -45,12 +46,17 @@ struct Replica {
   void MarkCatchingUp() { catch_up_expiry = scheduler.GetTime() + 2 * timing.digest_interval; }
   bool IsCatchingUp() const { return scheduler.GetTime() < catch_up_expiry; }
 
+  bool HasBlob(const BlobPrefix& prefix) const {
+    return store.GetBlobSize(prefix.key) >= (IsEnabled(SafetyRule::kAuditComparesSizes) ? prefix.size : 1);
+  }
+
+  // REQUIRES: Store::CanAppendBlob.
   void StoreHealedBlob(std::string_view blob_key, BlobBytes bytes) {
     ++counters.healed_blob_count;
     counters.healed_bytes += bytes.GetSize();
     space.CountHealedBytes(bytes.GetSize());
     MarkCatchingUp();
-    store.PutBlob(blob_key, std::move(bytes));
+    store.AppendBlob(blob_key, std::move(bytes));
   }
 
   // Whatever was read from the store may leave the process after this.

@@ -124,13 +124,14 @@ class Pass {
 
   Task<> CheckForLostData(const Key& key, const Version& version, const Inode& inode,
                           const SetContent& content, const Result<std::set<BlobId>>& referenced_ids) {
-    const auto has_blob = [&](const BlobId& id) {
-      return std::ranges::any_of(content, [&](const ReplicaContent& replica) {
-        return std::ranges::binary_search(replica.blob_ids, id);
-      });
+    const auto get_blob_size = [&](const BlobId& id) {
+      uint32_t size = 0;
+      for (const ReplicaContent& replica : content) size = std::max(size, replica.GetBlobSize(id));
+      return size;
     };
+    const auto has_blob = [&](const BlobId& id) { return get_blob_size(id) >= id.size; };
     if (referenced_ids && std::ranges::all_of(*referenced_ids, has_blob)) co_return;
-    std::vector<ByteRange> ranges = co_await ListLostRanges(session_, key, inode, has_blob);
+    std::vector<ByteRange> ranges = co_await ListLostRanges(session_, key, inode, get_blob_size);
     if (!ranges.empty() && findings_.Confirm(key, HashVersion(version), "lost data"))
       findings_.report.damaged_files.push_back({GetFileId(key), std::move(ranges)});
   }
@@ -167,7 +168,9 @@ class Pass {
         return "has another value under the same version";
     }
     if (!referenced_ids) return nullptr;
-    if (!std::ranges::includes(replica.blob_ids, *referenced_ids)) return "lacks a blob";
+    // A blob is longer than its id after an append that was never chosen.
+    const auto has_blob = [&](const BlobId& id) { return replica.GetBlobSize(id) >= id.size; };
+    if (!std::ranges::all_of(*referenced_ids, has_blob)) return "lacks a blob";
     return replica.blob_ids.size() > referenced_ids->size() ? "holds a blob that nothing references"
                                                             : nullptr;
   }

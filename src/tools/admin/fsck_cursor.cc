@@ -8,6 +8,11 @@
 
 namespace mendfs {
 
+uint32_t ReplicaContent::GetBlobSize(const BlobId& id) const {
+  const auto stored = std::ranges::lower_bound(blob_ids, id.GetIdentity());
+  return stored != blob_ids.end() && stored->IsSameBlob(id) ? stored->size : 0;
+}
+
 template <typename RequestType>
 Task<Result<typename RequestType::Reply>> ReplicaCursor::AskReplica(RequestType request) {
   Retry retry(set_.GetCluster(), timeout_);
@@ -63,11 +68,11 @@ Task<Result<>> ReplicaCursor::Refill() {
     std::ranges::move(reply.rows, std::back_inserter(rows_));
     next_row_key_ = std::move(reply.next_key);
   }
-  if (blob_keys_.empty() && next_blob_key_) {
-    CO_ASSIGN_OR_RETURN(auto keys, co_await AskReplica(ListBlobsRequest{*next_blob_key_}));
+  if (blobs_.empty() && next_blob_key_) {
+    CO_ASSIGN_OR_RETURN(auto blobs, co_await AskReplica(ListBlobsRequest{*next_blob_key_}));
     next_blob_key_ =
-        keys.size() < kMaxBatchCount ? std::nullopt : std::optional(GetSuccessorKey(keys.back()));
-    std::ranges::move(keys, std::back_inserter(blob_keys_));
+        blobs.size() < kMaxBatchCount ? std::nullopt : std::optional(GetSuccessorKey(blobs.back().key));
+    std::ranges::move(blobs, std::back_inserter(blobs_));
   }
   co_return {};
 }
@@ -75,7 +80,7 @@ Task<Result<>> ReplicaCursor::Refill() {
 Task<Result<std::optional<Key>>> ReplicaCursor::PeekKey() {
   CO_RETURN_IF_ERROR(co_await Refill());
   std::optional<Key> key;
-  if (!blob_keys_.empty()) key = GetInodeKeyOfBlob(blob_keys_.front());
+  if (!blobs_.empty()) key = GetInodeKeyOfBlob(blobs_.front().key);
   if (!rows_.empty() && (!key || rows_.front().key < *key)) key = rows_.front().key;
   co_return key;
 }
@@ -86,10 +91,10 @@ Task<Result<ReplicaContent>> ReplicaCursor::TakeContent(const Key& key) {
     content.record = std::move(rows_.front().record);
     rows_.pop_front();
   }
-  while (!blob_keys_.empty() && GetInodeKeyOfBlob(blob_keys_.front()) == key) {
-    content.blob_ids.push_back(GetBlobId(blob_keys_.front()));
-    blob_keys_.pop_front();
-    if (blob_keys_.empty()) CO_RETURN_IF_ERROR(co_await Refill());
+  while (!blobs_.empty() && GetInodeKeyOfBlob(blobs_.front().key) == key) {
+    if (blobs_.front().size > 0) content.blob_ids.push_back(blobs_.front().GetId());
+    blobs_.pop_front();
+    if (blobs_.empty()) CO_RETURN_IF_ERROR(co_await Refill());
   }
   std::ranges::sort(content.blob_ids);
   co_return content;

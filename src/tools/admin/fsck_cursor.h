@@ -14,7 +14,10 @@ namespace mendfs {
 
 struct ReplicaContent {
   Record record;
-  std::vector<BlobId> blob_ids;  // Sorted.
+  std::vector<BlobId> blob_ids;  // Sorted, and with the stored sizes.
+
+  // Is 0 if the blob is absent, and may differ from `id.size` if it is growable.
+  uint32_t GetBlobSize(const BlobId& id) const;
 };
 
 class ReplicaCursor {
@@ -40,7 +43,7 @@ class ReplicaCursor {
   Duration timeout_;
   std::deque<ScanRow> rows_;
   std::optional<Key> next_row_key_ = Key();
-  std::deque<std::string> blob_keys_;
+  std::deque<BlobPrefix> blobs_;
   std::optional<std::string> next_blob_key_ = std::string();
 };
 

@@ -28,7 +28,7 @@ std::string FormatEntryPath(Key key, const absl::flat_hash_map<FileId, Key>& dir
 }  // namespace
 
 Task<std::vector<ByteRange>> ListLostRanges(Session& session, const Key& inode_key, const Inode& inode,
-                                            std::function<bool(const BlobId&)> has_blob) {
+                                            std::function<uint32_t(const BlobId&)> get_blob_size) {
   std::vector<ByteRange> ranges;
   const auto add_range = [&](ByteRange range) {
     range.end = std::min(range.end, inode.size);
@@ -38,14 +38,17 @@ Task<std::vector<ByteRange>> ListLostRanges(Session& session, const Key& inode_k
   };
   const ExtentMap& map = inode.extent_map;
   for (size_t index = 0; index < map.GetPageCount(); ++index) {
-    if (!map.pages.empty() && !has_blob(map.pages[index].blob)) {
+    if (!map.pages.empty() && get_blob_size(map.pages[index].blob) == 0) {
       add_range(map.GetPageRange(index));
       continue;
     }
     // The caller reports a page that is unreadable for another reason.
     const Result<Extents> extents = co_await LoadExtents(session, inode_key, map, map.GetPageRange(index));
     for (const Extent& extent : extents.value_or(Extents())) {
-      if (extent.blob && !has_blob(*extent.blob)) add_range(extent.range);
+      if (!extent.blob) continue;
+      const uint32_t readable_bytes =
+          std::max(get_blob_size(*extent.blob), extent.blob_offset) - extent.blob_offset;
+      add_range({extent.range.begin + readable_bytes, extent.range.end});
     }
   }
   co_return ranges;

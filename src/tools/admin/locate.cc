@@ -39,7 +39,7 @@ Task<> CountMissingBlobs(Session& session, Key key, const std::set<BlobId>& blob
   for (auto next = blob_ids.begin(); next != blob_ids.end();) {
     ReadBlobsRequest request{.key = key, .is_repair = true};
     for (; next != blob_ids.end() && request.ranges.size() < kMaxBatchCount / 4; ++next)
-      request.ranges.push_back({*next, 0, 1});
+      request.ranges.push_back({*next, next->size - 1, 1});
     const auto reply = co_await CallReplica(session.cluster.GetSetOfKey(key), replica_index,
                                             std::move(request), GetDeadline(session));
     if (!reply) co_return;

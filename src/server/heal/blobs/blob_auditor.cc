@@ -364,8 +364,8 @@ Task<bool> BlobAuditor::CopyBlobs(Audit& audit, std::span<const BlobId> blob_ids
   const std::vector<std::string> blob_keys = MakeBlobKeys(audit.key, blob_ids);
   const RowPins pins = co_await store.PinRows(Table::kBlobs, blob_keys);
   const auto has_all_blobs = [&] {
-    return std::ranges::all_of(blob_keys,
-                               [&](const std::string& blob_key) { return store.HasBlob(blob_key); });
+    return std::ranges::all_of(
+        blob_ids, [&](const BlobId& id) { return context_.replica.HasBlob(MakeBlobPrefix(audit.key, id)); });
   };
   if (has_all_blobs()) co_return true;
   if (audit.mode == CopyMode::kNone) co_return false;
@@ -419,7 +419,8 @@ Task<> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
     std::vector<std::string> garbage_keys;
     std::ranges::copy_if(blob_keys, std::back_inserter(garbage_keys), [&](const std::string& blob_key) {
       const BlobId id = GetBlobId(blob_key);
-      return id.version <= audit.version && !std::ranges::binary_search(audit.referenced_ids, id);
+      return id.version <= audit.version &&
+             !std::ranges::binary_search(audit.referenced_ids, id, {}, &BlobId::GetIdentity);
     });
     co_await EraseBlobs(std::move(garbage_keys));
     if (blob_keys.size() < kBatchSize) co_return;

@@ -13,17 +13,23 @@ namespace {
 constexpr size_t kMaxRangeBlobCount = 128;
 constexpr size_t kMaxRequestedCount = 8;
 
+// Returns the stored size if the rest of `prefix` can be appended there, and otherwise 0.
+uint32_t GetCopyOffset(Store& store, const BlobPrefix& prefix) {
+  const uint32_t size = store.GetBlobSize(prefix.key);
+  return size < prefix.size && store.CanAppendBlob(prefix.key, BlobBytes(0, size, {}, {})) ? size : 0;
+}
+
 }  // namespace
 
 HealLock::~HealLock() {
   for (const std::string& blob_key : blob_keys_) copier_.locked_blob_keys_.erase(blob_key);
 }
 
-bool HealLock::TryAdd(const std::string& blob_key) {
+bool HealLock::TryAdd(const BlobPrefix& prefix) {
   Replica& replica = copier_.context_.replica;
-  if (replica.store.HasBlob(blob_key)) return false;
-  if (copier_.locked_blob_keys_.insert(blob_key).second) {
-    blob_keys_.push_back(blob_key);
+  if (replica.HasBlob(prefix)) return false;
+  if (copier_.locked_blob_keys_.insert(prefix.key).second) {
+    blob_keys_.push_back(prefix.key);
     return true;
   }
   CountBranch("second healer skips a locked range");
@@ -49,7 +55,7 @@ Task<Result<>> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer,
     std::vector<BlobId> range;
     for (size_t byte_count = 0; next != blob_ids.end() && range.size() < kMaxRangeBlobCount; ++next) {
       if (!range.empty() && byte_count + next->size > kMaxAtomicBytes) break;
-      if (!lock.TryAdd(MakeBlobKey(key, *next))) continue;
+      if (!lock.TryAdd(MakeBlobPrefix(key, *next))) continue;
       range.push_back(*next);
       byte_count += next->size;
     }
@@ -92,13 +98,6 @@ bool BlobCopier::AdmitBlobs(const Key& key, Version referrer) {
   return true;
 }
 
-Task<ReadBlobsRequest::Reply> BlobCopier::HandleRepairRead(const ReadBlobsRequest& request) {
-  std::vector<std::string> blob_keys;
-  blob_keys.reserve(request.ranges.size());
-  for (const BlobRange& range : request.ranges) blob_keys.push_back(MakeBlobKey(request.key, range.blob));
-  co_return co_await context_.replica.store.ReadBlobsForRepair(std::move(blob_keys));
-}
-
 Task<> BlobCopier::CopyRequestedBlob(Key key, BlobId blob_id) {
   RecordTable& records = context_.replica.records;
   if (requested_count_ >= kMaxRequestedCount || blob_id.size > kMaxAtomicBytes) co_return;
@@ -107,7 +106,7 @@ Task<> BlobCopier::CopyRequestedBlob(Key key, BlobId blob_id) {
   const RowPins pins = co_await context_.replica.store.PinRows(std::move(rows));
   HealLock lock(*this);
   if (requested_count_ >= kMaxRequestedCount || blob_id.version > records.LoadState(key).version ||
-      !records.GetAudits().MayLackBlobs(key) || !lock.TryAdd(MakeBlobKey(key, blob_id)))
+      !records.GetAudits().MayLackBlobs(key) || !lock.TryAdd(MakeBlobPrefix(key, blob_id)))
     co_return;
   CountBranch("on-access blob heal");
   ++requested_count_;
@@ -119,8 +118,13 @@ Task<Result<>> BlobCopier::CopyRange(const Key& key, Version referrer, std::span
   Replica& replica = context_.replica;
   if (!replica.HasSpaceForCopies()) co_return MakeError(ENOSPC);
   const BlobFetchOptions options{.is_repair = true, .excluded_replica = replica.identity.GetReplicaIndex()};
-  Result<std::vector<BlobBytes>> fetched =
-      co_await FetchWholeBlobs(context_.GetPeers(), key, blob_ids, options);
+  // A blob that keeps growing would otherwise be copied whole after each write.
+  std::vector<BlobRange> ranges;
+  for (const BlobId& id : blob_ids) {
+    const uint32_t offset = GetCopyOffset(replica.store, MakeBlobPrefix(key, id));
+    ranges.push_back({id, offset, id.size - offset});
+  }
+  Result<std::vector<BlobBytes>> fetched = co_await FetchBlobs(context_.GetPeers(), key, ranges, options);
   if (!fetched) {
     if (auto retired_blobs = co_await context_.GetRetiredMembers().FetchBlobs(key, blob_ids))
       fetched = std::move(*retired_blobs);
@@ -131,7 +135,10 @@ Task<Result<>> BlobCopier::CopyRange(const Key& key, Version referrer, std::span
   if (!replica.HasSpaceForCopies()) co_return MakeError(ENOSPC);
   if (!AdmitBlobs(key, referrer)) co_return {};
   for (size_t index = 0; index < blobs.size(); ++index) {
-    replica.StoreHealedBlob(MakeBlobKey(key, blob_ids[index]), std::move(blobs[index]));
+    const std::string blob_key = MakeBlobKey(key, blob_ids[index]);
+    // A read may have discarded the prefix meanwhile, which has queued another audit.
+    if (replica.store.CanAppendBlob(blob_key, blobs[index]))
+      replica.StoreHealedBlob(blob_key, std::move(blobs[index]));
   }
   co_await replica.WaitUntilDurable();
   co_return {};

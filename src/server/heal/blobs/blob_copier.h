@@ -23,8 +23,8 @@ class HealLock {
       : copier_(other.copier_), blob_keys_(std::exchange(other.blob_keys_, {})) {}
   ~HealLock();
 
-  // Returns false if the blob is present or another healer has locked it.
-  bool TryAdd(const std::string& blob_key);
+  // Returns false if the prefix is present or another healer has locked its blob.
+  bool TryAdd(const BlobPrefix& prefix);
 
  private:
   BlobCopier& copier_;
@@ -43,8 +43,6 @@ class BlobCopier {
   Task<Result<>> CopyMissingBlobs(const Key& key, Version referrer, std::span<const BlobId> blob_ids);
   // On-access heal: a client has asked for the blob. It goes ahead of the background work.
   Task<> CopyRequestedBlob(Key key, BlobId blob_id);
-  // The peer's side of a copy.
-  Task<ReadBlobsRequest::Reply> HandleRepairRead(const ReadBlobsRequest& request);
 
   // Must precede the storing of copied blobs, without a suspension. Returns false if the file is deleted.
   // Unless its version is still `referrer`, a later audit frees those that it does not reference.

@@ -208,7 +208,7 @@ Task<bool> BlobStream::CopyWindow(Source& source, const BlobWindowListing& listi
     std::vector<uint32_t> locked_indexes;
     size_t byte_count = 0;
     for (const uint32_t index : remaining.first(count)) {
-      if (!lock.TryAdd(listing.blob_keys[index])) continue;
+      if (!lock.TryAdd({listing.blob_keys[index], GetBlobId(listing.blob_keys[index]).size})) continue;
       locked_indexes.push_back(index);
       byte_count += GetBlobId(listing.blob_keys[index]).size;
     }

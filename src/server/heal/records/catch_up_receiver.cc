@@ -12,6 +12,7 @@
 #include "server/heal/membership/range_copy.h"
 #include "server/heal/peer_header_check.h"
 #include "server/heal/repair_job.h"
+#include "server/heal/table_cursor.h"
 
 namespace mendfs {
 namespace {
@@ -135,7 +136,7 @@ Task<bool> CatchUpReceiver::InstallSomeRecords(Page& page, std::vector<BatchItem
   std::vector<BatchItem> small_files;
   std::vector<BatchItem> ready;
   for (const BatchItem& item : std::exchange(items, {}))
-    (page.decoded.records[item.index].blob_keys.empty() ? ready : small_files).push_back(item);
+    (page.decoded.records[item.index].prefixes.empty() ? ready : small_files).push_back(item);
   std::vector<BatchItem> files;
   FetchBlobsRequest request;
   uint64_t byte_count = 0;
@@ -147,11 +148,11 @@ Task<bool> CatchUpReceiver::InstallSomeRecords(Page& page, std::vector<BatchItem
       return;
     }
     files.push_back(item);
-    for (const std::string& blob_key : received.blob_keys)
-      byte_count += GetBlobId(request.blob_keys.emplace_back(blob_key)).size;
+    for (const BlobPrefix& prefix : received.prefixes)
+      byte_count += request.prefixes.emplace_back(prefix).size;
   };
   if (!co_await context_.VisitStates(page.batch, small_files, add_if_missing)) co_return false;
-  const RowPins pins = co_await store.PinRows(Table::kBlobs, request.blob_keys);
+  const RowPins pins = co_await store.PinRows(Table::kBlobs, GetKeys(request.prefixes));
   if (!co_await FetchBlobs(page, files, std::move(request))) co_return false;
   ready.insert(ready.end(), files.begin(), files.end());
   const auto install_record = [&](BatchItem& item) { InstallOrRefuse(page, item); };
@@ -160,14 +161,14 @@ Task<bool> CatchUpReceiver::InstallSomeRecords(Page& page, std::vector<BatchItem
 
 Task<bool> CatchUpReceiver::FetchBlobs(Page& page, std::span<const BatchItem> files,
                                        FetchBlobsRequest request) {
-  const size_t blob_count = request.blob_keys.size();
+  const size_t blob_count = request.prefixes.size();
   if (blob_count == 0 || !context_.replica.HasSpaceForCopies()) co_return true;
   auto reply = co_await CallReplica(context_.GetPeers(), page.peer_index, std::move(request));
   if (!reply || reply->size() != blob_count) co_return false;
   auto blob = reply->begin();
   for (const BatchItem& file : files) {
     ReceivedRecord& received = page.decoded.records[file.index];
-    std::vector<BlobBytes> blobs(received.blob_keys.size());
+    std::vector<BlobBytes> blobs(received.prefixes.size());
     for (BlobBytes& bytes : blobs) bytes = std::move(*blob++).value_or(BlobBytes());
     received.SetBlobs(std::move(blobs));
   }

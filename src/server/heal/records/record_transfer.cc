@@ -9,6 +9,7 @@
 #include "rpc/call.h"
 #include "server/heal/repair_job.h"
 #include "server/replica/blob_lists.h"
+#include "server/replica/blob_reads.h"
 
 namespace mendfs {
 namespace {
@@ -52,27 +53,27 @@ bool MayBeBelowLostRecord(const Replica& replica, const Key& key, size_t peer_in
 }  // namespace
 
 void ReceivedRecord::SetBlobs(std::vector<BlobBytes> candidates) {
-  const auto is_whole_blob = [](const BlobBytes& bytes, const std::string& blob_key) {
-    return bytes.GetSize() == GetBlobId(blob_key).size && bytes.StartsAt(blob_key, 0);
+  const auto is_whole_blob = [](const BlobBytes& bytes, const BlobPrefix& prefix) {
+    return bytes.GetSize() == prefix.size && bytes.StartsAt(prefix.key, 0);
   };
-  if (std::ranges::equal(candidates, blob_keys, is_whole_blob)) blobs = std::move(candidates);
+  if (std::ranges::equal(candidates, prefixes, is_whole_blob)) blobs = std::move(candidates);
 }
 
 std::optional<ReceivedRecord> DecodeReceivedRecord(std::string_view key, const Record& record) {
   const Result<Value> value = DecodeValue(key, record.value);
   if (!value || !record.version.HasRecord() || record.version.ballot.clock > kMaxClock) return std::nullopt;
   ReceivedRecord received{.record = {record, *value}};
-  for (const BlobId& id : ListSmallFileBlobs(*value)) received.blob_keys.push_back(MakeBlobKey(key, id));
+  for (const BlobId& id : ListSmallFileBlobs(*value)) received.prefixes.push_back(MakeBlobPrefix(key, id));
   return received;
 }
 
 bool InstallRecord(Replica& replica, StateBatch& batch, BatchItem& item, ReceivedRecord& received) {
-  auto& [record, holders, blobs, blob_keys] = received;
-  const auto try_load_row = [&](const std::string& blob_key) {
-    return replica.store.TryLoadRow(Table::kBlobs, blob_key);
+  auto& [record, holders, blobs, prefixes] = received;
+  const auto try_load_row = [&](const BlobPrefix& prefix) {
+    return replica.store.TryLoadRow(Table::kBlobs, prefix.key);
   };
   const bool has_blobs =
-      !blobs.empty() && replica.HasSpaceForCopies() && std::ranges::all_of(blob_keys, try_load_row);
+      !blobs.empty() && replica.HasSpaceForCopies() && std::ranges::all_of(prefixes, try_load_row);
   const Version version = record.version;
   const Version previous_version =
       std::exchange(item.version, batch.StoreLearned(item.index, record, holders, has_blobs));
@@ -80,8 +81,8 @@ bool InstallRecord(Replica& replica, StateBatch& batch, BatchItem& item, Receive
   if (version != previous_version) ++replica.counters.learned_record_count;
   for (size_t index = 0; has_blobs && index < blobs.size(); ++index) {
     CountBranch("blob travels with its record");
-    if (!replica.store.HasBlob(blob_keys[index]))
-      replica.StoreHealedBlob(blob_keys[index], std::move(blobs[index]));
+    if (!replica.HasBlob(prefixes[index]))
+      replica.StoreHealedBlob(prefixes[index].key, std::move(blobs[index]));
   }
   return has_blobs;
 }
@@ -93,7 +94,7 @@ Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const Fetch
   const MissedLog& missed_log = replica.records.GetWorkTables().GetMissedLog();
   FetchRequest::Reply reply;
   reply.reserve(items.size());
-  std::vector<std::string> blob_keys;
+  std::vector<BlobPrefix> prefixes;
   size_t byte_count = 0;
   const auto add_record = [&](const BatchItem& item) {
     if (byte_count >= kMaxReplyBytes) return;
@@ -105,7 +106,7 @@ Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const Fetch
     if (state.traits.file_bytes == 0 || state.traits.file_bytes > kMaxSmallFileBytes) return;
     if (!fetched.record.version.HasRecord()) return;  // The store has failed, and the reply is never sent.
     for (const BlobId& id : ListSmallFileBlobs(DecodeTrusted<Value>(fetched.record.value))) {
-      blob_keys.push_back(MakeBlobKey(batch.GetKey(item.index), id));
+      prefixes.push_back(MakeBlobPrefix(batch.GetKey(item.index), id));
       fetched.blobs.emplace_back();
       byte_count += id.size;
     }
@@ -114,8 +115,7 @@ Task<Outcome<FetchRequest::Reply>> HandleFetch(HealContext& context, const Fetch
     co_return tl::unexpected(Status::kWrongEpoch);
   const LogPosition position = replica.store.GetPosition();
 
-  std::vector<std::optional<BlobBytes>> blobs =
-      co_await replica.store.ReadBlobsForRepair(std::move(blob_keys));
+  std::vector<std::optional<BlobBytes>> blobs = co_await ReadBlobPrefixes(replica.store, prefixes);
   auto blob = blobs.begin();
   for (FetchedRecord& fetched : reply) {
     for (BlobBytes& bytes : fetched.blobs) bytes = std::move(*blob++).value_or(BlobBytes());
@@ -143,7 +143,7 @@ Task<std::vector<size_t>> FetchRecords(HealContext& context, size_t peer_index, 
     std::vector<std::string> blob_keys;
     for (size_t index = 0; index < records.size(); ++index) {
       if (records[index] && items[index].version.HasRecord())
-        std::ranges::copy(records[index]->blob_keys, std::back_inserter(blob_keys));
+        std::ranges::transform(records[index]->prefixes, std::back_inserter(blob_keys), &BlobPrefix::key);
     }
     const RowPins pins = co_await replica.store.PinRows(Table::kBlobs, std::move(blob_keys));
     if (replica.identity.GetEpoch() != epoch) break;

@@ -14,10 +14,10 @@ inline constexpr uint64_t kMaxSmallFileBytes = uint64_t{32} << 10U;
 struct ReceivedRecord {
   EncodedRecord record;
   ReplicaMask holders;
-  std::vector<BlobBytes> blobs;        // Those of `blob_keys`, or none.
-  std::vector<std::string> blob_keys;  // Of a small file.
+  std::vector<BlobBytes> blobs;      // Those of `prefixes`, or none.
+  std::vector<BlobPrefix> prefixes;  // Of a small file.
 
-  // Ignores `candidates` unless they are exactly the blobs of `blob_keys`.
+  // Ignores `candidates` unless they are exactly the bytes of `prefixes`.
   void SetBlobs(std::vector<BlobBytes> candidates);
 };
 
