@@ -8,12 +8,24 @@
 #include <vector>
 
 #include "base/blob_bytes.h"
+#include "protocol/keys.h"
 
 namespace mendfs {
 
+// The bytes of `prefix` from `offset` on. Only a growable blob has a nonzero offset.
+struct ListedBlob {
+  BlobPrefix prefix;
+  uint32_t offset = 0;
+
+  uint32_t GetSize() const { return prefix.size - offset; }
+  bool IsValid() const {
+    return IsValidBlobPrefix(prefix) && offset < (prefix.GetId().IsGrowable() ? prefix.size : 1);
+  }
+};
+
 struct BlobWindowListing {
   uint64_t window_id = 0;
-  std::vector<std::string> blob_keys;
+  std::vector<ListedBlob> blobs;
   uint64_t read_bytes = 0;               // Garbage and records included.
   std::optional<uint64_t> next_address;  // Opaque. Empty if nothing follows on the disk.
 };
@@ -21,7 +33,8 @@ struct BlobWindowListing {
 // Reads adjacent blobs from the disk, and keeps them in memory for ReadBlobWindowRequest.
 struct ListBlobWindowRequest {
   using Reply = BlobWindowListing;
-  std::string first_blob_key;  // If not empty, the window starts near this blob instead of at `address`.
+  // If not empty, `address` is an offset in this blob, and the window starts near that byte.
+  std::string first_blob_key;
   uint64_t address = 0;
   uint32_t byte_count = 0;  // A hint.
 };

@@ -72,10 +72,7 @@ bool IsWellFormedReply(std::type_identity<ListBlobsRequest> /*type*/, const List
 }
 
 bool IsWellFormedReply(std::type_identity<ListBlobWindowRequest> /*type*/, const BlobWindowListing& reply) {
-  const auto is_valid = [](const std::string& key) {
-    return IsValidBlobKey(key) && GetBlobId(key).size > 0 && GetBlobId(key).size <= kMaxAtomicBytes;
-  };
-  return reply.read_bytes <= UINT32_MAX && std::ranges::all_of(reply.blob_keys, is_valid);
+  return reply.read_bytes <= UINT32_MAX && std::ranges::all_of(reply.blobs, &ListedBlob::IsValid);
 }
 
 bool IsWellFormedReply(std::type_identity<ListAuditsRequest> /*type*/,

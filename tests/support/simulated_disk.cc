@@ -599,7 +599,11 @@ Task<Result<>> SimulatedDisk::WriteOwnerLabel(std::string label) {
 Task<Result<>> SimulatedDisk::SetVolumeAside() {
   co_await WaitForLatency();
   set_aside_labels_.push_back(image_.owner_label);
-  for (auto& [number, segment] : image_.segments) set_aside_segments_.push_back(std::move(segment.bytes));
+  for (const bool is_log : {false, true}) {
+    for (auto& [number, segment] : image_.segments) {
+      if (IsLogSegment(number) == is_log) set_aside_segments_.push_back(std::move(segment.bytes));
+    }
+  }
   Wipe();
   co_await WaitForLatency();
   co_return {};

@@ -22,6 +22,7 @@ struct FileShape {
   size_t file_count = 0;
   size_t write_count = 0;
   size_t write_bytes = 0;
+  bool is_descending = false;  // Then no write is an append, and each has a blob of its own.
 
   size_t GetTotalBytes() const { return file_count * write_count * write_bytes; }
 };
@@ -48,6 +49,27 @@ class BlobStreamTest : public testing::Test, public DirectedRun {
       co_await mount_.host.Sleep(shape.write_count * 10us);
     }
     co_await writers.WaitForAll();
+  }
+
+  // The sources stay busy, so they do not join the fragments of the files before the copy.
+  Task<> ExpectRebuildRateOfFragments(DeviceSpeed speed, double min_ratio) {
+    co_await WriteFiles(kFramesInPieces);
+    TaskScope writer;
+    writer.Spawn(KeepStoresBusy());
+    co_await Sleep(10s);
+    GetServer(kTargetIndex).Crash(CrashType::kProcess);
+    GetServer(kTargetIndex).disk.Wipe();
+    SetDiskSpeed(speed);
+    const uint64_t received_bytes = GetReceivedBytes();
+    EXPECT_GE(co_await MeasureCopy(kFramesInPieces.GetTotalBytes()), min_ratio * speed.bytes_per_second);
+    EXPECT_LE(GetReceivedBytes() - received_bytes, 1.05 * kFramesInPieces.GetTotalBytes());
+  }
+
+  Task<> KeepStoresBusy() {
+    while (true) {
+      co_await CreateFile(locations_.emplace_back(kRootId, std::to_string(locations_.size())));
+      co_await mount_.host.Sleep(1s);
+    }
   }
 
   Task<> WriteAndWipe(FileShape shape) {
@@ -187,7 +209,8 @@ class BlobStreamTest : public testing::Test, public DirectedRun {
 
   // Every eighth block is overwritten. The dead blobs stay in the sources' segments, where a run meets them.
   Task<> RebuildOverwrittenFiles() {
-    constexpr FileShape kShape{.file_count = 64, .write_count = 128, .write_bytes = 16384};
+    constexpr FileShape kShape{
+        .file_count = 64, .write_count = 128, .write_bytes = 16384, .is_descending = true};
     co_await WriteFiles(kShape);
     for (const FileId file_id : file_ids_) {
       for (size_t index = 0; index < kShape.write_count; index += 8)
@@ -253,13 +276,13 @@ class BlobStreamTest : public testing::Test, public DirectedRun {
         target.host, *store, options.timing,
         Identity(target.host, *store, options.timing,
                  LoadMetadata(*store, options.cluster_map, kTargetIndex).value(), {}, [](const Error&) {})};
-    std::vector<std::string> blob_keys;
+    std::vector<BlobPrefix> prefixes;
     for (const FileId file_id : file_ids_) {
       const Key key = MakeInodeKey(file_id);
       const SnapshotPointer file = (co_await client_.GetSession().reader.Read(key)).value();
       replica.records.StoreLearned(key, {file->version, Encode(file->value)}, file->value,
                                    ReplicaMask().set());
-      blob_keys.push_back(MakeBlobKey(key, ListUnpagedBlobs(file->value).at(0)));
+      prefixes.push_back(MakeBlobPrefix(key, ListUnpagedBlobs(file->value).at(0)));
     }
     co_await QueueRebuiltFiles(replica);
     for (const size_t index : {0, 1}) GetServer(index).Crash(CrashType::kProcess);
@@ -273,9 +296,12 @@ class BlobStreamTest : public testing::Test, public DirectedRun {
     stream.audit_copied_file = [](Key) -> Task<> { co_return; };
     const InodeFilter has_even_slot = [](const Key& key) { return GetSlot(key) % 2 == 0; };
     stream.SetScope({{{&context.GetPeers(), 0}}, has_even_slot});
-    for (const std::string& blob_key : blob_keys) co_await stream.WaitForBlobs({&blob_key, 1});
-    for (const std::string& blob_key : blob_keys)
-      EXPECT_EQ(store->HasBlob(blob_key), has_even_slot(GetInodeKeyOfBlob(blob_key)));
+    for (const BlobPrefix& prefix : prefixes) {
+      const BlobId id = prefix.GetId();
+      co_await stream.WaitForBlobs(GetInodeKeyOfBlob(prefix.key), {&id, 1});
+    }
+    for (const BlobPrefix& prefix : prefixes)
+      EXPECT_EQ(replica.HasBlob(prefix), has_even_slot(GetInodeKeyOfBlob(prefix.key)));
   }
 
   Task<> CopyWithinScopeAndRebuild() {
@@ -304,7 +330,8 @@ class BlobStreamTest : public testing::Test, public DirectedRun {
   Task<> WriteFile(FileShape shape) {
     const FileId file_id =
         co_await CreateFile(locations_.emplace_back(kRootId, std::to_string(locations_.size())));
-    for (size_t index = 0; index < shape.write_count; ++index) co_await WriteBlock(file_id, shape, index);
+    for (size_t index = 0; index < shape.write_count; ++index)
+      co_await WriteBlock(file_id, shape, shape.is_descending ? shape.write_count - 1 - index : index);
     file_ids_.push_back(file_id);
   }
 
@@ -373,6 +400,16 @@ TEST_F(BlobStreamTest, IdleHardDisksRebuildLargeFrames) {
 
 TEST_F(BlobStreamTest, IdleHardDisksRebuildFramesInPieces) {
   RunScenario(ExpectRebuildRate(kFramesInPieces, kHardDiskSpeed, 0.7, /*has_load=*/false));
+}
+
+// A sixth of this log is records, and two runs that meet both read the 30 MiB over which the blobs are
+// spread.
+TEST_F(BlobStreamTest, HardDisksRebuildFramesThatAreNotJoinedYet) {
+  RunScenario(ExpectRebuildRateOfFragments(kHardDiskSpeed, 0.55));
+}
+
+TEST_F(BlobStreamTest, SolidStateDisksRebuildFramesThatAreNotJoinedYet) {
+  RunScenario(ExpectRebuildRateOfFragments(kSolidStateSpeed, 0.7));
 }
 
 TEST_F(BlobStreamTest, IdleHardDisksRebuildSmallFiles) {

@@ -168,7 +168,7 @@ TEST_F(StorageParityTest, ScrubRewritesARestoredBlob) {
   ExpectIntactStore();
 }
 
-TEST_F(StorageParityTest, CompactionRestoresABlob) {
+TEST_F(StorageParityTest, CompactionRestoresABlobAndKeepsAParitySector) {
   options.scrub_bytes_per_second = 0;
   ASSERT_EQ(Reopen(), 0);
   for (const std::string key : {"damaged", "moved"})
@@ -182,6 +182,7 @@ TEST_F(StorageParityTest, CompactionRestoresABlob) {
   flip_bit("marker of damaged");
   Sleep(15s);
   ASSERT_FALSE(disk.GetImage().segments.contains(0));
+  flip_bit("marker of moved");
   ExpectIntactStore();
 }
 

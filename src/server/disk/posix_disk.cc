@@ -8,6 +8,7 @@
 #include "runtime/worker_pool.h"
 #include "server/disk/file.h"
 #include "server/disk/posix_volume.h"
+#include "server/storage/log_format.h"
 
 namespace mendfs {
 namespace {
@@ -115,6 +116,10 @@ Task<Result<std::vector<std::string>>> PosixDisk::ListSetAsideSegments() {
          entry.increment(error)) {
       if (entry->path().extension() == ".segment") paths->push_back(entry->path());
     }
+    std::ranges::sort(*paths, {}, [](const std::filesystem::path& path) {
+      const SegmentNumber number = std::strtoull(path.stem().c_str(), nullptr, 10);
+      return std::tuple(path.parent_path(), IsLogSegment(number), number);
+    });
     return MakeFileResult("list", directory, error);
   }));
   co_return std::move(*paths);

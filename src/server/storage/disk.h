@@ -216,7 +216,7 @@ class Disk {
   // See SetStoreAside and DeleteSetAsideStores.
   virtual Task<Result<>> SetVolumeAside() = 0;
   virtual Task<Result<>> DeleteSetAsideVolumes() = 0;
-  // The paths of the segments of the volumes that were set aside.
+  // The paths of the segments of the volumes that were set aside: the cold ones, and then the log in order.
   virtual Task<Result<std::vector<std::string>>> ListSetAsideSegments() = 0;
   // Returns the whole file. With `skips_damage`, an unreadable block reads as zeros.
   virtual Task<Result<std::string>> ReadSetAsideSegment(std::string path, bool skips_damage) = 0;

@@ -192,7 +192,7 @@ BatchHeader Batch::GetHeader() const {
           .blob_bytes = static_cast<uint32_t>(blob_bytes_),
           .record_bytes = static_cast<uint32_t>(records_.size()),
           .ends_segment = ends_segment_ ? 1U : 0U,
-          .has_parity = cursor_.position != 0 && !IsEmpty() ? 1U : 0U};
+          .has_parity = IsEmpty() ? 0U : 1U};
 }
 
 const BlobBytes* Batch::FindFragment(const FragmentLocation& location) const {

@@ -369,7 +369,7 @@ Task<bool> BlobAuditor::CopyBlobs(Audit& audit, std::span<const BlobId> blob_ids
   };
   if (has_all_blobs()) co_return true;
   if (audit.mode == CopyMode::kNone) co_return false;
-  if (audit.mode == CopyMode::kStream) co_await stream_.WaitForBlobs(blob_keys);
+  if (audit.mode == CopyMode::kStream) co_await stream_.WaitForBlobs(audit.key, blob_ids);
   const Result<> result = co_await copier_.CopyMissingBlobs(audit.key, audit.version, blob_ids);
   audit.has_lost_blob |= !result;
   co_return has_all_blobs();

@@ -37,7 +37,7 @@ size_t CountLeadingBlobs(const BlobWindowListing& listing, std::span<const uint3
                          size_t byte_limit) {
   size_t count = 0;
   for (size_t byte_count = 0; count < std::min(indexes.size(), kMaxBatchCount); ++count) {
-    byte_count += GetBlobId(listing.blob_keys[indexes[count]]).size;
+    byte_count += listing.blobs[indexes[count]].GetSize();
     if (count > 0 && byte_count > byte_limit) break;
   }
   return count;
@@ -49,9 +49,9 @@ Task<Result<>> ReadBlobs(BlobSource server, const BlobWindowListing& listing, Re
   auto blobs = co_await CallReplica(*server.set, server.replica_index, request, GetDeadline(server));
   if (!blobs || blobs->size() != output.size()) co_return MakeError(EAGAIN);
   for (size_t rank = 0; rank < output.size(); ++rank) {
-    const std::string& blob_key = listing.blob_keys[request.blob_indexes[rank]];
+    const ListedBlob& blob = listing.blobs[request.blob_indexes[rank]];
     output[rank] = std::move((*blobs)[rank]);
-    if (output[rank].GetSize() != GetBlobId(blob_key).size || !output[rank].StartsAt(blob_key, 0))
+    if (output[rank].GetSize() != blob.GetSize() || !output[rank].StartsAt(blob.prefix.key, blob.offset))
       co_return MakeError(EBADMSG);
   }
   co_return {};
@@ -92,14 +92,15 @@ bool BlobStream::IsInUse() const {
   });
 }
 
-Task<> BlobStream::WaitForBlobs(std::span<const std::string> blob_keys) {
-  if (blob_keys.empty() || (key_filter_ && !key_filter_(GetInodeKeyOfBlob(blob_keys[0])))) co_return;
-  for (const std::string& blob_key : blob_keys) {
+Task<> BlobStream::WaitForBlobs(const Key& key, std::span<const BlobId> blob_ids) {
+  if (key_filter_ && !key_filter_(key)) co_return;
+  for (const BlobId& id : blob_ids) {
     co_await scheduler_.YieldIfStepOver();
-    if (replica_.store.HasBlob(blob_key)) continue;
-    MissingBlob blob(blob_key, sources_.size());
+    const BlobPrefix prefix = MakeBlobPrefix(key, id);
+    if (replica_.HasBlob(prefix)) continue;
+    MissingBlob blob(prefix, sources_.size());
     missing_blobs_.push_back(blob);
-    while (!replica_.store.HasBlob(blob_key) && IsLikelyToArrive(blob)) {
+    while (!replica_.HasBlob(prefix) && IsLikelyToArrive(blob)) {
       StartRuns();
       co_await run_ended_.Wait(scheduler_.GetTime() + replica_.timing.digest_interval);
     }
@@ -120,6 +121,15 @@ bool BlobStream::IsLikelyToArrive(const MissingBlob& blob) const {
          });
 }
 
+// A large blob is more likely to have a backlog behind it than one of the newest small files.
+BlobStream::MissingBlob& BlobStream::DrawBySize(std::span<MissingBlob* const> blobs) {
+  uint64_t byte_count = 0;
+  for (const MissingBlob* blob : blobs) byte_count += blob->prefix.size;
+  uint64_t offset = scheduler_.DrawRandom() % byte_count;
+  for (; offset >= blobs.front()->prefix.size; blobs = blobs.subspan(1)) offset -= blobs.front()->prefix.size;
+  return *blobs.front();
+}
+
 // Audits wait roughly in the order of the disks. The first run starts at the oldest, and a further one at
 // a random one, so that the runs do not meet soon.
 void BlobStream::StartRuns() {
@@ -130,25 +140,25 @@ void BlobStream::StartRuns() {
     if (!CanStartRun(source)) continue;
     std::vector<MissingBlob*> candidates;
     for (MissingBlob& blob : missing_blobs_) {
-      if (blob.run_numbers[index] == 0 && !HasOwnRun(blob) && !replica_.store.HasBlob(blob.key) &&
-          !copier_.IsLocked(blob.key))
+      if (blob.run_numbers[index] == 0 && !HasOwnRun(blob) && !replica_.HasBlob(blob.prefix) &&
+          !copier_.IsLocked(blob.prefix.key))
         candidates.push_back(&blob);
     }
     if (candidates.empty()) continue;
     const bool is_first_run = std::ranges::none_of(sources_, &Source::is_running);
-    MissingBlob& blob = *candidates[is_first_run ? 0 : scheduler_.DrawRandom() % candidates.size()];
+    MissingBlob& blob = is_first_run ? *candidates.front() : DrawBySize(candidates);
     source.is_running = true;
     blob.run_numbers[index] = ++source.run_count;
-    runs_.Spawn(Run(source, blob.key));
+    runs_.Spawn(Run(source, {blob.prefix.key, replica_.store.GetBlobSize(blob.prefix.key)}));
   }
 }
 
-Task<> BlobStream::Run(Source& source, std::string first_blob_key) {
+Task<> BlobStream::Run(Source& source, BlobPrefix stored_prefix) {
   // The waiter that starts the run must wait before the run can end.
   co_await scheduler_.SwitchPriority(TaskPriority::kRepair);
   CountBranch("blob stream starts a run");
   const TimePoint start_time = scheduler_.GetTime();
-  if (co_await CopyWindows(source, std::move(first_blob_key)) > 0) {
+  if (co_await CopyWindows(source, std::move(stored_prefix)) > 0) {
     source.failure_count = 0;
   } else {
     const TimePoint now = scheduler_.GetTime();
@@ -162,11 +172,12 @@ Task<> BlobStream::Run(Source& source, std::string first_blob_key) {
 }
 
 // The source reads the next window while this replica fetches the blobs of the current one.
-Task<int64_t> BlobStream::CopyWindows(Source& source, std::string first_blob_key) {
+Task<int64_t> BlobStream::CopyWindows(Source& source, BlobPrefix stored_prefix) {
   auto window_bytes = static_cast<uint32_t>(LimitWindowBytes(kFirstWindowBytes));
   Outcome<BlobWindowListing> next_listing;
   TaskGroup listings(scheduler_);
-  listings.Spawn(ListWindow(source.server, {std::move(first_blob_key), 0, window_bytes}, next_listing));
+  listings.Spawn(ListWindow(source.server, {std::move(stored_prefix.key), stored_prefix.size, window_bytes},
+                            next_listing));
   int64_t saved_bytes = 0;
   int64_t credit_bytes = kMaxCreditBytes;
   for (bool has_next = true; has_next;) {
@@ -176,14 +187,17 @@ Task<int64_t> BlobStream::CopyWindows(Source& source, std::string first_blob_key
     if (!next_listing) break;
     const BlobWindowListing listing = std::exchange(*next_listing, {});
     WindowInstaller installer(replica_, copier_, pages_);
-    const std::vector<uint32_t> indexes = co_await installer.SelectBlobs(listing.blob_keys, key_filter_);
-    int64_t gain_bytes = -static_cast<int64_t>(listing.read_bytes);
+    const std::vector<uint32_t> indexes = co_await installer.SelectBlobs(listing.blobs, key_filter_);
+    // A run that starts among concurrent writers reads the ends of their blobs before it finds beginnings.
+    const auto detached_bytes = static_cast<int64_t>(installer.GetDetachedBytes());
+    int64_t gain_bytes = detached_bytes - static_cast<int64_t>(listing.read_bytes);
     for (const uint32_t index : indexes)
-      gain_bytes += (kCostPerByte * GetBlobId(listing.blob_keys[index]).size) + kSeekCostBytes;
+      gain_bytes += (kCostPerByte * listing.blobs[index].GetSize()) + kSeekCostBytes;
     saved_bytes += gain_bytes;
     credit_bytes = std::min(credit_bytes + gain_bytes, kMaxCreditBytes);
     // A window whose blobs are all present belongs to a part that has been copied.
-    has_next = listing.next_address && credit_bytes > 0 && (!indexes.empty() || listing.blob_keys.empty());
+    has_next = listing.next_address && credit_bytes > 0 &&
+               (!indexes.empty() || detached_bytes > 0 || listing.blobs.empty());
     window_bytes = LimitWindowBytes(std::min(kWindowGrowthFactor * window_bytes, kMaxBatchBytes));
     if (has_next) {
       CountBranch("blob stream continues a run");
@@ -203,14 +217,16 @@ Task<bool> BlobStream::CopyWindow(Source& source, const BlobWindowListing& listi
     co_await copier_.WaitForPriorityCopies();
     const size_t byte_limit =
         std::clamp<size_t>(source.transfer_bytes, kMinTransferBytes, budget.GetWindowBytes());
-    const size_t count = CountLeadingBlobs(listing, remaining, LimitWindowBytes(byte_limit));
+    size_t count = CountLeadingBlobs(listing, remaining, LimitWindowBytes(byte_limit));
+    // A link that takes a large blob in time gets a second request, which overlaps the latency of the first.
+    if (byte_limit >= kMaxAtomicBytes) count = std::min({count + 1, remaining.size(), kMaxBatchCount});
     HealLock lock(copier_);
     std::vector<uint32_t> locked_indexes;
     size_t byte_count = 0;
     for (const uint32_t index : remaining.first(count)) {
-      if (!lock.TryAdd({listing.blob_keys[index], GetBlobId(listing.blob_keys[index]).size})) continue;
+      if (!lock.TryAdd(listing.blobs[index].prefix)) continue;
       locked_indexes.push_back(index);
-      byte_count += GetBlobId(listing.blob_keys[index]).size;
+      byte_count += listing.blobs[index].GetSize();
     }
     remaining = remaining.subspan(count);
     if (locked_indexes.empty()) continue;

@@ -33,9 +33,9 @@ class BlobStream {
   void SetScope(BlobStreamScope scope);
   // True if the backlog is large, and the latest runs were worthwhile.
   bool IsInUse() const;
-  // Returns once each of these blobs of one file is present, or no run is likely to copy it.
+  // Returns once each of these blobs of the file `key` is present, or no run is likely to copy it.
   // REQUIRES: the caller has pinned their rows.
-  Task<> WaitForBlobs(std::span<const std::string> blob_keys);
+  Task<> WaitForBlobs(const Key& key, std::span<const BlobId> blob_ids);
   CopiedPageCache& GetCopiedPages() { return pages_; }
 
   // Receives the results of WindowInstaller::FinishFiles. The run waits for it.
@@ -53,9 +53,9 @@ class BlobStream {
   };
 
   struct MissingBlob : AutoUnlinkHook {
-    explicit MissingBlob(const std::string& key, size_t source_count) : key(key), run_numbers(source_count) {}
+    MissingBlob(const BlobPrefix& prefix, size_t source_count) : prefix(prefix), run_numbers(source_count) {}
 
-    const std::string& key;
+    const BlobPrefix& prefix;
     std::vector<uint64_t> run_numbers;  // For each source, of the run that started at this blob, or 0.
   };
 
@@ -63,10 +63,12 @@ class BlobStream {
   bool IsMakingProgress(const Source& source) const;
   bool HasOwnRun(const MissingBlob& blob) const;
   bool IsLikelyToArrive(const MissingBlob& blob) const;
+  MissingBlob& DrawBySize(std::span<MissingBlob* const> blobs);
   void StartRuns();
-  Task<> Run(Source& source, std::string first_blob_key);
+  // `stored_prefix` is the part of the first blob that this replica has.
+  Task<> Run(Source& source, BlobPrefix stored_prefix);
   // Returns the bytes that the run has saved, compared with reads by key.
-  Task<int64_t> CopyWindows(Source& source, std::string first_blob_key);
+  Task<int64_t> CopyWindows(Source& source, BlobPrefix stored_prefix);
   // Returns false if the run should end.
   Task<bool> CopyWindow(Source& source, const BlobWindowListing& listing, WindowInstaller& installer,
                         std::span<const uint32_t> indexes);

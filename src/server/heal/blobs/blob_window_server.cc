@@ -14,16 +14,24 @@ constexpr size_t kMaxWindowCount = 6;
 
 Task<BlobWindowListing> BlobWindowServer::ListWindow(const ListBlobWindowRequest& request) {
   RepairReader& reader = replica_.store.GetRepairReader();
-  Task<BlobWindow> read = request.first_blob_key.empty()
-                              ? reader.ReadWindowAt(request.address, request.byte_count)
-                              : reader.ReadWindowAround(request.first_blob_key, 0, request.byte_count);
+  Task<BlobWindow> read =
+      request.first_blob_key.empty()
+          ? reader.ReadWindowAt(request.address, request.byte_count)
+          : reader.ReadWindowAround(request.first_blob_key, static_cast<uint32_t>(request.address),
+                                    request.byte_count);
   BlobWindow window = co_await read;
   const uint64_t window_id = replica_.scheduler.DrawRandom();
+  std::vector<ListedBlob> listed_blobs;
+  listed_blobs.reserve(window.blobs.size());
+  for (size_t index = 0; index < window.blobs.size(); ++index) {
+    const BlobBytes& bytes = window.blobs[index];
+    listed_blobs.push_back({{std::move(window.keys[index]), bytes.GetEnd()}, bytes.GetOffset()});
+  }
   if (!window.blobs.empty())
     windows_.push_back({window_id, std::move(window.blobs), replica_.scheduler.GetTime()});
   if (windows_.size() > kMaxWindowCount)
     windows_.erase(std::ranges::min_element(windows_, {}, &Window::use_time));
-  co_return {window_id, std::move(window.keys), window.read_bytes, window.next_address};
+  co_return {window_id, std::move(listed_blobs), window.read_bytes, window.next_address};
 }
 
 Outcome<ReadBlobWindowRequest::Reply> BlobWindowServer::ReadWindow(const ReadBlobWindowRequest& request) {

@@ -1,4 +1,5 @@
-// The source's side of a BlobStream. Blobs are immutable and carry checksums, so the replica need not vote.
+// The source's side of a BlobStream. Stored bytes never change and carry checksums, so the replica need not
+// vote.
 #pragma once
 
 #include <deque>

@@ -8,12 +8,13 @@
 
 namespace mendfs {
 
-Task<std::vector<uint32_t>> WindowInstaller::SelectBlobs(std::span<const std::string> blob_keys,
+Task<std::vector<uint32_t>> WindowInstaller::SelectBlobs(std::span<const ListedBlob> blobs,
                                                          const InodeFilter& filter) {
-  blob_keys_ = blob_keys;
+  blobs_ = blobs;
   std::vector<RowKey> rows;
   absl::flat_hash_map<Key, uint32_t> indexes_by_key;
-  for (const std::string& blob_key : blob_keys) {
+  for (const ListedBlob& blob : blobs) {
+    const std::string& blob_key = blob.prefix.key;
     const auto [entry, is_new] = indexes_by_key.try_emplace(GetInodeKeyOfBlob(blob_key), files_.size());
     if (is_new) files_.push_back({entry->first});
     file_indexes_.push_back(entry->second);
@@ -29,16 +30,30 @@ Task<std::vector<uint32_t>> WindowInstaller::SelectBlobs(std::span<const std::st
     if ((!filter || filter(file.key)) && replica_.records.GetAudits().MayLackBlobs(file.key)) LoadFile(file);
   }
   std::vector<uint32_t> indexes;
-  for (uint32_t index = 0; index < blob_keys.size(); ++index) {
+  absl::flat_hash_map<std::string_view, uint32_t> selected_sizes;  // By key.
+  for (uint32_t index = 0; index < blobs.size(); ++index) {
     co_await replica_.scheduler.YieldIfStepOver();
-    const File& file = files_[file_indexes_[index]];
-    const BlobId id = GetBlobId(blob_keys[index]);
-    // No audit frees a blob of a later version than the local one.
-    const bool may_be_referenced =
-        file.has_pages ? id.version <= file.version : std::ranges::binary_search(file.sorted_ids, id);
-    if (may_be_referenced && !replica_.store.HasBlob(blob_keys[index])) indexes.push_back(index);
+    const auto& [prefix, offset] = blobs[index];
+    const uint32_t referenced_size = GetReferencedSize(files_[file_indexes_[index]], prefix.GetId());
+    if (offset >= referenced_size) continue;
+    const uint32_t stored_size = replica_.store.GetBlobSize(prefix.key);
+    if (stored_size >= std::min(prefix.size, referenced_size)) continue;
+    uint32_t& selected_size = selected_sizes[prefix.key];
+    if (offset > std::max(stored_size, selected_size)) {
+      detached_bytes_ += blobs[index].GetSize();
+      continue;
+    }
+    selected_size = std::max(selected_size, prefix.size);
+    indexes.push_back(index);
   }
   co_return indexes;
+}
+
+uint32_t WindowInstaller::GetReferencedSize(const File& file, const BlobId& id) {
+  // No audit frees a blob of a later version than the local one.
+  if (file.has_pages) return id.version <= file.version ? UINT32_MAX : 0;
+  const auto referenced = std::ranges::lower_bound(file.sorted_ids, id.GetIdentity());
+  return referenced != file.sorted_ids.end() && referenced->IsSameBlob(id) ? referenced->size : 0;
 }
 
 void WindowInstaller::LoadFile(File& file) {
@@ -57,15 +72,21 @@ void WindowInstaller::LoadFile(File& file) {
     file.newest_id = std::max(file.newest_id, edit.blob.value_or(BlobId()));
 }
 
-Task<> WindowInstaller::StoreBlobs(std::span<const uint32_t> indexes, std::vector<BlobBytes> blobs) {
+Task<uint64_t> WindowInstaller::StoreBlobs(std::span<const uint32_t> indexes, std::vector<BlobBytes> blobs) {
   // A file is checked again after each suspension, in the disk write of its blobs.
   const File* checked_file = nullptr;
+  uint64_t stored_bytes = 0;
   for (size_t rank = 0; rank < indexes.size(); ++rank) {
     if (replica_.scheduler.IsStepOver()) {
       co_await replica_.scheduler.Yield();
       checked_file = nullptr;
     }
-    const std::string& blob_key = blob_keys_[indexes[rank]];
+    const BlobPrefix& prefix = blobs_[indexes[rank]].prefix;
+    // A read may have discarded the earlier bytes, or they were damaged.
+    if (!replica_.store.CanAppendBlob(prefix.key, blobs[rank])) {
+      detached_bytes_ += blobs[rank].GetSize();
+      continue;
+    }
     File& file = files_[file_indexes_[indexes[rank]]];
     if (&file != checked_file) {
       // Only its pages tell whether such a file references the blob.
@@ -73,13 +94,18 @@ Task<> WindowInstaller::StoreBlobs(std::span<const uint32_t> indexes, std::vecto
       if (!copier_.AdmitBlobs(file.key, may_be_garbage ? Version() : file.version)) continue;
       checked_file = &file;
     }
-    const BlobId id = GetBlobId(blob_key);
+    const BlobId id = prefix.GetId();
     if (file.has_pages && std::ranges::binary_search(file.sorted_ids, id))
-      pages_.Insert(blob_key, blobs[rank].GetView());
-    replica_.StoreHealedBlob(blob_key, std::move(blobs[rank]));
-    ++file.stored_count;
-    file.has_stored_newest |= id == file.newest_id;
+      pages_.Insert(prefix.key, blobs[rank].GetView());
+    const uint32_t referenced_size = GetReferencedSize(file, id);
+    if (id.size >= referenced_size && replica_.store.GetBlobSize(prefix.key) < referenced_size)
+      ++file.completed_count;
+    file.has_stored_newest |= id.IsSameBlob(file.newest_id) && id.size >= file.newest_id.size;
+    if (blobs[rank].GetOffset() != 0) CountBranch("stream appends to a blob");
+    stored_bytes += blobs[rank].GetSize();
+    replica_.StoreHealedBlob(prefix.key, std::move(blobs[rank]));
   }
+  co_return stored_bytes;
 }
 
 Task<std::vector<Key>> WindowInstaller::FinishFiles() {
@@ -90,9 +116,9 @@ Task<std::vector<Key>> WindowInstaller::FinishFiles() {
     co_await replica_.scheduler.YieldIfStepOver();
     const std::optional<AuditRow> row = audits.Find(file.key);
     if (!row) continue;
-    const auto has_blob = [&](const BlobId& id) { return replica_.store.HasBlob(MakeBlobKey(file.key, id)); };
+    const auto has_blob = [&](const BlobId& id) { return replica_.HasBlob(MakeBlobPrefix(file.key, id)); };
     // A read may have discarded a stored blob meanwhile.
-    if (!file.has_pages && file.stored_count == file.sorted_ids.size() && !row->may_have_garbage &&
+    if (!file.has_pages && file.completed_count == file.sorted_ids.size() && !row->may_have_garbage &&
         replica_.records.LoadState(file.key).version == file.version &&
         std::ranges::all_of(file.sorted_ids, has_blob)) {
       CountBranch("stream completes a file without an audit");
