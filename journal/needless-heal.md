@@ -27,11 +27,14 @@ Healed share of 24 MiB in the simulator (`tests/unit/simulation_healthy_set_test
 | option | verdict |
 |---|---|
 | Send the third copy at once. | It hides the batch, but many writers still fill the window, and a large piece after a small one still changes the connection. |
-| Keep busy keys out of the missed log. | A wrong guess. It changed nothing, because the replica had lost the bytes before any digest. |
+| Keep busy keys out of the missed log. | It changed nothing measurable, because the replica had lost most bytes before any digest. See below. |
 | The replica waits for a missing predecessor. | It needs a timeout, and delays a needed vote whenever the predecessor really was dropped. |
 | The bulk queue waits at its head. | An accept that a lease withholds would stop all reads from that server for a second. |
 | Stay on the control connection beyond its window. | Pings and locks would queue behind a lagging replica's data. |
 | **The channel holds the request until the earlier accept is answered** (`rpc/held_requests`). | Chosen. Only requests of that key wait, and only for the replica that is already the slowest. |
 
 It costs one hash table entry for each unanswered accept with blobs. Beyond 16 MiB of held requests the order is given up.
+A second, rare path showed once the first was gone: 1% in one schedule of the test. The missed log takes the current record of a busy key, and a sweep that starts within
+the next 10 ms delivers it before the deferred accepts. A replica that refuses an accept of its record's own ballot therefore keeps the blobs while the file awaits an audit (`Acceptor::KeepBlobsOfLateAccept`).
+
 Accepts of different clients can still arrive out of order; those of one contended file are a small share of all bytes.

@@ -163,8 +163,9 @@ class DiskDamageRun : public DirectedRun, public TestHooks {
     const BlobId blob_id = *(co_await ReadInode(session_, file_id)).value()->extent_map.edits[0].blob;
     co_await Sleep(3s);
     const auto append_forever = [&]() -> Task<> {
-      while (true) {
-        EXPECT_TRUE(co_await Write(session_, {}, file_id, std::nullopt, Buffer::Copy("appended")));
+      // The gaps give each write an edit of its own.
+      for (uint64_t offset = marker.size() + 1;; offset += 10) {
+        EXPECT_TRUE(co_await Write(session_, {}, file_id, offset, Buffer::Copy("appended")));
         co_await Sleep(2ms);
       }
     };

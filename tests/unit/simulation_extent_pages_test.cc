@@ -27,7 +27,8 @@ class ExtentPagesTest : public testing::TestWithParam<uint64_t>, public Directed
   Task<> CheckOverwrites() {
     EXPECT_TRUE(co_await WaitForHeal(session_));
     file_id_ = (co_await Create(session_, {}, {kRootId, "file"}, {.mode = S_IFREG})).value().file_id;
-    for (uint64_t offset = 0; offset < kFileBytes; ++offset) co_await WriteBytes(offset, 1);
+    // Backwards, because consecutive writes would extend one extent.
+    for (uint64_t end = kFileBytes; end > 0; --end) co_await WriteBytes(end - 1, 1);
     EXPECT_GE(co_await CountPages(), kFileBytes / kMaxPageExtentCount);
     for (uint64_t offset = 0; offset < kFileBytes; offset += GetParam()) {
       // The repetitions make each range the subject of a merge of its own.

@@ -118,10 +118,10 @@ TEST_F(GrowingBlobTest, FragmentLimitStartsANewBlob) {
 TEST_F(GrowingBlobTest, ReplicaWithoutThePrefixReplacesAFailedVoter) {
   const auto scenario = [&]() -> Task<> {
     co_await AppendPieces(2, 20ms);
-    // Server 2 misses two pieces, and the outage is too short for heal.
-    cluster_.fabric.Block(writer_.host, GetServer(2).host);
-    co_await AppendPieces(2);
-    cluster_.fabric.ResetConnections(GetServer(2).host);
+    // Server 2 misses pieces, and cannot copy them.
+    for (SimulatedHost* host : {&writer_.host, &GetServer(0).host, &GetServer(1).host})
+      cluster_.fabric.Block(*host, GetServer(2).host);
+    co_await AppendPieces(3, 5s);
     cluster_.fabric.Unblock(writer_.host, GetServer(2).host);
     GetServer(0).Crash(CrashType::kPowerLoss);
     co_await AppendPieces(2);
@@ -135,7 +135,7 @@ TEST_F(GrowingBlobTest, ReplicaWithoutThePrefixReplacesAFailedVoter) {
 TEST_F(GrowingBlobTest, HealCopiesOnlyTheNewBytesOfASlowlyGrowingBlob) {
   const auto scenario = [&]() -> Task<> {
     cluster_.fabric.Block(writer_.host, GetServer(2).host);
-    co_await AppendPieces(16, 2s);
+    co_await AppendPieces(16, 2s, 40'000);  // A smaller file travels whole with its record.
     co_await ExpectBlobCount(1);
     EXPECT_EQ((co_await FetchStatus(2)).counters.healed_bytes, content_.size());
   };
@@ -170,8 +170,9 @@ TEST_P(GrowingBlobRuleTest, LateCopyOfAPrefixKeepsAnAcknowledgedAppend) {
     EXPECT_EQ((co_await FetchStatus(2)).blob_bytes, content_.size());
     for (const size_t index : {0, 1}) fabric.Unblock(GetServer(index).host, healer);
     uint64_t min_bytes = content_.size();
-    for (int count = 0; count < 100; ++count)
+    for (int count = 0; count < 2000; ++count)
       min_bytes = std::min(min_bytes, (co_await FetchStatus(2)).blob_bytes);
+    EXPECT_GE((co_await FetchStatus(2)).counters.healed_blob_count, 1);
     EXPECT_EQ(min_bytes < content_.size(), is_rule_disabled);
     fabric.observe_request = nullptr;
   };

@@ -239,6 +239,27 @@ Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, c
   return unsynced_blob_bytes_ > LimitUnsyncedBytes(kMaxUnsyncedBlobBytes) ? Status::kBusy : Status::kOk;
 }
 
+// Heal can deliver a record before the accepts that lead to it, and would then copy their bytes too.
+void Acceptor::KeepBlobsOfLateAccept(const AcceptRequest& request, const Value& value,
+                                     const KeyState& state) {
+  const Version& version = request.record.version;
+  AuditTable& audits = replica_.records.GetAudits();
+  if (request.blobs.empty() || version.ballot != state.version.ballot || version > state.version ||
+      !state.traits.has_blobs || replica_.store.GetSpaceLevel() != SpaceLevel::kAvailable ||
+      !replica_.HasSpaceForCopies() ||
+      replica_.store.GetSyncLatency().pending > replica_.timing.digest_interval || !audits.Find(request.key))
+    return;
+  for (size_t index = 0; index < request.blobs.size(); ++index) {
+    const BlobPrefix prefix = MakeBlobPrefix(request.key, value.new_blobs[index]);
+    if (replica_.HasBlob(prefix) || !replica_.store.CanAppendBlob(prefix.key, request.blobs[index])) continue;
+    CountBranch("blob of a late accept kept");
+    // A later version may have overwritten it.
+    audits.Mark(request.key, state.traits.file_bytes, /*may_have_garbage=*/true, {},
+                /*may_lack_blobs=*/false);
+    replica_.store.AppendBlob(prefix.key, request.blobs[index]);
+  }
+}
+
 // A lease promises a value, so a rewrite of that value under a new version leaves it valid.
 bool Acceptor::ConflictsWithLeases(const AcceptRequest& request, const Value& value, const KeyState& state) {
   if (!leases_.HasLeases(request.key) || !IsEnabled(SafetyRule::kAcceptWaitsForLeases)) return false;
@@ -259,7 +280,10 @@ Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_rec
   if (!request.blobs.empty() && !row_loader_.TryLoadBlobRows(request.key, value->new_blobs))
     return Status::kPending;
   KeyState& state = replica_.records.LoadState(request.key);
-  if (const Status status = CheckAccept(request, *value, state); status != Status::kOk) return status;
+  if (const Status status = CheckAccept(request, *value, state); status != Status::kOk) {
+    if (status == Status::kPreempted) KeepBlobsOfLateAccept(request, *value, state);
+    return status;
+  }
   if (!has_recalled_leases && ConflictsWithLeases(request, *value, state)) return Status::kPending;
   if (page_leases_.ConflictsWithAccept(request, *value)) return Status::kPending;
   // A fence above every clock would refuse all later commits on the key.

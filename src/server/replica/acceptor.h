@@ -43,6 +43,7 @@ class Acceptor {
   // Returns the duration in nanoseconds, or 0.
   int64_t GrantLease(const Key& key, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
+  void KeepBlobsOfLateAccept(const AcceptRequest& request, const Value& value, const KeyState& state);
   bool ConflictsWithLeases(const AcceptRequest& request, const Value& value, const KeyState& state);
   // Returns kPending, and stores nothing, if a blob's row is not loaded or the key's leases must be recalled.
   // REQUIRES: the rows of the key are loaded.
