@@ -612,6 +612,7 @@ Task<Result<>> SimulatedDisk::SetVolumeAside() {
 Task<Result<std::vector<std::string>>> SimulatedDisk::ListSetAsideSegments() {
   std::vector<std::string> paths(set_aside_segments_.size());
   for (size_t index = 0; index < paths.size(); ++index) paths[index] = std::to_string(index);
+  if (reverses_set_aside_segments_) std::ranges::reverse(paths);
   co_return paths;
 }
 

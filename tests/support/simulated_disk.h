@@ -134,6 +134,8 @@ class SimulatedDisk final : public Disk {
   void SetCapacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
   // Otherwise a store that was set aside takes no space.
   void CountSetAsideBytes() { counts_set_aside_bytes_ = true; }
+  // Lists the later fragments of a blob before its first one.
+  void ReverseSetAsideSegments() { reverses_set_aside_segments_ = true; }
   void FailSetAsideReads(bool is_failing) { are_set_aside_segments_unreadable_ = is_failing; }
   // Another program holds every free block, and at once takes each one that is freed.
   void SetFilledByOtherProgram(bool is_filled) { is_filled_by_other_program_ = is_filled; }
@@ -199,6 +201,7 @@ class SimulatedDisk final : public Disk {
   std::vector<std::string> set_aside_labels_;
   std::vector<std::string> set_aside_segments_;
   bool counts_set_aside_bytes_ = false;
+  bool reverses_set_aside_segments_ = false;
   bool are_set_aside_segments_unreadable_ = false;
   int read_error_code_ = EIO;
   size_t failing_read_count_ = 0;

@@ -116,13 +116,31 @@ class StoreLossTest : public ::testing::Test, public DirectedRun {
     co_return file_ids;
   }
 
-  Session& session_ = client_.GetSession();
-};
+  // Two frames grow at a time, so each spans several segments. The stores then stay too busy to join them.
+  Task<std::vector<FileId>> WriteFramesInPieces(size_t frame_count) {
+    const Buffer piece = Buffer::Copy(std::string(kMebibyte / 32, 'p'));
+    const std::vector<FileId> file_ids = co_await PublishFrames("frame", frame_count, 0);
+    for (size_t first_index = 0; first_index < frame_count; first_index += 2) {
+      for (uint64_t offset = 0; offset < kMebibyte; offset += piece.GetSize()) {
+        for (const FileId file_id : std::span(file_ids).subspan(first_index, 2))
+          EXPECT_TRUE(co_await Write(session_, {}, file_id, offset, piece, {}));
+      }
+    }
+    load_.Spawn(ChangeRootRepeatedly());
+    co_return file_ids;
+  }
 
-TEST_F(StoreLossTest, LastCopiesAreTakenFromTheStoreThatWasSetAside) {
-  const auto scenario = [&]() -> Task<> {
+  Task<> ChangeRootRepeatedly() {
+    while (true) {
+      std::ignore = co_await SetAttributes(session_, {}, kRootId, {.mode = 0755});
+      co_await Sleep(500ms);
+    }
+  }
+
+  // `write_frames` runs while server 2 is down.
+  Task<> ExpectImportOfLastCopies(Task<std::vector<FileId>> write_frames, bool is_reversed) {
     GetServer(2).Crash(CrashType::kProcess);
-    const std::vector<FileId> file_ids = co_await PublishFrames("frame", 40, kMebibyte);
+    const std::vector<FileId> file_ids = co_await write_frames;
     co_await Sleep(5s);
     HostLink& link = cluster_.fabric.GetLink(GetServer(0).host);
     link.send_bytes_per_second = kMebibyte;
@@ -131,17 +149,36 @@ TEST_F(StoreLossTest, LastCopiesAreTakenFromTheStoreThatWasSetAside) {
     RestartWithEmptyDisk(1);
     co_await WaitUntilVoting(1);
     GetServer(0).Crash(CrashType::kProcess);
-    EXPECT_LT((co_await GetStatus(1)).blob_count + (co_await GetStatus(2)).blob_count, file_ids.size());
+    load_.CancelAll();
+    const uint64_t total_bytes = file_ids.size() * kMebibyte;
+    EXPECT_LT((co_await GetStatus(1)).blob_bytes + (co_await GetStatus(2)).blob_bytes, total_bytes);
     GetServer(0).disk.GetImage().superblock.reset();
+    if (is_reversed) GetServer(0).disk.ReverseSetAsideSegments();
     link = {};
     GetServer(0).Start();
     co_await Sleep(2min);
     EXPECT_EQ(co_await CountUnreadableFiles(file_ids), 0);
-    for (size_t index = 0; index < kReplicaCount; ++index)
+    for (size_t index = 0; index < kReplicaCount; ++index) {
       EXPECT_EQ((co_await GetStatus(index)).blob_count, file_ids.size());
+      EXPECT_EQ((co_await GetStatus(index)).blob_bytes, total_bytes);
+    }
     EXPECT_FALSE(GetServer(0).disk.HasSetAsideVolume());
-  };
-  RunScenario(scenario());
+  }
+
+  Session& session_ = client_.GetSession();
+  TaskScope load_;
+};
+
+TEST_F(StoreLossTest, LastCopiesAreTakenFromTheStoreThatWasSetAside) {
+  RunScenario(ExpectImportOfLastCopies(PublishFrames("frame", 40, kMebibyte), /*is_reversed=*/false));
+}
+
+TEST_F(StoreLossTest, FragmentsOfLastCopiesAreImported) {
+  RunScenario(ExpectImportOfLastCopies(WriteFramesInPieces(40), /*is_reversed=*/false));
+}
+
+TEST_F(StoreLossTest, FragmentsOfLastCopiesAreImportedInAnyOrder) {
+  RunScenario(ExpectImportOfLastCopies(WriteFramesInPieces(40), /*is_reversed=*/true));
 }
 
 TEST_F(StoreLossTest, LastCopiesAreImportedOnceRepairHasFilledTheDisk) {
