@@ -30,4 +30,4 @@ Avoiding it from 10 ms left 1 of 13 failing, at 202 ms. That was not kept: it is
 **Open: `RestartedServerCatchesUpUnderLoad` failed once** with these fixes, on one commit: no heal within two minutes beside 4,000 closed loops. It passed on the next commit. With the status polled, the barrier passed after 40 s with the pace of deletions and after 30 s without it, one run each.
 The backlog had fallen from 17,000 to about 1,000 keys after 25 s in both, and then swung between 1,000 and 5,000. The failure was not traced.
 
-Nothing here was measured on real processes.
+Nothing here was measured on real processes. [A later entry](slow-replicas-in-rounds.md) has such runs, and continues with `slow_cpu`.

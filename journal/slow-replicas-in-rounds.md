@@ -25,6 +25,9 @@ The changes had temporary switches. Each figure is the slowest call of one seed,
 
 A, C, D and E were not shown to gain anything by themselves.
 
+The final build ran 50 new seeds, 1000 to 1049, spread over 17 cases. **One failed**: `racers slow_cpu`, seed 1003, with a rename of 226 ms. It waited about 100 ms for a lock on the slow first voter, and again
+for its second stamp. The other nine seeds of that case had 77 to 150 ms, ten of `busy_racers freeze` 59 to 172, and six of `slow_servers kill` 78 to 105.
+
 **Failed attempts.**
 
 - *Servers report silent peers in each reply*, so that thousands of clients need not find that out one by one. A peer's background queue looks like silence, and a false report made a lock's holder
@@ -36,7 +39,7 @@ A, C, D and E were not shown to gain anything by themselves.
 
 - `slow_servers partition`: calls of 12 to 18 s. The returning server gets 200 handshakes of 6 ms, its catch-up and every accept, keeps a queue of a second, and is still behind when the next server is cut off.
   The set then needs it for each quorum. `busy_racers partition` passes.
-- `slow_servers wipe`: 234 to 317 ms when the epoch changes. The learner's 256 concurrent reads stopped both voters for 110 ms; with 64 that gap is gone. Each call in flight still repeats its rounds in the new epoch.
+- `slow_servers wipe`: 219 to 317 ms when the epoch changes. The learner's 256 concurrent reads stopped both voters for 110 ms; with 64 that gap is gone. Each call in flight still repeats its rounds in the new epoch.
 - The two long calls of `busy_racers freeze` polled a directory's inode for about a second after the frozen server resumed, while the two others disagreed. I did not find what kept the repair waiting.
 
 ## On real processes
@@ -57,6 +60,11 @@ comes last and has no latency, and E applies.
 **The other misses are the generator's queue.** No call of the load took 160 ms while publishes took 409 and 452 ms. Its 256 publishers make about eleven rounds each, so they fall behind the offered rate once a round takes 5 ms.
 In `half-healed` the five slow seconds are those after the two kills, in which the scenario also reads 512 MiB four times. Healthy phases reached 186 and 214 ms too.
 
+In `rename-race --scale 0.25`, none of 4,152 calls of the observers waited for a lease, and the slowest took 163 ms. The observer's call of 1,222 ms did not recur in three short runs.
+
+**The promise check** (`run full --seed 81 --duration 30`, before the fix of that read) had 37 calls of up to 810 ms, the last three of them renames of 0.5 to 0.8 s that began together. They have no traces. It also had one ENOMEM and one violation of `error_codes`, which I did not examine.
+Both runs of `corruption` were stopped before their end. The second waited for the report of a blob that the server had restored from its parity, so the scenario now damages twelve blocks.
+
 **A degraded set has the capacity of a healthy one**, because it postpones deletions. A closed loop of 256 clients, one run, in publishes a second:
 
 | healthy, seconds 12 to 21 | one server dead, 9 s | its first 6 s back |
@@ -66,6 +74,6 @@ In `half-healed` the five slow seconds are those after the two kills, in which t
 At a fixed 2,000 publishes a second, `perf` took 17,281, 17,052 and 16,762 samples of a survivor's loop in 10 s of those phases (one run on a loaded host; the last is scaled from 5 s). A loop that batches fills its time at any such rate, so that says little.
 The missed log's own functions had under 1%. I changed nothing there.
 
-**Tried: a target turn of 0.4 ms instead of 1.2 ms**, to pace repair by a shorter queue. The host took 81 and 242 s of processor time from two of the four runs, and two runs of `half-healed` had not healed when they were stopped after 85 s.
+**Tried: a target turn of 0.4 ms instead of 1.2 ms**, to pace repair by a shorter queue. The host took 81 and 242 s of processor time from two of the four runs. Both runs of `half-healed` with the short turn had not ended their load when they were stopped after 85 s; the one without it had, with a publish of 2,248 ms.
 `rename-race --scale 0.25` had a publish of 241 ms, against 409 ms at `--scale 0.4` before. That decides nothing, and it was not kept. A controller needs a signal that the server lacks: `accept_latency` includes the peers' background accepts,
 and a request queue forms only at turns of 2 ms, where the step is at its minimum already. Not tried: a limit on the bytes that one connection writes in a turn.
