@@ -8,8 +8,8 @@
 namespace mendfs {
 namespace {
 
-// The ciphertext of one system call. It is on the stack, so all streams of a thread share it.
-using CiphertextBuffer = std::array<char, 129 * 1024>;
+// The ciphertext of one system call: 16 records. It is on the stack, so all streams of a thread share it.
+using CiphertextBuffer = std::array<char, 257 * 1024>;
 
 // The message type, a 24-bit length, and whether the peer must update its key too.
 constexpr std::string_view kKeyUpdate("\x18\0\0\x01\0", 5);
