@@ -83,6 +83,7 @@ bool CallBase::CheckRecoveryCounts(size_t replica_index) {
   for (size_t index = 0; index < kReplicaCount && IsEnabled(SafetyRule::kVotesShareRecovery); ++index) {
     if (statuses_[index] != Status::kOk) continue;
     if (PrecedesRecovery(replica_index, counts, index, recovery_counts_[index])) return false;
+    // NOLINTNEXTLINE(readability-suspicious-call-argument): this checks the opposite order.
     if (!PrecedesRecovery(index, recovery_counts_[index], replica_index, counts)) continue;
     if (!is_gathering_) return false;
     CountBranch("reply from before a recovery discarded");

@@ -31,9 +31,10 @@ class StorageAppendTest : public ::testing::Test, public SimulatedStore, public 
   // The blobs grow in turns. Each turn is one batch.
   void WriteInPieces(int first_number, int blob_count, uint32_t blob_bytes,
                      uint32_t piece_bytes = kPieceBytes) {
-    for (int number = first_number; number < first_number + blob_count; ++number)
+    for (int number = first_number; number < first_number + blob_count; ++number) {
       model.blobs[std::to_string(number)] =
           fmt::format("<{}>", number) + MakeBytes(number, blob_bytes).substr(8);
+    }
     for (uint32_t offset = 0; offset < blob_bytes; offset += piece_bytes) {
       for (int number = first_number; number < first_number + blob_count; ++number) {
         const std::string key = std::to_string(number);
