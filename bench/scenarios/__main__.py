@@ -9,7 +9,8 @@ import sys
 from pathlib import Path
 
 SCENARIO_NAMES = ["large-file", "rename-race", "backlog", "half-healed", "server-fault", "disk-loss",
-                  "corruption", "full-disk", "quorum-loss", "large-set", "steady-unlink", "restarts"]
+                  "corruption", "full-disk", "quorum-loss", "large-set", "steady-unlink", "restarts",
+                  "frame-pieces"]
 # Firewall rules, mounts and processes of a scenario stay in these namespaces, and end with it.
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 

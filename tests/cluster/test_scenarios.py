@@ -10,7 +10,8 @@ from local_cluster import REPOSITORY, parse_report, run_command, wait_until
 from loop_disks import replace_disk, unmount_disks_at_exit
 
 SCENARIO_NAMES = ["large-file", "rename-race", "backlog", "half-healed", "server-fault", "disk-loss",
-                  "corruption", "full-disk", "quorum-loss", "large-set", "steady-unlink", "restarts"]
+                  "corruption", "full-disk", "quorum-loss", "large-set", "steady-unlink", "restarts",
+                  "frame-pieces"]
 
 
 @pytest.mark.timeout(600)

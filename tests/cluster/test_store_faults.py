@@ -510,8 +510,8 @@ def zero_checkpointed_data_beside_a_dead_disk(cluster, byte_count):
     content, path = random.Random(0).randbytes(48 << 10), cluster.mounts[0] / "shot/file"
     path.parent.mkdir()
     with path.open("wb", buffering=0) as file:
-        for offset in range(0, len(content), 16 << 10):
-            file.write(content[offset:offset + (16 << 10)])
+        for offset in reversed(range(0, len(content), 16 << 10)):  # Consecutive writes would share a blob.
+            os.pwrite(file.fileno(), content[offset:offset + (16 << 10)], offset)
     names = publish_frames(cluster.mounts[0], "checkpointed", 600)
     cluster.control_server("kill", 1)
     cluster.control_server("wipe", 1)
