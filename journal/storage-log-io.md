@@ -45,7 +45,7 @@ The buffered figure is probably inflated by the first touch of guest memory, whi
 
 ## Choice
 
-- Direct I/O. Zeros are written ahead only while the average batch is at most 16 KiB, so large blobs are written once.
+- Direct I/O. Zeros are written ahead only while the average batch is at most 16 KiB ([later 128 KiB](durable-pieces.md)), so large blobs are written once.
 - A batch of up to 128 KiB in allocated space is submitted from the event loop with `RWF_DSYNC`. While the moving
   average of such writes exceeds 1 ms, the thread is used for 250 ms at a time. (Backing off after any one write of 1.5 ms
   removed the loss at a load average of 80, but sent 85% of the batches to the thread at 45.)

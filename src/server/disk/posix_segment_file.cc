@@ -18,10 +18,14 @@ constexpr size_t kMinLargeWriteBytes = size_t{512} << 10U;
 // The first write to an allocated block changes the extent tree, which the sync then has to write too. While
 // writes are small, each such write also zeroes the blocks of the next ones. See journal/storage-log-io.md.
 constexpr uint64_t kMaxSmallWriteBytes = uint64_t{16} << 10U;
-constexpr size_t kZeroFillBytes = size_t{256} << 10U;
+constexpr size_t kSmallZeroFillBytes = size_t{256} << 10U;
+// Up to this size, writing the bytes twice takes less time than that. Batches outgrow it on a disk that is
+// bound by its bandwidth. See journal/durable-pieces.md.
+constexpr uint64_t kMaxMediumWriteBytes = uint64_t{128} << 10U;
+constexpr size_t kMediumZeroFillBytes = size_t{1} << 20U;
 
 // Not const, so that it takes no space in the executable.
-alignas(kBlockBytes) std::array<char, kZeroFillBytes> zeros;
+alignas(kBlockBytes) std::array<char, kMediumZeroFillBytes> zeros;
 
 class PosixSegmentFile final : public SegmentFile {
  public:
@@ -53,9 +57,10 @@ class PosixSegmentFile final : public SegmentFile {
 
  private:
   uint64_t GetZeroFillBytes(uint64_t offset, uint64_t end) const {
-    const bool is_small = std::max(average_write_bytes_, (end - offset) / 4) <= kMaxSmallWriteBytes;
-    if (!is_small || end <= initialized_end_ || end >= allocated_end_) return 0;
-    return std::min(kZeroFillBytes, allocated_end_ - end);
+    const uint64_t write_bytes = std::max(average_write_bytes_, (end - offset) / 4);
+    if (write_bytes > kMaxMediumWriteBytes || end <= initialized_end_ || end >= allocated_end_) return 0;
+    return std::min(write_bytes <= kMaxSmallWriteBytes ? kSmallZeroFillBytes : kMediumZeroFillBytes,
+                    allocated_end_ - end);
   }
 
   void RecordWrite(uint64_t size, uint64_t initialized_end) {
