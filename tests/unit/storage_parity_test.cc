@@ -189,7 +189,7 @@ TEST_F(StorageParityTest, CompactionRestoresABlobAndKeepsAParitySector) {
 TEST_F(StorageParityTest, ReadRestoresABlockFromTheParityOfTheLog) {
   for (const std::string key : {"zeroed", "unreadable"}) {
     const std::string padding = MakeBytes(1, kBlockBytes);
-    PutDurableBlob(key, model.blobs[key] = padding + "marker of " + key + padding);
+    PutDurableBlob(key, model.blobs[key] = fmt::format("{0}marker of {1}{0}", padding, key));
     const auto [segment, offset] = FindPattern("marker of " + key);
     if (key == "zeroed") {
       segment->bytes.replace(RoundDownToBlock(offset), kBlockBytes, kBlockBytes, '\0');
