@@ -61,6 +61,7 @@ One reply that omits a set suffices. That replica may hold an older value than i
 - The first `stat` on a set that has had no directory read for a minute reads the shards, in one round.
 - The inode's replicas cannot tell an outage from this fault. During one, each client tries that set's shards once a second for each directory in use, which takes 10 ms once it knows of the outage.
   A set that the reader cannot reach is skipped, because every path walk on a mount would otherwise fail.
+- The result of a `chmod` or `chown` omitted the late sets too. The library now reads the inode and those shards first, which costs a round trip without a lease. A mount needs neither: it gives the reply to `SETATTR` the timeout 0, so `stat` asks again.
 
 ## Wrong guesses
 

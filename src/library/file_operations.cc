@@ -7,6 +7,7 @@
 
 #include "base/task_group.h"
 #include "client/operations.h"
+#include "client/operations/set_attributes.h"
 
 namespace mendfs::library {
 namespace {
@@ -142,8 +143,13 @@ Task<Result<Attributes>> SetFileAttributes(const ClientCall& call, FileHandle fi
                                            AttributeChanges changes) {
   CO_ASSIGN_OR_RETURN(const auto pin, call.client.PinFile(file));
   if (changes.size && !IsWritable(file)) co_return MakeError(EBADF, "the file is not open for writing");
-  co_return co_await SetAttributes(call.GetSession(), call.credentials, file.state->file_id, changes,
-                                   IsWritable(file), MakeLockFence(call.GetSession(), file));
+  Session& session = call.GetSession();
+  if (!IsWritable(file)) {
+    co_return co_await SetAttributesAndGetTimes(session, call.credentials, file.state->file_id, changes,
+                                                MakeLockFence(session, file));
+  }
+  co_return co_await SetAttributes(session, call.credentials, file.state->file_id, changes,
+                                   /*is_open_for_writing=*/true, MakeLockFence(session, file));
 }
 
 }  // namespace mendfs::library

@@ -8,6 +8,7 @@
 
 #include "client/locks/executables.h"
 #include "client/operations.h"
+#include "client/operations/set_attributes.h"
 #include "client/stale_names.h"
 #include "library/file_operations.h"
 
@@ -263,6 +264,8 @@ Task<Result<Attributes>> SetPathAttributes(const ClientCall& call, std::string p
           if (IsExecutable(attributes.mode))
             CO_RETURN_IF_ERROR(co_await CheckNotExecuted(session, entry.file_id));
         }
+        if (entry.type == S_IFDIR)
+          co_return co_await SetAttributesAndGetTimes(session, call.credentials, entry.file_id, changes);
         co_return co_await SetAttributes(session, call.credentials, entry.file_id, changes);
       });
 }

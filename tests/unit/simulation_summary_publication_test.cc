@@ -2,6 +2,7 @@
 #include "client/directory/directory_summary.h"
 #include "client/directory/read_shards.h"
 #include "client/operations.h"
+#include "client/operations/set_attributes.h"
 #include "rpc/call.h"
 #include "unit/spares_fixture.h"
 
@@ -107,6 +108,26 @@ TEST_F(UnlinkedServersTest, OwnChangeShowsThroughAnOutageAboveTheShardCacheLifet
     for (const size_t index : {0, 1}) GetServer(index).Start();
   };
   ExpectCorrectRun(scenario());
+}
+
+TEST_F(UnlinkedServersTest, ResultOfAChmodShowsTheChangesOfAnIsolatedSet) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId directory_id = co_await MakeDirectoryOnSet(kRootId, 1);
+    Session& session = cluster_.AddClient("changer").GetSession();
+    co_await Sleep(3s);
+    SetIsolated(0, true);
+    const WallTime call_time = session.scheduler.GetWallTime();
+    co_await Execute({.type = kCreate, .location = FindLocationOnSet(directory_id, 0)});
+    co_await Sleep(2s);
+    // The inode lacks the change.
+    EXPECT_LT((co_await SetAttributes(session, {}, directory_id, {.mode = 0700})).value().modification_time,
+              call_time);
+    const Attributes attributes =
+        (co_await SetAttributesAndGetTimes(session, {}, directory_id, {.mode = 0750})).value();
+    EXPECT_EQ(attributes.mode, S_IFDIR | 0750);
+    EXPECT_GE(attributes.modification_time, call_time);
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
 TEST_F(UnlinkedServersTest, ChangesShowInADirectoryOfTheSameSet) {

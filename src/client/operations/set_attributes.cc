@@ -164,6 +164,18 @@ Task<Result<Attributes>> SetAttributes(Session& session, const Credentials& cred
                           /*keeps_size=*/false);
 }
 
+Task<Result<Attributes>> SetAttributesAndGetTimes(Session& session, const Credentials& credentials,
+                                                  FileId file_id, AttributeChanges changes, LockFence fence) {
+  // A change of the modification time reads all shards.
+  if (!changes.modification_time) {
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadInodeSnapshot(session, file_id));
+    if (std::vector<Key> guard_keys = ListUnpublishedShards(session, file_id, *snapshot); !guard_keys.empty())
+      co_await ReadAvailableShards(session, file_id, std::move(guard_keys));
+  }
+  co_return co_await SetAttributes(session, credentials, file_id, changes, /*is_open_for_writing=*/false,
+                                   std::move(fence));
+}
+
 Task<Result<Attributes>> TruncateToCurrentSize(Session& session, const Credentials& credentials,
                                                FileId file_id, uint64_t size, LockFence fence) {
   return UpdateAttributes(session, credentials, file_id, {.size = size}, /*is_open_for_writing=*/true,

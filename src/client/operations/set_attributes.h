@@ -1,4 +1,4 @@
-// A variant of SetAttributes for the mount.
+// Variants of SetAttributes for the mount and the library.
 #pragma once
 
 #include "client/operations.h"
@@ -9,5 +9,11 @@ namespace mendfs {
 // `size`.
 Task<Result<Attributes>> TruncateToCurrentSize(Session& session, const Credentials& credentials,
                                                FileId file_id, uint64_t size, LockFence fence);
+
+// For a file that may be a directory and is not open for writing. Returns times that are as current as those
+// of GetAttributes, which costs a read of the inode. SetAttributes omits the changes in unpublished shards.
+Task<Result<Attributes>> SetAttributesAndGetTimes(Session& session, const Credentials& credentials,
+                                                  FileId file_id, AttributeChanges changes,
+                                                  LockFence fence = {});
 
 }  // namespace mendfs
