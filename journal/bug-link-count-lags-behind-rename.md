@@ -32,6 +32,17 @@ A learner, a handover and a replica whose log may be incomplete copy the announc
 
 The first design erased an announcement at any accept of an orphan. That accept need not be chosen, and can even be the delayed first accept of a `PublishFile`, from before the link.
 
+### Open: a salvage that drops the announcement
+
+`KnownIssueLinkCountSurvivesTheSalvageOfItsAnnouncement` damages the row on one holder while the other is down and the third replica has missed it. The count is old until that holder returns or the entry's set settles the rename.
+It is not impossible to fix, because the receipt survives. None of these was built:
+
+| option | fault |
+|---|---|
+| The salvaged replica votes only after the copy from both peers. | Beside a dead disk the set never regains its quorum, and `server recover` may then lose changes. |
+| It votes, but refuses all inodes of files until that copy. | It does not know the inode of the lost row, so every file of the set fails. After a replacement of the other holder the copy is empty, and the count still old. |
+| It asks every set for the unsettled receipts that displace its inodes, and refuses link counts until then. | Right, but it needs a new request, and a reply that marks the count as unknown. A counter of the rows, which survives a salvage, would limit this to real losses. |
+
 ### If the file's set has no quorum
 
 The rename used to succeed, as did an unlink. But the client cannot tell a dead set from a partition. In a partition between {client, entry's set} and {observer, inode's set}, the observer's side receives the same messages

@@ -5,6 +5,7 @@
 #include "client/operations.h"
 #include "client/transaction/displaced_file.h"
 #include "unit/disabled_rule.h"
+#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs::simulation_replaced_file_test {
@@ -306,6 +307,38 @@ TEST_F(RemoteReplacedFileTest, LostDisksRestoreTheLinkCountIfTheAnnouncementIsNo
   const auto scenario = [&]() -> Task<> {
     co_await RebuildFileServersDuringOutage();
     EXPECT_EQ(co_await GetLinkCount(), 1);
+  };
+  RunWhenHealed(scenario());
+}
+
+// Only servers 3 and 4 have the announcement.
+TEST_F(RemoteReplacedFileTest, KnownIssueLinkCountSurvivesTheSalvageOfItsAnnouncement) {
+  const auto scenario = [&]() -> Task<> {
+    co_await PrepareNames();
+    cluster_.fabric.Block(publisher_.host, GetServer(5).host);
+    EXPECT_TRUE(co_await RenameOverFile());
+    EXPECT_EQ(hooks_.branch_counts["rename relies on an announced unlink"], 1);
+    publisher_.Restart(CrashType::kPowerLoss);
+    for (const size_t index : kNameServers) GetServer(index).Crash(CrashType::kProcess);
+    // The shutdown moves the row from the log to the index.
+    SimulatedServer& server = GetServer(3);
+    co_await server.ShutDown();
+    server.Start();
+    co_await Sleep(5s);
+    for (const size_t index : {3, 4}) GetServer(index).Crash(CrashType::kProcess);
+    SimulatedDisk::Image& image = server.disk.GetImage();
+    const std::string prefix = static_cast<char>(Table::kMetadata) + std::string("unlink/");
+    const std::string index_key = image.index->lower_bound(prefix)->first;
+    EXPECT_THAT(index_key, testing::StartsWith(prefix));
+    image.index_damage.push_back({index_key, index_key, /*is_unreadable=*/true});
+    server.Start();
+    co_await Sleep(1min);
+    EXPECT_EQ(hooks_.branch_counts["index salvaged"], 1);
+    const Result<Attributes> attributes = co_await GetAttributes(observer_, file_id_);
+    ExpectBrokenPromise(!attributes || attributes->link_count == 0, "the link count from before the rename");
+    for (const size_t index : {0, 1, 2, 4}) GetServer(index).Start();
+    co_await Sleep(1min);
+    EXPECT_TRUE(HasErrorCode(co_await GetAttributes(observer_, file_id_), ESTALE));
   };
   RunWhenHealed(scenario());
 }
