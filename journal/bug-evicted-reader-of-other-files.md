@@ -20,3 +20,19 @@
 only when some lock lacks a recent renewal. If the thread has exited by then, the handle counts for all holders.
 
 **Cost.** A file that is unchanged since its open costs one comparison. Otherwise a read lists the mount's locked files, and without leases it takes one more round trip for each lock of the reader. Not timed.
+
+## A successor on the same mount
+
+A store to a shared mapping has no request and no version, and all processes of a mount share the page. So the evicted process saw the stores of a successor on its own mount, in both cases of
+`test_evicted_holder_sees_no_mapped_store_of_a_successor_on_its_mount`. Only the last option was built.
+
+| option | result |
+|---|---|
+| Treat every file that is open with `O_RDWR` as changed | Faults in a process's own writable mappings would need the sets of all its locks. |
+| Drop the pages when the loss is noticed | A later fault loads them again, because the file is unchanged. |
+| Refuse the successor's lock until the evicted process has closed the file | It also stops successors that map nothing, and a process that never notices its loss would block them for ever. |
+| **While the mount has both a lost and a held lock on one file, refuse the pages of the loser's files that are open with `O_RDWR`, and drop them before the grant** | The successor gets SIGBUS at its store, as it would after its own `write`. |
+
+The check of a page uses only known losses, so it needs no quorum. The grant first confirms each lock of the mount on that file that lacks a recent renewal.
+A store without a lock on that file stays visible. The lock would not have excluded it either.
+The mount cannot see who maps a file, so the successor also gets SIGBUS if the evicted process only has a descriptor.

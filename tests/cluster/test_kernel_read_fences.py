@@ -134,3 +134,47 @@ def test_lost_lock_fences_only_the_changed_files_of_its_process(cluster):
         assert run_other_step() == b"new"
         assert read_mapping_in_process(mount / "library") == b"old"
         assert run_step() == b"new"
+
+
+@pytest.mark.parametrize("maps_before_eviction", [False, True])
+def test_evicted_holder_sees_no_mapped_store_of_a_successor_on_its_mount(cluster, maps_before_eviction):
+    def read_under_lock():
+        disable_crash_reports()
+        fcntl.lockf(os.open(mount / "lock", os.O_RDONLY), fcntl.LOCK_SH)
+        data, library = map_path(mount / "data"), map_path(mount / "library")
+        assert data[:] == b"old"
+        yield os.getpid()
+        yield library[:]
+        yield data[:]
+
+    def store_under_lock(name):
+        disable_crash_reports()
+        data = None
+        if maps_before_eviction:
+            data = mmap.mmap(os.open(mount / name, os.O_RDWR), 0)
+            assert data[:] == b"old"
+        yield "started"
+        fcntl.lockf(os.open(mount / "lock", os.O_RDWR), fcntl.LOCK_EX)
+        yield "locked"
+        data = data or mmap.mmap(os.open(mount / name, os.O_RDWR), 0)
+        data[:] = b"new"
+        yield data[:]
+
+    mount, other_mount = cluster.mounts
+    for name in ("lock", "data", "library", "unrelated"):
+        (mount / name).write_bytes(b"old")
+    with start_steps(read_under_lock()) as run_reader_step:
+        with start_steps(store_under_lock("data")) as run_successor_step:
+            process_id = run_reader_step()
+            assert run_successor_step() == "started"
+            evict_lock(cluster.get_process_id("mount", 0), other_mount / "lock")
+            assert run_successor_step() == "locked"
+            with suppress(EOFError):
+                run_successor_step()
+        with start_steps(store_under_lock("unrelated")) as run_step:
+            assert [run_step() for _ in range(3)] == ["started", "locked", b"new"]
+        assert run_reader_step() == b"old"
+        with suppress(EOFError):
+            assert run_reader_step() == b"old", f"process {process_id} has read the successor's store"
+    with start_steps(store_under_lock("data")) as run_step:
+        assert [run_step() for _ in range(3)] == ["started", "locked", b"new"]

@@ -55,12 +55,13 @@ bool NeedsConfirmation(const Adapter& adapter, const LockGuard& guard) {
   return !adapter.session.reader.UsesLeases() || !IsRecentlyRenewed(adapter, guard);
 }
 
-// The threads that have opened the file at another version than `version`.
-absl::flat_hash_set<pid_t> ListEarlierOpeners(const Adapter& adapter, FileId file_id,
-                                              ContentVersion version) {
+// The threads that have opened the file at another version than `excluded_version`.
+absl::flat_hash_set<pid_t> ListOpeners(const Adapter& adapter, FileId file_id,
+                                       std::optional<ContentVersion> excluded_version = {}) {
   absl::flat_hash_set<pid_t> thread_ids;
   for (const auto& [handle, file] : adapter.open_files.GetStates()) {
-    if (file.file_id == file_id && file.opened_version != version) thread_ids.insert(file.opener_thread_id);
+    if (file.file_id == file_id && file.opened_version != excluded_version)
+      thread_ids.insert(file.opener_thread_id);
   }
   return thread_ids;
 }
@@ -77,6 +78,8 @@ FileLocks::OwnerFilter MakeOpenerFilter(const absl::flat_hash_set<pid_t>& thread
     return std::ranges::any_of(filters, [&](const auto& filter) { return filter(owner_id, process_id); });
   };
 }
+
+bool IsLost(const LockGuard& guard) { return guard.grant->state == LockGrant::State::kLost; }
 
 }  // namespace
 
@@ -125,7 +128,7 @@ Task<Result<>> CheckGuardsOfPages(const Request& request, NodeId node_id, Conten
   const std::vector<LockGuard> all_guards =
       locks.ListGuards(file_id, SelectAnyOwner, /*includes_shared=*/true);
   if (std::ranges::any_of(all_guards, std::bind_front(NeedsConfirmation, std::cref(adapter)))) {
-    const absl::flat_hash_set<pid_t> thread_ids = ListEarlierOpeners(adapter, file_id, version);
+    const absl::flat_hash_set<pid_t> thread_ids = ListOpeners(adapter, file_id, version);
     std::vector<LockGuard> guards =
         locks.ListGuards(file_id, MakeOpenerFilter(thread_ids), /*includes_shared=*/true);
     // A child that has inherited the descriptors of both files uses the shared memory with locks of its own.
@@ -140,6 +143,42 @@ Task<Result<>> CheckGuardsOfPages(const Request& request, NodeId node_id, Conten
   }
   request.GetNode(node_id).checked_page_version = version;
   co_return {};
+}
+
+Result<> CheckNoLocalSuccessor(Adapter& adapter, NodeId node_id) {
+  const auto writers = adapter.nodes.GetState(node_id).writers.lock();
+  if (writers == nullptr || !writers->may_be_mapped) return {};
+  const FileLocks& locks = adapter.session.file_locks;
+  const auto has_successor = [&](const LockGuard& guard) {
+    return IsLost(guard) && std::ranges::count(locks.MakeFileFence(guard.file_id).grants,
+                                               LockGrant::State::kHeld, &LockGrant::state) > 0;
+  };
+  if (std::ranges::none_of(locks.ListGuards(0, SelectAnyOwner, /*includes_shared=*/true), has_successor))
+    return {};
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  for (const LockGuard& guard :
+       locks.ListGuards(0, MakeOpenerFilter(ListOpeners(adapter, file_id)), /*includes_shared=*/true)) {
+    if (!has_successor(guard)) continue;
+    return MakeError(EIO,
+                     "a process that has file {} open has lost its lock on file {}, and would see the mapped "
+                     "stores of the new holder; end that process",
+                     file_id, guard.file_id);
+  }
+  return {};
+}
+
+Task<Result<bool>> DetectLostLocks(Adapter& adapter, FileId file_id) {
+  const LockFence fence = adapter.session.file_locks.MakeFileFence(file_id);
+  bool has_lost_lock = false;
+  for (const std::shared_ptr<LockGrant>& grant : fence.grants) {
+    const LockGuard guard{file_id, grant};
+    if (grant->state == LockGrant::State::kHeld && !IsRecentlyRenewed(adapter, guard)) {
+      const Result<> result = co_await ConfirmLockGuard(adapter.session, guard);
+      if (grant->state == LockGrant::State::kHeld) CO_RETURN_IF_ERROR(result);
+    }
+    has_lost_lock |= IsLost(guard);
+  }
+  co_return has_lost_lock;
 }
 
 Task<Result<>> CheckGuardsOfNewLock(const Request& request, FileId file_id, const FileInfo& info) {

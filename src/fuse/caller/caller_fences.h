@@ -22,6 +22,11 @@ Task<Result<>> CheckGuardsOfRead(const Request& request, const FileInfo& info, C
 // The same for a page read. All processes share the pages, so it checks the locks of each that has the file
 // open.
 Task<Result<>> CheckGuardsOfPages(const Request& request, NodeId node_id, ContentVersion version);
+// A store to a page has no request and no version. Fails with EIO if the node may have a writable mapping,
+// and one of its openers has lost a lock on a file of which this mount holds another.
+Result<> CheckNoLocalSuccessor(Adapter& adapter, NodeId node_id);
+// Returns true if a holder on this mount has lost its lock on the file.
+Task<Result<bool>> DetectLostLocks(Adapter& adapter, FileId file_id);
 // Fails with EIO if the caller has lost a POSIX lock on another file than `file_id`.
 Task<Result<>> CheckGuardsOfNewLock(const Request& request, FileId file_id, const FileInfo& info);
 // Runs `change`, an update of `key` with the request's credentials. It takes effect only while the caller has

@@ -13,6 +13,7 @@
 #include "fuse/page_cache/lmdb_locks.h"
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
+#include "fuse/page_cache/page_reads.h"
 #include "fuse/page_cache/writeback.h"
 
 namespace mendfs::fuse {
@@ -123,6 +124,7 @@ Task<Result<>> SetLockAndReply(Request& request, NodeId node_id, FileInfo info, 
     if (!is_blocking) updated = co_await LockWalIndex(request.adapter, node_id, lock);
     if (updated) updated = co_await JoinLmdbTable(request.adapter, node_id, lock, previous_ranges);
     if (updated) updated = co_await UpdateLockedNode(request, node_id);
+    if (updated) updated = co_await DropPagesOfEvictedHolders(request.adapter, caller.file_id);
     if (!updated) co_await locks.RevertLock(caller, lock, std::move(previous_ranges));
     // EINTR would promise that nothing has changed, but a downgrade is not reverted.
     if (HasErrorCode(updated, EROFS)) updated.error().code = EIO;

@@ -119,8 +119,10 @@ Task<Result<Buffer>> TryReadLeasedPages(Request& request, NodeId node_id, FileIn
         CO_ASSIGN_OR_RETURN(bytes, co_await ReadPages(adapter, node_id, range,
                                                       MakePageFence(adapter, node_id), version, attempt));
         CO_RETURN_IF_ERROR(co_await CheckGuardsOfLockOwners(request, node_id, info));
-        if (!IsSharedMemory(adapter, node_id))
+        if (!IsSharedMemory(adapter, node_id)) {
           CO_RETURN_IF_ERROR(co_await CheckGuardsOfPages(request, node_id, version));
+          CO_RETURN_IF_ERROR(CheckNoLocalSuccessor(adapter, node_id));
+        }
       }
       const uint64_t end_offset = std::min(range.end, version.size);
       if (IsTruncatingPageBelow(node, end_offset)) {
@@ -175,6 +177,19 @@ Task<Result<>> ServePageRead(Request& request, NodeId node_id, FileInfo info, By
     co_await request.adapter.reply_threads.SendReply(request.handle, *bytes);
   } else {
     ReplyBuffer(request.handle, *bytes);
+  }
+  co_return {};
+}
+
+Task<Result<>> DropPagesOfEvictedHolders(Adapter& adapter, FileId locked_file_id) {
+  CO_ASSIGN_OR_RETURN(const bool has_lost_lock, co_await DetectLostLocks(adapter, locked_file_id));
+  if (!has_lost_lock) co_return {};
+  absl::flat_hash_set<FileId> file_ids;
+  for (const auto& [handle, file] : adapter.open_files.GetStates()) file_ids.insert(file.file_id);
+  for (const FileId file_id : file_ids) {
+    const std::optional<NodeId> node_id = adapter.nodes.FindOpenNode(file_id);
+    if (!node_id || IsSharedMemory(adapter, *node_id) || CheckNoLocalSuccessor(adapter, *node_id)) continue;
+    CO_RETURN_IF_ERROR(co_await adapter.notifier.Send({Notification::Kind::kInvalidatePages, *node_id}));
   }
   co_return {};
 }
