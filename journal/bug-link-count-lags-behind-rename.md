@@ -58,7 +58,7 @@ That was the reason to drop it. But ext4 does both: of 117,324 calls each beside
 
 Three small messages for each rename over a file, and a small log write on each of those replicas. The prepare of the replaced inode only moves forward from the settling.
 The tables below are those of the announcement in memory. With the durable one, `UnobservedFileAddsNoRoundToThePublish` gives 1,261 µs, against 1,243 without any wait and 1,701 for an open file.
-The cost on real disks has not been measured. Removing the link of an unlink outside the settle queue lowered the peak rate of `SimulatedBottleneckTest` from 142 to 138 a second, so only a failed flush does that.
+The cost on real disks has not been measured. Removing the link of an unlink outside the settle queue lowered the peak rate of `SimulatedBottleneckTest` from 142 to 138 a second, so only a failed flush did that. An unlink now [announces itself too](small-files.md).
 
 | simulator, at production timing | before | after |
 |---|---|---|

@@ -90,6 +90,10 @@ enum class SafetyRule : uint8_t {
   kAnnouncedUnlinkEndsWithFence,   // The same if the rename commits after a pause.
   kGuardRefusesAccepts,
   kMoveChecksAncestors,
+  kRecallEndsWriteLease,       // The creator of a file misses the change of another client.
+  kOnlyAuthorEndsWriteLease,   // The same.
+  kLinkedInodeNeedsAgreement,  // A lookup returns the attributes of a replica that has missed a change.
+  kLateReportRereadsInode,     // An open returns a deleted file.
   kAcceptWaitsForLeases,
   kRenewalChecksVersion,
   kCacheChecksVersion,

@@ -123,6 +123,8 @@ struct Timing {
   Duration GetLeaseRetention() const { return 4 * lease_duration; }
   // A client remembers a path for this long, to renew its leases together. A frame may take minutes.
   Duration GetPathRetention() const { return 3600 * lease_duration; }
+  // See AcceptRequest::requests_lease. A dead creator delays a change of its file by this long.
+  Duration GetWriteLeaseDuration() const { return lease_duration / 20; }
   // The next three are those of LeaseExport.
   Duration GetKernelAttributeTimeout() const { return lease_duration / 10; }
   Duration GetKernelEntryTimeout() const { return lease_duration / 20; }

@@ -24,6 +24,8 @@ bool IsSortedBatch(const Items& items, GetKey get_key) {
 bool IsWellFormedReply(std::type_identity<ReadRequest> /*type*/, const ReadReply& reply) {
   return HasValidClock(reply.record) && reply.horizon <= kMaxClock &&
          IsValidDuration(reply.lease_nanoseconds) &&
+         (!reply.linked_inode || (HasValidClock(reply.linked_inode->record) &&
+                                  IsValidDuration(reply.linked_inode->lease_nanoseconds))) &&
          std::ranges::all_of(reply.unlink_commit_keys, IsValidKey) &&
          std::ranges::is_sorted(reply.unpublished_set_indexes) &&
          std::ranges::all_of(reply.renewed_records, HasValidClock, &RenewedRecord::record) &&

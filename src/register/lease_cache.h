@@ -89,7 +89,8 @@ class LeaseCache {
   std::vector<Key> UsePath(const Key& key, TimePoint now);
   // Returns the key's renewal in flight, if the lease that it asks for would cover `now`.
   Renewal* FindRenewal(const Key& key, TimePoint now);
-  // The renewal of a directory's key includes the recently used directories of its set.
+  // The renewal of a directory's key includes the recently used directories of its set whose leases are half
+  // over.
   std::shared_ptr<Renewal> StartRenewal(const Key& key, TimePoint now);
 
  private:

@@ -11,7 +11,8 @@ Result<> KeepValue(Proposal& /*proposal*/) { return {}; }
 
 }  // namespace
 
-Proposer::Proposer(ClusterClient& cluster) : cluster_(cluster), id_(cluster.scheduler.DrawRandom()) {}
+Proposer::Proposer(ClusterClient& cluster)
+    : write_leases(cluster), cluster_(cluster), id_(cluster.scheduler.DrawRandom()) {}
 
 ProposerKeyState& Proposer::TouchKey(const Key& key) {
   const TimePoint now = cluster_.scheduler.GetTime();

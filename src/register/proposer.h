@@ -9,6 +9,7 @@
 #include "register/proposal.h"
 #include "register/read_rule.h"
 #include "register/round.h"
+#include "register/write_leases.h"
 #include "rpc/cluster_client.h"
 
 namespace mendfs {
@@ -45,10 +46,12 @@ class Proposer {
   void AdoptPromises(const Key& key, Ballot ballot, const ReadReplies& replies);
 
   OpenBlobs& GetOpenBlobs() { return open_blobs_; }
-  void ReportAccept(const Key& key, const Value& value, const AcceptReplies& replies) const {
+  void ReportAccept(const Key& key, const Value& value, const AcceptReplies& replies) {
+    write_leases.FinishAccept(key, value, replies);
     if (handle_entry_accept && GetKind(key) == KeyKind::kEntry) handle_entry_accept(key, value, replies);
   }
 
+  WriteLeases write_leases;
   // Called when a guard refuses an entry. Decides the guard and returns true if the directory is removed.
   std::function<Task<Result<bool>>(Key guard_key)> resolve_guard;
   // Called before each accept is sent. It returns this client's lease, which saves the round of a recall.

@@ -48,8 +48,9 @@ Reader::Reader(ClusterClient& cluster, Proposer& proposer)
 TimePoint Reader::HandleRecall(const Key& key) {
   CountBranch("lease recalled");
   leases_.Erase(key);
+  proposer_.write_leases.HandleRecall(key);
   Bucket& bucket = GetBucket(HashBytes(key));
-  ++bucket.recall_count;
+  bucket.recall_number = ++recall_count_;
   bucket.repeat_count = 0;
   return handle_recall ? handle_recall(key) : TimePoint::min();
 }
@@ -57,6 +58,14 @@ TimePoint Reader::HandleRecall(const Key& key) {
 void Reader::ReleaseLease(const Key& key) {
   if (leases_.Find(key) == nullptr) return;
   CountBranch("lease released before an own change");
+  SendReleases(key);
+}
+
+void Reader::ReleaseWriteLease(const Key& key) {
+  if (proposer_.write_leases.FindValue(key) != nullptr) SendReleases(key);
+}
+
+void Reader::SendReleases(const Key& key) {
   for (size_t index = 0; index < kReplicaCount; ++index)
     cluster_.GetSetOfKey(key).StartLeaseRelease(index, key);
 }
@@ -76,6 +85,7 @@ LeaseCondition Reader::ChooseLeaseCondition(uint64_t key_hash, bool expects_reus
 
 ReadRequest Reader::MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options) {
   ReadRequest request{.key = key, .shown_stamp_clock = cluster_.shown_stamp_clock};
+  request.reads_linked_inode = options.linked_inode != nullptr;
   if (options.is_cacheable)
     request.lease_condition = ChooseLeaseCondition(key_hash, options.expects_reuse || options.renews_lease);
   if (options.prepares_if_unused) {
@@ -88,6 +98,11 @@ ReadRequest Reader::MakeRequest(const Key& key, uint64_t key_hash, ReadOptions o
 Task<Result<SnapshotPointer>> Reader::Read(const Key& key, ReadOptions options) {
   options.is_cacheable &= uses_leases_;
   if (!options.is_cacheable) co_return co_await ReadReplicas(key, options);
+  if (SnapshotPointer written = proposer_.write_leases.FindValue(key);
+      written != nullptr && !options.renews_lease) {
+    CountBranch("read under a write lease");
+    co_return written;
+  }
   const TimePoint now = cluster_.scheduler.GetTime();
   const LeaseCache::Item* item = leases_.Use(key, now);
   if (item == nullptr) co_return co_await ReadReplicas(key, options);
@@ -143,7 +158,7 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
     CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
     if (std::exchange(rule_epoch, set.GetEpoch()) != set.GetEpoch()) rule = {};
     const TimePoint start_time = cluster_.scheduler.GetTime();
-    const uint32_t recall_count = GetBucket(key_hash).recall_count;
+    const uint64_t recall_count = recall_count_;
     ReadRequest request = MakeRequest(key, key_hash, options);
     for (const auto& lease : other_leases) request.renewals.push_back({lease.key, lease.snapshot->version});
     Call call(set, request);
@@ -181,12 +196,48 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
                                                MergeShardSummaries(call.replies));
     snapshot->unlink_commit_keys = std::move(unlink_commit_keys);
     snapshot->unpublished_set_indexes = std::move(unpublished_set_indexes);
-    if (GetBucket(key_hash).recall_count == recall_count)
+    if (GetBucket(key_hash).recall_number <= recall_count)
       leases_.Add(key, snapshot, call.replies, start_time);
+    if (options.linked_inode != nullptr)
+      *options.linked_inode = FindLinkedInode(*snapshot, call.replies, start_time, recall_count);
     if (request.ballot) proposer_.AdoptPromises(key, *request.ballot, call.replies);
     co_return snapshot;
   } while (co_await retry.BackOff());
   co_return set.MakeNoQuorumError();
+}
+
+// Each replica has read both keys at one instant. A change of either key that has completed before the other
+// version was written is on one of any two replicas, so the two values were current at the same time.
+SnapshotPointer Reader::FindLinkedInode(const Snapshot& entry, const ReadReplies& replies,
+                                        TimePoint start_time, uint64_t recall_count) {
+  const std::optional<Link>& link = entry.value.GetEntry().link;
+  if (!link) return nullptr;
+  ReadReplies inode_replies;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const std::optional<ReadReply>& reply = replies[index];
+    if (reply && reply->record.version == entry.version && reply->linked_inode) {
+      inode_replies[index] = {.record = reply->linked_inode->record,
+                              .lease_nanoseconds = reply->linked_inode->lease_nanoseconds};
+    }
+  }
+  const Key key = MakeInodeKey(link->file_id);
+  for (const std::optional<ReadReply>& candidate : inode_replies) {
+    if (!candidate) continue;
+    const auto is_equal = [&](const std::optional<ReadReply>& other) {
+      return other && other->record.version == candidate->record.version;
+    };
+    if (std::cmp_less(std::ranges::count_if(inode_replies, is_equal), kQuorumSize) &&
+        IsEnabled(SafetyRule::kLinkedInodeNeedsAgreement))
+      continue;
+    Result<Value> value = DecodeValue(key, candidate->record.value);
+    if (!value || value->FindInode() == nullptr) return nullptr;
+    CountBranch("lookup brings the inode");
+    auto snapshot = std::make_shared<Snapshot>(candidate->record.version, std::move(*value));
+    if (GetBucket(HashBytes(key)).recall_number <= recall_count)
+      leases_.Add(key, snapshot, inode_replies, start_time);
+    return snapshot;
+  }
+  return nullptr;
 }
 
 // On a hot key the repair queues behind all writers, although the first of them ends the disagreement. See
@@ -235,7 +286,8 @@ Task<> Reader::ReleaseLeases() {
   background_renewals_.CancelAll();
   for (Key& key : leases_.TakeKeys())
     keys_by_set[cluster_.map.GetSetIndex(GetSlot(key))].push_back(std::move(key));
-  for (Bucket& bucket : buckets_) ++bucket.recall_count;
+  ++recall_count_;
+  for (Bucket& bucket : buckets_) bucket.recall_number = recall_count_;
   TaskGroup calls(cluster_.scheduler);
   const auto release = [&](ReplicaSet& set, size_t replica_index, const std::vector<Key>& keys) -> Task<> {
     // A lease that is not released just expires.

@@ -25,6 +25,8 @@ struct ReadOptions {
   bool is_optional = false;
   // Fails with EAGAIN instead of repairing the register.
   bool only_polls = false;
+  // For an entry. Is set if the same round has read the inode of the file that the result links to.
+  SnapshotPointer* linked_inode = nullptr;
 };
 
 class Reader {
@@ -38,6 +40,8 @@ class Reader {
   SnapshotPointer FindLeasedValue(const Key& key);
   // Does not wait for the replicas.
   void ReleaseLease(const Key& key);
+  // The same for a lease of Proposer::write_leases, which an own change ends by itself.
+  void ReleaseWriteLease(const Key& key);
   Task<> ReleaseLeases();
   // Makes every read ask a quorum, for a client whose clock can stop. REQUIRES: no read has started.
   void DisableLeases() { uses_leases_ = false; }
@@ -51,12 +55,13 @@ class Reader {
 
   // Approximate state for all keys with the same hash.
   struct Bucket {
-    uint32_t recall_count = 0;
+    uint64_t recall_number = 0;  // recall_count_ after the latest recall.
     uint16_t last_read_hash = 0;
     uint16_t repeat_count = 0;  // Consecutive reads of that key after the first, since the last recall.
   };
 
   TimePoint HandleRecall(const Key& key);
+  void SendReleases(const Key& key);
   Bucket& GetBucket(uint64_t key_hash) { return buckets_[key_hash % kBucketCount]; }
   LeaseCondition ChooseLeaseCondition(uint64_t key_hash, bool expects_reuse);
   ReadRequest MakeRequest(const Key& key, uint64_t key_hash, ReadOptions options);
@@ -64,6 +69,10 @@ class Reader {
   Task<Result<SnapshotPointer>> RenewLease(const Key& key, ReadOptions options);
   Task<Result<SnapshotPointer>> ReadReplicas(const Key& key, ReadOptions options,
                                              std::span<const LeaseCache::Lease> other_leases = {});
+  // Returns null unless two of the replies to a request from `start_time` have both the version of `entry`
+  // and one version of its inode. `recall_count` is that of the same time.
+  SnapshotPointer FindLinkedInode(const Snapshot& entry, const ReadReplies& replies, TimePoint start_time,
+                                  uint64_t recall_count);
   Task<Result<SnapshotPointer>> RepairAndPoll(const Key& key);
   Task<Result<SnapshotPointer>> ReadByRepair(const Key& key);
 
@@ -71,6 +80,7 @@ class Reader {
   Proposer& proposer_;
   bool uses_leases_ = true;
   LeaseCache leases_;
+  uint64_t recall_count_ = 0;
   std::array<Bucket, kBucketCount> buckets_{};
   TaskScope background_renewals_;
 };

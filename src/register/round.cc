@@ -428,6 +428,7 @@ Task<AcceptOutcome> Round::SendAccept(AcceptRequest request, const Value& value)
   request.holds_lock = lock_ != nullptr;
   const SpaceNeed space_need = request.space_need;
   if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
+  request.requests_lease = proposer_.write_leases.StartAccept(request, value);
   const AcceptOutcome outcome = co_await RunAcceptPhase(set_, key_, std::move(request));
   if (outcome.result == AcceptResult::kChosen) {
     proposer_.ReportAccept(key_, value, outcome.replies);

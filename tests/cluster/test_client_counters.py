@@ -67,3 +67,40 @@ def test_wait_for_a_file_lock_is_no_part_of_the_latency(cluster):
         counters = read_counters(cluster.mounts[1])["setlk"]
     assert counters["calls"] == 1
     assert counters["total_nanoseconds"] < wait_seconds / 2 * 1e9
+
+
+def test_kernel_requests_for_a_small_file(cluster):
+    """tests/unit/simulation_small_file_test.cc has the servers' requests for these sequences."""
+    file_count = 20
+    writer_mount, reader_mount = cluster.mounts
+
+    def publish_file(name, directory):
+        descriptor = os.open(f".{name}.tmp", os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644, dir_fd=directory)
+        os.write(descriptor, b"content")
+        os.close(descriptor)
+        os.rename(f".{name}.tmp", name, src_dir_fd=directory, dst_dir_fd=directory)
+
+    def read_file(name, directory):
+        descriptor = os.open(name, os.O_RDONLY, dir_fd=directory)
+        assert os.read(descriptor, 4096) == b"content"
+        os.close(descriptor)
+
+    def unlink_file(name, directory):
+        os.unlink(name, dir_fd=directory)
+
+    def check_requests(mount, operation, max_getattr_count, **expected_counts):
+        directory = os.open(mount, os.O_PATH)
+        before = read_counters(mount)
+        for index in range(file_count):
+            operation(f"frame{index}", directory)
+        after = read_counters(mount)
+        os.close(directory)
+        counts = {name: (counters["calls"] - before.get(name, {}).get("calls", 0)) // file_count
+                  for name, counters in after.items() if name != "release"}  # A release is asynchronous.
+        # The kernel's attribute timeouts save more of these on a faster machine.
+        assert counts.pop("getattr", 0) <= max_getattr_count
+        assert {name: count for name, count in counts.items() if count > 0} == expected_counts
+
+    check_requests(writer_mount, publish_file, 7, lookup=3, create=1, write=1, flush=1, rename=1)
+    check_requests(reader_mount, read_file, 2, lookup=1, open=1, read=1, flush=1)
+    check_requests(reader_mount, unlink_file, 2, lookup=1, unlink=1)

@@ -114,6 +114,10 @@ Workload::~Workload() {
 }
 
 void Workload::StartClient(Client& client) {
+  // Half of the clients resemble a mount.
+  if (Session& session = client.process.GetSession();
+      session.reader.UsesLeases() && session.proposer.GetId() % 2 == 0)
+    session.proposer.write_leases.Enable();
   const uint64_t block_bytes = std::bit_ceil(options_.max_write_bytes) / random_.DrawOneOf<uint64_t>({1, 8});
   client.process.GetSession().read_cache.limits = {
       .block_bytes = block_bytes,
@@ -292,6 +296,8 @@ Task<> Workload::RunFramePublication(Client& client) {
                               .file_id = creation->attributes->file_id,
                               .bytes = DrawBytes(options_.max_write_bytes)});
   }
+  // A kernel looks up the source of a rename.
+  if (random_.DrawChance(0.5)) co_await Execute(client, {.type = kLookUp, .location = temporary});
   if (random_.DrawChance(0.1)) co_return;
   const Location final_location{random_.DrawChance(0.5) ? kRootId : temporary.directory_id, "a"};
   co_await Execute(client, MakeRename(temporary, random_.DrawChance(0.7) ? final_location : DrawLocation()));

@@ -84,8 +84,15 @@ void ListingPrefetcher::RecordLookup(FileId directory_id, std::string_view name)
   if (listing->prefetched_count > distance / 2 || running_count_ >= kMaxRunningCount) return;
   for (size_t& index = listing->prefetched_count; index < std::min(distance, entries.size()); ++index) {
     CountBranch("listed name prefetched");
-    prefetches_.Spawn(PrefetchKey(MakeEntryKey(directory_id, entries[index].name)));
-    prefetches_.Spawn(PrefetchKey(MakeInodeKey(entries[index].file_id)));
+    Key entry_key = MakeEntryKey(directory_id, entries[index].name);
+    Key inode_key = MakeInodeKey(entries[index].file_id);
+    if (!S_ISDIR(entries[index].type) &&
+        &session_.cluster.GetSetOfKey(entry_key) == &session_.cluster.GetSetOfKey(inode_key)) {
+      prefetches_.Spawn(PrefetchLinkedKeys(std::move(entry_key), std::move(inode_key)));
+    } else {
+      prefetches_.Spawn(PrefetchKey(std::move(entry_key)));
+      prefetches_.Spawn(PrefetchKey(std::move(inode_key)));
+    }
   }
 }
 
@@ -97,9 +104,16 @@ bool ListingPrefetcher::RecordUnlink(FileId directory_id) {
   return true;
 }
 
-Task<> ListingPrefetcher::PrefetchKey(Key key) {
+Task<> ListingPrefetcher::PrefetchLinkedKeys(Key entry_key, Key inode_key) {
+  SnapshotPointer inode;
+  co_await PrefetchKey(std::move(entry_key), &inode);
+  if (inode == nullptr) co_await PrefetchKey(std::move(inode_key));
+}
+
+Task<> ListingPrefetcher::PrefetchKey(Key key, SnapshotPointer* linked_inode) {
   ++running_count_;
-  std::ignore = co_await session_.reader.Read(key, {.is_cacheable = true, .expects_reuse = true});
+  std::ignore = co_await session_.reader.Read(
+      key, {.is_cacheable = true, .expects_reuse = true, .linked_inode = linked_inode});
   --running_count_;
 }
 

@@ -8,6 +8,7 @@
 #include "base/expiring_map.h"
 #include "base/task.h"
 #include "protocol/keys.h"
+#include "register/lease_cache.h"
 
 namespace mendfs {
 
@@ -32,7 +33,8 @@ class ListingPrefetcher {
   };
 
   void EvictListings();
-  Task<> PrefetchKey(Key key);
+  Task<> PrefetchLinkedKeys(Key entry_key, Key inode_key);
+  Task<> PrefetchKey(Key key, SnapshotPointer* linked_inode = nullptr);
 
   Session& session_;
   ExpiringMap<Listing> listings_;  // By inode key.

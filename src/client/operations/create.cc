@@ -85,6 +85,10 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
       &file_set == &session.cluster.GetSetOfKey(key) ? SpaceNeed::kData : SpaceNeed::kNewName;
   std::optional<Intent> intent = PredictRename(session, location, link);
   session.proposer.AssumeOwnership(MakeInodeKey(file_id), creation.ballot);
+  if (S_ISREG(file.mode) && !session.proposer.IsContended(key)) {
+    session.proposer.write_leases.AddNewKey(key);
+    session.proposer.write_leases.AddNewKey(MakeInodeKey(file_id));
+  }
   CO_RETURN_IF_ERROR(co_await UpdateEntry(
       session, key, {.condition = NameCondition::kAbsent, .existing_link = existing_link},
       [&](Proposal& proposal, const Entry& /*entry*/) -> Result<> {

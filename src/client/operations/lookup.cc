@@ -36,7 +36,8 @@ class InodePrefetch {
 
 Task<Result<DirectoryEntry>> FindEntry(Session& session, const Credentials& credentials,
                                        const Location& location, const Key& key, LookupPurpose purpose,
-                                       OperationId* found_link_id = nullptr) {
+                                       OperationId* found_link_id = nullptr,
+                                       SnapshotPointer* linked_inode = nullptr) {
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) {
     co_return DirectoryEntry{location.name,
@@ -45,7 +46,8 @@ Task<Result<DirectoryEntry>> FindEntry(Session& session, const Credentials& cred
   session.listing_prefetcher.RecordLookup(location.directory_id, location.name);
   const ReadOptions options{.is_cacheable = true,
                             .prepares_if_unused = purpose == LookupPurpose::kCreate &&
-                                                  session.recent_names.ExpectsNameChange(location.name)};
+                                                  session.recent_names.ExpectsNameChange(location.name),
+                            .linked_inode = linked_inode};
   CO_ASSIGN_OR_RETURN(const std::optional<Link> link, co_await ResolveEntry(session, key, options));
   if (!link || !link->IsDirectory()) session.recent_names.CountFileLookup();
   if (!link) co_return MakeError(ENOENT);
@@ -66,8 +68,10 @@ Task<Result<Attributes>> LookUp(Session& session, const Credentials& credentials
   const Key key = MakeEntryKey(location.directory_id, location.name);
   InodePrefetch prefetch(session, key);
   for (FileId deleted_file_id = 0;;) {
+    const TimePoint start_time = session.scheduler.GetTime();
+    SnapshotPointer linked;
     const Result<DirectoryEntry> result =
-        co_await FindEntry(session, credentials, location, key, purpose, found_link_id);
+        co_await FindEntry(session, credentials, location, key, purpose, found_link_id, &linked);
     const InodePointer prefetched = co_await prefetch.Finish(result ? result->file_id : 0);
     CO_ASSIGN_OR_RETURN(const DirectoryEntry entry, result);
     const auto make_attributes = [&](const Inode& inode) {
@@ -75,6 +79,8 @@ Task<Result<Attributes>> LookUp(Session& session, const Credentials& credentials
       return MakeAttributes(entry.file_id, inode);
     };
     if (prefetched != nullptr) co_return make_attributes(*prefetched);
+    if (linked != nullptr && !session.settle_queue.MayHaveAffected(entry.file_id, start_time))
+      co_return make_attributes(*linked->value.FindInode());
     if (entry.file_id == deleted_file_id) {
       co_return MakeError(IsDotName(location.name) ? ENOENT : EIO, "{:?} names the deleted file {}",
                           location.name, entry.file_id);

@@ -54,16 +54,9 @@ class Commit {
     }
     session_.file_locks.RecordRemovedLink(receipt);
     const std::optional<Link> displaced = receipt.displaced_link;
-    if (displaced && change_.link) {
+    if (displaced && !change_.link) co_await session_.open_files.ConfirmReportIfOpen(displaced->file_id);
+    if (displaced && ExposesUnlink(*displaced))
       result = co_await displaced_file_.ExposeUnlink(change_.key, receipt);
-    } else if (displaced) {
-      co_await session_.open_files.ConfirmReportIfOpen(displaced->file_id);
-      if (ExposesUnlink(*displaced)) {
-        // The flush shares its rounds with the session's earlier receipts, but has a short timeout.
-        if (co_await session_.settle_queue.AddAndFlushReceipt(change_.key, receipt)) co_return {};
-        co_return co_await displaced_file_.ExposeUnlink(change_.key, receipt);
-      }
-    }
     session_.settle_queue.AddReceipt(change_.key, std::move(receipt));
     co_return result;
   }
@@ -164,8 +157,7 @@ class Commit {
       if (result || HasErrorCode(result, kIsSameFile))
         RETURN_IF_ERROR(CheckKernelTarget(credentials_, entry.link->file_id));
       RETURN_IF_ERROR(result);
-      if (change_.link && !change_.is_directory)
-        displaced_file_.AnnounceUnlink(change_.key, receipt.id, *entry.link);
+      if (ExposesUnlink(*entry.link)) displaced_file_.AnnounceUnlink(change_.key, receipt.id, *entry.link);
     } else if (!change_.link) {
       return MakeError(ENOENT);
     } else if (!closed_guard_keys_.empty()) {
@@ -175,6 +167,8 @@ class Commit {
       RETURN_IF_ERROR(CheckKernelTarget(credentials_, 0));
       RETURN_IF_ERROR(proposal.RequireSpace(change_.space_need));
     }
+    if (change_.link && !change_.is_directory && session_.proposer.IsContended(change_.key))
+      PrepareDisplacement(session_, change_.link->file_id);
     Entry& changed = ChangeName(session_, proposal);
     receipt.time = changed.change_time;
     changed.link = change_.link;

@@ -31,6 +31,7 @@ void DisplacedFile::AnnounceUnlink(const Key& commit_key, OperationId commit_id,
   ReplicaSet& set = session_.cluster.GetSetOfKey(key);
   if (!set.HasQuorum()) return;
   session_.reader.ReleaseLease(key);
+  session_.reader.ReleaseWriteLease(key);
   // The prepare goes first, because its reply would otherwise wait for the announcement's disk write.
   session_.proposer.StartPrepare(key);
   if (std::ranges::all_of(ReplicaOrder{0, 1, 2},
@@ -76,6 +77,11 @@ Task<Result<>> DisplacedFile::ExposeUnlink(const Key& commit_key, Receipt& recei
   }
   receipt.displaced_link.reset();
   co_return {};
+}
+
+void PrepareDisplacement(Session& session, FileId file_id) {
+  session.reader.ReleaseWriteLease(MakeInodeKey(file_id));
+  session.background_tasks.Spawn(session.open_files.ConfirmClose(file_id));
 }
 
 Task<Result<InodePointer>> ReadInodeAfterUnlinks(Session& session, FileId file_id) {

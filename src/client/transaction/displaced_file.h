@@ -1,6 +1,6 @@
-// Makes the link count of a file that a rename replaces current for all clients before the rename returns.
-// Beside the commit, the rename announces the unlink to the inode's replicas. If two store that, it
-// returns without waiting, and a reader of the link count finishes the unlink instead. See
+// Makes the link count of a file that a rename replaces, or an unlink removes, current for all clients
+// before the call returns. Beside the commit, the call announces the unlink to the inode's replicas. If two
+// store that, it returns without waiting, and a reader of the link count finishes the unlink instead. See
 // journal/bug-link-count-lags-behind-rename.md.
 #pragma once
 
@@ -28,6 +28,10 @@ class DisplacedFile {
   Signal announcement_finished_;
   TaskScope announcements_;
 };
+
+// Another client is about to replace the file. Ends this client's write lease and its report of a closed
+// file, either of which would make the replicas refuse the announcement.
+void PrepareDisplacement(Session& session, FileId file_id);
 
 // Like ReadInode, but the links and the change time include every rename over the file that has returned.
 Task<Result<InodePointer>> ReadInodeAfterUnlinks(Session& session, FileId file_id);

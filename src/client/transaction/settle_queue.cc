@@ -12,17 +12,27 @@ constexpr size_t kMaxUnfinishedCount = 16384;
 constexpr size_t kMinCreationWorkerCount = 4;
 // Settling takes more rounds than the call that creates the file.
 constexpr size_t kCreationWorkersPerCall = 2;
+constexpr size_t kFinishTimeCount = 251;  // A prime, because it divides file ids.
 
 }  // namespace
 
 SettleQueue::SettleQueue(Session& session)
-    : session_(session), work_added_(session.scheduler), work_finished_(session.scheduler) {}
+    : session_(session),
+      finish_times_(kFinishTimeCount, TimePoint::min()),
+      work_added_(session.scheduler),
+      work_finished_(session.scheduler) {}
 
 void SettleQueue::CountReceipts(FileId file_id, int change) {
   if (file_id == 0) return;
   auto& count = receipt_counts_[file_id];
   count += change;
-  if (count == 0) receipt_counts_.erase(file_id);
+  if (count != 0) return;
+  receipt_counts_.erase(file_id);
+  finish_times_[file_id % kFinishTimeCount] = session_.scheduler.GetTime();
+}
+
+bool SettleQueue::MayHaveAffected(FileId file_id, TimePoint start_time) const {
+  return Affects(file_id) || finish_times_[file_id % kFinishTimeCount] >= start_time;
 }
 
 void SettleQueue::CountForFiles(const Receipt& receipt, int change) {
@@ -31,23 +41,12 @@ void SettleQueue::CountForFiles(const Receipt& receipt, int change) {
 }
 
 void SettleQueue::AddReceipt(const Key& commit_key, Receipt receipt) {
-  if (unfinished_count_ >= kMaxUnfinishedCount) {
-    ++failure_count_;
-    return;
-  }
+  if (unfinished_count_ >= kMaxUnfinishedCount) return;
   ++unfinished_count_;
   CountReceipts(GetFileId(commit_key), 1);
   CountForFiles(receipt, 1);
   receipts_[commit_key].push_back(std::move(receipt));
   work_added_.NotifyAll();
-}
-
-Task<bool> SettleQueue::AddAndFlushReceipt(const Key& commit_key, const Receipt& receipt) {
-  const FileId file_id = receipt.displaced_link.value_or(Link()).file_id;
-  const uint64_t initial_failure_count = failure_count_;
-  AddReceipt(commit_key, receipt);
-  co_await Flush(file_id);
-  co_return !Affects(file_id) && failure_count_ == initial_failure_count;
 }
 
 void SettleQueue::AddCreation(FileId file_id) {
@@ -102,7 +101,6 @@ Task<> SettleQueue::SettleDueCreations(DueCreations& due) {
 
 Task<> SettleQueue::SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> receipts) {
   const Result<> applied = co_await ApplyReceipts(session_, commit_key, receipts);
-  if (!applied) ++failure_count_;
   // The files need not wait for the commit key, which may be contended.
   for (const Receipt& receipt : receipts) CountForFiles(receipt, -1);
   work_finished_.NotifyAll();

@@ -21,8 +21,6 @@ class SettleQueue {
   explicit SettleQueue(Session& session);
 
   void AddReceipt(const Key& commit_key, Receipt receipt);
-  // Like AddReceipt, and flushes the displaced file. Returns false unless its link has been removed.
-  Task<bool> AddAndFlushReceipt(const Key& commit_key, const Receipt& receipt);
   // Gives a write and a rename time to do the work of the creation first.
   void AddCreation(FileId file_id);
   // Settles a queued creation with the next batch.
@@ -30,6 +28,8 @@ class SettleQueue {
 
   // A queued receipt changes the attributes of this file, or is stored in this directory.
   bool Affects(FileId file_id) const { return receipt_counts_.contains(file_id); }
+  // False only if Affects(file_id) has been false since `start_time`.
+  bool MayHaveAffected(FileId file_id, TimePoint start_time) const;
   // Settles the receipts that are queued now and affect the file.
   Task<> Flush(FileId file_id);
   Task<> Drain();
@@ -55,8 +55,9 @@ class SettleQueue {
   std::deque<std::pair<TimePoint, FileId>> creations_;
   std::map<size_t, DueCreations> due_creations_;  // By set index.
   absl::flat_hash_map<FileId, int> receipt_counts_;
+  // By the hash of a file id: when Affects last became false.
+  std::vector<TimePoint> finish_times_;
   size_t unfinished_count_ = 0;
-  uint64_t failure_count_ = 0;  // Of the attempts to queue or to apply receipts.
   Signal work_added_;
   Signal work_finished_;
   TaskScope tasks_;

@@ -8,6 +8,7 @@
 #include "client/inodes.h"
 #include "client/locks/executables.h"
 #include "client/operations.h"
+#include "client/operations/open.h"
 #include "client/permissions.h"
 #include "fuse/caller/cached_sizes.h"
 #include "fuse/caller/call_age.h"
@@ -142,12 +143,12 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
       request.GetThreadId() == LeaseExport::kUnknownThreadId)
     co_await request.adapter.scheduler.SleepUntil(node.owner_current_time);
   const std::shared_ptr<void> handle = request.session.KeepOpen(request.GetFileId(node_id));
-  CO_RETURN_IF_ERROR(co_await request.session.open_files.RequireReport(request.GetFileId(node_id)));
-  // The file may have been deleted before the report. The kernel has checked the permissions too, but against
-  // the previous mode if its answer raced with another.
   CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
-                      co_await ReadInodeSnapshot(request.session, request.GetFileId(node_id)));
+                      co_await ConfirmOpen(request.session, request.GetFileId(node_id),
+                                           /*expects_read=*/!HasFlag(*info, O_ACCMODE)));
   const Inode* inode = snapshot->value.FindInode();
+  // The kernel has checked the permissions too, but against the previous mode if its answer raced with
+  // another.
   CO_RETURN_IF_ERROR(CheckPermission(request.credentials, *inode, GetAccessMask(*info)));
   ExecutableUse executable_use;
   if (request.GetNode(node_id).is_executable) {

@@ -38,7 +38,10 @@ Task<Outcome<ReadReply>> Server::Handle(const Caller& caller, const ReadRequest&
 
 Task<Outcome<AcceptReply>> Server::Handle(const Caller& caller, const AcceptRequest& request) {
   if (replica_.lost_keys.AffectsRequest(request)) return RefuseRequest<AcceptReply>(Status::kBusy);
-  return acceptor_.Accept(request, caller.role);
+  // Releases travel on the control connection. One could be overtaken by an accept on any other.
+  const ChannelId channel_id = channels_.GetChannelId(caller.connection_id);
+  return acceptor_.Accept(request, caller.role,
+                          channel_id != caller.connection_id ? channel_id : LeaseTable::kNoHolder);
 }
 
 Task<Outcome<ScanReply>> Server::Handle(const Caller& /*caller*/, const ScanRequest& request) {

@@ -53,6 +53,9 @@ Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeO
       request_queue_(scheduler, replica_.timing, replica_.queue_delay,
                      std::bind_front(&Server::Dispatch, this)) {
   acceptor_.add_unpublished_sets = std::bind_front(&SummaryMonitor::AddUnpublishedSets, &summary_monitor_);
+  acceptor_.is_key_in_set = [this](const Key& key) {
+    return heal_context_.GetMap().GetSetIndex(GetSlot(key)) == replica_.identity.GetSetIndex();
+  };
 }
 
 Result<> Server::Start(Network& network, const std::string& listen_address, const ServerIdentity& identity) {

@@ -15,6 +15,7 @@ namespace {
 constexpr uint8_t kMinRewritePercent = 25;
 // The reply travels on the control connection. The client reads the remaining keys one by one.
 constexpr size_t kMaxRenewedRecordBytes = size_t{32} << 10U;
+constexpr size_t kMaxLinkedRecordBytes = size_t{4} << 10U;
 
 bool IsWellFormed(const AcceptRequest& request, const Value& value) {
   const auto matches_id = [&](const BlobBytes& bytes, const BlobId& id) {
@@ -101,11 +102,13 @@ void Acceptor::AddUnpublishedSets(const Key& key, const KeyState& state, ReadRep
     add_unpublished_sets(GetFileId(key), reply.unpublished_set_indexes);
 }
 
+bool Acceptor::MayLease(const Key& key) const {
+  return replica_.announced_unlinks.ListCommitKeys(key).empty() ||
+         !IsEnabled(SafetyRule::kAnnouncedUnlinkExcludesLeases);
+}
+
 int64_t Acceptor::GrantLease(const Key& key, LeaseTable::HolderId holder) {
-  if (!replica_.announced_unlinks.ListCommitKeys(key).empty() &&
-      IsEnabled(SafetyRule::kAnnouncedUnlinkExcludesLeases))
-    return 0;
-  return leases_.Grant(key, holder).count();
+  return MayLease(key) ? leases_.Grant(key, holder).count() : 0;
 }
 
 bool Acceptor::IsLeasable(const KeyState& state, const ReadRequest& request) const {
@@ -140,6 +143,28 @@ LogPosition Acceptor::RenewLeases(const ReadRequest& request, LeaseTable::Holder
     AddUnpublishedSets(key, state, reply);
   }
   return position;
+}
+
+LogPosition Acceptor::AddLinkedInode(const ReadRequest& request, LeaseTable::HolderId holder,
+                                     ReadReply& reply) {
+  if (!request.reads_linked_inode || !is_key_in_set || !reply.record.version.HasRecord()) return 0;
+  const Result<Value> value = Decode<Value>(reply.record.value);
+  if (!value || value->intent) return 0;
+  const Entry& entry = value->GetEntry();
+  if (!entry.link || entry.link->IsDirectory() || entry.creation) return 0;
+  const Key key = MakeInodeKey(entry.link->file_id);
+  if (!is_key_in_set(key) || replica_.lost_keys.Contains(key) ||
+      !replica_.records.TryLoadRows(key, KeyAccess::kRead))
+    return 0;
+  const KeyState& state = replica_.records.LoadState(key);
+  if (state.traits.is_tombstone || state.traits.is_directory || !state.version.HasRecord()) return 0;
+  LinkedInode inode{replica_.records.LoadRecord(key)};
+  if (inode.record.value.size() > kMaxLinkedRecordBytes) return 0;
+  if (request.lease_condition != LeaseCondition::kNone &&
+      IsLeasable(state, {.key = key, .lease_condition = LeaseCondition::kIfStable}))
+    inode.lease_nanoseconds = GrantLease(key, holder);
+  reply.linked_inode = std::move(inode);
+  return state.position;
 }
 
 Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::HolderId holder) {
@@ -189,6 +214,7 @@ Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::
   }
   if (GetKind(request.key) == KeyKind::kGuard) reply.shard = replica_.records.LoadShard(request.key);
   position = std::max(position, RenewLeases(request, holder, reply));
+  position = std::max(position, AddLinkedInode(request, holder, reply));
   co_await replica_.store.WaitUntilDurable(position);
   co_return reply;
 }
@@ -271,8 +297,8 @@ bool Acceptor::ConflictsWithLeases(const AcceptRequest& request, const Value& va
   return false;
 }
 
-Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases,
-                           AcceptReply& reply) {
+Status Acceptor::TryAccept(const AcceptRequest& request, Role role, LeaseTable::HolderId holder,
+                           bool has_recalled_leases, AcceptReply& reply) {
   const Result<Value> value = DecodeAcceptedValue(request, role);
   if (!value || !IsWellFormed(request, *value)) return Status::kMalformed;
   const Clock max_clock = std::max(request.record.version.ballot.clock, value->GetMaxClock());
@@ -284,6 +310,8 @@ Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_rec
     if (status == Status::kPreempted) KeepBlobsOfLateAccept(request, *value, state);
     return status;
   }
+  const ProposerId author = value->GetLastAuthor().proposer;
+  if (request.predecessor) leases_.EndWriteLease(request.key, *request.predecessor, author);
   if (!has_recalled_leases && ConflictsWithLeases(request, *value, state)) return Status::kPending;
   if (page_leases_.ConflictsWithAccept(request, *value)) return Status::kPending;
   // A fence above every clock would refuse all later commits on the key.
@@ -297,14 +325,18 @@ Status Acceptor::TryAccept(const AcceptRequest& request, Role role, bool has_rec
     replica_.records.StoreAccepted({.key = request.key, .record = request.record, .frees_blobs = true},
                                    *value, state);
   }
+  reply.is_leased = request.requests_lease && holder != LeaseTable::kNoHolder && MayLease(request.key) &&
+                    leases_.GrantWriteLease(request.key, holder, replica_.timing.GetWriteLeaseDuration(),
+                                            request.record.version, author);
   return Status::kOk;
 }
 
 // The rows come first, because a new lease could be granted during any wait after the recall.
-Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, Role role, AcceptReply& reply) {
+Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, Role role,
+                                          LeaseTable::HolderId holder, AcceptReply& reply) {
   const RowPins pins = co_await row_loader_.PinRows(request);
   const auto try_accept = [&](bool has_recalled_leases) {
-    return replica_.identity.IsVoting() ? TryAccept(request, role, has_recalled_leases, reply)
+    return replica_.identity.IsVoting() ? TryAccept(request, role, holder, has_recalled_leases, reply)
                                         : Status::kRebuilding;
   };
   const auto recall_leases = [&]() -> Task<> {
@@ -321,14 +353,15 @@ Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, Role rol
   co_return status;
 }
 
-Task<Outcome<AcceptReply>> Acceptor::Accept(const AcceptRequest& request, Role role) {
+Task<Outcome<AcceptReply>> Acceptor::Accept(const AcceptRequest& request, Role role,
+                                            LeaseTable::HolderId holder) {
   ++replica_.counters.accept_count;
   observations_.Start(replica_.identity.GetClock());
   replica_.records.EvictStates(kEvictionsPerUse);
   AcceptReply reply;
   Status status =
-      row_loader_.TryLoadRows(request) ? TryAccept(request, role, false, reply) : Status::kPending;
-  if (status == Status::kPending) status = co_await AcceptAfterWaiting(request, role, reply);
+      row_loader_.TryLoadRows(request) ? TryAccept(request, role, holder, false, reply) : Status::kPending;
+  if (status == Status::kPending) status = co_await AcceptAfterWaiting(request, role, holder, reply);
   if (status != Status::kOk) co_return tl::unexpected(status);
   size_t blob_bytes = 0;
   for (const BlobBytes& blob : request.blobs) blob_bytes += blob.GetSize();

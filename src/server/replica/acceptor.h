@@ -22,7 +22,8 @@ class Acceptor {
   Acceptor(Replica& replica, LeaseTable& leases, PageLeaseTable& page_leases);
 
   Task<Outcome<ReadReply>> Read(const ReadRequest& request, LeaseTable::HolderId holder);
-  Task<Outcome<AcceptReply>> Accept(const AcceptRequest& request, Role role);
+  // Grants no lease to LeaseTable::kNoHolder.
+  Task<Outcome<AcceptReply>> Accept(const AcceptRequest& request, Role role, LeaseTable::HolderId holder);
   Task<Outcome<ScanReply>> Scan(const ScanRequest& request);
   // Returns false if the inode has a lease or a second link. See AnnounceUnlinkRequest.
   Task<Outcome<bool>> AnnounceUnlink(const AnnouncedUnlink& unlink);
@@ -33,6 +34,8 @@ class Acceptor {
 
   // Optional. See SummaryMonitor::AddUnpublishedSets.
   std::function<void(FileId directory_id, std::vector<uint32_t>& set_indexes)> add_unpublished_sets;
+  // Optional. Without it, no reply has a linked inode.
+  std::function<bool(const Key&)> is_key_in_set;
 
  private:
   Result<Value> DecodeAcceptedValue(const AcceptRequest& request, Role role);
@@ -40,6 +43,9 @@ class Acceptor {
   // Returns the position at which the records that it adds to `reply` are durable.
   LogPosition RenewLeases(const ReadRequest& request, LeaseTable::HolderId holder, ReadReply& reply);
   void AddUnpublishedSets(const Key& key, const KeyState& state, ReadReply& reply) const;
+  // The same.
+  LogPosition AddLinkedInode(const ReadRequest& request, LeaseTable::HolderId holder, ReadReply& reply);
+  bool MayLease(const Key& key) const;
   // Returns the duration in nanoseconds, or 0.
   int64_t GrantLease(const Key& key, LeaseTable::HolderId holder);
   bool IsLeasable(const KeyState& state, const ReadRequest& request) const;
@@ -47,8 +53,10 @@ class Acceptor {
   bool ConflictsWithLeases(const AcceptRequest& request, const Value& value, const KeyState& state);
   // Returns kPending, and stores nothing, if a blob's row is not loaded or the key's leases must be recalled.
   // REQUIRES: the rows of the key are loaded.
-  Status TryAccept(const AcceptRequest& request, Role role, bool has_recalled_leases, AcceptReply& reply);
-  Task<Status> AcceptAfterWaiting(const AcceptRequest& request, Role role, AcceptReply& reply);
+  Status TryAccept(const AcceptRequest& request, Role role, LeaseTable::HolderId holder,
+                   bool has_recalled_leases, AcceptReply& reply);
+  Task<Status> AcceptAfterWaiting(const AcceptRequest& request, Role role, LeaseTable::HolderId holder,
+                                  AcceptReply& reply);
   bool HasSpaceForBlobs(const AcceptRequest& request) const;
   bool HasSpace(const AcceptRequest& request, const Value& value);
   Status CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state);

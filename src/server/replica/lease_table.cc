@@ -40,6 +40,7 @@ Duration LeaseTable::Grant(const Key& key, HolderId holder) {
   const TimePoint now = scheduler_.GetTime();
   Leases& leases = leases_.Touch(key, now);
   if (leases.waiting_change_count > 0) return {};
+  if (leases.write_lease && leases.write_lease->holder == holder) leases.write_lease.reset();
   const bool is_new = leases.expiry_by_holder.insert_or_assign(holder, now + duration_).second;
   // A key that is always leased, such as the root, would otherwise remember every client that ever read it.
   if (is_new && std::has_single_bit(leases.expiry_by_holder.size())) EraseExpired(key, leases);
@@ -50,6 +51,27 @@ void LeaseTable::Release(const Key& key, HolderId holder) {
   Leases* leases = leases_.Find(key);
   if (leases == nullptr || leases->expiry_by_holder.erase(holder) == 0) return;
   if (leases->waiting_change_count > 0) released_.NotifyAll();
+}
+
+bool LeaseTable::GrantWriteLease(const Key& key, HolderId holder, Duration duration, Version version,
+                                 ProposerId author) {
+  // Half of the table stays free for the leases that save more requests.
+  if (leases_.GetSize() >= kMaxLeasedKeyCount / 2 || IsHeldBy(key, holder) ||
+      Grant(key, holder) == Duration::zero())
+    return false;
+  Leases& leases = *leases_.Find(key);
+  leases.expiry_by_holder[holder] = scheduler_.GetTime() + duration;
+  leases.write_lease = {holder, version, author};
+  return true;
+}
+
+void LeaseTable::EndWriteLease(const Key& key, Version version, ProposerId author) {
+  Leases* leases = leases_.Find(key);
+  if (leases == nullptr || !leases->write_lease || leases->write_lease->version != version) return;
+  if (leases->write_lease->author != author && IsEnabled(SafetyRule::kOnlyAuthorEndsWriteLease)) return;
+  Release(key, leases->write_lease->holder);
+  leases->write_lease.reset();
+  if (leases->expiry_by_holder.empty() && leases->waiting_change_count == 0) leases_.Erase(key);
 }
 
 bool LeaseTable::HasUnexpiredLeases(const Key& key) {

@@ -11,6 +11,7 @@
 #include "base/expiring_map.h"
 #include "base/scheduler.h"
 #include "protocol/keys.h"
+#include "protocol/value.h"
 
 namespace mendfs {
 
@@ -24,6 +25,11 @@ class LeaseTable {
   // Returns the duration of the lease, or zero if a change is waiting or the table is full.
   Duration Grant(const Key& key, HolderId holder);
   void Release(const Key& key, HolderId holder);
+  // See AcceptRequest::requests_lease. Returns false where Grant would return zero.
+  bool GrantWriteLease(const Key& key, HolderId holder, Duration duration, Version version,
+                       ProposerId author);
+  // Ends the write lease that `author` has on `version`, if there is one.
+  void EndWriteLease(const Key& key, Version version, ProposerId author);
   bool HasLeases(const Key& key) { return leases_.Find(key) != nullptr; }
   bool HasUnexpiredLeases(const Key& key);
   // Returns when the key has no lease. The caller must apply its change before it suspends again.
@@ -43,10 +49,17 @@ class LeaseTable {
   Task<> Recall(const Key& key, HolderId exempt_holder, std::optional<Task<>> next_step);
 
  private:
+  struct WriteLease {
+    HolderId holder = kNoHolder;
+    Version version;
+    ProposerId author = 0;
+  };
+
   struct Leases {
     absl::btree_map<HolderId, TimePoint> expiry_by_holder;
     size_t waiting_change_count = 0;
-    HolderId exempt_holder = kNoHolder;  // Of all waiting changes.
+    HolderId exempt_holder = kNoHolder;     // Of all waiting changes.
+    std::optional<WriteLease> write_lease;  // Until its holder gets another lease.
   };
 
   void EraseExpired(std::string_view key, Leases& leases);

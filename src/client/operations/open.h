@@ -1,0 +1,13 @@
+// Opens an existing file.
+#pragma once
+
+#include "client/inodes.h"
+
+namespace mendfs {
+
+// Waits until the servers keep the file open, and returns its inode. Fails with ESTALE if it was deleted
+// before that. With `expects_read`, the bytes of a small file are loaded meanwhile. REQUIRES: the caller
+// holds a handle from Session::KeepOpen.
+Task<Result<SnapshotPointer>> ConfirmOpen(Session& session, FileId file_id, bool expects_read);
+
+}  // namespace mendfs
