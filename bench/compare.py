@@ -25,12 +25,18 @@ from comparison.systems import REPOSITORY, Mendfs, Peer, System
 from comparison.workloads import MIB, OPTIONAL_WORKLOAD_NAMES, WORKLOADS, Settings, Workload
 
 INPUT_AGE_SECONDS = 2.5  # Lets the background work that follows the creation of the input finish.
+NO_MOUNT_POLLING = "mount_polling = false\n"
+NO_POLLING = NO_MOUNT_POLLING + "server_polling = false\n"
 
 SYSTEMS: dict[str, Callable[[Path, argparse.Namespace], System]] = {
     "mendfs": lambda directory, arguments: Mendfs(directory, arguments.mendfs),
     "mendfs-buffered": lambda directory, arguments: Mendfs(directory, arguments.mendfs, "-obuffered_writes"),
     "mendfs-cached": lambda directory, arguments: Mendfs(directory, arguments.mendfs, "-ocached_reads"),
     "mendfs-no-leases": lambda directory, arguments: Mendfs(directory, arguments.mendfs, "-ono_leases"),
+    "mendfs-no-mount-polling":
+        lambda directory, arguments: Mendfs(directory, arguments.mendfs, config_lines=NO_MOUNT_POLLING),
+    "mendfs-no-polling":
+        lambda directory, arguments: Mendfs(directory, arguments.mendfs, config_lines=NO_POLLING),
     "mendfs-unencrypted": lambda directory, arguments: Mendfs(directory, arguments.mendfs, encrypts=False),
     "baseline": lambda directory, arguments: Mendfs(directory, arguments.baseline),
     "baseline-buffered":

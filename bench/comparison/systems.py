@@ -81,18 +81,21 @@ class System(ABC):
 
 
 class Mendfs(System):
-    def __init__(self, directory: Path, executable: Path, *up_options: str, encrypts: bool = True) -> None:
+    def __init__(self, directory: Path, executable: Path, *up_options: str, encrypts: bool = True,
+                 config_lines: str = "") -> None:
         super().__init__(directory)
         self.executable = executable.resolve()
         self.up_options = up_options
         self.encrypts = encrypts
+        self.config_lines = config_lines  # For the top level of cluster.toml. Requires `encrypts`.
 
     def start(self) -> None:
         if self.encrypts:  # `cluster up` creates a cluster without encryption.
             self.control("up", "--sets", SET_COUNT, "--mounts", 0)
             self.control("down")
             config = self.directory / "cluster.toml"
-            config.write_text(config.read_text().replace("encryption = false", "encryption = true"))
+            config.write_text(self.config_lines
+                              + config.read_text().replace("encryption = false", "encryption = true"))
         self.control("up", "--sets", SET_COUNT, "--mounts", MOUNT_COUNT, *self.up_options)
 
     def control(self, action: str, *arguments: object) -> str:

@@ -149,6 +149,7 @@ class RemoveTree(FileWorkload):
 WORKLOADS: list[Workload] = [
     Publish("4k-x1", "frames/s", 4 * KIB, 1),
     Publish("4k-x64", "frames/s", 4 * KIB, 64),
+    Publish("4k-farm-rate", "frames/s", 4 * KIB, 64, "--rate 1250"),
     Publish("4k-x1-random", "frames/s", 4 * KIB, 1, temporary_style="random"),
     Publish("4k-x64-random", "frames/s", 4 * KIB, 64, temporary_style="random"),
     Publish("4k-x64-zipf", "frames/s", 4 * KIB, 64, "--zipf 1", temporary_style="random"),
@@ -171,4 +172,4 @@ WORKLOADS: list[Workload] = [
     PublishDuringFailure("server-failure", "ms", 4 * KIB, 64),
     Publish("race", "renames/s", 4 * KIB, 20, "--hot-names 1 --readers 8 --grace 3"),
 ]
-OPTIONAL_WORKLOAD_NAMES = {"ls-1m", "server-failure"}
+OPTIONAL_WORKLOAD_NAMES = {"4k-farm-rate", "ls-1m", "server-failure"}

@@ -73,17 +73,20 @@ class ConfigParser {
 
  private:
   Result<> ParseRoot(const toml::table& root) {
-    ASSIGN_OR_RETURN(const auto table,
-                     TomlTable::Create(root, "the top level",
-                                       {"cluster_id", "client_key_file", "admin_key_file",
-                                        "second_client_key_file", "second_admin_key_file", "encryption",
-                                        "replace_after_seconds", "store", "sets", "spares"}));
+    ASSIGN_OR_RETURN(
+        const auto table,
+        TomlTable::Create(root, "the top level",
+                          {"cluster_id", "client_key_file", "admin_key_file", "second_client_key_file",
+                           "second_admin_key_file", "encryption", "server_polling", "mount_polling",
+                           "replace_after_seconds", "store", "sets", "spares"}));
     RETURN_IF_ERROR(ParseClusterId(table));
     RETURN_IF_ERROR(ParsePath(table, "client_key_file", config_.client_key_file));
     RETURN_IF_ERROR(ParsePath(table, "admin_key_file", config_.admin_key_file));
     RETURN_IF_ERROR(ParsePath(table, "second_client_key_file", config_.second_client_key_file));
     RETURN_IF_ERROR(ParsePath(table, "second_admin_key_file", config_.second_admin_key_file));
     RETURN_IF_ERROR(table.ReadBoolean("encryption", config_.encryption));
+    RETURN_IF_ERROR(table.ReadBoolean("server_polling", config_.server_polling));
+    RETURN_IF_ERROR(table.ReadBoolean("mount_polling", config_.mount_polling));
     RETURN_IF_ERROR(ParseReplaceAfter(table));
     if (const toml::node* store = table.Find("store")) RETURN_IF_ERROR(ParseStore(*store));
     ASSIGN_OR_RETURN(const toml::array* sets, table.GetArray("sets"));
@@ -226,14 +229,15 @@ std::string FormatConfig(const Config& config, const fs::path& base_directory) {
     return path.empty() ? "" : fmt::format("{} = {}\n", key, QuotePath(config, path, base_directory));
   };
   std::string text = fmt::format(
-      "cluster_id = {}\nclient_key_file = {}\nadmin_key_file = {}\n{}{}encryption = {}\n{}\n"
+      "cluster_id = {}\nclient_key_file = {}\nadmin_key_file = {}\n{}{}encryption = {}\n{}{}{}\n"
       "[store]\nmemory_bytes = {}\ncapacity_bytes = {}\nscrub_bytes_per_second = {}\n",
       QuoteString(config.cluster_map.cluster_id), QuotePath(config, config.client_key_file, base_directory),
       QuotePath(config, config.admin_key_file, base_directory),
       format_optional_path("second_client_key_file", config.second_client_key_file),
       format_optional_path("second_admin_key_file", config.second_admin_key_file), config.encryption,
-      replace_after, config.store.memory_bytes, config.store.capacity_bytes,
-      config.store.scrub_bytes_per_second);
+      config.server_polling ? "" : "server_polling = false\n",
+      config.mount_polling ? "" : "mount_polling = false\n", replace_after, config.store.memory_bytes,
+      config.store.capacity_bytes, config.store.scrub_bytes_per_second);
   if (config.store.trusts_disk_flushes) text += "trust_disk_flushes = true\n";
   for (size_t set_index = 0; set_index < config.cluster_map.set_addresses.size(); ++set_index) {
     text += fmt::format("\n[[sets]]  # set {}\nservers = [\n", set_index);

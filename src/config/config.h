@@ -36,6 +36,9 @@ struct Config {
   // Keeps all traffic in TLS. That triples the CPU time of a 1 MiB message, but without it whoever is on the
   // network path can change the traffic. See journal/transport-encryption.md.
   bool encryption = true;
+  // Whether event loops poll briefly before they sleep. See runtime/poll_policy.h.
+  bool server_polling = true;
+  bool mount_polling = true;
   Duration replace_after = Timing().replace_after;  // The file holds whole seconds.
   // The file holds memory_bytes, capacity_bytes, scrub_bytes_per_second and trusts_disk_flushes.
   StoreOptions store;

@@ -65,6 +65,8 @@ TurnStatistics EventLoop::GetTurnStatistics() const { return reactor_->GetTurnSt
 
 void EventLoop::MonitorTurns(Duration long_turn_duration) { reactor_->MonitorTurns(long_turn_duration); }
 
+void EventLoop::DisablePolling() { reactor_->DisablePolling(); }
+
 void EventLoop::Run() {
   RunUntil([this] { return std::exchange(is_stop_requested_, false); });
 }

@@ -38,6 +38,8 @@ class EventLoop final : public Scheduler {
   TurnStatistics GetTurnStatistics() const override;
   // From now on, measures each turn, and logs those that take `long_turn_duration` or longer.
   void MonitorTurns(Duration long_turn_duration);
+  // From now on, the loop sleeps whenever it has no work. See PollPolicy.
+  void DisablePolling();
 
   // Runs until Stop. May be called again. REQUIRES: not called from the loop itself.
   void Run();

@@ -11,9 +11,13 @@ class PollPolicy {
   void RecordTurn(TimePoint start_time, TimePoint end_time);
   // `duration` is how long the processor was away after a yield.
   void RecordYield(TimePoint now, Duration duration);
-  bool ShouldPoll(TimePoint now) const { return now < poll_deadline_ && now >= suspension_end_; }
+  void Disable() { is_enabled_ = false; }
+  bool ShouldPoll(TimePoint now) const {
+    return is_enabled_ && now < poll_deadline_ && now >= suspension_end_;
+  }
 
  private:
+  bool is_enabled_ = true;
   TimePoint last_end_time_;
   TimePoint poll_deadline_;
   TimePoint suspension_end_;

@@ -44,6 +44,7 @@ class Reactor {
   void RequestFlush(FlushTarget& target) { flush_queue_.Add(target); }
 
   void MonitorTurns(Duration long_turn_duration) { turn_monitor_.emplace(long_turn_duration); }
+  void DisablePolling() { poll_policy_.Disable(); }
   TurnStatistics GetTurnStatistics() const {
     return turn_monitor_ ? turn_monitor_->GetStatistics() : TurnStatistics();
   }

@@ -22,6 +22,12 @@ TEST(PollPolicyTest, PollsBrieflyBetweenFrequentShortTurns) {
   EXPECT_FALSE(policy.ShouldPoll(now + 1ms));
 }
 
+TEST(PollPolicyTest, SleepsWhenDisabled) {
+  PollPolicy policy;
+  policy.Disable();
+  EXPECT_FALSE(policy.ShouldPoll(RunTurns(policy, 200us, 20us)));
+}
+
 TEST(PollPolicyTest, SleepsWhenNearlyIdle) {
   PollPolicy policy;
   EXPECT_FALSE(policy.ShouldPoll(RunTurns(policy, 100ms, 20us)));

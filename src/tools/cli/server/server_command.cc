@@ -33,6 +33,7 @@ Result<> RunServer(const ServerArguments& arguments) {
   const PrivateUmask private_umask;
   EventLoop loop;
   loop.StopOnTerminationSignals();
+  if (!server.config.server_polling) loop.DisablePolling();
   loop.MonitorTurns(server.node_options.timing.long_turn_duration);
   TcpNetwork network(loop, std::move(network_options));
   TcpNetwork client_network(loop, std::move(client_options));
