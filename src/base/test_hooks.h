@@ -128,7 +128,7 @@ enum class SafetyRule : uint8_t {
   kFailureClosesBlob,
   kAuditComparesSizes,
   kMergeKeepsGrowingEdit,
-  kComparisonSeesAppends,
+  kComparisonSeesAppends,  // A compare-and-write undoes an append.
 };
 
 // A fault of the simulator waits for this branch.

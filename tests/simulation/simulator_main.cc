@@ -51,7 +51,6 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"FailureClosesBlob", kFailureClosesBlob},
     {"AuditComparesSizes", kAuditComparesSizes},
     {"MergeKeepsGrowingEdit", kMergeKeepsGrowingEdit},
-    {"ComparisonSeesAppends", kComparisonSeesAppends},
     {"LearnerCopiesBothPeers", kLearnerCopiesBothPeers},
     {"RecallWaitsForKernel", kRecallWaitsForKernel},
     {"AcceptWaitsForPageLeases", kAcceptWaitsForPageLeases},

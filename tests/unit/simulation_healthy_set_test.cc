@@ -41,6 +41,7 @@ TEST_P(HealthySetTest, HealCopiesUnderOneThousandthOfTheBytes) {
   const auto scenario = [&]() -> Task<> {
     EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
     std::vector<FileId> file_ids;
+    file_ids.reserve(GetParam().writer_count);
     for (size_t index = 0; index < GetParam().writer_count; ++index)
       file_ids.push_back(co_await MakeFile({kRootId, fmt::format("frame{}", index)}, ""));
     TaskGroup writers(client_.host);
