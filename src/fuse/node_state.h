@@ -86,6 +86,8 @@ struct VersionPin {
   bool is_detached = false;     // Lookups return another node.
   bool is_outdated = false;     // The file has other bytes, or this mount is about to change them.
   bool has_lost_pages = false;  // OutdatePinnedNodes has dropped the pages.
+  // Of the latest request to keep the overwritten blobs, which precedes each change that meets cached pages.
+  TimePoint retention_time = TimePoint::min();
 };
 
 struct NodeState {

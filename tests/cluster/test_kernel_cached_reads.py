@@ -44,12 +44,12 @@ def count_requests(mount, *operations):
     return sum(counters.get(operation, {}).get("calls", 0) for operation in operations)
 
 
-def wait_until_reads_send_no_request(mount, descriptor, length):
+def wait_until_reads_send_no_request(mount, descriptor, length, offset=0):
     """Only then does the kernel have an attribute timeout."""
     def read_without_request():
         request_count = count_requests(mount, "read", "getattr")
         for _ in range(20):
-            os.pread(descriptor, length, 0)
+            os.pread(descriptor, length, offset)
         # The kernel may check the permissions of the mount point for the query itself.
         return count_requests(mount, "read", "getattr") <= request_count + 1
 
@@ -189,6 +189,25 @@ def test_read_that_stalls_across_a_change_is_whole(cluster, mount, name):
         finally:
             os.kill(mount_id, signal.SIGCONT)
         assert result.result() == (MIB - 100, True)
+
+
+def test_read_that_has_copied_nothing_before_a_change_fails_whole(start_cluster):
+    """Without pages there is no recall, so the servers may free the earlier bytes at any time."""
+    cluster = start_cluster(mount_count=2, mount_options="cached_reads")
+    mount, other = cluster.mounts
+    mount_id = cluster.get_process_id("mount", 0)
+    for name in "abc":
+        (other / name).write_bytes(b"o" * MIB)
+        with open_read_only(mount / name) as descriptor, ThreadPoolExecutor() as executor:
+            # A read at the end of the file checks the attributes, and loads no page.
+            wait_until_reads_send_no_request(mount, descriptor, 1, MIB)
+            os.kill(mount_id, signal.SIGSTOP)
+            try:
+                error_code = executor.submit(get_error_code, lambda: os.pread(descriptor, MIB, 0))
+                write_at(other / name, 0, b"n")
+            finally:
+                os.kill(mount_id, signal.SIGCONT)
+            assert error_code.result() == errno.ESTALE
 
 
 @pytest.mark.sanitized

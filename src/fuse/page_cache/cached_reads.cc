@@ -20,6 +20,7 @@ namespace {
 constexpr Duration kUncachedDuration = 10s;
 // The reader of an outdated node has this long to take the pages, or else asks again.
 constexpr Duration kOutdatedPageLifetime = 2ms;
+constexpr int kRetentionRoundCount = 4;  // As in BlobAuditor::RetainGarbage.
 constexpr std::array<int64_t, 5> kReadCallNumbers = {SYS_read, SYS_pread64, SYS_readv, SYS_preadv,
                                                      SYS_preadv2};
 
@@ -154,16 +155,29 @@ Task<Result<>> OutdatePinnedNodes(Adapter& adapter, FileId file_id) {
     const auto* const node_id = std::ranges::find_if(node_ids, has_leased_pages);
     if (node_id == node_ids.end()) co_return {};
     const NodeReference reference(adapter.nodes, *node_id);
+    MarkFileUncached(adapter, file_id);
+    co_await RetainPinnedBytes(adapter, *node_id);
+    if (!has_leased_pages(*node_id)) continue;
     OutdateNode(adapter, *node_id);
-    co_await RequestRetention(adapter.session, file_id);
     adapter.page_leases.EndLease(file_id);
     CO_RETURN_IF_ERROR(co_await adapter.notifier.Send({Notification::Kind::kInvalidatePages, *node_id}));
     if (VersionPin* pin = adapter.nodes.GetState(*node_id).pin.get()) pin->has_lost_pages = pin->is_outdated;
   }
 }
 
+Task<> RetainPinnedBytes(Adapter& adapter, NodeId node_id) {
+  VersionPin* pin = adapter.nodes.GetState(node_id).pin.get();
+  if (pin == nullptr || pin->is_outdated) co_return;
+  pin->retention_time = adapter.scheduler.GetTime();
+  co_await RequestRetention(adapter.session, adapter.nodes.GetFileId(node_id));
+}
+
 Task<Result<>> ServeOutdatedPageRead(Request& request, NodeId node_id, ByteRange range) {
   Adapter& adapter = request.adapter;
+  // The replicas could free the blobs between two requests. A read that has copied nothing fails whole.
+  const Duration retention = kRetentionRoundCount * adapter.session.cluster.timing.round_timeout;
+  if (request.GetNode(node_id).pin->retention_time < adapter.scheduler.GetTime() - retention)
+    co_return MakeError(ESTALE);
   const FileId file_id = request.GetFileId(node_id);
   SystemCall call;
   // The kernel repeats a failed readahead page by page, and then the thread is about to sleep.

@@ -31,6 +31,8 @@ void KeepPinnedSize(const NodeState& node, Attributes& attributes);
 // Must precede an open for writing and a truncation, because the mount's own changes recall no page.
 Task<Result<>> OutdatePinnedNodes(Adapter& adapter, FileId file_id);
 
+// Must precede a change while a read may have copied pages of the node. Does nothing unless it is pinned.
+Task<> RetainPinnedBytes(Adapter& adapter, NodeId node_id);
 // Completes a read that began before the node was outdated, which an error would end early. Fails with ESTALE
 // for a page fault, sendfile and splice.
 Task<Result<>> ServeOutdatedPageRead(Request& request, NodeId node_id, ByteRange range);

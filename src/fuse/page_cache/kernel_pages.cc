@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "client/data/pages.h"
 #include "fuse/adapter.h"
+#include "fuse/page_cache/cached_reads.h"
 #include "fuse/page_cache/page_access.h"
 
 namespace mendfs::fuse {
@@ -133,9 +133,7 @@ Task<bool> KernelPages::Invalidate(FileId file_id, TimePoint timeout_time) {
       node.has_unleased_pages = true;
       SetNodeDeadline(node_id, pages, kNoDeadline);
     } else if (co_await InvalidateNode(node_id, timeout_time)) {
-      // A running read may still need the bytes that the change overwrites.
-      if (node.pin != nullptr && GetSetOfNode(adapter_, node_id).HasQuorum())
-        co_await RequestRetention(adapter_.session, file_id);
+      if (GetSetOfNode(adapter_, node_id).HasQuorum()) co_await RetainPinnedBytes(adapter_, node_id);
       node.page_versions.clear();
       node.has_mixed_pages = false;
       SetNodeDeadline(node_id, pages, kNoDeadline);
