@@ -99,11 +99,7 @@ Task<Result<>> HandleRead(Request& request, fuse_ino_t node_id, size_t length, o
     CO_RETURN_IF_ERROR(
         co_await pending_read.CheckBuffer(request.GetFileId(node_id), offset, info->lock_owner));
   }
-  if (pending_read.MayHaveMappedBuffer()) {
-    ReplyBuffer(request.handle, bytes);
-  } else {
-    co_await request.adapter.reply_threads.SendReply(request.handle, bytes);
-  }
+  ReplyBuffer(request.handle, bytes);
   co_return {};
 }
 

@@ -141,8 +141,6 @@ PinnedPages::PendingRead::~PendingRead() {
 }
 
 // A kernel that writes back copies may have made one whose request has not arrived.
-bool PinnedPages::PendingRead::MayHaveMappedBuffer() const { return HasMappedNode(request_.adapter); }
-
 bool PinnedPages::PendingRead::MayMeetWriteback() const {
   Adapter& adapter = request_.adapter;
   return HasMappedNode(adapter) && (adapter.writes_back_copies || pages_.writeback_time_ >= min_pin_time_ ||

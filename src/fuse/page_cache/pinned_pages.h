@@ -32,8 +32,6 @@ class PinnedPages {
     PendingRead& operator=(const PendingRead&) = delete;
     ~PendingRead();
 
-    // False if the reply need not directly follow the checks.
-    bool MayHaveMappedBuffer() const;
     // False if no writeback can have missed the bytes of a reply that follows at once.
     bool MayMeetWriteback() const;
     // Must directly precede the successful reply. Fails with EINTR, after which the caller's next read pins
