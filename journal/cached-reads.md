@@ -38,15 +38,33 @@ No request shows that the node is mapped. The mount chooses the old page, and th
 
 ## Speed
 
-A sequential read is bound by the mount's event loop. Before the record layer, it spent 26% in the cipher, 10% in libssl's copies, 7% in checksums, 10% in the receive, and 25% in the reply, for which the kernel pins and copies the pages.
+On a busy machine, a sequential read is bound by the mount's event loop. Before the record layer, it spent 26% in the cipher, 10% in libssl's copies, 7% in checksums, 10% in the receive, and 25% in the reply, for which the kernel pins and copies the pages.
 No read inspects `/proc` on a mount by root. Each row below is one run on an overloaded machine, so it gives processor time.
 
 | change | gain by itself | cost |
 |---|---|---|
 | A page read uses the inode that its lease has read | One round trip less for each READ of a file without a read lease; not measured alone. | None with locks on the file, which still read it. |
-| Replies from 256 KiB on leave the loop (`fuse/reply_threads`) | The loop needs 741 ms for 512 MiB instead of 963. | Two wake-ups for each reply. Not used while the mount has a writable mapping, whose writeback must not pass the reply. |
+| Replies from 256 KiB on leave the loop (`fuse/reply_threads`) | The loop needs 741 ms for 512 MiB instead of 963. | Two wake-ups for each reply. Removed again for direct reads, see below. |
 | The same with a readahead of 1 MiB, with `cached_reads` | 666 instead of 922 ms; for 16 frames in pieces, 407 instead of 499. | A page fault reads 1 MiB around it. It needs root. |
 | The pages of a closed file outlast the lease | A later open reads no page again. They were dropped within 0.4 s. | That open waits for the lease, as its first read would. |
+
+On the idle machine, with `bench/compare.py --systems mendfs mendfs-cached --workloads read-sequential read-pieces read-texture`: encrypted, every byte verified, three alternating runs, median (worst).
+"Before" is 69e1e714, which has the option and the record layer. "After" is 2f373865, which adds the last three rows above, and other work of those ten minutes.
+
+| | before | after | goal |
+|---|---|---|---|
+| sequential, MB/s | 802 (761) | 803 (743) | 1,660: **missed** |
+| in 3,000 pieces, per s | 7.2 (6.4) | 7.2 (7.1) | 18.4: **missed** |
+| texture, MB/s | 5,015 (4,944) | 5,206 (3,782) | |
+| `cached_reads`: sequential | 536 (532) | 792 (710) | |
+| `cached_reads`: in pieces | 27.7 (23.3) | 32.0 (28.6) | 80: **missed** |
+| `cached_reads`: texture | 14,319 (14,072) | 15,784 (15,563) | 25,800: **missed** |
+
+The goals come from another day's runs, in which the released version read 9.2 frames a second. Neither it nor a peer ran beside these.
+
+**A wrong guess.** The loop is not what bounds a sequential read there. The reply threads left its rate unchanged and raised the mount's time for a file from 255 to 305 ms, so direct reads no longer use them; 4b5f020d has that code.
+Direct and cached reads reached the same rate in each run (803 and 792, 962 and 933, 743 and 710). The likely bound is the one disk of all servers, at about 1 GB/s, together with the benchmark's verification, during which nothing is read. That was not confirmed.
+A cold frame of 12 MB in pieces shares that bound: 80 a second are 980 MB/s. The texture costs the mount under 1 ms for each 16 MiB, so its time is the readers' own copy and verification. It was not profiled.
 
 **Small direct reads were not made faster.** The profile of 4 KiB pieces is flat: the mount's own code has 14%, and the rest is the kernel's two switches, the poll and the wake-up of the reader.
 With reader and mount pinned to one processor, a piece took 26 µs instead of 36 to 48. A mount cannot pin its callers. FUSE over io_uring serves a request on its caller's processor, but needs a module parameter and a newer libfuse.
