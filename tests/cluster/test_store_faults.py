@@ -13,7 +13,7 @@ from datetime import UTC, datetime
 import pytest
 
 from frames import find_damaged_frames, publish_frames
-from known_issues import check_promise
+from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, get_error_code, run_command, wait_until
 from operator_support import (end_any_wait_for_server, get_status, recover_from, run_in_background,
                               run_on_cluster, wait_for_states)
@@ -501,7 +501,7 @@ def test_recover_prints_since_when_the_survivor_lags(start_cluster):
     assert start_time <= printed_time <= stop_time
 
 
-def zero_checkpointed_data_beside_a_dead_disk(cluster, byte_count):
+def zero_checkpointed_data_beside_a_dead_disk(cluster, byte_count, offsets=(0, 16 << 10, 32 << 10)):
     """Returns the content of the damaged file /shot/file, and the names of the frames that followed it."""
     cluster.stop()
     cluster.set_store_option("memory_bytes", 1 << 20)
@@ -510,7 +510,7 @@ def zero_checkpointed_data_beside_a_dead_disk(cluster, byte_count):
     content, path = random.Random(0).randbytes(48 << 10), cluster.mounts[0] / "shot/file"
     path.parent.mkdir()
     with path.open("wb", buffering=0) as file:
-        for offset in reversed(range(0, len(content), 16 << 10)):  # Consecutive writes would share a blob.
+        for offset in offsets:
             os.pwrite(file.fileno(), content[offset:offset + (16 << 10)], offset)
     names = publish_frames(cluster.mounts[0], "checkpointed", 600)
     cluster.control_server("kill", 1)
@@ -538,7 +538,8 @@ def test_zeroed_sector_of_checkpointed_data_beside_a_dead_disk_is_restored(start
 def test_zeroed_block_of_checkpointed_data_beside_a_dead_disk_gives_an_error(start_cluster):
     """No copy of the block is left. See journal/destroyed-copies.md."""
     cluster = start_cluster(mount_count=1)
-    _, names = zero_checkpointed_data_beside_a_dead_disk(cluster, 4096)
+    # Each of these writes has its own blob.
+    _, names = zero_checkpointed_data_beside_a_dead_disk(cluster, 4096, (32 << 10, 16 << 10, 0))
     path = cluster.mounts[0] / "shot/file"
     result = run_on_cluster(cluster, "get", "/shot/file", "-", check=False)
     assert result.returncode == 1 and "Input/output error" in result.stderr
@@ -552,6 +553,19 @@ def test_zeroed_block_of_checkpointed_data_beside_a_dead_disk_gives_an_error(sta
     assert result.returncode == 1
     assert [line for line in result.stdout.splitlines() if line.endswith("are lost")] == [
         f'"/shot/file" (inode {path.stat().st_ino}): bytes 16384 to 32767 are lost']
+
+
+@pytest.mark.unrecoverable
+@expect_failure("the store erases the whole blob")
+def test_zeroed_block_beside_a_dead_disk_spares_the_neighboring_writes(start_cluster):
+    cluster = start_cluster(mount_count=1)
+    content, _ = zero_checkpointed_data_beside_a_dead_disk(cluster, 4096)
+    with (cluster.mounts[0] / "shot/file").open("rb", buffering=0) as file:
+        assert get_error_code(lambda: os.pread(file.fileno(), 4096, 24 << 10)) == errno.EIO
+        for offset in (0, 32 << 10):
+            check_promise(get_error_code(lambda: os.pread(file.fileno(), 16 << 10, offset)) != errno.EIO,
+                          f"the intact write at {offset} is lost")
+            assert os.pread(file.fileno(), 16 << 10, offset) == content[offset:offset + (16 << 10)]
 
 
 def test_log_sector_that_stays_unreadable_beside_a_dead_disk(start_cluster):
