@@ -14,5 +14,5 @@ Median (worst) of three runs, on an idle virtual machine with 32 AMD EPYC cores 
 | 8 MiB frames, one thread | 22.9/s (20.2) | 35 ms, 15 ms |
 | 8 MiB frames, 64 threads | 631 MB/s (563) | 30 ms, 20 ms |
 
-`docs/performance.md` has the current figures beside it.
+[Earlier measurements](earlier-measurements.md) has later figures beside it.
 These figures come from a busy host; on a quieter one the baseline reached 4,821/s with 64 threads and 36,750/s through the library.
