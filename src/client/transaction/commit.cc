@@ -69,6 +69,18 @@ class Commit {
                                         session_.file_locks.WasSeenLocked(displaced.file_id));
   }
 
+  // For an unlink, an announcement saves two rounds and adds three requests. That suits a series of removals
+  // in one directory, unless the servers are short of capacity. See journal/small-files.md.
+  bool GainsFromAnnouncement(const Link& displaced) const {
+    const SettleQueue& queue = session_.settle_queue;
+    const auto is_catching_up = [&](size_t index) {
+      return GetSetOfFile(displaced).GetChannel(index).IsCatchingUp();
+    };
+    return queue.Affects(GetFileId(change_.key)) && !queue.Affects(displaced.file_id) &&
+           session_.cluster.peak_delay.Get() == Duration() &&
+           std::ranges::none_of(ReplicaOrder{0, 1, 2}, is_catching_up);
+  }
+
   ReplicaSet& GetSetOfFile(const Link& link) const {
     return session_.cluster.GetSetOfKey(MakeInodeKey(link.file_id));
   }
@@ -157,7 +169,8 @@ class Commit {
       if (result || HasErrorCode(result, kIsSameFile))
         RETURN_IF_ERROR(CheckKernelTarget(credentials_, entry.link->file_id));
       RETURN_IF_ERROR(result);
-      if (ExposesUnlink(*entry.link)) displaced_file_.AnnounceUnlink(change_.key, receipt.id, *entry.link);
+      if (ExposesUnlink(*entry.link) && (change_.link || GainsFromAnnouncement(*entry.link)))
+        displaced_file_.AnnounceUnlink(change_.key, receipt.id, *entry.link);
     } else if (!change_.link) {
       return MakeError(ENOENT);
     } else if (!closed_guard_keys_.empty()) {
